@@ -27,7 +27,7 @@ A write that has been read and then waits, for a boot or for the ledger's time, 
 ## Cost
 
 Two probes a second on each trunk. Requests wait on a link whose round trip is over 2 s, and writes mostly fail on one where it is over 1.25 s. If the relay cannot reach any owner, this
-rests on the owner's clock.
+rests on the owner's clock. On a link between hosts that queues for over 2 s, relayed transfers are cut and writes get `UNKNOWN`. The model that tested the clients a third time saw that through a deeply buffered proxy at 10 Mbit/s, and not with a short queue.
 
 ## What failed
 

@@ -19,7 +19,7 @@ refused as before.
 
 The library takes `UNKNOWN` and `TRYAGAIN` for an overflow too: with the owner killed once, 2,630 calls returned and 2,627 were stored. So the host that holds its connection puts `LOADING` before those errors
 (`resp/src/library.rs`). redis-py raises that as a broken connection, which django-redis passes on. The library may log in within the same call, so a tenant that has counted through a host gets that word for a failed
-`HELLO` there too.
+`HELLO` or `AUTH` there too.
 
 ## Test
 
@@ -32,5 +32,7 @@ The same tenant's other clients that spell `HELLO` as redis-py does also get `LO
 
 ## What failed
 
-**Still open:** a login that fails in an outage, at a host through which the tenant has not counted since that host started, is still taken for an overflow. Increments can be lost if the outage ends within that
+The first version knew only `HELLO`. The model that tested the clients a third time lost increments in RESP2, where redis-py logs in with `AUTH`.
+
+**Still open:** by reading, the same holds for the `PING` of `health_check_interval`. And a login that fails in an outage, at a host through which the tenant has not counted since that host started, is still taken for an overflow. Increments can be lost if the outage ends within that
 call. A login does not say which library sends it. Giving `LOADING` to all would break the programs that look for `TRYAGAIN` there, as the released docs tell them to.

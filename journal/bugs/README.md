@@ -180,4 +180,9 @@ numbers were found while they were being fixed. [The README](../../README.md#kno
 | [B190](B190-woken-host-runs-old-s3-writes.md) | A host that woke ran S3 writes of any age | fixed |
 | [B191](B191-flush-does-not-break-a-watch.md) | A flush in the background did not break a `WATCH` | fixed |
 | [B192](B192-reinstated-tenant-is-denied.md) | A lost tenant was denied as it was reinstated | fixed |
+| [B193](B193-an-owners-stop-fails-relayed-reads.md) | An owner's stop failed S3 reads at other hosts | fixed |
+| [B194](B194-a-signer-forgets-its-fence.md) | A host forgot a fence that it had signed for another | fixed |
+| [B195](B195-former-owner-fences-a-login.md) | A former owner answered a login with `FENCED` | fixed |
+| [B196](B196-a-last-copy-cannot-be-backed-up.md) | A last copy with a bad dead block cannot be backed up | open |
+| [B197](B197-advice-to-delete-for-a-tombstone.md) | `reinstate` advised deleting a living tenant to bring back a tombstone | fixed |
 | [B220](B220-a-hang-that-only-reads-meet.md) | A hung disk that no write met was not reported | fixed |

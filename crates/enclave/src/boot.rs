@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use keelbox_chain::{Head, Record, Slot, TenantId};
+use keelbox_chain::{Head, Record, TenantId};
 use keelbox_ledger_client::Verdict;
 use keelbox_mirror::HealError;
 use keelbox_region::{Error as RegionError, Extent, Folder, Mismatch, MismatchKind, Opened, Want};
@@ -154,15 +154,9 @@ impl<'a> Boot<'a> {
     }
 
     /// Appends a fence. It waits for the verdict however long that takes, since the fence may land at any time.
-    /// A creation lands only if `after` is still the last tenant to have had the name.
     pub async fn fence(&self, fence: &Record, after: Option<TenantId>) -> Result<(), BootError> {
         let env = &self.entry.env;
-        let group = env.layout.group_of(&self.entry.name);
-        let verdict = match fence.slot() {
-            Slot(0) => env.ledger.create(group, fence.clone(), after).await,
-            _ => env.ledger.append(group, fence.clone()).await,
-        };
-        match verdict {
+        match env.append_fence(fence, after).await {
             Verdict::Published => {
                 env.metrics.fences.inc();
                 Ok(())
@@ -190,7 +184,6 @@ impl<'a> Boot<'a> {
             .filter(|access| access.tenant == tenant && access.secret.matches(secret.as_str().as_bytes()))
             .cloned()
             .unwrap_or_else(|| Arc::new(Access::new(tenant, secret)));
-        env.mirrors.seen().note_own(&head);
         let first_needs = opened.needs();
         let signal = env.signals.issue();
         let on_durable = signal.clone();

@@ -6,8 +6,8 @@ use std::{
     time::Duration,
 };
 
-use keelbox_chain::{Head, Owner, TenantName};
-use keelbox_ledger_client::{Client, MAX_DOUBT};
+use keelbox_chain::{FenceKind, Head, Owner, Record, TenantId, TenantName};
+use keelbox_ledger_client::{Client, MAX_DOUBT, Verdict};
 use keelbox_machine::Machine;
 use keelbox_mirror::Mirrors;
 use keelbox_region::{Error as RegionError, Store};
@@ -124,6 +124,21 @@ impl Env {
     /// The newest head of a name, with its signatures checked. It may be a tombstone. Refused if the ledger has gone back.
     pub async fn head(&self, name: &TenantName) -> Result<Head, Error> {
         checked(self.read_head(name).await?.ok_or(Error::NoSuchTenant)?)
+    }
+
+    /// Appends a fence, and remembers it if it is published. A creation lands only if `after` is still the last tenant to have
+    /// had the name.
+    pub async fn append_fence(&self, fence: &Record, after: Option<TenantId>) -> Verdict {
+        let head = Head { fence: fence.clone(), last: fence.clone() };
+        let group = self.layout.group_of(&head.descriptor().name);
+        let verdict = match fence.fence().map(|it| it.kind) {
+            Some(FenceKind::Create) => self.ledger.create(group, fence.clone(), after).await,
+            _ => self.ledger.append(group, fence.clone()).await,
+        };
+        if matches!(verdict, Verdict::Published) {
+            self.mirrors.seen().note_own(&head);
+        }
+        verdict
     }
 
     /// In milliseconds. The ledger tells the time with a head, so no write of that head, or lost before it, has a later date.

@@ -72,6 +72,11 @@ impl Tenant {
         session.check().await.map(|()| session)
     }
 
+    /// Whether this host has no way to the tenant's owner: that is a clone of it, or it has stopped.
+    pub fn is_dead_end(&self) -> bool {
+        matches!(*self.0.phase.borrow(), Phase::Fenced(_) | Phase::Stopped)
+    }
+
     /// The generation that takes requests, after a short wait if one is about to begin.
     pub(crate) async fn serving(&self) -> Result<Arc<Serving>, Error> {
         let mut changes = None;

@@ -92,8 +92,8 @@ impl Counters {
     /// What a login is told that has failed with `error`. Only one that is spelled as redis-py spells it can be theirs.
     pub fn login_failure(&self, login: &[Bytes], error: Reply) -> Reply {
         match (login, &error) {
-            ([hello, _, _, tenant, _], Reply::Error(why))
-                if hello == "HELLO" && self.0.lock().contains(&tenant[..]) =>
+            ([verb, _, _, tenant, _] | [verb, tenant, _], Reply::Error(why))
+                if (verb == "HELLO" || verb == "AUTH") && self.0.lock().contains(&tenant[..]) =>
             {
                 counting_failure(why.as_bytes()).map_or(error, |line| Reply::Line(line.into()))
             }

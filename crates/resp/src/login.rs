@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use keelbox_chain::TenantName;
 use keelbox_enclave::{Client, Error, Session};
+use tokio::time::{Instant, sleep};
 
 use crate::{
     Server,
@@ -12,7 +13,7 @@ use crate::{
     },
     library::GO_REDIS_LOGIN,
     parser::integer,
-    relay::{Found, Script, Search, Upstream},
+    relay::{Found, SEARCH_LIMIT, SEARCH_PAUSE, Script, Search, Upstream},
     reply::{Dialect, Reply, quote},
 };
 
@@ -100,15 +101,22 @@ pub async fn admit(
     let failure = |error| Reply::failure(&error, false);
     let name: Option<TenantName> = str::from_utf8(name).ok().and_then(|name| name.parse().ok());
     let name = name.ok_or(Error::NoSuchTenant).map_err(failure)?;
-    let tenant = match request {
-        None => server.enclave.tenant(&name).await.map_err(failure)?,
-        Some(request) => {
-            let login = &Script::of(request);
-            match (Search { server, client, name: &name, login, billed: None }).run(None).await? {
-                Found::Here(tenant) => tenant,
-                Found::Relayed(upstream) => return Ok(Admitted::Relayed(name, upstream)),
-            }
-        }
+    let Some(request) = request else {
+        let tenant = server.enclave.tenant(&name).await.map_err(failure)?;
+        return tenant.login(secret).await.map(Admitted::Here).map_err(failure);
     };
-    tenant.login(secret).await.map(Admitted::Here).map_err(failure)
+    let (login, began) = (&Script::of(request), Instant::now());
+    loop {
+        let tenant = match (Search { server, client, name: &name, login, billed: None }).run(None).await? {
+            Found::Here(tenant) => tenant,
+            Found::Relayed(upstream) => return Ok(Admitted::Relayed(name, upstream)),
+        };
+        match tenant.login(secret).await {
+            // An idle owner may learn only from this login that it has been replaced.
+            Err(Error::Fenced(_)) if !tenant.is_dead_end() && began.elapsed() < SEARCH_LIMIT => {
+                sleep(SEARCH_PAUSE).await
+            }
+            session => return session.map(Admitted::Here).map_err(failure),
+        }
+    }
 }

@@ -17,13 +17,13 @@ pytestmark = pytest.mark.bug("B9")
 INCREMENT = "return redis.call('INCRBY', KEYS[1], ARGV[1])"
 
 
-def new_cache(fleet: Fleet, tenant: Tenant, relayed: bool, **options: Any) -> Any:
+def new_cache(fleet: Fleet, tenant: Tenant, relayed: bool, query: str = "", **options: Any) -> Any:
     # Django ships no types.
     settings = importlib.import_module("django.conf").settings
     if not settings.configured:
         settings.configure()
     port = fleet.port(tenant, relayed=relayed)
-    url = f"rediss://{tenant.name}:{tenant.secret}@127.0.0.1:{port}/0?ssl_ca_certs={fleet.ca}"
+    url = f"rediss://{tenant.name}:{tenant.secret}@127.0.0.1:{port}/0?ssl_ca_certs={fleet.ca}{query}"
     return importlib.import_module("django_redis.cache").RedisCache(url, {"OPTIONS": options})
 
 
@@ -106,15 +106,20 @@ def refusal(cache: Any) -> redis.RedisError | None:
 @pytest.mark.parametrize("relayed", [False, True])
 @pytest.mark.parametrize(
     "past",
-    ["is connected", "has counted", pytest.param("is new", marks=pytest.mark.bug("B9", open=True))],
+    [
+        "is connected",
+        "has counted",
+        "has counted in RESP2",
+        pytest.param("is new", marks=pytest.mark.bug("B9", open=True)),
+    ],
 )
 def test_an_increment_that_fails_in_an_outage_is_not_taken_for_an_overflow(
     labs: Labs, relayed: bool, past: str
 ) -> None:
     lab = labs.start()
-    cache = new_cache(lab, lab.tenants[0], relayed)
+    cache = new_cache(lab, lab.tenants[0], relayed, "&protocol=2" * past.endswith("RESP2"))
     cache.set("hits", 0, timeout=None)
-    if past == "has counted":
+    if past.startswith("has counted"):
         assert cache.incr("hits") == 1
     if past != "is connected":
         cache.client.get_client().connection_pool.disconnect()

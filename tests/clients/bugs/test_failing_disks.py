@@ -283,3 +283,23 @@ def test_an_only_mirror_whose_disk_hangs_is_replaced_soon(labs: Labs) -> None:
     time.sleep(20)
     # Twice the promised time.
     assert writes.seen().longest_gap < 8
+
+
+@pytest.mark.bug("B196", open=True)
+def test_a_last_copy_with_a_bad_dead_block_can_be_backed_up(labs: Labs) -> None:
+    lab = labs.start(hosts=2)
+    tenant, mirror = lab.tenants[0], lab.others(lab.tenants[0])[0]
+    lab.settle()
+    lab.insist(tenant, "SET", "k0", os.urandom(4000))
+    for number in range(50):
+        lab.insist(tenant, "SET", f"k{number}", os.urandom(4000))
+    lab.stop(mirror)
+    lab.kill(tenant.host)
+    with max(lab.region(mirror, tenant).glob("*.seg"), key=lambda it: it.stat().st_size).open(
+        "r+b"
+    ) as segment:
+        os.pwrite(segment.fileno(), bytes([segment.read(101)[100] ^ 1]), 100)
+    lab.start(mirror)
+    assert len(lab.insist(tenant, "GET", "k0")) == 4000
+    words = "tenant", "backup", tenant.name, "--out", str(lab.folder / "backup")
+    assert within(10, lambda: lab.operate("--timeout=5s", *words).returncode == 0)

@@ -171,14 +171,14 @@ def test_a_write_that_a_relay_has_given_up_is_not_run_when_it_arrives(labs: Labs
 
 
 @pytest.mark.parametrize(
-    ("cut_after", "least_cut"),
+    "cut_after",
     [
-        pytest.param(1.4, 2.6, marks=pytest.mark.bug("B112")),
-        pytest.param(4.0, 0, marks=pytest.mark.bug("B112", open=True)),
+        pytest.param(1.4, marks=pytest.mark.bug("B112")),
+        pytest.param(4.0, marks=pytest.mark.bug("B112", open=True)),
     ],
 )
 def test_a_write_that_a_relay_has_given_up_is_not_run_after_a_wait_at_the_owner(
-    labs: Labs, cut_after: float, least_cut: float
+    labs: Labs, cut_after: float
 ) -> None:
     """It comes 1.2 s late, and then waits for the ledger's time. A cut hides the relay's reset."""
     lab = labs.start("--copies=1", hosts=2)
@@ -196,7 +196,6 @@ def test_a_write_that_a_relay_has_given_up_is_not_run_after_a_wait_at_the_owner(
         link.flowing.set()
         time.sleep(cut_after - 1.2)
         link.flowing.clear()
-        time.sleep(least_cut)
         assert isinstance(client.value(), Error)
     time.sleep(1)
     assert lab.insist(tenant, "GET", "k") == b"first"

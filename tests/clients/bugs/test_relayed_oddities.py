@@ -8,7 +8,7 @@ from contextlib import closing
 
 import pytest
 from lab import Labs, via
-from s3 import BUCKET, Store
+from s3 import BUCKET, NO_RETRIES, Store
 from test_s3_endings import begin, stores
 
 
@@ -69,3 +69,25 @@ def test_a_host_that_wakes_runs_no_upload_or_delete_that_has_waited(labs: Labs, 
     assert {connection.getresponse().status for connection in connections} == {503}
     assert "Contents" not in Store(lab, via(tenant, third)).s3.list_objects_v2(Bucket=BUCKET)
     Store(lab, via(tenant, host)).put("later", b"")
+
+
+@pytest.mark.bug("B193")
+def test_an_owners_stop_fails_no_read_at_another_host(labs: Labs) -> None:
+    lab = labs.start(rtt="30ms")
+    lab.settle()
+    tenant, stopped = lab.tenants[0], threading.Event()
+    Store.with_bucket(lab, tenant).put("key", b"value")
+    readers = [Store(lab, via(tenant, host), config=NO_RETRIES) for host in lab.others(tenant) * 2]
+    assert {store.get("key") for store in readers} == {b"value"}
+
+    def read(store: Store) -> None:
+        while not stopped.is_set():
+            assert store.get("key") == b"value"
+
+    with ThreadPoolExecutor(len(readers)) as pool:
+        reads = pool.map(read, readers)
+        try:
+            lab.stop(tenant.host)
+        finally:
+            stopped.set()
+        list(reads)

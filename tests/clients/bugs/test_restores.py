@@ -71,3 +71,14 @@ def test_a_restore_that_is_only_asked_for_keeps_no_room_from_an_upload(labs: Lab
     consent(lab, tenant, backup)
     eventually("the keys expire", lambda: lab.ask(tenant, "DBSIZE") == 0)
     eventually("an upload fits", lambda: bucket.put("key", bytes(4 << 20)).status == 200)
+
+
+@pytest.mark.bug("B195")
+def test_a_login_at_the_former_owner_follows_a_restore(labs: Labs) -> None:
+    lab = labs.start("--copies=1", hosts=2)
+    tenant = lab.tenants[0]
+    lab.insist(tenant, "SET", "k", 1)
+    backup = back_up(lab, tenant)
+    token = consent(lab, tenant, backup)[0]
+    assert restore(lab, tenant, backup, token, "--on", lab.others(tenant)[0])[0] == 0
+    assert lab.ask(tenant, "GET", "k") == b"1"

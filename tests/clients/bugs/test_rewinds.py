@@ -279,3 +279,41 @@ def test_a_lost_tenant_is_not_denied_as_it_is_reinstated(labs: Labs) -> None:
         for client in clients:
             client.stop()
     assert "WRONGPASS" not in answers
+
+
+@pytest.mark.bug("B194")
+@pytest.mark.parametrize("command", [["rotate-secret"], ["delete", "--yes"]], ids=["rotate", "delete"])
+def test_a_host_remembers_a_fence_that_it_signs_for_another(labs: Labs, command: list[str]) -> None:
+    lab = labs.start("--copies=1", hosts=2)
+    tenant = lab.tenants[0]
+    lab.insist(tenant, "SET", "k", 1)
+    save_ledger(lab)
+    lab.stop(tenant.host)
+    lab.admin("tenant", command[0], tenant.name, *command[1:])
+    with ledger_going_back(lab):
+        pass
+    lab.start(tenant.host)
+    await_refusal(lab, tenant)
+
+
+@pytest.mark.bug("B197")
+def test_nobody_is_told_to_delete_a_tenant_for_the_sake_of_a_tombstone(labs: Labs) -> None:
+    lab = labs.start("--copies=2", hosts=4)
+    save_ledger(lab)
+    old = create(lab, "reused", "--host", "host-0")
+    lab.insist(old, "SET", "k", "old")
+    elsewhere = strangers(lab, old)[0]
+    lab.stop("host-0")
+    lab.admin("tenant", "delete", "reused", "--yes")
+    new = create(lab, "reused", "--host", elsewhere)
+    lab.insist(new, "SET", "k", "new")
+    put_back_ledger(lab, new)
+    lab.admin("reinstate", "--yes", "--without", "host-0")
+    # Else the tombstone's signer would tell it.
+    lab.stop(*[*lab.hosts][1:])
+    lab.start(*lab.hosts)
+    advice = eventually("it speaks", lambda: re.search("reused: .*", lab.operate("reinstate").stdout)).group()
+    assert "delete that one" not in advice
+    lab.admin(*re.findall("`keelbox (.*?)`", advice)[0].split(), "--yes")
+    lab.admin("reinstate")
+    assert lab.insist(new, "GET", "k") == b"new"

@@ -58,6 +58,8 @@ pub enum Obstacle {
     /// The ledger has no head to keep.
     NotInLedger,
     NameTaken(TenantId),
+    /// It was deleted, and the ledger can take no tombstone while another tenant has the name.
+    Deleted,
 }
 
 impl Dispute {
@@ -175,7 +177,9 @@ impl Disputed {
         let mut living = self.living;
         for (dispute, kept) in choices.iter_mut().filter(|(_, kept)| kept.is_ok()) {
             match living {
-                Some(other) if other != dispute.tenant => *kept = Err(Obstacle::NameTaken(other)),
+                Some(other) if other != dispute.tenant => {
+                    *kept = Err(if is_deleted(kept) { Obstacle::Deleted } else { Obstacle::NameTaken(other) })
+                }
                 None if claimants > 1 && !is_deleted(kept) && !is_named(dispute) => {
                     *kept = Err(Obstacle::Forked)
                 }

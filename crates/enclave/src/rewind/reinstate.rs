@@ -50,7 +50,7 @@ impl Env {
             self.machine.random(),
             &key,
         );
-        match self.ledger.append(self.layout.group_of(name), fence).await {
+        match self.append_fence(&fence, None).await {
             Verdict::Published => {
                 let (era, version) = (rank.0, head.version().number);
                 tracing::warn!(tenant = %name, %era, version, "reinstated in a ledger that had gone back");

@@ -180,6 +180,9 @@ fn advice(name: &TenantName, dispute: &Dispute, obstacle: &Obstacle) -> String {
             format!("no head is proved to have all that the others have, so choose with {choose}")
         }
         Obstacle::NotInLedger => format!("the ledger has no head of it; {discard} gives it up"),
+        Obstacle::Deleted => {
+            format!("an earlier tenant of this name was deleted; {discard} removes what is left of it")
+        }
         Obstacle::NameTaken(other) => {
             format!(
                 "the tenant {other} has the name now; delete that one to bring this one back, or {discard} gives this one up"

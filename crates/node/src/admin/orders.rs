@@ -143,7 +143,7 @@ async fn amend_from_outside(
     apply(change, env, generation, &head, &mut descriptor)?;
     let key = env.keys.unseal_key(tenant, &descriptor.sealed_key).map_err(unsealable)?;
     let fence = head.next_fence(kind_of(change), descriptor, env.machine.random(), &key.signing_key());
-    match env.ledger.append(group, fence).await {
+    match env.append_fence(&fence, None).await {
         Verdict::Published => Ok(()),
         _ => Err(Error::try_again("the ledger did not take the fence")),
     }

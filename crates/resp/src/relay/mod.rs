@@ -38,7 +38,7 @@ pub use self::transcript::model::check as check_transcript;
 use self::{link::Link, parting::Parting};
 pub use self::{
     script::Script,
-    search::{Found, Search, Upstream},
+    search::{Found, SEARCH_LIMIT, SEARCH_PAUSE, Search, Upstream},
     standing::{Queue, Role, Settings, Transaction, Unfinished, Watch},
     transcript::{Homecoming, LEFT, Transcript},
     tunnel::{Preface, Tunnels},

@@ -19,7 +19,7 @@ const OWNER_ANSWER_LIMIT: Duration = Duration::from_secs(20);
 const MAX_GREETING_BYTES: usize = 64 << 10;
 /// For how long one owner after another is tried, while they turn out to be gone.
 pub const SEARCH_LIMIT: Duration = Duration::from_millis(2500);
-const SEARCH_PAUSE: Duration = Duration::from_millis(5);
+pub const SEARCH_PAUSE: Duration = Duration::from_millis(5);
 
 /// A connection on which an owner has accepted the client.
 pub struct Upstream {

@@ -257,8 +257,8 @@ impl Connection {
         let seat = kept.seat.take().filter(|seat| *seat.session.name() == name && !seat.session.is_closed());
         let relay = match Relay::reuse(kept.relay.take(), &name).await {
             Some(relay) => relay,
-            None => match self.enclave.route_past(&name, Protocol::Files, former).await? {
-                Route::Local(tenant) => {
+            None => match self.enclave.route_past(&name, Protocol::Files, former).await {
+                Ok(Route::Local(tenant)) => {
                     let session = match &seat {
                         Some(seat) => Ok(seat.session.clone()),
                         None => tenant.session().await,
@@ -280,12 +280,14 @@ impl Connection {
                         _ => Forwarded::Answered(response),
                     });
                 }
-                Route::Relay(..) if kept.payer.client.is_relayed() => {
+                // A host that is stopping or cut off has lost the tenant too, and only says so in other words.
+                Ok(Route::Relay(..)) | Err(Error::Fenced(_)) if kept.payer.client.is_relayed() => {
                     let mut response = reply::of_error(has_moved(), id);
                     response.headers_mut().insert(MOVED, HeaderValue::from_static("1"));
                     return Ok(Forwarded::Answered(response));
                 }
-                Route::Relay(stream, owner) => {
+                Err(error) => return Err(error.into()),
+                Ok(Route::Relay(stream, owner)) => {
                     kept.owner = Some(owner);
                     Relay::over(stream, self.enclave.share(&name), name, self.ending.clone()).await?
                 }
