@@ -18,19 +18,27 @@ read that was waiting failed with it.
 Each entry has a basis: the commit since which it has been as it is. A read waits for the newest basis of what it looked at. A checkpoint takes effect only once the commits
 that it folds are anchored, since every read rests on the tree. A generation that has failed sends no more anchors, but still has its reads confirmed before it ends.
 
-A read of a key whose write is stuck still waits for that write's fate, as R8 demands. So do a listing or a count that includes the key.
+A read of a key whose write is stuck waits for that write's fate, as R8 demands, and so does a listing or a count that includes the key. That fate used to take 5 s, and to fail the
+read. Now an owner that has heard no other holder for 1 s gives such writes up, and a read that saw one runs again in the next generation. That is no different from a read
+that was submitted later.
 
 ## Test
 
 - `test_reads_of_other_keys_go_on_when_the_last_mirror_dies_under_a_writer` in `tests/clients/bugs/test_stalled_reads.py`
+- `test_a_write_that_no_mirror_takes_is_given_up_and_reads_of_its_keys_are_answered`, beside it
 - `an_answer_holds_from_its_basis_on` in `crates/region/tests/region/basis.rs`, over 40 seeds
 - `a_read_need_wait_only_for_the_writes_that_it_looks_at` in the chain's model
 
 ## Cost
 
 Eight bytes for each key of a commit that is in memory. More reads ask for a confirmation of their own, where they used to ride on an anchor. A generation that fails ends up to one
-round trip later. Neither was measured.
+round trip later. A Redis connection's next command waits until the writes that its read saw are durable, which is one sync. None of this was measured.
+
+A write whose only mirror is away for 1 to 5 s gets `TRYAGAIN`, where it used to succeed late.
 
 ## What failed
 
 `Session::confirm` first waited for no write either. A test used it to wait for a write whose client had gone, so it still waits for all of them, and `Session::check` does not.
+
+Running a Redis read again only once its reply had failed was ruled out: later commands of its pipeline have run by then. Giving writes up whenever no mirror is whole was ruled out too,
+since a slow mirror would then never get one through. Running a watched `EXEC` again made it answer nil, which the test of [B173](B173-exec-tells-of-a-lost-write.md) forbids.

@@ -30,6 +30,7 @@ In `tests/clients/bugs/test_stalled_reads.py`:
 - `test_a_key_that_expires_with_no_mirror_fails_no_read`
 - `test_many_expired_keys_fail_no_listing_or_watch`
 - `test_an_expired_key_fails_no_read_while_the_ledger_is_full`
+- `test_a_key_whose_deadline_could_not_be_stored_is_read_at_once_after_its_end`, which is expected to fail
 
 ## Cost
 
@@ -39,3 +40,10 @@ write too, so if a full ledger rejects it, a read of that very key that is waiti
 ## What failed
 
 Answering at once that such a key is gone was ruled out by reasoning: a successor starts the lifetime later, and would find the key alive.
+
+The wait stays. With no mirror nothing can be stored, so the only bound that every successor honours is the one in the write itself, 8 s after its date. These were weighed, and none was built:
+
+- Finding the key alive until that bound answers at once, but lets a lock or a session outlive its end with no crash. A late answer is better.
+- Asking for the time before each such write removes the wait, and doubles the latency of every `SET ... EX`.
+- Storing the deadline straight after the write doubles those writes' anchors, and still leaves a round trip in which the mirror can go.
+- Going by the ledger's time of the last anchor holds only if no later anchor, from any front end or successor, comes before the deadline is stored. That is a new rule for the chain.

@@ -28,6 +28,16 @@ pub struct Ticket {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Arrival(Operation);
 
+impl Ticket {
+    pub fn version(self) -> u64 {
+        self.version
+    }
+
+    pub fn is_read(self) -> bool {
+        self.confirmed_by.is_some()
+    }
+}
+
 impl Arrival {
     /// The place of one such request, which has since seen version `saw` and written nothing.
     pub fn ticket(self, saw: u64) -> Ticket {
@@ -185,6 +195,17 @@ impl Gate {
         (self.published, self.confirmed)
     }
 
+    /// The newest version whose anchor has been sent, and has not lost its slot.
+    pub fn sent(&self) -> u64 {
+        self.sent
+    }
+
+    /// Whether the request only read, and saw a write whose anchor has not been sent. Once the gate has closed, that write
+    /// is undone.
+    pub fn saw_unsent_write(&self, ticket: Ticket) -> bool {
+        ticket.is_read() && self.sent < ticket.version
+    }
+
     pub fn outcome(&self, ticket: Ticket) -> Outcome {
         let unconfirmed = ticket.confirmed_by.filter(|&operation| self.confirmed < operation);
         let waiting = match unconfirmed {
@@ -192,7 +213,7 @@ impl Gate {
             Some(operation) => Outcome::AwaitConfirmation(operation),
             None => return Outcome::Open(Published(())),
         };
-        let is_write = ticket.confirmed_by.is_none();
+        let is_write = !ticket.is_read();
         match self.phase {
             Phase::Live => waiting,
             _ if self.sent < ticket.version => Outcome::NotApplied,

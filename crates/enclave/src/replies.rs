@@ -27,6 +27,7 @@ pub(crate) struct State {
     pub admission: Admission,
     /// Why the gate closed. The first cause stands.
     cause: Option<Error>,
+    for_sending: BTreeMap<u64, Vec<Waker>>,
     for_version: BTreeMap<u64, Vec<Waker>>,
     for_confirmation: BTreeMap<Operation, Vec<Waker>>,
     /// The ledger's time was no later than this when the newest operation that has confirmed the generation was sent.
@@ -53,6 +54,7 @@ impl Replies {
             gate: Gate::new(version),
             admission: Admission::default(),
             cause: None,
+            for_sending: BTreeMap::new(),
             for_version: BTreeMap::new(),
             for_confirmation: BTreeMap::new(),
             latest: LedgerTime::MAX,
@@ -98,6 +100,7 @@ impl Replies {
             }
             let (version, operation) = state.gate.progress();
             let live = state.gate.is_live();
+            take_until(&mut state.for_sending, live.then_some(state.gate.sent()), &mut woken);
             take_until(&mut state.for_version, live.then_some(version), &mut woken);
             take_until(&mut state.for_confirmation, live.then_some(operation), &mut woken);
         }
@@ -128,11 +131,24 @@ impl Replies {
             Outcome::AwaitVersion(version) => state.for_version.entry(version).or_default(),
             Outcome::AwaitConfirmation(operation) => state.for_confirmation.entry(operation).or_default(),
         };
-        if !wakers.last().is_some_and(|last| last.will_wake(waker)) {
-            wakers.push(waker.clone());
-        }
-        Poll::Pending
+        enlist(wakers, waker)
     }
+
+    fn poll_undone(&self, ticket: Ticket, waker: &Waker) -> Poll<bool> {
+        let mut state = self.lock();
+        let is_unsent = state.gate.saw_unsent_write(ticket);
+        if is_unsent && state.gate.is_live() {
+            return enlist(state.for_sending.entry(ticket.version()).or_default(), waker);
+        }
+        Poll::Ready(is_unsent)
+    }
+}
+
+fn enlist<T>(wakers: &mut Vec<Waker>, waker: &Waker) -> Poll<T> {
+    if !wakers.last().is_some_and(|last| last.will_wake(waker)) {
+        wakers.push(waker.clone());
+    }
+    Poll::Pending
 }
 
 /// Takes the wakers up to and including `last`, or all of them.
@@ -187,6 +203,21 @@ impl<T> Pending<T> {
                 Poll::Ready(self.release(cleared).map(|reply| (reply, now)))
             }
         }
+    }
+
+    /// Whether this is a read that saw a write which has been given up. The reply is then an error, and the same read can be
+    /// submitted again. It waits only until what the read saw is durable, and not for the ledger.
+    pub fn saw_undone_write(&self) -> impl Future<Output = bool> + Send + use<T> {
+        let place = match &self.0 {
+            Some(Held::AtGate { replies, ticket, .. }) if ticket.is_read() => {
+                Some((replies.clone(), *ticket))
+            }
+            _ => None,
+        };
+        poll_fn(move |context| match &place {
+            Some((replies, ticket)) => replies.poll_undone(*ticket, context.waker()),
+            None => Poll::Ready(false),
+        })
     }
 
     /// The transaction was turned away, and has had no effect.

@@ -127,7 +127,14 @@ impl Session {
         T: Send + 'static,
         F: Fn(&mut Txn) -> Result<T, RegionError> + Send + Sync + 'static,
     {
-        self.submit(body).await.await
+        let body = Arc::new(body);
+        loop {
+            let body = body.clone();
+            let pending = self.submit(move |txn| body(txn)).await;
+            if !pending.saw_undone_write().await {
+                return pending.await;
+            }
+        }
     }
 
     /// The first half of [`transact`](Self::transact), for pipelining. When it returns, the transaction has
@@ -158,7 +165,7 @@ impl Session {
             txn.see_everything();
             Ok(())
         };
-        self.transact(barrier).await
+        self.submit(barrier).await.await
     }
 
     /// [`confirm`](Self::confirm), but it waits for no write.

@@ -119,6 +119,18 @@ impl Tenant {
         }
     }
 
+    /// Turns down the writes that are waiting for a mirror, if there are any. That ends the generation.
+    pub fn give_up_on_mirrors(&self) {
+        let Phase::Serving(serving) = self.0.phase.borrow().clone() else { return };
+        let durable = serving.shipper.durable().number();
+        let state = serving.replies.lock();
+        let is_stuck = state.admission.oldest_pending().is_some() && state.gate.progress().0 >= durable;
+        drop(state);
+        if is_stuck {
+            serving.fail(Error::try_again("too few copies: no mirror is answering"));
+        }
+    }
+
     /// Stops the tenant's own upkeep until its next write, or for a day, so that its chain's head stays where it is. It
     /// returns once what was under way has been anchored.
     pub async fn keep_still(&self) -> Result<(), Error> {

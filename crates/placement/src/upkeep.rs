@@ -34,6 +34,8 @@ const URGENT_REBUILD_AFTER: Duration = Duration::from_secs(4);
 /// The same, when it is not even heard, and no other is fit. Mirrors that are only cut off from the owner take over sooner than this,
 /// which needs no copying.
 const LOST_MIRRORS: Duration = Duration::from_millis(1500);
+/// Writes that have been taken wait for this long for some other holder to be heard again.
+const UNHEARD_HOLDERS: Duration = Duration::from_secs(1);
 /// How long a host must have been well before it is given tenants that could stay where they are.
 pub(crate) const SETTLED: Duration = Duration::from_secs(10);
 /// A change that fails may have paused the tenant, so the next try waits.
@@ -153,6 +155,10 @@ impl Placer {
                     } else {
                         absences.remove(&key(holder));
                     }
+                }
+                let is_unheard = |holder| self.missed_for(holder) >= Some(UNHEARD_HOLDERS);
+                if !descriptor.mirrors.is_empty() && descriptor.holders().skip(1).all(is_unheard) {
+                    self.enclave.known(&descriptor.name).inspect(|tenant| tenant.give_up_on_mirrors());
                 }
                 let needs = needs(&Outlook {
                     descriptor,

@@ -187,6 +187,11 @@ impl Batch {
         if pending.is_failed() && has_ended(session) {
             return Err(TenantLeft);
         }
+        // Until a later command has run, reads can be run again in their place. Their watches would not last.
+        let is_watching = commands().any(|it| matches!(it, Command::Exec(watches, _) if !watches.is_empty()));
+        if !is_watching && channel.in_time(pending.saw_undone_write()).await == Ok(true) {
+            return Ok(());
+        }
         let progress = self.job.progress.lock().1.take().filter(|_| !pending.is_failed());
         match progress {
             Some(Progress::Ran { commands, reply_bytes, agenda, charge: replies_charge }) => {

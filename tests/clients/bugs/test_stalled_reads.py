@@ -2,6 +2,8 @@
 
 import random
 import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from bucket import Bucket
@@ -60,6 +62,41 @@ def test_no_read_waits_for_a_write_that_it_does_not_see_or_goes_past_one(labs: L
     assert counts == sorted(counts)
 
 
+@pytest.mark.bug("B73")
+@pytest.mark.parametrize("is_killed", [True, False])
+def test_a_write_that_no_mirror_takes_is_given_up_and_reads_of_its_keys_are_answered(
+    labs: Labs, is_killed: bool
+) -> None:
+    lab = labs.start()
+    tenant = lab.tenants[0]
+    bucket, mirrors = Bucket(lab, tenant, timeout=30), lab.others(tenant)
+    bucket.insist("object", b"old")
+    lab.insist(tenant, "SET", "key", "old")
+    lab.settle()
+    writer, reader = lab.connect(tenant), lab.connect(tenant)
+    lab.pause(*mirrors)
+    eventually("they have stopped", lambda: all(lab.process_status(it)["State"][0] == "T" for it in mirrors))
+    with ThreadPoolExecutor() as pool:
+        writes = [pool.submit(writer, "SET", "key", "new"), pool.submit(bucket.call, "DELETE", "object")]
+        if is_killed:
+            lab.kill(*mirrors)
+
+        def read_meanwhile(read: Callable[[], object]) -> set[str]:
+            answers = {repr(read())}
+            while not all(write.done() for write in writes):
+                answers.add(repr(read()))
+            return answers
+
+        objects = pool.submit(read_meanwhile, lambda: tuple(bucket.call("GET", "object")))
+        records = read_meanwhile(lambda: reader.many([("GET", "key"), ("KEYS", "*"), ("DBSIZE",)]))
+    assert (records, objects.result()) == ({repr([b"old", [b"key"], 1])}, {repr((200, b"old"))})
+    # A write that waits for 4 s is told that it is late instead. On a busy machine, a pause can take that long to be noticed.
+    answer = writes[0].result()
+    assert isinstance(answer, Error) and (answer.startswith("TRYAGAIN too few copies") or not is_killed), (
+        answer
+    )
+
+
 @pytest.mark.bug("B136")
 def test_a_second_lost_mirror_is_replaced_without_waiting_out_a_write(labs: Labs) -> None:
     lab = labs.start(hosts=6)
@@ -96,6 +133,20 @@ def test_a_key_that_expires_with_no_mirror_fails_no_read(labs: Labs) -> None:
     time.sleep(12)
     assert not any(errors := [probe.seen().errors for probe in reads]), errors
     assert [lab.ask(tenant, *command) for command in commands] == [None, [b"v", None], [b"plain"], 1]
+
+
+@pytest.mark.bug("B75", open=True)
+def test_a_key_whose_deadline_could_not_be_stored_is_read_at_once_after_its_end(labs: Labs) -> None:
+    lab = labs.start()
+    tenant = lab.tenants[0]
+    mirrors, client = lab.others(tenant), lab.connect(tenant)
+    lab.settle()
+    assert client("SET", "session", "v", "PX", 2000) == "OK"
+    lab.kill(*mirrors)
+    time.sleep(2.2)
+    asked = time.monotonic()
+    # Stock clients give up after 5 s.
+    assert client("GET", "session") is None and time.monotonic() - asked < 5
 
 
 @pytest.mark.bug("B75")

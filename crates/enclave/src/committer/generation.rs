@@ -226,9 +226,7 @@ impl Generation {
                 Some(deadline) => io.ledger.append_by(*group, record, deadline, signal.id()),
                 None => io.ledger.append(*group, record, signal.id()),
             }
-            if planted::is_on(Bug::AckBeforePublication) {
-                replies.advance(|_| ());
-            }
+            replies.advance(|_| ());
         }
         if check {
             io.ledger.confirm(*group, *tenant, *generation, signal.id());

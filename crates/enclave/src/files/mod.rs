@@ -143,12 +143,20 @@ impl Files {
         T: Send + 'static,
         F: Fn(&mut FileTxn) -> Result<T, FileError> + Send + Sync + 'static,
     {
-        self.session.outdate_earlier_owners().await?;
         let ledger = &self.session.tenant().0.env.ledger;
         let heard = Some(ledger.heard_time(ledger.group_of(self.session.name())).clone());
         let clock = Clock { heard, reached: reached.since_epoch() };
         let work = move |txn: &mut FileTxn| Ok((work(txn)?, txn.newest_date, txn.leaves_garbage));
-        let pending = self.session.submit(move |txn| FileTxn::run_by(txn, clock.clone(), &work)).await;
+        let body =
+            std::sync::Arc::new(move |txn: &mut crate::Txn| FileTxn::run_by(txn, clock.clone(), &work));
+        let pending = loop {
+            self.session.outdate_earlier_owners().await?;
+            let body = body.clone();
+            let pending = self.session.submit(move |txn| body(txn)).await;
+            if !pending.saw_undone_write().await {
+                break pending;
+            }
+        };
         let (outcome, now) = pending.timed().await?;
         let (value, newest_date, leaves_garbage) = outcome?;
         // It goes on if the caller leaves. A failure does not undo the transaction, so it is not reported.
