@@ -91,6 +91,23 @@ def test_a_tenant_that_only_uploads_leaves_a_disk_whose_syncs_fail(labs: Labs) -
     assert within(60, is_stored_elsewhere, pause=1), bucket.put("last", body)
 
 
+@pytest.mark.bug("B222")
+def test_a_tenant_that_is_fenced_as_its_disk_dies_still_fails_over(labs: Labs) -> None:
+    lab = labs.start(disks={"host-0": Disk("ext4", 100)})
+    # It is too long to stay in the host's buffer, from which a boot could still read it.
+    tenant, value = lab.tenants[0], os.urandom(MIB)
+    lab.insist(tenant, "SET", "key", value)
+    # A host reads all its heads again up to 12 s after its start, and then not for a minute.
+    time.sleep(13)
+    # So that the fence comes before any handover.
+    lab.kill(*(others := lab.others(tenant)))
+    lab.disks["host-0"].cut_power()
+    lab.operate("tenant", "set-quota", tenant.name, "32MiB")
+    lab.start(*others)
+    assert lab.insist(via(tenant, others[0]), "GET", "key") == value
+    assert lab.insist(via(tenant, others[0]), "SET", "key", "new") == "OK"
+
+
 @pytest.mark.bug("B64")
 def test_a_spare_with_a_dead_disk_does_not_boot_healthy_tenants_again_and_again(labs: Labs) -> None:
     lab = labs.start(hosts=4, tenants=3, disks={"host-3": Disk("ext4", 400)})

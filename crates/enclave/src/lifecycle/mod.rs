@@ -216,6 +216,8 @@ impl Lifecycle {
         if head.is_deleted() || !self.is_mine(&head) {
             return self.stand_down(&head);
         }
+        // If the boot fails, this is the generation that is offered to a mirror.
+        self.env.mirrors.hold(&head);
         self.announce_boot();
         let began = Instant::now();
         let descriptor = Descriptor { owner: self.env.me.clone(), ..head.descriptor().clone() };
