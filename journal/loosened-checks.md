@@ -9,8 +9,8 @@
 | Placement's stories | Each is played with zones and without. Those that name a cell's members keep to zones, since cells with none are not of neighbours |
 | The alerts | Cleaning is tested under overwrites, with slow reads and with hung ones. CI runs three of the long stories, and the rest still need `ALL_ALERTS` |
 
-The old test of hung reads cannot come back as it was. Its `DEL` needs a read, and is now answered `TRYAGAIN` or `UNKNOWN` after 4 s. The tenant then stops being served, which pages, and the test expects that.
-So nothing shows `CleaningBehind` under hung reads.
+The old test of hung reads is back as `test_cleaning_whose_reads_hang`, with its workload and its alert. Only the reads of values hang in it. If all reads do, its `DEL` fails after 4 s,
+and no commit gets through, since each reads the header of the host's log. The tenant then stops being served, which pages, and another test expects that.
 
 Reviewing models found the first version of `causes.py` too loose. Now an upload may fail only with an answer, and only while its tenant changes hosts. A time-out may outlast the 20 s only at the
 node that is down. A run of planned moves alone is judged too.

@@ -22,7 +22,8 @@ What cleaning frees goes straight back into the ballast, and a chore ends early 
 
 `test_deletes_work_while_another_program_keeps_filling_the_disk`, `test_full_disks_at_random.py`, and
 `a_disk_that_is_filled_during_its_first_burst_still_takes_a_commit` in `crates/store/tests/failures.rs`.
-`test_a_program_ends_though_another_has_taken_the_room_of_its_writes` is expected to fail.
+`test_a_program_ends_though_another_has_taken_the_room_of_its_writes` is expected to fail, and so is
+`test_deletes_work_beside_a_program_that_takes_each_block_as_it_is_freed`. In one run of that, deletes stopped after 1,425 of 3,000.
 
 ## Cost
 
@@ -32,6 +33,8 @@ A burst of writes now and then waits for the ballast to grow.
 
 Freeing blocks and taking them again is still a race, which a program that never pauses can win. No call moves blocks from one file to another. Renaming a prepared file
 into a segment's place would cover only new segments, and a dead segment cannot become a prepared file without freeing its blocks.
+So against a program that takes whatever is freed, any ballast only buys a fixed number of deletes. To do better a host would have to write new segments over dead ones, and
+[R11 and R18](../../docs/architecture.md#the-rules) rest on a file's never being used again.
 
 A volume's program still waits if its writes were accepted before another program took their room. Room for that would have to be allocated, and not only booked.
 

@@ -44,6 +44,7 @@ ssize_t pwrite64(int file, const void *from, size_t count, off64_t offset) {
 
 ssize_t pread64(int file, void *into, size_t count, off64_t offset) {
     while (has("hangs-on-reads") || is_in_hung_folder(file)) usleep(10000);
+    while (has("hangs-on-long-reads") && count >= 128 << 10) usleep(10000);
     if (has("reads-slowly")) usleep(1000000);
     return has("fails-reads") ? failure() : REAL(pread64)(file, into, count, offset);
 }

@@ -345,6 +345,19 @@ def test_cleaning_that_cannot_read(tmp_path: Path, fault: str, alert: str) -> No
 
 
 @long
+def test_cleaning_whose_reads_hang(tmp_path: Path) -> None:
+    """With the same margin. Only reads of values hang: a delete reads the tree, and a commit the log."""
+    rules = RULES.replace("live_bytes + 2^30", "live_bytes + 2^20")
+    with Watched(tmp_path, "--hosts", "1", "--tenants", "1", rules=rules) as it:
+        client = it.fleet.redis(it.fleet.tenants[0])
+        for number in range(1200):
+            client.set(f"{number:04}", os.urandom(256 << 10))
+        with it.disks_that("hangs-on-long-reads", *it.hosts):
+            client.delete(*[f"{number:04}" for number in range(1200) if number % 10])
+            it.fires("CleaningBehind")
+
+
+@long
 def test_a_disk_that_fills(tmp_path: Path) -> None:
     with Watched(tmp_path, "--tenants", "1") as it:
         assert not it.firing() & FORECASTS

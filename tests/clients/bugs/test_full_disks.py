@@ -2,6 +2,7 @@
 
 import itertools
 import os
+import sys
 import time
 from contextlib import suppress
 
@@ -77,6 +78,25 @@ def test_deletes_work_while_another_program_keeps_filling_the_disk(labs: Labs) -
     eventually("the disk is full", lambda: lab.disks["host-0"].free() < MIB)
     for number in range(0, 3000, 2):
         lab.insist(tenant, "DEL", f"k{number}")
+
+
+@pytest.mark.bug("B78", open=True)
+def test_deletes_work_beside_a_program_that_takes_each_block_as_it_is_freed(labs: Labs) -> None:
+    source = """
+import contextlib, os, sys
+filler = os.open(sys.argv[1], os.O_CREAT | os.O_WRONLY | os.O_APPEND)
+while True:
+    with contextlib.suppress(OSError):
+        os.write(filler, bytes(1 << 18))
+"""
+    lab = labs.start(hosts=1, disks={"host-0": Disk("tmpfs", 100)})
+    tenant = lab.tenants[0]
+    for first in range(0, 3000, 20):
+        lab.insist(tenant, *mset(range(first, first + 20)))
+    lab.spawn(sys.executable, "-c", source, lab.disk("host-0") / "filler")
+    eventually("the disk is full", lambda: lab.disks["host-0"].free() < MIB)
+    for number in range(3000):
+        assert within(15, lambda: lab.ask(tenant, "DEL", f"k{number}") in (0, 1)), number  # noqa: B023
 
 
 @pytest.mark.bug("B119")
