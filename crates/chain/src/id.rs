@@ -118,6 +118,30 @@ pub struct SegmentId {
     pub random: [u8; 16],
 }
 
+impl SegmentId {
+    /// How the random part begins in the segments that a restore makes, and in no other.
+    const RESTORE_MARK: [u8; 4] = *b"rstr";
+
+    pub fn new(generation: u64, mut random: [u8; 16], is_of_restore: bool) -> Self {
+        if is_of_restore {
+            random[..4].copy_from_slice(&Self::RESTORE_MARK);
+        } else if random.starts_with(&Self::RESTORE_MARK) {
+            random[0] ^= 1;
+        }
+        Self { generation, random }
+    }
+
+    /// Whether it was made ahead of its generation's fence, and so perhaps for a fence that never landed.
+    pub fn is_of_restore(&self) -> bool {
+        self.random.starts_with(&Self::RESTORE_MARK)
+    }
+
+    /// Whether it was there before a generation with this number began, which then cannot have made it.
+    pub fn precedes(&self, generation: u64) -> bool {
+        self.generation < generation || self.generation == generation && self.is_of_restore()
+    }
+}
+
 impl fmt::Display for SegmentId {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         write!(f, "{}-{}", self.generation, hex::encode(self.random))
@@ -126,7 +150,7 @@ impl fmt::Display for SegmentId {
 
 impl fmt::Debug for SegmentId {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        write!(f, "{}-{}", self.generation, hex::encode(&self.random[..4]))
+        write!(f, "{}-{}", self.generation, hex::encode(&self.random[12..]))
     }
 }
 

@@ -3,8 +3,7 @@
 use std::sync::Arc;
 
 use keelbox_chain::{Head, TenantName};
-use keelbox_region::{Mismatch, ScrubCursor};
-use parking_lot::Mutex;
+use keelbox_region::Mismatch;
 use tokio::{
     sync::{Notify, Semaphore, watch},
     time::Instant,
@@ -24,8 +23,6 @@ pub(crate) struct Entry {
     pub sessions: Arc<Semaphore>,
     pub disk_jobs: Arc<Semaphore>,
     pub stall: Stall,
-    /// A pass of the scrub can take longer than a generation.
-    pub scrubbed_to: Mutex<ScrubCursor>,
 }
 
 #[derive(Clone)]

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use keelbox_region::Error as RegionError;
+use keelbox_store::{ScrubCursor, ScrubPace};
 use tokio::time::{Instant, sleep};
 
 use crate::{Error, chores::contained, phase::Entry, serving::Serving};
@@ -30,26 +31,15 @@ async fn check_presence(serving: &Arc<Serving>) {
 
 async fn scrub(entry: &Entry, serving: &Arc<Serving>) {
     let env = &serving.env;
-    let (period, mut cursor) = (env.limits.scrub_period, entry.scrubbed_to.lock().clone());
-    let longest_gap = env.limits.presence_interval;
-    sleep(env.machine.jitter(longest_gap * 2)).await;
-    let mut pass_began = Instant::now();
+    let (period, longest_gap) = (env.limits.scrub_period, env.limits.presence_interval);
+    let is_under_way = serving.folder.scrubbed_to() != ScrubCursor::default();
+    sleep(env.machine.jitter(if is_under_way { longest_gap / 10 } else { longest_gap * 2 })).await;
+    let mut pace = ScrubPace::new(&serving.folder, longest_gap);
     loop {
         let (region, began) = (serving.region.clone(), Instant::now());
-        let scrubbed;
-        (scrubbed, cursor) =
-            env.machine.blocking(move || (contained(|| region.scrub(&mut cursor, STEP_BYTES)), cursor)).await;
-        *entry.scrubbed_to.lock() = cursor.clone();
-        let gap = match scrubbed {
-            Ok(scrubbed) if scrubbed.done => {
-                sleep(period.saturating_sub(pass_began.elapsed())).await;
-                pass_began = Instant::now();
-                continue;
-            }
-            Ok(scrubbed) => {
-                let share = scrubbed.bytes as f64 / serving.region.stats().disk_bytes.max(1) as f64;
-                period.mul_f64(share.min(1.0)).min(longest_gap)
-            }
+        let step = move || region.folder().scrub_on(|cursor| contained(|| region.scrub(cursor, STEP_BYTES)));
+        let gap = match env.machine.blocking(step).await {
+            Ok(scrubbed) => pace.gap(began, scrubbed, serving.region.stats().disk_bytes, period),
             Err(error @ RegionError::Mismatch(_)) => match Box::pin(serving.recover(error)).await {
                 Ok(()) => longest_gap / 100,
                 Err(_) => longest_gap,

@@ -37,7 +37,6 @@ impl Tenant {
                 sessions: Arc::new(Semaphore::new(env.limits.sessions_per_tenant)),
                 disk_jobs: Arc::new(Semaphore::new(env.limits.disk_jobs_per_tenant)),
                 stall: Default::default(),
-                scrubbed_to: Default::default(),
             }),
             orders,
         );

@@ -14,7 +14,7 @@ use crate::{
 const PUT_DEADLINE: Duration = Duration::from_secs(10);
 const SEGMENTS_AT_ONCE: usize = 4;
 
-/// A host that cannot be reached keeps them until the tenant has booted twice.
+/// A host that cannot be reached finds them among its leftovers.
 pub(crate) async fn unseed(host: &Host, on: &HostName, head: &Head, needs: &[Extent]) {
     let segments = needs.iter().map(|extent| extent.segment).collect();
     host.directory.call(on, Request::Unseed { head: head.clone(), segments }, PUT_DEADLINE).await;

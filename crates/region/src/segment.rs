@@ -56,11 +56,6 @@ pub struct Segment {
 }
 
 impl Segment {
-    pub fn fresh(folder: &Folder, number: u32, generation: u64) -> Arc<Self> {
-        let id = SegmentId { generation, random: folder.store().machine.random() };
-        Self::new(folder, number, Extent { segment: id, len: 0 }, 0)
-    }
-
     /// A segment of which `extent` is durable. Only an empty one may be appended to.
     pub fn new(folder: &Folder, number: u32, extent: Extent, trailing_bytes: u64) -> Arc<Self> {
         Arc::new(Self {

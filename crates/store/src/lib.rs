@@ -9,6 +9,7 @@
 //! and belong in `Machine::blocking`.
 
 mod blocks;
+mod bookmarks;
 mod checkup;
 mod config;
 mod error;
@@ -25,7 +26,7 @@ pub use blocks::{bad_block_reads, read_exact};
 pub use checkup::Ailments;
 pub use config::{Config, MAX_BODY_BYTES, MAX_CHUNK_BYTES};
 pub use error::{Error, Mismatch, MismatchKind, Want};
-pub use folder::{Buffered, Chunk, Faults, Folder, ScrubCursor, Scrubbed, SetAside};
+pub use folder::{Buffered, Chunk, Faults, Folder, ScrubCursor, ScrubPace, Scrubbed, SetAside};
 pub use headroom::{Booking, Bookings, Headroom, Promised, Room};
 pub use keelbox_chain::Extent;
 pub use log::{Lag, Log, LogStats};

@@ -18,6 +18,7 @@ use tokio::sync::watch;
 
 use crate::{
     Ailments, Config, Error, Folder, Headroom,
+    bookmarks::Bookmarks,
     folder::{self, names},
 };
 
@@ -30,6 +31,7 @@ pub(crate) struct Shared {
     pub machine: Machine,
     pub gauge: Arc<Gauge>,
     pub ailments: watch::Sender<Ailments>,
+    pub bookmarks: Bookmarks,
     pub config: Config,
     pub tenants_dir: PathBuf,
     pub headroom: Arc<Headroom>,
@@ -50,6 +52,7 @@ impl Store {
         let machine = Machine { disk: gauge.watch(machine.disk), ..machine };
         Self(Arc::new(Shared {
             gauge,
+            bookmarks: Bookmarks::default(),
             ailments: watch::Sender::default(),
             tenants_dir: disk.join("tenants"),
             headroom: Arc::new(Headroom::new(machine.disk.clone(), disk, &config)),

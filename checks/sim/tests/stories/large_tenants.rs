@@ -1,7 +1,6 @@
 //! Tenants that are large for their nodes or their disks.
 
 use bytes::Bytes;
-use keelbox_chain::FenceKind;
 use keelbox_enclave::{Error, Space};
 use keelbox_history::Key;
 use keelbox_sim::{Fleet, Request, Shape, inject_faults, world::Site};
@@ -37,46 +36,6 @@ fn a_tenant_with_several_sorted_runs_comes_through_random_faults() {
         let run = fleet.finish();
         assert!(run.report.passed(), "seed {seed}: {}", run.report);
     }
-}
-
-#[test]
-fn the_scrub_gets_to_the_end_of_a_tenant_that_boots_more_often_than_a_pass_takes() {
-    let mut shape = Shape { tenants: 0, copies: 3, region: Default::default(), ..Shape::default() };
-    shape.limits.scrub_period = std::time::Duration::from_secs(60);
-    let mut fleet = Fleet::start(0, shape);
-    let (host, name): (_, keelbox_chain::TenantName) = (fleet.hosts[0], "large".parse().unwrap());
-    let (created, on) = (name.clone(), fleet.host_name(host));
-    let created = fleet.administer(async move |admin| admin.create(&created, 1 << 30, Some(&on)).await);
-    fleet.wait(created).unwrap().unwrap();
-    let boot = |fleet: &mut Fleet, values: u64| {
-        let name = name.clone();
-        let booted = fleet.in_enclave(host, async move |enclave| {
-            let generation = enclave.amend(&name, FenceKind::Boot, |_, _| Ok(())).await?.generation().number;
-            for number in 0..values {
-                let key = format!("{generation}/{number}");
-                let put = move |txn: &mut keelbox_enclave::Txn| {
-                    txn.put(Space::Records, key.as_bytes(), vec![7; 1 << 20].into())
-                };
-                enclave.tenant(&name).await?.session().await?.transact(put).await?;
-            }
-            Ok::<_, Error>(())
-        });
-        assert_eq!(fleet.wait(booted), Some(Some(Ok(()))));
-    };
-    boot(&mut fleet, 12);
-    fleet.run_for(20_000);
-    let disk = fleet.world.disk(host).clone();
-    let files = disk.snapshot().0.into_iter().filter_map(|(path, bytes)| Some((path, bytes?)));
-    let mut large = files.filter(|(path, bytes)| path.starts_with("/disk/tenants") && bytes.len() > 1 << 20);
-    let (last, good) = large.next_back().unwrap();
-    boot(&mut fleet, 0);
-    disk.tamper(&last, |bytes| bytes[good.len() - (1 << 19)] ^= 1).unwrap();
-    let is_healed = (0..20).any(|_| {
-        fleet.run_for(3500);
-        boot(&mut fleet, 0);
-        disk.snapshot().0[&last].as_ref() == Some(&good)
-    });
-    assert!(is_healed);
 }
 
 #[test]

@@ -18,6 +18,7 @@ mod restores;
 mod rewinds_at_random;
 mod rewound_ledger;
 mod runbook;
+mod scrub;
 
 use keelbox_enclave::Error;
 use keelbox_sim::{Fleet, Request, Shape, world::Site};

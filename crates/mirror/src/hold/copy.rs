@@ -51,7 +51,7 @@ struct State {
     /// The bytes that have been put or found for the claim. They are durable, here or in the log, by the
     /// time that it is told.
     promised: Ranges,
-    /// Segments of earlier generations that this one does not need.
+    /// Segments from before this generation that it does not need.
     strays: BTreeSet<SegmentId>,
     jobs: VecDeque<Job>,
     working: bool,
@@ -159,6 +159,19 @@ impl Copy {
         }
     }
 
+    /// Those of the segments that a restore has made, whose fence this host has not seen.
+    pub(super) fn unfenced(&self, segments: impl IntoIterator<Item = SegmentId>) -> BTreeSet<SegmentId> {
+        let generation = self.state.lock().head.generation().number;
+        segments.into_iter().filter(|it| it.is_of_restore() && it.generation > generation).collect()
+    }
+
+    /// Has the leftovers looked at if any of these is [unfenced](Self::unfenced).
+    pub(super) fn note_restores(&self, segments: impl IntoIterator<Item = SegmentId>) {
+        if !self.unfenced(segments).is_empty() {
+            self.host.suspect(&self.name, self.tenant);
+        }
+    }
+
     pub(super) fn strays(&self) -> BTreeSet<SegmentId> {
         self.state.lock().strays.clone()
     }
@@ -179,6 +192,10 @@ impl Copy {
             Ok(())
         })
         .await
+    }
+
+    pub(super) async fn remove_in_turn(self: &Arc<Self>, segments: BTreeSet<SegmentId>) -> Result<(), Error> {
+        self.in_turn(move |copy| copy.unpromise(&segments, || copy.folder.remove_strays(&segments))).await
     }
 
     /// [`Folder::set_aside`], unless the copy is wanted again.
@@ -234,11 +251,16 @@ impl Copy {
         (state.wanted && unclaimed >= at_least).then(held)
     }
 
-    /// The head and what the folder should hold, while another host counts on this copy.
-    pub(super) fn promised(&self) -> Option<(Head, Vec<Extent>)> {
+    /// The head, while another host counts on this copy.
+    pub(super) fn claimed_head(&self) -> Option<Head> {
         let state = self.state.lock();
-        state.claim.as_ref()?;
-        Some((state.head.clone(), state.promised.prefixes()))
+        state.claim.as_ref().map(|_| state.head.clone())
+    }
+
+    /// What the folder should hold, while another host counts on this copy.
+    pub(super) fn promised(&self) -> Option<Vec<Extent>> {
+        let state = self.state.lock();
+        state.claim.as_ref().map(|_| state.promised.prefixes())
     }
 
     /// Gives the copy to the generation of `head`, unless a newer one is known.
@@ -328,6 +350,7 @@ impl Copy {
                 let (mut holdings, faults) = self.folder.compare()?;
                 // A replay can bring back the end of a released segment, which the owner must hear of to remove.
                 let mut headless = self.folder.segments()?;
+                self.note_restores(headless.iter().copied());
                 headless.retain(|&segment| !self.folder.holds(Extent { segment, len: 1 }));
                 holdings.extend(headless.into_iter().map(|segment| Extent { segment, len: 0 }));
                 holdings.retain(|extent| !strays.contains(&extent.segment));

@@ -1,4 +1,4 @@
-//! Leftovers: a copy that no head gives this host, and strays in a copy that it keeps. Nothing else removes either.
+//! Leftovers: a copy that no head gives this host, strays in a copy that it keeps, and what a restore has left.
 //!
 //! Each tenant with a leftover has one task, which looks for the [proof](super::proof) until it has it. Meanwhile the
 //! files stay as they are, and the host reports them with the reason.
@@ -10,7 +10,7 @@ use std::{
 };
 
 use futures::FutureExt;
-use keelbox_chain::{Head, TenantId, TenantName};
+use keelbox_chain::{Head, SegmentId, TenantId, TenantName};
 use keelbox_machine::planted::{self, Bug};
 use keelbox_seal::Label;
 use keelbox_store::{Error, Store};
@@ -58,6 +58,8 @@ pub enum Reason {
     FolderInUse,
     #[error("{0}")]
     Disk(String),
+    #[error("a restore has stored it, and has not ended")]
+    Restoring,
 }
 
 impl From<Error> for Reason {
@@ -80,6 +82,8 @@ struct Case {
     kept: Mutex<Option<Leftover>>,
     /// The generation in which the operator gave up whatever is ahead of the ledger.
     discarded_in: Mutex<Option<u64>>,
+    /// Segments of restores, and a head without their fences that was read after they had been seen.
+    restoring: Mutex<Option<(BTreeSet<SegmentId>, Head)>>,
 }
 
 impl Leftovers {
@@ -175,12 +179,49 @@ impl Leftovers {
 
     /// The size of the tenant's leftover, if it has one.
     async fn bytes(&self, name: &TenantName, tenant: TenantId) -> Result<Option<u64>, Error> {
-        let strays = self.wanted(tenant).map(|copy| copy.strays());
+        let strays = match self.wanted(tenant) {
+            Some(copy) => Some(&copy.strays() | &self.unfenced(&copy).await?),
+            None => None,
+        };
         if strays.as_ref().is_some_and(|strays| strays.is_empty()) {
             return Ok(None);
         }
         let (store, name) = (self.host.log.store().clone(), name.clone());
         self.host.machine.blocking(move || store.bytes_of(&name, tenant, strays.as_ref())).await
+    }
+
+    async fn unfenced(&self, copy: &Copy) -> Result<BTreeSet<SegmentId>, Error> {
+        let folder = copy.folder.clone();
+        Ok(copy.unfenced(self.host.machine.blocking(move || folder.segments()).await?))
+    }
+
+    /// Removes the segments of restores that can no longer take effect, and says whether others are left. A restore's fence
+    /// can only follow the head that it began from, so any anchor that comes after its segments ends it.
+    async fn clear_restores(
+        self: &Arc<Self>,
+        copy: &Arc<Copy>,
+        head: &Head,
+        case: &Case,
+    ) -> Result<bool, Reason> {
+        let earlier = case.restoring.lock().clone();
+        if let Some((segments, then)) = earlier
+            && head.generation() == then.generation()
+            && head.slot() > then.slot()
+        {
+            if self.last_spared(head).await > head.generation().number {
+                return Err(Reason::LostHead);
+            }
+            copy.remove_in_turn(segments).await?;
+        }
+        let mut segments = self.unfenced(copy).await?;
+        if segments.is_empty() {
+            *case.restoring.lock() = None;
+            return Ok(false);
+        }
+        let now = self.read_head(&copy.name, copy.tenant).await?;
+        segments.retain(|segment| segment.generation > now.generation().number);
+        *case.restoring.lock() = Some((segments, now));
+        Ok(true)
     }
 
     /// Removes what there is proof for, and says why the rest stays.
@@ -205,13 +246,18 @@ impl Leftovers {
             },
         };
         let copy = self.holder.learn_quietly(&head).ok_or(Reason::LostHead)?;
+        let is_restoring = !head.is_deleted() && self.clear_restores(&copy, &head, case).await?;
         if !self.host.keeps(&head) {
             return self.remove_copy(&copy, &head, case).await;
         }
         let spared = self.last_spared(&head).await;
         copy.remove_strays(head.generation(), spared).await?;
         let is_clear = copy.is_wanted() && copy.strays().iter().all(|stray| stray.generation > spared);
-        if is_clear { Ok(()) } else { Err(Reason::LostHead) }
+        match (is_clear, is_restoring) {
+            (false, _) => Err(Reason::LostHead),
+            (true, true) => Err(Reason::Restoring),
+            (true, false) => Ok(()),
+        }
     }
 
     async fn remove_copy(self: &Arc<Self>, copy: &Arc<Copy>, head: &Head, case: &Case) -> Result<(), Reason> {
@@ -291,8 +337,10 @@ impl Leftovers {
         for name in store.tenants()? {
             for tenant in store.ids(&name)? {
                 copies.insert(tenant);
-                if is_due && self.wanted(tenant).is_none() {
-                    self.host.suspect(&name, tenant);
+                match self.wanted(tenant) {
+                    _ if !is_due => {}
+                    Some(copy) => copy.note_restores(copy.folder.segments()?),
+                    None => self.host.suspect(&name, tenant),
                 }
             }
         }

@@ -4,9 +4,10 @@
 //! byte notices the rest within the hour. Either ends the owner's claim, so the copy stops counting until it
 //! has been compared again.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
-use keelbox_store::{Error, ScrubCursor};
+use keelbox_chain::TenantId;
+use keelbox_store::{Error, ScrubPace, Scrubbed};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{Holder, copy::Copy};
@@ -23,6 +24,17 @@ const LOWEST_BYTES_PER_SECOND: u64 = 1 << 20;
 const STEP_BYTES: u64 = 256 << 10;
 /// What opening a folder costs, so that a pass over many small ones is paced too.
 const FOLDER_COST_BYTES: u64 = 64 << 10;
+/// As an owner's, for each MiB.
+const LONGEST_GAP: Duration = Duration::from_secs(10);
+/// How often the scrub looks which copies there are, and how large.
+const REVIEW_EVERY: Duration = Duration::from_secs(4);
+
+/// A copy's place in the scrub.
+struct Turn {
+    copy: Arc<Copy>,
+    bytes: u64,
+    pace: ScrubPace,
+}
 
 impl Holder {
     pub(super) async fn check_presence(self: Arc<Self>) {
@@ -54,55 +66,79 @@ impl Holder {
         }
     }
 
+    /// Takes one step at a time, of whichever copy's is due first.
     pub(super) async fn scrub(self: Arc<Self>, healer: Arc<Healer>) {
-        let mut next_pass = Instant::now() + self.host.machine.jitter(SCRUB_REST);
+        sleep(self.host.machine.jitter(SCRUB_REST)).await;
+        let mut turns = BTreeMap::new();
         loop {
-            sleep_until(next_pass).await;
-            next_pass = Instant::now() + SCRUB_REST;
-            let copies = self.kept();
-            let promised = copies.iter().filter_map(|copy| copy.promised());
-            let bytes: u64 = promised.flat_map(|(_, extents)| extents).map(|extent| extent.len).sum();
-            let costs = bytes + FOLDER_COST_BYTES * copies.len() as u64;
-            let bytes_per_second = (costs / SCRUB_PASS.as_secs()).max(LOWEST_BYTES_PER_SECOND);
-            for copy in copies {
-                self.scrub_one(&copy, &healer, bytes_per_second).await;
+            let (period, review_at) = (self.review(&mut turns), Instant::now() + REVIEW_EVERY);
+            while let Some(first) = turns.first_entry().filter(|first| first.key().0 < review_at)
+                && Instant::now() < review_at
+            {
+                let ((due, tenant), mut turn) = first.remove_entry();
+                if Instant::now() < due {
+                    sleep_until(due).await;
+                }
+                let mut ailments = self.host.log.store().ailments();
+                let step = tokio::select! {
+                    biased;
+                    _ = ailments.wait_for(|it| it.affect(&turn.copy.name)) => None,
+                    step = self.scrub_step(&turn.copy, &healer) => step,
+                };
+                if let Some(step) = step {
+                    let next = due + turn.pace.gap(due, step, turn.bytes, period);
+                    turns.insert((next, tenant), turn);
+                }
             }
+            sleep_until(review_at).await;
         }
     }
 
-    async fn scrub_one(&self, copy: &Copy, healer: &Healer, bytes_per_second: u64) {
-        let Some((head, extents)) = copy.promised() else { return };
-        // A folder that grows as fast as it is read must not keep the scrub to itself.
-        let mut allowance = 2 * extents.iter().map(|extent| extent.len).sum::<u64>() + STEP_BYTES;
-        let mut cursor = ScrubCursor::default();
-        while allowance > 0 {
-            let folder = copy.folder.clone();
-            let (step, mut ailments) =
-                (move || (folder.scrub(&mut cursor, STEP_BYTES), cursor), self.host.log.store().ailments());
-            let step = tokio::select! {
-                biased;
-                (step, reached) = self.host.machine.blocking(step) => { cursor = reached; step }
-                _ = ailments.wait_for(|it| it.affect(&copy.name)) => return,
-            };
-            let (bytes, done) = match step {
-                Ok(step) => (step.bytes, step.done),
-                Err(error) => {
-                    if let Error::Io(_) = error {
-                        *copy.unreadable_at.lock() = Some(cursor.clone());
-                    }
-                    copy.fault(&error);
-                    // Fetching the bad bytes alone spares the owner from sending the rest of their segment.
-                    let Error::Mismatch(mismatch) = &error else { return };
-                    let repaired = healer.repair(&head, &copy.folder, &mismatch.wants).await;
-                    tracing::warn!(tenant = %head.descriptor().name, %error, ?repaired, "the scrub found a bad copy");
-                    (0, repaired.is_err())
-                }
-            };
-            self.host.metrics.scrubbed_bytes.inc_by(bytes);
-            let cost = bytes.max(FOLDER_COST_BYTES);
-            allowance = if done { 0 } else { allowance.saturating_sub(cost) };
-            sleep(Duration::from_secs_f64(cost as f64 / bytes_per_second as f64)).await;
+    /// Gives a turn to each copy that another host counts on, and to no other. Returns how long their passes take.
+    fn review(&self, turns: &mut BTreeMap<(Instant, TenantId), Turn>) -> Duration {
+        let bytes_of = |copy: &Copy| Some(copy.promised()?.iter().map(|extent| extent.len).sum::<u64>());
+        let copies =
+            Vec::from_iter(self.kept().into_iter().filter_map(|copy| Some((bytes_of(&copy)?, copy))));
+        let time_for = |bytes: u64| Duration::from_secs_f64(bytes as f64 / LOWEST_BYTES_PER_SECOND as f64);
+        let opening = time_for(FOLDER_COST_BYTES * copies.len() as u64);
+        let reading = time_for(copies.iter().map(|(bytes, _)| bytes).sum());
+        let (period, now) = ((opening + reading).clamp(SCRUB_REST, SCRUB_PASS), Instant::now());
+        let mut earlier: BTreeMap<_, _> =
+            mem::take(turns).into_iter().map(|((due, tenant), turn)| (tenant, (due, turn.pace))).collect();
+        for (bytes, copy) in copies {
+            let (due, pace) = earlier.remove(&copy.tenant).unwrap_or_else(|| {
+                let wait =
+                    self.host.machine.jitter(opening.min(period)).saturating_sub(opening.min(period) / 2);
+                (now + wait, ScrubPace::new(&copy.folder, LONGEST_GAP))
+            });
+            // Time that has been lost is not made up in a burst.
+            let due = due.clamp(now.checked_sub(REVIEW_EVERY).unwrap_or(now), now + period);
+            turns.insert((due, copy.tenant), Turn { copy, bytes, pace });
         }
+        period
+    }
+
+    /// `None` if the copy no longer counts.
+    async fn scrub_step(&self, copy: &Copy, healer: &Healer) -> Option<Scrubbed> {
+        let (head, folder) = (copy.claimed_head()?, copy.folder.clone());
+        let step = move || folder.scrub_on(|cursor| folder.scrub(cursor, STEP_BYTES));
+        let error = match self.host.machine.blocking(step).await {
+            Ok(step) => {
+                self.host.metrics.scrubbed_bytes.inc_by(step.bytes);
+                return Some(step);
+            }
+            Err(error) => error,
+        };
+        if let Error::Io(_) = error {
+            *copy.unreadable_at.lock() = Some(copy.folder.scrubbed_to());
+        }
+        copy.fault(&error);
+        // Fetching the bad bytes alone spares the owner from sending the rest of their segment.
+        if let Error::Mismatch(mismatch) = &error {
+            let repaired = healer.repair(&head, &copy.folder, &mismatch.wants).await;
+            tracing::warn!(tenant = %copy.name, %error, ?repaired, "the scrub found a bad copy");
+        }
+        None
     }
 }
 
@@ -117,7 +153,7 @@ impl Copy {
 
     /// Blocking.
     fn check_presence(&self) {
-        let check = || self.promised().map_or(Ok(()), |(_, extents)| self.folder.check_presence(&extents));
+        let check = || self.promised().map_or(Ok(()), |extents| self.folder.check_presence(&extents));
         // The first look can race with the removal of a segment.
         if let Err(error) = check().or_else(|_| check()).and_then(|()| self.check_faults()) {
             self.fault(&error);

@@ -98,6 +98,10 @@ impl Holder {
                 }
                 let failed_syncs = folder.failed_syncs();
                 let is_stored = folder.put(&chunk).and_then(|()| folder.sync()).is_ok();
+                // Its sender may die, and never say what has become of the restore.
+                if let Some(copy) = self.copy(head.tenant()).filter(|_| chunk.offset == 0) {
+                    copy.note_restores([chunk.segment]);
+                }
                 if is_stored && folder.failed_syncs() == failed_syncs {
                     Response::Synced
                 } else {

@@ -167,6 +167,7 @@ impl Opened {
     ) -> Result<Version, Error> {
         let copy =
             Self::empty(target, Version { number: after, ..Version::EMPTY }).begin(generation, u64::MAX);
+        copy.0.state.lock().table.is_restoring = true;
         self.fill(&copy, time).inspect_err(|_| {
             let made = Vec::from_iter(copy.0.state.lock().table.all().map(|segment| segment.id));
             let _ = target.remove(&made);

@@ -62,6 +62,8 @@ pub struct Table {
     pub rows: BTreeMap<u32, Row>,
     unlisted: BTreeMap<u32, Unlisted>,
     next_number: u32,
+    /// New segments are of a restore.
+    pub is_restoring: bool,
 }
 
 /// The size at which a segment is closed. Space comes back a segment at a time, so the reserve of even a small
@@ -75,7 +77,8 @@ impl Table {
     /// A new, unlisted segment. Its file is made by the first write.
     pub fn create(&mut self, folder: &Folder, generation: u64, wanted_bytes: u64) -> Appender {
         let limit_bytes = segment_bytes(folder.store(), wanted_bytes);
-        let segment = Segment::fresh(folder, self.next_number, generation);
+        let id = SegmentId::new(generation, folder.store().machine.random(), self.is_restoring);
+        let segment = Segment::new(folder, self.next_number, Extent { segment: id, len: 0 }, 0);
         self.next_number = self.next_number.checked_add(1).expect("segment numbers last");
         self.unlisted.insert(segment.number, Unlisted { segment: segment.clone(), dropped_by: 0 });
         Appender::new(segment, limit_bytes)

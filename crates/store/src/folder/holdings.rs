@@ -208,7 +208,7 @@ impl Folder {
         self.start_over();
         self.secure(|segment| needed.contains(segment))?;
         let mut holdings = self.0.holdings.lock();
-        holdings.seen.retain(|segment, _| segment.generation >= generation || needed.contains(segment));
+        holdings.seen.retain(|segment, _| !segment.precedes(generation) || needed.contains(segment));
         Ok(holdings.extents().into_iter().filter(|extent| needed.contains(&extent.segment)).collect())
     }
 

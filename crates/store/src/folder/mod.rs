@@ -25,7 +25,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::{
     aside::SetAside,
-    scrub::{ScrubCursor, Scrubbed},
+    scrub::{ScrubCursor, ScrubPace, Scrubbed},
 };
 use self::{buffer::Buffer, holdings::Holdings};
 pub use self::{
@@ -201,11 +201,11 @@ impl Folder {
         Ok(())
     }
 
-    /// This tenant's segments of generations before `before_generation`, except `keep`. Those set aside are included.
-    pub fn strays(&self, before_generation: u64, keep: &[Extent]) -> Result<BTreeSet<SegmentId>, Error> {
+    /// This tenant's segments that [precede](SegmentId::precedes) `generation`, except `keep`. Those set aside are included.
+    pub fn strays(&self, generation: u64, keep: &[Extent]) -> Result<BTreeSet<SegmentId>, Error> {
         let mut strays = BTreeSet::from_iter(self.segments()?);
         strays.extend(self.files_aside()?.into_iter().map(|(segment, _)| segment));
-        strays.retain(|segment| segment.generation < before_generation);
+        strays.retain(|segment| segment.precedes(generation));
         keep.iter().for_each(|extent| _ = strays.remove(&extent.segment));
         Ok(strays)
     }
