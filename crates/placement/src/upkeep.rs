@@ -156,7 +156,7 @@ impl Placer {
                         absences.remove(&key(holder));
                     }
                 }
-                let is_unheard = |holder| self.missed_for(holder) >= Some(UNHEARD_HOLDERS);
+                let is_unheard = |holder| self.has_been_lost_for(holder, UNHEARD_HOLDERS);
                 if !descriptor.mirrors.is_empty() && descriptor.holders().skip(1).all(is_unheard) {
                     self.enclave.known(&descriptor.name).inspect(|tenant| tenant.give_up_on_mirrors());
                 }
@@ -195,11 +195,13 @@ impl Placer {
         }
     }
 
+    /// One that has not been heard at all may be about to start, with the rest of the fleet.
+    fn has_been_lost_for(&self, host: &HostName, length: Duration) -> bool {
+        self.missed_for(host) >= Some(length) && self.liveness.lock().has_heard(host)
+    }
+
     fn sorely_missed<'a>(&self, descriptor: &'a Descriptor) -> Option<&'a HostName> {
-        // One that has not been heard at all may be about to start, with the rest of the fleet.
-        let is_lost = |mirror: &HostName| {
-            self.missed_for(mirror) >= Some(LOST_MIRRORS) && self.liveness.lock().has_heard(mirror)
-        };
+        let is_lost = |mirror: &HostName| self.has_been_lost_for(mirror, LOST_MIRRORS);
         let holds_writes_up = |mirror: &HostName| {
             let is_waiting =
                 |report: Report| report.state == State::Healing || report.stalled_for >= Some(LOST_MIRRORS);
