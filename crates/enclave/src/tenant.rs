@@ -118,11 +118,19 @@ impl Tenant {
         }
     }
 
-    /// Turns down the writes that are waiting for a mirror, if there are any. That ends the generation.
+    /// Whether the generation that is being served has anchored a write.
+    pub fn has_anchored(&self) -> bool {
+        let Phase::Serving(serving) = self.0.phase.borrow().clone() else { return false };
+        let head = serving.head.lock();
+        head.last != head.fence
+    }
+
+    /// Turns down the writes that are waiting for a mirror. If any has been applied, that ends the generation.
     pub fn give_up_on_mirrors(&self) {
         let Phase::Serving(serving) = self.0.phase.borrow().clone() else { return };
         let durable = serving.shipper.durable().number();
-        let state = serving.replies.lock();
+        let mut state = serving.replies.lock();
+        state.admission.held_since = Instant::now().checked_sub(self.0.env.limits.hold_wait);
         let is_stuck = state.admission.oldest_pending().is_some() && state.gate.progress().0 >= durable;
         drop(state);
         if is_stuck {

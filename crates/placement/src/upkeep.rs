@@ -156,10 +156,7 @@ impl Placer {
                         absences.remove(&key(holder));
                     }
                 }
-                let is_unheard = |holder| self.has_been_lost_for(holder, UNHEARD_HOLDERS);
-                if !descriptor.mirrors.is_empty() && descriptor.holders().skip(1).all(is_unheard) {
-                    self.enclave.known(&descriptor.name).inspect(|tenant| tenant.give_up_on_mirrors());
-                }
+                self.give_up_on_lost_holders(descriptor);
                 let needs = needs(&Outlook {
                     descriptor,
                     progress: &progress,
@@ -195,13 +192,23 @@ impl Placer {
         }
     }
 
-    /// One that has not been heard at all may be about to start, with the rest of the fleet.
-    fn has_been_lost_for(&self, host: &HostName, length: Duration) -> bool {
-        self.missed_for(host) >= Some(length) && self.liveness.lock().has_heard(host)
+    fn give_up_on_lost_holders(&self, descriptor: &Descriptor) {
+        let others = || descriptor.holders().skip(1);
+        if !descriptor.mirrors.is_empty()
+            && others().all(|holder| self.missed_for(holder) >= Some(UNHEARD_HOLDERS))
+            && let Some(tenant) = self.enclave.known(&descriptor.name)
+            // Otherwise they may be about to start.
+            && (tenant.has_anchored() || others().any(|holder| self.liveness.lock().has_heard(holder)))
+        {
+            tenant.give_up_on_mirrors();
+        }
     }
 
     fn sorely_missed<'a>(&self, descriptor: &'a Descriptor) -> Option<&'a HostName> {
-        let is_lost = |mirror: &HostName| self.has_been_lost_for(mirror, LOST_MIRRORS);
+        // One that has not been heard at all may be about to start, with the rest of the fleet.
+        let is_lost = |mirror: &HostName| {
+            self.missed_for(mirror) >= Some(LOST_MIRRORS) && self.liveness.lock().has_heard(mirror)
+        };
         let holds_writes_up = |mirror: &HostName| {
             let is_waiting =
                 |report: Report| report.state == State::Healing || report.stalled_for >= Some(LOST_MIRRORS);
