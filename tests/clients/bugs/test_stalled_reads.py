@@ -90,7 +90,7 @@ def test_a_write_that_no_mirror_takes_is_given_up_and_reads_of_its_keys_are_answ
         objects = pool.submit(read_meanwhile, lambda: tuple(bucket.call("GET", "object")))
         records = read_meanwhile(lambda: reader.many([("GET", "key"), ("KEYS", "*"), ("DBSIZE",)]))
     assert (records, objects.result()) == ({repr([b"old", [b"key"], 1])}, {repr((200, b"old"))})
-    # A write that waits for 4 s is told that it is late instead. On a busy machine, a pause can take that long to be noticed.
+    # After 4 s a write is told that it is late instead. A busy machine can take that long to notice a pause.
     answer = writes[0].result()
     assert isinstance(answer, Error) and (answer.startswith("TRYAGAIN too few copies") or not is_killed), (
         answer
