@@ -16,14 +16,16 @@ Cursors were forgotten only after half an hour with no connection.
 
 They are freed within 2 s of the end of their tenant's sessions: a deletion, a move or a new secret (`resp/src/tenants.rs`).
 
+Tenants that stay could fill the pool in the same way. So all of a host's cursors share a sixteenth of it, and the tenant whose cursors take the most loses one first (`resp/src/cursors.rs`).
+
 ## Test
 
-`tests/clients/bugs/test_relay_costs.py`.
+`test_the_cursors_of_many_tenants_do_not_fill_the_pool` in `tests/clients/bugs/test_neighbours.py`, and `tests/clients/bugs/test_relay_costs.py`.
 
 ## Cost
 
-None. A tenant that stays keeps up to 6 MiB of cursors for half an hour, within its share, so many such tenants can still fill the pool.
+A tenant with thousands of open scans can lose the oldest because of its neighbours' scans. All cursors are under one lock.
 
 ## What failed
 
-Nothing.
+The first fix freed only the cursors of tenants that had gone.

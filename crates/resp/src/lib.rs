@@ -56,8 +56,8 @@ impl Server {
     /// Starts the background work, such as deleting expired keys.
     pub fn start(enclave: Enclave) -> Arc<Self> {
         let server = Arc::new(Self {
+            tenants: Tenants::new(enclave.env().limits.client_memory_bytes),
             enclave,
-            tenants: Tenants::default(),
             began: Instant::now(),
             counters: Default::default(),
             tunnels: Tunnels::default(),

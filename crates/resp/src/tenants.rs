@@ -8,7 +8,11 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
-use crate::{cursors::Cursors, keyspace::Timeline, sweeper::Sweeper};
+use crate::{
+    cursors::{AllCursors, Cursors},
+    keyspace::Timeline,
+    sweeper::Sweeper,
+};
 
 /// A tenant's cursors outlive its last connection by this long, unless it leaves or its secret changes first.
 const IDLE_LIMIT: Duration = Duration::from_secs(30 * 60);
@@ -20,8 +24,8 @@ pub struct Shared {
     pub sweeper: Sweeper,
 }
 
-#[derive(Default)]
 pub struct Tenants {
+    cursors: AllCursors,
     /// By name and a digest of the secret, so that a new tenant with an old name inherits nothing.
     shared: Mutex<BTreeMap<Identity, Entry>>,
 }
@@ -36,10 +40,14 @@ struct Entry {
 }
 
 impl Tenants {
+    pub fn new(client_memory_bytes: usize) -> Self {
+        Self { cursors: AllCursors::new(client_memory_bytes), shared: Mutex::default() }
+    }
+
     pub fn shared(&self, session: &Session) -> Arc<Shared> {
         let identity = (session.name().clone(), Digest::of(session.secret().as_str().as_bytes()));
         let new = || Shared {
-            cursors: Cursors::new(session.machine().clone(), session.share().empty_charge()),
+            cursors: self.cursors.add(session.machine().clone(), session.share().empty_charge()),
             timeline: Timeline::default(),
             sweeper: Sweeper::default(),
         };
