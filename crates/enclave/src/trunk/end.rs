@@ -4,20 +4,21 @@
 //! arrived and is not yet read is charged to the tenant, so an idle tunnel costs next to nothing.
 
 use std::{
+    collections::VecDeque,
     io,
     pin::Pin,
     sync::Arc,
     task::{Context, Poll, Waker, ready},
 };
 
-use bytes::{Buf, Bytes, BytesMut};
+use bytes::{Buf, Bytes};
 use h2::{FlowControl, Reason, RecvStream, SendStream};
 use keelbox_machine::Stream;
 use keelbox_shares::{Charge, FREE_BYTES, Share};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
-use super::{Presence, Relayer, Slot, broken};
+use super::{Presence, Relayer, Slot, WINDOW_BYTES, broken};
 
 pub(super) struct End {
     sender: SendStream<Bytes>,
@@ -33,7 +34,7 @@ enum Side {
 
 pub(super) struct Inbox {
     /// A copy, since each frame would keep the whole buffer that it was read into.
-    bytes: BytesMut,
+    bytes: VecDeque<u8>,
     charge: Charge,
     ending: Option<Ending>,
     reader: Option<Waker>,
@@ -60,11 +61,22 @@ impl Inbox {
         }
     }
 
+    fn push(&mut self, frame: &[u8]) {
+        let len = self.bytes.len() + frame.len();
+        if len > self.bytes.capacity() {
+            // Doubling would take twice a full window, or twice an owner's last replies.
+            let capacity = if len <= WINDOW_BYTES as usize { len.next_power_of_two() } else { len + len / 8 };
+            self.bytes.reserve_exact(capacity - self.bytes.len());
+        }
+        self.bytes.extend(frame);
+        self.recharge();
+    }
+
     fn recharge(&mut self) {
         if self.bytes.is_empty() {
-            self.bytes = BytesMut::new();
+            self.bytes = VecDeque::new();
         }
-        self.charge.force(self.bytes.len().saturating_sub(FREE_BYTES));
+        self.charge.force(self.bytes.capacity().saturating_sub(FREE_BYTES));
     }
 }
 
@@ -87,7 +99,7 @@ impl End {
     }
 
     fn new(sender: SendStream<Bytes>, mut receiver: RecvStream, share: &Share, side: Side) -> Self {
-        let (bytes, charge) = (BytesMut::new(), share.empty_charge());
+        let (bytes, charge) = (VecDeque::new(), share.empty_charge());
         let inbox = Arc::new(Mutex::new(Inbox { bytes, charge, ending: None, reader: None, is_deaf: false }));
         let window = receiver.flow_control().clone();
         tokio::spawn(fill(receiver, inbox.clone()));
@@ -109,8 +121,7 @@ async fn fill(mut receiver: RecvStream, inbox: Arc<Mutex<Inbox>>) {
             let _ = receiver.flow_control().release_capacity(frame.len());
             continue;
         }
-        inbox.bytes.extend_from_slice(&frame);
-        inbox.recharge();
+        inbox.push(&frame);
         if inbox.charge.is_crowding_others() {
             inbox.bytes.clear();
             inbox.recharge();
@@ -152,7 +163,10 @@ impl AsyncRead for End {
                 }
                 ready!(presence.poll(context.waker()))?;
             }
-            into.put_slice(&inbox.bytes[..count]);
+            let (front, back) = inbox.bytes.as_slices();
+            let of_front = count.min(front.len());
+            into.put_slice(&front[..of_front]);
+            into.put_slice(&back[..count - of_front]);
             inbox.bytes.advance(count);
             inbox.recharge();
             let _ = window.release_capacity(count);

@@ -29,7 +29,10 @@ use tokio::{
     sync::{OnceCell, mpsc},
     time::{sleep, timeout},
 };
-use tokio_util::sync::{CancellationToken, DropGuard};
+use tokio_util::{
+    sync::{CancellationToken, DropGuard},
+    task::AbortOnDropHandle,
+};
 
 pub use self::presence::Relayer;
 use self::{end::End, presence::Presence};
@@ -103,7 +106,14 @@ impl Trunks {
             let slot = self.least_busy(&to);
             let is_old = slot.initialized();
             let opened = async {
-                let trunk = slot.get_or_try_init(|| self.dial(&to, &slot)).await?;
+                if !is_old {
+                    // Others wait for the dial, and the caller may be a stranger whose task gets no slice for long.
+                    let (trunks, to, slot) = (self.clone(), to.clone(), slot.clone());
+                    let dial =
+                        async move { slot.get_or_try_init(|| trunks.dial(&to, &slot)).await.map(drop) };
+                    AbortOnDropHandle::new(tokio::spawn(dial)).await??;
+                }
+                let trunk = slot.get().expect("it has been dialled");
                 let request = Request::post("https://owner/").header(TENANT_HEADER, name.as_str());
                 let mut opener = trunk.opener.clone().ready().await.map_err(broken)?;
                 let request = request.body(()).map_err(io::Error::other)?;

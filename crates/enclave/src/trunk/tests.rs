@@ -189,3 +189,24 @@ async fn an_owner_knows_whether_a_tunnels_relay_is_waiting_and_has_ever_been_awa
     sleep(SILENT_PAUSES * PROBE_EVERY).await;
     assert_eq!(verdicts(&old), (false, false));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_tunnel_that_is_read_slowly_is_charged_its_whole_buffer_and_keeps_to_one_window() {
+    let mut pair = Pair::new(432 << 20);
+    let ((mut near, mut far), share) = (pair.open("tenant").await, pair.shares.of("tenant"));
+    for _ in 0..100 {
+        stuff(&mut far).await;
+        near.read_exact(&mut [0; 30_000]).await.unwrap();
+        assert_eq!(share.held_bytes(), WINDOW_BYTES as usize - keelbox_shares::FREE_BYTES);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_dial_does_not_wait_for_the_task_that_began_it() {
+    let mut pair = Pair::new(432 << 20);
+    let owner = Owner { host: "owner".parse().unwrap(), address: String::new(), run: RunId([1; 16]) };
+    let (trunks, name) = (pair.trunks.clone(), "stranger".parse().unwrap());
+    let mut starved = Box::pin(trunks.open(&owner, "relay", &name));
+    assert!((&mut starved).now_or_never().is_none());
+    echoes(&mut timeout(PROBE_EVERY, pair.open("tenant")).await.unwrap(), 100).await;
+}
