@@ -18,9 +18,13 @@ A reply that exists is charged whatever the share says, and so is what TLS keeps
 Every such reply ends at a full socket, so the rule is kept there. The write fails if the tenant is past its share, holds over a twelfth of the pool, and the pool is over 3/4 full.
 Charges that ask first stop at 3/4, so modest tenants keep a sixteenth.
 
+A tenant that finds no room also makes a claim (`shares/src/shedding.rs`). Tenants that hold over twice as much must leave that room free, and the largest loses its slow clients:
+those that take a second over 128 KiB, or over one request or transaction.
+
 ## Test
 
-`test_unread_replies_do_not_lock_a_neighbour_out` and `test_unread_answers_to_batch_deletes_do_not_lock_a_neighbour_out`, in `tests/clients/bugs/test_neighbours.py`.
+`test_unread_replies_do_not_lock_a_neighbour_out`, `test_unread_answers_to_batch_deletes_do_not_lock_a_neighbour_out` and
+`test_slow_clients_of_larger_tenants_make_room_for_a_neighbours_large_requests`, in `tests/clients/bugs/test_neighbours.py`. `test_what_is_shed_has_no_effect_and_its_connection_goes_on` is beside them, and `shedding.rs` has a seeded test.
 
 ## Cost
 
@@ -30,4 +34,10 @@ Such a tenant loses connections, also ones that were only reading slowly. Its cl
 
 The trunks' rule was weighed: past the share, with the pool over 7/8. That is too late for a neighbour's write of 1 MiB, and by then a modest neighbour is past its share too.
 
-Still open: the `MGET` of 8 MiB has no test and was not tried again. By the table of shares it is refused while the pool is over 5/8 full.
+Shedding failed in three ways at first. A request that waits has let go of its transaction's memory, so it found room, ran, and was short again: it now claims as it fails.
+A connection that was shed kept its replies while it waited for room. And the system took a few bytes now and then for a client that read nothing, so that none seemed slow.
+
+The first fix left the `MGET` of 8 MiB refused, as the pool stayed over 5/8 full. One more row in the table of shares was weighed for that, but two more greedy tenants would fill that row too.
+
+Still open: idle connections are never taken back. Two or more tenants with about 7,700 in all keep a neighbour to 6 MiB of requests and replies. The test's `stay_idle` case shows it, and is expected to fail.
+Closing idle connections was ruled out, since a close can cross a pipeline or lose a `WATCH`. A lower limit on all connections would refuse the neighbour's logins instead.

@@ -18,14 +18,16 @@ that has waited in vain is refused at once for a second.
 A stream takes large blocks only while its tenant holds little and has room to spare. Otherwise it takes 256 KiB. An object of up to 8 KiB needs no room,
 as its connection has paid for that. A download waits 60 s by the clock.
 
+About 700 slow uploads still fill a share. They then get 503 as far as a much smaller tenant needs their room, by [B89](B89-unread-replies-lock-neighbours-out.md)'s rule.
+
 ## Test
 
-`tests/clients/bugs/test_transfers.py`.
+`tests/clients/bugs/test_transfers.py`, and `test_slow_clients_of_larger_tenants_make_room_for_a_neighbours_large_requests` in `tests/clients/bugs/test_neighbours.py`.
 
 ## Cost
 
-A tenant that holds over 64 MiB uploads in blocks of 128 KiB; not measured. About 700 slow uploads still fill a share, and then its requests of over 8 KiB get 503.
+A tenant that holds over 64 MiB uploads in blocks of 128 KiB; not measured. While its own uploads fill its share, its requests of over 8 KiB get 503.
 
 ## What failed
 
-Nothing.
+The first fix only raised the number of uploads that it took to refuse a neighbour's large requests, from 100 to 700.

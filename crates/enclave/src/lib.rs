@@ -59,7 +59,7 @@ pub use error::Error;
 pub use keelbox_ledger_client::{LedgerTime, MAX_DOUBT, Reading};
 pub use keelbox_region::{Blob, COMMIT_WINDOW, Error as TxnError, KEY_WORK, Space, Txn, Watch};
 pub use keelbox_shares::{
-    Charge, Client, Exhausted, FREE_BYTES, Panicked, Share, abort_on_uncontained_panic, pause,
+    Charge, Client, Exhausted, FREE_BYTES, Panicked, Share, Shed, abort_on_uncontained_panic, pause,
 };
 pub use pulse::{PATIENCE, Pulse, Vigil};
 pub use relay::{Protocol, Route};

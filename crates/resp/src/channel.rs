@@ -10,7 +10,7 @@ use std::{
 };
 
 use bytes::{Buf, Bytes, BytesMut};
-use keelbox_enclave::{Arrived, Error, LedgerTime, Pending, Relayer, Session, Traffic};
+use keelbox_enclave::{Arrived, Error, Exhausted, LedgerTime, Pending, Relayer, Session, Traffic};
 use keelbox_machine::Stream;
 use tokio::{
     io::{AsyncReadExt, AsyncWrite, AsyncWriteExt},
@@ -87,6 +87,8 @@ pub struct Channel {
     pub is_input_ended: bool,
     /// Nothing more can be sent.
     pub is_broken: bool,
+    /// That is because other tenants need its memory.
+    is_shed: bool,
     /// Change these only when no reply is waiting.
     pub dialect: Dialect,
     pub tenant: Option<(Session, Arc<Shared>)>,
@@ -130,6 +132,7 @@ impl Channel {
             now: None,
             is_input_ended: false,
             is_broken: false,
+            is_shed: false,
             dialect: Dialect::Resp2,
             tenant: None,
             flight,
@@ -272,6 +275,8 @@ impl Channel {
             match sent {
                 Poll::Ready(result) => {
                     self.is_broken = result.is_err();
+                    self.is_shed =
+                        result.as_ref().is_err_and(|it| it.get_ref().is_some_and(|it| it.is::<Exhausted>()));
                     self.deadline();
                     self.stall.note_taken(result.unwrap_or(0));
                 }
@@ -453,7 +458,8 @@ impl Channel {
         .await
     }
 
-    /// [`sending_during`](Self::sending_during), but it drops `work` rather than let the client give up on a write.
+    /// [`sending_during`](Self::sending_during), but it drops `work` rather than let the client give up on a write, or
+    /// keep the memory of a connection that has been shed.
     pub async fn in_time<T>(&mut self, work: impl Future<Output = T>) -> Result<T, Error> {
         let (mut work, mut has_waited) = (pin!(work), false);
         // Work that begins after an absence has no write.
@@ -466,7 +472,7 @@ impl Channel {
                 }
                 has_waited = true;
                 self.send(context);
-                if !self.is_overdue(context) {
+                if !self.is_shed && !self.is_overdue(context) {
                     return Poll::Pending;
                 }
             }

@@ -17,7 +17,7 @@ use std::{
 
 use bytes::{Buf, Bytes, BytesMut};
 use futures::{StreamExt, stream::FuturesUnordered};
-use keelbox_enclave::{Charge, Client, FREE_BYTES, Relayer, Session, Traffic, pause};
+use keelbox_enclave::{Charge, Client, FREE_BYTES, Relayer, Session, Shed, Traffic, pause};
 use keelbox_machine::Stream;
 use tokio::{
     io::AsyncWriteExt,
@@ -84,6 +84,8 @@ struct Connection {
     bound: Option<Bound>,
     multi: Multi,
     backlog_limit: usize,
+    /// Kept from when a large request or transaction first has to be waited for until it has come.
+    shed: Option<Shed>,
     end: Option<End>,
 }
 
@@ -133,6 +135,7 @@ impl Connection {
             bound: None,
             multi: Multi::default(),
             backlog_limit: MAX_BACKLOG_BYTES,
+            shed: None,
             end: None,
         })
     }
@@ -176,6 +179,9 @@ impl Connection {
             let parsed = self.parser.next(&mut input, &limits);
             let consumed = self.channel.input.len() - input.len();
             self.channel.input.advance(consumed);
+            if self.shed.is_some() && !self.holds_unfinished() {
+                self.shed = None;
+            }
             match parsed {
                 Ok(Some(Request::Words(words))) => self.take(words).await,
                 Ok(Some(Request::TooLarge(excess))) => Box::pin(self.too_large(excess, limits)).await,
@@ -270,21 +276,42 @@ impl Connection {
     /// Reads no more of a request that its tenant has no room for. If none comes, the request is refused.
     async fn wait_to_receive(&mut self) {
         let deadline = Instant::now() + ROOM_PATIENCE;
-        // Only earlier requests of its own are sure to make room. Others may be waiting for this one's.
-        while self.channel.backlog_bytes() > 0 && !self.channel.is_broken && Instant::now() < deadline {
+        let claim =
+            |it: &Self| it.bound.as_ref().is_some_and(|Bound { charge, .. }| charge.claim(charge.bytes()));
+        // Only shedding and earlier requests of its own are sure to make room. Others may be waiting for this one's.
+        while (claim(self) || self.channel.backlog_bytes() > 0)
+            && !self.channel.is_broken
+            && Instant::now() < deadline
+        {
             self.channel.sending_during(sleep(ROOM_POLL)).await;
             if self.charge() {
                 return;
             }
         }
+        self.refuse_unfinished().await;
+    }
+
+    async fn refuse_unfinished(&mut self) {
         self.parser.abandon();
         self.refuse_skipped(Cause::Overloaded).await;
+    }
+
+    fn holds_unfinished(&self) -> bool {
+        self.parser.held_bytes().max(self.multi.held_bytes()) > FREE_BYTES
+    }
+
+    /// Whether that must make room for a smaller tenant.
+    fn is_shed(&mut self, context: &mut Context) -> bool {
+        let Some(bound) = self.bound.as_ref().filter(|_| self.holds_unfinished()) else {
+            return false;
+        };
+        self.shed.get_or_insert_default().poll(context, bound.session.share()).is_ready()
     }
 
     /// Waits for more input, or for the connection's end.
     async fn receive(&mut self) {
         let is_within_request = self.parser.is_within_request();
-        poll_fn(|context| {
+        let is_shed = poll_fn(|context| {
             self.channel.send(context);
             if self.channel.is_broken || self.channel.is_input_ended {
                 self.end = Some(End::Close);
@@ -295,11 +322,23 @@ impl Connection {
                 self.leave(&[]);
             } else {
                 self.charge();
-                return Poll::Pending;
+                return if self.is_shed(context) { Poll::Ready(true) } else { Poll::Pending };
             }
-            Poll::Ready(())
+            Poll::Ready(false)
         })
         .await;
+        if !is_shed {
+            return;
+        }
+        self.shed = None;
+        if self.multi.held_bytes() > FREE_BYTES {
+            self.multi.shed();
+        }
+        if self.parser.held_bytes() > FREE_BYTES {
+            // It no longer watches the socket.
+            self.channel.flight.note_input(0, self.channel.backlog_bytes() > 0);
+            Box::pin(self.refuse_unfinished()).await;
+        }
     }
 
     /// Runs the batch, unless the session ends first. `next` is a request that has been parsed since.

@@ -73,6 +73,13 @@ impl Multi {
         }
     }
 
+    /// Lets go of all that it has gathered, so that the next `EXEC` runs nothing.
+    pub fn shed(&mut self) {
+        let (watch_failure, was_open) = (self.watch_failure.take(), self.is_open());
+        let queue = if was_open { Queue::Doomed } else { Queue::Closed };
+        *self = Self { watch_failure, is_watch_stale: true, queue, ..Self::default() };
+    }
+
     pub fn watch(&mut self, watches: Vec<Watched>) {
         self.watches.extend(watches);
     }

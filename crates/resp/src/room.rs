@@ -43,7 +43,7 @@ impl Room {
         }
         self.taken_bytes += bytes;
         let charged_bytes = self.taken_bytes.saturating_sub(self.free_bytes).next_multiple_of(FREE_BYTES);
-        self.charge.try_resize(charged_bytes).map_err(|_| Wait::Room(charged_bytes).into())
+        self.charge.resize_or_claim(charged_bytes).map_err(|_| Wait::Room(charged_bytes).into())
     }
 
     pub fn take(&mut self, part: Reply) -> Result<Reply> {

@@ -1,6 +1,6 @@
 //! Turns a request's body into checked content that a transaction can name.
 
-use std::{pin::pin, sync::Arc, time::Duration};
+use std::{future::poll_fn, pin::pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{
@@ -9,7 +9,7 @@ use futures::{
 };
 use http_body_util::BodyExt;
 use keelbox_enclave::{
-    Error, Share,
+    Error, Exhausted, Share, Shed,
     files::{Content, EXTENT_BYTES, FileError, FileTxn, MAX_FILE_BYTES, RANGED_EXTENT_BYTES, View, Writer},
     pause,
 };
@@ -44,11 +44,12 @@ pub struct Payload {
     body: RequestBody,
     decoder: Decoder,
     input: Bytes,
+    shed: Shed,
 }
 
 impl Payload {
     pub fn new(body: RequestBody, decoder: Decoder) -> Self {
-        Self { body, decoder, input: Bytes::new() }
+        Self { body, decoder, input: Bytes::new(), shed: Shed::default() }
     }
 
     pub fn len(&self) -> Option<u64> {
@@ -62,7 +63,11 @@ impl Payload {
             if let Some(data) = self.decoder.next(&mut self.input)? {
                 return Ok(Some(data));
             }
-            self.input = match call.while_valid(self.body.frame()).await? {
+            let shed = poll_fn(|context| self.shed.poll(context, call.session.share()));
+            let Either::Left((frame, _)) = call.while_valid(select(self.body.frame(), shed)).await? else {
+                return Err(Exhausted.into());
+            };
+            self.input = match frame {
                 None => return Ok(None),
                 Some(Ok(frame)) => frame.into_data().unwrap_or_default(),
                 // It cannot be told whether the client, a relay, the network or this host is at fault.
@@ -72,6 +77,7 @@ impl Payload {
                     );
                 }
             };
+            self.shed.note_progress(self.input.len());
         }
     }
 

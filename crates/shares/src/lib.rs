@@ -11,6 +11,7 @@ mod lobby;
 mod memory;
 mod panics;
 mod processor;
+mod shedding;
 mod socket;
 mod strangers;
 
@@ -28,6 +29,7 @@ pub use memory::{Charge, Exhausted};
 pub use panics::{Panicked, abort_on_uncontained_panic, contain};
 use parking_lot::Mutex;
 pub use processor::{Length, LongTurn, pause};
+pub use shedding::Shed;
 
 use crate::{
     memory::Pool,
@@ -79,6 +81,8 @@ struct Account {
     /// Charges that wait for room do so in turn.
     memory_queue: tokio::sync::Mutex<()>,
     sheds_until: Mutex<Option<tokio::time::Instant>>,
+    /// Tells its slow clients, the slowest first, to give their memory up.
+    shed: tokio::sync::Notify,
     /// Processor time so far, on the scheduler's own clock.
     used_nanos: AtomicU64,
     /// The same for each [`Length`] of long work.
@@ -139,6 +143,7 @@ impl Share {
             held: Default::default(),
             memory_queue: Default::default(),
             sheds_until: Mutex::default(),
+            shed: Default::default(),
             used_nanos: AtomicU64::new(0),
             long_nanos: Default::default(),
             long_turn: Default::default(),

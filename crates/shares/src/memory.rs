@@ -22,7 +22,10 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-use crate::{Share, Shares};
+use crate::{
+    Share, Shares,
+    shedding::{Claim, Claims},
+};
 
 /// How long a charge waits for room.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -48,25 +51,34 @@ pub(crate) enum Use {
 }
 
 pub(crate) struct Pool {
+    /// With what it has given up. The sizes that are kept for small tenants go by this.
     bytes: usize,
+    given_up: AtomicUsize,
     used: AtomicUsize,
     /// The same, counting no more than [`Pool::small_bytes`] for each tenant and use.
     small_used: AtomicUsize,
     backlog_bytes: OnceLock<Box<dyn Fn() -> usize + Send + Sync>>,
     released: Notify,
     waiters: AtomicUsize,
+    pub claims: Claims,
 }
 
 impl Pool {
     pub fn new(bytes: usize) -> Self {
         Self {
             bytes,
+            given_up: AtomicUsize::new(0),
             used: AtomicUsize::new(0),
             small_used: AtomicUsize::new(0),
             backlog_bytes: OnceLock::new(),
             released: Notify::new(),
             waiters: AtomicUsize::new(0),
+            claims: Claims::default(),
         }
+    }
+
+    fn bytes(&self) -> usize {
+        self.bytes - self.given_up.load(SeqCst)
     }
 
     pub fn used_bytes(&self) -> usize {
@@ -84,7 +96,7 @@ impl Pool {
         let sixteenths = match of {
             _ if held <= self.bytes / 4096 => return usize::MAX,
             // Others can be forced past their ceilings, and must not take this part with them.
-            _ if held <= self.small_bytes() && self.small_used.load(SeqCst) < self.bytes / 8 => {
+            _ if held <= self.small_bytes() && self.small_used.load(SeqCst) < self.bytes() / 8 => {
                 return usize::MAX;
             }
             _ if held <= self.small_bytes() => 15,
@@ -92,10 +104,10 @@ impl Pool {
             Use::Transactions => 12,
             // A pool of some hundred connections is no match for a tenant that has filled its share.
             Use::Connections if in_all() <= self.bytes / 12 => 12,
-            _ if held <= self.bytes / 2 => 10,
+            _ if held <= self.bytes() / 2 => 10,
             _ => 0,
         };
-        self.bytes / 16 * sixteenths
+        self.bytes() / 16 * sixteenths
     }
 
     /// Enough to stream a file or a volume.
@@ -103,11 +115,17 @@ impl Pool {
         self.bytes / 64
     }
 
-    /// The ceiling, less the backlog for a tenant that writes much.
+    /// The ceiling, less what smaller tenants have claimed.
+    fn unclaimed_ceiling(&self, held: usize, of: Use, share: &Share) -> usize {
+        let claimed_bytes = if held > self.small_bytes() { self.claims.against(share) } else { 0 };
+        self.ceiling(held, of, share).saturating_sub(claimed_bytes)
+    }
+
+    /// That, less the backlog for a tenant that writes much.
     fn present_ceiling(&self, held: usize, of: Use, share: &Share) -> usize {
         let writes_much = matches!(of, Use::Transactions) && held > self.modest_bytes();
         let backlog_bytes = self.backlog_bytes.get().filter(|_| writes_much).map_or(0, |gauge| gauge());
-        self.ceiling(held, of, share).saturating_sub(backlog_bytes)
+        self.unclaimed_ceiling(held, of, share).saturating_sub(backlog_bytes)
     }
 
     /// Adds `change`, which may have wrapped round, to what a tenant holds.
@@ -129,6 +147,12 @@ pub struct Charge {
 }
 
 impl Shares {
+    /// From now on, leaves `bytes` of the pool for another use, or three quarters of it if that is less.
+    pub fn give_up_memory(&self, bytes: usize) {
+        let pool = &self.0.host.pool;
+        pool.given_up.store(bytes.min(pool.bytes / 4 * 3), SeqCst);
+    }
+
     /// Says, once, how to learn the memory of the commits that wait for a disk or a mirror.
     pub fn count_backlog(&self, bytes: impl Fn() -> usize + Send + Sync + 'static) {
         assert!(self.0.host.pool.backlog_bytes.set(Box::new(bytes)).is_ok(), "a host has one backlog");
@@ -166,6 +190,10 @@ impl Share {
     /// All the memory that is charged to the tenant.
     pub fn held_bytes(&self) -> usize {
         self.0.held.iter().map(|held| held.load(SeqCst)).sum()
+    }
+
+    pub(crate) fn clients_bytes(&self) -> usize {
+        self.0.held[Use::Clients as usize].load(SeqCst)
     }
 }
 
@@ -210,7 +238,7 @@ impl Charge {
             let _waiting = Waiting::new(pool);
             loop {
                 let released = pin!(pool.released.notified());
-                if self.try_resize(bytes).is_ok() {
+                if self.resize_or_claim(bytes).is_ok() {
                     return;
                 }
                 let _ = timeout(BACKLOG_POLL, released).await;
@@ -241,22 +269,40 @@ impl Charge {
     pub fn is_within_share(&self) -> bool {
         let pool = &self.share.0.host.pool;
         pool.used_bytes()
-            <= pool.ceiling(self.share.0.held[self.of as usize].load(SeqCst), self.of, &self.share)
+            <= pool.unclaimed_ceiling(self.share.0.held[self.of as usize].load(SeqCst), self.of, &self.share)
+    }
+
+    /// Asks much larger tenants for the room to hold `bytes`, which [`Charge::resize`] does by itself. Returns whether the
+    /// room is there, or slow clients are being [shed](crate::Shed) for it.
+    pub fn claim(&self, bytes: usize) -> bool {
+        let (pool, more) = (&self.share.0.host.pool, bytes.saturating_sub(self.bytes));
+        let held = self.share.0.held[self.of as usize].load(SeqCst) + more;
+        let ceiling = pool.unclaimed_ceiling(held, self.of, &self.share);
+        let missing_bytes = (pool.used_bytes() + more).saturating_sub(ceiling);
+        let bytes = self.share.held_bytes() + more;
+        let claim = Claim { bytes, against_bytes: (2 * bytes).max(pool.modest_bytes()) };
+        // Room for as much again saves a growing request most of its rounds.
+        missing_bytes == 0 || ceiling > 0 && pool.claims.make(&self.share, claim, missing_bytes + held)
+    }
+
+    /// [`Charge::try_resize`] for memory that a request cannot do without. A failure makes a [claim](Charge::claim).
+    pub fn resize_or_claim(&mut self, bytes: usize) -> Result<(), Exhausted> {
+        self.try_resize(bytes).inspect_err(|_| _ = self.claim(bytes))
     }
 
     /// Whether forced charges have taken the tenant past its share, and the pool nearly to its end. What a client has left
     /// unread must then go with its connection.
     pub fn is_crowding_others(&self) -> bool {
         let pool = &self.share.0.host.pool;
-        self.bytes > 0 && pool.used_bytes() > pool.bytes / 8 * 7 && !self.is_within_share()
+        self.bytes > 0 && pool.used_bytes() > pool.bytes() / 8 * 7 && !self.is_within_share()
     }
 
     /// Whether forced charges have taken a large tenant past its share, and into the part of the pool that is kept for
     /// modest ones.
     pub(crate) fn is_in_others_part(&self) -> bool {
         let pool = &self.share.0.host.pool;
-        pool.used_bytes() > pool.bytes / 4 * 3
-            && self.share.held_bytes() > pool.bytes / 12
+        pool.used_bytes() > pool.bytes() / 4 * 3
+            && self.share.held_bytes() > pool.bytes() / 12
             && !self.is_within_share()
     }
 

@@ -11,7 +11,7 @@ use futures::FutureExt;
 use keelbox_machine::Stream;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 
-use crate::{Charge, Client, Exhausted};
+use crate::{Charge, Client, Exhausted, Shed};
 
 /// rustls reads 4 KiB at a time, so a buffer under it saves most system calls of a large transfer.
 const READ_AHEAD_BYTES: usize = 64 << 10;
@@ -28,7 +28,7 @@ pub(crate) struct Socket {
     greeting: Bytes,
     ahead: Option<(BytesMut, Charge)>,
     /// Held from when the socket is full until it has been flushed.
-    unsent: Option<Charge>,
+    unsent: Option<(Charge, Shed)>,
 }
 
 impl Socket {
@@ -48,20 +48,28 @@ impl Socket {
 
     /// TLS keeps what a full socket does not take. What a client leaves unread cannot be refused, so its connection ends
     /// before that takes other tenants' room.
-    fn charge_if_full<T>(&mut self, written: Poll<io::Result<T>>) -> Poll<io::Result<T>> {
-        if written.is_ready() {
+    fn charge_if_full(
+        &mut self,
+        context: &mut Context,
+        written: Poll<io::Result<usize>>,
+    ) -> Poll<io::Result<usize>> {
+        if let Poll::Ready(result) = &written {
+            self.unsent.iter_mut().for_each(|(_, shed)| shed.note_progress(*result.as_ref().unwrap_or(&0)));
             return written;
         }
         if self.unsent.is_none() {
             match self.client.tenant() {
-                Some(share) => self.unsent.insert(share.empty_charge()).force(UNSENT_BYTES),
+                Some(share) => {
+                    self.unsent.insert((share.empty_charge(), Shed::default())).0.force(UNSENT_BYTES)
+                }
                 None => self.client.charge_stranger(UNSENT_BYTES),
             }
         }
-        match &self.unsent {
-            Some(unsent) if unsent.is_in_others_part() => Poll::Ready(Err(io::Error::other(Exhausted))),
-            _ => Poll::Pending,
+        let Some((unsent, shed)) = &mut self.unsent else { return Poll::Pending };
+        if !unsent.is_in_others_part() {
+            ready!(shed.poll(context, unsent.share()));
         }
+        Poll::Ready(Err(io::Error::other(Exhausted)))
     }
 }
 
@@ -100,7 +108,7 @@ impl AsyncRead for Socket {
 impl AsyncWrite for Socket {
     fn poll_write(mut self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
         let written = Pin::new(&mut self.stream).poll_write(context, bytes);
-        self.charge_if_full(written)
+        self.charge_if_full(context, written)
     }
 
     fn poll_write_vectored(
@@ -109,7 +117,7 @@ impl AsyncWrite for Socket {
         slices: &[io::IoSlice],
     ) -> Poll<io::Result<usize>> {
         let written = Pin::new(&mut self.stream).poll_write_vectored(context, slices);
-        self.charge_if_full(written)
+        self.charge_if_full(context, written)
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -119,7 +127,7 @@ impl AsyncWrite for Socket {
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
         let flushed = Pin::new(&mut self.stream).poll_flush(context);
         self.unsent.take_if(|_| flushed.is_ready());
-        self.charge_if_full(flushed)
+        self.charge_if_full(context, flushed.map_ok(|()| 0)).map_ok(drop)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {

@@ -9,7 +9,7 @@ import sys
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import closing, suppress
 from functools import partial
 from pathlib import Path
 
@@ -17,9 +17,9 @@ import pytest
 from bucket import Bucket, answer
 from disks import MIB, Disk
 from fleet import Tenant
-from lab import Lab, Labs
+from lab import Lab, Labs, via
 from raw import Resp, Word, encode
-from waiting import Probe
+from waiting import Probe, eventually
 
 pytestmark = pytest.mark.timeout(300)
 QUIET, STRANGE = "127.0.0.3", "127.0.0.9"
@@ -175,8 +175,106 @@ def test_unread_answers_to_batch_deletes_do_not_lock_a_neighbour_out(labs: Labs)
     assert_served(lab, neighbour)
 
 
+def leave_replies_unread(lab: Lab, tenant: Tenant) -> None:
+    lab.insist(tenant, "SET", "large", bytes(MIB))
+    with ThreadPoolExecutor(20) as pool:
+        for idle in list(pool.map(lambda _: lab.connect(tenant, source=STRANGE), range(2000))):
+            lab.ending.callback(idle.close)
+    for client in [lab.connect(tenant, receive_buffer=4096) for _ in range(60)]:
+        lab.ending.callback(client.close)
+        client.send(encode("GET", "large") * 20)
+
+
+def leave_requests_unfinished(lab: Lab, tenant: Tenant) -> None:
+    for client in [lab.connect(tenant) for _ in range(100)]:
+        lab.ending.callback(client.close)
+        client.send(encode("MSET", "a", bytes(MIB), "b", bytes(MIB))[:-1000])
+
+
+def leave_transactions_open(lab: Lab, tenant: Tenant) -> None:
+    for client in [lab.connect(tenant) for _ in range(200)]:
+        lab.ending.callback(client.close)
+        client.many([("MULTI",), ("SET", "a", bytes(MIB))])
+
+
+def stay_idle(lab: Lab, tenant: Tenant) -> None:
+    def connect(_: int) -> None:
+        with suppress(OSError):
+            lab.ending.callback(lab.connect(tenant, source=STRANGE).close)
+
+    with ThreadPoolExecutor(20) as pool:
+        list(pool.map(connect, range(3900)))
+
+
+def upload_slowly(lab: Lab, tenant: Tenant) -> None:
+    bucket, links = Bucket(lab, tenant), []
+
+    def trickle() -> None:
+        for link in list(links):
+            with suppress(OSError):
+                link.sendall(bytes(1024))
+
+    for number in range(800):
+        links.append(lab.ending.enter_context(bucket.begin("PUT", f"upload{number}", 4 * MIB)))
+        links[-1].sendall(bytes(1024))
+    lab.ending.callback(Probe(trickle, pause=0.25).stop)
+
+
+@pytest.mark.parametrize(
+    ("hoard", "tenants"),
+    [
+        pytest.param(leave_replies_unread, 1, marks=pytest.mark.bug("B89")),
+        pytest.param(leave_requests_unfinished, 2, marks=pytest.mark.bug("B89")),
+        pytest.param(leave_transactions_open, 2, marks=pytest.mark.bug("B89")),
+        pytest.param(stay_idle, 2, marks=pytest.mark.bug("B89", open=True)),
+        pytest.param(upload_slowly, 1, marks=pytest.mark.bug("B92")),
+    ],
+)
+def test_slow_clients_of_larger_tenants_make_room_for_a_neighbours_large_requests(
+    labs: Labs, hoard: Callable[[Lab, Tenant], None], tenants: int
+) -> None:
+    lab = labs.start(hosts=1, tenants=3)
+    neighbour, *greedy = lab.tenants
+    values = [os.urandom(MIB) for _ in range(8)]
+    write = ["MSET", *(word for pair in enumerate(values) for word in pair)]
+    client = lab.connect(neighbour, source=QUIET)
+    lab.insist(neighbour, *write)
+    for tenant in greedy[:tenants]:
+        hoard(lab, tenant)
+    eventually("a share is full", lambda: lab.metric("host-0", "keelbox_shares_bytes") > 180 * MIB)
+    # A client is slow after a second.
+    time.sleep(2)
+    assert (client(*write), client("MGET", *range(8))) == ("OK", values)
+
+
+@pytest.mark.bug("B89")
+@pytest.mark.parametrize("is_relayed", [False, True])
+def test_what_is_shed_has_no_effect_and_its_connection_goes_on(labs: Labs, is_relayed: bool) -> None:
+    lab = labs.start(tenants=9)
+    neighbour, greedy, other = on_first_host(lab)
+    entrance = via(greedy, "host-1") if is_relayed else greedy
+    writing, queueing, watching = (lab.connect(entrance) for _ in range(3))
+    request = encode("MSET", "written", bytes(MIB), "too", bytes(MIB))
+    writing.send(request[:-1000])
+    assert queueing.many([("MULTI",), ("SET", "queued", bytes(MIB))]) == ["OK", "QUEUED"]
+    assert watching("WATCH", *(f"{number:0100}" for number in range(500))) == "OK"
+    # They are the slowest, and so the first to go.
+    time.sleep(2)
+    for tenant in greedy, other:
+        leave_transactions_open(lab, tenant)
+    lab.insist(neighbour, "MSET", *(word for number in range(8) for word in (number, bytes(MIB))))
+    assert queueing.many([("SET", "queued", 1), ("EXEC",)])[1].startswith("EXECABORT")
+    assert watching.many([("MULTI",), ("SET", "watched", 1), ("EXEC",)]) == ["OK", "QUEUED", None]
+    writing.send(request[-1000:])
+    # A relay may have kept the request until it was whole.
+    is_written = writing.value() == "OK"
+    assert is_relayed or not is_written
+    assert writing("EXISTS", "written", "queued", "watched") == is_written
+
+
 @pytest.mark.bug("B90")
-def test_cursors_go_with_their_tenants(labs: Labs) -> None:
+@pytest.mark.parametrize("stay", [False, True], ids=["deleted", "idle"])
+def test_the_cursors_of_many_tenants_do_not_fill_the_pool(labs: Labs, stay: bool) -> None:
     lab = labs.start(tenants=3, rtt="30ms")
 
     def visit(number: int) -> None:
@@ -184,11 +282,12 @@ def test_cursors_go_with_their_tenants(labs: Labs) -> None:
         with closing(lab.connect(Tenant(made["name"], made["secret"], "host-0"))) as client:
             assert client("MSET", "a" * 1000, 1, "b" * 1000, 2) == "OK"
             client.many([("SCAN", 0, "COUNT", 1, "TYPE", "hash")] * 4096)
-        lab.admin("tenant", "delete", made["name"], "--yes")
+        if not stay:
+            lab.admin("tenant", "delete", made["name"], "--yes")
 
     with ThreadPoolExecutor(5) as pool:
         list(pool.map(visit, range(90)))
-    time.sleep(15)
+    time.sleep(0 if stay else 15)
     assert_served(lab, lab.tenants[0])
 
 

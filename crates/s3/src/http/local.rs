@@ -119,7 +119,7 @@ fn charge(session: &Session, response: &mut Response, is_read: bool) -> std::res
     let mut charge = session.share().empty_charge();
     // A write has taken effect, and must be told so.
     if is_read {
-        charge.try_resize(document.len())?
+        charge.resize_or_claim(document.len())?
     } else {
         charge.force(document.len())
     }
