@@ -11,24 +11,22 @@ host with `--memory 640MiB` and 3,072 tenants reached 647 MiB. Its idle copies t
 
 ## Cause
 
-Copies are limited by their number, and what they take is in no part of the memory.
+Copies were limited by their number, and what they take was in no part of the memory.
 
 ## Fix
 
-None yet.
+Once a second the host sets 64 KiB aside for each copy past the first 128. The cache gives up to three quarters, then the memory for unfolded commits does, and last the tenants' pool.
 
 ## Test
 
-Expected to fail, and seen to fail on 0.4.0:
-
-- `test_a_host_with_all_the_tenants_that_it_takes_stays_within_its_cap` in `tests/clients/bugs/test_idle_copies.py`
+`test_a_host_with_all_the_tenants_that_it_takes_stays_within_its_cap` in `tests/clients/bugs/test_idle_copies.py`.
 
 ## Cost
 
-None yet.
+With 1,000 copies the default cache of 256 MiB has about 200. With 3,200 it has 64, and with the most that a host takes, checkpoints come about four times as often under load. The speed was not measured.
 
 ## What failed
 
-The first try at showing it reached 626 MiB, with four greedy tenants. It took 40 more modest ones to fill the pool. No fix has been built. At the
-limit the copies take about as much as the default cache, so the cache could yield to them, but a host with a small `--cache` needs another part to
-yield too.
+The first try at showing it reached 626 MiB, with four greedy tenants. It took 40 more modest ones to fill the pool.
+
+Charging copies to the pool was ruled out: at the limit they would take all of it.

@@ -10,11 +10,19 @@ const LEAST_WORKING_BYTES: u64 = 384 << 20;
 /// What no share counts: the code, the links, the host's log and what the allocator has yet to give back.
 const UNCHARGED_BYTES: u64 = 80 << 20;
 
-/// An idle copy takes up to half of this, so a host's copies take at most half of its memory besides the cache.
-const WORKING_BYTES_PER_COPY: u64 = 128 << 10;
+/// The most that an idle copy takes.
+const COPY_BYTES: u64 = 64 << 10;
+/// So many fit in [`UNCHARGED_BYTES`].
+const UNCHARGED_COPIES: usize = 128;
 
+/// A host's copies take at most half as much as its memory besides the cache.
 fn copies_per_host(working_bytes: u64) -> usize {
-    (working_bytes / WORKING_BYTES_PER_COPY) as usize
+    (working_bytes / 2 / COPY_BYTES) as usize
+}
+
+/// What the other parts of the memory must leave for so many copies.
+pub(crate) fn memory_for_copies(copies: usize) -> u64 {
+    copies.saturating_sub(UNCHARGED_COPIES) as u64 * COPY_BYTES
 }
 
 /// A third is for commits that no checkpoint has folded yet.

@@ -20,6 +20,7 @@ use tokio_util::sync::CancellationToken;
 use crate::{
     Config, Tenant,
     committer::Committer,
+    config::memory_for_copies,
     env::{EVENT_QUEUE_EVENTS, Env},
     lifecycle::Order,
     metrics::Metrics,
@@ -27,6 +28,7 @@ use crate::{
 };
 
 const SPACE_INTERVAL: Duration = Duration::from_secs(1);
+const COPIES_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A name and a port. The host chooses it, and it goes into fences and answers that other hosts must read.
 const MAX_ADDRESS_BYTES: usize = 260;
@@ -137,6 +139,7 @@ impl Enclave {
         };
         let store = env.store.clone();
         env.shares.count_backlog(move || store.backlog_bytes() as usize);
+        tokio::spawn(make_room_for_copies(env.clone()));
         crate::census::register(&enclave, registry);
 
         let mut services = Services::new();
@@ -216,6 +219,18 @@ impl Enclave {
             self.entry(&descriptor.name).adopt(head.clone());
         } else if let Some(tenant) = self.known(&descriptor.name) {
             tenant.order(Order::Notice(head.clone()));
+        }
+    }
+}
+
+/// The cache yields first and the tenants' pool last, since that alone turns requests away.
+async fn make_room_for_copies(env: Arc<Env>) {
+    let mut given_bytes = 0;
+    loop {
+        sleep(COPIES_INTERVAL).await;
+        let bytes = memory_for_copies(env.mirrors.held_count());
+        if std::mem::replace(&mut given_bytes, bytes) != bytes {
+            env.shares.give_up_memory(env.store.give_up_memory(bytes) as usize);
         }
     }
 }

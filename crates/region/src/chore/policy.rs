@@ -293,8 +293,8 @@ fn must_fold(state: &State, idle: bool) -> bool {
         || tail.entry_bytes >= most_tail_bytes(state)
         || crowds_a_full_disk(state)
         || tail.freed_bytes >= slack + recent + state.tree.totals.bytes as u64 / 16
-        || tail.memory_bytes >= config.unfolded_bytes / 4
-        || has_more_than_its_share(state, tail.memory_bytes, config.unfolded_bytes / 2)
+        || tail.memory_bytes >= state.store.unfolded_limit_bytes() / 4
+        || has_more_than_its_share(state, tail.memory_bytes, state.store.unfolded_limit_bytes() / 2)
         // However short the tail, a blind write in it may have replaced something large.
         || is_stale && state.table.disk_bytes() > config.idle_slack_bytes
 }
@@ -337,7 +337,7 @@ pub fn holds_writers(state: &State) -> bool {
 /// writers for that is many short waits, in place of one long one at the limit.
 fn outruns_chore(state: &State) -> bool {
     let (done, planned) = (state.upkeep.steps_done, state.upkeep.steps_planned);
-    let limit_bytes = state.store.config.unfolded_bytes * 3 / 8;
+    let limit_bytes = state.store.unfolded_limit_bytes() * 3 / 8;
     let (first_bytes, paced_bytes) = (limit_bytes / 16, limit_bytes * 3 / 4);
     let late_bytes = limit_bytes - first_bytes - paced_bytes;
     let allowed_bytes = match done.checked_sub(planned) {
@@ -361,9 +361,9 @@ pub fn is_pressed(state: &State) -> bool {
 fn is_behind(state: &State, factor: u64) -> bool {
     let (config, tail) = (&state.store.config, &state.tail);
     // The folders' write buffers come out of the same memory.
-    let buffered_bytes = state.store.files.buffered_bytes().min(config.unfolded_bytes / 2);
-    let unbuffered_bytes = config.unfolded_bytes - buffered_bytes;
-    tail.memory_bytes * factor >= config.unfolded_bytes * 3 / 8
+    let buffered_bytes = state.store.files.buffered_bytes().min(state.store.unfolded_limit_bytes() / 2);
+    let unbuffered_bytes = state.store.unfolded_limit_bytes() - buffered_bytes;
+    tail.memory_bytes * factor >= state.store.unfolded_limit_bytes() * 3 / 8
         || tail.entry_bytes * factor >= 2 * most_tail_bytes(state)
         || tail.disk_bytes * factor >= 4 * config.busy_bytes
         || has_more_than_its_share(state, state.unfolded_memory_bytes(), unbuffered_bytes)

@@ -33,6 +33,8 @@ pub(crate) struct Shared {
     /// Secretly keyed, so that no tenant can choose keys that collide.
     pub hasher: ahash::RandomState,
     pub unfolded_bytes: AtomicU64,
+    /// Of the memory for those.
+    given_up_bytes: AtomicU64,
     pub regions: AtomicU64,
     pub running_chores: AtomicU64,
     pub outlasting: Outlasting,
@@ -49,6 +51,13 @@ pub struct StoreStats {
     pub is_full: bool,
 }
 
+impl Shared {
+    /// The memory that unfolded commits may take.
+    pub fn unfolded_limit_bytes(&self) -> u64 {
+        self.config.unfolded_bytes - self.given_up_bytes.load(Relaxed)
+    }
+}
+
 impl Store {
     /// No I/O.
     pub fn new(machine: Machine, disk: &Path, config: Config) -> Self {
@@ -59,6 +68,7 @@ impl Store {
             headroom: files.headroom().clone(),
             hasher: ahash::RandomState::with_seeds(a, b, c, d),
             unfolded_bytes: AtomicU64::new(0),
+            given_up_bytes: AtomicU64::new(0),
             regions: AtomicU64::new(0),
             running_chores: AtomicU64::new(0),
             outlasting: Outlasting::default(),
@@ -81,10 +91,21 @@ impl Store {
         &self.0.config
     }
 
+    /// From now on, leaves `bytes` of its memory for another use: up to three quarters of the cache, and then as much of
+    /// what is for unfolded commits. Returns what it cannot spare.
+    pub fn give_up_memory(&self, bytes: u64) -> u64 {
+        let config = &self.0.config;
+        let of_cache = bytes.min(config.cache_bytes / 4 * 3);
+        let of_unfolded = (bytes - of_cache).min(config.unfolded_bytes / 4 * 3);
+        self.0.cache.blocks.set_capacity(config.cache_bytes - of_cache);
+        self.0.given_up_bytes.store(of_unfolded, Relaxed);
+        bytes - of_cache - of_unfolded
+    }
+
     /// The memory of commits that wait for a disk or a mirror, and of unfolded ones beyond their own budget.
     pub fn backlog_bytes(&self) -> u64 {
         let unfolded_bytes = self.0.unfolded_bytes.load(Relaxed);
-        self.0.files.kept_bytes() + unfolded_bytes.saturating_sub(self.0.config.unfolded_bytes)
+        self.0.files.kept_bytes() + unfolded_bytes.saturating_sub(self.0.unfolded_limit_bytes())
     }
 
     pub fn stats(&self) -> StoreStats {
