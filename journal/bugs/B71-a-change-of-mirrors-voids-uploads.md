@@ -27,10 +27,11 @@ An upload still fails if its tenant moves to another host, and a `WATCH` if its 
 - `test_a_download_outlasts_a_planned_change_of_owner` in `tests/clients/bugs/test_transfers.py`
 - `test_replacing_a_dead_mirror_voids_no_upload_or_watch` in `tests/clients/bugs/test_failing_disks.py`
 - `tests/clients/bugs/test_generations.py`, with boots at seeded places in an upload
+- Expected to fail: `test_a_long_download_outlasts_its_hosts_stop` in `tests/clients/bugs/test_transfers.py`
 
 ## Cost
 
-What was uploaded before the fence is written twice, and the upload's answer waits for that. Files that are kept open take room that no quota counts, until their transfer ends.
+What was uploaded before the fence is written twice, and the upload's answer waits for that. Files that are kept open take room until their transfer ends.
 A stop can take up to 19 s longer while a download is slow, and then cuts it off.
 
 ## What failed
@@ -38,3 +39,6 @@ A stop can take up to 19 s longer while a download is slow, and then cuts it off
 An open file was at first not enough: a removed file is shortened a piece at a time, to spare the disk. That now leaves alone a file that is open for reading.
 
 Carrying the staged segments into the next generation was ruled out by reasoning: a mirror could report one as held, and then remove it as a stray.
+
+Still open: a stop cuts a download that needs over 19 s more. No fix was built. The client's TLS ends in that process, so no other host can take the download over, and the service's unit kills the
+process after 30 s. Waiting without a limit would let any tenant hold up a restart for as long as it liked.

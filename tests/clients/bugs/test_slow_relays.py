@@ -11,7 +11,7 @@ from bucket import Bucket
 from lab import Labs, via
 from raw import Error, encode
 from redis_clients import count, counts_allowed, errors_in, node, proxy_between, stock
-from waiting import eventually
+from waiting import Probe, eventually
 
 MIB = 1 << 20
 
@@ -268,6 +268,17 @@ def test_a_client_that_never_pauses_does_not_hold_up_the_stop_of_a_whole_fleet(
             setInterval(() => client.COMMAND("k").catch(() => {}), 20);
         });"""
     node(lab, tenant, lab.address(tenant.host), "-e", code.replace("COMMAND", command))
+    lab.signal(signal.SIGTERM, *lab.hosts)
+    eventually("the hosts end", lambda: not any(map(lab.is_running, lab.hosts)), 12)
+
+
+@pytest.mark.bug("B141", open=True)
+def test_an_unknown_writer_that_never_waits_does_not_hold_up_the_stop_of_a_whole_fleet(labs: Labs) -> None:
+    lab = labs.start()
+    [tenant] = lab.tenants
+    client = lab.connect(tenant)
+    lab.ending.callback(Probe(lambda: client.send(encode("INCR", "n")), pause=0.02).stop)
+    eventually("it has begun", lambda: count(lab, tenant, "n"))
     lab.signal(signal.SIGTERM, *lab.hosts)
     eventually("the hosts end", lambda: not any(map(lab.is_running, lab.hosts)), 12)
 

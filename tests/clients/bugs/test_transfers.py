@@ -37,6 +37,17 @@ def test_a_download_outlasts_a_planned_change_of_owner(labs: Labs, how: str) -> 
     assert length + read_slowly(response, MIB, 0) == len(body)
 
 
+@pytest.mark.bug("B71", open=True)
+def test_a_long_download_outlasts_its_hosts_stop(labs: Labs) -> None:
+    lab = labs.start()
+    tenant, length = lab.tenants[0], 48 * MIB
+    bucket = Bucket(lab, tenant)
+    bucket.insist("object", bytes(length))
+    response = bucket.download("object")
+    lab.signal(signal.SIGTERM, tenant.host)
+    assert read_slowly(response, MIB // 2, 25) == length
+
+
 class SlowUploads:
     """Uploads of 4 MiB that each arrive at 16 KiB a second."""
 
