@@ -18,7 +18,7 @@ that has waited in vain is refused at once for a second.
 A stream takes large blocks only while its tenant holds little and has room to spare. Otherwise it takes 256 KiB. An object of up to 8 KiB needs no room,
 as its connection has paid for that. A download waits 60 s by the clock.
 
-About 700 slow uploads still fill a share. They then get 503 as far as a much smaller tenant needs their room, by [B89](B89-unread-replies-lock-neighbours-out.md)'s rule.
+About 700 slow uploads still fill a share. They then get 503 as far as a much smaller tenant needs their room and theirs holds over 64 MiB, by [B89](B89-unread-replies-lock-neighbours-out.md)'s rule.
 
 ## Test
 

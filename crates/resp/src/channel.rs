@@ -88,7 +88,9 @@ pub struct Channel {
     /// Nothing more can be sent.
     pub is_broken: bool,
     /// That is because other tenants need its memory.
-    is_shed: bool,
+    pub is_shed: bool,
+    /// A `WATCH` or a `MULTI` is open, which some clients would lose without a word if they had to connect again.
+    pub is_in_transaction: bool,
     /// Change these only when no reply is waiting.
     pub dialect: Dialect,
     pub tenant: Option<(Session, Arc<Shared>)>,
@@ -133,6 +135,7 @@ impl Channel {
             is_input_ended: false,
             is_broken: false,
             is_shed: false,
+            is_in_transaction: false,
             dialect: Dialect::Resp2,
             tenant: None,
             flight,
@@ -253,6 +256,14 @@ impl Channel {
     /// Sends every reply that may leave, as far as the client takes them.
     pub fn send(&mut self, context: &mut Context) {
         self.clear(context);
+        // Only for these writes, since the connection may go on as a relay or a volume.
+        let is_harmless = !self.flight.has_written && !self.is_in_transaction;
+        self.direct.iter().for_each(|client| client.allow_shedding(is_harmless));
+        self.write(context);
+        self.direct.iter().for_each(|client| client.allow_shedding(false));
+    }
+
+    fn write(&mut self, context: &mut Context) {
         while !self.is_broken {
             self.encode(WRITE_BYTES);
             let sent = if !self.output.is_empty() {

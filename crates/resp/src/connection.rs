@@ -163,7 +163,9 @@ impl Connection {
 
     async fn converse(&mut self) {
         let mut requests = 0_usize;
-        while self.end.is_none() {
+        // A client that has been shed sends its flight again, so no more of it may run.
+        while self.end.is_none() && !self.channel.is_shed {
+            self.channel.is_in_transaction = self.multi.is_unfinished();
             if !self.has_room() {
                 if self.wait_for_room().await.is_err() {
                     self.leave(&[]);

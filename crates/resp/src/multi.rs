@@ -38,6 +38,10 @@ impl Multi {
         !matches!(self.queue, Queue::Closed)
     }
 
+    pub fn is_unfinished(&self) -> bool {
+        self.is_open() || self.bytes > 0 || self.is_watch_stale || self.watch_failure.is_some()
+    }
+
     pub fn held_bytes(&self) -> usize {
         self.bytes
     }

@@ -4,7 +4,7 @@ use std::{
     io,
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -58,6 +58,7 @@ struct Connection {
     is_relayed: bool,
     close: AbortHandle,
     received_bytes: AtomicU64,
+    may_be_shed: AtomicBool,
     payer: Mutex<Payer>,
     /// How long its next refusal waits.
     refusal_delay: Mutex<Duration>,
@@ -120,6 +121,16 @@ impl Client {
     /// All that has been read from the socket.
     pub fn received_bytes(&self) -> u64 {
         self.0.received_bytes.load(Relaxed)
+    }
+
+    /// Says whether a full socket may be [closed for a smaller tenant's sake](crate::Shed). It must not be if the client could
+    /// then send a write again, which is assumed at first.
+    pub fn allow_shedding(&self, is_harmless: bool) {
+        self.0.may_be_shed.store(is_harmless, Relaxed);
+    }
+
+    pub(crate) fn may_be_shed(&self) -> bool {
+        self.0.may_be_shed.load(Relaxed)
     }
 
     pub(crate) fn tenant(&self) -> Option<Share> {
@@ -276,6 +287,7 @@ impl Shares {
             is_relayed,
             close,
             received_bytes: AtomicU64::new(0),
+            may_be_shed: AtomicBool::new(false),
             payer: Mutex::new(payer),
             refusal_delay: Mutex::default(),
         }));

@@ -78,6 +78,8 @@ struct Account {
     host: Arc<Resources>,
     /// Bytes charged, for each [`memory::Use`].
     held: [AtomicUsize; 3],
+    /// The part of that which was forced past the share.
+    overdrawn: AtomicUsize,
     /// Charges that wait for room do so in turn.
     memory_queue: tokio::sync::Mutex<()>,
     sheds_until: Mutex<Option<tokio::time::Instant>>,
@@ -141,6 +143,7 @@ impl Share {
             is_strangers,
             host: host.clone(),
             held: Default::default(),
+            overdrawn: AtomicUsize::new(0),
             memory_queue: Default::default(),
             sheds_until: Mutex::default(),
             shed: Default::default(),

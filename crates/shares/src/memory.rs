@@ -144,6 +144,8 @@ pub struct Charge {
     share: Share,
     of: Use,
     bytes: usize,
+    /// What it has grown by while the share would not have allowed that. This part is the first to be released.
+    overdrawn_bytes: usize,
 }
 
 impl Shares {
@@ -162,17 +164,17 @@ impl Shares {
 impl Share {
     /// A charge of no bytes yet, for a connection's requests and replies.
     pub fn empty_charge(&self) -> Charge {
-        Charge { share: self.clone(), of: Use::Clients, bytes: 0 }
+        Charge { share: self.clone(), of: Use::Clients, bytes: 0, overdrawn_bytes: 0 }
     }
 
     /// A charge of no bytes yet, for what a transaction reads and writes.
     pub fn transaction_charge(&self) -> Charge {
-        Charge { share: self.clone(), of: Use::Transactions, bytes: 0 }
+        Charge { share: self.clone(), of: Use::Transactions, bytes: 0, overdrawn_bytes: 0 }
     }
 
     /// For what a connection holds even while it is idle.
     pub fn connection_charge(&self, bytes: usize) -> Result<Charge, Exhausted> {
-        let mut charge = Charge { share: self.clone(), of: Use::Connections, bytes: 0 };
+        let mut charge = Charge { share: self.clone(), of: Use::Connections, bytes: 0, overdrawn_bytes: 0 };
         charge.try_resize(bytes).map(|()| charge)
     }
 
@@ -260,6 +262,18 @@ impl Charge {
         let pool = &self.share.0.host.pool;
         pool.note(&self.share.0.held[self.of as usize], bytes.wrapping_sub(before));
         pool.used.fetch_add(bytes.wrapping_sub(before), SeqCst);
+        let account = &self.share.0;
+        if bytes < before && self.overdrawn_bytes > 0 {
+            let repaid_bytes = self.overdrawn_bytes.min(before - bytes);
+            self.overdrawn_bytes -= repaid_bytes;
+            account.overdrawn.fetch_sub(repaid_bytes, SeqCst);
+        } else if bytes > before
+            && pool.used_bytes()
+                > pool.ceiling(account.held[self.of as usize].load(SeqCst), self.of, &self.share)
+        {
+            self.overdrawn_bytes += bytes - before;
+            account.overdrawn.fetch_add(bytes - before, SeqCst);
+        }
         if bytes < before && pool.waiters.load(SeqCst) > 0 {
             pool.released.notify_waiters();
         }
@@ -280,7 +294,7 @@ impl Charge {
         let ceiling = pool.unclaimed_ceiling(held, self.of, &self.share);
         let missing_bytes = (pool.used_bytes() + more).saturating_sub(ceiling);
         let bytes = self.share.held_bytes() + more;
-        let claim = Claim { bytes, against_bytes: (2 * bytes).max(pool.modest_bytes()) };
+        let claim = Claim { bytes, against_bytes: (2 * bytes).max(pool.bytes() / 6) };
         // Room for as much again saves a growing request most of its rounds.
         missing_bytes == 0 || ceiling > 0 && pool.claims.make(&self.share, claim, missing_bytes + held)
     }
@@ -297,19 +311,18 @@ impl Charge {
         self.bytes > 0 && pool.used_bytes() > pool.bytes() / 8 * 7 && !self.is_within_share()
     }
 
-    /// Whether forced charges have taken a large tenant past its share, and into the part of the pool that is kept for
-    /// modest ones.
+    /// Whether the tenant's own forced charges have gone far past its share, and into the part of the pool that is kept for
+    /// modest ones. What it was allowed to take does not count, whoever has filled the pool since.
     pub(crate) fn is_in_others_part(&self) -> bool {
         let pool = &self.share.0.host.pool;
-        pool.used_bytes() > pool.bytes() / 4 * 3
-            && self.share.held_bytes() > pool.bytes() / 12
-            && !self.is_within_share()
+        pool.used_bytes() > pool.bytes() / 4 * 3 && self.share.0.overdrawn.load(SeqCst) > pool.bytes() / 12
     }
 
     /// Takes over another charge of the same share and kind.
     pub fn merge(&mut self, mut other: Charge) {
         assert!(self.share.0.id == other.share.0.id && self.of as usize == other.of as usize);
         self.bytes += std::mem::take(&mut other.bytes);
+        self.overdrawn_bytes += std::mem::take(&mut other.overdrawn_bytes);
     }
 
     /// The same bytes, which keep this charge until their last clone is dropped.
@@ -395,6 +408,17 @@ mod tests {
         let mut unread = take_all(&shares.of("greedy"));
         unread.force(unread.bytes() + 15 * MIB);
         assert_eq!((connect("greedy", 1).len(), connect("neighbour", 900).len()), (0, 900));
+    }
+
+    #[tokio::test]
+    async fn only_a_tenants_own_forced_charges_put_it_in_the_others_part() {
+        let shares = shares();
+        let mut admitted = shares.of("admitted").try_charge(100 * MIB).unwrap();
+        let _others = Vec::from_iter((0..100).map(|number| take_all(&shares.of(&number.to_string()))));
+        for (bytes, is_in_others_part) in [(101, false), (140, true), (110, false), (135, true)] {
+            admitted.force(bytes * MIB);
+            assert_eq!(admitted.is_in_others_part(), is_in_others_part);
+        }
     }
 
     #[tokio::test]

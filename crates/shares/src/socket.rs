@@ -67,6 +67,10 @@ impl Socket {
         }
         let Some((unsent, shed)) = &mut self.unsent else { return Poll::Pending };
         if !unsent.is_in_others_part() {
+            if !self.client.may_be_shed() {
+                *shed = Shed::default();
+                return Poll::Pending;
+            }
             ready!(shed.poll(context, unsent.share()));
         }
         Poll::Ready(Err(io::Error::other(Exhausted)))

@@ -4,6 +4,7 @@ import base64
 import hashlib
 import json
 import os
+import ssl
 import subprocess
 import sys
 import time
@@ -175,14 +176,18 @@ def test_unread_answers_to_batch_deletes_do_not_lock_a_neighbour_out(labs: Labs)
     assert_served(lab, neighbour)
 
 
-def leave_replies_unread(lab: Lab, tenant: Tenant) -> None:
+def leave_replies_unread(lab: Lab, tenant: Tenant, first: bytes = b"") -> None:
     lab.insist(tenant, "SET", "large", bytes(MIB))
     with ThreadPoolExecutor(20) as pool:
         for idle in list(pool.map(lambda _: lab.connect(tenant, source=STRANGE), range(2000))):
             lab.ending.callback(idle.close)
     for client in [lab.connect(tenant, receive_buffer=4096) for _ in range(60)]:
         lab.ending.callback(client.close)
-        client.send(encode("GET", "large") * 20)
+        client.send(first + encode("GET", "large") * 20)
+
+
+def write_and_leave_replies_unread(lab: Lab, tenant: Tenant) -> None:
+    leave_replies_unread(lab, tenant, encode("INCR", "n"))
 
 
 def leave_requests_unfinished(lab: Lab, tenant: Tenant) -> None:
@@ -207,7 +212,8 @@ def stay_idle(lab: Lab, tenant: Tenant) -> None:
 
 
 def upload_slowly(lab: Lab, tenant: Tenant) -> None:
-    bucket, links = Bucket(lab, tenant), []
+    bucket = Bucket(lab, tenant)
+    links: list[ssl.SSLSocket] = []
 
     def trickle() -> None:
         for link in list(links):
@@ -226,6 +232,7 @@ def upload_slowly(lab: Lab, tenant: Tenant) -> None:
         pytest.param(leave_replies_unread, 1, marks=pytest.mark.bug("B89")),
         pytest.param(leave_requests_unfinished, 2, marks=pytest.mark.bug("B89")),
         pytest.param(leave_transactions_open, 2, marks=pytest.mark.bug("B89")),
+        pytest.param(write_and_leave_replies_unread, 1, marks=pytest.mark.bug("B89", open=True)),
         pytest.param(stay_idle, 2, marks=pytest.mark.bug("B89", open=True)),
         pytest.param(upload_slowly, 1, marks=pytest.mark.bug("B92")),
     ],
@@ -270,6 +277,31 @@ def test_what_is_shed_has_no_effect_and_its_connection_goes_on(labs: Labs, is_re
     is_written = writing.value() == "OK"
     assert is_relayed or not is_written
     assert writing("EXISTS", "written", "queued", "watched") == is_written
+
+
+@pytest.mark.bug("B200")
+@pytest.mark.parametrize("pages", [(40,), (60, 60)], ids=["one reply", "the largest tenant"])
+def test_neighbours_that_fill_the_pool_close_no_pipeline_with_a_write(
+    labs: Labs, pages: tuple[int, ...]
+) -> None:
+    lab = labs.start(hosts=1, tenants=70)
+    tenant, *others = lab.tenants
+    for each in lab.tenants:
+        lab.insist(each, "SET", "page", bytes(MIB))
+    clients = [lab.connect(tenant, receive_buffer=65536) for _ in pages]
+    for client, count in zip(clients, pages, strict=True):
+        client.send(encode("INCR", "n") + encode("MGET", *["page"] * count))
+    eventually("it holds them", lambda: lab.metric("host-0", "keelbox_shares_bytes") > sum(pages) * MIB)
+    for other in others[:10] * 12 + others[10:] * 2:
+        # The last may find no room to log in.
+        with suppress(OSError):
+            lab.ending.callback((slow := lab.connect(other, receive_buffer=4096)).close)
+            slow.send(encode("MGET", "page", "page"))
+    eventually("the pool is full", lambda: lab.metric("host-0", "keelbox_shares_bytes") > 290 * MIB)
+    time.sleep(2)
+    lab.ask(others[-1], "MGET", *["page"] * 8)
+    for client, count in zip(clients, pages, strict=True):
+        assert client.value() in (1, 2) and client.value() == [bytes(MIB)] * count
 
 
 @pytest.mark.bug("B90")

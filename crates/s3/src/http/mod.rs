@@ -181,11 +181,13 @@ impl Connection {
     ) -> std::result::Result<Response, Infallible> {
         *self.download.lock() = None;
         let is_get = request.method() == hyper::Method::GET;
+        let is_read = request.method().is_safe();
         let expects_continue = request.headers().contains_key(EXPECT);
         let request = request.map(|body| RequestBody::new(body, expects_continue));
         let progress = request.body().progress();
         let id = hex::encode_upper(self.enclave.machine().random::<8>());
         let kept = &mut *self.kept.lock().await;
+        kept.payer.client.allow_shedding(is_read);
         let mut response = self.follow(request, &id, kept).await.unwrap_or_else(|failure| {
             (kept.relay, kept.seat) = (None, None);
             reply::of_error(failure.into(), &id)
