@@ -7,6 +7,7 @@
 | The hostile host | `OOM` is allowed only for a write that was sent while the quota was low. A program may end as refused only while a fault has left its tenant no good copy. The first version forgot three such faults of a fleet with one copy, which a reviewing model saw |
 | The storm of volumes | An error is excused on a handle only until a write through it has succeeded. [B29](bugs/B29-a-kill-fails-anothers-call.md) showed in six storms of six, and no other error did |
 | Placement's stories | Each is played with zones and without. Those that name a cell's members keep to zones, since cells with none are not of neighbours |
+| pjdfstest | It waits 1 ms again. Each change but a write moves the kernel's clock on. Before Linux 6.13 no filesystem can do that, and it waits 11 ms |
 | The alerts | Cleaning is tested under overwrites, with slow reads and with hung ones. CI runs three of the long stories, and the rest still need `ALL_ALERTS` |
 
 The old test of hung reads is back as `test_cleaning_whose_reads_hang`, with its workload and its alert. Only the reads of values hang in it. If all reads do, its `DEL` fails after 4 s,
@@ -15,11 +16,8 @@ and no commit gets through, since each reads the header of the host's log. The t
 Reviewing models found the first version of `causes.py` too loose. Now an upload may fail only with an answer, and only while its tenant changes hosts. A time-out may outlast the 20 s only at the
 node that is down. A run of planned moves alone is judged too.
 
-Two are as they were:
-
-- pjdfstest waits 11 ms for a time to move. The kernel dates a volume's files by its tick, so 1 ms cannot pass while it does.
-- The story of a tenant that the ledger never knew lets a segment go if the ledger has that tenant's tombstone. The likely cause is `ed44eda`, which syncs folders less often, so that a removal does not
-  outlast the story's power cut. That was not confirmed by a run.
+One is as it was. The story of a tenant that the ledger never knew lets a segment go if the ledger has that tenant's tombstone. The likely cause is `ed44eda`, which syncs folders less often, so that a removal does not
+outlast the story's power cut. That was not confirmed by a run.
 
 ## Tests that failed now and then
 
