@@ -19,6 +19,8 @@ node that is down. A run of planned moves alone is judged too.
 One is as it was. The story of a tenant that the ledger never knew lets a segment go if the ledger has that tenant's tombstone. The likely cause is `ed44eda`, which syncs folders less often, so that a removal does not
 outlast the story's power cut. That was not confirmed by a run.
 
+One check was loosened since, and a model that had not written it found the reason fair. With two copies, the simulator waits up to 10 s more before a second storm: see [B67](bugs/B67-a-seed-leaves-a-tenant-unserved.md).
+
 ## Tests that failed now and then
 
 | Test | Cause |

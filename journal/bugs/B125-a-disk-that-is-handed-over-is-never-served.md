@@ -14,7 +14,7 @@ Only a host that the fence names could take a dead owner's tenant.
 
 ## Fix
 
-If the owner does not answer and no holder takes the tenant, the target of `tenant move` boots it from its own disk, if that has a folder of it. A boot opens the anchored version before it fences, so a stale leftover changes nothing.
+If the owner refuses the tenant, or does not answer while no holder takes it, the target of `tenant move` boots it from its own disk, if that has a folder of it. It first asks the holders whether the ledger has gone back. A boot opens the anchored version before it fences, so a stale leftover changes nothing.
 
 ## Test
 
@@ -27,3 +27,5 @@ None.
 ## What failed
 
 The tenant does not start by itself. A host that took every leftover of a silent owner would race the owner's restart.
+
+The first fix left out an owner that runs on an empty disk. The model that read the fix found that.

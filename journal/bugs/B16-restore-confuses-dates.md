@@ -38,3 +38,5 @@ Dating every object anew after each reinstatement would hide local changes from 
 
 The first fix spared the chain's format: the command had the owner write the time just after the tenant started. The model that tested the operator's tools a third time showed that
 a client which retries through the refusal gets in first, and is given a 304 or has its conditional write let through. An interrupted command left the old dates for good.
+
+The model that read the fix in the fence showed that a second reinstatement, of a head from before the first, took the dates back. Such a time now counts as a write that can be given up.

@@ -14,7 +14,7 @@ Each file is written beside its place and renamed over it, whatever was there.
 
 ## Fix
 
-One function finds the place. It follows links, and refuses a dangling one, a pipe, a device and `-`. An empty file is taken for a new `usage-seen`, as it is for `--attempts`.
+One function finds the place. It follows links, and refuses a dangling one, a pipe, a device and `-`.
 
 ## Test
 
@@ -27,3 +27,5 @@ None.
 ## What failed
 
 A replaced file does not keep its owner or mode, on purpose: a secret must not land in a file that somebody else has made ready.
+
+An empty `usage-seen` was taken for a new one for a while, as the finder had asked. The model that read the fix showed that a failed copy then made a total fall, so it is refused again.

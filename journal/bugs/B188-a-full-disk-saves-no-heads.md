@@ -27,3 +27,5 @@ The reserve is larger by twice the heads and 32 KiB.
 ## What failed
 
 Only letting the file use the ballast would have starved deletes on a host with thousands of tenants. The test's first version, on ext4 and with no pause between deletes, passed without the fix.
+
+The model that read the fix showed that the heads drained the ballast where another program took the freed room: deletes stopped after about 250. The room that was given up was not set aside for the file. Doing that changed nothing at first, because the wrapper that times a disk's calls dropped `reserve`, whose default did nothing. So the fix of [B78](B78-deletes-fail-while-another-program-fills-the-disk.md) had never set room aside either. The call has no default now.

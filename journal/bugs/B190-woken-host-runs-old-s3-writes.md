@@ -22,8 +22,8 @@ The pulse has moved to the enclave, and both front ends date their input by it. 
 
 ## Cost
 
-A write that comes within 0.3 s after such a pause can get a 503 too.
+A write that comes within 0.3 s after such a pause can get a 503 too. So does an upload that was under way.
 
 ## What failed
 
-Nothing.
+The first fix dated only a request's head. The model that read the fix landed an upload whose body alone had waited. Each piece of a body is checked now.

@@ -71,7 +71,7 @@ pub trait File: Send + Sync + 'static {
     fn truncate(&self, size: u64) -> io::Result<()>;
     fn sync(&self) -> io::Result<()>;
     /// Sets blocks aside for later writes to these bytes, if the filesystem can. Nothing that can be read changes.
-    fn reserve(&self, _offset: u64, _len: u64) {}
+    fn reserve(&self, offset: u64, len: u64);
     /// Makes a file that holds nothing of value take up `size` bytes of the disk.
     fn allocate(&self, size: u64) -> io::Result<()> {
         self.write_at(&vec![0; size as usize], 0)

@@ -207,6 +207,13 @@ impl File for WatchedFile {
         Ok(())
     }
 
+    fn reserve(&self, offset: u64, len: u64) {
+        let _ = self.gauge.call(self.path.clone(), 0, || {
+            self.file.reserve(offset, len);
+            Ok(())
+        });
+    }
+
     fn allocate(&self, size: u64) -> io::Result<()> {
         self.gauge.call(self.path.clone(), 0, || self.file.allocate(size))
     }

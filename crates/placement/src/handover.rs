@@ -78,8 +78,12 @@ impl Placer {
         let address = Some(owner.address.as_str());
         if self.call(&owner.host, address, Request::Status, OWNER_DEADLINE).await.is_some() {
             let request = Request::HandOver(name.clone(), me.clone(), head.generation());
-            if let Some(outcome) = self.ask_for_fence(&owner.host, address, request, MOVE_DEADLINE).await {
-                return outcome;
+            match self.ask_for_fence(&owner.host, address, request, MOVE_DEADLINE).await {
+                Some(Err(refusal @ Error::Refused(_))) => {
+                    return self.take_from_own_disk(head, refusal).await;
+                }
+                Some(outcome) => return outcome,
+                None => {}
             }
         }
         let generation = head.generation();
@@ -101,14 +105,19 @@ impl Placer {
                 return Ok(head);
             }
         }
-        // A disk that was handed over has copies that no fence names.
-        if self.copy_bytes(name).await > 0 {
-            return self.take_over(head, None, BY_ORDER).await;
+        let setback = format!("{} does not answer, and no other holder can take the tenant", owner.host);
+        self.take_from_own_disk(head, Error::TryAgain(setback)).await
+    }
+
+    /// A disk that was handed over has copies that no fence names. Without one, the result is the `setback`.
+    async fn take_from_own_disk(&self, head: &Head, setback: Error) -> Result<Head, Error> {
+        let descriptor = head.descriptor();
+        let is_named = descriptor.holders().any(|holder| *holder == self.env.me.host);
+        if is_named || self.copy_bytes(&descriptor.name).await == 0 {
+            return Err(setback);
         }
-        Err(Error::TryAgain(format!(
-            "{} does not answer, and no other holder can take the tenant",
-            owner.host
-        )))
+        self.env.undisputed_head(&descriptor.name).await?;
+        self.take_over(head, None, BY_ORDER).await
     }
 
     /// It waits for any move that is under way, since that may be an interrupted command's.

@@ -22,7 +22,7 @@ use std::{
     },
 };
 
-use keelbox_machine::{Disk, is_out_of_space};
+use keelbox_machine::{Disk, File, is_out_of_space};
 use parking_lot::Mutex;
 
 use self::{ballast::Ballast, peak::Peak};
@@ -283,7 +283,7 @@ impl Headroom {
     }
 
     /// Blocking. Call once files have been removed, to take back what was given up before something else takes it.
-    pub(crate) fn reclaim(&self) {
+    pub fn reclaim(&self) {
         if !self.is_full() {
             return;
         }
@@ -354,10 +354,10 @@ impl Headroom {
         outcome
     }
 
-    /// Blocking. Makes a write of `bytes` that must keep up with the commits that delete, and so may have ballast too.
-    pub fn write_with_ballast(&self, bytes: u64, write: impl Fn() -> io::Result<()>) -> io::Result<()> {
-        self.claim_with_ballast(bytes).map_err(|_| io::ErrorKind::StorageFull)?;
-        self.insist(bytes, drop, write)
+    /// Blocking. Makes a write that must keep up with the commits that delete, and so may have ballast too.
+    pub fn write_with_ballast(&self, file: &dyn File, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.claim_with_ballast(bytes.len() as u64).map_err(|_| io::ErrorKind::StorageFull)?;
+        self.insist(bytes.len() as u64, |len| file.reserve(offset, len), || file.write_at(bytes, offset))
     }
 
     /// Blocking. Makes a file, if need be in place of a spare one. The disk is then full until those are all back.

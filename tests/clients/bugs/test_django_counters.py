@@ -1,8 +1,7 @@
 """django-redis counts with two scripts, and falls back to a read and a write if they are refused."""
 
 import importlib
-import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import suppress
 from typing import Any
 
@@ -126,7 +125,7 @@ def test_an_increment_that_fails_in_an_outage_is_not_taken_for_an_overflow(
     with lab.paused(*lab.replicas):
         # The library falls back only on a ResponseError.
         error = eventually("it is refused", lambda: refusal(cache))
-        is_in_doubt = isinstance(error, redis.InvalidResponse) and past == "is connected"
+        is_in_doubt = isinstance(error, redis.InvalidResponse) and "UNKNOWN" in str(error)
         assert is_in_doubt or isinstance(error, redis.ConnectionError)
 
 
@@ -139,7 +138,7 @@ def test_an_increment_in_doubt_is_not_sent_again(labs: Labs, relayed: bool) -> N
     cache.set("hits", 0, timeout=None)
     with ThreadPoolExecutor() as threads, lab.paused(*lab.replicas):
         counting = threads.submit(cache.incr, "hits")
-        time.sleep(4.5)
-    with suppress(redis.RedisError):
+        wait([counting], timeout=6)
+    with pytest.raises(redis.InvalidResponse, match="UNKNOWN"):
         counting.result()
-    assert int(lab.insist(lab.tenants[0], "GET", cache.make_key("hits"))) <= 1
+    assert lab.insist(lab.tenants[0], "GET", cache.make_key("hits")) == b"1"

@@ -151,12 +151,15 @@ def test_a_full_disk_remembers_the_deletes_that_it_acknowledges(labs: Labs) -> N
     lab = labs.start(hosts=1, disks={"host-0": Disk("tmpfs", 200)})
     tenant, disk = lab.tenants[0], lab.disk("host-0")
     lab.insist(tenant, "MSET", *(word for number in range(100) for word in (f"k{number}", "session")))
+    eventually("the ballast is laid", lambda: (disk / "ballast").stat().st_size > 6 * MIB)
     for number in range(99):
         with suppress(OSError), open(disk / "filler", "ab", buffering=0) as filler:
             while True:
                 filler.write(bytes(1 << 16))
         lab.insist(tenant, "DEL", f"k{number}")
         time.sleep(0.1)
+    # Room that is given up for the heads must be kept for them.
+    assert (disk / "ballast").stat().st_size > 5 * MIB + MIB // 2
     save_ledger(lab)
     lab.insist(tenant, "DEL", "k99")
     lab.stop("host-0")

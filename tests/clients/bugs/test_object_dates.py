@@ -5,6 +5,7 @@ import json
 import os
 import random
 import re
+import shutil
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -16,7 +17,7 @@ from pathlib import Path
 import pytest
 from fleet import Fleet, Tenant
 from lab import Lab, Labs
-from operating import put_back_ledger, save_ledger
+from operating import await_refusal, ledger_going_back, put_back_ledger, save_ledger
 from s3 import BUCKET, Store
 from waiting import eventually
 
@@ -254,3 +255,25 @@ def test_a_reinstatement_that_gives_writes_up_confuses_no_versions(labs: Labs) -
         status, _, body = key.ask("GET", {"If-Modified-Since": given_up})
         assert (status, body) == (200, "old")
         assert key.ask("DELETE", {"If-Unmodified-Since": given_up})[0] == 412
+
+
+@pytest.mark.bug("B16")
+def test_a_second_reinstatement_takes_no_date_back(labs: Labs) -> None:
+    lab = labs.start()
+    store = Store.with_bucket(lab, lab.tenants[0])
+    store.put("kept", b"old")
+    save_ledger(lab)
+    store.put("kept", b"new")
+    dates = [store.head("kept")["LastModified"]]
+    for _ in range(2):
+        with ledger_going_back(lab):
+            for replica in lab.replicas:
+                shutil.copytree(lab.disk(replica), lab.disk(replica).with_suffix(".old"))
+        await_refusal(lab, store.tenant)
+        lab.admin("reinstate", store.tenant.name, "--keep", "ledger", "--yes")
+        lab.operate(
+            "tenant", "discard", json.loads(lab.admin("audit", store.tenant.name, "--json"))["id"], "--yes"
+        )
+        time.sleep(3)
+        dates.append(store.head("kept")["LastModified"])
+    assert dates == sorted(dates)

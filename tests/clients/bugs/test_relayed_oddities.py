@@ -62,11 +62,15 @@ def test_a_host_that_wakes_runs_no_upload_or_delete_that_has_waited(labs: Labs, 
     writes = [(method, f"/{BUCKET}/{method}{number}") for method in ("PUT", "DELETE") for number in range(8)]
     connections = [labs.enter_context(closing(begin(store, "HEAD", f"/{BUCKET}"))) for _ in writes]
     assert {(it.status, it.read()) for it in (it.getresponse() for it in connections)} == {(200, b"")}
+    begun = labs.enter_context(closing(begin(store, "PUT", f"/{BUCKET}/begun", 3)))
+    begun.send(b"o")
+    time.sleep(1)
     with lab.paused(host):
+        begun.send(b"ld")
         for connection, (method, target) in zip(connections, writes, strict=True):
             connection.request(method, target, headers=store.signed(method, target, {"Content-Length": "0"}))
         time.sleep(5)
-    assert {connection.getresponse().status for connection in connections} == {503}
+    assert {connection.getresponse().status for connection in [begun, *connections]} == {503}
     assert "Contents" not in Store(lab, via(tenant, third)).s3.list_objects_v2(Bucket=BUCKET)
     Store(lab, via(tenant, host)).put("later", b"")
 

@@ -218,7 +218,8 @@ def test_a_restore_needs_no_room_for_each_copy_of_an_object(labs: Labs) -> None:
 
 
 @pytest.mark.bug("B125")
-def test_an_only_copy_is_served_by_the_host_that_its_disk_is_handed_to(labs: Labs) -> None:
+@pytest.mark.parametrize("giver", ["stays down", "starts empty"])
+def test_an_only_copy_is_served_by_the_host_that_its_disk_is_handed_to(labs: Labs, giver: str) -> None:
     lab = labs.start("--copies=1", hosts=2)
     tenant = lab.tenants[0]
     lab.insist(tenant, "SET", "k", 1)
@@ -226,7 +227,7 @@ def test_an_only_copy_is_served_by_the_host_that_its_disk_is_handed_to(labs: Lab
     shutil.rmtree(lab.disk("host-1"))
     lab.disk("host-0").rename(lab.disk("host-1"))
     (lab.disk("host-1") / "label").unlink()
-    lab.start("host-1")
+    lab.start("host-1", *["host-0"] * (giver == "starts empty"))
     time.sleep(20)
     lab.operate("--timeout=8s", "tenant", "move", tenant.name, "--to", "host-1")
     assert within(10, lambda: lab.ask(tenant, "GET", "k") == b"1"), lab.ask(tenant, "GET", "k")

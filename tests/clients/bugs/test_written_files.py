@@ -33,10 +33,13 @@ def test_a_link_is_written_through_and_a_pipe_is_refused(labs: Labs) -> None:
         link, target = lab.folder / f"{words[0]}-link", lab.folder / f"{words[0]}-target"
         link.symlink_to(target)
         assert "which is not there" in lab.operate(*words, link).stderr
-        target.touch()
+        lab.admin(*words, str(target))
+        before = target.stat().st_ino
         lab.admin(*words, str(link))
-        assert link.is_symlink() and target.stat().st_size > 0
+        assert link.is_symlink() and target.stat().st_ino != before
     assert json.loads(lab.admin("usage", "--json", "--seen", str(target)))["tenants"][0]["requests"] > 0
+    target.write_bytes(b"")
+    assert "was not written by" in lab.operate("usage", "--seen", link).stderr
 
     pipe = lab.folder / "pipe"
     os.mkfifo(pipe)

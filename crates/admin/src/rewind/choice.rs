@@ -118,7 +118,11 @@ impl Dispute {
 
     /// Whether another head, or one that a silent host has seen, may have writes that `kept` lacks.
     pub(super) fn may_give_up_writes(&self, kept: &Lineage) -> bool {
-        !self.silent.is_empty() || self.heads().any(|other| !kept.has_writes_of(other))
+        // The dates that an earlier reinstatement gave are as good as writes.
+        let has_more = |other: &Lineage| {
+            !kept.has_writes_of(other) || other.head().undone_at() > kept.head().undone_at()
+        };
+        !self.silent.is_empty() || self.heads().any(has_more)
     }
 
     pub fn find(&self, hash: &str) -> Option<&Lineage> {

@@ -36,7 +36,7 @@ pub async fn run(fleet: &Fleet, args: &Args) -> Result<ExitCode> {
     let reading = admin.usage().await?;
     let usage = files::update(&path, |bytes| {
         let mut seen = Seen::default();
-        if !bytes.is_empty() {
+        if path.exists() {
             let found = bytes.strip_prefix(MAGIC).and_then(|body| postcard::from_bytes(body).ok());
             seen = found.with_context(|| format!("{} was not written by `keelbox usage`", path.display()))?;
         }

@@ -209,6 +209,8 @@ impl Handle {
 }
 
 impl File for Handle {
+    fn reserve(&self, _: u64, _: u64) {}
+
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
         let mut state = self.alive(self.disk.running()?)?;
         let chance = state.faults.read;

@@ -191,6 +191,7 @@ impl HeadsFile {
         disk.rename(&dir.join(FRESH_NAME), &dir.join(NAME))?;
         *open = Some(Appending { is_fresh: false, ..appending });
         drop(open);
+        self.store.headroom().reclaim();
         // A head that was dropped meanwhile has had to wait for the next file.
         if self.seen.table.lock().has_dropped {
             self.seen.changed.notify_one();
@@ -200,7 +201,7 @@ impl HeadsFile {
 
     /// A full disk still acknowledges deletes, so it must remember them too.
     fn write_at(&self, file: &dyn File, bytes: &[u8], offset: u64) -> io::Result<()> {
-        self.store.headroom().write_with_ballast(bytes.len() as u64, || file.write_at(bytes, offset))
+        self.store.headroom().write_with_ballast(file, bytes, offset)
     }
 
     fn encode(&self, start: Vec<u8>, heads: &[Lineage]) -> Vec<u8> {

@@ -7,7 +7,7 @@ use std::{
     task::{Context, Poll},
 };
 
-use keelbox_enclave::Vigil;
+use keelbox_enclave::{Enclave, Vigil};
 use keelbox_machine::Stream;
 use parking_lot::Mutex;
 use tokio::{
@@ -21,8 +21,24 @@ use tokio::{
 pub struct Arrival(Arc<Mutex<Instant>>);
 
 impl Arrival {
-    pub fn earliest(&self) -> Instant {
-        *self.0.lock()
+    /// For the write whose head has just been read.
+    pub fn of_write(&self, enclave: &Enclave) -> Age {
+        Age(Arc::new((*self.0.lock(), enclave.clone())))
+    }
+}
+
+/// When a write can have come, and at which host.
+#[derive(Clone)]
+pub struct Age(Arc<(Instant, Enclave)>);
+
+impl Age {
+    /// A client may have given up a write that has waited through a long pause, and have written again at another host.
+    pub fn require_awaited(&self) -> io::Result<()> {
+        let (earliest, enclave) = &*self.0;
+        if *earliest < enclave.env().pulse().woke() {
+            return Err(io::Error::other("the request has waited through a pause of this host"));
+        }
+        Ok(())
     }
 }
 

@@ -17,7 +17,12 @@ use hyper::body::{Body, Frame, Incoming, SizeHint};
 use keelbox_enclave::files::MAX_FILE_BYTES;
 use tokio::time::{Instant, Sleep, sleep, timeout};
 
-use crate::{SILENCE, call::time_for_body};
+use super::arrival::Age;
+use crate::{
+    SILENCE,
+    call::time_for_body,
+    error::{Result, unavailable},
+};
 
 /// How long a stranger's unwanted body is read and discarded. Closing on a client that is still sending would reset the
 /// connection, and it would never see why it was refused.
@@ -50,6 +55,8 @@ pub struct RequestBody {
     /// `None` once it has ended.
     unread: Option<Incoming>,
     expects_continue: bool,
+    /// Of a client's write.
+    age: Option<Age>,
     progress: Arc<Progress>,
     deadline: Option<Pin<Box<Sleep>>>,
     is_waiting: bool,
@@ -57,23 +64,32 @@ pub struct RequestBody {
 }
 
 impl RequestBody {
-    pub fn new(body: Incoming, expects_continue: bool) -> Self {
-        Self::of(Some(body).filter(|body| !body.is_end_stream()), expects_continue)
+    pub(super) fn new(body: Incoming, expects_continue: bool, age: Option<Age>) -> Self {
+        Self::of(Some(body).filter(|body| !body.is_end_stream()), expects_continue, age)
     }
 
     pub fn copy_if_empty(&self) -> Option<Self> {
-        self.is_end_stream().then(|| Self::of(None, self.expects_continue))
+        self.is_end_stream().then(|| Self::of(None, self.expects_continue, self.age.clone()))
     }
 
-    fn of(unread: Option<Incoming>, expects_continue: bool) -> Self {
+    fn of(unread: Option<Incoming>, expects_continue: bool, age: Option<Age>) -> Self {
         Self {
             progress: Arc::new(Progress { has_ended: unread.is_none().into(), ..Progress::default() }),
             unread,
             expects_continue,
+            age,
             deadline: None,
             is_waiting: false,
             drain: DRAIN,
         }
+    }
+
+    pub fn require_awaited(&self) -> Result<()> {
+        Ok(self.check_age().map_err(|error| unavailable("TRYAGAIN", &error.to_string()))?)
+    }
+
+    fn check_age(&self) -> io::Result<()> {
+        self.age.as_ref().map_or(Ok(()), Age::require_awaited)
     }
 
     pub fn progress(&self) -> Arc<Progress> {
@@ -110,6 +126,8 @@ impl Body for RequestBody {
             }
         };
         this.is_waiting = false;
+        // The rest is still drained, so that the client hears why.
+        this.check_age()?;
         match &frame {
             Some(Ok(frame)) => {
                 let len = frame.data_ref().map_or(0, Bytes::len);

@@ -22,7 +22,7 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use keelbox_chain::{Owner, TenantName};
 use keelbox_enclave::{Charge, Client, Enclave, Error, Protocol, Relayer, Route, Share};
 use keelbox_machine::Stream;
-use tokio::{sync::Mutex, time::Instant};
+use tokio::sync::Mutex;
 use tokio_io_timeout::TimeoutWriter;
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
@@ -183,7 +183,10 @@ impl Connection {
         let is_get = request.method() == hyper::Method::GET;
         let is_read = request.method().is_safe();
         let expects_continue = request.headers().contains_key(EXPECT);
-        let request = request.map(|body| RequestBody::new(body, expects_continue));
+        // A relay sees to the age of its own clients' writes.
+        let age = (!request.method().is_safe() && self.relayer.is_none())
+            .then(|| self.arrival.of_write(&self.enclave));
+        let request = request.map(|body| RequestBody::new(body, expects_continue, age));
         let progress = request.body().progress();
         let id = hex::encode_upper(self.enclave.machine().random::<8>());
         let kept = &mut *self.kept.lock().await;
@@ -217,9 +220,9 @@ impl Connection {
         id: &str,
         kept: &mut Kept,
     ) -> Result<Response> {
-        let (mut former, arrived) = (None, self.arrival.earliest());
+        let mut former = None;
         for _ in 0..=MAX_MOVES {
-            match self.dispatch(request, former.as_ref(), arrived, id, kept).await? {
+            match self.dispatch(request, former.as_ref(), id, kept).await? {
                 Forwarded::Answered(response) => return Ok(response),
                 Forwarded::Moved(unsent) => (request, former) = (unsent, kept.owner.take()),
             }
@@ -227,21 +230,11 @@ impl Connection {
         Err(has_moved().into())
     }
 
-    /// A client may have given up a write that has waited through a long pause, and have written again at another host.
-    /// A relay sees to that for its own clients.
-    fn require_awaited(&self, method: &hyper::Method, arrived: Instant) -> Result<()> {
-        if !method.is_safe() && self.relayer.is_none() && arrived < self.enclave.env().pulse().woke() {
-            return Err(unavailable("TRYAGAIN", "the request has waited through a pause of this host").into());
-        }
-        Ok(())
-    }
-
     /// A failure here says nothing of any tenant's data or secret: no session has been reached.
     async fn dispatch(
         &self,
         sent: hyper::Request<RequestBody>,
         former: Option<&Owner>,
-        arrived: Instant,
         id: &str,
         kept: &mut Kept,
     ) -> Result<Forwarded> {
@@ -271,7 +264,7 @@ impl Connection {
                         }
                         session => session?,
                     };
-                    self.require_awaited(&head.method, arrived)?;
+                    body.require_awaited()?;
                     kept.seat = seat;
                     let spare = body.copy_if_empty().map(|body| hyper::Request::from_parts(head, body));
                     let response = local::answer(self, session.clone(), request, claim, body, id, kept).await;
@@ -296,7 +289,7 @@ impl Connection {
             },
         };
         drop((request, claim));
-        self.require_awaited(&head.method, arrived)?;
+        body.require_awaited()?;
         relay.forward(hyper::Request::from_parts(head, body), &kept.payer, &mut kept.relay).await
     }
 }

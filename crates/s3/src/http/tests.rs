@@ -26,7 +26,7 @@ fn relay_over(link: Stream, shares: &Shares) -> DuplexStream {
             async move {
                 let relay =
                     Relay::over(link, share, "demo".parse().unwrap(), Ending::default()).await.unwrap();
-                let request = request.map(|body| RequestBody::new(body, true));
+                let request = request.map(|body| RequestBody::new(body, true, None));
                 let response = relay.forward(request, &payer, &mut None).await.map(|it| match it {
                     Forwarded::Answered(response) => response,
                     Forwarded::Moved(_) => unreachable!("there is one host"),

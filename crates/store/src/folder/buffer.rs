@@ -433,6 +433,8 @@ impl View {
 }
 
 impl File for View {
+    fn reserve(&self, _: u64, _: u64) {}
+
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
         let len = buffer.len();
         if let Some(bytes) = self.chunks.iter().find_map(|it| within(it.offset, &it.bytes, offset, len)) {

@@ -138,6 +138,8 @@ mod tests {
     }
 
     impl File for Zeros {
+        fn reserve(&self, _: u64, _: u64) {}
+
         fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
             let spend = |unread: usize| unread.checked_sub(buffer.len());
             self.unread_bytes
