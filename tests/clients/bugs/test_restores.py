@@ -1,12 +1,13 @@
 """A restore gives up only what the tenant was shown, and says so only of what it did."""
 
 import json
+import signal
 
 import pytest
 from bucket import Bucket
 from lab import Labs
 from operating import WENT_BACK, back_up, consent, create, put_back_ledger, restore, save_ledger, strangers
-from waiting import eventually
+from waiting import eventually, within
 
 
 @pytest.mark.bug("B46")
@@ -82,3 +83,24 @@ def test_a_login_at_the_former_owner_follows_a_restore(labs: Labs) -> None:
     token = consent(lab, tenant, backup)[0]
     assert restore(lab, tenant, backup, token, "--on", lab.others(tenant)[0])[0] == 0
     assert lab.ask(tenant, "GET", "k") == b"1"
+
+
+@pytest.mark.bug("B198")
+def test_a_restore_that_is_under_way_is_named_to_another(labs: Labs) -> None:
+    lab = labs.start(hosts=1, tenants=2)
+    first, second = lab.tenants
+    for number in range(64):
+        lab.insist(first, "SET", number, bytes(1 << 20))
+    backups = [back_up(lab, tenant, tenant.name) for tenant in lab.tenants]
+    tokens = [consent(lab, tenant, backup)[0] for tenant, backup in zip(lab.tenants, backups, strict=True)]
+    words = "tenant", "restore", first.name, "--from", backups[0], "--authorisation", tokens[0]
+    slow = lab.spawn(lab.program, "--config", lab.cluster["admin_config"], *words)
+    assert within(60, lambda: (lab.disk("host-0") / "restoring").exists() or slow.poll() == 0, pause=0.001)
+    slow.send_signal(signal.SIGSTOP)
+    try:
+        status, said = restore(lab, second, backups[1], tokens[1])
+    finally:
+        slow.send_signal(signal.SIGCONT)
+    # On a busy machine the first may have sent all that it has before it was stopped.
+    assert status == 0 or "a restore is under way" in said
+    assert (slow.wait(), restore(lab, second, backups[1], tokens[1])[0]) == (0, 0)

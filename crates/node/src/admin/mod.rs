@@ -20,14 +20,14 @@ use keelbox_placement::Placer;
 
 pub(crate) fn register(placer: &Placer, disk: &Path, services: &mut Services) {
     const ROLES: &[Role] = &[Role::Administrator];
-    let served = placer.clone();
+    let restorer = Arc::new(restore::Restorer::new(placer.clone(), disk));
+    let served = (placer.clone(), restorer.clone());
     services.add(ORDERS_SERVICE, ROLES, move |_, link| {
-        let placer = served.clone();
-        rpc::serve(link, move |order| orders::obey(placer.clone(), order))
+        let (placer, restorer) = served.clone();
+        rpc::serve(link, move |order| orders::obey(placer.clone(), restorer.clone(), order))
     });
     let served = placer.enclave().clone();
     services.add(BACKUP_SERVICE, ROLES, move |_, link| backup::serve(served.clone(), link));
-    let restorer = Arc::new(restore::Restorer::new(placer.clone(), disk));
     services.add(RESTORE_SERVICE, ROLES, move |_, link| restorer.clone().serve(link));
 }
 

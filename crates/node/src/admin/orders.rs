@@ -1,12 +1,14 @@
 //! The orders that fit in one request and one reply.
 
+use std::sync::Arc;
+
 use keelbox_chain::{Descriptor, FenceKind, Generation, Head, TenantName};
 use keelbox_ledger_client::Verdict;
 use keelbox_region::{Error as RegionError, Mismatch, MismatchKind};
 use keelbox_seal::Secret;
 use tokio::time::timeout;
 
-use super::unsealable;
+use super::{restore::Restorer, unsealable};
 use keelbox_enclave::{
     Env, Error,
     admin::{Change, CopyState, HostReport, Order, Outcome},
@@ -14,7 +16,7 @@ use keelbox_enclave::{
 };
 use keelbox_placement::Placer;
 
-pub(super) async fn obey(placer: Placer, order: Order) -> Result<Outcome, Error> {
+pub(super) async fn obey(placer: Placer, restorer: Arc<Restorer>, order: Order) -> Result<Outcome, Error> {
     let (enclave, env) = (placer.enclave(), placer.enclave().env());
     match order {
         Order::Report => return Ok(Outcome::Report(report(&placer))),
@@ -79,6 +81,8 @@ pub(super) async fn obey(placer: Placer, order: Order) -> Result<Outcome, Error>
         Order::Reinstate(choice) => env.reinstate(&choice).await?,
         Order::Leftover(tenant) => return Ok(Outcome::Leftover(env.mirrors.leftover_of(tenant).await)),
         Order::Discard(tenant) => {
+            // Until its fence lands, a restore's segments look like leftovers.
+            let _no_restore = restorer.turn().await?;
             env.mirrors.discard(tenant).await.map_err(|why| Error::Refused(why.to_string()))?
         }
         Order::Notice(name) => enclave.take_up(env.head(&name).await?),

@@ -15,7 +15,10 @@ use keelbox_chain::{Digest, Head, Lineage};
 use keelbox_machine::Disk;
 use keelbox_region::{Error as RegionError, Store};
 use keelbox_wire::{Link, Receiver, Sender};
-use tokio::{sync::Mutex, time::timeout};
+use tokio::{
+    sync::{Mutex, OwnedMutexGuard},
+    time::timeout,
+};
 
 use super::{link_failed, unsealable};
 use keelbox_enclave::{
@@ -26,6 +29,7 @@ use keelbox_enclave::{
 use keelbox_placement::Placer;
 
 const STALLED_SENDER: Duration = Duration::from_secs(60);
+const TURN_WAIT: Duration = Duration::from_secs(5);
 const SCRATCH_CACHE_BYTES: u64 = 16 << 20;
 
 pub(super) struct Restorer {
@@ -46,9 +50,22 @@ impl Restorer {
         Self { enclave, placer, scratch }
     }
 
+    /// No restore runs on this host while the result lives.
+    pub async fn turn(&self) -> Result<OwnedMutexGuard<PathBuf>, Error> {
+        let turn = timeout(TURN_WAIT, self.scratch.clone().lock_owned()).await;
+        turn.map_err(|_| Error::try_again("a restore is under way there; try again when that has ended"))
+    }
+
     pub async fn serve(self: Arc<Self>, link: Link) {
         let (mut replies, mut orders) = link.split();
-        let scratch = self.scratch.clone().lock_owned().await;
+        let scratch = match self.turn().await {
+            Ok(scratch) => scratch,
+            Err(busy) => {
+                // Closing on an unread order could reset the link ahead of the answer.
+                let _ = next(&mut orders).await;
+                return drop(replies.send(&Err(busy)).await);
+            }
+        };
         let outcome = self.restore(&scratch, &mut replies, &mut orders).await;
         let disk = self.enclave.machine().disk.clone();
         let _ = self.enclave.machine().blocking(move || clear(&*disk, &scratch)).await;
