@@ -67,8 +67,8 @@ numbers were found while they were being fixed. [The README](../../README.md#kno
 | [B59](B59-unread-lists-of-volumes.md) | Unread lists of volumes took memory without bound | fixed |
 | [B60](B60-uploads-pass-their-limit.md) | Unfinished uploads took disk without limit | fixed |
 | [B61](B61-clock-past-9999.md) | A clock past 9999 ended a host | fixed |
-| [B62](B62-idle-copies-are-not-charged.md) | Idle copies are not charged | open |
-| [B63](B63-a-failing-disk-never-fails-over.md) | A failing disk never fails over | open in part |
+| [B62](B62-idle-copies-are-not-charged.md) | Idle copies are not charged | open in part |
+| [B63](B63-a-failing-disk-never-fails-over.md) | A failing disk never fails over | fixed |
 | [B64](B64-placement-keeps-choosing-a-host-that-has-failed.md) | Placement keeps choosing a host that has failed | fixed |
 | [B65](B65-one-upload-makes-healthy-disks-pass-for-slow.md) | One upload makes healthy disks pass for slow | fixed |
 | [B66](B66-a-failed-move-leaves-a-tenant-unwritable.md) | A failed move leaves a tenant unwritable | fixed |
@@ -78,7 +78,7 @@ numbers were found while they were being fixed. [The README](../../README.md#kno
 | [B70](B70-a-takeover-fills-a-host-without-room.md) | A takeover filled a host without room | fixed |
 | [B71](B71-a-change-of-mirrors-voids-uploads.md) | A change of mirrors voids uploads | open in part |
 | [B72](B72-a-hung-only-mirror-is-replaced-late.md) | A hung only mirror is replaced late | fixed |
-| [B73](B73-reads-stall-when-the-last-mirror-dies.md) | Reads stall when the last mirror dies | open in part |
+| [B73](B73-reads-stall-when-the-last-mirror-dies.md) | Reads stall when the last mirror dies | fixed |
 | [B74](B74-a-lifetime-with-no-leader-stops-its-tenant.md) | A lifetime with no leader stops its tenant | fixed |
 | [B75](B75-expired-keys-fail-reads.md) | Expired keys fail reads | open in part |
 | [B76](B76-uploads-overrun-the-mirrors.md) | Uploads overran the mirrors | fixed |
@@ -86,7 +86,7 @@ numbers were found while they were being fixed. [The README](../../README.md#kno
 | [B78](B78-deletes-fail-while-another-program-fills-the-disk.md) | Deletes failed while another program filled the disk | open in part |
 | [B79](B79-large-writes-get-no-enospc.md) | Large writes hung or ended the run, where `ENOSPC` is promised | fixed |
 | [B80](B80-ledger-fills-past-its-reserve.md) | The ledger filled a small disk past its reserve | fixed |
-| [B81](B81-failed-restore-keeps-its-copy.md) | A failed restore kept its copy | open in part |
+| [B81](B81-failed-restore-keeps-its-copy.md) | A failed restore kept its copy | fixed |
 | [B82](B82-renamed-keys-keep-their-space.md) | Renamed keys keep their space | fixed |
 | [B83](B83-backlog-on-slow-links.md) | A backlog never crossed slow links | fixed |
 | [B84](B84-the-first-group-stops-other-groups.md) | The first group stopped other groups | fixed |
@@ -131,7 +131,7 @@ numbers were found while they were being fixed. [The README](../../README.md#kno
 | [B123](B123-overlapping-attempts.md) | Overlapping runs of `create --attempts` lost the secret | fixed |
 | [B124](B124-audit-hides-a-reinstated-restore.md) | `audit` hid a restore that was reinstated | fixed |
 | [B125](B125-a-disk-that-is-handed-over-is-never-served.md) | A disk that is handed over is never served | fixed |
-| [B126](B126-a-retired-host-stays-a-mirror.md) | A retired host stays a mirror | open in part |
+| [B126](B126-a-retired-host-stays-a-mirror.md) | A retired host stays a mirror | fixed |
 | [B127](B127-status-forgets-a-revocation.md) | `status` forgot a revocation at the next election | fixed |
 | [B128](B128-format-on-a-taker.md) | A new fleet never started a group that was taken | fixed |
 | [B129](B129-reading-an-expired-key-voids-a-consent.md) | Reading an expired key voids a consent | fixed |
@@ -185,4 +185,11 @@ numbers were found while they were being fixed. [The README](../../README.md#kno
 | [B195](B195-former-owner-fences-a-login.md) | A former owner answered a login with `FENCED` | fixed |
 | [B196](B196-a-last-copy-cannot-be-backed-up.md) | A last copy with a bad dead block cannot be backed up | open |
 | [B197](B197-advice-to-delete-for-a-tombstone.md) | `reinstate` advised deleting a living tenant to bring back a tombstone | fixed |
+| [B198](B198-orders-beside-a-running-restore.md) | A running restore made its host look silent, and could be discarded | fixed |
+| [B199](B199-requests-in-a-move-are-not-billed.md) | Requests that cross a move are not billed | open |
+| [B200](B200-neighbours-close-a-pipeline.md) | Neighbours' slow readers closed a pipeline, and redis-py wrote twice | fixed |
+| [B210](B210-a-run-short-of-resources-evicts.md) | A run that was short of descriptors or processes evicted the running one | fixed |
+| [B211](B211-a-signal-ends-sync-early.md) | A signal ended `sync` before mapped stores were collected | fixed |
 | [B220](B220-a-hang-that-only-reads-meet.md) | A hung disk that no write met was not reported | fixed |
+| [B221](B221-the-scrub-starts-again.md) | The scrub started again after each restart or move | fixed |
+| [B222](B222-a-fence-on-a-dying-disk.md) | A tenant that was fenced as its disk died did not fail over | fixed |

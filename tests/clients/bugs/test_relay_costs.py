@@ -1,6 +1,8 @@
 """What a connection leaves behind, or costs as it follows its tenant: memory, and the bill."""
 
 import json
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import pytest
 from lab import Labs, via
@@ -77,3 +79,15 @@ def test_what_a_relay_says_again_is_not_billed(labs: Labs, trigger: str) -> None
     [bill] = json.loads(lab.admin("usage", "--json"))["tenants"]
     assert 2 * len(clients) <= bill["requests"] <= len(sent)
     assert bill["received_bytes"] <= sum(map(len, sent)) and bill["sent_bytes"] <= heard
+
+
+@pytest.mark.bug("B199", open=True)
+def test_a_pipeline_that_crosses_moves_is_billed_whole(labs: Labs) -> None:
+    lab = labs.start()
+    tenant, ran = lab.tenants[0], 0
+    client = lab.connect(tenant)
+    with ThreadPoolExecutor(1) as pool:
+        moves = pool.submit(lambda: list(map(partial(lab.move, tenant), [*lab.hosts] * 3)))
+        while not moves.done():
+            ran = client.many([("INCR", "n")] * 5000)[-1]
+    assert json.loads(lab.admin("usage", "--json"))["tenants"][0]["requests"] >= ran
