@@ -77,7 +77,9 @@ class Lab(Fleet):
         self.wait_for_end(*nodes)
 
     def pause(self, *nodes: str) -> None:
+        """On a busy machine, a process's other threads run on until one has been given the signal."""
         self.signal(signal.SIGSTOP, *nodes)
+        within(5, lambda: all(self.process_status(it).get("State", "T")[0] in "TZ" for it in nodes), 0.001)
 
     def resume(self, *nodes: str) -> None:
         self.signal(signal.SIGCONT, *nodes)

@@ -75,7 +75,6 @@ def test_a_write_that_no_mirror_takes_is_given_up_and_reads_of_its_keys_are_answ
     lab.settle()
     writer, reader = lab.connect(tenant), lab.connect(tenant)
     lab.pause(*mirrors)
-    eventually("they have stopped", lambda: all(lab.process_status(it)["State"][0] == "T" for it in mirrors))
     with ThreadPoolExecutor() as pool:
         writes = [pool.submit(writer, "SET", "key", "new"), pool.submit(bucket.call, "DELETE", "object")]
         if is_killed:
