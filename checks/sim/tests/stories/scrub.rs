@@ -15,10 +15,16 @@ struct Large {
 struct Damage(Site, PathBuf, Arc<Vec<u8>>);
 
 impl Large {
-    /// Two hosts, of which the first owns a tenant of so many MiB.
-    fn start(mebibytes: u64, limits: Limits) -> Self {
-        let shape =
-            Shape { hosts: 2, tenants: 0, copies: 2, region: Default::default(), limits, ..Shape::default() };
+    /// A cell, of whose hosts the first owns a tenant of so many MiB.
+    fn start(copies: usize, mebibytes: u64, limits: Limits) -> Self {
+        let shape = Shape {
+            hosts: copies,
+            tenants: 0,
+            copies,
+            region: Default::default(),
+            limits,
+            ..Shape::default()
+        };
         let mut fleet = Fleet::start(0, shape);
         let name: TenantName = "large".parse().unwrap();
         let (created, on) = (name.clone(), fleet.host_name(fleet.hosts[0]));
@@ -83,7 +89,7 @@ impl Large {
 #[test]
 fn the_scrub_gets_to_the_end_of_a_tenant_that_boots_more_often_than_a_pass_takes() {
     let mut large =
-        Large::start(12, Limits { scrub_period: Duration::from_secs(60), ..Shape::default().limits });
+        Large::start(3, 12, Limits { scrub_period: Duration::from_secs(60), ..Shape::default().limits });
     large.boot_and_write(0);
     let damage = large.damage(large.fleet.hosts[0], true);
     assert!((0..20).any(|_| {
@@ -95,17 +101,17 @@ fn the_scrub_gets_to_the_end_of_a_tenant_that_boots_more_often_than_a_pass_takes
 
 #[test]
 fn an_owners_scrub_goes_on_after_a_restart() {
-    assert!(Large::start(12, Limits::default()).heals_between_restarts(0, 80_000));
+    assert!(Large::start(2, 12, Limits::default()).heals_between_restarts(0, 80_000));
 }
 
 #[test]
 fn a_mirrors_scrub_goes_on_after_a_restart() {
-    assert!(Large::start(80, Limits::default()).heals_between_restarts(1, 80_000));
+    assert!(Large::start(2, 80, Limits::default()).heals_between_restarts(1, 80_000));
 }
 
 #[test]
 fn a_pass_that_an_earlier_generation_began_is_followed_by_no_rest() {
-    let mut large = Large::start(12, Limits::default());
+    let mut large = Large::start(2, 12, Limits::default());
     large.fleet.run_for(70_000);
     let damage = large.damage(large.fleet.hosts[0], false);
     large.boot_and_write(0);
