@@ -93,6 +93,7 @@ what is true now, and [the architecture page](../docs/architecture.md#the-rules)
 | [volume-mount](volume-mount.md) | FUSE's threads and caches, and the size of an extent |
 | [volume-caches](volume-caches.md) | Writes bypass the page cache, and mapped stores are collected before each barrier |
 | [volume-one-cache](volume-one-cache.md) | A file has one cache, the kernel's. This replaces the design before |
+| [volume-kernels](volume-kernels.md) | Which tests of volumes have run on older kernels |
 | [program-speed](program-speed.md) | Where a program's time goes: each call is a wake-up |
 | [output-gate](output-gate.md) | Output is delayed but not slowed, and a close counts as output |
 | [held-output](held-output.md) | Room for held output, stopping a stalled run, and deleting a large volume |

@@ -91,7 +91,19 @@ queue and gives `EINTR`. Each open description reports that once, at its next sy
 The cure is for Linux to force that call, or not to record its `EINTR`. Until then the storm excuses `EINTR` and `EIO` only on a file on which a worker has been killed inside `munmap` or `fallocate`. It does not repeat the write,
 checks the bytes all the same, and counts as an expected failure. Another storm kills workers everywhere but there, and allows no error at all.
 
+## Two promises that a mapping cannot have
+
+**A prefix.** Let a program store into page A, then B, then A again. The kernel tells only that both are dirty, and copies each at a moment of its own. Neither order of the two is sure to be a
+state that the program had. Only stopping every process, and storing all dirty pages in one change, would give one. A change has at most 4 MiB, and a mapping has no limit. So the prefix is promised of calls, and of
+the stores before an output or a sync.
+
+**`ENOSPC`, never later.** FUSE's server hears of a store only when its page is written back, after others may have read it. The one call before that is the page's read, which looks the same for a load, and reading must always work.
+So a store that does not fit ends the run. So can a call that fitted, if over 192 MiB of its room is then taken by others or by a lower quota. That case could be closed by having the owner set quota aside for each open volume,
+which was not built: it would refuse records and files while the quota has room.
+
 ## On other kernels
+
+[The later runs](volume-kernels.md) have a page of their own.
 
 `scripts/test-kernel` boots one of Debian's kernels under qemu, with no acceleration and with a fleet inside. The storms there had 500 steps and not 2,000, as they run so slowly.
 

@@ -29,3 +29,11 @@ Such a read used to work while nothing was truncated. While any file is open for
 ## What failed
 
 Failing only the reads that meet a truncation was weighed. We see neither the pinning nor the end of the dropping, so it cannot be told.
+
+For a read from outside the volume, these were weighed and not built:
+
+| Way out | Why not |
+|---|---|
+| Have the truncation wait for such reads | Another can pin its pages between our answer and the dropping |
+| Refuse `O_DIRECT` outside the volume | A seccomp filter sees no paths, and a notification would let a signal fail any such `open`. It would also stop `dd iflag=direct`, which loses nothing |
+| Fail the truncation while a process has both a mapping and such a descriptor | Truncation is promised to work, and each one would have to read every process's mappings |

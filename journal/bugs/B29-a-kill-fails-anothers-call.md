@@ -28,5 +28,7 @@ None.
 ## What failed
 
 The notes list six ways out. One more was weighed and not built: our own sync sees the error before any output leaves, and could end the run. That would
-make an ordinary kill fatal to the whole program, though no byte is wrong. Three small programs that killed a process in `munmap`, 200 to 500 times each, did not show the bug.
-Nor did eight storms on the Linux 7.3 at hand, so it may depend on the kernel or on timing. Nothing was changed that should cure it.
+make an ordinary kill fatal to the whole program, though no byte is wrong. The source of 6.12 shows no other way: nothing that a server can set keeps a written file's
+times clean, or has that call forced.
+
+It depends on timing. On Linux 7.3, eight storms and three small programs once did not show it. Later, on a busy machine, both tests showed it in each of three runs.

@@ -36,7 +36,8 @@ into a segment's place would cover only new segments, and a dead segment cannot 
 So against a program that takes whatever is freed, any ballast only buys a fixed number of deletes. To do better a host would have to write new segments over dead ones, and
 [R11 and R18](../../docs/architecture.md#the-rules) rest on a file's never being used again.
 
-A volume's program still waits if its writes were accepted before another program took their room. Room for that would have to be allocated, and not only booked.
+A volume's program still waits if its writes were accepted before another program took their room. Room for that would have to be allocated, and not only booked: up to 96 MiB of ballast for each open volume, on its
+owner and every mirror, which only its changes may use. That was not built. Ending the run after some seconds was weighed too. It would drop calls that have succeeded, which a wait keeps.
 
 The random test's seed 11, with three copies and such a program on every disk, once had its deletes refused for a minute. Ending a chore early is a guess at the cause,
 and that seed is too rarely wrong to confirm it.

@@ -68,42 +68,47 @@ def test_a_kill_leaves_a_prefix_of_a_log_whose_pieces_had_to_wait(labs: Labs, se
         assert_log_is_whole(direct(lab), told, volume)
 
 
-# The writer waits for the second half of its buffer. Another process writes back the end of the first.
+# The writer waits for the second half of its buffer. Other threads write back some pages of the first.
 OVERTAKEN = """
-import ctypes, mmap, os, time
+import ctypes, mmap, os, random, threading, time
 log, libc = os.open('log', os.O_CREAT | os.O_WRONLY | os.O_APPEND), ctypes.CDLL(None)
-cold, START_WRITE = mmap.mmap(os.open('cold', os.O_RDONLY), 0, prot=mmap.PROT_READ), 2
+cold, WRITE_AND_WAIT = mmap.mmap(os.open('cold', os.O_RDONLY), 0, prot=mmap.PROT_READ), 7
+head = random.Random(0).randbytes({head_bytes})
 print('up')
 input()
-if os.fork() == 0:
-    os.writev(log, [b'x' * (256 << 10), cold])
-    os._exit(0)
-while os.fstat(log).st_size < 256 << 10:
+threading.Thread(target=os.writev, args=[log, [head, cold]]).start()
+while os.fstat(log).st_size < len(head):
     time.sleep(0.01)
-libc.sync_file_range(log, ctypes.c_long(128 << 10), ctypes.c_long(0), START_WRITE)
-os.wait()
+for at in range(len(head) - 4096, 0, -8192)[:{pages}]:
+    arguments = log, ctypes.c_long(at), ctypes.c_long(4096), WRITE_AND_WAIT
+    threading.Thread(target=libc.sync_file_range, args=arguments).start()
 """
 
 
 @pytest.mark.bug("B23")
-@pytest.mark.parametrize("end", ["killed", "resumed"])
-def test_a_stall_of_the_sandbox_leaves_no_hole_in_a_log(labs: Labs, end: str) -> None:
+@pytest.mark.parametrize("pages", [1, 100], ids=["one page", "more than the kernel sends at once"])
+@pytest.mark.parametrize("end", ["killed", "killed later", "resumed"])
+def test_a_stall_of_the_sandbox_leaves_no_hole_in_a_log(labs: Labs, end: str, pages: int) -> None:
     """Nobody can ask the kernel about the gap. The fleet takes changes, but is slow to send the buffer."""
-    lab = labs.start(hosts=1)
+    lab, whole = labs.start(hosts=1), random.Random(0).randbytes(MIB) + b"x" * 4 * MIB
     direct(lab).output(python(f"open('cold', 'w').write('x' * {4 * MIB})"))
     runner = proxied(lab)
-    with runner.start(python(OVERTAKEN)) as run:
+    with runner.start(python(OVERTAKEN.format(head_bytes=MIB, pages=pages))) as run:
         assert read_line(run.stdout) == "up\n" and run.stdin is not None
         [sandbox] = children(run.pid)
         os.kill(sandbox, signal.SIGSTOP)
         runner.proxies[0].down = 20_000
         run.stdin.write(b"\n")
         time.sleep(9)
-        if end == "resumed":
+        if end != "killed":
             os.kill(sandbox, signal.SIGCONT)
+            time.sleep(4)
+        if end == "resumed":
             runner.proxies[0].down = None
             assert run.wait(PATIENCE) == 0
-    assert_log_is_whole(direct(lab), 4 * MIB + (256 << 10) if end == "resumed" else 0, "--volume=main")
+    status, log, _ = direct(lab).finish(["cat", "log"])
+    is_right = log == whole if end == "resumed" else whole.startswith(log)
+    assert status == 0 and is_right
 
 
 @pytest.mark.bug("B23")
