@@ -156,7 +156,10 @@ impl Placer {
                         absences.remove(&key(holder));
                     }
                 }
-                self.give_up_on_lost_holders(descriptor);
+                // Any sooner, and the next generation would take writes that it must give up too.
+                if !progress.writable {
+                    self.give_up_on_lost_holders(descriptor);
+                }
                 let needs = needs(&Outlook {
                     descriptor,
                     progress: &progress,

@@ -189,7 +189,9 @@ impl Batch {
         }
         // Until a later command has run, reads can be run again in their place. Their watches would not last.
         let is_watching = commands().any(|it| matches!(it, Command::Exec(watches, _) if !watches.is_empty()));
-        if !is_watching && channel.in_time(pending.saw_undone_write()).await == Ok(true) {
+        // Amid a pipeline, each such wait would cost the commands behind it a whole commit.
+        let may_wait = !is_watching && (channel.input.is_empty() || !channel.awaits_gate());
+        if may_wait && channel.in_time(pending.saw_undone_write()).await == Ok(true) {
             return Ok(());
         }
         let progress = self.job.progress.lock().1.take().filter(|_| !pending.is_failed());

@@ -181,6 +181,11 @@ impl Channel {
         self.push_entry(Entry::Gated(gated, deadline), bytes);
     }
 
+    /// Whether an earlier reply has yet to pass the gate.
+    pub fn awaits_gate(&self) -> bool {
+        self.waiting.range(self.cleared..).any(|(entry, _)| matches!(entry, Entry::Gated(..)))
+    }
+
     pub fn reply(&mut self, reply: Reply) {
         if !self.is_muted {
             let bytes = reply.bytes();

@@ -96,6 +96,48 @@ def test_a_write_that_no_mirror_takes_is_given_up_and_reads_of_its_keys_are_answ
     )
 
 
+def alone(*command: Word) -> list[tuple[Word, ...]]:
+    return [("MULTI",), command, ("EXEC",)]
+
+
+@pytest.mark.bug("B73")
+def test_a_pipeline_does_not_wait_for_a_commit_at_each_read(labs: Labs) -> None:
+    lab, pairs = labs.start(), 1000
+    tenant = lab.tenants[0]
+    lab.settle()
+    before = lab.status_of(tenant)["anchor"]
+    replies = lab.connect(tenant).many((alone("INCR", "n") + alone("GET", "n")) * pairs)
+    assert replies[-1] == [b"%d" % pairs]
+    # Each wait would cost an anchor.
+    assert lab.status_of(tenant)["anchor"] - before < pairs
+
+
+@pytest.mark.bug("B73")
+def test_silent_mirrors_cost_a_tenant_one_boot(labs: Labs) -> None:
+    lab = labs.start()
+    tenant = lab.tenants[0]
+    lab.settle()
+    writes = lab.probe(tenant, "INCR", "n", pause=0.01)
+    eventually("writes are taken", lambda: writes.seen().successes > 50)
+    before = lab.log(tenant.host).count("generation ended")
+    lab.pause(*lab.others(tenant))
+    eventually("writes are turned away", lambda: writes.seen().errors.total() > 20)
+    assert lab.log(tenant.host).count("generation ended") - before <= 1
+
+
+@pytest.mark.bug("B73", open=True)
+def test_a_read_in_the_middle_of_a_pipeline_outlasts_a_write_that_is_given_up(labs: Labs) -> None:
+    lab = labs.start()
+    tenant = lab.tenants[0]
+    lab.insist(tenant, "MSET", "key", "old", "other", "old")
+    writer, reader = lab.connect(tenant), lab.connect(tenant)
+    lab.pause(*lab.others(tenant))
+    writer.send(encode("SET", "key", "new"))
+    time.sleep(0.2)
+    replies = reader.many(alone("GET", "other") + alone("GET", "key") + alone("GET", "other"))
+    assert replies[2::3] == [[b"old"]] * 3
+
+
 @pytest.mark.bug("B136")
 def test_a_second_lost_mirror_is_replaced_without_waiting_out_a_write(labs: Labs) -> None:
     lab = labs.start(hosts=6)
