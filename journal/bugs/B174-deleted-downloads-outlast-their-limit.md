@@ -23,16 +23,18 @@ The host counts such bytes for each tenant (`region/src/store/outlasting.rs`), f
 
 ## Test
 
-Five in `tests/clients/bugs/test_generations.py`. One is seeded, with boots and moves.
+Six in `tests/clients/bugs/test_generations.py`. One is seeded, with boots and moves.
 
 ## Cost
 
-One read for each download and boot. After a boot, a deleted object's segments count whole, even if they also hold live objects.
+One read for each download and boot.
 Files that no transfer holds any more stay for about 10 s into the next generation, as all strays do.
 
 ## What failed
 
 The first test let only one download of 48 MiB end whole. But each had sent 7 MiB already, so two took 82 MiB of the 85 allowed. It now has objects of 60 MiB, and measures the disk too.
+
+The fix at first counted a segment once for each generation that held it, and so cut downloads that were within the limit. The model that read the change found that.
 
 Counting the copies like any upload would have failed every upload of over half the quota that met a boot.
 An object's id and revision do not show that it is unchanged, since a restore lets them name other bytes. So the extents' digests are compared too.

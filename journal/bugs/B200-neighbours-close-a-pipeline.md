@@ -29,3 +29,6 @@ Each such tenant can take 32 MiB more before it loses connections. One with abou
 ## What failed
 
 The second fix of B89 at first had the same fault: it closed any slow reader of the largest tenant. It now closes none whose client could repeat a write.
+
+Still open, as in 0.4.0: the trunks' rule (`is_crowding_others`) closes a tunnel of any tenant that is past its share once the pool is 7/8 full, whoever filled it. The model that read the change
+made redis-py write twice in that way, through a relay with about 2,000 slow readers. No fix was built. That rule is the last guard of the cap, so many tenants must not each be allowed more.

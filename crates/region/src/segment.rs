@@ -157,7 +157,7 @@ impl Segment {
 
     /// Has later generations count `bytes` against their limit, for as long as anybody holds this.
     pub fn count_for(&self, transfer: Transfer, bytes: u64) {
-        let count = || self.folder.store().outlasting.count(self.folder.id(), transfer, bytes);
+        let count = || self.folder.store().outlasting.count(self.folder.id(), transfer, self.id, bytes);
         self.counted[transfer as usize].get_or_init(count);
     }
 

@@ -127,6 +127,21 @@ def test_downloads_keep_to_their_disk_through_random_boots_and_moves(labs: Labs,
 
 
 @pytest.mark.bug("B174")
+def test_a_segment_that_downloads_of_several_generations_hold_counts_once(labs: Labs) -> None:
+    lab = labs.start(hosts=1)
+    tenant, body = lab.tenants[0], os.urandom(15 * MIB)
+    bucket, downloads = Bucket(lab, tenant, timeout=60, receive_buffer=65536), []
+    for turn in range(4):
+        bucket.insist(f"object-{turn}", body)
+    for turn in range(4):
+        downloads.append(bucket.download(f"object-{turn}"))
+        assert bucket.call("DELETE", f"object-{turn}").status == 204
+        lab.admin("tenant", "set-quota", tenant.name, f"{50 * MIB + turn}")
+    time.sleep(3)
+    assert all(download.read() == body for download in downloads)
+
+
+@pytest.mark.bug("B174")
 def test_unfinished_uploads_keep_to_their_limit_across_fences(labs: Labs) -> None:
     lab = labs.start(hosts=1)
     tenant, links = lab.tenants[0], []

@@ -91,14 +91,17 @@ impl Region {
     /// for what shares their segments, and some of those bytes are these. What readers keep of earlier generations counts too.
     pub fn overstay<'a>(&self, mut blobs: impl Iterator<Item = &'a Blob>) -> bool {
         let table = &self.0.state.lock().table;
-        let kept_bytes = table.lingering_bytes() + self.outlasting_bytes(Transfer::DownloadOfDeleted);
+        // A segment that this generation has too is live, or is counted as its own.
+        let is_gone = |id| table.all().all(|segment| segment.id != id);
+        let kept_bytes =
+            table.lingering_bytes() + self.outlasting_bytes(Transfer::DownloadOfDeleted, is_gone);
         let is_deleted = |it: &Segment| table.is_dropped(it) || it.counts_for(Transfer::DownloadOfDeleted);
         kept_bytes / 5 * 4 > self.0.quota_bytes
             && blobs.any(|blob| matches!(&blob.0, Location::Disk(segment, _) if is_deleted(segment)))
     }
 
-    fn outlasting_bytes(&self, transfer: Transfer) -> u64 {
-        self.0.folder.store().outlasting.bytes(self.0.folder.id(), transfer)
+    fn outlasting_bytes(&self, transfer: Transfer, counts: impl Fn(SegmentId) -> bool) -> u64 {
+        self.0.folder.store().outlasting.bytes(self.0.folder.id(), transfer, counts)
     }
 
     /// Whether a transaction of this region may link the blob.

@@ -167,7 +167,8 @@ impl Region {
         state.failure.clone().map_or(Ok(()), Err)?;
         state.uploads.close_segments(|appender| state.table.is_abandoned(appender));
         let limit_bytes = self.0.quota_bytes.saturating_add(self.config().max_segment_bytes);
-        let held_bytes = self.outlasting_bytes(Transfer::Upload) + state.uploads.held_bytes() + bytes;
+        let held_bytes =
+            self.outlasting_bytes(Transfer::Upload, |_| true) + state.uploads.held_bytes() + bytes;
         let copy_bytes = if is_of_copies(&upload) { limit_bytes } else { state.uploads.copied_bytes() };
         let limit_bytes = limit_bytes.saturating_add(copy_bytes.min(limit_bytes));
         if held_bytes > limit_bytes {
