@@ -21,6 +21,7 @@ A charge remembers how much it grew by while the share would not have allowed th
 ## Test
 
 `test_neighbours_that_fill_the_pool_close_no_pipeline_with_a_write` in `tests/clients/bugs/test_neighbours.py`.
+`test_neighbours_that_fill_a_relays_pool_close_no_pipeline_with_a_write`, beside it, shows what is left and is expected to fail.
 
 ## Cost
 

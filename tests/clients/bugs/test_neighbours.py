@@ -304,6 +304,29 @@ def test_neighbours_that_fill_the_pool_close_no_pipeline_with_a_write(
         assert client.value() in (1, 2) and client.value() == [bytes(MIB)] * count
 
 
+@pytest.mark.bug("B200", open=True)
+def test_neighbours_that_fill_a_relays_pool_close_no_pipeline_with_a_write(labs: Labs) -> None:
+    lab = labs.start("--copies=1", hosts=2, tenants=120)
+    lab.stop("host-1")
+    lab.start("host-1", flags=["--memory=640MiB"])
+    tenant, *others = (via(it, "host-1") for it in on_first_host(lab))
+    for each in tenant, *others:
+        lab.insist(each, "SET", "page", bytes(MIB))
+    pipeline = encode("INCR", "n") + encode("MGET", *["page"] * 3)
+    clients = [lab.connect(tenant, receive_buffer=4096) for _ in range(8)]
+    crowd = [lab.connect(other, receive_buffer=4096) for other in others * 12]
+    for slow in crowd:
+        lab.ending.callback(slow.close)
+        slow.send(encode("GET", "page") * 3)
+    time.sleep(3)
+    for client in clients:
+        client.send(pipeline)
+    time.sleep(2)
+    for client in clients:
+        # Any reply will do, but no close.
+        assert len([client.value(), client.value()]) == 2
+
+
 @pytest.mark.bug("B90")
 @pytest.mark.parametrize("stay", [False, True], ids=["deleted", "idle"])
 def test_the_cursors_of_many_tenants_do_not_fill_the_pool(labs: Labs, stay: bool) -> None:
