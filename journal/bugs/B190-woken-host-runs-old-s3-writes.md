@@ -14,7 +14,7 @@ The fix of [B4](B4-woken-host-runs-an-abandoned-write.md) was in the Redis front
 
 ## Fix
 
-The pulse has moved to the enclave, and both front ends date their input by it. An S3 write that may be from before a pause of 4 s gets a 503.
+The pulse has moved to the enclave, and both front ends date their input by it. An S3 write that may be from before a pause of 4 s gets a 503. An owner runs none from a tunnel whose relay has at any time been away, as for Redis. It sends a new one back to the relay, which knows its age.
 
 ## Test
 
@@ -27,3 +27,5 @@ A write that comes within 0.3 s after such a pause can get a 503 too. So does an
 ## What failed
 
 The first fix dated only a request's head. The model that read the fix landed an upload whose body alone had waited. Each piece of a body is checked now.
+
+The model that read the second fix paused a relay between that check and its sending, and lost up to 44 writes of 288. The owner had asked only whether the relay was there now.

@@ -9,6 +9,7 @@ from typing import Any
 import pytest
 from fleet import Fleet, Tenant, running
 from raw import Raw, Word, encode
+from waiting import eventually
 
 OK = b"+OK\r\n"
 both_ways = pytest.mark.parametrize("relayed", [False, True])
@@ -16,6 +17,9 @@ both_ways = pytest.mark.parametrize("relayed", [False, True])
 
 @both_ways
 def test_only_the_right_secret_opens_a_connection(fleet: Fleet, tenant: Tenant, relayed: bool) -> None:
+    # A new fleet takes seconds to be sure that a name is unknown, and no write may wait for 4 s behind that.
+    probe = Raw.stranger(fleet, tenant, relayed)
+    eventually("names are denied", lambda: probe.call("AUTH", "nobody", "x").startswith(b"-WRONGPASS"))
     client, other = Raw.stranger(fleet, tenant, relayed), fleet.tenants[0]
     replies = client.pipeline(
         ("SET", "a", 1),

@@ -126,7 +126,7 @@ def test_an_increment_that_fails_in_an_outage_is_not_taken_for_an_overflow(
         # The library falls back only on a ResponseError.
         error = eventually("it is refused", lambda: refusal(cache))
         is_in_doubt = isinstance(error, redis.InvalidResponse) and "UNKNOWN" in str(error)
-        assert is_in_doubt or isinstance(error, redis.ConnectionError)
+        assert (is_in_doubt and past == "is connected") or isinstance(error, redis.ConnectionError)
 
 
 @pytest.mark.bug("B189")

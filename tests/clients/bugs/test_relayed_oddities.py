@@ -8,6 +8,7 @@ from contextlib import closing
 
 import pytest
 from lab import Labs, via
+from redis_clients import proxy_between
 from s3 import BUCKET, NO_RETRIES, Store
 from test_s3_endings import begin, stores
 
@@ -95,3 +96,23 @@ def test_an_owners_stop_fails_no_read_at_another_host(labs: Labs) -> None:
         finally:
             stopped.set()
         list(reads)
+
+
+@pytest.mark.bug("B190")
+def test_an_owner_stores_no_upload_from_a_relay_that_has_been_away(labs: Labs) -> None:
+    """It cannot tell a link that has stood still from a relay that was paused with the upload's end in hand."""
+    lab = labs.start("--copies=1", hosts=2)
+    link = proxy_between(lab, lab.others(lab.tenants[0])[0], lab.tenants[0].host)
+    direct, relayed = stores(lab)
+    idle = Store(lab, relayed.tenant, config=NO_RETRIES)
+    idle.put("idle", b"first")
+    with closing(begin(relayed, "PUT", f"/{BUCKET}/key", 3)) as upload:
+        upload.send(b"o")
+        time.sleep(1)
+        link.flowing.clear()
+        upload.send(b"ld")
+        time.sleep(2.7)
+        link.flowing.set()
+        assert upload.getresponse().status == 503
+    assert [it["Key"] for it in direct.s3.list_objects_v2(Bucket=BUCKET)["Contents"]] == ["idle"]
+    idle.put("idle", b"second")

@@ -96,17 +96,12 @@ impl Relayer {
         Self { presence, inbox, absences }
     }
 
-    /// Whether it has lately been heard, and has not given the tunnel up.
-    pub fn is_waiting(&self) -> bool {
-        self.absences_if_waiting().is_some()
-    }
-
-    /// Whether that has been so for all of the tunnel's life. Otherwise a request on it may be of any age.
+    /// Whether it has been heard throughout the tunnel's life, and has not given it up. Otherwise a request on it may be of any age.
     pub fn has_stayed(&self) -> bool {
         self.absences_if_waiting() == Some(self.absences)
     }
 
-    fn absences_if_waiting(&self) -> Option<u64> {
+    pub(super) fn absences_if_waiting(&self) -> Option<u64> {
         let is_given_up = self.inbox.lock().is_broken();
         let state = self.presence.0.lock();
         (!is_given_up && state.probed.elapsed() < VALIDITY).then_some(state.absences)

@@ -56,7 +56,7 @@ pub(super) async fn answer(
         }
     };
     let relayer = connection.relayer.as_ref().filter(|_| !request.method.is_safe());
-    let is_given_up = || progress.has_ended() && !relayer.is_none_or(Relayer::is_waiting);
+    let is_given_up = || progress.has_ended() && !relayer.is_none_or(Relayer::has_stayed);
     let outcome = unless(is_given_up, pin!(run(&session, &request, verified, body))).await;
     let (reply, operation) = match outcome {
         Ok((reply, operation)) => (reply, Some(operation)),

@@ -238,6 +238,10 @@ impl Connection {
         id: &str,
         kept: &mut Kept,
     ) -> Result<Forwarded> {
+        // Only a relay that has been away knows how old its write is.
+        if !sent.method().is_safe() && !self.relayer.as_ref().is_none_or(Relayer::has_stayed) {
+            return Ok(send_back(id));
+        }
         let (head, body) = sent.into_parts();
         let mut request = Request::parse(&head)?;
         let is_form = |value: &HeaderValue| value.as_bytes().starts_with(b"multipart/form-data");
@@ -277,9 +281,7 @@ impl Connection {
                 }
                 // A host that is stopping or cut off has lost the tenant too, and only says so in other words.
                 Ok(Route::Relay(..)) | Err(Error::Fenced(_)) if kept.payer.client.is_relayed() => {
-                    let mut response = reply::of_error(has_moved(), id);
-                    response.headers_mut().insert(MOVED, HeaderValue::from_static("1"));
-                    return Ok(Forwarded::Answered(response));
+                    return Ok(send_back(id));
                 }
                 Err(error) => return Err(error.into()),
                 Ok(Route::Relay(stream, owner)) => {
@@ -292,6 +294,13 @@ impl Connection {
         body.require_awaited()?;
         relay.forward(hyper::Request::from_parts(head, body), &kept.payer, &mut kept.relay).await
     }
+}
+
+/// Tells a relay that its request has not been looked at, so that it finds the owner afresh.
+fn send_back(id: &str) -> Forwarded {
+    let mut response = reply::of_error(has_moved(), id);
+    response.headers_mut().insert(MOVED, HeaderValue::from_static("1"));
+    Forwarded::Answered(response)
 }
 
 fn has_moved() -> s3s::S3Error {
