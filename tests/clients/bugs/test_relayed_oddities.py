@@ -100,7 +100,7 @@ def test_an_owners_stop_fails_no_read_at_another_host(labs: Labs) -> None:
 
 @pytest.mark.bug("B190")
 def test_an_owner_stores_no_upload_from_a_relay_that_has_been_away(labs: Labs) -> None:
-    """It cannot tell a link that has stood still from a relay that was paused with the upload's end in hand."""
+    """It cannot tell a link that has stood still from a relay that was paused after its own check."""
     lab = labs.start("--copies=1", hosts=2)
     link = proxy_between(lab, lab.others(lab.tenants[0])[0], lab.tenants[0].host)
     direct, relayed = stores(lab)
