@@ -27,12 +27,12 @@ numbers were found while they were being fixed. [The README](../../README.md#kno
 | [B20](B20-unsigned-header-overrules-signed.md) | An unsigned header overruled a signed one | fixed |
 | [B21](B21-version-2-listings.md) | A listing URL in version 2 listed the whole bucket | fixed |
 | [B22](B22-options-are-dropped.md) | Three options of writes were dropped | fixed |
-| [B23](B23-zeros-in-an-append.md) | A kill left zeros inside an append | open in part |
+| [B23](B23-zeros-in-an-append.md) | A kill left zeros inside an append | fixed |
 | [B24](B24-open-file-has-no-blocks.md) | An open file showed no blocks | fixed |
 | [B25](B25-half-an-answer-looks-whole.md) | Half an answer ended as a whole one | fixed |
 | [B26](B26-dropped-output-exits-0.md) | A run exited 0 though its output was dropped | fixed |
 | [B27](B27-direct-read-into-a-mapping.md) | A direct read into a mapping lost its bytes | open in part |
-| [B28](B28-shown-and-not-stored.md) | A punch's edge, and a write to a set-id file, were shown and not stored | open in part |
+| [B28](B28-shown-and-not-stored.md) | A punch's edge, and a write to a set-id file, were shown and not stored | fixed |
 | [B29](B29-a-kill-fails-anothers-call.md) | One process's kill fails another's call | open |
 | [B30](B30-old-overdraft-counts-again.md) | An overdraft that had ended counted again | fixed |
 | [B31](B31-unexecutable-program-takes-over.md) | A run that could not execute its program took the volume over | fixed |
@@ -67,7 +67,7 @@ numbers were found while they were being fixed. [The README](../../README.md#kno
 | [B59](B59-unread-lists-of-volumes.md) | Unread lists of volumes took memory without bound | fixed |
 | [B60](B60-uploads-pass-their-limit.md) | Unfinished uploads took disk without limit | fixed |
 | [B61](B61-clock-past-9999.md) | A clock past 9999 ended a host | fixed |
-| [B62](B62-idle-copies-are-not-charged.md) | Idle copies are not charged | open in part |
+| [B62](B62-idle-copies-are-not-charged.md) | Idle copies are not charged | fixed |
 | [B63](B63-a-failing-disk-never-fails-over.md) | A failing disk never fails over | fixed |
 | [B64](B64-placement-keeps-choosing-a-host-that-has-failed.md) | Placement keeps choosing a host that has failed | fixed |
 | [B65](B65-one-upload-makes-healthy-disks-pass-for-slow.md) | One upload makes healthy disks pass for slow | fixed |
@@ -78,7 +78,7 @@ numbers were found while they were being fixed. [The README](../../README.md#kno
 | [B70](B70-a-takeover-fills-a-host-without-room.md) | A takeover filled a host without room | fixed |
 | [B71](B71-a-change-of-mirrors-voids-uploads.md) | A change of mirrors voids uploads | open in part |
 | [B72](B72-a-hung-only-mirror-is-replaced-late.md) | A hung only mirror is replaced late | fixed |
-| [B73](B73-reads-stall-when-the-last-mirror-dies.md) | Reads stall when the last mirror dies | fixed |
+| [B73](B73-reads-stall-when-the-last-mirror-dies.md) | Reads stall when the last mirror dies | open in part |
 | [B74](B74-a-lifetime-with-no-leader-stops-its-tenant.md) | A lifetime with no leader stops its tenant | fixed |
 | [B75](B75-expired-keys-fail-reads.md) | Expired keys fail reads | open in part |
 | [B76](B76-uploads-overrun-the-mirrors.md) | Uploads overran the mirrors | fixed |
@@ -95,8 +95,8 @@ numbers were found while they were being fixed. [The README](../../README.md#kno
 | [B87](B87-stalled-tenant-pages-nobody.md) | A tenant whose writes all stalled paged nobody | fixed |
 | [B88](B88-flood-starves-old-strangers.md) | A flood starved other strangers, and a tenant through them | fixed |
 | [B89](B89-unread-replies-lock-neighbours-out.md) | Unread replies locked neighbours out | open in part |
-| [B90](B90-cursors-outlive-their-tenants.md) | Cursors outlived their tenants | open in part |
-| [B91](B91-long-work-stops-a-neighbour.md) | Long work stops a neighbour | open in part |
+| [B90](B90-cursors-outlive-their-tenants.md) | Cursors outlived their tenants | fixed |
+| [B91](B91-long-work-stops-a-neighbour.md) | Long work stops a neighbour | fixed |
 | [B92](B92-slow-uploads-stop-small-requests.md) | Slow uploads stopped small requests | open in part |
 | [B93](B93-signal-at-start.md) | A signal at the start left the run unkillable | fixed |
 | [B94](B94-write-after-truncating-a-huge-file.md) | A write after truncating a huge file hung the run | fixed |
@@ -120,7 +120,7 @@ numbers were found while they were being fixed. [The README](../../README.md#kno
 | [B112](B112-unknown-write-lands-late.md) | A write that a relay had answered `UNKNOWN` landed over a newer one (partly open) | open in part |
 | [B113](B113-multi-fenced-though-exec-ran.md) | `MULTI` got `FENCED` though its `EXEC` ran | fixed |
 | [B114](B114-error-to-multi-shifts-replies.md) | An error to `MULTI` shifted go-redis's replies | fixed |
-| [B115](B115-writers-pass-the-quota-together.md) | Writers that reached the quota together ended the run | open in part |
+| [B115](B115-writers-pass-the-quota-together.md) | Writers that reached the quota together ended the run | fixed |
 | [B116](B116-go-redis-has-one-time-out.md) | One stall made go-redis write twice | fixed |
 | [B117](B117-keyv-hides-refused-writes.md) | Keyv, set up as the guide said, reported refused writes as stored | fixed |
 | [B118](B118-a-mirror-on-a-failed-drive-counts-as-whole.md) | A mirror on a failed drive counts as whole | fixed |
@@ -149,11 +149,11 @@ numbers were found while they were being fixed. [The README](../../README.md#kno
 | [B141](B141-steady-client-holds-up-a-stop.md) | A steady client held up the stop of a whole fleet | open in part |
 | [B142](B142-health-after-the-alerts-clear.md) | A host took itself for cut off when its neighbour started | fixed |
 | [B150](B150-download-looks-newer.md) | A download looks newer than its listed object | open |
-| [B151](B151-short-cut-in-a-pause.md) | A cut of 20 s reset a client that had paused | open in part |
+| [B151](B151-short-cut-in-a-pause.md) | A cut of 20 s reset a client that had paused | fixed |
 | [B152](B152-an-aborted-transaction-revives-a-key.md) | A key that an aborted transaction found gone came back | fixed |
 | [B153](B153-killed-writer-leaves-an-old-time.md) | A killed writer left new bytes under an old time | fixed |
 | [B154](B154-clients-take-every-descriptor.md) | Clients took every descriptor, and the run never reached the fleet again | fixed |
-| [B155](B155-sigterm-cuts-a-slow-reader.md) | SIGTERM cut the output for a slow reader | open in part |
+| [B155](B155-sigterm-cuts-a-slow-reader.md) | SIGTERM cut the output for a slow reader | fixed |
 | [B156](B156-a-told-deadline-changes.md) | A deadline that was told changed with no write | fixed |
 | [B157](B157-a-write-that-came-with-a-handshake.md) | A host that woke ran a write that had come with a handshake | fixed |
 | [B158](B158-checked-writes-end-the-run-at-the-quota.md) | A checked write into a hole ended the run at the quota | fixed |
@@ -165,7 +165,7 @@ numbers were found while they were being fixed. [The README](../../README.md#kno
 | [B171](B171-a-move-fails-s3-requests.md) | A planned move gave S3 requests a 503 | fixed |
 | [B172](B172-s5cmd-empties-a-folder.md) | `s5cmd sync --delete` empties its folder when a listing fails | not a fault |
 | [B173](B173-exec-tells-of-a-lost-write.md) | `EXEC` told of a write that was never anchored | fixed |
-| [B174](B174-deleted-downloads-outlast-their-limit.md) | After a fence, downloads of deleted objects hold disk without limit | open in part |
+| [B174](B174-deleted-downloads-outlast-their-limit.md) | After a fence, downloads of deleted objects hold disk without limit | fixed |
 | [B175](B175-a-follower-never-gets-the-backlog.md) | A follower that had missed a backlog never got it | fixed |
 | [B180](B180-second-rewind-undoes-a-choice.md) | A second rewind brought back a write that was given up | fixed |
 | [B181](B181-given-up-secret-is-hidden.md) | `--keep ledger` hid that a new secret was given up | fixed |
@@ -187,7 +187,7 @@ numbers were found while they were being fixed. [The README](../../README.md#kno
 | [B197](B197-advice-to-delete-for-a-tombstone.md) | `reinstate` advised deleting a living tenant to bring back a tombstone | fixed |
 | [B198](B198-orders-beside-a-running-restore.md) | A running restore made its host look silent, and could be discarded | fixed |
 | [B199](B199-requests-in-a-move-are-not-billed.md) | Requests that cross a move are not billed | open |
-| [B200](B200-neighbours-close-a-pipeline.md) | Neighbours' slow readers closed a pipeline, and redis-py wrote twice | fixed |
+| [B200](B200-neighbours-close-a-pipeline.md) | Neighbours' slow readers closed a pipeline, and redis-py wrote twice | open in part |
 | [B210](B210-a-run-short-of-resources-evicts.md) | A run that was short of descriptors or processes evicted the running one | fixed |
 | [B211](B211-a-signal-ends-sync-early.md) | A signal ended `sync` before mapped stores were collected | fixed |
 | [B220](B220-a-hang-that-only-reads-meet.md) | A hung disk that no write met was not reported | fixed |
