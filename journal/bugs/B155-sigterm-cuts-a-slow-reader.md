@@ -29,3 +29,5 @@ Up to 32 times as many system calls for bulk output to a pipe. Not measured.
 ## What failed
 
 The first fix had only the pieces. The model that read it showed that a socket's reader of 10 KB/s was still cut.
+
+The second counted a change on either stream, so another process that logged to standard error held up a stop. The model that read it found that. Only a stream that is being written counts now.

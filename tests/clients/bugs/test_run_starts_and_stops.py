@@ -350,3 +350,16 @@ def test_a_run_that_is_short_of_processes_takes_nothing_over(runner: Runner) -> 
             )
 
         assert_no_failed_start_evicts(runner, start, range(2, 150))
+
+
+@pytest.mark.bug("B155")
+def test_what_others_write_to_standard_error_holds_up_no_stop(runner: Runner) -> None:
+    ours, its = os.pipe()
+    with open(ours, "rb"), open(its, "wb", 0) as errors:
+        command = python("import os, time; os.write(1, bytes(1 << 20)); time.sleep(600)")
+        with runner.start(command, stderr=errors) as run:
+            assert not is_silent(run.stdout, PATIENCE)
+            time.sleep(1)
+            run.terminate()
+            assert within(PATIENCE, lambda: errors.write(b"x") and run.poll() is not None, pause=0.1)
+            assert run.returncode == 75

@@ -170,3 +170,18 @@ for _ in range(1000):
     assert stalls < 3
 """
     runner.output(program(source))
+
+
+@pytest.mark.bug("B212", open=True)
+def test_many_punches_at_once_need_no_more_descriptors_than_the_run_has(runner: Runner) -> None:
+    source = """
+import threading
+from concurrent.futures import ThreadPoolExecutor
+files, together = [make(str(number), b'x' * 20000) for number in range(400)], threading.Barrier(400)
+def punch(file):
+    together.wait()
+    assert not any(allocate(file, PUNCH, 5, 5000) for _ in range(5))
+with ThreadPoolExecutor(400) as pool:
+    list(pool.map(punch, files))
+"""
+    runner.output(program(source), wrapper=["prlimit", "--nofile=1024"])

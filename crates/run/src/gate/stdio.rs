@@ -13,6 +13,7 @@ use rustix::stdio::{self, stdin};
 use rustix::termios::{self, LocalModes, SpecialCodeIndex};
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
@@ -20,6 +21,9 @@ use tokio::sync::Notify;
 const INPUT_CHUNK_BYTES: usize = 64 << 10;
 /// A terminal has no way to say that we have come to the foreground.
 const BACKGROUND_POLL: Duration = Duration::from_millis(200);
+
+/// For each of our standard streams, by its number, whether some output waits to be written there.
+static IS_WRITING: [AtomicBool; 3] = [const { AtomicBool::new(false) }; 3];
 
 /// Blocks until our input ends, or the command closes its own. Our terminal is raw while the command has one, so
 /// `note_key` is told of the keys that would have stopped us.
@@ -87,9 +91,12 @@ pub fn pass_output(
     let is_file = rustix::fs::fstat(ours).is_ok_and(|it| FileType::from_raw_mode(it.st_mode).is_file());
     let piece_bytes = if is_file { usize::MAX } else { rustix::pipe::PIPE_BUF };
     while let Output::Bytes(bytes) = runtime.block_on(held.release())? {
-        match pieces(&bytes, piece_bytes)
-            .try_for_each(|it| write_all(ours, it).map(|()| progress.notify_one()))
-        {
+        let is_writing = &IS_WRITING[ours.as_raw_fd() as usize];
+        is_writing.store(true, Relaxed);
+        let written = pieces(&bytes, piece_bytes)
+            .try_for_each(|it| write_all(ours, it).map(|()| progress.notify_one()));
+        is_writing.store(false, Relaxed);
+        match written {
             // Closing our end tells the command in the usual way.
             Err(Errno::PIPE) => return Ok(()),
             Err(Errno::IO) if rustix::fs::fstat(ours).is_ok_and(is_device) => return Ok(()),
@@ -104,9 +111,12 @@ pub fn pass_output(
 }
 
 /// How much our standard output and error hold that their readers have yet to take, where Linux tells.
+/// Others may write there too, so only a stream that we are waiting for counts.
 pub fn unread_output() -> [Option<u64>; 2] {
     [stdio::stdout(), stdio::stderr()].map(|ours| {
-        if FileType::from_raw_mode(rustix::fs::fstat(ours).ok()?.st_mode) == FileType::Fifo {
+        if !IS_WRITING[ours.as_raw_fd() as usize].load(Relaxed) {
+            None
+        } else if FileType::from_raw_mode(rustix::fs::fstat(ours).ok()?.st_mode) == FileType::Fifo {
             rustix::io::ioctl_fionread(ours).ok()
         } else {
             sys::untaken_bytes(ours).ok().map(|bytes| bytes as u64)
