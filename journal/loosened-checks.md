@@ -30,3 +30,4 @@ One check was loosened since, and a model that had not written it found the reas
 | `test_a_backlog_of_anchors_crosses_slow_links` | [B83](bugs/B83-backlog-on-slow-links.md) |
 | `test_a_host_that_wakes_runs_no_write_that_waited_behind_unread_replies` | [B4](bugs/B4-woken-host-runs-an-abandoned-write.md) |
 | `test_only_the_right_secret_opens_a_connection` | It failed whenever it came first on a new fleet. Denying a name then takes 2.4 s, so its write waited over 4 s and was rightly refused. It now waits for a first denial. `Lab.pause` had a like fault: it returned before the node had stopped |
+| `test_past_its_share_such_a_pipeline_is_refused_and_not_left_to_time_out` | It took a true `EXECABORT` for a wrong error, once, under load. It now allows that only straight after a refused `INCR` of the same transaction |
