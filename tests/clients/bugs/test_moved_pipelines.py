@@ -103,7 +103,7 @@ def test_past_its_share_such_a_pipeline_is_refused_and_not_left_to_time_out(
         reply == BLOB.encode() or reply[:8] == "TRYAGAIN" for reply in (client.value() for _ in range(300))
     )
     replies = [client.value() for _ in range(5 * rounds)]
-    # The refusals may end between a transaction's `INCR` and its `EXEC`, which then says that it has done nothing.
+    # The refusals may end between an `INCR` and its `EXEC`, which then says that it has done nothing.
     aborted = [at for at in range(4, len(replies), 5) if str(replies[at]).startswith("EXECABORT")]
     assert all(replies[at - 1].startswith("TRYAGAIN") for at in aborted)
     others = [reply for at, reply in enumerate(replies) if at not in aborted]
