@@ -22,7 +22,7 @@ The copies that the disk had at the start decide. One that the host had to be gi
 
 ## Cost
 
-A disk from 0.3.0 that lacked most of its host's copies is labelled only at the next start.
+A disk from 0.3.0 that lacked most of its host's copies is labelled only [after two minutes](B201-an-adopted-disk-stays-unlabelled.md).
 
 ## What failed
 

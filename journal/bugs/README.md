@@ -188,6 +188,8 @@ numbers were found while they were being fixed. [The README](../../README.md#kno
 | [B198](B198-orders-beside-a-running-restore.md) | A running restore made its host look silent, and could be discarded | fixed |
 | [B199](B199-requests-in-a-move-are-not-billed.md) | Requests that cross a move are not billed | open |
 | [B200](B200-neighbours-close-a-pipeline.md) | Neighbours' slow readers closed a pipeline, and redis-py wrote twice | open in part |
+| [B201](B201-an-adopted-disk-stays-unlabelled.md) | An adopted disk stayed without its label | fixed |
+| [B202](B202-a-flood-delays-a-neighbour-at-its-address.md) | A neighbour at a flood's own address misses its time to connect | open |
 | [B210](B210-a-run-short-of-resources-evicts.md) | A run that was short of descriptors or processes evicted the running one | fixed |
 | [B211](B211-a-signal-ends-sync-early.md) | A signal ended `sync` before mapped stores were collected | fixed |
 | [B212](B212-many-punches-end-the-run.md) | Many unaligned punches at once end the run | open |

@@ -117,6 +117,11 @@ def shuffle_disks_with_no_labels(fleet: Fleet, run: Run) -> None:
         time.sleep(12)
         restart_with_disks_of(in_turn[::-1])
         fleet.await_whole()
+    # Each disk now has two hosts' copies, and must still get its label back.
+    deadline = time.monotonic() + 240
+    while not all((host.disk / "label").exists() for host in fleet.hosts):
+        assert time.monotonic() < deadline, "a disk has no label"
+        time.sleep(1)
 
 
 @contextmanager

@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 from lab import Lab, Labs
+from operating import create
 from waiting import eventually
 
 HOST = "host-0"
@@ -192,3 +193,16 @@ def test_unlabelled_disks_that_were_swapped_can_go_back(labs: Labs) -> None:
     lab.start(*swapped)
     time.sleep(8)
     assert all(map(lab.is_running, swapped))
+
+
+@pytest.mark.bug("B201")
+@pytest.mark.timeout(360)
+def test_an_adopted_disk_is_labelled_though_most_of_its_copies_came_later(labs: Labs) -> None:
+    lab = labs.start(hosts=1)
+    lab.insist(lab.tenants[0], "SET", "k", 1)
+    lab.stop("host-0")
+    (label := lab.disk("host-0") / "label").unlink()
+    lab.start("host-0")
+    for number in range(4):
+        lab.insist(create(lab, f"later{number}"), "SET", "k", 1)
+    eventually("the disk is labelled", label.exists, 240)

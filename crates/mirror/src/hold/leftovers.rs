@@ -26,6 +26,8 @@ use crate::{host::Host, ship::Shipping};
 
 /// Also the wait for the first look through the disk, and after one that failed.
 const LABEL_CHECK_EVERY: Duration = Duration::from_secs(10);
+/// For this long, a disk with no label is judged by what it had at the start.
+const PROBATION: Duration = Duration::from_secs(120);
 const LOOK_THROUGH_EVERY: Duration = Duration::from_secs(600);
 /// The first and the longest pause between two searches for a proof.
 const RETRY: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(20));
@@ -306,14 +308,16 @@ impl Leftovers {
         let (store, sought) = (self.host.log.store().clone(), label.clone());
         let found = self.host.machine.blocking(move || unlabelled_copies(&store, &sought)).await;
         let (mut due, found) = (Instant::now(), Arc::new(Mutex::new(found)));
+        let began = due;
         loop {
             sleep(self.host.machine.jitter(LABEL_CHECK_EVERY)).await;
+            let is_settled = began.elapsed() >= PROBATION;
             let (leftovers, label, found, is_due) =
                 (self.clone(), label.clone(), found.clone(), due <= Instant::now());
             match self
                 .host
                 .machine
-                .blocking(move || leftovers.look_through(&label, &mut found.lock(), is_due))
+                .blocking(move || leftovers.look_through(&label, &mut found.lock(), is_due, is_settled))
                 .await
             {
                 Ok(()) if is_due => due = Instant::now() + self.host.machine.jitter(LOOK_THROUGH_EVERY),
@@ -325,18 +329,26 @@ impl Leftovers {
 
     /// Blocking. A disk gets its label when most of its copies are this host's. So one that has none, and is started
     /// under a wrong name by mistake, can go back to its own host. Such a disk is soon refilled and cleared of leftovers, so
-    /// what was `found` on it at the start decides, and a copy that it lacked then counts against it.
-    fn look_through(&self, label: &Label, found: &mut BTreeSet<TenantId>, is_due: bool) -> Result<(), Error> {
+    /// what was `found` on it at the start decides, and a copy that it lacked then counts against it. Once it
+    /// `is_settled`, it is enough that it has no other host's copy left.
+    fn look_through(
+        &self,
+        label: &Label,
+        found: &mut BTreeSet<TenantId>,
+        is_due: bool,
+        is_settled: bool,
+    ) -> Result<(), Error> {
         let store = self.host.log.store();
         let (disk, dir) = (&*store.machine().disk, store.disk_dir());
         let is_labelled = label.is_on(disk, dir)?;
         if is_labelled && !is_due {
             return Ok(());
         }
-        let mut copies = found.clone();
+        let (mut copies, mut is_clean) = (found.clone(), is_settled);
         for name in store.tenants()? {
             for tenant in store.ids(&name)? {
                 copies.insert(tenant);
+                is_clean &= self.wanted(tenant).is_some();
                 match self.wanted(tenant) {
                     _ if !is_due => {}
                     Some(copy) => copy.note_restores(copy.folder.segments()?),
@@ -347,7 +359,9 @@ impl Leftovers {
         let is_own = |tenant: &&TenantId| {
             self.wanted(**tenant).is_some() && (found.is_empty() || found.contains(tenant))
         };
-        if !is_labelled && (copies.is_empty() || copies.iter().filter(is_own).count() * 2 > copies.len()) {
+        if !is_labelled
+            && (is_clean || copies.is_empty() || copies.iter().filter(is_own).count() * 2 > copies.len())
+        {
             label.put_on(disk, dir)?;
             found.clear();
         }
