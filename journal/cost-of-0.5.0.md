@@ -19,3 +19,18 @@ No request failed, and none of about 175,000 checked answers in each run was wro
 | | The boot after a kill, s | 0.43, 0.31, 0.33 | **11.41, 11.30,** 0.33 |
 
 The mix's p99 rose by one round trip, which fits the second one that an object's write now takes for [its date](bugs/B15-dates-in-the-future.md). The slow boots are [B138](bugs/B138-slow-boot-after-the-mix.md).
+
+## The same, on later code
+
+Each pair of columns is one comparison, made in the same way.
+
+| Case | Figure | `af76db5` | `22b3ed3` | `af76db5` | `2d4c46d` |
+|---|---|---|---|---|---|
+| `peak` | A write's p50 | 33.7, 34.6, 33.8 | 34.5, 34.8, 34.3 | 33.3, 33.5, 33.3 | 33.5, 33.2, 33.9 |
+| | Its p99 | 36.0, 37.9, 36.4 | 38.0, 39.5, 37.4 | 35.3, 35.7, 35.5 | 36.1, 35.1, 36.6 |
+| | A host's µs for a write | 774, 840, 796 | 1036, 891, 1013 | 825, 744, 847 | 850, 895, 809 |
+| | The boot after a kill, s | 0.29, 0.34, 0.28 | 0.32, 0.29, 0.30 | 0.29, 0.28, 0.27 | 0.33, 0.28, 0.29 |
+| `mix` | A write's p50 | 34.7, 34.6, 34.1 | 34.7, 34.7, 34.5 | 33.6, 33.5, 33.7 | 34.0, 33.8, 33.9 |
+| | Its p99 | 38.5, 38.1, 37.2 | **69.8, 69.8, 69.2** | 36.1, 35.6, 36.3 | **68.2, 67.8, 67.8** |
+| | A host's µs for a write | 940, 1090, 912 | 1065, 1111, 1090 | 810, 779, 831 | 1012, 934, 845 |
+| | The boot after a kill, s | 0.40, 0.48, 0.33 | 0.32, 0.37, 0.39 | 0.33, 0.33, 0.32 | 0.35, 0.32, 0.33 |

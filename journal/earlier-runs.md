@@ -94,3 +94,8 @@ test of s3fs, and the mirrors' searches in turn.
 | `6a7f556` | 21,000 seeds; six hostile runs of 120 s | No seed failed. Two runs applied a relayed write after its `UNKNOWN`, and one gave S3 a 400 for a broken relay. The first was mended. The second has not been, and has not recurred |
 | `6f343ae` | 120,720 seeds; 16 hostile runs of 200 s | Three seeds failed, and were mended. In one run a flood of strangers kept a neighbour from logging in |
 | `8cd172e` | 18 hostile runs of 200 s | Three had [a reply too many](clients-that-retry.md#a-reply-too-many). In two, a flood of strangers kept a neighbour from logging in |
+
+## On the way to 0.5.0
+
+The simulator played 208,640 seeds on 0.4.0, of which [two](bugs-simulation.md#seeds-that-left-a-tenant-unserved) left a tenant unserved, and 10,000 on `f5cff60`, of which [one](bugs/B186-kept-log-files-multiply.md) never ended.
+The independent check passed on `f5cff60`, with 309,942 acknowledged writes of its recorder. On `48544bb` it stopped at [B201](bugs/B201-an-adopted-disk-stays-unlabelled.md).
