@@ -1,4 +1,4 @@
-# B212: Many unaligned punches at once end the run (open)
+# B212: Many unaligned punches at once end the run
 
 ## Found by
 
@@ -14,16 +14,22 @@ Both edges of each punch are pinned until the next collection, and each pin take
 
 ## Fix
 
-None. The fix of B28 stays, since without it a lack of descriptors could give wrong bytes. Punches would have to wait for pins to be freed, without waiting for a collection, which needs their files' locks.
+A pin no longer has a socket of its own: see [B260](B260-descriptors-on-their-way.md). Its thread has its own table of descriptors, so no limit counts its pipe, and that pipe
+has room for one page. The code is in `crates/run/src/sandbox/flusher.rs`.
+
+A pin still takes a thread until the next collection. If none can be started, the run ends with 75, as it does for any other thread that it needs.
 
 ## Test
 
-`test_many_punches_at_once_need_no_more_descriptors_than_the_run_has`, in `tests/clients/bugs/test_volume_pages.py`, is expected to fail.
+`test_many_punches_at_once_need_no_more_descriptors_than_the_run_has`, in `tests/clients/bugs/test_volume_pages.py`.
 
 ## Cost
 
-The pins also make 1,500 such punches of one file take 6.4 s in place of 1.0, in one run each.
+With the pins as they were, 1,500 such punches of one file took 6.4 s in place of 1.0, in one run each.
 
 ## What failed
 
-Waking the collector at 16 pins does not bound them. Nothing else was tried.
+Waking the collector at 16 pins does not bound them. Holding punches back until pins are freed would wait for a collection, which needs their files' locks.
+
+Making each pin's table straight from the process's own was given up before it was built. Linux first copies at least 64 descriptors, and closing the copy of a file's can need
+the lock that the punch holds.

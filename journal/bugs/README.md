@@ -192,7 +192,8 @@ numbers were found while they were being fixed. [The README](../../README.md#kno
 | [B202](B202-a-flood-delays-a-neighbour-at-its-address.md) | A neighbour at a flood's own address misses its time to connect | open |
 | [B210](B210-a-run-short-of-resources-evicts.md) | A run that was short of descriptors or processes evicted the running one | fixed |
 | [B211](B211-a-signal-ends-sync-early.md) | A signal ended `sync` before mapped stores were collected | fixed |
-| [B212](B212-many-punches-end-the-run.md) | Many unaligned punches at once end the run | open |
+| [B212](B212-many-punches-end-the-run.md) | Many unaligned punches at once end the run | fixed |
 | [B220](B220-a-hang-that-only-reads-meet.md) | A hung disk that no write met was not reported | fixed |
 | [B221](B221-the-scrub-starts-again.md) | The scrub started again after each restart or move | fixed |
 | [B222](B222-a-fence-on-a-dying-disk.md) | A tenant that was fenced as its disk died did not fail over | fixed |
+| [B260](B260-descriptors-on-their-way.md) | One stalled run kept the same user's other runs from starting | fixed |

@@ -352,6 +352,33 @@ def test_a_run_that_is_short_of_processes_takes_nothing_over(runner: Runner) -> 
         assert_no_failed_start_evicts(runner, start, range(2, 150))
 
 
+@pytest.mark.bug("B260")
+@pytest.mark.root
+@pytest.mark.parametrize("seconds", [2, PATIENCE], ids=["for a while", "for good"])
+def test_a_run_waits_while_its_user_has_too_many_descriptors_in_sockets(runner: Runner, seconds: int) -> None:
+    """The limit counts all processes of a user, so the test has one of its own."""
+    source = f"""
+import os, socket, time
+ours, _ = socket.socketpair()
+os.setuid({(user := 2000 + os.getpid() % 50_000)})
+socket.send_fds(ours, [b'x'], [os.pipe()[0]] * 200)
+print('parked')
+time.sleep({seconds})
+"""
+    with (
+        runner.as_user(user, ["true"]) as (wrapper, argv),
+        subprocess.Popen(python(source), stdout=subprocess.PIPE, bufsize=0) as other,
+    ):
+        assert read_line(other.stdout) == "parked\n"
+        command = [*wrapper, "prlimit", "--nofile=128", *argv]
+        run = subprocess.run(command, env=runner.environment, input=b"", capture_output=True)
+        other.kill()
+    if seconds < PATIENCE:
+        assert run.returncode == 0, run.stderr
+    else:
+        assert run.returncode == 125 and b"descriptors waiting in sockets" in run.stderr
+
+
 @pytest.mark.bug("B155")
 def test_what_others_write_to_standard_error_holds_up_no_stop(runner: Runner) -> None:
     ours, its = os.pipe()

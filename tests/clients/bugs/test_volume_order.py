@@ -111,6 +111,23 @@ def test_a_stall_of_the_sandbox_leaves_no_hole_in_a_log(labs: Labs, end: str, pa
     assert status == 0 and is_right
 
 
+@pytest.mark.bug("B260")
+def test_a_stall_of_one_sandbox_keeps_no_other_run_from_starting(labs: Labs) -> None:
+    """Descriptors that wait in any of a user's sockets count against each process's limit."""
+    lab = labs.start(hosts=1)
+    direct(lab).output(python(f"open('cold', 'w').write('x' * {4 * MIB})"))
+    runner = proxied(lab)
+    with runner.start(python(OVERTAKEN.format(head_bytes=MIB, pages=100))) as run:
+        assert read_line(run.stdout) == "up\n" and run.stdin is not None
+        [sandbox] = children(run.pid)
+        os.kill(sandbox, signal.SIGSTOP)
+        runner.proxies[0].down = 20_000
+        run.stdin.write(b"\n")
+        time.sleep(9)
+        limit = ["prlimit", "--nofile=80"]
+        assert direct(lab).output(["echo", "up"], "--volume=other", wrapper=limit) == "up\n"
+
+
 @pytest.mark.bug("B23")
 @pytest.mark.parametrize("wrapper", [[], ["setarch", "--uname-2.6"]], ids=["this kernel", "an old name"])
 def test_appends_side_by_side_are_all_kept(runner: Runner, wrapper: list[str]) -> None:

@@ -172,7 +172,7 @@ for _ in range(1000):
     runner.output(program(source))
 
 
-@pytest.mark.bug("B212", open=True)
+@pytest.mark.bug("B212")
 def test_many_punches_at_once_need_no_more_descriptors_than_the_run_has(runner: Runner) -> None:
     source = """
 import threading

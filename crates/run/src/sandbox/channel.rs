@@ -1,6 +1,6 @@
 //! Messages, each with at most one descriptor, between `keelbox run` and the sandbox's first process.
 
-use rustix::io::retry_on_intr;
+use rustix::io::{Errno, retry_on_intr};
 use rustix::net::{
     self, AddressFamily, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
     SendAncillaryMessage, SendFlags, SocketFlags, SocketType,
@@ -9,9 +9,13 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::io::{self, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::time::Duration;
 
 const MAX_COMPLAINT_BYTES: usize = 4000;
 const MAX_MESSAGE_BYTES: usize = super::syncer::MAX_READ_BYTES + 64;
+/// Linux limits the descriptors that are on their way for all programs of a user together, so ours may have to wait.
+const REST: Duration = Duration::from_millis(10);
+const MAX_RESTS: u32 = 1000;
 
 #[derive(Serialize, Deserialize)]
 pub enum Order {
@@ -82,8 +86,16 @@ impl Channel {
         if descriptor.is_some() {
             control.push(SendAncillaryMessage::ScmRights(descriptor.as_slice()));
         }
-        retry_on_intr(|| net::sendmsg(&self.0, &[IoSlice::new(&bytes)], &mut control, SendFlags::NOSIGNAL))?;
-        Ok(())
+        for _ in 0..MAX_RESTS {
+            let send = || net::sendmsg(&self.0, &[IoSlice::new(&bytes)], &mut control, SendFlags::NOSIGNAL);
+            match retry_on_intr(send) {
+                Err(Errno::TOOMANYREFS) => std::thread::sleep(REST),
+                sent => return Ok(sent.map(drop)?),
+            }
+        }
+        Err(io::Error::other(
+            "this user's programs have more descriptors waiting in sockets than `ulimit -n` allows",
+        ))
     }
 
     pub fn has_other_end(&self) -> bool {

@@ -1,11 +1,13 @@
 //! The sandbox's first process. When it ends, the kernel kills every other one inside.
 
 use super::channel::{CannotRun, Channel, Event, Order};
-use super::{Plan, VOLUME, network, privileges, probe, rehearsal, root, streams, sync_calls, syncer};
+use super::{
+    Plan, VOLUME, flusher, network, privileges, probe, rehearsal, root, streams, sync_calls, syncer,
+};
 use crate::SECRET_VARIABLE;
 use crate::sys;
 use anyhow::{Context, Result, bail, ensure};
-use rustix::process::{self, DumpableBehavior, Pid, Signal, WaitOptions};
+use rustix::process::{self, DumpableBehavior, Pid, Resource, Rlimit, Signal, WaitOptions};
 use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::os::fd::{AsFd, OwnedFd};
@@ -79,8 +81,12 @@ fn run(plan: &Plan, orders: Channel, events: &Channel, syncs: [Channel; 3]) -> R
     };
     let (to_main, may_proceed) = mpsc::channel();
     thread::Builder::new().spawn(move || obey(&orders, command, &to_main))?;
-    let files = syncer::Files::default();
-    for channel in syncs {
+    // Any earlier, the command would inherit this.
+    let maximum = process::getrlimit(Resource::Nofile).maximum;
+    let _ = process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+    let (files, [syncs, drops, flushes]) = (syncer::Files::default(), syncs);
+    flusher::start_obeying(flushes, files.clone())?;
+    for channel in [syncs, drops] {
         let files = files.clone();
         thread::Builder::new().spawn(move || syncer::obey(&channel, files))?;
     }

@@ -7,6 +7,7 @@
 mod channel;
 mod clients;
 mod connections;
+pub mod flusher;
 mod init;
 mod machine;
 mod mounts;
@@ -30,6 +31,7 @@ use crate::sys;
 use crate::volume::{Preview, serve_probe};
 use anyhow::{Context, Result, bail};
 use channel::{Channel, Order};
+use flusher::Flusher;
 use parking_lot::Mutex;
 use rustix::fs::{self, AtFlags, StatxFlags};
 use rustix::process::{self, Pid, PidfdFlags, Signal, WaitId, WaitIdOptions, WaitOptions};
@@ -63,7 +65,7 @@ pub struct Ends {
     pub syncer: Syncer,
     pub dropper: Syncer,
     /// A drop can wait for a write-back, and that for an order.
-    pub flusher: Syncer,
+    pub flusher: Flusher,
     pub sync_calls: SyncCalls,
     /// In the order of [`Plan::listen`].
     pub listeners: Vec<OwnedFd>,
@@ -100,7 +102,7 @@ impl Sandbox {
             other => return Err(failure(other)),
         };
         let init = process::pidfd_open(pid, PidfdFlags::empty()).context("it needs Linux 6.6 or later")?;
-        let [syncer, dropper, flusher] = [syncs, drops, flushes].map(Syncer);
+        let ([syncer, dropper], flusher) = ([syncs, drops].map(Syncer), Flusher::start(flushes)?);
         let sandbox = Self { pid, init, orders: orders.into(), events };
         sandbox.orders.lock().send(&Order::Proceed, None)?;
         serve_probe(sandbox.next_descriptor()?)?;

@@ -9,8 +9,7 @@ use crate::sys;
 use parking_lot::Mutex;
 use rustix::fs::{self, Advice, Mode, OFlags};
 use rustix::io::Errno;
-use rustix::pipe::{self, SpliceFlags};
-use rustix::process::{self, Resource, Rlimit};
+use rustix::process::{self, Resource};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::collections::HashMap;
 use std::ffi::OsStr;
@@ -68,11 +67,6 @@ pub enum Order {
         end: u64,
         peeks: bool,
     },
-    /// Keeps the page of this byte in the cache, until the order's own channel is closed.
-    Pin {
-        alias: u64,
-        at: u64,
-    },
     /// Gives the times that the kernel has for a file.
     Times {
         alias: u64,
@@ -93,8 +87,8 @@ pub struct Found {
 }
 
 /// `None` if the alias has lapsed.
-type Answer = Option<Vec<u8>>;
-const DONE: Answer = Some(Vec::new());
+pub(super) type Answer = Option<Vec<u8>>;
+pub(super) const DONE: Answer = Some(Vec::new());
 
 /// The outer end.
 pub struct Syncer(pub(super) Channel);
@@ -117,31 +111,8 @@ impl Syncer {
 
     fn answer(&self, order: &Order) -> io::Result<Answer> {
         self.0.send(order, None)?;
-        self.receive()
-    }
-
-    /// For [`Order::WriteBack`]. `None` if the alias has lapsed.
-    pub fn find_apart(&self, order: &Order) -> io::Result<Option<Found>> {
-        decode(self.apart(order)?.receive()?)
-    }
-
-    /// Blocks until the order is done, and gives its own channel.
-    pub fn order_apart(&self, order: &Order) -> io::Result<Self> {
-        let own = self.apart(order)?;
-        own.receive().map(|_| own)
-    }
-
-    /// Has a thread of its own do the order, so that it holds up no other. Gives the order's own channel.
-    fn apart(&self, order: &Order) -> io::Result<Self> {
-        let (ours, its) = Channel::pair()?;
-        self.0.send(order, Some(its.0.as_fd())).map(|()| Self(ours))
-    }
-
-    fn receive(&self) -> io::Result<Answer> {
-        match self.0.receive::<Result<Answer, String>>()? {
-            Some((done, _)) => done.map_err(io::Error::other),
-            None => Err(io::Error::other("the sandbox has been killed")),
-        }
+        let (done, _) = self.0.receive::<Result<Answer, String>>()?.ok_or_else(killed)?;
+        done.map_err(io::Error::other)
     }
 
     pub fn order(&self, order: &Order) -> io::Result<()> {
@@ -149,11 +120,15 @@ impl Syncer {
     }
 }
 
+pub(super) fn killed() -> io::Error {
+    io::Error::other("the sandbox has been killed")
+}
+
 fn encode(value: &impl Serialize) -> io::Result<Answer> {
     postcard::to_stdvec(value).map(Some).map_err(io::Error::other)
 }
 
-fn decode<T: DeserializeOwned>(answer: Answer) -> io::Result<Option<T>> {
+pub(super) fn decode<T: DeserializeOwned>(answer: Answer) -> io::Result<Option<T>> {
     answer.map(|bytes| postcard::from_bytes(&bytes).map_err(io::Error::other)).transpose()
 }
 
@@ -174,50 +149,30 @@ impl BackDoor {
 /// The files that are open in one table of descriptors, by inode.
 pub type Files = Arc<Mutex<HashMap<u64, Arc<OwnedFd>>>>;
 
-/// Runs inside. Call it once the command has started, since it raises a limit that the command would inherit.
+/// Runs inside.
 pub fn obey(channel: &Channel, files: Files) {
-    let maximum = process::getrlimit(Resource::Nofile).maximum;
-    let _ = process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
-    let mut keeper = Keeper::new(files.clone());
-    while let Ok(Some((order, own_channel))) = channel.receive() {
-        let Some(own_channel) = own_channel.map(Channel) else {
-            keeper.answer(order, channel);
-            continue;
-        };
-        let files = files.clone();
-        // A failure shows as the end of that channel.
-        let _ = thread::Builder::new().spawn(move || {
-            let mut keeper = Keeper::new(files);
-            keeper.answer(order, &own_channel);
-            if keeper.pin.is_some() {
-                let _ = own_channel.receive::<Order>();
-            }
-        });
+    let mut keeper = Keeper::new(files);
+    while let Ok(Some((order, _))) = channel.receive() {
+        let _ = channel.send(&keeper.carry_out(order).map_err(|error| error.to_string()), None);
     }
 }
 
 /// Holds files open. Together, the command's processes may have more of them than one table of descriptors holds, so a
 /// keeper that is full passes orders on to another, which has a table of its own.
-struct Keeper {
+pub(super) struct Keeper {
     files: Files,
     capacity: usize,
-    /// A pipe that holds a page.
-    pin: Option<io::PipeReader>,
     next: Option<(mpsc::Sender<Order>, mpsc::Receiver<io::Result<Answer>>)>,
 }
 
 impl Keeper {
-    fn new(files: Files) -> Self {
+    pub(super) fn new(files: Files) -> Self {
         // The first one leaves the other half to the rest of its process.
         let capacity = process::getrlimit(Resource::Nofile).current.map_or(usize::MAX, |it| it as usize / 2);
-        Self { files, capacity, pin: None, next: None }
+        Self { files, capacity, next: None }
     }
 
-    fn answer(&mut self, order: Order, channel: &Channel) {
-        let _ = channel.send(&self.carry_out(order).map_err(|error| error.to_string()), None);
-    }
-
-    fn carry_out(&mut self, order: Order) -> io::Result<Answer> {
+    pub(super) fn carry_out(&mut self, order: Order) -> io::Result<Answer> {
         match order {
             Order::Open { inode, alias } if self.files.lock().len() < self.capacity => {
                 Ok(open(alias, NEITHER)?.map(|file| self.files.lock().insert(inode, file.into())).and(DONE))
@@ -246,16 +201,6 @@ impl Keeper {
             }),
             Order::WriteBack { inode, alias, start, end, peeks } => {
                 self.with_file(inode, alias, |file| encode(&write_back::write_back(file, start..end, peeks)?))
-            }
-            Order::Pin { alias, mut at } => {
-                let Some(file) = open(alias, OFlags::RDONLY | OFlags::CLOEXEC)? else { return Ok(None) };
-                let pinned = io::pipe().and_then(|(reader, writer)| {
-                    self.pin = Some(reader);
-                    fs::fadvise(&file, 0, None, Advice::Random)?;
-                    pipe::splice(&file, Some(&mut at), writer, None, 1, SpliceFlags::empty())?;
-                    Ok(DONE)
-                });
-                close_later(file).and(pinned)
             }
             Order::Times { alias } => {
                 let Some(file) = open(alias, OFlags::PATH | OFlags::CLOEXEC)? else { return Ok(None) };
@@ -311,7 +256,7 @@ fn back_door() -> PathBuf {
     Path::new(VOLUME).join(OsStr::from_bytes(BACK_DOOR))
 }
 
-fn open(alias: u64, flags: OFlags) -> io::Result<Option<OwnedFd>> {
+pub(super) fn open(alias: u64, flags: OFlags) -> io::Result<Option<OwnedFd>> {
     let path = back_door().join(alias.to_string());
     let file = match fs::open(&path, flags, Mode::empty()) {
         Err(Errno::NOENT) => return Ok(None),

@@ -28,9 +28,9 @@ impl Served {
             let files = state.lock().mounted.handles.mappable();
             files.into_iter().try_for_each(|inode| {
                 let alias = state.lock().mounted.handles.alias(inode);
-                let flushed = flusher.order_apart(&Order::Flush { inode, alias });
+                let flushed = flusher.order(Order::Flush { inode, alias });
                 state.lock().mounted.handles.drop_alias(alias);
-                flushed.map(drop)
+                flushed
             })
         };
         let flushed = async {

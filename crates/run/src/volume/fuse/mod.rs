@@ -54,7 +54,7 @@ use super::{
         format::{Entry, Inode},
     },
 };
-use crate::sandbox::{sync_calls::Missed, syncer::Syncer};
+use crate::sandbox::{flusher::Flusher, sync_calls::Missed, syncer::Syncer};
 
 const FOREVER: Duration = Duration::from_secs(365 * 24 * 60 * 60);
 /// Reads ahead and writes of pages that the kernel may have under way.
@@ -68,12 +68,12 @@ pub struct Device {
     served: Arc<OnceLock<Arc<Served>>>,
     processes: OwnedFd,
     dropper: Syncer,
-    flusher: Syncer,
+    flusher: Flusher,
 }
 
 impl Device {
     /// `processes` is the sandbox's `/proc`.
-    pub fn new(device: OwnedFd, processes: OwnedFd, dropper: Syncer, flusher: Syncer) -> io::Result<Self> {
+    pub fn new(device: OwnedFd, processes: OwnedFd, dropper: Syncer, flusher: Flusher) -> io::Result<Self> {
         let served = Arc::new(OnceLock::new());
         let mount = Mount { served: served.clone(), spinner: Mutex::new(Spinner::new(device.try_clone()?)) };
         let session = Session::from_fd(mount, device, SessionACL::All, Config::default())?;
@@ -147,7 +147,7 @@ struct Served {
     callers: Callers,
     dropper: Arc<tokio::sync::Mutex<Syncer>>,
     /// For orders that need no turn.
-    flusher: Arc<Syncer>,
+    flusher: Arc<Flusher>,
     /// Counts the closings of the back door's folder.
     markers: watch::Sender<u64>,
     /// Each write of pages takes its turn as it arrives. It is fair, so they keep their order however long one waits.

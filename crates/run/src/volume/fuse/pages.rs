@@ -19,7 +19,7 @@ use crate::{
     },
 };
 
-/// Each takes descriptors until the next collection.
+/// Each takes a thread until the next collection.
 const MANY_PINS: usize = 16;
 
 impl Served {
@@ -82,7 +82,7 @@ impl Served {
         let edges = shared.state.lock().mounted.handles.edges.starts(inode);
         for (id, at) in edges {
             let (flusher, alias) = (self.flusher.clone(), shared.state.lock().mounted.handles.alias(inode));
-            let pin = shared.runtime.spawn_blocking(move || flusher.order_apart(&Order::Pin { alias, at }));
+            let pin = shared.runtime.spawn_blocking(move || flusher.pin(alias, at));
             let pin = pin.await.expect("it does not panic").map_err(|error| {
                 shared.lose(Lost(format!("cannot keep the edge of a punch in the cache: {error}")));
                 Errno::IO

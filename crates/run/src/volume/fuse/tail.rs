@@ -83,7 +83,7 @@ impl Served {
         let (shared, flusher) = (self.volume.shared.clone(), self.flusher.clone());
         move || {
             let (alias, Range { start, end }) = (shared.state.lock().mounted.handles.alias(inode), gap);
-            let found = flusher.find_apart(&Order::WriteBack { inode, alias, start, end, peeks });
+            let found = flusher.find(Order::WriteBack { inode, alias, start, end, peeks });
             shared.state.lock().mounted.handles.drop_alias(alias);
             // A file whose alias has lapsed has been closed, which has written it back.
             Ok(found?.unwrap_or(Found { at: end, bytes: Vec::new() }))

@@ -6,7 +6,7 @@
 
 use std::{collections::BTreeMap, ops::Range};
 
-use crate::sandbox::syncer::Syncer;
+use crate::sandbox::flusher::Pin;
 
 /// The inode, and a number that is never used again.
 pub type EdgeId = (u64, u64);
@@ -22,7 +22,7 @@ pub struct Edge {
 #[derive(Default)]
 pub struct Edges {
     by_id: BTreeMap<EdgeId, Edge>,
-    pins: BTreeMap<EdgeId, Syncer>,
+    pins: BTreeMap<EdgeId, Pin>,
     last: u64,
 }
 
@@ -69,7 +69,7 @@ impl Edges {
         self.of(inode).into_iter().map(|id| (id, self.by_id[&id].range.start)).collect()
     }
 
-    pub fn pin(&mut self, id: EdgeId, pin: Syncer) {
+    pub fn pin(&mut self, id: EdgeId, pin: Pin) {
         if self.by_id.contains_key(&id) {
             self.pins.insert(id, pin);
         }
