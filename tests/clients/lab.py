@@ -79,7 +79,15 @@ class Lab(Fleet):
     def pause(self, *nodes: str) -> None:
         """On a busy machine, a process's other threads run on until one has been given the signal."""
         self.signal(signal.SIGSTOP, *nodes)
-        within(5, lambda: all(self.process_status(it).get("State", "T")[0] in "TZ" for it in nodes), 0.001)
+        assert within(60, lambda: all(map(self._has_stopped, nodes)), 0.001), f"{nodes} did not stop"
+
+    def _has_stopped(self, node: str) -> bool:
+        """The first thread to stop stops all. Any one of them may be stuck in a frozen disk."""
+        for thread in Path(f"/proc/{self.nodes[node]['pid']}/task").glob("*/status"):
+            with suppress(OSError):
+                if "State:\tT" in thread.read_text():
+                    return True
+        return not self.is_running(node)
 
     def resume(self, *nodes: str) -> None:
         self.signal(signal.SIGCONT, *nodes)
