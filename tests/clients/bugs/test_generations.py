@@ -14,6 +14,8 @@ from disks import MIB
 from fleet import Tenant
 from lab import Lab, Labs, via
 from operating import back_up, consent, restore
+from s3 import BUCKET
+from test_hung_folders import begin_fault, restart_with_bad_disk
 from waiting import eventually
 
 
@@ -189,3 +191,24 @@ def test_a_download_never_goes_on_in_what_a_restore_has_put_in_its_place(labs: L
     except http.client.IncompleteRead as cut:
         read = cut.partial
     assert later.startswith(read)
+
+
+@pytest.mark.bug("B231")
+def test_a_copy_that_outlasts_a_restore_undoes_no_later_put(labs: Labs) -> None:
+    lab = labs.start(hosts=1)
+    tenant, bucket = lab.tenants[0], Bucket(lab, lab.tenants[0], timeout=60)
+    bucket.insist("object", b"first")
+    backup = back_up(lab, tenant)
+    bucket.insist("object", os.urandom(16 * MIB))
+    restart_with_bad_disk(lab, "host-0")
+    token, _ = consent(lab, tenant, backup)
+    flag = begin_fault(lab, "host-0", "hangs-on-long-reads")
+    headers = {"x-amz-copy-source": f"/{BUCKET}/object", "x-amz-checksum-algorithm": "SHA256"}
+    with bucket.begin("PUT", "object", 0, headers) as copy:
+        time.sleep(1)
+        assert restore(lab, tenant, backup, token)[0] == 0
+        # It gets the same id and revision as the object that is being copied.
+        bucket.insist("object", b"later")
+        flag.unlink()
+        answer(copy)
+    assert bucket.call("GET", "object").body[:10] == b"later"

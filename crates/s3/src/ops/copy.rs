@@ -121,8 +121,9 @@ async fn copy_with_new_checksum(
     let summary = Summary::from(digests);
     call.change(move |txn| {
         let file = source.find(txn)?.file;
-        // Otherwise an object copied to itself could undo a write that was acknowledged meanwhile.
-        if (file.id, file.revision) != (hashed.id, hashed.revision) {
+        // Otherwise an object copied to itself could undo a write that was acknowledged meanwhile. A restore brings ids and
+        // revisions back, so the dates and the summary count too.
+        if file != hashed {
             return Err(unavailable("TRYAGAIN", "the source changed during the copy").into());
         }
         target.put(txn, &content, relabel(Labels { summary: encode_label(&summary), ..file.labels })?)
