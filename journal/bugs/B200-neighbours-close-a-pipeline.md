@@ -14,22 +14,30 @@ and the counter was 2. 0.4.0 did not close it.
 The first fix of [B89](B89-unread-replies-lock-neighbours-out.md) closed the full sockets of any tenant that held over 32 MiB and was past its share, once the pool was 3/4 full. But a share shrinks as others fill the pool,
 and modest tenants may fill it to 13/16.
 
+The trunks had a like rule, as in 0.4.0. A relay dropped the unread replies of any tenant that was past its share once the pool was 7/8 full, whoever had filled it. The model that read the first fix
+made redis-py write twice in that way, through a relay with about 2,000 slow readers.
+
 ## Fix
 
 A charge remembers how much it grew by while the share would not have allowed that. Only 32 MiB of such growth closes a tenant's sockets.
 
+A relay narrows its tunnels' windows as its pool fills (`carry` in `enclave/src/trunk/mod.rs`), so replies wait at their owners. It drops only what was already on its way and overflows the whole pool.
+
 ## Test
 
-`test_neighbours_that_fill_the_pool_close_no_pipeline_with_a_write` in `tests/clients/bugs/test_neighbours.py`.
-`test_neighbours_that_fill_a_relays_pool_close_no_pipeline_with_a_write`, beside it, shows what is left and is expected to fail.
+`test_neighbours_that_fill_the_pool_close_no_pipeline_with_a_write` and `test_neighbours_that_fill_a_relays_pool_close_no_pipeline_with_a_write`, in `tests/clients/bugs/test_neighbours.py`.
+`enclave/src/trunk/tests.rs` has a seeded test of changing windows, and one of what is still dropped.
 
 ## Cost
 
 Each such tenant can take 32 MiB more before it loses connections. One with about 500 sockets that fill up while the pool is full still does, and its clients may then send their pipelines again.
 
+A relay whose pool is 5/8 full passes 64 KiB of replies to a connection in each round trip to the owner, and from 13/16 on 8 KiB. That holds for quiet tenants too. In the crowd below, a neighbour's `GET` of 512 KiB took
+0.06 to 0.31 s, where it had taken 0.03 to 0.04 s.
+
 ## What failed
 
 The second fix of B89 at first had the same fault: it closed any slow reader of the largest tenant. It now closes none whose client could repeat a write.
 
-Still open, as in 0.4.0: the trunks' rule (`is_crowding_others`) closes a tunnel of any tenant that is past its share once the pool is 7/8 full, whoever filled it. The model that read the change
-made redis-py write twice in that way, through a relay with about 2,000 slow readers. No fix was built. That rule is the last guard of the cap, so many tenants must not each be allowed more.
+Narrowing in one step, at 13/16, came too late, since the trunks' sockets held tens of MiB by then. In a crowd of 2,360 slow readers that each asked for 512 KiB at once, three runs closed 0, 9 and 315 connections.
+The old rule closed 578 and 789 in two runs. With two steps, four runs closed none, and the pool stayed under 353 of its 384 MiB. A burst from many more owners could still overflow it.

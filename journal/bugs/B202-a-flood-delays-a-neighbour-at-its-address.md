@@ -10,15 +10,21 @@ In 4 of 50 fresh seeds of `keelbox hostile --only greedy`, on a busy machine, a 
 
 ## Cause
 
-Not traced. The neighbour and the flood both come from 127.0.0.1, so they share one source's turns until they have logged in.
+It waits in the lobby, behind the flood's own handshakes. Both come from 127.0.0.1, and one source's connections are served in their order, as [the manual](../../docs/shares.md#new-connections) says.
+
+Probes during both seeds showed this:
+
+- TCP connected within 0.03 s, and the kernel counted no overflow of a listen queue and no repeated SYN.
+- The seeds open 4,000 to 8,000 connections at once. The host had about one core, and needed 5 to 8 s for them.
+- All the handshakes that were begun from 127.0.0.1 meanwhile ended at about that moment. Those from 127.0.0.3 took 1.3 s at most.
 
 ## Fix
 
-None.
+None. Before its handshake, nothing tells a neighbour's connection from the flood's. The check is unchanged, so these seeds fail on a busy machine.
 
 ## Test
 
-`keelbox hostile --seed 3844730521 --copies 3 --duration 20s --only greedy`, on a busy machine. No test in CI shows it.
+`test_a_client_at_a_floods_own_address_does_not_wait_for_all_its_handshakes`, in `tests/clients/bugs/test_neighbours.py`, which is expected to fail. It passes if the last client has another address.
 
 ## Cost
 
@@ -26,4 +32,6 @@ None.
 
 ## What failed
 
-Nothing was built.
+The first guess was an overflow of the listen queue.
+
+Serving the newest first was weighed, and not built. It helps a client that comes after the burst, but one that comes during it is buried by the rest, and under a lasting flood may never be served.

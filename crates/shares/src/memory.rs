@@ -155,6 +155,12 @@ impl Shares {
         pool.given_up.store(bytes.min(pool.bytes / 4 * 3), SeqCst);
     }
 
+    /// How many whole sixteenths of the pool are in use. Large replies are refused from 10 on, and modest ones from 13.
+    pub fn used_sixteenths(&self) -> usize {
+        let pool = &self.0.host.pool;
+        pool.used_bytes() * 16 / pool.bytes().max(1)
+    }
+
     /// Says, once, how to learn the memory of the commits that wait for a disk or a mirror.
     pub fn count_backlog(&self, bytes: impl Fn() -> usize + Send + Sync + 'static) {
         assert!(self.0.host.pool.backlog_bytes.set(Box::new(bytes)).is_ok(), "a host has one backlog");
@@ -309,6 +315,12 @@ impl Charge {
     pub fn is_crowding_others(&self) -> bool {
         let pool = &self.share.0.host.pool;
         self.bytes > 0 && pool.used_bytes() > pool.bytes() / 8 * 7 && !self.is_within_share()
+    }
+
+    /// Whether forced charges, whoever's they are, have taken more than the whole pool.
+    pub fn is_pool_overfull(&self) -> bool {
+        let pool = &self.share.0.host.pool;
+        pool.used_bytes() > pool.bytes()
     }
 
     /// Whether the tenant's own forced charges have gone far past its share, and into the part of the pool that is kept for

@@ -4,6 +4,8 @@ import base64
 import hashlib
 import json
 import os
+import selectors
+import socket
 import ssl
 import subprocess
 import sys
@@ -144,6 +146,24 @@ def test_a_stranger_who_knows_a_name_cannot_hold_that_tenants_lock(labs: Labs) -
             stranger.close()
 
 
+@pytest.mark.bug("B202", open=True)
+def test_a_client_at_a_floods_own_address_does_not_wait_for_all_its_handshakes(labs: Labs) -> None:
+    lab, output = labs.start(hosts=1), ssl.MemoryBIO()
+    with suppress(ssl.SSLWantReadError):
+        lab.tls.wrap_bio(ssl.MemoryBIO(), output, server_hostname="127.0.0.1").do_handshake()
+    hello, waiting = output.read(), labs.enter_context(selectors.DefaultSelector())
+    with lab.paused("host-0"):
+        for _ in range(2000):
+            last = labs.enter_context(socket.create_connection(lab.address("host-0"), 10, (STRANGE, 0)))
+            last.sendall(hello)
+            waiting.register(last, selectors.EVENT_READ)
+    answered: list[object] = []
+    while last not in answered:
+        for key, _ in waiting.select():
+            answered.append(waiting.unregister(key.fileobj).fileobj)
+    assert answered.index(last) < 1000
+
+
 @pytest.mark.bug("B89")
 def test_unread_replies_do_not_lock_a_neighbour_out(labs: Labs) -> None:
     lab = labs.start(tenants=6, rtt="30ms")
@@ -211,7 +231,7 @@ def stay_idle(lab: Lab, tenant: Tenant) -> None:
         list(pool.map(connect, range(3900)))
 
 
-def upload_slowly(lab: Lab, tenant: Tenant) -> None:
+def upload_slowly(lab: Lab, tenant: Tenant, uploads: int = 800) -> None:
     bucket = Bucket(lab, tenant)
     links: list[ssl.SSLSocket] = []
 
@@ -220,7 +240,7 @@ def upload_slowly(lab: Lab, tenant: Tenant) -> None:
             with suppress(OSError):
                 link.sendall(bytes(1024))
 
-    for number in range(800):
+    for number in range(uploads):
         links.append(lab.ending.enter_context(bucket.begin("PUT", f"upload{number}", 4 * MIB)))
         links[-1].sendall(bytes(1024))
     lab.ending.callback(Probe(trickle, pause=0.25).stop)
@@ -252,6 +272,21 @@ def test_slow_clients_of_larger_tenants_make_room_for_a_neighbours_large_request
     # A client is slow after a second.
     time.sleep(2)
     assert (client(*write), client("MGET", *range(8))) == ("OK", values)
+
+
+@pytest.mark.bug("B92", open=True)
+def test_slow_uploads_of_many_middling_tenants_make_room_for_a_neighbours_large_requests(labs: Labs) -> None:
+    lab = labs.start(hosts=1, tenants=9)
+    neighbour, *others = lab.tenants
+    write = ["MSET", *(word for number in range(8) for word in (number, bytes(MIB)))]
+    client = lab.connect(neighbour, source=QUIET)
+    lab.insist(neighbour, *write)
+    for tenant in others:
+        upload_slowly(lab, tenant, 120)
+    eventually("the pool fills", lambda: lab.metric("host-0", "keelbox_shares_bytes") > 180 * MIB)
+    # A client is slow after a second.
+    time.sleep(2)
+    assert (client(*write), len(client("MGET", *range(8)))) == ("OK", 8)
 
 
 @pytest.mark.bug("B89")
@@ -304,7 +339,7 @@ def test_neighbours_that_fill_the_pool_close_no_pipeline_with_a_write(
         assert client.value() in (1, 2) and client.value() == [bytes(MIB)] * count
 
 
-@pytest.mark.bug("B200", open=True)
+@pytest.mark.bug("B200")
 def test_neighbours_that_fill_a_relays_pool_close_no_pipeline_with_a_write(labs: Labs) -> None:
     lab = labs.start("--copies=1", hosts=2, tenants=120)
     lab.stop("host-1")

@@ -102,14 +102,14 @@ impl End {
         let (bytes, charge) = (VecDeque::new(), share.empty_charge());
         let inbox = Arc::new(Mutex::new(Inbox { bytes, charge, ending: None, reader: None, is_deaf: false }));
         let window = receiver.flow_control().clone();
-        tokio::spawn(fill(receiver, inbox.clone()));
+        tokio::spawn(fill(receiver, inbox.clone(), matches!(side, Side::Relay(_))));
         Self { sender, window, inbox, side }
     }
 }
 
 /// Takes each frame as it arrives, whether or not anybody reads, so that it is counted. It keeps the stream open until
 /// the other end has ended it, since a reset from here could overtake the last bytes that were sent.
-async fn fill(mut receiver: RecvStream, inbox: Arc<Mutex<Inbox>>) {
+async fn fill(mut receiver: RecvStream, inbox: Arc<Mutex<Inbox>>, is_relay: bool) {
     let ending = loop {
         let frame = match receiver.data().await {
             Some(Ok(frame)) => frame,
@@ -122,7 +122,9 @@ async fn fill(mut receiver: RecvStream, inbox: Arc<Mutex<Inbox>>) {
             continue;
         }
         inbox.push(&frame);
-        if inbox.charge.is_crowding_others() {
+        // A relay narrows its windows instead. It sheds only if what was on its way by then overflows the pool.
+        let may_stay = is_relay && (inbox.bytes.len() <= FREE_BYTES || !inbox.charge.is_pool_overfull());
+        if !may_stay && inbox.charge.is_crowding_others() {
             inbox.bytes.clear();
             inbox.recharge();
             break Ending::Shed;

@@ -10,18 +10,25 @@ mod presence;
 
 use std::{
     collections::BTreeMap,
+    future::poll_fn,
     io,
+    pin::{Pin, pin},
     sync::{Arc, Weak},
+    task::Poll,
     time::Duration,
 };
 
 use bytes::Bytes;
-use h2::{Ping, PingPong, client::SendRequest};
+use futures::future::maybe_done;
+use h2::{
+    Ping, PingPong,
+    client::{Connection, SendRequest},
+};
 use http::{Request, Response};
 use keelbox_chain::{HostName, Owner, RunId, TenantName};
 use keelbox_machine::Stream;
 use keelbox_seal::{Peer, Role};
-use keelbox_shares::{Charge, Shares};
+use keelbox_shares::{Charge, FREE_BYTES, Shares};
 use keelbox_wire::Node;
 use parking_lot::Mutex;
 use tokio::{
@@ -40,6 +47,8 @@ use self::{end::End, presence::Presence};
 /// What a tunnel may have on its way in each direction, and what of that may wait in the sender's memory.
 const WINDOW_BYTES: u32 = 256 << 10;
 const UNSENT_BYTES: usize = 64 << 10;
+/// A tunnel's window towards a relay whose pool is nearly full. So much costs no charge.
+const NARROW_WINDOW_BYTES: u32 = FREE_BYTES as u32;
 /// A tunnel's window after that answer. The owner runs nothing more, so its tenants' shares bound what comes.
 const LAST_WINDOW_BYTES: u32 = 1 << 30;
 /// The most that HTTP/2 allows, so that only each tunnel's own window holds it back.
@@ -167,22 +176,14 @@ impl Trunks {
         let ((last_call, _), unused) =
             (opener.send_request(request, true).map_err(broken)?, CancellationToken::new());
         let _in_use = unused.clone().drop_guard();
-        let last_call = async move { unused.run_until_cancelled(last_call).await };
-        let carrying = async move {
-            tokio::select! {
-                biased;
-                ended = &mut connection => return ended,
-                Some(Ok(_)) = last_call => {}
-            }
-            connection.set_initial_window_size(LAST_WINDOW_BYTES)?;
-            connection.await
-        };
+        let is_exiting = async move { matches!(unused.run_until_cancelled(last_call).await, Some(Ok(_))) };
+        let carrying = carry(connection, is_exiting, self.shares.clone());
         let (trunks, to, slot) = (self.clone(), to.clone(), Arc::downgrade(slot));
         tokio::spawn(async move {
             let _charge = charge_for_trunk(&trunks.shares);
             tokio::select! {
                 biased;
-                _ = carrying => {}
+                () = carrying => {}
                 () = trunks.until_silent(probes, &to, &slot) => tracing::info!(host = %to.0, "a trunk has gone silent"),
             }
             slot.upgrade().inspect(|slot| trunks.retire(&to, slot));
@@ -199,7 +200,7 @@ impl Trunks {
             if idle_pauses >= IDLE_PAUSES {
                 slot.upgrade().inspect(|slot| self.retire(to, slot));
             }
-            let (mut answer, mut pauses) = (std::pin::pin!(probes.ping(Ping::opaque())), 0);
+            let (mut answer, mut pauses) = (pin!(probes.ping(Ping::opaque())), 0);
             while timeout(PROBE_EVERY, &mut answer).await.is_err() {
                 pauses += 1;
                 if pauses == SILENT_PAUSES {
@@ -208,6 +209,32 @@ impl Trunks {
             }
         }
     }
+}
+
+/// Drives the near end of a trunk until it closes, and sets its tunnels' windows. A reply that has arrived can be dropped
+/// only with its client's connection, so a relay that is short of memory lets less arrive.
+async fn carry(mut connection: Connection<Stream>, is_exiting: impl Future<Output = bool>, shares: Shares) {
+    let (mut is_exiting, mut window) = (pin!(maybe_done(is_exiting)), WINDOW_BYTES);
+    // Each frame that arrives polls this, and so does each probe.
+    poll_fn(|context| {
+        while Pin::new(&mut connection).poll(context).is_pending() {
+            let _ = is_exiting.as_mut().poll(context);
+            // In two steps, since what is on its way still comes.
+            let wanted = match (is_exiting.as_mut().output_mut(), shares.used_sixteenths()) {
+                (Some(true), _) => LAST_WINDOW_BYTES,
+                (_, ..10) => WINDOW_BYTES,
+                (_, 10..13) => WINDOW_BYTES / 4,
+                (_, 13..) => NARROW_WINDOW_BYTES,
+            };
+            // It fails until the owner has confirmed the change before.
+            if wanted == window || connection.set_initial_window_size(wanted).is_err() {
+                return Poll::Pending;
+            }
+            window = wanted;
+        }
+        Poll::Ready(())
+    })
+    .await;
 }
 
 /// Serves the far end of a trunk until it closes, and passes each of its tunnels to `arrive`. Once `exiting` is

@@ -143,17 +143,67 @@ async fn the_owners_last_bytes_arrive_and_the_end_is_clean_only_after_a_shutdown
 
 #[tokio::test(start_paused = true)]
 async fn unread_tunnels_are_charged_hold_up_no_other_and_cannot_fill_the_host() {
-    let (mut pair, mut unread) = (Pair::new(36 << 20), Vec::new());
-    let mut neighbour = pair.open("neighbour").await;
-    for count in 1..300 {
-        let (near, mut far) = pair.open("greedy").await;
-        stuff(&mut far).await;
-        unread.push((near, far));
-        let held_bytes = pair.shares.of("greedy").held_bytes();
-        assert!(held_bytes > count.min(50) * WINDOW_BYTES as usize / 2 && held_bytes < 32 << 20);
+    for is_owner_reading in [false, true] {
+        let (mut pair, mut unread) = (Pair::new(36 << 20), Vec::new());
+        let mut neighbour = pair.open("neighbour").await;
+        for count in 1..300 {
+            let (near, far) = pair.open("greedy").await;
+            let (mut writer, reader) = if is_owner_reading { (near, far) } else { (far, near) };
+            stuff(&mut writer).await;
+            unread.push((reader, writer));
+            let held_bytes = pair.shares.of("greedy").held_bytes();
+            assert!(held_bytes > count.min(50) * WINDOW_BYTES as usize / 2 && held_bytes < 32 << 20);
+        }
+        echoes(&mut neighbour, 10_000).await;
+        // An owner sheds requests, and a relay keeps replies.
+        assert_eq!(unread.last_mut().unwrap().0.read_u8().await.is_err(), is_owner_reading);
     }
-    echoes(&mut neighbour, 10_000).await;
-    assert!(unread.last_mut().unwrap().0.read_u8().await.is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn replies_arrive_whole_while_a_relays_pool_fills_and_empties() {
+    let (mut pair, mut seed, mut readers) = (Pair::new(432 << 20), 200_u32, Vec::new());
+    let mut random = move |below: u32| {
+        seed = seed.wrapping_mul(1_664_525).wrapping_add(1_013_904_223);
+        (seed >> 8) % below
+    };
+    for _ in 0..60 {
+        let (mut near, mut far) = pair.open("tenant").await;
+        let sent = Vec::from_iter((0..random(1 << 20)).map(|at| (at % 251) as u8));
+        let (piece_bytes, pause) = (2000 + random(60_000), Duration::from_millis(random(20).into()));
+        let reply = sent.clone();
+        tokio::spawn(async move { far.write_all(&reply).await.and(far.shutdown().await) });
+        readers.push(tokio::spawn(async move {
+            let mut heard = Vec::new();
+            while (&mut near).take(piece_bytes.into()).read_to_end(&mut heard).await.unwrap() > 0 {
+                sleep(pause).await;
+            }
+            assert!(heard == sent);
+        }));
+    }
+    let mut crowd = pair.shares.of("crowd").empty_charge();
+    for turn in 0..101 {
+        crowd.force(if turn % 2 == 0 { 350 << 20 } else { (random(2) as usize * 260) << 20 });
+        sleep(Duration::from_millis(random(10).into())).await;
+    }
+    for reader in readers {
+        timeout(Duration::from_secs(60), reader).await.unwrap().unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_relay_whose_pool_overflows_sheds_only_what_its_narrow_windows_came_too_late_for() {
+    let mut pair = Pair::new(432 << 20);
+    let (mut crowd, mut tunnel) = (pair.shares.of("tenant").empty_charge(), pair.open("tenant").await);
+    crowd.force(400 << 20);
+    sleep(2 * PROBE_EVERY).await;
+    stuff(&mut tunnel.1).await;
+    assert_eq!(tunnel.0.read(&mut [0; 2 * FREE_BYTES]).await.unwrap(), FREE_BYTES);
+    crowd.force(0);
+    sleep(2 * PROBE_EVERY).await;
+    crowd.force(400 << 20);
+    stuff(&mut tunnel.1).await;
+    assert!(tunnel.0.read_u8().await.is_err());
 }
 
 #[tokio::test(start_paused = true)]
