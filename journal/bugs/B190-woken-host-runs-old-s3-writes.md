@@ -22,7 +22,7 @@ The pulse has moved to the enclave, and both front ends date their input by it. 
 
 ## Cost
 
-A write that comes within 0.3 s after such a pause can get a 503 too. So does an upload that was under way. An upload through a host that stands still for 2.5 s gets a 503 at its end, as the model that read the third fix showed.
+A write that comes within 0.3 s after such a pause can get a 503 too. So does an upload that was under way. So does one through a host that stands still for 2.5 s ([B230](B230-a-short-pause-spoils-an-upload.md)).
 
 ## What failed
 

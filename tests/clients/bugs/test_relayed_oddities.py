@@ -116,3 +116,23 @@ def test_an_owner_stores_no_upload_from_a_relay_that_has_been_away(labs: Labs) -
         assert upload.getresponse().status == 503
     assert [it["Key"] for it in direct.s3.list_objects_v2(Bucket=BUCKET)["Contents"]] == ["idle"]
     idle.put("idle", b"second")
+
+
+@pytest.mark.bug("B230")
+@pytest.mark.parametrize("seconds", [2.6, 4.5])
+def test_an_upload_that_a_relays_pause_has_spoilt_is_refused_before_its_end(
+    labs: Labs, seconds: float
+) -> None:
+    lab = labs.start("--copies=1", hosts=2)
+    direct, relayed = stores(lab)
+    with closing(relayed.connect()) as upload:
+        headers = {"Content-Length": str(1 << 20), "Expect": "100-continue"}
+        upload.request("PUT", f"/{BUCKET}/key", headers=relayed.signed("PUT", f"/{BUCKET}/key", headers))
+        upload.sock.settimeout(30)
+        assert upload.sock.recv(1024).split()[1] == b"100"
+        with lab.paused(relayed.tenant.host):
+            time.sleep(seconds)
+        upload.send(bytes(1000))
+        response = upload.getresponse()
+        assert response.status == 503 and b"TRYAGAIN" in response.read()
+    assert "Contents" not in direct.s3.list_objects_v2(Bucket=BUCKET)

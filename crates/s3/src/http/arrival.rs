@@ -7,7 +7,7 @@ use std::{
     task::{Context, Poll},
 };
 
-use keelbox_enclave::{Enclave, Vigil};
+use keelbox_enclave::{Enclave, Relayer, Vigil};
 use keelbox_machine::Stream;
 use parking_lot::Mutex;
 use tokio::{
@@ -23,22 +23,31 @@ pub struct Arrival(Arc<Mutex<Instant>>);
 impl Arrival {
     /// For the write whose head has just been read.
     pub fn of_write(&self, enclave: &Enclave) -> Age {
-        Age(Arc::new((*self.0.lock(), enclave.clone())))
+        Age::Direct(Arc::new((*self.0.lock(), enclave.clone())))
     }
 }
 
-/// When a write can have come, and at which host.
+/// What shows that a write is not an old one.
 #[derive(Clone)]
-pub struct Age(Arc<(Instant, Enclave)>);
+pub enum Age {
+    /// When it can have come, and at which host.
+    Direct(Arc<(Instant, Enclave)>),
+    /// A relay sees to the age of its own clients' writes, for as long as it is there.
+    Relayed(Relayer),
+}
 
 impl Age {
     /// A client may have given up a write that has waited through a long pause, and have written again at another host.
     pub fn require_awaited(&self) -> io::Result<()> {
-        let (earliest, enclave) = &*self.0;
-        if *earliest < enclave.env().pulse().woke() {
-            return Err(io::Error::other("the request has waited through a pause of this host"));
+        match self {
+            Self::Direct(arrival) if arrival.0 < arrival.1.env().pulse().woke() => {
+                Err(io::Error::other("the request has waited through a pause of this host"))
+            }
+            Self::Relayed(relayer) if !relayer.has_stayed() => {
+                Err(io::Error::other("the host that relays the request has been silent"))
+            }
+            _ => Ok(()),
         }
-        Ok(())
     }
 }
 

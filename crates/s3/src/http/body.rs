@@ -33,6 +33,7 @@ const DRAIN: Duration = Duration::from_secs(10);
 pub struct Progress {
     was_asked_for: AtomicBool,
     has_ended: AtomicBool,
+    was_refused: AtomicBool,
     received_bytes: AtomicU64,
 }
 
@@ -44,6 +45,11 @@ impl Progress {
 
     pub fn has_ended(&self) -> bool {
         self.has_ended.load(Ordering::Relaxed)
+    }
+
+    /// It has been broken off for its age, so its reader never had its end.
+    pub fn was_refused(&self) -> bool {
+        self.was_refused.load(Ordering::Relaxed)
     }
 
     pub fn received_bytes(&self) -> u64 {
@@ -127,7 +133,7 @@ impl Body for RequestBody {
         };
         this.is_waiting = false;
         // The rest is still drained, so that the client hears why.
-        this.check_age()?;
+        this.check_age().inspect_err(|_| this.progress.was_refused.store(true, Ordering::Relaxed))?;
         match &frame {
             Some(Ok(frame)) => {
                 let len = frame.data_ref().map_or(0, Bytes::len);

@@ -28,7 +28,7 @@ use tokio_util::task::task_tracker::TaskTrackerToken;
 
 pub use self::body::RequestBody;
 use self::{
-    arrival::{Arrival, Dated},
+    arrival::{Age, Arrival, Dated},
     ending::{Ending, Seat},
     relay::{Forwarded, MOVED, Relay},
 };
@@ -183,9 +183,8 @@ impl Connection {
         let is_get = request.method() == hyper::Method::GET;
         let is_read = request.method().is_safe();
         let expects_continue = request.headers().contains_key(EXPECT);
-        // A relay sees to the age of its own clients' writes.
-        let age = (!request.method().is_safe() && self.relayer.is_none())
-            .then(|| self.arrival.of_write(&self.enclave));
+        let age = (!is_read)
+            .then(|| self.relayer.clone().map_or_else(|| self.arrival.of_write(&self.enclave), Age::Relayed));
         let request = request.map(|body| RequestBody::new(body, expects_continue, age));
         let progress = request.body().progress();
         let id = hex::encode_upper(self.enclave.machine().random::<8>());

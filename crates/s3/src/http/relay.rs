@@ -80,14 +80,16 @@ impl Relay {
         payer: &Payer,
         kept: &mut Option<Self>,
     ) -> Result<Forwarded> {
-        let word = if request.method().is_safe() { "TRYAGAIN" } else { "UNKNOWN" };
+        let (is_read, progress) = (request.method().is_safe(), request.body().progress());
         let (mut request, hold) = awaited::hold(request);
         // The owner asks for a body only if the signature is good, so a long upload is no stranger for long.
         *request.version_mut() = Version::HTTP_11;
+        let mut awaits_owner = false;
         if !request.body().is_end_stream() {
             // The client's own value may be signed, so it stays. The owner never asks for a body that expects anything else.
             let expected = request.headers_mut().entry(EXPECT).or_insert(HeaderValue::from_static(CONTINUE));
-            if !expected.as_bytes().eq_ignore_ascii_case(CONTINUE.as_bytes()) {
+            awaits_owner = expected.as_bytes().eq_ignore_ascii_case(CONTINUE.as_bytes());
+            if !awaits_owner {
                 hold.release();
             }
         }
@@ -104,6 +106,8 @@ impl Relay {
         let response = self.sender.send_request(request).await;
         // A body that was not asked for is dropped, and so drained, whatever becomes of the link.
         let unsent = hold.take_back();
+        // An owner that has asked for a body does nothing before it has all of it.
+        let word = if is_read || awaits_owner && progress.was_refused() { "TRYAGAIN" } else { "UNKNOWN" };
         let mut response =
             response.map_err(|error| unavailable(word, &format!("lost the tenant's host: {error}")))?;
         if response.headers_mut().remove(MOVED).is_some()
