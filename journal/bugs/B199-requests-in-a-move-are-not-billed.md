@@ -10,20 +10,20 @@ Of 195,000 pipelined requests through ten moves, 177,000 were billed.
 
 ## Cause
 
-A relay takes each request that it has sent to an owner for billed, and tells the next owner to leave it out. The old owner may never have read it.
+An owner counted a request as it read it. A relay could not know how far that had got, so it told the next owner to leave out every request that it had sent. So did an owner that became a relay.
 
 ## Fix
 
-None. The manual says so.
+An owner counts a request as it answers it. One that leaves in order has answered all that it counted, so the next owner counts the rest. After a broken link, all that was sent is still left out.
 
 ## Test
 
-`test_a_pipeline_that_crosses_moves_is_billed_whole`, in `tests/clients/bugs/test_relay_costs.py`, which is expected to fail.
+`test_a_pipeline_that_crosses_moves_is_billed_whole`, in `tests/clients/bugs/test_relay_costs.py`. It checks that the bill is neither too low nor too high.
 
 ## Cost
 
-None.
+Bytes are still counted as they are read, so those of requests that cross a move may not be billed. Nor may the requests that are under way in a crash.
 
 ## What failed
 
-Nothing was built. An owner that leaves in order could say how many requests it has counted. After a crash nobody knows, and a bill must never be too high.
+Nothing was tried first. Having the old owner report its count would have needed a new message.

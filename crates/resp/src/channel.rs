@@ -107,6 +107,8 @@ pub struct Channel {
     pub is_muted: bool,
     /// What has yet to be counted toward the tenant's bill.
     traffic: Traffic,
+    /// The requests that have no reply yet. They are not in it, since the next owner may be the one to answer them.
+    unanswered: u64,
     /// What is to be left out of that: the next requests and their replies are a relay's, or have been billed before.
     pub unbilled: Traffic,
     unbilled_replies: u64,
@@ -128,6 +130,7 @@ impl Channel {
             stream,
             input_bytes: input.capacity(),
             traffic: Traffic { received_bytes: input.len() as u64, ..Traffic::default() },
+            unanswered: 0,
             input,
             is_input_deep: false,
             arrived: None,
@@ -161,7 +164,7 @@ impl Channel {
     /// Carries on where a relay has left off.
     pub fn resume(&mut self, first: FirstReply, output: BytesMut, billed: Traffic) {
         (self.first, self.output, self.is_muted, self.is_unflushed) = (first, output, false, true);
-        self.traffic.requests = 0;
+        (self.traffic.requests, self.unanswered) = (0, 0);
         self.excuse(billed);
     }
 
@@ -170,8 +173,13 @@ impl Channel {
         (self.unbilled, self.unbilled_replies) = (unbilled, unbilled.requests);
     }
 
+    /// How many of the unanswered requests an earlier owner may have counted.
+    pub fn excused_requests(&self) -> usize {
+        self.unbilled.requests.saturating_sub(self.traffic.requests) as usize
+    }
+
     pub fn note_request(&mut self, may_write: bool, is_counting: bool) {
-        self.traffic.requests += 1;
+        self.unanswered += 1;
         self.first.note_request(is_counting);
         self.flight.has_written |= may_write;
     }
@@ -194,6 +202,11 @@ impl Channel {
     }
 
     fn push_entry(&mut self, entry: Entry, bytes: usize) {
+        let replies = if let Entry::Gated(gated, _) = &entry { gated.commands as u64 } else { 1 };
+        // A notice, or an error of the protocol, answers no request.
+        let answered = replies.min(self.unanswered);
+        self.unanswered -= answered;
+        self.traffic.requests += answered;
         let bytes = bytes + 2 * size_of::<Entry>();
         self.waiting_bytes += bytes;
         self.waiting.push_back((entry, bytes));

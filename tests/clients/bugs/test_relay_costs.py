@@ -81,13 +81,17 @@ def test_what_a_relay_says_again_is_not_billed(labs: Labs, trigger: str) -> None
     assert bill["received_bytes"] <= sum(map(len, sent)) and bill["sent_bytes"] <= heard
 
 
-@pytest.mark.bug("B199", open=True)
-def test_a_pipeline_that_crosses_moves_is_billed_whole(labs: Labs) -> None:
+@pytest.mark.bug("B199")
+@pytest.mark.parametrize("request_", [("INCR", "n"), ("EXISTS", "n")], ids=["writes", "reads"])
+def test_a_pipeline_that_crosses_moves_is_billed_whole(labs: Labs, request_: tuple[str, str]) -> None:
     lab = labs.start()
-    tenant, ran = lab.tenants[0], 0
+    tenant, sent, served = lab.tenants[0], 1, 1
     client = lab.connect(tenant)
     with ThreadPoolExecutor(1) as pool:
         moves = pool.submit(lambda: list(map(partial(lab.move, tenant), [*lab.hosts] * 3)))
         while not moves.done():
-            ran = client.many([("INCR", "n")] * 5000)[-1]
-    assert json.loads(lab.admin("usage", "--json"))["tenants"][0]["requests"] >= ran
+            replies = client.many([request_] * 5000)
+            sent, served = sent + len(replies), served + sum(isinstance(it, int) for it in replies)
+    billed = json.loads(lab.admin("usage", "--json"))["tenants"][0]["requests"]
+    # A refusal by a relay is free.
+    assert served <= billed <= sent

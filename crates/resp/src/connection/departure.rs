@@ -57,7 +57,7 @@ impl Connection {
         Relaying { name, secret, way }: Relaying,
     ) -> Option<Box<Relay>> {
         self.channel.pass_gate().await;
-        let dialect = self.channel.dialect;
+        let (dialect, counted) = (self.channel.dialect, self.channel.excused_requests());
         let (mut line, first, mut output) = self.channel.into_line()?;
         let woke = line.flight.woke();
         let settings = Settings { name, secret, dialect, profile: self.profile };
@@ -70,6 +70,7 @@ impl Connection {
                 let mut transcript = Transcript::new(settings, unfinished, first, &output, woke);
                 line.flight.has_written |=
                     transcript.take_over(unrun, self.parser, &mut line.input, line.flight.arrival);
+                transcript.note_counted(counted);
                 (transcript, None)
             }
         };

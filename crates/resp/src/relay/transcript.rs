@@ -39,8 +39,10 @@ struct Asked {
     /// Its bytes, unless it is not to run.
     body: Result<Bytes, Refusal>,
     arrival: Arrival,
-    /// Some owner may have counted it toward the tenant's bill.
+    /// Some owner may have counted its bytes toward the tenant's bill, which it does as it reads them.
     is_billed: bool,
+    /// Some owner may have counted the request itself, which it does as it answers.
+    is_counted: bool,
 }
 
 impl Asked {
@@ -240,12 +242,19 @@ impl Transcript {
         Arrival { since: asked.arrival.since.max(self.answered), ..asked.arrival }
     }
 
+    /// An owner may have counted so many of the oldest requests.
+    pub fn note_counted(&mut self, requests: usize) {
+        self.asked.iter_mut().take(requests).for_each(|asked| asked.is_counted = true);
+    }
+
     /// What the next owner will be sent, after the login, that must not be billed again.
     pub fn billed(&self) -> Traffic {
-        let repeated = self.asked.iter().take_while(|asked| asked.is_billed).map(Asked::bytes);
+        let restated = self.unfinished.restate().into_iter().map(|request| (request, true));
+        let repeated = self.asked.iter().take_while(|it| it.is_billed).map(|it| (it.bytes(), it.is_counted));
         let mut billed = Traffic::default();
-        for request in self.unfinished.restate().into_iter().chain(repeated) {
-            billed += Traffic { requests: 1, received_bytes: request.len() as u64, sent_bytes: 0 };
+        for (request, is_counted) in restated.chain(repeated) {
+            billed +=
+                Traffic { requests: is_counted.into(), received_bytes: request.len() as u64, sent_bytes: 0 };
         }
         if self.is_partial_billed {
             billed.received_bytes += self.partial.len() as u64;

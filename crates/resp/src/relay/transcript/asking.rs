@@ -105,7 +105,8 @@ impl Transcript {
     }
 
     fn ask(&mut self, role: Role, body: Result<Bytes, Refusal>, arrival: Arrival) {
-        let asked = Asked { role, body, arrival, is_billed: std::mem::take(&mut self.is_partial_billed) };
+        let is_billed = std::mem::take(&mut self.is_partial_billed);
+        let asked = Asked { role, body, arrival, is_billed, is_counted: false };
         self.asked_bytes += asked.held_bytes();
         self.exchange.is_behind = false;
         self.first.note_request(self.is_counting(&asked));

@@ -140,9 +140,11 @@ impl Transcript {
             return false;
         }
         self.output.truncate(self.output.len() - self.exchange.incomplete_bytes);
+        let mut answered = self.exchange.fenced;
         if ending == Ending::Broken && !self.exchange.has_left {
-            self.doubts = self.doubts().into();
+            (self.doubts, answered) = (self.doubts().into(), self.exchange.sent);
         }
+        self.note_counted(answered);
         self.exchange = Default::default();
         true
     }
