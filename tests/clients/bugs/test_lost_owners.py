@@ -2,12 +2,15 @@
 
 import socket
 import ssl
+import subprocess
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 
 import pytest
 from bucket import Bucket, answer
+from fleet import ROOT
 from lab import Lab, Labs, via
 from raw import Error, encode
 from redis_clients import count, counts_allowed, errors_in, proxy_between, stock
@@ -93,6 +96,29 @@ def test_a_host_that_wakes_runs_no_write_that_has_waited_for_it(labs: Labs, is_o
     time.sleep(2)
     assert lab.insist(via(tenant, third), "MGET", *keys) == [b"new"] * len(keys)
     assert idle("SET", "later", 1) == "OK"
+
+
+@pytest.mark.bug("B4", open=True)
+def test_a_host_that_was_frozen_with_its_clock_runs_no_write_that_has_waited_for_it(labs: Labs) -> None:
+    library, offset = labs.folder / "frozen.so", labs.folder / "offset"
+    source = (ROOT / "checks/hostile/src/host/clock.c").read_bytes().replace(b"REALTIME", b"MONOTONIC")
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, "-xc", "-", "-ldl"], input=source, check=True)
+    offset.write_bytes(bytes(8))
+    lab = labs.start("--copies=1", hosts=2)
+    [tenant] = lab.tenants
+    [relay] = lab.others(tenant)
+    lab.stop(relay)
+    lab.start(relay, env={"LD_PRELOAD": str(library), "KEELBOX_CLOCK_OFFSET": str(offset)})
+    eventually("it relays", lambda: lab.ask(via(tenant, relay), "PING") == "PONG")
+    client = lab.connect(via(tenant, relay))
+    with lab.paused(relay), offset.open("r+b") as file:
+        began = time.monotonic()
+        client.send(encode("SET", "k", "old"))
+        time.sleep(5)
+        overwrite_after_finding_nothing(lab, tenant.host, ["k"])
+        file.write(int(began - time.monotonic()).to_bytes(8, sys.byteorder, signed=True))
+    client.value()
+    assert lab.insist(tenant, "GET", "k") == b"new"
 
 
 def hold_up(lab: Lab, host: str) -> None:
