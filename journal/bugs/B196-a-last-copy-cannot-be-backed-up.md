@@ -1,4 +1,4 @@
-# B196: a last copy with a bad dead block cannot be backed up
+# B196: a last copy with a bad dead block could not be backed up
 
 ## Found by
 
@@ -14,16 +14,20 @@ A backup has whole segments. Cleaning would drop that one, but cannot be anchore
 
 ## Fix
 
-None. Any host that can be a mirror ends it.
+Where no holder can read a frame, the backup lists the frames that the version needs of that segment, and sends what begins at those. It still fails if the bad frame is one of them.
+Each chunk already had its offset, so the format is the same. A restore pads a segment that ends early.
 
 ## Test
 
-`test_a_last_copy_with_a_bad_dead_block_can_be_backed_up`, in `tests/clients/bugs/test_failing_disks.py`, which is expected to fail.
+`test_a_last_copy_with_a_bad_dead_block_can_be_backed_up`, in `tests/clients/bugs/test_failing_disks.py`, also restores the backup. `the_live_frames_are_just_what_a_restore_needs`, in
+`crates/region/tests/region/damage.rs`, is the seeded test.
 
 ## Cost
 
-None.
+One more walk of the tree for each damaged segment. 0.4.0 refuses to restore a backup in which a segment ends early.
 
 ## What failed
 
-Nothing was built. A backup with a gap needs a new format, and a restore that opens a segment with one. The frames after a damaged header can be found only from the tree.
+The first guess was that a gap needs a new format.
+
+A search for the next authentic frame was dropped on paper. A disk that read badly only once could then have left a live frame out of a signed backup.

@@ -15,8 +15,8 @@ it was tried again.
 
 ## Fix
 
-The backup heals what it meets and reads again. If no copy has the block and it is a dead one, its segment is left to cleaning, and a later backup
-succeeds.
+The backup heals what it meets and reads again. If no copy has the block and it is a dead one, its segment is left to cleaning, and the backup
+[passes over it](B196-a-last-copy-cannot-be-backed-up.md).
 
 ## Test
 

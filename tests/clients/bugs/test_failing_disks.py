@@ -13,6 +13,7 @@ from bucket import Bucket
 from disks import MIB, Disk, run
 from fleet import Tenant
 from lab import Lab, Labs, via
+from operating import consent, restore
 from waiting import eventually, within
 
 pytestmark = [pytest.mark.root, pytest.mark.timeout(400)]
@@ -302,21 +303,34 @@ def test_an_only_mirror_whose_disk_hangs_is_replaced_soon(labs: Labs) -> None:
     assert writes.seen().longest_gap < 8
 
 
-@pytest.mark.bug("B196", open=True)
-def test_a_last_copy_with_a_bad_dead_block_can_be_backed_up(labs: Labs) -> None:
+@pytest.mark.bug("B196")
+@pytest.mark.parametrize("at", [1, 100], ids=["header", "body"])
+def test_a_last_copy_with_a_bad_dead_block_can_be_backed_up(labs: Labs, at: int) -> None:
     lab = labs.start(hosts=2)
     tenant, mirror = lab.tenants[0], lab.others(lab.tenants[0])[0]
     lab.settle()
     lab.insist(tenant, "SET", "k0", os.urandom(4000))
-    for number in range(50):
-        lab.insist(tenant, "SET", f"k{number}", os.urandom(4000))
+    values = {f"k{number}": os.urandom(4000) for number in range(50)}
+    for key, value in values.items():
+        lab.insist(tenant, "SET", key, value)
     lab.stop(mirror)
     lab.kill(tenant.host)
     with max(lab.region(mirror, tenant).glob("*.seg"), key=lambda it: it.stat().st_size).open(
         "r+b"
     ) as segment:
-        os.pwrite(segment.fileno(), bytes([segment.read(101)[100] ^ 1]), 100)
+        os.pwrite(segment.fileno(), bytes([segment.read(at + 1)[at] ^ 1]), at)
     lab.start(mirror)
     assert len(lab.insist(tenant, "GET", "k0")) == 4000
-    words = "tenant", "backup", tenant.name, "--out", str(lab.folder / "backup")
+    backup = lab.folder / "backup"
+    words = "tenant", "backup", tenant.name, "--out", str(backup)
     assert within(10, lambda: lab.operate("--timeout=5s", *words).returncode == 0)
+
+    lab.admin("verify-backup", str(backup))
+    lab.start(tenant.host)
+    lab.settle()
+    lab.insist(tenant, "DEL", *values)
+    # Cleaning and the tenant's way home each void a consent.
+    eventually(
+        "it is restored", lambda: restore(lab, tenant, backup, consent(lab, tenant, backup)[0])[0] == 0
+    )
+    assert lab.insist(tenant, "MGET", *values) == list(values.values())

@@ -1,9 +1,9 @@
 //! Sending one anchored version, as the ciphertext that lies on disk, while the tenant carries on.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, ops::Range, time::Duration};
 
-use keelbox_chain::TenantName;
-use keelbox_region::{Error as RegionError, Extent, Folder};
+use keelbox_chain::{SegmentId, TenantName};
+use keelbox_region::{Chunk, Error as RegionError, Extent, Folder};
 use keelbox_wire::{Link, Sender};
 use tokio::time::timeout;
 
@@ -43,21 +43,52 @@ async fn send_all(enclave: &Enclave, name: &TenantName, pieces: &mut Pieces) -> 
     let mut tally = Tally::new(&head, bytes);
     send(pieces, Piece::Start { head, bytes }).await?;
     for Extent { segment, len } in needs {
-        let mut offset = 0;
-        while offset < len {
-            let most = (len - offset).min(CHUNK_BYTES) as usize;
-            let mut chunk =
-                read(enclave, &pinned, move |folder| Ok(folder.read(segment, offset, most)?)).await?;
+        let (mut rest, mut live) = (0..len, None);
+        while let Some(mut chunk) = next_chunk(enclave, &pinned, segment, rest, &mut live).await? {
             let count = move || {
                 tally.add(&chunk);
                 (chunk, tally)
             };
             (chunk, tally) = machine.blocking(count).await;
-            offset = chunk.end();
+            rest = chunk.end()..len;
             send(pieces, Piece::Chunk(chunk)).await?;
         }
     }
     send(pieces, Piece::End { signature: key.signing_key().sign_backup(tally.digest()) }).await
+}
+
+/// The first frames in `rest`. Once a segment has failed to read, `live` has the frames that the version needs of it, and
+/// what lies between those is passed over.
+async fn next_chunk(
+    enclave: &Enclave,
+    pinned: &Pinned,
+    segment: SegmentId,
+    rest: Range<u64>,
+    live: &mut Option<BTreeSet<u64>>,
+) -> Result<Option<Chunk>, Error> {
+    let read_at = |offset: u64| {
+        let most = (rest.end - offset).min(CHUNK_BYTES) as usize;
+        read(enclave, pinned, move |folder| Ok(folder.read(segment, offset, most)?))
+    };
+    let live = match live {
+        _ if rest.is_empty() => return Ok(None),
+        Some(live) => live,
+        None => {
+            let error = match read_at(rest.start).await {
+                Ok(chunk) => return Ok(Some(chunk)),
+                Err(error) => error,
+            };
+            let version = pinned.head.version();
+            let frames = read(enclave, pinned, move |folder| folder.live_frames(&version, segment)).await?;
+            if frames.contains(&rest.start) {
+                return Err(error);
+            }
+            tracing::warn!(tenant = %pinned.folder.name(), %error, "a backup passes over a bad dead block");
+            live.insert(frames)
+        }
+    };
+    let Some(&offset) = live.range(rest.clone()).next() else { return Ok(None) };
+    read_at(offset).await.map(Some)
 }
 
 async fn send(pieces: &mut Pieces, piece: Piece) -> Result<(), Error> {

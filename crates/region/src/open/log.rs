@@ -22,6 +22,7 @@ const WINDOW_BYTES: u64 = 256 << 10;
 pub struct LogReader<'a> {
     folder: &'a Folder,
     window: Option<Window>,
+    pub frames_read: Vec<(SegmentId, u64)>,
 }
 
 struct Window {
@@ -36,7 +37,7 @@ struct Window {
 
 impl<'a> LogReader<'a> {
     pub fn new(folder: &'a Folder) -> Self {
-        Self { folder, window: None }
+        Self { folder, window: None, frames_read: Vec::new() }
     }
 
     /// The commit that `at` names, checked against its digest.
@@ -85,6 +86,7 @@ impl<'a> LogReader<'a> {
             (window.start, window.bytes) = (start, bytes.ok_or_else(|| mismatch(MismatchKind::Rewound))?);
         }
         window.last_offset = offset;
+        self.frames_read.push((segment, offset));
         Ok((window.bytes[(offset - window.start) as usize..][..len as usize].to_vec(), &window.cipher))
     }
 }

@@ -4,6 +4,7 @@
 //! every listed segment is there and long enough. Whatever lies past the version is ignored.
 
 mod diagnose;
+mod gaps;
 mod log;
 
 use std::{
@@ -41,6 +42,8 @@ pub struct Opened {
     tree: Summary,
     table: Table,
     tail: Tail,
+    /// Where the frames lie that the commits were read from.
+    log: Vec<(SegmentId, u64)>,
 }
 
 impl Folder {
@@ -64,7 +67,7 @@ impl Opened {
     fn empty(folder: &Folder, version: Version) -> Self {
         let tree = Summary { folded: version.number, ..Summary::default() };
         let tail = Tail::new(folder.store().hasher.clone());
-        Self { folder: folder.clone(), version, tree, table: Table::default(), tail }
+        Self { folder: folder.clone(), version, tree, table: Table::default(), tail, log: Vec::new() }
     }
 
     pub(crate) fn read(folder: &Folder, version: Version) -> Result<Self, Error> {
@@ -87,7 +90,7 @@ impl Opened {
         let Checkpoint { tree, segments } = checkpoint.unwrap_or_default();
         segments.iter().for_each(|listed| note_use(listed.link, 0));
 
-        let mut opened = Self { tree, ..Self::empty(folder, version) };
+        let mut opened = Self { tree, log: reader.frames_read, ..Self::empty(folder, version) };
         let extents: Vec<_> =
             uses.values().map(|(link, _)| Extent { segment: link.id, len: link.len }).collect();
         for (((link, user), extent), size) in uses.values().zip(&extents).zip(folder.sizes(&extents)?) {
@@ -139,9 +142,19 @@ impl Opened {
         self.folder.widen(error, &self.needs())
     }
 
-    fn for_each_live(&self, mut visit: impl FnMut(Entry<'_>) -> Result<(), Error>) -> Result<(), Error> {
+    fn for_each_live(&self, visit: impl FnMut(Entry<'_>) -> Result<(), Error>) -> Result<(), Error> {
+        self.walk_live(|_| {}, visit)
+    }
+
+    fn walk_live(
+        &self,
+        on_node: impl FnMut(&Place),
+        mut visit: impl FnMut(Entry<'_>) -> Result<(), Error>,
+    ) -> Result<(), Error> {
         let tree = Tree::new(&self.tree, self.table.segments.clone());
-        tree.walk(&mut |entry| if self.tail.get(entry.key).is_none() { visit(entry) } else { Ok(()) })?;
+        tree.walk(on_node, &mut |entry| {
+            if self.tail.get(entry.key).is_none() { visit(entry) } else { Ok(()) }
+        })?;
         self.tail.newest_entries().filter(|entry| entry.size().is_some()).try_for_each(visit)
     }
 
@@ -220,7 +233,7 @@ impl Opened {
 
     /// No I/O: segments are created by the first write. Call it only after this generation's fence.
     pub fn begin(self, generation: u64, quota_bytes: u64) -> Region {
-        let Self { folder, version, tree, table, tail } = self;
+        let Self { folder, version, tree, table, tail, .. } = self;
 
         let state = Mutex::new(State::new(folder.store().clone(), version, tree, table, tail));
         Region(Arc::new(region::Shared { faults: folder.faults(), folder, generation, quota_bytes, state }))

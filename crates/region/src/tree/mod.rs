@@ -101,8 +101,15 @@ impl Tree {
     }
 
     /// Blocking. Calls `visit` with the entry of every key that has a value, reading each node from the disk.
-    pub fn walk(&self, visit: &mut impl FnMut(Entry<'_>) -> Result<(), Error>) -> Result<(), Error> {
-        let nodes = &mut |place: &Place| self.segments.get(place)?.read_node(place);
+    pub fn walk(
+        &self,
+        mut on_node: impl FnMut(&Place),
+        visit: &mut impl FnMut(Entry<'_>) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        let nodes = &mut |place: &Place| {
+            on_node(place);
+            self.segments.get(place)?.read_node(place)
+        };
         let mut merged = Merged::seek(nodes, self.roots.iter().copied(), &[])?;
         let mut visit = |entry: Entry<'_>, _| if entry.is_deletion() { Ok(()) } else { visit(entry) };
         while merged.next(nodes, None, &mut visit)?.is_some() {}

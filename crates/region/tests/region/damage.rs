@@ -266,3 +266,38 @@ fn a_fenced_clone_on_the_same_disk_cannot_harm_its_successor() {
     }
     successor.assert_intact();
 }
+
+#[test]
+fn the_live_frames_are_just_what_a_restore_needs() {
+    let mut padded = 0;
+    for seed in 0..12 {
+        let (mut rig, mut rng) = (used_rig(seed), SmallRng::seed_from_u64(seed));
+        // A commit in pieces, in the tail or not.
+        (0..rng.random_range(0..200)).for_each(|number| rig.put(&format!("small {number}"), "value".into()));
+        rig.commit();
+        let (source, version) = (rig.region.folder(), rig.anchored);
+        let mut frames = Vec::new();
+        for extent in source.open(&version).unwrap().needs() {
+            let live = source.live_frames(&version, extent.segment).unwrap();
+            frames.extend(live.into_iter().map(|offset| source.read(extent.segment, offset, 0).unwrap()));
+        }
+        let unpack = |left_out: Option<usize>| {
+            let scratch = rig::folder(&rig::store(&MemoryDisk::new(0), &rig.config));
+            let kept = frames.iter().enumerate().filter(|(index, _)| Some(*index) != left_out);
+            kept.for_each(|(_, frame)| scratch.put(frame).unwrap());
+            scratch
+        };
+        let restore = |scratch: Folder| {
+            let disk = MemoryDisk::new(0);
+            let target = rig::folder(&rig::store(&disk, &rig.config));
+            let restored = scratch.open_with_gaps(&version)?.copy_into(&target, 9, 0, 0)?;
+            rig::read_back(&disk, &rig.config, &restored)
+        };
+        padded += usize::from(unpack(None).open(&version).is_err());
+        let mut restored = restore(unpack(None)).unwrap();
+        restored.retain(|(space, _), _| *space != Space::System);
+        assert!(restored == rig.expected, "seed {seed}");
+        (0..frames.len()).for_each(|index| drop(mismatch(restore(unpack(Some(index))))));
+    }
+    assert!(padded > 0, "no segment ended in a dead block");
+}
