@@ -27,7 +27,12 @@ pub(crate) async fn run(serving: Arc<Serving>) {
     let mut idle_at = Instant::now() + env.machine.jitter(env.limits.idle);
     loop {
         let look_at = if is_waiting { idle_at.min(Instant::now() + WAITING_GAP) } else { idle_at };
-        let has_published = timeout_at(look_at, serving.published.notified()).await.is_ok();
+        let has_published = tokio::select! {
+            biased;
+            published = timeout_at(look_at, serving.published.notified()) => published.is_ok(),
+            // Nothing may be published until those are cleaned away.
+            () = serving.shipper.finds_unreadable() => false,
+        };
         let idle = !has_published && Instant::now() >= idle_at;
         remove_dead(&serving).await;
         let is_full = serving.note_room();

@@ -95,6 +95,19 @@ fn a_bad_dead_block_does_not_keep_a_mirror_from_being_refilled() {
 }
 
 #[test]
+fn writes_that_a_bad_dead_block_holds_up_do_not_wait_for_the_tenant_to_be_idle() {
+    let mut shape = Shape { hosts: 2, copies: 2, tenants: 1, ..Shape::default() };
+    shape.limits.idle = Duration::from_secs(60);
+    play(shape, |fleet, host| {
+        assert!(mar_one_and_empty_the_other(fleet, host, fleet.hosts[1]) > 1);
+        let began = fleet.world.now();
+        insist(fleet, host, Request::Put(0));
+        let millis = fleet.world.now() - began;
+        assert!(millis < 20_000, "{millis} ms");
+    });
+}
+
+#[test]
 fn generations_that_stall_within_their_first_second_do_not_keep_a_mirror_from_being_refilled() {
     let mut shape = Shape { hosts: 2, copies: 2, tenants: 1, ..Shape::default() };
     shape.limits.stall = std::time::Duration::from_millis(700);

@@ -131,6 +131,9 @@ impl Shipment {
                         let state = &mut *self.state.lock();
                         if repaired.is_err() && state.find(ticket).is_some() {
                             state.unreadable = state.tally.put_off(index, segment).unwrap_or_default();
+                            if !state.unreadable.is_empty() {
+                                self.found_unreadable.notify_one();
+                            }
                         }
                     }
                 }

@@ -116,6 +116,11 @@ impl Shipper {
         std::mem::take(&mut self.0.0.state.lock().unreadable)
     }
 
+    /// Waits until there are such segments.
+    pub async fn finds_unreadable(&self) {
+        self.0.0.found_unreadable.notified().await;
+    }
+
     /// The disk of the mirror that has most room, since one mirror is enough for a commit.
     pub fn mirror_room(&self) -> Option<keelbox_store::Room> {
         self.0

@@ -46,6 +46,8 @@ pub(super) struct Shipment {
     pub progress: watch::Sender<Progress>,
     /// Wakes those who wait for bytes to be synced.
     pub changed: Notify,
+    /// Wakes the task that cleans [`State::unreadable`] away.
+    pub found_unreadable: Notify,
 }
 
 pub(super) struct State {
@@ -160,6 +162,7 @@ impl Shipment {
             }),
             progress: watch::Sender::new(Progress { writable, ..Progress::default() }),
             changed: Notify::new(),
+            found_unreadable: Notify::new(),
         })
     }
 
