@@ -3,18 +3,55 @@
 use std::{
     fmt::Display,
     io::{self, ErrorKind, Write},
-    sync::OnceLock,
+    sync::{
+        OnceLock,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
 use anyhow::{Context, Result, anyhow};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use rustix::fs::{OFlags, fcntl_getfl};
 use serde::Serialize;
 
 const UNPRINTED: &str = "cannot print the result";
 
 /// The first failure of [`say!`].
 static FAILURE: OnceLock<io::Error> = OnceLock::new();
+
+/// The program was started with no standard output that it can write to.
+static IS_CLOSED: AtomicBool = AtomicBool::new(false);
+
+/// This runs before `main`, by when Rust has put `/dev/null` in the place of a closed descriptor.
+// SAFETY: the section holds pointers to C functions, and this one needs nothing to have been set up.
+#[allow(unsafe_code)]
+#[unsafe(link_section = ".init_array")]
+#[used]
+static LOOK_AT_STDOUT: extern "C" fn() = {
+    extern "C" fn look() {
+        let is_open = fcntl_getfl(io::stdout()).is_ok_and(|it| it.intersects(OFlags::WRONLY | OFlags::RDWR));
+        IS_CLOSED.store(!is_open, Relaxed);
+    }
+    look
+};
+
+fn stdout() -> io::Result<io::Stdout> {
+    if IS_CLOSED.load(Relaxed) {
+        Err(io::Error::other("standard output is closed"))
+    } else {
+        Ok(io::stdout())
+    }
+}
+
+fn print(line: impl Display) -> io::Result<()> {
+    writeln!(stdout()?, "{line}")
+}
+
+/// For a command that must not begin if nobody can see its result.
+pub fn require_open() -> Result<()> {
+    stdout().map(drop).context("nothing has changed, since the result cannot be printed")
+}
 
 /// Like `println!`, but the command goes on after a failure, which [`all_was_said`] then reports.
 macro_rules! say {
@@ -25,9 +62,7 @@ pub(crate) use say;
 
 pub fn say_line(line: impl Display) {
     // A reader that has gone away, such as `head`, has had all that it wants.
-    if let Some(error) =
-        writeln!(io::stdout(), "{line}").err().filter(|it| it.kind() != ErrorKind::BrokenPipe)
-    {
+    if let Some(error) = print(line).err().filter(|it| it.kind() != ErrorKind::BrokenPipe) {
         let _ = FAILURE.set(error);
     }
 }
@@ -38,7 +73,7 @@ pub fn all_was_said() -> Result<()> {
 
 /// Fails even if the reader has gone away, since the result may hold a secret that is shown only once.
 pub fn deliver(result: impl Display) -> Result<()> {
-    writeln!(io::stdout(), "{result}").context(UNPRINTED)
+    print(result).context(UNPRINTED)
 }
 
 pub fn json(value: &impl Serialize) -> Result<()> {

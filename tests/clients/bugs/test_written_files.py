@@ -48,3 +48,37 @@ def test_a_link_is_written_through_and_a_pipe_is_refused(labs: Labs) -> None:
             refused = lab.operate(*words, path, timeout=30)
             assert (refused.returncode, "only a plain file" in refused.stderr) == (1, True), refused.stderr
     assert stat.S_ISFIFO(pipe.lstat().st_mode)
+
+
+@pytest.mark.bug("B246")
+def test_no_secret_is_issued_to_a_closed_output(labs: Labs) -> None:
+    lab = labs.start(hosts=1)
+    tenant = lab.tenants[0]
+
+    def run(redirection: str, *words: str) -> subprocess.CompletedProcess[str]:
+        command = [str(lab.program), "--config", lab.cluster["admin_config"], *words]
+        return subprocess.run(
+            ["sh", "-c", f'"$@" {redirection}', "sh", *command], capture_output=True, text=True
+        )
+
+    for redirection in ">&-", "1</dev/null":
+        for words in ["tenant", "create", "new"], ["tenant", "rotate-secret", tenant.name], ["usage"]:
+            ended = run(redirection, *words)
+            assert (ended.returncode, "standard output is closed" in ended.stderr) == (1, True), ended
+    assert lab.insist(tenant, "SET", "k", "v") == "OK"
+    # Whoever throws the result away has chosen to.
+    assert run(">/dev/null", "tenant", "create", "new").returncode == 0
+    assert run("1<>/dev/null", "tenant", "rotate-secret", "new").returncode == 0
+
+
+@pytest.mark.bug("B247")
+def test_no_tenants_are_created_for_a_file_that_cannot_be_written(labs: Labs) -> None:
+    lab = labs.start(hosts=1)
+    out, blocked = labs.folder / "out", labs.folder / "blocked"
+    (blocked / "ca.pem").mkdir(parents=True)
+    out.mkdir()
+    os.mkfifo(out / "pipe")
+    for path in out / "pipe", out, out / "ca.pem", blocked / "cluster.json":
+        refused = lab.operate("tenant", "create-many", "2", "--prefix=many", "--out", path)
+        assert refused.returncode == 1 and "many" not in lab.admin("tenant", "list"), path
+    assert (os.listdir(out), os.listdir(blocked)) == (["pipe"], ["ca.pem"])

@@ -8,10 +8,12 @@ use keelbox_admin::{
     diagnosis::{Diagnosis, Holder},
 };
 use keelbox_chain::{HostName, TenantName};
-use keelbox_fleet::{Access, Cluster, FleetFolder, Node};
+use keelbox_fleet::{Access, Cluster, FleetFolder, Node, files};
 
 use super::{Fleet, attempts::Attempts, backup, bulk, leftovers, parse_size, size, status};
 use crate::output::{self, Progress, progress, say};
+
+const CA_FILE: &str = "ca.pem";
 
 #[derive(clap::Subcommand)]
 #[command(after_help = "\
@@ -132,6 +134,7 @@ pub async fn run(fleet: &Fleet, command: Command) -> Result<ExitCode> {
     let (admin, access) = fleet.as_administrator()?;
     match command {
         Command::Create { name, quota, host, attempts, force, format } => {
+            output::require_open()?;
             let admin = admin.taking_lost_names(force);
             let (quota, host) = (quota.unwrap_or(DEFAULT_QUOTA_BYTES), host.as_ref());
             let creation = async {
@@ -168,6 +171,7 @@ pub async fn run(fleet: &Fleet, command: Command) -> Result<ExitCode> {
             diagnosis => show(&diagnosis),
         },
         Command::RotateSecret { name, format } => {
+            output::require_open()?;
             hand_over(&waiting("anchoring a new secret", admin.rotate_secret(&name)).await?, &format)?;
         }
         Command::SetQuota { name, size: bytes } => {
@@ -221,17 +225,19 @@ async fn create_many(
     quota: u64,
     out: PathBuf,
 ) -> Result<()> {
-    let ca = keelbox_fleet::files::read(&access.folder().join("ca.pem"))?;
+    // What cannot be written is refused before any tenant is created.
+    ensure!(!out.ends_with(CA_FILE), "{CA_FILE} is put beside the cluster file, which needs another name");
+    drop(files::Replacement::begin(&out)?);
+    files::write_public(&out.with_file_name(CA_FILE), &files::read(&access.folder().join(CA_FILE))?)?;
     let names =
         bulk::create_missing(admin, access, prefix, count, quota, bulk::Deleted::AreCreatedAgain).await?;
     let cluster = Cluster {
-        ca: "ca.pem".into(),
+        ca: CA_FILE.into(),
         admin_config: access.path.clone(),
         ledger: access.replicas.iter().map(Node::process).collect(),
         hosts: access.hosts.iter().map(Node::process).collect(),
         tenants: bulk::entries(admin, |name| names.contains(name)).await?,
     };
-    keelbox_fleet::files::write_public(&out.with_file_name(&cluster.ca), &ca)?;
     cluster.write(&out)?;
     say!("Wrote {}, with the secrets of {} tenants.", out.display(), cluster.tenants.len());
     Ok(())
