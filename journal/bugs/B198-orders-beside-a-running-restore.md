@@ -14,16 +14,16 @@ Restores take turns, with no word to one that waits. And until its fence lands, 
 
 ## Fix
 
-A restore and a discard take the same turn. After 5 s without it they say that a restore is under way.
+Restores take turns, and a discard is refused while its tenant is restored on that host. Both say that a restore is under way.
 
 ## Test
 
-`test_a_restore_that_is_under_way_is_named_to_another`, in `tests/clients/bugs/test_restores.py`. The discard was checked with the finder's script only.
+`test_a_restore_that_is_under_way_is_named_to_another` and `test_a_restore_holds_up_only_the_discard_of_its_own_tenant`, in `tests/clients/bugs/test_restores.py`.
 
 ## Cost
 
-A host discards nothing while it restores any tenant.
+None.
 
 ## What failed
 
-Nothing.
+At first a discard took the restores' turn, which [held up every tenant's](B248-a-restore-holds-up-other-discards.md).

@@ -1,12 +1,24 @@
 """A restore gives up only what the tenant was shown, and says so only of what it did."""
 
 import json
+import os
 import signal
+from pathlib import Path
 
 import pytest
 from bucket import Bucket
 from lab import Labs
-from operating import WENT_BACK, back_up, consent, create, put_back_ledger, restore, save_ledger, strangers
+from operating import (
+    WENT_BACK,
+    back_up,
+    consent,
+    create,
+    put_back_ledger,
+    restore,
+    save_ledger,
+    show,
+    strangers,
+)
 from waiting import eventually, within
 
 
@@ -104,3 +116,64 @@ def test_a_restore_that_is_under_way_is_named_to_another(labs: Labs) -> None:
     # On a busy machine the first may have sent all that it has before it was stopped.
     assert status == 0 or "a restore is under way" in said
     assert (slow.wait(), restore(lab, second, backups[1], tokens[1])[0]) == (0, 0)
+
+
+def leave_a_later_segment(folder: Path, tenant_id: str) -> Path:
+    folder.mkdir(parents=True, exist_ok=True)
+    (segment := folder / f"{tenant_id}-99-{os.urandom(16).hex()}.seg").write_bytes(b"left over")
+    return segment
+
+
+@pytest.mark.bug("B198", "B248")
+def test_a_restore_holds_up_only_the_discard_of_its_own_tenant(labs: Labs) -> None:
+    lab = labs.start("--copies=1", hosts=2)
+    tenant, host = lab.tenants[0], lab.others(lab.tenants[0])[0]
+    for number in range(4):
+        lab.insist(tenant, "SET", number, bytes(1 << 20))
+    backup, own, unknown = back_up(lab, tenant), show(lab, tenant.name)["id"], "ab" * 16
+    lab.stop(host)
+    for name, tenant_id in (tenant.name, own), ("unknown", unknown):
+        leave_a_later_segment(lab.disk(host) / "tenants" / name, tenant_id)
+    lab.start(host)
+    eventually("both are listed", lambda: len(lab.status()["leftovers"]) == 2)
+
+    os.mkfifo(pipe := lab.folder / "pipe")
+    words = "--from", pipe, "--authorisation", consent(lab, tenant, backup)[0], "--on", host
+    slow = lab.spawn(
+        lab.program, "--config", lab.cluster["admin_config"], "tenant", "restore", tenant.name, *words
+    )
+    with pipe.open("wb") as fed:
+        fed.write(backup.read_bytes()[:-1])
+        fed.flush()
+        eventually("it is under way", (lab.disk(host) / "restoring").exists)
+        assert "a restore is under way" in lab.operate("tenant", "discard", own, "--yes").stderr
+        lab.admin("tenant", "discard", unknown, "--yes")
+        fed.write(backup.read_bytes()[-1:])
+    assert slow.wait() == 0 and lab.insist(tenant, "DBSIZE") == 4
+
+
+@pytest.mark.bug("B249")
+@pytest.mark.parametrize("does_more_come", [False, True])
+def test_a_discard_that_has_to_wait_erases_nothing_that_comes_later(labs: Labs, does_more_come: bool) -> None:
+    lab = labs.start("--copies=1", hosts=2)
+    tenant, host = lab.tenants[0], lab.others(lab.tenants[0])[0]
+    lab.insist(tenant, "SET", "k", "v")
+    folder, tenant_id = lab.region(host, tenant), show(lab, tenant.name)["id"]
+    lab.stop(host)
+    earlier = leave_a_later_segment(folder, tenant_id)
+    lab.start(host)
+
+    def is_kept_since(reason: str) -> bool:
+        return any(reason in it["reason"] for it in lab.status()["leftovers"])
+
+    eventually("it is listed", lambda: is_kept_since("a later generation"))
+    # A pause, since a new generation would end the operator's word.
+    with lab.paused(tenant.host):
+        assert "still keeps its copy" in lab.operate("tenant", "discard", tenant_id, "--yes").stderr
+        eventually("it waits for the owner", lambda: is_kept_since("not all whole"))
+        later = leave_a_later_segment(folder, tenant_id) if does_more_come else None
+    eventually("the owner has answered", lambda: not is_kept_since("not all whole") and lab.is_whole())
+    if later:
+        assert later.exists()
+        lab.admin("tenant", "discard", tenant_id, "--yes")
+    eventually("it goes", lambda: not earlier.exists() and not (later and later.exists()))

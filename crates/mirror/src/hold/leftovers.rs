@@ -82,8 +82,8 @@ pub(crate) struct Leftovers {
 struct Case {
     changed: Notify,
     kept: Mutex<Option<Leftover>>,
-    /// The generation in which the operator gave up whatever is ahead of the ledger.
-    discarded_in: Mutex<Option<u64>>,
+    /// The generation in which the operator gave up whatever is ahead of the ledger, and the segments that there were.
+    discarded: Mutex<Option<(u64, BTreeSet<SegmentId>)>>,
     /// Segments of restores, and a head without their fences that was read after they had been seen.
     restoring: Mutex<Option<(BTreeSet<SegmentId>, Head)>>,
 }
@@ -266,7 +266,7 @@ impl Leftovers {
         self.prove_needless(head).await?;
         let newest = match head.generation().number {
             _ if head.is_deleted() => u64::MAX,
-            generation if *case.discarded_in.lock() == Some(generation) => u64::MAX - 1,
+            _ if self.is_discarded(head, case).await? => u64::MAX - 1,
             // A restore stores the next generation ahead of its fence, which may give this host a copy.
             generation => generation,
         };
@@ -281,6 +281,17 @@ impl Leftovers {
         Ok(self.host.machine.blocking(move || folder.discard(files)).await?)
     }
 
+    /// The operator's word does not cover what has come since, such as the segments of a restore.
+    async fn is_discarded(&self, head: &Head, case: &Case) -> Result<bool, Error> {
+        let Some((generation, given_up)) = case.discarded.lock().clone() else { return Ok(false) };
+        Ok(generation == head.generation().number && self.all_segments(head).await?.is_subset(&given_up))
+    }
+
+    async fn all_segments(&self, head: &Head) -> Result<BTreeSet<SegmentId>, Error> {
+        let Some(folder) = self.host.folder(head) else { return Ok(BTreeSet::new()) };
+        self.host.machine.blocking(move || folder.strays(u64::MAX, &[])).await
+    }
+
     async fn destroy(&self, name: &TenantName, tenant: TenantId) -> Result<(), Reason> {
         self.holder.let_go(tenant);
         let (store, name) = (self.host.log.store().clone(), name.clone());
@@ -290,16 +301,18 @@ impl Leftovers {
     /// The operator's word stands in for the lost heads, and never for the holders of a living tenant.
     pub async fn discard(self: &Arc<Self>, tenant: TenantId) -> Result<(), Reason> {
         let Some(Leftover { name, .. }) = &self.of(tenant).await else { return Ok(()) };
-        let head = self.read_head(name, tenant).await;
+        let discarded = match self.read_head(name, tenant).await {
+            Ok(head) => Some((head.generation().number, self.all_segments(&head).await?)),
+            Err(_) => None,
+        };
         if !self.host.heads.seen.discard(tenant) {
             return Err(Reason::Disputed);
         }
-        if head.is_err() {
+        if discarded.is_none() {
             self.destroy(name, tenant).await?;
         }
         tracing::warn!(tenant = %name, id = %tenant, "the operator has discarded what was kept of a tenant");
-        *self.open_case(name.clone(), tenant).discarded_in.lock() =
-            head.ok().map(|it| it.generation().number);
+        *self.open_case(name.clone(), tenant).discarded.lock() = discarded;
         Ok(())
     }
 

@@ -82,7 +82,7 @@ pub(super) async fn obey(placer: Placer, restorer: Arc<Restorer>, order: Order) 
         Order::Leftover(tenant) => return Ok(Outcome::Leftover(env.mirrors.leftover_of(tenant).await)),
         Order::Discard(tenant) => {
             // Until its fence lands, a restore's segments look like leftovers.
-            let _no_restore = restorer.turn().await?;
+            let _no_restore = restorer.hold_off(tenant).await?;
             env.mirrors.discard(tenant).await.map_err(|why| Error::Refused(why.to_string()))?
         }
         Order::Notice(name) => enclave.take_up(env.head(&name).await?),

@@ -7,16 +7,16 @@
 use std::{
     io,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, Weak},
     time::Duration,
 };
 
-use keelbox_chain::{Digest, Head, Lineage};
+use keelbox_chain::{Digest, Head, Lineage, TenantId};
 use keelbox_machine::Disk;
 use keelbox_region::{Error as RegionError, Store};
 use keelbox_wire::{Link, Receiver, Sender};
 use tokio::{
-    sync::{Mutex, OwnedMutexGuard},
+    sync::{Mutex, RwLock},
     time::timeout,
 };
 
@@ -37,6 +37,8 @@ pub(super) struct Restorer {
     placer: Placer,
     /// Where backups are unpacked, one at a time.
     scratch: Arc<Mutex<PathBuf>>,
+    /// The tenant that is being restored.
+    tenant: RwLock<Weak<TenantId>>,
 }
 
 impl Restorer {
@@ -47,23 +49,23 @@ impl Restorer {
         let (leftovers, os) =
             (scratch.clone().try_lock_owned().expect("it is new"), enclave.machine().disk.clone());
         drop(enclave.machine().blocking(move || clear(&*os, &leftovers)));
-        Self { enclave, placer, scratch }
+        Self { enclave, placer, scratch, tenant: RwLock::default() }
     }
 
-    /// No restore runs on this host while the result lives.
-    pub async fn turn(&self) -> Result<OwnedMutexGuard<PathBuf>, Error> {
-        let turn = timeout(TURN_WAIT, self.scratch.clone().lock_owned()).await;
-        turn.map_err(|_| Error::try_again("a restore is under way there; try again when that has ended"))
+    /// No restore of `tenant` runs on this host while the result lives.
+    pub async fn hold_off(&self, tenant: TenantId) -> Result<impl Send, Error> {
+        let restored = self.tenant.read().await;
+        if restored.upgrade().as_deref() == Some(&tenant) { Err(under_way()) } else { Ok(restored) }
     }
 
     pub async fn serve(self: Arc<Self>, link: Link) {
         let (mut replies, mut orders) = link.split();
-        let scratch = match self.turn().await {
+        let scratch = match timeout(TURN_WAIT, self.scratch.clone().lock_owned()).await {
             Ok(scratch) => scratch,
-            Err(busy) => {
+            Err(_) => {
                 // Closing on an unread order could reset the link ahead of the answer.
                 let _ = next(&mut orders).await;
-                return drop(replies.send(&Err(busy)).await);
+                return drop(replies.send(&Err(under_way())).await);
             }
         };
         let outcome = self.restore(&scratch, &mut replies, &mut orders).await;
@@ -82,7 +84,8 @@ impl Restorer {
         let RestoreOrder::Begin { backup, authorisation } = next(orders).await? else {
             return Err(Error::Refused("a restore starts with its authorisation".into()));
         };
-        let name = backup.descriptor().name.clone();
+        let (name, restored) = (backup.descriptor().name.clone(), Arc::new(backup.tenant()));
+        *self.tenant.write().await = Arc::downgrade(&restored);
         let head = env.undisputed_head(&name).await?;
         self.authorised(&head, &checked(backup.clone())?, authorisation)?;
         replies.send(&Ok(())).await.map_err(link_failed)?;
@@ -101,7 +104,8 @@ impl Restorer {
         let (generation, after) = (head.generation().number + 1, head.version().number);
         let (target, time) = (folder.clone(), env.latest_date(&name));
         let copy = move || {
-            let version = unpacked.open(&backup.version())?.copy_into(&target, generation, after, time)?;
+            let version =
+                unpacked.open_with_gaps(&backup.version())?.copy_into(&target, generation, after, time)?;
             Ok((version, target.open(&version)?.needs()))
         };
         let (version, needs) = env.machine.blocking(copy).await.map_err(unusable)?;
@@ -155,6 +159,10 @@ impl Restorer {
             Err(Error::WrongSecret)
         }
     }
+}
+
+fn under_way() -> Error {
+    Error::try_again("a restore is under way there; try again when that has ended")
 }
 
 async fn next(orders: &mut Receiver<RestoreOrder>) -> Result<RestoreOrder, Error> {
