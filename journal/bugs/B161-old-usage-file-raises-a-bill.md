@@ -21,6 +21,7 @@ No fix is possible for a fleet from before 0.5.0: a true file of 0.3.0 has no ke
 ## Test
 
 `test_a_usage_file_of_the_old_format_raises_no_bill_in_a_new_fleet`, and `test_a_fleet_that_ran_an_early_release_keeps_its_counts`, in `tests/clients/bugs/test_long_histories.py`.
+`test_a_usage_file_of_the_old_format_raises_no_bill_in_a_fleet_that_never_wrote_one` shows what is left, in a fleet of 0.4.0, and is expected to fail.
 
 ## Cost
 

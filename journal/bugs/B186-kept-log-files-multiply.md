@@ -18,7 +18,7 @@ A replay syncs the folder after it has marked a file.
 
 ## Test
 
-The seed, which now ends in a second.
+`a_file_that_is_kept_while_bytes_are_lacking_has_one_name_and_its_mark_after_a_power_cut`, in `crates/store/tests/failures.rs`.
 
 ## Cost
 

@@ -14,7 +14,7 @@ Since [B133](B133-swapped-disks-get-the-wrong-labels.md) every copy that comes a
 
 ## Fix
 
-After two minutes a disk is labelled if it has no other host's copy left. The check waits for the labels, and fails if they do not come.
+After two minutes a disk is labelled if it has no other host's copy left. The check waits for each host's own label, and fails if it does not come.
 
 ## Test
 
@@ -22,7 +22,8 @@ After two minutes a disk is labelled if it has no other host's copy left. The ch
 
 ## Cost
 
-A wrong disk with no label that has been emptied of its own host's copies gets the wrong label after two minutes. Its host then says which file to remove.
+A wrong disk with no label is soon refilled and cleared of leftovers, so after two minutes it gets the label of the host that it is in. By then it has only that host's copies.
+If it is put back later, its first host refuses it, and says which file to remove. A swap of 150 s showed that, and lost nothing.
 
 ## What failed
 

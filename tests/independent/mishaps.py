@@ -97,6 +97,11 @@ def rewind_the_ledger(fleet: Fleet, run: Run) -> None:
         run.audit_receipt(client, receipt)
 
 
+def has_its_label(host: Node) -> bool:
+    label = host.disk / "label"
+    return label.exists() and f"node: enclave {host.name}\n" in label.read_text()
+
+
 def shuffle_disks_with_no_labels(fleet: Fleet, run: Run) -> None:
     """Every host starts on a disk of another cell, as it could in 0.3.0. Putting them back loses nothing."""
 
@@ -117,10 +122,10 @@ def shuffle_disks_with_no_labels(fleet: Fleet, run: Run) -> None:
         time.sleep(12)
         restart_with_disks_of(in_turn[::-1])
         fleet.await_whole()
-    # Each disk now has two hosts' copies, and must still get its label back.
+    # Each disk now has two hosts' copies, and must still get its own host's label back.
     deadline = time.monotonic() + 240
-    while not all((host.disk / "label").exists() for host in fleet.hosts):
-        assert time.monotonic() < deadline, "a disk has no label"
+    while not all(map(has_its_label, fleet.hosts)):
+        assert time.monotonic() < deadline, "a disk lacks its host's label"
         time.sleep(1)
 
 

@@ -169,13 +169,16 @@ def test_a_log_file_that_has_its_full_length_before_it_is_copied_ends_a_refusal(
 
 
 @pytest.mark.bug("B133")
-def test_unlabelled_disks_that_were_swapped_can_go_back(labs: Labs) -> None:
-    lab = labs.start(hosts=4, tenants=12)
+@pytest.mark.parametrize(
+    "hosts", [4, pytest.param(3, marks=pytest.mark.bug("B133", open=True))], ids=["apart", "of one cell"]
+)
+def test_unlabelled_disks_that_were_swapped_can_go_back(labs: Labs, hosts: int) -> None:
+    lab = labs.start(hosts=hosts, tenants=12)
     for tenant in lab.tenants:
         lab.insist(tenant, "SET", "k", tenant.name)
     time.sleep(3)
     lab.kill(*lab.nodes)
-    swapped = ["host-0", "host-3"]
+    swapped = ["host-0", f"host-{hosts - 1}"]
     one, other = map(lab.disk, swapped)
 
     def swap() -> None:

@@ -7,7 +7,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from fleet import Tenant
+from fleet import ROOT, Tenant
 from lab import Lab, Labs
 from operating import back_up, consent, create, ledger_going_back, put_back_ledger, restore, save_ledger
 from test_reinstated_upgrade import REINSTATED
@@ -77,14 +77,27 @@ def a_billion_in_the_old_format(tenant_id: str) -> bytes:
     return b"keelbox usage 1\n" + blake3(body) + body
 
 
+def first_bill(archive: Path, names: list[str], folder: Path) -> int:
+    """The requests that a stored fleet bills its first tenant, for which a host has an old file."""
+    subprocess.run(["tar", "-xf", archive, "--no-same-owner", "-C", folder], check=True)
+    tenant_id = next((folder / "disks/host-0/tenants" / names[0]).iterdir()).name.partition("-")[0]
+    (folder / "disks/host-0/usage").write_bytes(a_billion_in_the_old_format(tenant_id))
+    with started(folder, MADE_AT + HOUR):
+        settled(folder, tenants=len(names))
+        bills = json.loads(succeeds(folder, "usage", "--json"))["tenants"]
+    return next(int(it["requests"]) for it in bills if it["id"] == tenant_id)
+
+
 @pytest.mark.bug("B161")
 def test_a_fleet_that_ran_an_early_release_keeps_its_counts(tmp_path: Path) -> None:
-    subprocess.run(["tar", "-xf", REINSTATED, "--no-same-owner", "-C", tmp_path], check=True)
-    tenant_id = next((tmp_path / "disks/host-0/tenants/acme").iterdir()).name.partition("-")[0]
-    (tmp_path / "disks/host-0/usage").write_bytes(a_billion_in_the_old_format(tenant_id))
-    with started(tmp_path, MADE_AT + HOUR):
-        settled(tmp_path, tenants=1)
-        assert json.loads(succeeds(tmp_path, "usage", "--json"))["tenants"][0]["requests"] >= 10**9
+    assert first_bill(REINSTATED, ["acme"], tmp_path) >= 10**9
+
+
+@pytest.mark.bug("B161", open=True)
+def test_a_usage_file_of_the_old_format_raises_no_bill_in_a_fleet_that_never_wrote_one(
+    tmp_path: Path,
+) -> None:
+    assert first_bill(ROOT / "tests/clients/upgrades/0.4.0.tar.xz", ["busy", "saved"], tmp_path) < 10**9
 
 
 @pytest.mark.bug("B161")
