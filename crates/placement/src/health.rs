@@ -187,7 +187,9 @@ impl Placer {
             conditions.extend(self.sample_disk(&fellows).then_some(Condition::SlowDisk));
             let is_well = conditions.is_empty() && self.is_willing();
             self.health.lock().tick(is_well);
-            let lasting = misses.iter().filter(|(_, length)| *length >= LASTING);
+            let lasting = misses
+                .iter()
+                .filter(|(port, length)| *length >= LASTING && !self.liveness.lock().is_left(port, now));
             conditions.extend(lasting.map(|(port, _)| Condition::Misses { host: port.host.clone() }));
             self.env.set_conditions(conditions.into_iter().collect());
             self.heartbeat.send_replace(Heartbeat {
@@ -206,7 +208,7 @@ impl Placer {
             sleep(HEARTBEAT).await;
             let (hosts, limit) = {
                 let liveness = self.liveness.lock();
-                (liveness.all_parted(&self.env.me.host, Instant::now()), liveness.timeout())
+                (liveness.all_parted(Instant::now()), liveness.timeout())
             };
             let mut is_isolated = false;
             if let Some(hosts) = hosts {

@@ -105,7 +105,7 @@ impl Placer {
         let placer = Self(Arc::new(Inner {
             enclave: enclave.clone(),
             env: env.clone(),
-            liveness: Mutex::new(Liveness::new(Instant::now())),
+            liveness: Mutex::new(Liveness::new((&env.me).into(), Instant::now())),
             news: Notify::new(),
             heartbeat: watch::Sender::new(Heartbeat {
                 run: env.me.run,

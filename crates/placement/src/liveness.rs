@@ -52,11 +52,6 @@ impl Heartbeat {
     pub fn deafness(&self, group: usize) -> Option<Duration> {
         self.deaf.iter().find(|(deaf_to, _)| *deaf_to == group).map(|(_, length)| *length)
     }
-
-    /// For how long the sender has missed `host`, if it has.
-    pub fn missed(&self, host: &HostName) -> Option<Duration> {
-        self.misses.iter().find(|(port, _)| port.host == *host).map(|(_, length)| *length)
-    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -92,6 +87,7 @@ struct Neighbour {
 }
 
 pub(crate) struct Liveness {
+    me: Endpoint,
     /// The listening clock, as of the last tick.
     listened: Duration,
     ticked: Instant,
@@ -100,8 +96,9 @@ pub(crate) struct Liveness {
 }
 
 impl Liveness {
-    pub fn new(now: Instant) -> Self {
+    pub fn new(me: Endpoint, now: Instant) -> Self {
         Self {
+            me,
             listened: Duration::ZERO,
             ticked: now,
             longest_gap: Duration::ZERO,
@@ -211,16 +208,30 @@ impl Liveness {
         self.opinions(now).filter_map(|(endpoint, it)| Some((endpoint.clone(), it.missed_for()?))).collect()
     }
 
-    /// The neighbours, if each is either out of reach or says that `me` is.
-    pub fn all_parted(&self, me: &HostName, now: Instant) -> Option<Vec<HostName>> {
+    /// Whether a port's host runs at another. An old fence can name a port for ever, so missing that is not missing the host.
+    pub fn is_left(&self, port: &Endpoint, now: Instant) -> bool {
+        let is_alive = |opinion| matches!(opinion, Opinion::Alive(..));
+        let runs = port.host == self.me.host || is_alive(self.opinion_of_host(&port.host, now));
+        runs && *port != self.me && !is_alive(self.opinion(port, now))
+    }
+
+    /// For how long a heartbeat's sender has missed `host`, if it has.
+    pub fn missed_by(&self, heartbeat: &Heartbeat, host: &HostName, now: Instant) -> Option<Duration> {
+        let missed = heartbeat.misses.iter().find(|(port, _)| port.host == *host && !self.is_left(port, now));
+        missed.map(|(_, length)| *length)
+    }
+
+    /// The neighbours, if each is either out of reach or says that this host is.
+    pub fn all_parted(&self, now: Instant) -> Option<Vec<HostName>> {
         let parted = |(port, opinion): (&Endpoint, Opinion)| {
             let length = match opinion {
-                Opinion::Alive(heartbeat, _) => heartbeat.missed(me),
+                Opinion::Alive(heartbeat, _) => self.missed_by(heartbeat, &self.me.host, now),
                 other => other.missed_for(),
             };
             length.map(|_| port.host.clone())
         };
-        self.opinions(now).map(parted).collect::<Option<Vec<_>>>().filter(|hosts| !hosts.is_empty())
+        let neighbours = self.opinions(now).filter(|(port, _)| !self.is_left(port, now));
+        neighbours.map(parted).collect::<Option<Vec<_>>>().filter(|hosts| !hosts.is_empty())
     }
 
     /// Whether every neighbour is heard, and none reports any trouble.
@@ -258,7 +269,7 @@ pub(crate) mod tests {
     impl Watcher {
         pub fn new(count: u8) -> Self {
             let now = Instant::now();
-            let mut liveness = Liveness::new(now);
+            let mut liveness = Liveness::new(endpoint(count), now);
             liveness.watch(&(0..count).map(endpoint).collect(), now);
             Self(liveness, now)
         }
@@ -285,6 +296,27 @@ pub(crate) mod tests {
         liveness.refused(&endpoint(0), at(0), at(5));
         liveness.refused(&endpoint(0), at(10), at(95));
         assert_eq!(liveness.refused_for(&endpoint(0)), Duration::from_millis(5));
+    }
+
+    #[test]
+    fn only_a_port_that_its_host_has_not_left_makes_that_host_missed() {
+        let (me, length) = (endpoint(1), Duration::from_secs(2));
+        let old = |number| Endpoint { address: "old:1".into(), ..endpoint(number) };
+        let missing = |port| Heartbeat { misses: vec![(port, length)], ..heartbeat(0) };
+        let mut watcher = Watcher::new(1);
+        watcher.0.watch(&[old(1)].into(), watcher.1);
+        watcher.hear(10, &[]);
+        assert_eq!(watcher.0.all_parted(watcher.1), None);
+
+        watcher.0.watch(&[endpoint(0), old(0), old(1)].into(), watcher.1);
+        for (missed, is_parted) in [(old(1), false), (me, true)] {
+            watcher.hear(10, &[(0, missing(missed))]);
+            assert_eq!(watcher.0.all_parted(watcher.1), is_parted.then(|| vec![endpoint(0).host]));
+        }
+        let is_missed = |it: &Watcher| it.0.missed_by(&missing(old(0)), &old(0).host, it.1).is_some();
+        assert!(!is_missed(&watcher));
+        watcher.hear(10, &[]);
+        assert!(is_missed(&watcher));
     }
 
     #[test]

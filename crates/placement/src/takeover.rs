@@ -9,7 +9,7 @@ use std::time::Duration;
 use keelbox_chain::{Descriptor, HostName};
 use tokio::time::Instant;
 
-use crate::liveness::{Endpoint, Liveness, Opinion};
+use crate::liveness::{Endpoint, Heartbeat, Liveness, Opinion};
 
 /// The time that a supervisor gets to start a killed process again, or to kill the rest of the fleet too.
 const CLOSED_GRACE: Duration = Duration::from_millis(60);
@@ -60,7 +60,7 @@ impl Case<'_> {
             Opinion::Alive(heartbeat, _) => {
                 heartbeat.run != self.descriptor.owner.run
                     || heartbeat.deafness(self.group).is_some()
-                    || heartbeat.missed(self.me).is_some()
+                    || self.missed_by(heartbeat, self.me).is_some()
             }
             Opinion::Unknown => false,
             Opinion::Silent(_) | Opinion::Closed(_) => true,
@@ -86,6 +86,10 @@ impl Case<'_> {
 
     fn owner(&self) -> Opinion<'_> {
         self.liveness.opinion(&Endpoint::from(&self.descriptor.owner), self.now)
+    }
+
+    fn missed_by(&self, heartbeat: &Heartbeat, host: &HostName) -> Option<Duration> {
+        self.liveness.missed_by(heartbeat, host, self.now)
     }
 
     /// Whether the owner's process is gone or hung, and for how long past the wait.
@@ -134,13 +138,15 @@ impl Case<'_> {
         let (Descriptor { owner, mirrors, .. }, opinion) = (self.descriptor, self.owner());
         let port = Endpoint::from(owner);
         let by_its_word = |mirror: &HostName| match opinion {
-            Opinion::Alive(heartbeat, steady) => heartbeat.missed(mirror).filter(|it| outlasts(steady, *it)),
+            Opinion::Alive(heartbeat, steady) => {
+                self.missed_by(heartbeat, mirror).filter(|it| outlasts(steady, *it))
+            }
             _ => None,
         };
         let mine = opinion.missed_for().or(by_its_word(self.me)).filter(|_| mirrors.contains(self.me))?;
         let witness = |host: &HostName| match self.liveness.opinion_of_host(host, self.now) {
             Opinion::Alive(heartbeat, steady)
-                if outlasts(steady, mine) && heartbeat.missed(self.me).is_none() =>
+                if outlasts(steady, mine) && self.missed_by(heartbeat, self.me).is_none() =>
             {
                 let missed = heartbeat.misses.iter().find(|(missed, _)| *missed == port);
                 missed.map(|(_, length)| *length).or(by_its_word(host))

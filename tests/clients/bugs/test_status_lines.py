@@ -1,10 +1,12 @@
 """What `status` says while nodes are down or starting."""
 
 import re
+import shutil
 
 import pytest
 from installed import install
-from lab import Labs
+from lab import Labs, via
+from operating import create
 from waiting import eventually, within
 
 
@@ -31,3 +33,33 @@ def test_no_other_cells_are_shown_after_the_ledger_restarts(labs: Labs) -> None:
         lab.kill(*lab.replicas)
         lab.start(*lab.replicas)
         assert eventually("cells are shown", cells).startswith("2 in 3 zones")
+
+
+@pytest.mark.bug("B250")
+@pytest.mark.root
+def test_a_refused_tenant_does_not_cut_off_a_host_that_has_changed_its_address(labs: Labs) -> None:
+    lab = labs.start()
+    lost = lab.tenants[0]
+    lab.insist(lost, "SET", "k", "v")
+    lab.settle()
+    host = lab.owner(lost)
+    # Paused first, so that no host takes the tenant over.
+    lab.pause(*lab.hosts)
+    lab.kill(*lab.hosts)
+    for it in lab.hosts:
+        for folder in lab.region(it, lost), lab.disk(it) / "log":
+            shutil.rmtree(folder, ignore_errors=True)
+    node = lab.nodes[host]
+    old = node["listen"]["peers"]
+    node["argv"] = [old.replace("127.0.0.1", "127.0.0.2") if word == old else word for word in node["argv"]]
+    lab.start(*lab.hosts)
+    eventually("it is refused", lambda: "REFUSED" in str(lab.ask(lost, "GET", "k")))
+
+    def is_well() -> bool:
+        is_relayed = lab.ask(via(relayed, host), "PING") == "PONG"
+        conditions = str([it["conditions"] for it in lab.status()["hosts"]])
+        return is_relayed and not re.search("cut off from the other|not hearing", conditions)
+
+    relayed = create(lab, "new", "--host", next(it for it in lab.hosts if it != host))
+    # Trouble with a link is a condition only after a second.
+    eventually("the host stays well", lambda: not within(5, lambda: not is_well()))
