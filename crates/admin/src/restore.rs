@@ -54,10 +54,16 @@ impl Admin {
         progress: impl Fn(u64),
     ) -> Result<Restored> {
         let (of_backup, head) = (backup.head().clone(), self.head_to_restore(backup.head()).await?);
-        ensure!(
-            RestoreRequest::is_marked_for(authorisation, &of_backup),
-            "the authorisation is not valid: it was not made for this backup; nothing has changed"
-        );
+        if !RestoreRequest::is_marked_for(authorisation, &of_backup) {
+            // An earlier release's token names no backup, so this may be the repeat of a restore that was done.
+            let outcome = match self.restored_by(&head, authorisation).await? {
+                Some(slot) => format!("The restore in slot {slot} has used it"),
+                None => "Nothing has changed".to_owned(),
+            };
+            bail!(
+                "the authorisation is not valid: it was made for another backup, or before 0.5.0. {outcome}"
+            );
+        }
         self.require_undisputed(&head).await?;
         let copying = self.time_to_copy(&backup);
         let slot = match self.send_restore(&head, backup, authorisation, host, progress).await {

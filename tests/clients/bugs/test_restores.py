@@ -57,7 +57,7 @@ def test_nothing_is_restored_while_the_ledger_has_gone_back(labs: Labs) -> None:
     assert lab.insist(tenant, "GET", "k") == b"acknowledged"
 
 
-@pytest.mark.bug("B47")
+@pytest.mark.bug("B47", "B251")
 def test_a_used_token_does_not_pass_for_another_backup(labs: Labs) -> None:
     lab = labs.start(hosts=1)
     tenant, backups = lab.tenants[0], []
@@ -68,6 +68,8 @@ def test_a_used_token_does_not_pass_for_another_backup(labs: Labs) -> None:
     assert restore(lab, tenant, backups[0], token)[0] == 0
     status, said = restore(lab, tenant, backups[1], token)
     assert status == 1 and "not valid" in said, said
+    # A token of an earlier release cannot be told from this one.
+    assert "has used it" in said and "nothing has changed" not in said.lower(), said
     status, said = restore(lab, tenant, backups[0], token)
     assert status == 0 and "already done" in said, said
     assert lab.insist(tenant, "GET", "k") == b"a"
