@@ -11,10 +11,11 @@ A tenant's one surviving copy has damage in overwritten values. Other hosts coul
 ## Cause
 
 No new mirror can be whole until cleaning has dropped those segments. The task that cleans woke only at an anchor, of which there were none, or after about 10 s of idleness.
+And each damaged segment was read again for over a second before the next was looked at.
 
 ## Fix
 
-It is woken as soon as such segments are all that a mirror lacks.
+It is woken as soon as such segments are all that a mirror lacks. A segment with wrong bytes is sought on the other holders, and put off, at its first bad read.
 
 ## Test
 

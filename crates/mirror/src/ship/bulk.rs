@@ -3,10 +3,10 @@
 //! Only the fastest mirror holds a writer back. A slower one is skipped, and then has a gap like any other,
 //! which is filled from the owner's disk.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::{FutureExt, future::select_all};
-use keelbox_store::{Booking, Chunk, Extent, Want};
+use keelbox_store::{Booking, Chunk, Error, Extent, MismatchKind, Want};
 use tokio::time::{sleep, timeout};
 
 use super::{
@@ -99,7 +99,7 @@ impl Shipment {
     }
 
     async fn catch_up(self: Arc<Self>, index: usize, ticket: Ticket) {
-        let (peer, mut pause) = (&self.peers[index], REREAD.0);
+        let (peer, mut pause, mut damaged) = (&self.peers[index], REREAD.0, BTreeSet::new());
         while let Some(((segment, gap), another_is_whole)) = self.next_gap(ticket) {
             let bytes = (gap.end - gap.start).min(PIECE_BYTES);
             let is_refill = another_is_whole && bytes > SMALL_GAP_BYTES;
@@ -121,9 +121,14 @@ impl Shipment {
                 }
                 Err(error) => {
                     drop(room);
-                    sleep(pause).await;
-                    pause = (pause * 2).min(REREAD.1);
-                    if pause == REREAD.1 && !self.state.lock().tally.is_released(segment) {
+                    // Bytes that are absent may be about to be written. Waiting does not mend wrong ones.
+                    let is_damage = matches!(&error, Error::Mismatch(it) if it.kind == MismatchKind::Damaged);
+                    let is_news = is_damage && damaged.insert(segment);
+                    if !is_news {
+                        sleep(pause).await;
+                        pause = (pause * 2).min(REREAD.1);
+                    }
+                    if (is_news || pause == REREAD.1) && !self.state.lock().tally.is_released(segment) {
                         let tenant = &self.head.descriptor().name;
                         let want = Want { segment, offset: gap.start, end: gap.start + bytes };
                         let repaired = self.healer.repair(&self.head, &self.folder, &[want]).await;
