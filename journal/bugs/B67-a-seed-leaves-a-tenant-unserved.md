@@ -19,7 +19,7 @@ With two copies, the simulator waits for the log to move on before it checks the
 
 ## Test
 
-Seed 40211348.
+`no_second_disk_goes_while_a_log_hides_damage_to_the_only_other_copy`, in `checks/sim/src/copies.rs`.
 
 ## Cost
 

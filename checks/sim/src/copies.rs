@@ -129,3 +129,49 @@ impl Fleet {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+    use crate::{Request, Shape};
+
+    #[test]
+    fn no_second_disk_goes_while_a_log_hides_damage_to_the_only_other_copy() {
+        let mut hidden = 0;
+        for seed in 0..4 {
+            // No checkpoint is made, so the newest commit stays in use.
+            let mut shape = Shape { copies: 2, tenants: 1, region: Default::default(), ..Shape::default() };
+            shape.limits.idle = Duration::from_secs(600);
+            let mut fleet = Fleet::start(seed, shape);
+            let (owner, name) = (fleet.hosts[0], fleet.names[0].clone());
+            (0..5).for_each(|record| assert_eq!(fleet.ask(owner, 0, Request::Put(record)), Ok(())));
+            // The mirror is compared afresh, and so writes its segment while its log still has the commits.
+            fleet.restart(owner);
+            assert!(fleet.run_until(|fleet| fleet.ask(owner, 0, Request::Get(0)).is_ok()));
+            let head = fleet.head(0).unwrap();
+            let mirror = fleet.site_of(&head.descriptor().mirrors[0]).unwrap();
+            let disk = fleet.world.disk(mirror).clone();
+            let folder = Path::new(DISK).join("tenants").join(name.as_str());
+            let (version, mut file) = (head.version(), None);
+            let end = version.offset + u64::from(version.len);
+            let has_commit = |it: &PathBuf| {
+                it.to_string_lossy().contains(&version.segment.to_string())
+                    && disk.size(it).is_ok_and(|size| size >= end)
+            };
+            assert!(fleet.run_until(|_| {
+                file = disk.files(&folder).into_iter().find(has_commit);
+                file.is_some()
+            }));
+            disk.tamper(&file.unwrap(), |bytes| bytes[end as usize - 1] ^= 1).unwrap();
+            fleet.tampered_at = Some(fleet.world.now());
+            hidden += usize::from(fleet.check_copies(0).is_ok());
+            assert!(fleet.await_lasting_repair());
+            fleet.destroy(owner);
+            let run = fleet.finish();
+            assert!(run.report.passed(), "seed {seed}: {}", run.report);
+        }
+        assert!(hidden > 0, "no log hid the damage");
+    }
+}
