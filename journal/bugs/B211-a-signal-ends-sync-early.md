@@ -15,7 +15,7 @@ The call waits in a seccomp notification. Until we have received that, a signal 
 ## Fix
 
 Such a call still wakes our listening thread. While any file could be mapped, each change first makes sure that this thread is asleep and has missed nothing new. Otherwise it has those files
-written back, and waits for their pages: `crates/run/src/volume/fuse/missed_syncs.rs`. Writes, truncations and punches do so when the kernel asks for their file's capabilities.
+written back, and waits for their pages: `crates/run/src/volume/fuse/earlier_stores.rs`. Writes, truncations and punches do so when the kernel asks for their file's capabilities.
 
 By reading, a kernel before 6.16 can still hold some of those pages back if another process syncs or truncates the same file at that moment.
 

@@ -351,3 +351,32 @@ print(((it := os.statvfs('.')).f_blocks - it.f_bfree) * it.f_frsize)
         eventually("the call has ended", lambda: name.read_text() == "synced\n")
         run.send_signal(signal.SIGCONT)
         assert int(read_line(run.stdout)) >= 16 << 20
+
+
+@pytest.mark.bug("B262")
+@pytest.mark.parametrize("wrapper", [[], ["setarch", "--uname-2.6"]], ids=["this kernel", "an old name"])
+def test_stores_come_before_a_call_that_follows_munmap(runner: Runner, wrapper: list[str]) -> None:
+    """Only a kernel before 6.16 can show the bug: see `scripts/test-kernel`."""
+    source = """
+import itertools, mmap, os
+file = os.open('data', os.O_CREAT | os.O_RDWR)
+os.ftruncate(file, 600 * 8192)
+os.mkdir('0')
+for turn in itertools.count(1):
+    with mmap.mmap(file, 0) as view:
+        memoryview(view).cast('q')[::1024] = memoryview(turn.to_bytes(8, 'little') * 600).cast('q')
+    os.rename(str(turn - 1), str(turn))
+    if turn == 2:
+        print('going')
+"""
+    check = """
+import os
+print(min(os.listdir()), min(memoryview(open('data', 'rb').read()).cast('q')[::1024]))
+"""
+    rng = random.Random(0)
+    for kill in range(6):
+        with runner.start(python(source), f"--volume=v{kill}", wrapper=wrapper) as run:
+            assert read_line(run.stdout) == "going\n"
+            time.sleep(1 + rng.random())
+        renamed, oldest_page = map(int, runner.output(python(check), f"--volume=v{kill}").split())
+        assert oldest_page >= renamed >= 2

@@ -26,6 +26,7 @@ pub use channel::{CannotRun, Event};
 pub use connections::{Connections, Flow, Tables};
 pub use init::killed_by;
 pub use streams::{Streams, Wiring};
+pub use write_back::copies_pages;
 
 use crate::sys;
 use crate::volume::{Preview, serve_probe};

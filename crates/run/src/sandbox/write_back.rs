@@ -38,8 +38,8 @@ pub fn read(file: OwnedFd, Range { start, end }: Range<u64>) -> io::Result<Vec<u
 }
 
 /// Before 6.16, Linux writes back copies, and counts a page as written once its copy is queued. Allowing for that is safe
-/// on any kernel, but takes a handle that can read, which breaks a lease.
-fn copies_pages() -> bool {
+/// on any kernel, but is slower, and takes a handle that can read, which breaks a lease.
+pub fn copies_pages() -> bool {
     let system = rustix::system::uname();
     let release = system.release().to_string_lossy();
     let mut numbers = release.split(|it: char| !it.is_ascii_digit()).map(|it| it.parse().unwrap_or(0_u32));

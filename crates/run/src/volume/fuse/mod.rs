@@ -16,7 +16,7 @@ mod caller;
 mod calls;
 pub(super) mod convert;
 mod direct;
-mod missed_syncs;
+mod earlier_stores;
 mod pages;
 mod probe;
 mod room;
@@ -167,7 +167,7 @@ struct Shown {
 
 impl Served {
     async fn change<T>(&self, body: impl FnMut(&mut Tree) -> Result<T, Stop>) -> Result<T, Errno> {
-        self.make_up_for_missed_syncs().await?;
+        self.await_earlier_stores().await?;
         self.volume.call(body).await
     }
 

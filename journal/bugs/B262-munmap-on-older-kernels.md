@@ -1,0 +1,33 @@
+# B262: Before Linux 6.16, a later call could pass the stores of a `munmap`
+
+## Found by
+
+The model that tested programs and volumes, on Debian's 6.12 under qemu.
+
+## How it showed
+
+A program stored into 600 pages, unmapped them, and renamed a marker. After 4 kills of 10 the marker was there, and up to 138 pages were old. Linux 7.3 never showed it.
+
+## Cause
+
+Such a kernel writes back copies, and `munmap` returns once they are queued. Only 64 go out at a time, and a rename does not join that queue.
+
+## Fix
+
+On such a kernel, while any file could be mapped, each change first sends a mark through that queue and waits for it: `crates/run/src/volume/fuse/earlier_stores.rs`.
+
+**A part is open.** By reading, a sync or truncation of the same file at that moment holds the copies in a second queue, which the mark does not join.
+
+## Test
+
+`test_stores_come_before_a_call_that_follows_munmap`, in `tests/clients/bugs/test_volume_order.py`. It can fail only on such a kernel, with `scripts/test-kernel`.
+
+## Cost
+
+On Linux 6.6 to 6.15, each write or other change makes a round trip through the sandbox's first process while a file is open for reading and writing. Not timed.
+
+## What failed
+
+A direct read waits for the second queue too, but takes the file's lock, which the waiting change may hold.
+
+The first test compared the room in use before and after an `fsync`. It passed without the fix, since the queue had emptied by the time of `statvfs`.
