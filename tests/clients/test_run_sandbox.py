@@ -141,6 +141,20 @@ def test_files_that_the_machine_adds_or_replaces_are_seen(runner: Runner, outsid
 
 
 @both_ways
+@pytest.mark.bug("B261")
+def test_folders_keep_their_inode_numbers(runner: Runner, outside: Path, wrapper: list[str]) -> None:
+    """`tar x` and `shutil.rmtree` fail if one changes. The file is seen only once the view is refreshed."""
+    (outside / "folder").mkdir()
+    show = f"stat -c %d:%i {outside}/folder /tmp/made-in-the-sandbox/a /usr/share | xargs"
+    script = f"mkdir -p /tmp/made-in-the-sandbox/a; test ! -e {outside}/go; {show}"
+    script += f"; until [ -e {outside}/go ]; do sleep 0.1; done; sleep 1; {show}"
+    with runner.start(shell(script), wrapper=wrapper) as run:
+        before = read_line(run.stdout)
+        (outside / "go").touch()
+        assert len(set(before.split())) == 3 and read_line(run.stdout) == before
+
+
+@both_ways
 def test_mounts_are_shown_with_what_is_beside_them(runner: Runner, outside: Path, wrapper: list[str]) -> None:
     (outside / "a b").mkdir()
     (outside / "file").write_text("beside\n")
