@@ -133,6 +133,15 @@ def login_shell(runner: Runner) -> Iterator[Terminal]:
             os.close(master)
 
 
+@pytest.mark.bug("B263")
+def test_a_program_that_has_redirected_all_its_streams_still_has_its_terminal(runner: Runner) -> None:
+    script = "exec >log 2>&1 </dev/null; sleep 1; seq 20000 >/dev/tty; read a </dev/tty; echo $a$a >/dev/tty"
+    with login_shell(runner) as terminal:
+        terminal.type(shlex.join(runner.argv(shell(script))) + "\n", "19999\r\n20000\r\n")
+        terminal.type("twice\n", "twicetwice")
+        terminal.type("", "outer> ")
+
+
 def test_a_shell_inside_has_a_terminal_and_job_control(runner: Runner) -> None:
     with login_shell(runner) as terminal:
         terminal.resize(30, 100)

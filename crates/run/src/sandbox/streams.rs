@@ -54,6 +54,8 @@ pub(super) fn create(wiring: &Wiring, command: &mut Command) -> Result<Vec<Owned
     let input = if wiring.interactive {
         rustix::process::ioctl_tiocsctty(&output.inner)?;
         sys::take_foreground(command);
+        // A terminal seems to end when nobody has it open, yet `/dev/tty` can open this one again until we exit.
+        std::mem::forget(output.inner.try_clone()?);
         Pair { inner: output.inner.try_clone()?, outer: output.outer.try_clone()? }
     } else {
         let (inner, outer) = pipe()?;
