@@ -310,8 +310,12 @@ impl Channel {
                     self.stall.note_taken(result.unwrap_or(0));
                 }
                 Poll::Pending => {
-                    self.is_broken = self.flight.is_past(self.stall.note_full(), context);
-                    return;
+                    if !self.flight.is_past(self.stall.note_full(), context) {
+                        return;
+                    }
+                    // A relay takes replies in bursts, and only it can tell whether its client is reading.
+                    self.is_broken = !self.relayer.as_ref().is_some_and(Relayer::is_waiting);
+                    self.stall.note_taken(0);
                 }
             }
         }

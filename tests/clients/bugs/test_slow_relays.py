@@ -308,3 +308,19 @@ def test_a_move_cuts_no_pipeline_for_the_sake_of_a_slow_upload_beside_it(labs: L
     threading.Timer(1.2, lab.move, [tenant, third]).start()
     replies = pipeline([("INCR", "n"), ("MGET", *["page"] * 30), *[("SET", "w", "y" * MIB)] * 12])
     assert (errors_in(replies), count(lab, tenant, "n")) == (set(), 1)
+
+
+@pytest.mark.bug("B232")
+def test_an_owner_does_not_cut_off_a_relayed_client_that_reads_slowly(labs: Labs) -> None:
+    lab = labs.start("--copies=1", hosts=2)
+    [tenant] = lab.tenants
+    lab.insist(tenant, "SET", "page", bytes(MIB))
+    client = lab.connect(via(tenant, lab.others(tenant)[0]), receive_buffer=4096)
+    client.send(encode("MGET", *["page"] * 16))
+    expected, heard = encode(*[bytes(MIB)] * 16), b""
+    # An owner waits 60 s for a client that takes nothing.
+    for _ in range(630):
+        heard += client.read(2000)
+        time.sleep(0.1)
+    heard += client.read(len(expected) - len(heard))
+    assert len(heard) == len(expected) and client("PING") == "PONG"

@@ -101,7 +101,12 @@ impl Relayer {
         self.absences_if_waiting() == Some(self.absences)
     }
 
-    pub(super) fn absences_if_waiting(&self) -> Option<u64> {
+    /// Whether it has lately been heard, and has not given the tunnel up.
+    pub fn is_waiting(&self) -> bool {
+        self.absences_if_waiting().is_some()
+    }
+
+    fn absences_if_waiting(&self) -> Option<u64> {
         let is_given_up = self.inbox.lock().is_broken();
         let state = self.presence.0.lock();
         (!is_given_up && state.probed.elapsed() < VALIDITY).then_some(state.absences)

@@ -220,7 +220,7 @@ async fn a_trunk_that_is_silently_dropped_ends_its_tunnels_and_is_replaced() {
 #[tokio::test(start_paused = true)]
 async fn an_owner_knows_whether_a_tunnels_relay_is_waiting_and_has_ever_been_away() {
     let mut pair = Pair::new(432 << 20);
-    let verdicts = |relayer: &Relayer| (relayer.absences_if_waiting().is_some(), relayer.has_stayed());
+    let verdicts = |relayer: &Relayer| (relayer.is_waiting(), relayer.has_stayed());
     let (_near, (_far, old)) = pair.open_with_relayer("tenant").await;
     sleep(Duration::from_secs(30)).await;
     assert_eq!(verdicts(&old), (true, true));

@@ -1,0 +1,29 @@
+# B232: an owner cut off a relayed client that read slowly, and redis-py wrote twice
+
+## Found by
+
+The model that tested the clients in the last session.
+
+## How it showed
+
+Through a relay, on a link of 48 KB/s, redis-py ran `INCR` and an `MGET` of 16 MiB. The connection was closed after 60 s, redis-py sent the pipeline again, and the counter was 2. 0.4.0 did not close it.
+
+## Cause
+
+A relay takes up to 8 MiB of a reply at once, and then nothing until its client has read most of that. The owner took the relay for a client that reads nothing.
+
+## Fix
+
+An owner does not apply that limit to a tunnel whose relay answers its probes. The relay applies it to the client, and then ends the tunnel.
+
+## Test
+
+`test_an_owner_does_not_cut_off_a_relayed_client_that_reads_slowly`, in `tests/clients/bugs/test_slow_relays.py`.
+
+## Cost
+
+An owner keeps such a client's replies for as long as it goes on reading, as it does for a direct one.
+
+## What failed
+
+Nothing was tried first.
