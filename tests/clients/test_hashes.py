@@ -3,6 +3,7 @@
 from collections import Counter
 from typing import Any
 
+import pytest
 import redis
 from fleet import Fleet, Tenant
 from raw import Raw
@@ -67,3 +68,10 @@ def test_replacing_a_field_counts_as_a_change_to_a_watched_hash(fleet: Fleet, te
     assert writer.call("HSET", "hash", "field", "new") == b":0\r\n"
     assert watcher.pipeline(("MULTI",), ("HSET", "hash", "field", "lost"), ("EXEC",))[2] == b"*-1\r\n"
     assert writer.call("HGET", "hash", "field") == b"$3\r\nnew\r\n"
+
+
+@pytest.mark.bug("B233")
+def test_a_reply_of_many_short_strings_is_told_how_they_count(fleet: Fleet, tenant: Tenant) -> None:
+    client = Raw.logged_in(fleet, tenant)
+    assert client.call("HSET", "hash", "f", "v") == b":1\r\n"
+    assert client.call("HRANDFIELD", "hash", -2_000_000).endswith(b"counting 40 extra for each string\r\n")

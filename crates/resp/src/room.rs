@@ -38,7 +38,10 @@ impl Room {
     /// Makes room for a part of the running command's reply.
     pub fn reserve(&mut self, bytes: usize) -> Result<()> {
         if bytes > MAX_REPLY_BYTES - (self.taken_bytes - self.before_bytes) {
-            let error = format_args!("ERR the reply is over its limit of {MAX_REPLY_BYTES} bytes");
+            let extra = size_of::<Reply>();
+            let error = format_args!(
+                "ERR the reply is over its limit of {MAX_REPLY_BYTES} bytes, counting {extra} extra for each string"
+            );
             return Err(Reply::error(error).into());
         }
         self.taken_bytes += bytes;
