@@ -1,14 +1,14 @@
 //! The administrator's side of a restore. The enclave checks the tenant's authorisation.
 
 use anyhow::{Context, Result, bail, ensure};
-use keelbox_chain::{Digest, FenceKind, Head, HostName, Lineage, Record, Slot};
+use keelbox_chain::{Descriptor, Digest, FenceKind, Head, HostName, Lineage, Record, Slot, TenantName};
 use keelbox_enclave::{
-    Error,
-    admin::{Order, RESTORE_SERVICE, RestoreOrder, RestoreRequest},
+    Error, State,
+    admin::{Order, Outcome, RESTORE_SERVICE, RestoreOrder, RestoreRequest},
 };
-use tokio::time::{Duration, Instant, timeout};
+use tokio::time::{Duration, Instant, sleep, timeout};
 
-use crate::{Admin, Deadline, ORDER, Place, backup::Backup};
+use crate::{Admin, Deadline, Failure, ORDER, Place, QUESTION, RETRY, backup::Backup};
 
 /// The slowest that an enclave is expected to copy a backup into fresh segments.
 const SLOWEST_COPY_BYTES_PER_SECOND: u64 = 2 << 20;
@@ -74,10 +74,15 @@ impl Admin {
                 .await?
                 .ok_or(failure)?,
         };
+        let Descriptor { name, owner, .. } = head.descriptor();
+        if host.is_some_and(|host| *host != owner.host) {
+            // If this fails, that host reads the head by itself, only later.
+            let _ = timeout(ORDER, self.end_refusal(&Place::from(owner), name)).await;
+        }
         // Like a write, a restore is not reported while one disk could undo it.
         let deadline = Deadline { at: Instant::now() + copying, ..self.deadline() };
         loop {
-            let found = self.diagnose(&head.descriptor().name).await?;
+            let found = self.diagnose(name).await?;
             let holders = found.holders.iter().filter(|holder| holder.role != "former").count();
             if found.status.copies >= holders.min(2) {
                 return Ok(Restored { slot, earlier: slot <= head.slot() });
@@ -86,6 +91,17 @@ impl Admin {
                 .retry_after(format!("slot {slot} records the restore, but too few copies have it yet"))
                 .await?;
         }
+    }
+
+    /// Tells a tenant's former owner of its new head, and waits until that no longer refuses it.
+    async fn end_refusal(&self, former: &Place, name: &TenantName) -> Result<(), Failure> {
+        self.notify(former, name).await?;
+        while let Outcome::Report(report) = self.order(former, Order::Report, QUESTION).await?
+            && report.tenants.iter().any(|it| it.name == *name && it.state == State::Refused)
+        {
+            sleep(RETRY).await;
+        }
+        Ok(())
     }
 
     fn time_to_copy(&self, backup: &Backup) -> Duration {

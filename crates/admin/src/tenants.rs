@@ -299,7 +299,7 @@ impl Admin {
         join_all(hosts.map(tell)).await.into_iter().flatten().collect()
     }
 
-    async fn notify(&self, place: &Place, name: &TenantName) -> Result<(), Failure> {
+    pub(crate) async fn notify(&self, place: &Place, name: &TenantName) -> Result<(), Failure> {
         self.order(place, Order::Notice(name.clone()), QUESTION).await.map(drop)
     }
 

@@ -2,12 +2,13 @@
 
 import json
 import os
+import shutil
 import signal
 from pathlib import Path
 
 import pytest
 from bucket import Bucket
-from lab import Labs
+from lab import Labs, via
 from operating import (
     WENT_BACK,
     back_up,
@@ -179,3 +180,27 @@ def test_a_discard_that_has_to_wait_erases_nothing_that_comes_later(labs: Labs, 
         assert later.exists()
         lab.admin("tenant", "discard", tenant_id, "--yes")
     eventually("it goes", lambda: not earlier.exists() and not (later and later.exists()))
+
+
+@pytest.mark.bug("B252")
+def test_the_former_owner_no_longer_refuses_a_tenant_that_is_restored_elsewhere(labs: Labs) -> None:
+    lab = labs.start(tenants=0)
+    tenants = [create(lab, f"lost{number}", "--host", "host-0") for number in range(4)]
+    for tenant in tenants:
+        lab.insist(tenant, "SET", "k", tenant.name)
+    backups = [back_up(lab, tenant, tenant.name) for tenant in tenants]
+    lab.pause(*lab.hosts)
+    lab.kill(*lab.hosts)
+    for host in lab.hosts:
+        shutil.rmtree(lab.disk(host) / "tenants", ignore_errors=True)
+        shutil.rmtree(lab.disk(host) / "log")
+    lab.start(*lab.hosts)
+    for tenant, backup in zip(tenants, backups, strict=True):
+        former = via(tenant, lab.owner(tenant))
+        eventually("it is refused", lambda: "REFUSED" in str(lab.ask(former, "GET", "k")))  # noqa: B023
+        status, said = restore(
+            lab, tenant, backup, consent(lab, tenant, backup)[0], "--on", lab.others(tenant)[0]
+        )
+        assert status == 0, said
+        assert "REFUSED" not in str(lab.ask(former, "GET", "k"))
+        assert lab.insist(former, "GET", "k") == tenant.name.encode()
