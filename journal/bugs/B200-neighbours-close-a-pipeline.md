@@ -27,6 +27,7 @@ A relay narrows its tunnels' windows as its pool fills (`carry` in `enclave/src/
 
 `test_neighbours_that_fill_the_pool_close_no_pipeline_with_a_write` and `test_neighbours_that_fill_a_relays_pool_close_no_pipeline_with_a_write`, in `tests/clients/bugs/test_neighbours.py`.
 `enclave/src/trunk/tests.rs` has a seeded test of changing windows, and one of what is still dropped.
+`test_a_tenants_own_full_sockets_close_no_pipeline_with_a_write` shows the first cost below, and is expected to fail.
 
 ## Cost
 

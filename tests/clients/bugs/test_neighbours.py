@@ -362,6 +362,22 @@ def test_neighbours_that_fill_a_relays_pool_close_no_pipeline_with_a_write(labs:
         assert len([client.value(), client.value()]) == 2
 
 
+@pytest.mark.bug("B200", open=True)
+def test_a_tenants_own_full_sockets_close_no_pipeline_with_a_write(labs: Labs) -> None:
+    lab = labs.start(hosts=1)
+    lab.stop("host-0")
+    lab.start("host-0", flags=["--memory=640MiB"])
+    [tenant] = lab.tenants
+    lab.insist(tenant, "SET", "v", bytes(3000))
+    clients = [labs.enter_context(closing(lab.connect(tenant, receive_buffer=4096))) for _ in range(1200)]
+    for client in clients:
+        client.send(encode("INCR", "n") + encode("GET", "v") * 150)
+    time.sleep(5)
+    for client in clients:
+        # Any reply will do, but no close.
+        assert len([client.value() for _ in range(151)]) == 151
+
+
 @pytest.mark.bug("B90")
 @pytest.mark.parametrize("stay", [False, True], ids=["deleted", "idle"])
 def test_the_cursors_of_many_tenants_do_not_fill_the_pool(labs: Labs, stay: bool) -> None:

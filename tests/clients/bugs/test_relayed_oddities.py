@@ -136,3 +136,17 @@ def test_an_upload_that_a_relays_pause_has_spoilt_is_refused_before_its_end(
         response = upload.getresponse()
         assert response.status == 503 and b"TRYAGAIN" in response.read()
     assert "Contents" not in direct.s3.list_objects_v2(Bucket=BUCKET)
+
+
+@pytest.mark.bug("B230", open=True)
+def test_an_upload_outlasts_a_short_pause_of_its_relay(labs: Labs) -> None:
+    lab = labs.start("--copies=1", hosts=2)
+    _, relayed = stores(lab)
+    with closing(begin(relayed, "PUT", f"/{BUCKET}/key", 2 << 20)) as upload:
+        upload.send(bytes(1 << 20))
+        time.sleep(1)
+        with lab.paused(relayed.tenant.host):
+            time.sleep(2.6)
+        time.sleep(2)
+        upload.send(bytes(1 << 20))
+        assert upload.getresponse().status == 200
