@@ -30,4 +30,4 @@ On Linux 6.6 to 6.15, each write or other change makes a round trip through the 
 
 A direct read waits for the second queue too, but takes the file's lock, which the waiting change may hold.
 
-The first test compared the room in use before and after an `fsync`. It passed without the fix, since the queue had emptied by the time of `statvfs`.
+Two first tests passed without the fix. They used Python's `mmap`, which closes a descriptor after `munmap`, and a close waits for the pages.

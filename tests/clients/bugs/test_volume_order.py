@@ -358,13 +358,17 @@ print(((it := os.statvfs('.')).f_blocks - it.f_bfree) * it.f_frsize)
 def test_stores_come_before_a_call_that_follows_munmap(runner: Runner, wrapper: list[str]) -> None:
     """Only a kernel before 6.16 can show the bug: see `scripts/test-kernel`."""
     source = """
-import itertools, mmap, os
-file = os.open('data', os.O_CREAT | os.O_RDWR)
-os.ftruncate(file, 600 * 8192)
+import ctypes, itertools, mmap, os
+# Python's own `mmap` also closes a descriptor, which waits for the pages.
+libc, file, size = ctypes.CDLL(None), os.open('data', os.O_CREAT | os.O_RDWR), 600 * 8192
+libc.mmap.restype = ctypes.POINTER(ctypes.c_int64)
+os.ftruncate(file, size)
 os.mkdir('0')
 for turn in itertools.count(1):
-    with mmap.mmap(file, 0) as view:
-        memoryview(view).cast('q')[::1024] = memoryview(turn.to_bytes(8, 'little') * 600).cast('q')
+    view = libc.mmap(None, size, mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED, file, 0)
+    for at in range(0, size // 8, 1024):
+        view[at] = turn
+    assert libc.munmap(view, size) == 0
     os.rename(str(turn - 1), str(turn))
     if turn == 2:
         print('going')
