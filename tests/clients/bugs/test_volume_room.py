@@ -268,3 +268,34 @@ print('stored')
 """
     set_quota(runner, "4MiB")
     assert runner.output(python(source)) == "stored\n"
+
+
+@pytest.mark.bug("B264")
+def test_an_exec_beside_a_refused_write_holds_nothing_up(runner: Runner) -> None:
+    """Linux 6.12 shows the bug, and 7.3 does not: see `scripts/test-kernel`."""
+    source = """
+import contextlib, mmap, os
+def keep_writing(name, size):
+    while True:
+        file = os.open(name, os.O_CREAT | os.O_WRONLY)
+        with contextlib.suppress(OSError):
+            os.write(file, bytes(size))
+        os.close(file)
+os.close(os.open('log', os.O_CREAT))
+for writer in [('a', 1 << 20), ('b', 1 << 20), ('log', 1)]:
+    if os.fork() == 0:
+        keep_writing(*writer)
+for _ in range(10):
+    for name in 'xyz':
+        if os.fork() == 0:
+            os.set_inheritable(small := os.open(name, os.O_CREAT | os.O_RDWR), True)
+            os.write(small, b'x')
+            # Letting go of each of these waits for the volume.
+            logs, view = [os.open('log', os.O_RDONLY) for _ in range(20)], mmap.mmap(small, 0)
+            view[0] = 1
+            os.execv('/bin/true', ['true'])
+    assert not any(os.wait()[1] for _ in 'xyz')
+print('done')
+"""
+    set_quota(runner, "500KiB")
+    assert runner.output(python(source)) == "done\n"

@@ -196,21 +196,43 @@ impl Volume {
     /// program learns, its result may leave only after a barrier.
     pub async fn call<T>(&self, mut body: impl FnMut(&mut Tree) -> Result<T, Stop>) -> Result<T, Errno> {
         // The first reply may have been made before the owner had freed what a delete left as garbage.
-        let mut barriers_due = 2_u8;
+        let (mut barriers_due, mut has_looked) = (2_u8, false);
         let _under_way = self.shared.calls.clone();
         loop {
             match self.shared.attempt(&mut body) {
                 Ok(value) => return Ok(value),
                 Err(Stop::Failed(errno)) => return Err(errno),
                 Err(Stop::Wait(until)) => until.cancelled().await,
+                Err(Stop::NoRoom { .. }) if !has_looked => {
+                    self.forget_ended_writes().await;
+                    has_looked = true;
+                }
                 Err(Stop::NoRoom { is_certain: true }) if barriers_due == 0 => return Err(Errno::NOSPC),
                 Err(Stop::NoRoom { .. }) => {
                     self.wait_for_frees().await;
                     self.barrier_without_collecting().await.map_err(|_| Errno::IO)?;
-                    barriers_due = barriers_due.saturating_sub(1);
+                    (barriers_due, has_looked) = (barriers_due.saturating_sub(1), false);
                 }
             }
         }
+    }
+
+    /// Lets the writes that have been cut short give their room back.
+    ///
+    /// A look at a thread waits for its `exec`, which may wait for a lock that our caller holds. So this does not wait long.
+    async fn forget_ended_writes(&self) {
+        let shared = self.shared.clone();
+        let (is_done, writes) = {
+            let promises = &shared.state.lock().store.promises;
+            (promises.is_done.clone(), promises.all())
+        };
+        let Some(is_done) = is_done.filter(|_| !writes.is_empty()) else { return };
+        let look = move || {
+            for (thread, number) in writes.into_iter().filter(|(thread, _)| is_done(*thread)) {
+                shared.state.lock().store.promises.end(thread, number);
+            }
+        };
+        let _ = timeout(FREE_PATIENCE, self.shared.runtime.spawn_blocking(look)).await;
     }
 
     /// Lets the files that have just been deleted give their room back.

@@ -44,7 +44,7 @@ impl Callers {
         self.try_doing(thread).await.unwrap_or(Doing::Unknown)
     }
 
-    /// Whether the thread is sure to be in no call that writes. It does not wait for one that runs.
+    /// Whether the thread is sure to be in no call that writes. It does not wait for one that runs, but does for an `exec`.
     pub fn is_done_writing(&self, thread: u32) -> bool {
         let line = self.open(thread, "syscall").and_then(io::read_to_string);
         line.map_or(true, |line| parse_call(line.as_bytes()).is_some_and(|(call, _)| !WRITES.contains(&call)))

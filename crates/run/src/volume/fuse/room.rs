@@ -69,7 +69,7 @@ impl Served {
     /// Lets the store see which writes are over, and makes the files that are open already ask whenever room has become short.
     pub(super) async fn watch_room(self: Arc<Self>) {
         let callers = self.callers.clone();
-        let is_done = Box::new(move |thread| callers.is_done_writing(thread));
+        let is_done = Arc::new(move |thread| callers.is_done_writing(thread));
         self.volume.shared.state.lock().store.promises.is_done = Some(is_done);
         let mut is_short = self.volume.shared.is_room_short.subscribe();
         while is_short.changed().await.is_ok() {

@@ -230,9 +230,6 @@ impl Store {
         }
         let growth = batch::growth(new_bytes);
         if new_bytes > 0 && !self.has_room_for(growth) {
-            self.promises.end();
-        }
-        if new_bytes > 0 && !self.has_room_for(growth) {
             return Err(Stop::NoRoom { is_certain: growth + self.promises.bytes() > self.room_bytes });
         }
         if new_bytes > 0 {

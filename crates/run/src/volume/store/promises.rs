@@ -1,22 +1,30 @@
 //! The room of writes that have been admitted, and whose pages have yet to arrive.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 #[derive(Default)]
 pub struct Promises {
-    /// For each thread of the program, the file that it is writing and the bytes that are still to come.
-    writes: BTreeMap<u32, (u64, u64)>,
-    /// Whether a thread is sure to be in no call that writes.
-    pub is_done: Option<Box<dyn Fn(u32) -> bool + Send>>,
+    /// By the program's thread.
+    writes: BTreeMap<u32, Promise>,
+    made: u64,
+    /// Whether a thread is sure to be in no call that writes. It may block until we have answered other calls.
+    pub is_done: Option<Arc<dyn Fn(u32) -> bool + Send + Sync>>,
+}
+
+struct Promise {
+    number: u64,
+    file: u64,
+    /// Those that are still to come.
+    bytes: u64,
 }
 
 impl Promises {
     pub fn bytes(&self) -> u64 {
-        self.writes.values().map(|(_, bytes)| bytes).sum()
+        self.writes.values().map(|it| it.bytes).sum()
     }
 
     pub fn has(&self, thread: u32, file: u64) -> bool {
-        self.writes.get(&thread).is_some_and(|(written, _)| *written == file)
+        self.writes.get(&thread).is_some_and(|it| it.file == file)
     }
 
     /// The thread has gone on to another write.
@@ -25,17 +33,25 @@ impl Promises {
     }
 
     pub fn make(&mut self, thread: u32, file: u64, bytes: u64) {
-        self.writes.insert(thread, (file, bytes));
+        self.made += 1;
+        self.writes.insert(thread, Promise { number: self.made, file, bytes });
     }
 
-    /// Forgets the writes that are over, though they have been cut short.
-    pub fn end(&mut self) {
-        self.writes.retain(|thread, _| !self.is_done.as_ref().is_some_and(|is_done| is_done(*thread)));
+    /// Each one's thread and number.
+    pub fn all(&self) -> Vec<(u32, u64)> {
+        self.writes.iter().map(|(thread, it)| (*thread, it.number)).collect()
+    }
+
+    /// That write is over, though it has been cut short. The thread may have begun another since.
+    pub fn end(&mut self, thread: u32, number: u64) {
+        if self.writes.get(&thread).is_some_and(|it| it.number == number) {
+            self.end_of(thread);
+        }
     }
 
     /// This much of the file has arrived.
     pub fn keep(&mut self, written: u64, mut arrived: u64) {
-        self.writes.retain(|_, (file, bytes)| {
+        self.writes.retain(|_, Promise { file, bytes, .. }| {
             let kept = if *file == written { arrived.min(*bytes) } else { 0 };
             (*bytes, arrived) = (*bytes - kept, arrived - kept);
             *bytes > 0
