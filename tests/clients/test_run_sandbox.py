@@ -140,6 +140,23 @@ def test_files_that_the_machine_adds_or_replaces_are_seen(runner: Runner, outsid
         assert read_line(run.stdout) == "new\n"
 
 
+@pytest.mark.root
+@pytest.mark.bug("B265", open=True)
+def test_a_replaced_file_is_seen_beside_a_mount_in_a_user_namespace(runner: Runner) -> None:
+    with tempfile.TemporaryDirectory(dir="/var/tmp") as folder:
+        outside = Path(folder)
+        (outside / "mounted").mkdir()
+        (outside / "config").write_text("old\n")
+        mount = f'mount -t tmpfs none {outside}/mounted; exec "$@"'
+        wrapper = ["unshare", "--mount", "sh", "-ec", mount, "sh", *UNPRIVILEGED]
+        script = f"cd {outside}; cat config; read go; sleep 3; cat config"
+        with runner.start(shell(script), wrapper=wrapper) as run:
+            assert read_line(run.stdout) == "old\n"
+            (outside / "next").write_text("new\n")
+            (outside / "next").rename(outside / "config")
+            assert run.communicate(b"\n")[0] == b"new\n"
+
+
 @both_ways
 @pytest.mark.bug("B261")
 def test_folders_keep_their_inode_numbers(runner: Runner, outside: Path, wrapper: list[str]) -> None:
