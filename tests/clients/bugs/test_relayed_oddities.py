@@ -150,3 +150,14 @@ def test_an_upload_outlasts_a_short_pause_of_its_relay(labs: Labs) -> None:
         time.sleep(2)
         upload.send(bytes(1 << 20))
         assert upload.getresponse().status == 200
+
+
+@pytest.mark.bug("B234")
+def test_a_client_that_sends_its_body_unasked_hears_why_it_is_refused(labs: Labs) -> None:
+    """boto3 does so if it has had no word after a second."""
+    for store in stores(labs.start()):
+        target, body = "/absent/key", bytes(64 << 20)
+        headers = store.signed("PUT", target, {"Content-Length": str(len(body)), "Expect": "100-continue"})
+        with closing(store.connect()) as upload:
+            upload.request("PUT", target, body, headers)
+            assert upload.getresponse().status == 404

@@ -26,7 +26,7 @@ use crate::{
 
 /// How long a stranger's unwanted body is read and discarded. Closing on a client that is still sending would reset the
 /// connection, and it would never see why it was refused.
-const DRAIN: Duration = Duration::from_secs(10);
+pub const DRAIN: Duration = Duration::from_secs(10);
 
 /// How far a body has been read.
 #[derive(Default)]

@@ -10,7 +10,15 @@ mod relay;
 #[cfg(test)]
 mod tests;
 
-use std::{convert::Infallible, pin::pin, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible,
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use hyper::{
     body::Incoming,
@@ -60,6 +68,8 @@ struct Connection {
     download: parking_lot::Mutex<Option<TaskTrackerToken>>,
     relayer: Option<Relayer>,
     arrival: Arrival,
+    /// Its last request was answered with no word to continue. A client that tires of waiting for that sends its body anyway.
+    may_get_body: AtomicBool,
 }
 
 /// What the last request left for the next, which is most likely for the same tenant.
@@ -118,6 +128,7 @@ pub async fn serve(enclave: Enclave, stream: Stream, client: Client, relayer: Op
         download: Default::default(),
         relayer,
         arrival,
+        may_get_body: AtomicBool::new(false),
     });
     // Boxed, so that an idle connection holds none of a request's state.
     let service = service_fn(|request| Box::pin(connection.clone().respond(request)));
@@ -159,10 +170,12 @@ pub async fn serve(enclave: Enclave, stream: Stream, client: Client, relayer: Op
         }
     }
     let _download = connection.download.lock().take();
+    let may_get_body = connection.may_get_body.load(Relaxed);
     drop(connection);
     // Closing on a body that is still coming would reset the link, which can drop the answer on its way.
-    if is_relayed {
-        let _ = tokio::time::timeout(LINGER, tokio::io::copy(&mut stream, &mut tokio::io::sink())).await;
+    if is_relayed || may_get_body {
+        let linger = if is_relayed { LINGER } else { body::DRAIN };
+        let _ = tokio::time::timeout(linger, tokio::io::copy(&mut stream, &mut tokio::io::sink())).await;
     }
 }
 
@@ -209,6 +222,7 @@ impl Connection {
         // next response on such a connection.
         if expects_continue && !progress.was_asked_for() {
             response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+            self.may_get_body.store(!progress.has_ended(), Relaxed);
         }
         Ok(response)
     }
