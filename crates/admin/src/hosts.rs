@@ -1,6 +1,6 @@
 //! Moving tenants between hosts. The enclaves do the work; this asks for it and watches the ledger.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail, ensure};
 use futures::{
@@ -32,7 +32,7 @@ pub struct Remaining {
     pub owned: usize,
     /// Copies of other hosts' tenants that are on their way elsewhere.
     pub leaving: usize,
-    /// Copies that stay, since the fleet has no other host to put them on.
+    /// Copies that stay, since no other host is running to put them on.
     pub staying: usize,
 }
 
@@ -101,13 +101,18 @@ impl Admin {
     pub async fn drain(&self, host: &HostName, progress: impl Fn(Remaining)) -> Result<Remaining> {
         self.place_of(host).await?;
         let deadline = self.deadline();
-        while self.other_hosts(host).await? == 0 {
+        while self.other_hosts(host).await?.0 == 0 {
             deadline.retry_after("no other host is running that could take its tenants").await?;
         }
         self.of_ledger(self.ledger.set_draining(host, true)).await??;
-        let (mut before, mut since) = (None, Instant::now());
+        let (mut before, mut since, mut missed_since) = (None, Instant::now(), BTreeMap::new());
         loop {
-            let remaining = self.remaining(host).await?;
+            let (running, silent) = self.other_hosts(host).await?;
+            // A silent host may be restarting, or the ledger's leader may be too new to have heard it.
+            missed_since.retain(|other, _| silent.contains(other));
+            silent.into_iter().for_each(|other| _ = missed_since.entry(other).or_insert_with(Instant::now));
+            let awaited = missed_since.values().filter(|since| since.elapsed() < self.patience).count();
+            let remaining = self.remaining(host, running + awaited).await?;
             progress(remaining);
             if remaining.owned + remaining.leaving == 0 {
                 return Ok(remaining);
@@ -199,13 +204,20 @@ impl Admin {
         Ok(self.of_ledger(join_all(groups)).await?.concat())
     }
 
-    async fn other_hosts(&self, host: &HostName) -> Result<usize> {
+    /// How many others are running that could take its copies, and which could if they were.
+    async fn other_hosts(&self, host: &HostName) -> Result<(usize, BTreeSet<HostName>)> {
         let heard = self.of_ledger(self.ledger.hosts()).await?;
-        Ok(heard.iter().filter(|it| it.silence < QUESTION && !it.draining && it.owner.host != *host).count())
+        let running =
+            heard.iter().filter(|it| it.silence < QUESTION && !it.draining && it.owner.host != *host);
+        let is_silent = |other: &HostName| {
+            let info = heard.iter().find(|it| it.owner.host == *other);
+            other != host && info.is_none_or(|it| it.silence >= QUESTION && !it.draining)
+        };
+        let all = self.places([].into_iter(), &heard).into_iter().map(|place| place.host);
+        Ok((running.count(), all.filter(is_silent).collect()))
     }
 
-    async fn remaining(&self, host: &HostName) -> Result<Remaining> {
-        let others = self.other_hosts(host).await?;
+    async fn remaining(&self, host: &HostName, others: usize) -> Result<Remaining> {
         let heads = self.heads_on(host).await?;
         let mut remaining = Remaining::default();
         for descriptor in heads.iter().filter(|head| !head.is_deleted()).map(Head::descriptor) {

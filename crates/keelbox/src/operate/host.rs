@@ -49,7 +49,7 @@ pub async fn run(admin: &Admin, access: &Access, command: Command) -> Result<()>
             match staying {
                 0 => say!("{name} is drained, and can be stopped."),
                 _ => say!(
-                    "{name} owns no tenant. It still mirrors {staying}, since the fleet has no other host for \
+                    "{name} owns no tenant. It still mirrors {staying}, since no other host is running for \
                      those copies; while it is stopped, they have one copy fewer."
                 ),
             }
