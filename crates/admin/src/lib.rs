@@ -185,8 +185,8 @@ impl Admin {
         Ok(head)
     }
 
-    /// As [`any_head`](Self::any_head), for a name that must have one. It does not deny a tenant that the ledger has lost.
-    async fn last_head(&self, name: &TenantName) -> Result<Head> {
+    /// The newest head of a name that must have one, which may be a tombstone. It does not deny a tenant that the ledger has lost.
+    pub async fn last_head(&self, name: &TenantName) -> Result<Head> {
         let head = self.any_head(name).await?;
         if head.as_ref().is_none_or(Head::is_deleted) {
             self.require_not_lost(std::slice::from_ref(name)).await?;

@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 from fleet import Tenant
 from lab import Lab, Labs
-from operating import create, show
+from operating import create, show, strangers
 from waiting import eventually, within
 
 
@@ -241,3 +241,34 @@ def test_old_bundles_do_not_decide_how_many_copies_a_tenant_gets(labs: Labs) -> 
         assert "run `keelbox init` again" in lab.operate("tenant", "create", "acme", *flags).stderr
     config.write_text(written)
     create(lab, "acme")
+
+
+@pytest.mark.bug("B253")
+def test_a_drain_waits_for_a_spare_that_is_restarting(labs: Labs) -> None:
+    lab = labs.start("--copies=2")
+    lab.settle()
+    name = lab.tenants[0].name
+
+    def holders() -> list[str]:
+        return [it["host"] for it in show(lab, name)["holders"]]
+
+    mirror, spare = holders()[1], strangers(lab, lab.tenants[0])[0]
+    lab.stop(spare)
+    assert "It still mirrors 1" in lab.admin("--timeout=10s", "host", "drain", mirror)
+    drain = begin(lab, "--timeout=2min", "host", "drain", mirror)
+    assert not within(3, lambda: drain.poll() is not None)
+    lab.start(spare)
+    assert "can be stopped" in drain.communicate()[0] and mirror not in holders()
+
+
+@pytest.mark.bug("B254")
+def test_reinstating_a_mistyped_name_fails(labs: Labs) -> None:
+    lab = labs.start(hosts=1)
+    lab.admin("reinstate", lab.tenants[0].name, "--yes")
+    ran = lab.operate("reinstate", lab.tenants[0].name, "mistyped", "--yes")
+    assert (ran.returncode, "no tenant named mistyped" in ran.stderr) == (1, True), ran
+
+
+@pytest.mark.bug("B255")
+def test_the_longest_timeout_is_no_panic(labs: Labs) -> None:
+    labs.start(hosts=1).admin("--timeout=584000000000y", "tenant", "create", "new")

@@ -21,6 +21,9 @@ use keelbox_machine::Machine;
 use keelbox_node::{parse_size, process};
 use keelbox_seal::Role;
 
+/// Much more would overflow the clock.
+const MOST_PATIENCE: Duration = Duration::from_secs(100 * 365 * 86_400);
+
 #[derive(clap::Args)]
 pub struct Fleet {
     /// The fleet's admin.toml or its folder, or for `audit` a tenant's auditor file
@@ -56,7 +59,7 @@ impl Fleet {
 }
 
 pub fn connect(access: &Access, patience: Duration) -> Result<Admin> {
-    let known = access.hosts.iter().map(place_of).collect();
+    let (known, patience) = (access.hosts.iter().map(place_of).collect(), patience.min(MOST_PATIENCE));
     let admin = Admin::connect(Machine::os(), &access.credential, access.ledger.clone(), known, patience)?;
     Ok(admin.with_copies(access.copies))
 }

@@ -63,6 +63,10 @@ pub async fn run(admin: &Admin, args: &Args) -> Result<ExitCode> {
         .silent_hosts
         .iter()
         .for_each(|host| say!("{host} does not answer, and may have seen newer heads."));
+    // A mistyped name must not pass for a tenant that is well.
+    for name in args.names.iter().filter(|name| rewind.names.iter().all(|it| it.name != **name)) {
+        admin.last_head(name).await.context("nothing was done")?;
+    }
     let keep = args.keep.clone().unwrap_or_default();
     if rewind.names.is_empty() {
         say!("No host that answers has seen anything that the ledger lacks.");
