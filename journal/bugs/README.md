@@ -183,10 +183,10 @@ numbers were found while they were being fixed. [The README](../../README.md#kno
 | [B193](B193-an-owners-stop-fails-relayed-reads.md) | An owner's stop failed S3 reads at other hosts | fixed |
 | [B194](B194-a-signer-forgets-its-fence.md) | A host forgot a fence that it had signed for another | fixed |
 | [B195](B195-former-owner-fences-a-login.md) | A former owner answered a login with `FENCED` | fixed |
-| [B196](B196-a-last-copy-cannot-be-backed-up.md) | A last copy with a bad dead block cannot be backed up | open |
+| [B196](B196-a-last-copy-cannot-be-backed-up.md) | A last copy with a bad dead block could not be backed up | fixed |
 | [B197](B197-advice-to-delete-for-a-tombstone.md) | `reinstate` advised deleting a living tenant to bring back a tombstone | fixed |
 | [B198](B198-orders-beside-a-running-restore.md) | A running restore made its host look silent, and could be discarded | fixed |
-| [B199](B199-requests-in-a-move-are-not-billed.md) | Requests that cross a move are not billed | open |
+| [B199](B199-requests-in-a-move-are-not-billed.md) | Requests that cross a move are not billed | fixed |
 | [B200](B200-neighbours-close-a-pipeline.md) | Neighbours' slow readers closed a pipeline, and redis-py wrote twice | open in part |
 | [B201](B201-an-adopted-disk-stays-unlabelled.md) | An adopted disk stayed without its label | fixed |
 | [B202](B202-a-flood-delays-a-neighbour-at-its-address.md) | A neighbour at a flood's own address misses its time to connect | open |
@@ -196,4 +196,25 @@ numbers were found while they were being fixed. [The README](../../README.md#kno
 | [B220](B220-a-hang-that-only-reads-meet.md) | A hung disk that no write met was not reported | fixed |
 | [B221](B221-the-scrub-starts-again.md) | The scrub started again after each restart or move | fixed |
 | [B222](B222-a-fence-on-a-dying-disk.md) | A tenant that was fenced as its disk died did not fail over | fixed |
+| [B230](B230-a-short-pause-spoils-an-upload.md) | An upload that a relay's pause had spoilt failed only at its end | open in part |
+| [B231](B231-a-copy-across-a-restore.md) | A copy that outlasted a restore undid a later PUT | fixed |
+| [B232](B232-an-owner-cuts-off-a-slow-relayed-reader.md) | An owner cut off a relayed client that read slowly, and redis-py wrote twice | fixed |
+| [B233](B233-a-short-reply-is-over-its-limit.md) | A reply of 15 MB was said to be over 64 MiB | fixed |
+| [B234](B234-a-late-refusal-resets-an-upload.md) | A late refusal reset a boto3 upload | fixed |
+| [B245](B245-writes-wait-for-an-idle-tenant.md) | Writes behind a bad dead block waited for the tenant to be idle | open in part |
+| [B246](B246-a-secret-for-a-closed-output.md) | A secret was issued to a closed output | fixed |
+| [B247](B247-tenants-for-a-file-that-is-refused.md) | `create-many` created its tenants, and then refused its file | fixed |
+| [B248](B248-a-restore-holds-up-other-discards.md) | A restore held up the discards of other tenants | fixed |
+| [B249](B249-a-waiting-discard-erases-a-later-restore.md) | A discard that had to wait erased what came later | fixed |
+| [B250](B250-an-old-port-cuts-its-host-off.md) | A refused tenant cut off a host that had changed its address | fixed |
+| [B251](B251-an-old-token-denies-its-restore.md) | The repeat of an earlier release's restore said that nothing had changed | open in part |
+| [B252](B252-a-former-owner-refuses-a-restored-tenant.md) | A former owner went on refusing a restored tenant | fixed |
+| [B253](B253-a-drain-ends-early.md) | A drain ended early beside a restart | fixed |
+| [B254](B254-reinstate-takes-a-mistyped-name.md) | `reinstate` exited 0 for a mistyped name | fixed |
+| [B255](B255-a-huge-timeout-panics.md) | A huge `--timeout` was a panic | fixed |
 | [B260](B260-descriptors-on-their-way.md) | One stalled run kept the same user's other runs from starting | fixed |
+| [B261](B261-folders-changed-their-numbers.md) | Folders outside the volume got a new inode number twice a second | fixed |
+| [B262](B262-munmap-on-older-kernels.md) | Before Linux 6.16, a later call could pass the stores of a `munmap` | open in part |
+| [B263](B263-output-to-dev-tty.md) | Output to `/dev/tty` was dropped once a program had redirected its streams | fixed |
+| [B264](B264-exec-beside-a-refused-write.md) | On Linux 6.12, an `exec` beside a refused write stopped the run for good | fixed |
+| [B265](B265-replaced-file-in-a-user-namespace.md) | In a user namespace, a file that is replaced beside a mount never shows | open |
