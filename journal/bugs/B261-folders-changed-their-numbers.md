@@ -8,6 +8,8 @@ The model that tested programs and volumes, in plain use.
 
 `tar x` into `/tmp` failed with "Directory renamed before its status could be extracted", three times of three, for an archive with a symbolic link that took a second. Python's `rmtree` failed twice in 160,000 tries. 0.4.0 does the same.
 
+Worse, an incremental `tar` backup of such a folder into the volume exited 0, and restored files into the wrong folders in 7 tries of 24. With the fix it is 0 of 8.
+
 ## Cause
 
 The overlays forget unused names every 500 ms, so that the machine's changes show. Their layers are on different filesystems, and overlayfs then numbers a folder anew at each lookup, unless the kernel was built to default to `xino`.
