@@ -2,7 +2,7 @@
 
 ## Found by
 
-The model that tested the operator's tools in the last session.
+The model that tested the operator's tools.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 ## Found by
 
-The model that tested the clients in the last session.
+The model that tested the clients.
 
 ## How it showed
 
