@@ -195,6 +195,7 @@ def test_the_former_owner_no_longer_refuses_a_tenant_that_is_restored_elsewhere(
         shutil.rmtree(lab.disk(host) / "tenants", ignore_errors=True)
         shutil.rmtree(lab.disk(host) / "log")
     lab.start(*lab.hosts)
+    eventually("all are refused", lambda: all("REFUSED" in str(lab.ask(it, "GET", "k")) for it in tenants))
     for tenant, backup in zip(tenants, backups, strict=True):
         former = via(tenant, lab.owner(tenant))
         eventually("it is refused", lambda: "REFUSED" in str(lab.ask(former, "GET", "k")))  # noqa: B023
