@@ -384,3 +384,31 @@ print(min(os.listdir()), min(memoryview(open('data', 'rb').read()).cast('q')[::1
             time.sleep(1 + rng.random())
         renamed, oldest_page = map(int, runner.output(python(check), f"--volume=v{kill}").split())
         assert oldest_page >= renamed >= 2
+
+
+@pytest.mark.bug("B266")
+@pytest.mark.parametrize("wrapper", [[], ["setarch", "--uname-2.6"]], ids=["this kernel", "an old name"])
+@pytest.mark.parametrize(
+    "work",
+    ["view[0] ^= 1; time.sleep(0.01)", "libc.fallocate(file, 3, ctypes.c_long(5), ctypes.c_long(5000))"],
+    ids=["stores", "punches"],
+)
+def test_a_run_ends_when_its_sandbox_is_killed(runner: Runner, wrapper: list[str], work: str) -> None:
+    source = f"""
+import ctypes, mmap, os, threading, time
+def work(name):
+    libc, file = ctypes.CDLL(None), os.open(name, os.O_CREAT | os.O_RDWR)
+    os.write(file, b'x' * 20000)
+    view = mmap.mmap(file, 0)
+    while True:
+        {work}
+for number in range(30):
+    threading.Thread(target=work, args=[str(number)]).start()
+print('going')
+"""
+    for pause in [0.7, 1.0, 1.3]:
+        with runner.start(python(source), wrapper=wrapper) as run:
+            assert read_line(run.stdout) == "going\n"
+            time.sleep(pause)
+            os.kill(children(run.pid)[0], signal.SIGKILL)
+            assert run.wait(PATIENCE) in (75, 128 + signal.SIGKILL)

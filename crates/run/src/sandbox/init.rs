@@ -2,7 +2,7 @@
 
 use super::channel::{CannotRun, Channel, Event, Order};
 use super::{
-    Plan, VOLUME, flusher, network, privileges, probe, rehearsal, root, streams, sync_calls, syncer,
+    Plan, VOLUME, flusher, lifeline, network, privileges, probe, rehearsal, root, streams, sync_calls, syncer,
 };
 use crate::SECRET_VARIABLE;
 use crate::sys;
@@ -25,7 +25,7 @@ pub fn killed_by(signal: i32) -> u8 {
 }
 
 /// Runs in a fork of `keelbox run`.
-pub fn enter(plan: &Plan, orders: Channel, events: Channel, syncs: [Channel; 3]) -> ! {
+pub fn enter(plan: &Plan, orders: Channel, events: Channel, syncs: [Channel; 4]) -> ! {
     let ended = privileges::enter_namespaces().and_then(|()| match sys::fork()? {
         Some(init) => Ok(events.send(&Event::Forked(init.as_raw_pid()), None).map(|()| 0)?),
         None => run(plan, orders, &events, syncs),
@@ -36,7 +36,7 @@ pub fn enter(plan: &Plan, orders: Channel, events: Channel, syncs: [Channel; 3])
     }))
 }
 
-fn run(plan: &Plan, orders: Channel, events: &Channel, syncs: [Channel; 3]) -> Result<u8> {
+fn run(plan: &Plan, orders: Channel, events: &Channel, syncs: [Channel; 4]) -> Result<u8> {
     let proceed = || {
         ensure!(matches!(orders.receive()?, Some((Order::Proceed, _))), "keelbox run has ended");
         Ok(())
@@ -84,7 +84,8 @@ fn run(plan: &Plan, orders: Channel, events: &Channel, syncs: [Channel; 3]) -> R
     // Any earlier, the command would inherit this.
     let maximum = process::getrlimit(Resource::Nofile).maximum;
     let _ = process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
-    let (files, [syncs, drops, flushes]) = (syncer::Files::default(), syncs);
+    let (files, [syncs, drops, flushes, life]) = (syncer::Files::default(), syncs);
+    lifeline::hold(life)?;
     flusher::start_obeying(flushes, files.clone())?;
     for channel in [syncs, drops] {
         let files = files.clone();

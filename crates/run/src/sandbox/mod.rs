@@ -9,6 +9,7 @@ mod clients;
 mod connections;
 pub mod flusher;
 mod init;
+mod lifeline;
 mod machine;
 mod mounts;
 mod network;
@@ -89,20 +90,26 @@ impl Sandbox {
     pub fn build(plan: &Plan, preview: Preview) -> Result<(Self, Ends)> {
         let ((orders, inner_orders), (events, inner_events)) = (Channel::pair()?, Channel::pair()?);
         let ((syncs, inner_syncs), (drops, inner_drops)) = (Channel::pair()?, Channel::pair()?);
-        let (flushes, inner_flushes) = Channel::pair()?;
+        let ((flushes, inner_flushes), (life, inner_life)) = (Channel::pair()?, Channel::pair()?);
         // A new PID namespace starts with a child's child, which becomes ours when its parent ends.
         process::set_child_subreaper(Some(process::getpid()))?;
         let Some(middle) = sys::fork()? else {
-            drop((orders, events, syncs, drops, flushes));
-            init::enter(plan, inner_orders, inner_events, [inner_syncs, inner_drops, inner_flushes])
+            drop((orders, events, syncs, drops, flushes, life));
+            init::enter(
+                plan,
+                inner_orders,
+                inner_events,
+                [inner_syncs, inner_drops, inner_flushes, inner_life],
+            )
         };
-        drop((inner_orders, inner_events, inner_syncs, inner_drops, inner_flushes));
+        drop((inner_orders, inner_events, inner_syncs, inner_drops, inner_flushes, inner_life));
         process::waitpid(Some(middle), WaitOptions::empty())?;
         let pid = match events.receive()? {
             Some((Event::Forked(pid), _)) => Pid::from_raw(pid).context("the sandbox has no process")?,
             other => return Err(failure(other)),
         };
         let init = process::pidfd_open(pid, PidfdFlags::empty()).context("it needs Linux 6.6 or later")?;
+        lifeline::watch(life, [&syncs, &drops, &flushes])?;
         let ([syncer, dropper], flusher) = ([syncs, drops].map(Syncer), Flusher::start(flushes)?);
         let sandbox = Self { pid, init, orders: orders.into(), events };
         sandbox.orders.lock().send(&Order::Proceed, None)?;
