@@ -83,10 +83,11 @@ class Lab(Fleet):
 
     def _has_stopped(self, node: str) -> bool:
         """The first thread to stop stops all. Any one of them may be stuck in a frozen disk."""
-        for thread in Path(f"/proc/{self.nodes[node]['pid']}/task").glob("*/status"):
-            with suppress(OSError):
-                if "State:\tT" in thread.read_text():
-                    return True
+        # A thread or the process may end meanwhile, and then the caller asks again.
+        with suppress(OSError):
+            threads = Path(f"/proc/{self.nodes[node]['pid']}/task").glob("*/status")
+            if any("State:\tT" in thread.read_text() for thread in threads):
+                return True
         return not self.is_running(node)
 
     def resume(self, *nodes: str) -> None:
