@@ -158,17 +158,35 @@ def test_a_replaced_file_is_seen_beside_a_mount_in_a_user_namespace(runner: Runn
 
 
 @both_ways
-@pytest.mark.bug("B261")
+@pytest.mark.parametrize(
+    "outside",
+    [
+        pytest.param("/tmp", marks=pytest.mark.bug("B261")),
+        pytest.param("/dev/shm", marks=pytest.mark.bug("B261")),
+        pytest.param("/var/tmp", marks=pytest.mark.bug("B261", open=True)),
+    ],
+    indirect=True,
+)
 def test_folders_keep_their_inode_numbers(runner: Runner, outside: Path, wrapper: list[str]) -> None:
     """`tar x` and `shutil.rmtree` fail if one changes. The file is seen only once the view is refreshed."""
     (outside / "folder").mkdir()
-    show = f"stat -c %d:%i {outside}/folder /tmp/made-in-the-sandbox/a /usr/share | xargs"
+    show = f"stat -c %d:%i {outside}/folder /tmp/made-in-the-sandbox/a | xargs"
     script = f"mkdir -p /tmp/made-in-the-sandbox/a; test ! -e {outside}/go; {show}"
     script += f"; until [ -e {outside}/go ]; do sleep 0.1; done; sleep 1; {show}"
     with runner.start(shell(script), wrapper=wrapper) as run:
         before = read_line(run.stdout)
         (outside / "go").touch()
-        assert len(set(before.split())) == 3 and read_line(run.stdout) == before
+        assert len(set(before.split())) == 2 and read_line(run.stdout) == before
+
+
+@pytest.mark.bug("B261")
+@pytest.mark.parametrize("is_home", [False, True], ids=["read-only", "home"])
+def test_the_machines_files_have_their_own_inode_numbers(runner: Runner, is_home: bool) -> None:
+    """With larger ones, npm's `tar` takes different files for links to one."""
+    with tempfile.TemporaryDirectory(dir="/var/tmp") as folder:
+        (file := Path(folder, "file")).touch()
+        environment = {**runner.environment, **({"HOME": folder} if is_home else {})}
+        assert int(runner.output(["stat", "-c", "%i", str(file)], env=environment)) == file.stat().st_ino
 
 
 @both_ways

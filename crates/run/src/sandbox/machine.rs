@@ -18,8 +18,10 @@ use std::{fs, io, thread};
 /// An overlay remembers what it has looked up, so it misses files that are added or replaced below it.
 const REFRESH_PERIOD: Duration = Duration::from_millis(500);
 
-/// Without it, a folder gets a new inode number each time that the overlay has forgotten it.
-const STEADY_INODES: (&str, &str) = ("xino", "on");
+/// Folders in these keep their inode numbers, where others get a new one each time that their overlay has forgotten them.
+/// It takes `xino`, which suits few of the machine's files: it gives them numbers that JavaScript rounds, and gives
+/// btrfs's subvolumes the same one.
+const SCRATCH_FOLDERS: [&str; 2] = ["/tmp", "/dev/shm"];
 
 /// For all the files of private folders that no overlay can show. The rest of them are read-only.
 const MAX_COPIED_BYTES: u64 = 16 << 20;
@@ -134,18 +136,24 @@ impl Machine {
                 ["upper", "work"].map(|role| layer(&format!("{role}-{}", self.overlays.len())));
             [&upper, &work].into_iter().try_for_each(fs::create_dir_all)?;
             imitate(&fs::metadata(&lower)?, Path::new(&upper))?;
+            let xino = if SCRATCH_FOLDERS.iter().any(|it| path.starts_with(it)) { "on" } else { "off" };
             let options = [
                 ("lowerdir", &*lower),
                 ("upperdir", &upper),
                 ("workdir", &work),
                 ("userxattr", ""),
-                STEADY_INODES,
+                ("xino", xino),
             ];
             mounts::create("overlay", &options, WRITABLE, &self.target(path))?
         } else {
             // Without an upper layer, it takes two lower ones.
             let lower = format!("{lower}:{}", layer("empty"));
-            mounts::create("overlay", &[("lowerdir", &lower), STEADY_INODES], READ_ONLY, &self.target(path))?
+            mounts::create(
+                "overlay",
+                &[("lowerdir", &lower), ("xino", "off")],
+                READ_ONLY,
+                &self.target(path),
+            )?
         };
         self.overlays.push(mount.settings);
         Ok(())
