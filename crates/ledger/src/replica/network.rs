@@ -27,7 +27,9 @@ use tokio::{sync::mpsc, time::timeout};
 use super::{
     abridged::{Entries, whole_bytes},
     incarnation::Incarnation,
-    messages::{Acknowledgement, Appended, Reply, Request, STREAM_SERVICE, Streamed, unexpected},
+    messages::{
+        Acknowledgement, Appended, Reply, Request, STREAM_SERVICE, Streamed, other_start, unexpected,
+    },
     stream::{STREAM_PATIENCE, forward},
 };
 use crate::raft::{Snapshot, Types, Vote};
@@ -100,6 +102,11 @@ impl Connection {
         let (sent, unanswered) = mpsc::unbounded_channel();
         let (mut first, leader, follower) = (true, self.incarnation.clone(), self.peer);
         let messages = requests.map(move |request| {
+            // The start in its place has taken its floor from our log as it was. If a later entry reached the replaced
+            // one, a majority of the disks could come to hold it, and it would pass for committed.
+            if !leader.knows(follower, start) {
+                return Err(other_start());
+            }
             let urgent = mem::take(&mut first) || !request.entries.is_empty();
             sent.send(whole_bytes(&request)).map_err(io::Error::other)?;
             Ok((Streamed::Append(Entries::of(request, &leader, follower)), urgent))
