@@ -19,7 +19,7 @@ refused as before.
 
 The library takes `UNKNOWN` and `TRYAGAIN` for an overflow too: with the owner killed once, 2,630 calls returned and 2,627 were stored. So the host that holds its connection puts `LOADING` before those errors
 (`resp/src/library.rs`). redis-py raises that as a broken connection, which django-redis passes on. The library may log in within the same call, so a tenant that has counted through a host gets that word for a failed
-`HELLO` or `AUTH` there too. So does the `PING` of `health_check_interval`, once its `TRYAGAIN` is known to stand alone.
+`HELLO` or `AUTH` there too.
 
 ## Test
 
@@ -28,11 +28,11 @@ The library takes `UNKNOWN` and `TRYAGAIN` for an overflow too: with the owner k
 ## Cost
 
 A release of the library that changes those texts would fall back again. The test pins 7.0.0. `UNKNOWN` needed [another way](B189-django-redis-counts-twice.md).
-The same tenant's other clients that spell `HELLO` as redis-py does also get `LOADING` before a failed login's error, and those of redis-py before a lone `PING`'s `TRYAGAIN`.
+The same tenant's other clients that spell `HELLO` as redis-py does also get `LOADING` before a failed login's error.
 
 ## What failed
 
 The first version knew only `HELLO`. The model that tested the clients a third time lost increments in RESP2, where redis-py logs in with `AUTH`.
 
-**Still open:** a health check that gets `FENCED` or `REFUSED` is still taken for an overflow. Those are not held back, and redis-py would send a pipeline that begins with `PING` again on `LOADING`. And a login or health check that fails in an outage, at a host through which the tenant has not counted since that host started, is still taken for an overflow. Increments can be lost if the outage ends within that
+**Still open:** by reading, the same holds for the `PING` of `health_check_interval`. And a login that fails in an outage, at a host through which the tenant has not counted since that host started, is still taken for an overflow. Increments can be lost if the outage ends within that
 call. A login does not say which library sends it. Giving `LOADING` to all would break the programs that look for `TRYAGAIN` there, as the released docs tell them to.

@@ -58,11 +58,6 @@ impl Profile {
         matches!(words, [name, script, _, _, _] if is(name, "eval") && script.starts_with(b"\n"))
             && self.is_library("redis-py")
     }
-
-    /// Whether the request is what redis-py sends ahead of a command, if it has a `health_check_interval`.
-    pub fn is_checking_health(&self, request: &[u8]) -> bool {
-        request == b"*1\r\n$4\r\nPING\r\n" && self.is_library("redis-py")
-    }
 }
 
 /// What django-redis is told in place of `error`, if its increment has failed through no fault of the value.
@@ -81,8 +76,8 @@ pub fn counting_failure(error: &[u8]) -> Option<String> {
     }
 }
 
-/// The tenants that have counted with django-redis through this host. Within the same call it may log in or check its
-/// connection's health, and it takes those errors for an overflow too.
+/// The tenants that have counted with django-redis through this host. It logs in within the same call if it has to, before
+/// it has said what it is, and takes that error for an overflow too.
 #[derive(Default)]
 pub struct Counters(Mutex<BTreeSet<Box<[u8]>>>);
 
@@ -94,15 +89,11 @@ impl Counters {
         }
     }
 
-    pub fn has(&self, tenant: &[u8]) -> bool {
-        self.0.lock().contains(tenant)
-    }
-
     /// What a login is told that has failed with `error`. Only one that is spelled as redis-py spells it can be theirs.
     pub fn login_failure(&self, login: &[Bytes], error: Reply) -> Reply {
         match (login, &error) {
             ([verb, _, _, tenant, _] | [verb, tenant, _], Reply::Error(why))
-                if (verb == "HELLO" || verb == "AUTH") && self.has(tenant) =>
+                if (verb == "HELLO" || verb == "AUTH") && self.0.lock().contains(&tenant[..]) =>
             {
                 counting_failure(why.as_bytes()).map_or(error, |line| Reply::Line(line.into()))
             }

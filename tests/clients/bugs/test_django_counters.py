@@ -142,19 +142,3 @@ def test_an_increment_in_doubt_is_not_sent_again(labs: Labs, relayed: bool) -> N
     with pytest.raises(redis.InvalidResponse, match="UNKNOWN"):
         counting.result()
     assert lab.insist(lab.tenants[0], "GET", cache.make_key("hits")) == b"1"
-
-
-def test_a_health_check_that_fails_in_an_outage_is_not_taken_for_an_overflow(labs: Labs) -> None:
-    lab = labs.start("--copies=1")
-    pool = {"health_check_interval": 600, "socket_timeout": 30}
-    cache = new_cache(lab, lab.tenants[0], True, CONNECTION_POOL_KWARGS=pool)
-    cache.set("hits", 0, timeout=None)
-    assert cache.incr("hits") == 1
-    connections = cache.client.get_client().connection_pool
-    idle = connections.get_connection()
-    idle.next_health_check = 0
-    connections.release(idle)
-    lab.kill(lab.tenants[0].host)
-    # The library falls back only on a ResponseError.
-    with pytest.raises(redis.ConnectionError):
-        cache.incr("hits")

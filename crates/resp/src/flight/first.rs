@@ -72,11 +72,6 @@ impl FirstReply {
         self.is_mixed |= !is_counting;
     }
 
-    /// Whether the flight has no second request.
-    pub fn is_alone(&self) -> bool {
-        self.requests <= 1
-    }
-
     pub fn is_counting(&self) -> bool {
         self.requests > 0 && !self.is_mixed
     }
@@ -117,7 +112,7 @@ impl FirstReply {
         is_settled: bool,
         is_go_redis: bool,
     ) -> Poll<bool> {
-        let is_alone = self.is_alone();
+        let is_alone = self.requests <= 1;
         // No silence proves that a longer flight has ended. One long request is given the benefit of the doubt, unless its
         // client would send the flight again.
         let may_go_on = self.bytes >= WHOLE_BYTES && (!is_alone || is_go_redis);

@@ -286,8 +286,7 @@ impl Relay {
         let Self { transcript, flight, .. } = self;
         let is_between = flight.is_listening && !transcript.is_within_request() && self.input.is_empty();
         let received_bytes = self.client.received_bytes();
-        let is_listening = is_between || !transcript.takes_input();
-        transcript.judge_first(context, received_bytes, is_listening, &self.server.counters);
+        transcript.judge_first(context, received_bytes, is_between || !transcript.takes_input());
         if let Some(parting) = self.parting.as_mut().filter(|_| transcript.takes_input())
             && parting.is_due(context, transcript, flight, received_bytes, is_between)
         {

@@ -97,8 +97,6 @@ pub struct Transcript {
     output: VecDeque<u8>,
     /// A first reply that is being held back, ahead of those.
     held: Option<String>,
-    /// That reply is to a health check.
-    holds_health_check: bool,
 }
 
 /// How far the present owner has got.
@@ -171,7 +169,6 @@ impl Transcript {
             doubts: VecDeque::new(),
             output: output.to_vec().into(),
             held: held.strip_prefix('-').map(String::from),
-            holds_health_check: false,
         }
     }
 

@@ -5,12 +5,7 @@ use std::task::{Context, Poll};
 use bytes::{Buf, Bytes, BytesMut};
 
 use super::{Ending, LEFT, Role, Stop, Transcript, trim};
-use crate::{
-    flight,
-    library::{Counters, counting_failure},
-    relay::standing::Transaction,
-    reply::Reply,
-};
+use crate::{flight, relay::standing::Transaction, reply::Reply};
 
 const UNKNOWN: &str = "UNKNOWN the tenant's owner was lost before it answered";
 const NO_EFFECT: &str = "FENCED the tenant's owner was lost before it answered";
@@ -84,13 +79,7 @@ impl Transcript {
         let instead = self.first.note_reply(error);
         match (instead, error.filter(|_| self.first.is_held() && self.held.is_none())) {
             (Some(instead), _) => self.output.extend(instead.bytes()),
-            (None, Some(error)) => {
-                self.held = Some(String::from_utf8_lossy(error).into_owned());
-                self.holds_health_check = asked
-                    .body
-                    .as_ref()
-                    .is_ok_and(|request| self.settings.profile.is_checking_health(request));
-            }
+            (None, Some(error)) => self.held = Some(String::from_utf8_lossy(error).into_owned()),
             (None, None) => self.output.extend(bytes),
         }
         let request = asked.body.unwrap_or_default();
@@ -213,26 +202,13 @@ impl Transcript {
     }
 
     /// Lets a held first reply go, once it is known what it must say. The relay `is_listening` between two requests.
-    pub fn judge_first(
-        &mut self,
-        context: &mut Context,
-        received_bytes: u64,
-        is_listening: bool,
-        counters: &Counters,
-    ) {
+    pub fn judge_first(&mut self, context: &mut Context, received_bytes: u64, is_listening: bool) {
         let Some(held) = &self.held else { return };
         let is_settled = is_listening && !self.asked.iter().any(|asked| asked.role.may_write());
         if let Poll::Ready(stands) =
             self.first.poll_stands(context, received_bytes, is_settled, self.settings.profile.is_go_redis())
         {
-            // Only once it stands alone, since redis-py may send a pipeline again on that word.
-            let may_be_counting = stands
-                && self.holds_health_check
-                && self.first.is_alone()
-                && counters.has(self.settings.name.as_str().as_bytes());
-            let line = counting_failure(held.as_bytes()).filter(|_| may_be_counting).unwrap_or_else(|| {
-                format!("-{}", if stands { held.clone() } else { flight::in_doubt(held) })
-            });
+            let line = format!("-{}", if stands { held.clone() } else { flight::in_doubt(held) });
             line.bytes().rev().for_each(|byte| self.output.push_front(byte));
             self.held = None;
         }
