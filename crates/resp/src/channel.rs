@@ -109,6 +109,8 @@ pub struct Channel {
     traffic: Traffic,
     /// The requests that have no reply yet. They are not in it, since the next owner may be the one to answer them.
     unanswered: u64,
+    /// When the limit on a stall last passed.
+    was_relay_unheard: bool,
     /// What is to be left out of that: the next requests and their replies are a relay's, or have been billed before.
     pub unbilled: Traffic,
     unbilled_replies: u64,
@@ -131,6 +133,7 @@ impl Channel {
             input_bytes: input.capacity(),
             traffic: Traffic { received_bytes: input.len() as u64, ..Traffic::default() },
             unanswered: 0,
+            was_relay_unheard: false,
             input,
             is_input_deep: false,
             arrived: None,
@@ -314,7 +317,10 @@ impl Channel {
                         return;
                     }
                     // A relay takes replies in bursts, and only it can tell whether its client is reading.
-                    self.is_broken = !self.relayer.as_ref().is_some_and(Relayer::is_waiting);
+                    // It may have paused just now, so it must be unheard twice in a row.
+                    let is_unheard = !self.relayer.as_ref().is_some_and(Relayer::is_waiting);
+                    let was_unheard = std::mem::replace(&mut self.was_relay_unheard, is_unheard);
+                    self.is_broken = is_unheard && (was_unheard || self.relayer.is_none());
                     self.stall.note_taken(0);
                 }
             }

@@ -311,16 +311,22 @@ def test_a_move_cuts_no_pipeline_for_the_sake_of_a_slow_upload_beside_it(labs: L
 
 
 @pytest.mark.bug("B232")
-def test_an_owner_does_not_cut_off_a_relayed_client_that_reads_slowly(labs: Labs) -> None:
+@pytest.mark.parametrize("pauses", [False, True], ids=["plain", "with a pause of the relay"])
+def test_an_owner_does_not_cut_off_a_relayed_client_that_reads_slowly(labs: Labs, pauses: bool) -> None:
     lab = labs.start("--copies=1", hosts=2)
     [tenant] = lab.tenants
     lab.insist(tenant, "SET", "page", bytes(MIB))
-    client = lab.connect(via(tenant, lab.others(tenant)[0]), receive_buffer=4096)
+    [relay] = lab.others(tenant)
+    client = lab.connect(via(tenant, relay), receive_buffer=4096)
     client.send(encode("MGET", *["page"] * 16))
-    expected, heard = encode(*[bytes(MIB)] * 16), b""
+    expected, heard, began = encode(*[bytes(MIB)] * 16), b"", time.monotonic()
     # An owner waits 60 s for a client that takes nothing.
     for _ in range(630):
         heard += client.read(2000)
         time.sleep(0.1)
+        if pauses and time.monotonic() > began + 57:
+            with lab.paused(relay):
+                time.sleep(4)
+            pauses = False
     heard += client.read(len(expected) - len(heard))
     assert len(heard) == len(expected) and client("PING") == "PONG"
