@@ -21,7 +21,9 @@ made redis-py write twice in that way, through a relay with about 2,000 slow rea
 
 A charge remembers how much it grew by while the share would not have allowed that. Only 32 MiB of such growth closes a tenant's sockets.
 
-A relay narrows its tunnels' windows as its pool fills (`carry` in `enclave/src/trunk/mod.rs`), so replies wait at their owners. It drops only what was already on its way and overflows the whole pool.
+A relay narrows its tunnels' windows as its pool fills (`carry` in `enclave/src/trunk/mod.rs`), so replies wait at their owners. It drops only what was already on its way and overflows the whole pool. Past 9/8 of the pool it also drops what fills half of a narrow window.
+
+**Still open,** beside the costs below: an owner that stops sends all its replies at once. The model that made the last check had 100 relayed clients leave 12 MiB each unread, and stopped their owner. The relay's pool overflowed, and redis-py wrote twice in 20 to 32 of them. 0.4.0 does the same.
 
 ## Test
 
@@ -42,3 +44,5 @@ The second fix of B89 at first had the same fault: it closed any slow reader of 
 
 Narrowing in one step, at 13/16, came too late, since the trunks' sockets held tens of MiB by then. In a crowd of 2,360 slow readers that each asked for 512 KiB at once, three runs closed 0, 9 and 315 connections.
 The old rule closed 578 and 789 in two runs. With two steps, four runs closed none, and the pool stayed under 353 of its 384 MiB. A burst from many more owners could still overflow it.
+
+At first a narrow window was never dropped. The model that read this took a relay past its `--memory` with 2,700 slow readers: 431 MiB of 400. With the stop at 9/8 it is 203.

@@ -313,14 +313,14 @@ impl Charge {
     /// Whether forced charges have taken the tenant past its share, and the pool nearly to its end. What a client has left
     /// unread must then go with its connection.
     pub fn is_crowding_others(&self) -> bool {
-        let pool = &self.share.0.host.pool;
-        self.bytes > 0 && pool.used_bytes() > pool.bytes() / 8 * 7 && !self.is_within_share()
+        self.bytes > 0 && self.is_past_pool(7)
     }
 
-    /// Whether forced charges, whoever's they are, have taken more than the whole pool.
-    pub fn is_pool_overfull(&self) -> bool {
+    /// Whether forced charges, whoever's they are, have taken more than so many eighths of the pool, and the tenant is
+    /// past its share.
+    pub fn is_past_pool(&self, eighths: usize) -> bool {
         let pool = &self.share.0.host.pool;
-        pool.used_bytes() > pool.bytes()
+        pool.used_bytes() > pool.bytes() / 8 * eighths && !self.is_within_share()
     }
 
     /// Whether the tenant's own forced charges have gone far past its share, and into the part of the pool that is kept for

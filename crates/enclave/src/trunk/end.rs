@@ -123,8 +123,13 @@ async fn fill(mut receiver: RecvStream, inbox: Arc<Mutex<Inbox>>, is_relay: bool
         }
         inbox.push(&frame);
         // A relay narrows its windows instead. It sheds only if what was on its way by then overflows the pool.
-        let may_stay = is_relay && (inbox.bytes.len() <= FREE_BYTES || !inbox.charge.is_pool_overfull());
-        if !may_stay && inbox.charge.is_crowding_others() {
+        // Connections with narrow windows hold some memory too, so those cannot stay without limit.
+        let must_go = match inbox.bytes.len() {
+            _ if !is_relay => inbox.charge.is_crowding_others(),
+            unread if unread > FREE_BYTES => inbox.charge.is_past_pool(8),
+            unread => unread > FREE_BYTES / 2 && inbox.charge.is_past_pool(9),
+        };
+        if must_go {
             inbox.bytes.clear();
             inbox.recharge();
             break Ending::Shed;

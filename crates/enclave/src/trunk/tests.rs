@@ -207,6 +207,16 @@ async fn a_relay_whose_pool_overflows_sheds_only_what_its_narrow_windows_came_to
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_relay_that_is_far_past_its_pool_sheds_even_within_a_narrow_window() {
+    let mut pair = Pair::new(432 << 20);
+    let (mut crowd, mut tunnel) = (pair.shares.of("tenant").empty_charge(), pair.open("tenant").await);
+    crowd.force(500 << 20);
+    sleep(2 * PROBE_EVERY).await;
+    stuff(&mut tunnel.1).await;
+    assert!(tunnel.0.read_u8().await.is_err());
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_trunk_that_is_silently_dropped_ends_its_tunnels_and_is_replaced() {
     let mut pair = Pair::new(432 << 20);
     let (mut near, _far) = pair.open("tenant").await;
