@@ -16,16 +16,21 @@ The overlays forget unused names every 500 ms, so that the machine's changes sho
 
 ## Fix
 
-Every overlay is mounted with `xino=on`.
+The overlays of `/tmp` and `/dev/shm` are mounted with `xino=on`.
+
+**A part is open.** Folders in `$HOME` and in the rest of the machine still change their numbers.
 
 ## Test
 
-`test_folders_keep_their_inode_numbers`, in `tests/clients/test_run_sandbox.py`. All six cases failed before, with and without a user namespace.
+`test_folders_keep_their_inode_numbers`, in `tests/clients/test_run_sandbox.py`, whose case for the open part is expected to fail. `test_the_machines_files_have_their_own_inode_numbers` guards against the first fix.
 
 ## Cost
 
-The machine's files have inode numbers above 2^53 in the sandbox, as they already had on kernels that default to `xino`. JavaScript must ask for them as `bigint` to tell them apart.
+Files that the machine has in `/tmp` and `/dev/shm` have the two faults below. Files that the program makes there do not.
 
 ## What failed
+
+The first fix set `xino` on every overlay. The model that read it showed two wrong answers in plain use. The machine's files got numbers near 2^62, which JavaScript rounds, so npm's `tar` packed 19 of 20
+hard-linked files with another's bytes. And btrfs's subvolumes got the same number as their parent, so `find` and `cp -a` skipped them.
 
 Putting both layers of a read-only overlay on one filesystem would keep the numbers small. It needs an empty folder there, and we may make none.

@@ -36,3 +36,5 @@ The first version knew only `HELLO`. The model that tested the clients a third t
 
 **Still open:** by reading, the same holds for the `PING` of `health_check_interval`. And a login that fails in an outage, at a host through which the tenant has not counted since that host started, is still taken for an overflow. Increments can be lost if the outage ends within that
 call. A login does not say which library sends it. Giving `LOADING` to all would break the programs that look for `TRYAGAIN` there, as the released docs tell them to.
+
+Giving `LOADING` to a health check's `PING` too was built, and undone. The model that read it lost an update with it, six times of six: within a `WATCH`, redis-py connects again in silence after such an error, and runs `EXEC` unguarded.

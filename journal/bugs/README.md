@@ -213,8 +213,10 @@ numbers were found while they were being fixed. [The README](../../README.md#kno
 | [B254](B254-reinstate-takes-a-mistyped-name.md) | `reinstate` exited 0 for a mistyped name | fixed |
 | [B255](B255-a-huge-timeout-panics.md) | A huge `--timeout` was a panic | fixed |
 | [B260](B260-descriptors-on-their-way.md) | One stalled run kept the same user's other runs from starting | fixed |
-| [B261](B261-folders-changed-their-numbers.md) | Folders outside the volume got a new inode number twice a second | fixed |
+| [B261](B261-folders-changed-their-numbers.md) | Folders outside the volume got a new inode number twice a second | open in part |
 | [B262](B262-munmap-on-older-kernels.md) | Before Linux 6.16, a later call could pass the stores of a `munmap` | open in part |
 | [B263](B263-output-to-dev-tty.md) | Output to `/dev/tty` was dropped once a program had redirected its streams | fixed |
 | [B264](B264-exec-beside-a-refused-write.md) | On Linux 6.12, an `exec` beside a refused write stopped the run for good | fixed |
 | [B265](B265-replaced-file-in-a-user-namespace.md) | In a user namespace, a file that is replaced beside a mount never shows | open |
+| [B266](B266-a-killed-sandbox-hangs-the-run.md) | A run did not end when its sandbox's first process was killed | fixed |
+| [B267](B267-a-replaced-replica-outvotes-the-right-log.md) | A replaced replica helped to outvote the only log with committed entries | fixed |
