@@ -26,4 +26,4 @@ None.
 
 ## What failed
 
-Nothing.
+The first fix wrote `ca.pem` at the start, so a refused command had replaced it. The model that read the fix found that. It is now only tried then.

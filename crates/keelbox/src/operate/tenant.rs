@@ -227,8 +227,8 @@ async fn create_many(
 ) -> Result<()> {
     // What cannot be written is refused before any tenant is created.
     ensure!(!out.ends_with(CA_FILE), "{CA_FILE} is put beside the cluster file, which needs another name");
-    drop(files::Replacement::begin(&out)?);
-    files::write_public(&out.with_file_name(CA_FILE), &files::read(&access.folder().join(CA_FILE))?)?;
+    let (ca, ca_path) = (files::read(&access.folder().join(CA_FILE))?, out.with_file_name(CA_FILE));
+    drop((files::Replacement::begin(&out)?, files::Replacement::begin(&ca_path)?));
     let names =
         bulk::create_missing(admin, access, prefix, count, quota, bulk::Deleted::AreCreatedAgain).await?;
     let cluster = Cluster {
@@ -238,6 +238,7 @@ async fn create_many(
         hosts: access.hosts.iter().map(Node::process).collect(),
         tenants: bulk::entries(admin, |name| names.contains(name)).await?,
     };
+    files::write_public(&ca_path, &ca)?;
     cluster.write(&out)?;
     say!("Wrote {}, with the secrets of {} tenants.", out.display(), cluster.tenants.len());
     Ok(())
