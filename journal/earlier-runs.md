@@ -99,3 +99,16 @@ test of s3fs, and the mirrors' searches in turn.
 
 The simulator played 208,640 seeds on 0.4.0, of which [two](bugs-simulation.md#seeds-that-left-a-tenant-unserved) left a tenant unserved, and 10,000 on `f5cff60`, of which [one](bugs/B186-kept-log-files-multiply.md) never ended.
 The independent check passed on `f5cff60`, with 309,942 acknowledged writes of its recorder. On `48544bb` it stopped at [B201](bugs/B201-an-adopted-disk-stays-unlabelled.md).
+
+## Before the last runs of 0.5.0
+
+The models and fuzzers here ran on 0.3.0 or 0.4.0.
+
+| Check | What ran | Result |
+|---|---|---|
+| Simulator | 46,000 fresh seeds on `48544bb` | All pass |
+| Model of the chain | Three searches, with up to two clones | No counterexample in up to 35,283,166 states |
+| Model of replicas | Two searches: one with two restarts, and one with a twin and a late probe | No counterexample in up to 30,756,577 states |
+| Fuzzers | Nine targets under libFuzzer, two minutes each | No failure in 115 million inputs. The target with the fewest had 354,315 |
+| Hostile host | 12 rounds of 100 s with all faults, on 8-core virtual machines | No lost write and no wrong answer in 3.5 million acknowledged writes. In one round a greedy tenant kept a neighbour from connecting, which breaks promise 5 |
+| Independent check | `local_faults.py` on `2d4c46d` | No violation in 265,736 acknowledged writes, and 354,193 of the hostile host |

@@ -140,6 +140,10 @@ business, for three replicas only.
 So the model asked for no further change. Walks that begin before the replacement never found even the old fault in 3 million steps, presumably because they spend
 their restarts before the twins have agreed; they prove little.
 
+A longer run of those walks, with six restarts, did end in a counterexample, after 2.1 million steps. All five restart, and two then get twins. One twin's second round has an answer from one peer while both old processes
+still work with another, so the model marks it as having missed that work. But its round ends only with that other peer's answer, given once it names both twins, and that report has the work. Any majority
+with both old processes has such a third member. So by our reading the model's mark is too eager, and the product is right. Nobody else has checked that, and the model is unchanged, so `keelbox-model starts` exits 1.
+
 ### The storm
 
 `witness_storm.rs` has rival owners write through random cuts and restarts while a minority runs twice. At `fd6e830` it failed the old rule in 3 seeds of 181. With the new

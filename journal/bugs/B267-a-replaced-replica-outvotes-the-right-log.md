@@ -2,7 +2,7 @@
 
 ## Found by
 
-The simulator, with seed 141007351, one of about 75,000 fresh ones. The fix of [B33](B33-two-histories.md) had caused it, so no release has it.
+The simulator, with seed 141007351, one of 75,000 fresh ones. The fix of [B33](B33-two-histories.md) had caused it, so no release has it.
 
 ## How it showed
 

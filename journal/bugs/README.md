@@ -212,6 +212,7 @@ numbers were found while they were being fixed. [The README](../../README.md#kno
 | [B253](B253-a-drain-ends-early.md) | A drain ended early beside a restart | fixed |
 | [B254](B254-reinstate-takes-a-mistyped-name.md) | `reinstate` exited 0 for a mistyped name | fixed |
 | [B255](B255-a-huge-timeout-panics.md) | A huge `--timeout` was a panic | fixed |
+| [B256](B256-a-lost-clone-stops-a-takeover.md) | Beside a mirror's lost clone, a cut-off owner is not taken over | open |
 | [B260](B260-descriptors-on-their-way.md) | One stalled run kept the same user's other runs from starting | fixed |
 | [B261](B261-folders-changed-their-numbers.md) | Folders outside the volume got a new inode number twice a second | open in part |
 | [B262](B262-munmap-on-older-kernels.md) | Before Linux 6.16, a later call could pass the stores of a `munmap` | open in part |

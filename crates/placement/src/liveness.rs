@@ -319,6 +319,16 @@ pub(crate) mod tests {
         assert!(is_missed(&watcher));
     }
 
+    /// The owner watches its mirror only at a lost clone's port, and can dial neither.
+    #[test]
+    #[should_panic(expected = "the owner's word is dropped")]
+    fn an_owner_that_knows_only_a_clones_port_of_its_mirror_can_still_miss_that_mirror() {
+        let (mirror, watcher) = (endpoint(1), Watcher::new(1));
+        let clone = Endpoint { address: "clone:1".into(), ..mirror.clone() };
+        let word = Heartbeat { misses: vec![(clone, Duration::from_secs(30))], ..heartbeat(0) };
+        assert!(watcher.0.missed_by(&word, &mirror.host, watcher.1).is_some(), "the owner's word is dropped");
+    }
+
     #[test]
     fn a_pause_of_this_process_makes_nobody_silent() {
         let mut watcher = Watcher::new(1);
