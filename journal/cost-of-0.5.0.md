@@ -34,3 +34,16 @@ Each pair of columns is one comparison, made in the same way.
 | | Its p99 | 38.5, 38.1, 37.2 | **69.8, 69.8, 69.2** | 36.1, 35.6, 36.3 | **68.2, 67.8, 67.8** |
 | | A host's µs for a write | 940, 1090, 912 | 1065, 1111, 1090 | 810, 779, 831 | 1012, 934, 845 |
 | | The boot after a kill, s | 0.40, 0.48, 0.33 | 0.32, 0.37, 0.39 | 0.33, 0.33, 0.32 | 0.35, 0.32, 0.33 |
+
+The final code:
+
+| Case | Figure | `af76db5` | `ac3f574` |
+|---|---|---|---|
+| `peak` | A write's p50 | 33.5, 33.6, 33.9 | 33.6, 33.6, 33.9 |
+| | Its p99 | 35.6, 35.9, 36.5 | 35.9, 35.8, 36.7 |
+| | A host's µs for a write | 913, 840, 788 | 872, 858, 911 |
+| | The boot after a kill, s | 0.30, 0.30, 0.31 | 0.27, 0.30, 0.29 |
+| `mix` | A write's p50 | 34.0, 33.7, 34.4 | 33.9, 34.4, 34.4 |
+| | Its p99 | 36.9, 36.2, 37.4 | **68.1, 69.1, 68.9** |
+| | A host's µs for a write | 858, 902, 906 | 880, 930, 1059 |
+| | The boot after a kill, s | 0.32, 0.39, 0.37 | 0.30, 0.39, 0.36 |

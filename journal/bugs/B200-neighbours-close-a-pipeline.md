@@ -46,3 +46,5 @@ Narrowing in one step, at 13/16, came too late, since the trunks' sockets held t
 The old rule closed 578 and 789 in two runs. With two steps, four runs closed none, and the pool stayed under 353 of its 384 MiB. A burst from many more owners could still overflow it.
 
 At first a narrow window was never dropped. The model that read this took a relay past its `--memory` with 2,700 slow readers: 431 MiB of 400. With the stop at 9/8 it is 203.
+
+That stop is checked only as a frame arrives. With 3,215 readers that stalled first and sent more requests later, 355 MiB were charged to a pool of 156, and the process took 366 MiB of its 400. Before the narrow windows it took 392.

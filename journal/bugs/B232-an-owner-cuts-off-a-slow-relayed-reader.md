@@ -26,4 +26,4 @@ An owner keeps such a client's replies for as long as it goes on reading, as it 
 
 ## What failed
 
-At first the owner looked at the relay once, when the limit passed. The model that read this paused the relay for 4 s at just that moment, and redis-py wrote twice again. A relay must now be unheard at two such moments in a row.
+At first the owner looked at the relay once, when the limit passed. The model that read this paused the relay for 4 s at just that moment, and redis-py wrote twice again. A relay must now be unheard at two such moments in a row. By reading, those two may be far apart, since a reply that is taken in between does not clear the first.

@@ -25,7 +25,7 @@ On 6.12 it failed before the fix and passes now. The finder's script showed the 
 
 ## Cost
 
-On Linux 6.6 to 6.15, each write or other change makes a round trip through the sandbox's first process while a file is open for reading and writing. Not timed.
+On Linux 6.6 to 6.15, each write or other change makes a round trip through the sandbox's first process while a file is open for reading and writing. Small writes took about twice as long on 6.12 under qemu, and about seven times as long on 7.3 with that code switched on: one run each, on a busy machine.
 
 ## What failed
 
