@@ -19,7 +19,7 @@ use crate::{
 };
 
 /// The version of the framing and of every service's messages.
-const VERSION: u32 = 5;
+const VERSION: u32 = 6;
 const MAX_GREETING_BYTES: usize = 1024;
 /// The time allowed for TCP, TLS and the greeting together.
 const CONNECT_DEADLINE: Duration = Duration::from_secs(5);
