@@ -23,17 +23,21 @@ A charge remembers how much it grew by while the share would not have allowed th
 
 A relay narrows its tunnels' windows as its pool fills (`carry` in `enclave/src/trunk/mod.rs`), so replies wait at their owners. It drops only what was already on its way and overflows the whole pool. Past 9/8 of the pool it also drops what fills half of a narrow window.
 
-**Still open,** beside the costs below: an owner that stops sends all its replies at once. The model that made the last check had 100 relayed clients leave 12 MiB each unread, and stopped their owner. The relay's pool overflowed, and redis-py wrote twice in 20 to 32 of them. 0.4.0 does the same.
+An owner that stopped had its relay open windows of 1 GiB. With 100 relayed clients that left 12 MiB each unread, the relay's pool overflowed, and redis-py wrote twice in 20 to 32 of them.
+Each tunnel's window is now widened by 256 KiB at a time, while its tenant could take as much again as it holds (`enclave/src/trunk/end.rs`). The rest waits at the owner.
+
+TLS kept 64 KiB for each full socket, which was charged only afterwards. So about 500 of a tenant's own sockets took it far enough past its share to close them. That buffer is now
+paid for first, and a tenant with no room is sent 4 KiB at a time (`shares/src/outlet.rs`).
 
 ## Test
 
 `test_neighbours_that_fill_the_pool_close_no_pipeline_with_a_write` and `test_neighbours_that_fill_a_relays_pool_close_no_pipeline_with_a_write`, in `tests/clients/bugs/test_neighbours.py`.
 `enclave/src/trunk/tests.rs` has a seeded test of changing windows, and one of what is still dropped.
-`test_a_tenants_own_full_sockets_close_no_pipeline_with_a_write` shows the first cost below, and is expected to fail.
+`test_a_tenants_own_full_sockets_close_no_pipeline_with_a_write` is beside them, and `test_an_owners_last_replies_do_not_overflow_its_relay` is in `tests/clients/test_relays.py`.
 
 ## Cost
 
-Each such tenant can take 32 MiB more before it loses connections. One with about 500 sockets that fill up while the pool is full still does, and its clients may then send their pipelines again.
+Each such tenant can take 32 MiB more before it loses connections. An owner that stops waits 19 s for the replies that its relay has no room for. After that it counts as lost.
 
 A relay whose pool is 5/8 full passes 64 KiB of replies to a connection in each round trip to the owner, and from 13/16 on 8 KiB. That holds for quiet tenants too. In the crowd below, a neighbour's `GET` of 512 KiB took
 0.06 to 0.31 s, where it had taken 0.03 to 0.04 s.

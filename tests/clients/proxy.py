@@ -15,6 +15,7 @@ class Proxy:
         self.flowing = threading.Event()
         self.flowing.set()
         self._ends: list[socket.socket] = []
+        self._stranded: list[socket.socket] = []
         self._listener = socket.create_server(("127.0.0.1", 0))
         self.address: tuple[str, int] = self._listener.getsockname()
         threading.Thread(target=self._accept, daemon=True).start()
@@ -41,17 +42,22 @@ class Proxy:
             while True:
                 rate = self.up if is_up else self.down
                 if not (data := source.recv(max(1400, rate // 200) if rate else 1 << 16)):
-                    return sink.shutdown(socket.SHUT_WR)
+                    return None if sink in self._stranded else sink.shutdown(socket.SHUT_WR)
                 self.flowing.wait()
                 sink.sendall(data)
                 if rate:
                     time.sleep(len(data) / rate)
         except OSError:
-            _end(source, sink)
+            _end(*(end for end in (source, sink) if end not in self._stranded))
 
     def break_connections(self) -> None:
         ends, self._ends = self._ends, []
         _end(*ends)
+
+    def lose_clients(self) -> None:
+        """Ends each connection for its client alone. The server hears nothing more, not even that."""
+        self._stranded += self._ends[1::2]
+        _end(*self._ends[::2])
 
     def close(self) -> None:
         _end(self._listener)

@@ -68,5 +68,5 @@ pub use report::{Report, Served, State};
 pub use rewind::LEDGER_WENT_BACK;
 pub use session::{Arrived, SLICE_WORK, Session};
 pub use tenant::Tenant;
-pub use trunk::Relayer;
+pub use trunk::{OwnersClock, Relayer};
 pub use usage::{Counts, Totals, Traffic, Usage};

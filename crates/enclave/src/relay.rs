@@ -20,7 +20,7 @@ use crate::{
     Condition, Enclave, Error, Tenant,
     env::{Env, Event, stopping},
     phase::Phase,
-    trunk::{self, Relayer, Trunks},
+    trunk::{self, OwnersClock, Relayer, Trunks},
     tunnel::Tunnels,
 };
 
@@ -50,7 +50,7 @@ pub enum Route {
     Local(Tenant),
     /// A connection to the owner's front end, on which nothing has been said yet, and the process at its far end.
     /// Writes must be flushed.
-    Relay(Stream, Owner),
+    Relay(Stream, Owner, OwnersClock),
 }
 
 pub(crate) struct Relays {
@@ -126,9 +126,9 @@ impl Enclave {
                 () = self.owner_replaced(name, &owner, began) => Err(io::ErrorKind::Interrupted.into()),
             };
             match dialled {
-                Ok((stream, run)) => {
+                Ok((stream, (run, clock))) => {
                     let tunnel = self.relays.tunnels.open(stream, name, run, owner.run);
-                    return Ok(Route::Relay(tunnel, Owner { run, ..owner }));
+                    return Ok(Route::Relay(tunnel, Owner { run, ..owner }, clock));
                 }
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
                 // A mirror is about to take over. Turned away now, every client would come back again and again.
@@ -150,6 +150,19 @@ impl Enclave {
         let (arrive, arrivals) = mpsc::unbounded_channel();
         self.relays.arrivals.lock().insert(protocol, arrive);
         arrivals
+    }
+
+    /// Returns once `owner` can no longer run a write from a tunnel that has just been dropped: it has had the reset, or
+    /// missed this host's answers to its probes, or lost the tenant.
+    pub async fn outlast(&self, name: &TenantName, owner: &Owner) {
+        let began = Instant::now();
+        let moved = async {
+            while self.env.ledger.head(name).await.is_some_and(|it| it.descriptor().owner.host == owner.host)
+            {
+                sleep(SLOW_DIAL + began.elapsed() / 4).await;
+            }
+        };
+        let _ = timeout_at(began + trunk::VALIDITY, moved).await;
     }
 
     /// Returns once a fence names another owner, which ends the wait for one that hangs.

@@ -21,7 +21,7 @@ use crate::{
     flight::{self, FirstReply, Flight},
     inlet::Inlet,
     parser::Parser,
-    relay::Line,
+    relay::{Line, deadline::Deadline},
     reply::{Dialect, Encoder, Output, Reply},
     stall::Stall,
     tenants::Shared,
@@ -72,7 +72,7 @@ struct Encoding {
 }
 
 pub struct Channel {
-    stream: Inlet,
+    pub stream: Inlet,
     pub input: BytesMut,
     /// The size of its allocation, which it keeps as it is consumed.
     input_bytes: usize,
@@ -99,6 +99,7 @@ pub struct Channel {
     /// The client's connection, if it ends at this host. Otherwise its relay judges each flight's first reply.
     pub direct: Option<keelbox_enclave::Client>,
     pub relayer: Option<Relayer>,
+    pub relays_deadline: Deadline,
     /// As of the last look.
     has_relay_been_away: bool,
     /// The connection is waiting for input between two requests.
@@ -148,6 +149,7 @@ impl Channel {
             first: FirstReply::given(),
             direct: None,
             relayer: None,
+            relays_deadline: Deadline::default(),
             has_relay_been_away: false,
             is_between_requests: false,
             is_muted: false,
@@ -233,9 +235,12 @@ impl Channel {
             && !self.has_relay_been_away()
     }
 
-    /// Whether the host that relays the client has been paused or cut off since it opened this tunnel, or has given that up.
+    /// Whether the host that relays the client has been paused or cut off since it opened this tunnel, or may be about to
+    /// give up what it has sent.
     pub fn has_relay_been_away(&mut self) -> bool {
-        self.has_relay_been_away = self.relayer.as_ref().is_some_and(|relayer| !relayer.has_stayed());
+        self.has_relay_been_away = self.relayer.as_ref().is_some_and(|relayer| {
+            !relayer.has_stayed() || Instant::now() >= relayer.moment(*self.relays_deadline.lock())
+        });
         self.has_relay_been_away
     }
 

@@ -36,7 +36,7 @@ use crate::{
     multi::Multi,
     parser::{Excess, Limits, Parser, Request},
     refusal::{Cause, Refusal},
-    relay::{LEFT, Line, Outcome},
+    relay::{LEFT, Line, Outcome, deadline::Deadline},
     reply::Reply,
     stall::{JAM, STALL_LIMIT},
 };
@@ -91,14 +91,20 @@ struct Connection {
 
 /// Serves a client here, or relays it, for as long as it stays. One that comes through a `tunnel` has its
 /// relay, and first requests that are not billed.
-pub async fn serve(server: Arc<Server>, stream: Stream, client: Client, tunnel: Option<(Relayer, Traffic)>) {
+pub async fn serve(
+    server: Arc<Server>,
+    stream: Stream,
+    client: Client,
+    tunnel: Option<(Relayer, Deadline, Traffic)>,
+) {
     let line = Line {
         stream: Inlet::new(stream),
         flight: Flight::new(server.enclave.env().pulse(), client.began()),
         input: BytesMut::new(),
     };
     let mut connection = Connection::new(server.clone(), client.clone(), Channel::new(line));
-    if let Some((relayer, unbilled)) = tunnel {
+    if let Some((relayer, deadline, unbilled)) = tunnel {
+        connection.channel.relays_deadline = deadline;
         connection.channel.relayer = Some(relayer);
         connection.channel.excuse(unbilled);
     }
@@ -172,7 +178,9 @@ impl Connection {
                 }
                 continue;
             }
-            if self.bound.as_ref().is_some_and(|bound| bound.batch.is_full()) {
+            if self.bound.as_ref().is_some_and(|Bound { batch, charge, .. }| {
+                batch.is_full() || batch.held_bytes() > FREE_BYTES / 4 && !charge.is_within_share()
+            }) {
                 self.run_batch(&[]).await;
                 continue;
             }

@@ -33,6 +33,8 @@ const SHAPING_BYTES: usize = 1 << 10;
 pub struct Inlet {
     stream: Stream,
     overflow: Option<Box<Overflow>>,
+    /// How many stand-ins this host has put in the input, and its reader has yet to meet. Any more are the client's own.
+    pub stand_ins: usize,
 }
 
 struct Overflow {
@@ -138,7 +140,7 @@ impl Overflow {
 
 impl Inlet {
     pub fn new(stream: Stream) -> Self {
-        Self { stream, overflow: None }
+        Self { stream, overflow: None, stand_ins: 0 }
     }
 
     /// Requests that have been counted and not read are dropped.
@@ -175,13 +177,14 @@ impl Inlet {
 
 impl AsyncRead for Inlet {
     fn poll_read(self: Pin<&mut Self>, context: &mut Context, into: &mut ReadBuf) -> Poll<io::Result<()>> {
-        let (Self { stream, overflow }, room) = (self.get_mut(), into.remaining());
+        let (Self { stream, overflow, stand_ins }, room) = (self.get_mut(), into.remaining());
         while let Some(shed) = overflow.as_mut().filter(|_| into.remaining() > 0) {
             if !shed.reading.is_empty() {
                 let count = shed.reading.len().min(into.remaining());
                 into.put_slice(&shed.reading[..count]);
                 shed.reading.advance(count);
             } else if let Some((next, count)) = shed.runs.front_mut() {
+                *stand_ins += usize::from(matches!(next, Shed::Refused(_)));
                 (shed.reading, *count) = (next.bytes(), *count - 1);
                 shed.runs.pop_front_if(|(_, count)| *count == 0);
             } else if into.remaining() < room || shed.is_ended {

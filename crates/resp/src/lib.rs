@@ -82,9 +82,15 @@ impl Server {
     /// Serves a client of the port, or the far end of another host's tunnel.
     async fn serve(self: Arc<Self>, mut stream: Stream, client: Client, relayer: Option<Relayer>) {
         let Some(relayer) = relayer else { return connection::serve(self, stream, client, None).await };
+        let deadline = relay::deadline::Deadline::default();
+        stream = relay::deadline::receiving(stream, deadline.clone());
         if let Ok(preface) = Preface::read(&mut stream).await {
-            let served =
-                Box::pin(connection::serve(self.clone(), stream, client, Some((relayer, preface.unbilled))));
+            let served = Box::pin(connection::serve(
+                self.clone(),
+                stream,
+                client,
+                Some((relayer, deadline, preface.unbilled)),
+            ));
             self.tunnels.in_turn(&preface, served).await;
         }
     }

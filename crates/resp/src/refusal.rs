@@ -77,6 +77,20 @@ impl Refusal {
     }
 }
 
+/// Says whether a request is a client's imitation of a stand-in, and if so makes it an unknown command. This host has put
+/// so many `stand_ins` in the input.
+pub fn disarm(words: &mut [Bytes], stand_ins: &mut usize) -> bool {
+    if Refusal::from_words(words).is_none() {
+        return false;
+    }
+    let is_imitation = *stand_ins == 0;
+    *stand_ins = stand_ins.saturating_sub(1);
+    if is_imitation {
+        words[0] = words[0].to_ascii_lowercase().into();
+    }
+    is_imitation
+}
+
 fn named<T: Copy>(table: &[(T, &str)], word: &[u8]) -> Option<T> {
     table.iter().find(|(_, name)| is(word, name)).map(|(value, _)| *value)
 }

@@ -23,6 +23,7 @@ use tokio_rustls::TlsAcceptor;
 use crate::{
     Charge, Exhausted, Share, Shares,
     lobby::{Lobby, MAX_WAITING, Source},
+    outlet::Outlet,
     processor::{grow_old, in_slices},
     socket::Socket,
 };
@@ -308,7 +309,8 @@ impl Shares {
 /// be closed to make room for newer ones. It can do without, since TLS limits what a handshake reads.
 async fn shake_hands(acceptor: TlsAcceptor, mut socket: Socket) -> io::Result<Stream> {
     unconstrained(socket.require_open()).await?;
-    Ok(Box::new(unconstrained(acceptor.accept(socket)).await?))
+    let client = socket.client.clone();
+    Ok(Box::new(Outlet::new(unconstrained(acceptor.accept(socket)).await?, client)))
 }
 
 #[cfg(test)]

@@ -9,6 +9,7 @@
 mod door;
 mod lobby;
 mod memory;
+mod outlet;
 mod panics;
 mod processor;
 mod shedding;

@@ -200,6 +200,13 @@ impl Share {
         self.0.held.iter().map(|held| held.load(SeqCst)).sum()
     }
 
+    /// Whether the tenant's own forced charges have gone far past its share, and into the part of the pool that is kept for
+    /// modest ones. What it was allowed to take does not count, whoever has filled the pool since.
+    pub(crate) fn is_in_others_part(&self) -> bool {
+        let pool = &self.0.host.pool;
+        pool.used_bytes() > pool.bytes() / 4 * 3 && self.0.overdrawn.load(SeqCst) > pool.bytes() / 12
+    }
+
     pub(crate) fn clients_bytes(&self) -> usize {
         self.0.held[Use::Clients as usize].load(SeqCst)
     }
@@ -323,13 +330,6 @@ impl Charge {
         pool.used_bytes() > pool.bytes() / 8 * eighths && !self.is_within_share()
     }
 
-    /// Whether the tenant's own forced charges have gone far past its share, and into the part of the pool that is kept for
-    /// modest ones. What it was allowed to take does not count, whoever has filled the pool since.
-    pub(crate) fn is_in_others_part(&self) -> bool {
-        let pool = &self.share.0.host.pool;
-        pool.used_bytes() > pool.bytes() / 4 * 3 && self.share.0.overdrawn.load(SeqCst) > pool.bytes() / 12
-    }
-
     /// Takes over another charge of the same share and kind.
     pub fn merge(&mut self, mut other: Charge) {
         assert!(self.share.0.id == other.share.0.id && self.of as usize == other.of as usize);
@@ -429,7 +429,7 @@ mod tests {
         let _others = Vec::from_iter((0..100).map(|number| take_all(&shares.of(&number.to_string()))));
         for (bytes, is_in_others_part) in [(101, false), (140, true), (110, false), (135, true)] {
             admitted.force(bytes * MIB);
-            assert_eq!(admitted.is_in_others_part(), is_in_others_part);
+            assert_eq!(admitted.share().is_in_others_part(), is_in_others_part);
         }
     }
 

@@ -11,24 +11,22 @@ use futures::FutureExt;
 use keelbox_machine::Stream;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 
-use crate::{Charge, Client, Exhausted, Shed};
+use crate::{Charge, Client, Exhausted, Share, Shed, outlet::UNSENT_BYTES};
 
 /// rustls reads 4 KiB at a time, so a buffer under it saves most system calls of a large transfer.
 const READ_AHEAD_BYTES: usize = 64 << 10;
 /// More than a client's first message in TLS.
 const GREETING_BYTES: usize = 4 << 10;
-/// The most that rustls keeps for a client that does not read.
-const UNSENT_BYTES: usize = 64 << 10;
 
 /// Counts what a stranger sends, and reads ahead for a tenant that sends in bulk and has room for it.
 pub(crate) struct Socket {
     stream: Stream,
-    client: Client,
+    pub client: Client,
     /// What [`Socket::require_open`] has read.
     greeting: Bytes,
     ahead: Option<(BytesMut, Charge)>,
     /// Held from when the socket is full until it has been flushed.
-    unsent: Option<(Charge, Shed)>,
+    unsent: Option<(Share, Shed)>,
 }
 
 impl Socket {
@@ -46,8 +44,7 @@ impl Socket {
         if more.transpose()? == Some(0) { Err(io::ErrorKind::UnexpectedEof.into()) } else { Ok(()) }
     }
 
-    /// TLS keeps what a full socket does not take. What a client leaves unread cannot be refused, so its connection ends
-    /// before that takes other tenants' room.
+    /// What a client leaves unread cannot be refused, so its connection ends before that takes other tenants' room.
     fn charge_if_full(
         &mut self,
         context: &mut Context,
@@ -59,19 +56,17 @@ impl Socket {
         }
         if self.unsent.is_none() {
             match self.client.tenant() {
-                Some(share) => {
-                    self.unsent.insert((share.empty_charge(), Shed::default())).0.force(UNSENT_BYTES)
-                }
+                Some(share) => self.unsent = Some((share, Shed::default())),
                 None => self.client.charge_stranger(UNSENT_BYTES),
             }
         }
-        let Some((unsent, shed)) = &mut self.unsent else { return Poll::Pending };
-        if !unsent.is_in_others_part() {
+        let Some((share, shed)) = &mut self.unsent else { return Poll::Pending };
+        if !share.is_in_others_part() {
             if !self.client.may_be_shed() {
                 *shed = Shed::default();
                 return Poll::Pending;
             }
-            ready!(shed.poll(context, unsent.share()));
+            ready!(shed.poll(context, share));
         }
         Poll::Ready(Err(io::Error::other(Exhausted)))
     }

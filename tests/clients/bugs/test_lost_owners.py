@@ -200,7 +200,7 @@ def test_a_write_that_a_relay_has_given_up_is_not_run_when_it_arrives(labs: Labs
     "cut_after",
     [
         pytest.param(1.4, marks=pytest.mark.bug("B112")),
-        pytest.param(4.0, marks=pytest.mark.bug("B112", open=True)),
+        pytest.param(4.0, marks=pytest.mark.bug("B112")),
     ],
 )
 def test_a_write_that_a_relay_has_given_up_is_not_run_after_a_wait_at_the_owner(

@@ -362,7 +362,7 @@ def test_neighbours_that_fill_a_relays_pool_close_no_pipeline_with_a_write(labs:
         assert len([client.value(), client.value()]) == 2
 
 
-@pytest.mark.bug("B200", open=True)
+@pytest.mark.bug("B200")
 def test_a_tenants_own_full_sockets_close_no_pipeline_with_a_write(labs: Labs) -> None:
     lab = labs.start(hosts=1)
     lab.stop("host-0")

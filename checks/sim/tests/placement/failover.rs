@@ -280,7 +280,7 @@ fn a_tunnel_that_is_opened_as_its_owner_restarts_is_not_cut() {
         fleet.run_for(50);
         let name = fleet.names[0].clone();
         let echoed = fleet.in_enclave(hosts[1], async move |enclave| {
-            let Ok(Route::Relay(mut tunnel, _)) = enclave.route(&name, Protocol::Records).await else {
+            let Ok(Route::Relay(mut tunnel, ..)) = enclave.route(&name, Protocol::Records).await else {
                 panic!("the tenant is elsewhere");
             };
             for byte in 0..60 {

@@ -9,6 +9,7 @@ use std::{
     pin::Pin,
     sync::Arc,
     task::{Context, Poll, Waker, ready},
+    time::Duration,
 };
 
 use bytes::{Buf, Bytes};
@@ -16,9 +17,18 @@ use h2::{FlowControl, Reason, RecvStream, SendStream};
 use keelbox_machine::Stream;
 use keelbox_shares::{Charge, FREE_BYTES, Share};
 use parking_lot::Mutex;
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::{
+    io::{AsyncRead, AsyncWrite, ReadBuf},
+    time::timeout,
+};
+use tokio_util::sync::CancellationToken;
 
 use super::{Presence, Relayer, Slot, WINDOW_BYTES, broken};
+
+/// Nothing says when a tenant has room again.
+const ROOM_POLL: Duration = Duration::from_millis(100);
+/// What a window that is widened leaves of the tenant's share, for its connections to pass their replies on with.
+const SPARE_BYTES: usize = 16 << 20;
 
 pub(super) struct End {
     sender: SendStream<Bytes>,
@@ -28,13 +38,16 @@ pub(super) struct End {
 }
 
 enum Side {
-    Relay(#[expect(dead_code, reason = "it keeps the trunk open")] Arc<Slot>),
+    /// It keeps the trunk open.
+    Relay(Arc<Slot>),
     Owner(Arc<Presence>),
 }
 
 pub(super) struct Inbox {
     /// A copy, since each frame would keep the whole buffer that it was read into.
     bytes: VecDeque<u8>,
+    /// So many of them no longer count against the window.
+    widened_bytes: usize,
     charge: Charge,
     ending: Option<Ending>,
     reader: Option<Waker>,
@@ -72,9 +85,32 @@ impl Inbox {
         self.recharge();
     }
 
+    /// Lets another whole window arrive, if the tenant has room for it. Says whether it had.
+    fn widen(&mut self, window: &mut FlowControl) -> bool {
+        // Its other tunnels may each have a window on the way, and their connections as much again as it holds.
+        let share = self.charge.share();
+        let has_room = share.try_charge(share.held_bytes() + SPARE_BYTES).is_ok();
+        if has_room {
+            let _ = window.release_capacity(self.bytes.len() - self.widened_bytes);
+            self.widened_bytes = self.bytes.len();
+        }
+        has_room
+    }
+
+    /// Drops the first bytes, and lets as many more arrive unless the window was widened for them.
+    fn consume(&mut self, count: usize, window: &mut FlowControl) {
+        let widened_bytes = self.widened_bytes.min(count);
+        self.widened_bytes -= widened_bytes;
+        let _ = window.release_capacity(count - widened_bytes);
+        self.bytes.advance(count);
+        self.recharge();
+    }
+
     fn recharge(&mut self) {
         if self.bytes.is_empty() {
             self.bytes = VecDeque::new();
+        } else if self.bytes.capacity() > 2 * self.bytes.len().max(WINDOW_BYTES as usize) {
+            self.bytes.shrink_to_fit();
         }
         self.charge.force(self.bytes.capacity().saturating_sub(FREE_BYTES));
     }
@@ -100,18 +136,40 @@ impl End {
 
     fn new(sender: SendStream<Bytes>, mut receiver: RecvStream, share: &Share, side: Side) -> Self {
         let (bytes, charge) = (VecDeque::new(), share.empty_charge());
-        let inbox = Arc::new(Mutex::new(Inbox { bytes, charge, ending: None, reader: None, is_deaf: false }));
+        let inbox = Arc::new(Mutex::new(Inbox {
+            bytes,
+            widened_bytes: 0,
+            charge,
+            ending: None,
+            reader: None,
+            is_deaf: false,
+        }));
         let window = receiver.flow_control().clone();
-        tokio::spawn(fill(receiver, inbox.clone(), matches!(side, Side::Relay(_))));
+        let exiting = match &side {
+            Side::Relay(slot) => slot.get().map(|trunk| trunk.exiting.child_token()),
+            Side::Owner(_) => None,
+        };
+        tokio::spawn(fill(receiver, inbox.clone(), exiting));
         Self { sender, window, inbox, side }
     }
 }
 
 /// Takes each frame as it arrives, whether or not anybody reads, so that it is counted. It keeps the stream open until
 /// the other end has ended it, since a reset from here could overtake the last bytes that were sent.
-async fn fill(mut receiver: RecvStream, inbox: Arc<Mutex<Inbox>>, is_relay: bool) {
+///
+/// A relay is told when the owner is `exiting`. The owner's last replies then do not wait for the client.
+async fn fill(mut receiver: RecvStream, inbox: Arc<Mutex<Inbox>>, exiting: Option<CancellationToken>) {
+    let is_relay = exiting.is_some();
     let ending = loop {
-        let frame = match receiver.data().await {
+        let next = match &exiting {
+            Some(exiting) if !exiting.is_cancelled() => exiting.run_until_cancelled(receiver.data()).await,
+            Some(_) if !inbox.lock().widen(receiver.flow_control()) => {
+                timeout(ROOM_POLL, receiver.data()).await.ok()
+            }
+            _ => Some(receiver.data().await),
+        };
+        let Some(next) = next else { continue };
+        let frame = match next {
             Some(Ok(frame)) => frame,
             None if matches!(receiver.trailers().await, Ok(None)) => break Ending::Clean,
             _ => break Ending::Broken,
@@ -144,10 +202,9 @@ async fn fill(mut receiver: RecvStream, inbox: Arc<Mutex<Inbox>>, is_relay: bool
 impl Drop for End {
     fn drop(&mut self) {
         let mut inbox = self.inbox.lock();
-        let _ = self.window.release_capacity(inbox.bytes.len());
+        let count = inbox.bytes.len();
+        inbox.consume(count, &mut self.window);
         inbox.is_deaf = true;
-        inbox.bytes.clear();
-        inbox.recharge();
         if matches!(self.side, Side::Relay(_)) {
             self.sender.send_reset(Reason::CANCEL);
         } else {
@@ -174,9 +231,7 @@ impl AsyncRead for End {
             let of_front = count.min(front.len());
             into.put_slice(&front[..of_front]);
             into.put_slice(&back[..count - of_front]);
-            inbox.bytes.advance(count);
-            inbox.recharge();
-            let _ = window.release_capacity(count);
+            inbox.consume(count, window);
             return Poll::Ready(Ok(()));
         }
         Poll::Ready(match inbox.ending {

@@ -3,8 +3,9 @@
 //! Each tunnel is a stream of HTTP/2, with a window of its own, so a client that reads nothing holds up no other. The
 //! relaying host probes each trunk, and one that has gone silent ends with all its tunnels.
 //!
-//! A trunk's first stream names no tenant. An owner that is about to exit answers it, and the relay then takes all that is left.
+//! A trunk's first stream names no tenant. It carries the owner's [clock].
 
+mod clock;
 mod end;
 mod presence;
 
@@ -19,7 +20,6 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::future::maybe_done;
 use h2::{
     Ping, PingPong,
     client::{Connection, SendRequest},
@@ -41,7 +41,8 @@ use tokio_util::{
     task::AbortOnDropHandle,
 };
 
-pub use self::presence::Relayer;
+pub(crate) use self::presence::VALIDITY;
+pub use self::{clock::OwnersClock, presence::Relayer};
 use self::{end::End, presence::Presence};
 
 /// What a tunnel may have on its way in each direction, and what of that may wait in the sender's memory.
@@ -49,8 +50,6 @@ const WINDOW_BYTES: u32 = 256 << 10;
 const UNSENT_BYTES: usize = 64 << 10;
 /// A tunnel's window towards a relay whose pool is nearly full. So much costs no charge.
 const NARROW_WINDOW_BYTES: u32 = FREE_BYTES as u32;
-/// A tunnel's window after that answer. The owner runs nothing more, so its tenants' shares bound what comes.
-const LAST_WINDOW_BYTES: u32 = 1 << 30;
 /// The most that HTTP/2 allows, so that only each tunnel's own window holds it back.
 const TRUNK_WINDOW_BYTES: u32 = i32::MAX as u32;
 /// The buffers of one end of a trunk, with its TLS.
@@ -93,6 +92,9 @@ type Slot = OnceCell<Trunk>;
 
 struct Trunk {
     run: RunId,
+    clock: OwnersClock,
+    /// Cancelled once the owner has said that it is about to exit.
+    exiting: CancellationToken,
     opener: SendRequest<Bytes>,
     /// Ends the first stream, which would keep the trunk open.
     _in_use: DropGuard,
@@ -103,13 +105,13 @@ impl Trunks {
         Arc::new(Self { node, shares, slots: Mutex::default() })
     }
 
-    /// A tunnel that the process at the owner's address has accepted, and the run of that process.
+    /// A tunnel that the process at the owner's address has accepted, and the run and clock of that process.
     pub async fn open(
         self: &Arc<Self>,
         owner: &Owner,
         service: &'static str,
         name: &TenantName,
-    ) -> io::Result<(Stream, RunId)> {
+    ) -> io::Result<(Stream, (RunId, OwnersClock))> {
         let to = (owner.host.clone(), owner.address.clone(), service);
         loop {
             let slot = self.least_busy(&to);
@@ -129,7 +131,7 @@ impl Trunks {
                 let (response, sender) = opener.send_request(request, false).map_err(broken)?;
                 let receiver = response.await.map_err(broken)?.into_body();
                 let end = End::near(sender, receiver, &self.shares.of(name.as_str()), slot.clone());
-                io::Result::Ok((Box::new(end) as Stream, trunk.run))
+                io::Result::Ok((Box::new(end) as Stream, (trunk.run, trunk.clock.clone())))
             };
             match opened.await {
                 Ok(opened) => return Ok(opened),
@@ -169,15 +171,21 @@ impl Trunks {
         let mut stream = self.node.connect(address, &peer, service).await?.into_stream();
         let mut run = RunId(Default::default());
         stream.read_exact(&mut run.0).await?;
+        let (clock, exiting) = (OwnersClock::start(), CancellationToken::new());
         let (mut opener, mut connection) =
             tuned!(h2::client::Builder::new()).handshake(stream).await.map_err(broken)?;
         let probes = connection.ping_pong().expect("nobody has taken it");
         let request = Request::post("https://owner/").body(()).map_err(io::Error::other)?;
-        let ((last_call, _), unused) =
+        let ((beats, _), unused) =
             (opener.send_request(request, true).map_err(broken)?, CancellationToken::new());
         let _in_use = unused.clone().drop_guard();
-        let is_exiting = async move { matches!(unused.run_until_cancelled(last_call).await, Some(Ok(_))) };
-        let carrying = carry(connection, is_exiting, self.shares.clone());
+        let (following, told) = (clock.clone(), exiting.clone());
+        tokio::spawn(unused.run_until_cancelled_owned(async move {
+            if let Ok(beats) = beats.await {
+                following.follow(beats.into_body(), &told).await;
+            }
+        }));
+        let carrying = carry(connection, self.shares.clone());
         let (trunks, to, slot) = (self.clone(), to.clone(), Arc::downgrade(slot));
         tokio::spawn(async move {
             let _charge = charge_for_trunk(&trunks.shares);
@@ -188,7 +196,7 @@ impl Trunks {
             }
             slot.upgrade().inspect(|slot| trunks.retire(&to, slot));
         });
-        Ok(Trunk { run, opener, _in_use })
+        Ok(Trunk { run, clock, exiting, opener, _in_use })
     }
 
     /// Also retires the trunk once it has long had no tunnel.
@@ -213,18 +221,16 @@ impl Trunks {
 
 /// Drives the near end of a trunk until it closes, and sets its tunnels' windows. A reply that has arrived can be dropped
 /// only with its client's connection, so a relay that is short of memory lets less arrive.
-async fn carry(mut connection: Connection<Stream>, is_exiting: impl Future<Output = bool>, shares: Shares) {
-    let (mut is_exiting, mut window) = (pin!(maybe_done(is_exiting)), WINDOW_BYTES);
+async fn carry(mut connection: Connection<Stream>, shares: Shares) {
+    let mut window = WINDOW_BYTES;
     // Each frame that arrives polls this, and so does each probe.
     poll_fn(|context| {
         while Pin::new(&mut connection).poll(context).is_pending() {
-            let _ = is_exiting.as_mut().poll(context);
             // In two steps, since what is on its way still comes.
-            let wanted = match (is_exiting.as_mut().output_mut(), shares.used_sixteenths()) {
-                (Some(true), _) => LAST_WINDOW_BYTES,
-                (_, ..10) => WINDOW_BYTES,
-                (_, 10..13) => WINDOW_BYTES / 4,
-                (_, 13..) => NARROW_WINDOW_BYTES,
+            let wanted = match shares.used_sixteenths() {
+                ..10 => WINDOW_BYTES,
+                10..13 => WINDOW_BYTES / 4,
+                13.. => NARROW_WINDOW_BYTES,
             };
             // It fails until the owner has confirmed the change before.
             if wanted == window || connection.set_initial_window_size(wanted).is_err() {
@@ -238,7 +244,7 @@ async fn carry(mut connection: Connection<Stream>, is_exiting: impl Future<Outpu
 }
 
 /// Serves the far end of a trunk until it closes, and passes each of its tunnels to `arrive`. Once `exiting` is
-/// ready, no tunnel's last bytes wait for its client.
+/// ready, the relay takes as many of the last replies as it has room for.
 pub(crate) async fn serve(
     mut stream: Stream,
     run: RunId,
@@ -251,12 +257,15 @@ pub(crate) async fn serve(
     stream.flush().await?;
     let mut connection = tuned!(h2::server::Builder::new()).handshake(stream).await.map_err(broken)?;
     let probes = connection.ping_pong().expect("nobody has taken it");
-    let Some((_, mut last_call)) = connection.accept().await.transpose().map_err(broken)? else {
+    let Some((_, mut first)) = connection.accept().await.transpose().map_err(broken)? else {
         return Ok(());
     };
+    let beats = Mutex::new(first.send_response(Response::new(()), false).map_err(broken)?);
+    // It fails once the relay has no more use for the trunk.
+    let beat = |is_exiting| drop(beats.lock().send_data(clock::beat(presence.began, is_exiting), false));
     let calling = async {
         exiting.await;
-        let _ = last_call.send_response(Response::new(()), true);
+        beat(true);
     };
     let accepting = async {
         while let Some((request, mut respond)) = connection.accept().await.transpose().map_err(broken)? {
@@ -270,7 +279,7 @@ pub(crate) async fn serve(
         Ok(())
     };
     let probing = async {
-        tokio::join!(biased; presence.probe(probes), calling);
+        tokio::join!(biased; presence.probe(probes, || beat(false)), calling);
         std::future::pending().await
     };
     let ended = tokio::select! {

@@ -21,9 +21,12 @@ use super::{PROBE_EVERY, SILENT_PAUSES, end::Inbox};
 
 const PAUSE: Duration = Duration::from_millis(500);
 /// From the sending of a probe. It is over before the relay would give a silent trunk up.
-const VALIDITY: Duration = PROBE_EVERY.saturating_mul(SILENT_PAUSES).saturating_sub(PAUSE);
+pub(crate) const VALIDITY: Duration = PROBE_EVERY.saturating_mul(SILENT_PAUSES).saturating_sub(PAUSE);
 
-pub(super) struct Presence(Mutex<State>);
+pub(super) struct Presence {
+    pub began: Instant,
+    state: Mutex<State>,
+}
 
 struct State {
     probed: Instant,
@@ -36,29 +39,31 @@ struct State {
 impl Presence {
     /// The relay can have sent nothing yet.
     pub fn new() -> Self {
-        Self(Mutex::new(State { probed: Instant::now(), absences: 0, waiting: Some(Vec::new()) }))
+        let began = Instant::now();
+        Self { began, state: Mutex::new(State { probed: began, absences: 0, waiting: Some(Vec::new()) }) }
     }
 
     /// Returns when the trunk has failed.
-    pub async fn probe(&self, mut probes: PingPong) {
+    pub async fn probe(&self, mut probes: PingPong, on_answer: impl Fn()) {
         loop {
             let sent = Instant::now();
             if probes.ping(Ping::opaque()).await.is_err() {
                 return;
             }
             self.wake(sent, Some(Vec::new()));
+            on_answer();
             sleep_until(sent + PAUSE).await;
         }
     }
 
     pub fn end(&self) {
-        let probed = self.0.lock().probed;
+        let probed = self.state.lock().probed;
         self.wake(probed, None);
     }
 
     fn wake(&self, probed: Instant, waiting: Option<Vec<Waker>>) {
         let before = {
-            let state = &mut *self.0.lock();
+            let state = &mut *self.state.lock();
             let absences = state.absences + u64::from(state.probed.elapsed() >= VALIDITY);
             std::mem::replace(state, State { probed, absences, waiting })
         };
@@ -67,7 +72,7 @@ impl Presence {
 
     /// Ready when what has arrived may be read.
     pub fn poll(&self, reader: &Waker) -> Poll<io::Result<()>> {
-        let State { probed, waiting, .. } = &mut *self.0.lock();
+        let State { probed, waiting, .. } = &mut *self.state.lock();
         match waiting {
             _ if probed.elapsed() < VALIDITY => Poll::Ready(Ok(())),
             None => Poll::Ready(Err(io::ErrorKind::ConnectionReset.into())),
@@ -92,8 +97,13 @@ pub struct Relayer {
 
 impl Relayer {
     pub(super) fn new(presence: Arc<Presence>, inbox: Arc<Mutex<Inbox>>) -> Self {
-        let absences = presence.0.lock().absences;
+        let absences = presence.state.lock().absences;
         Self { presence, inbox, absences }
+    }
+
+    /// When this host's clock shows what the relay has had from [`OwnersClock::at`](super::OwnersClock::at).
+    pub fn moment(&self, reading: Duration) -> Instant {
+        self.presence.began + reading
     }
 
     /// Whether it has been heard throughout the tunnel's life, and has not given it up. Otherwise a request on it may be of any age.
@@ -108,7 +118,7 @@ impl Relayer {
 
     fn absences_if_waiting(&self) -> Option<u64> {
         let is_given_up = self.inbox.lock().is_broken();
-        let state = self.presence.0.lock();
+        let state = self.presence.state.lock();
         (!is_given_up && state.probed.elapsed() < VALIDITY).then_some(state.absences)
     }
 }

@@ -68,6 +68,7 @@ impl Connection {
             }
             Way::Search(Departure { unfinished, unrun }) => {
                 let mut transcript = Transcript::new(settings, unfinished, first, &output, woke);
+                transcript.stand_ins = std::mem::take(&mut line.stream.stand_ins);
                 line.flight.has_written |=
                     transcript.take_over(unrun, self.parser, &mut line.input, line.flight.arrival);
                 transcript.note_counted(counted);

@@ -22,7 +22,10 @@ const WATCH_BYTES: usize = 128;
 
 impl Connection {
     /// Takes a request that the client has just sent.
-    pub(super) async fn take(&mut self, words: Vec<Bytes>) {
+    pub(super) async fn take(&mut self, mut words: Vec<Bytes>) {
+        if !self.client.is_relayed() {
+            crate::refusal::disarm(&mut words, &mut self.channel.stream.stand_ins);
+        }
         let notice = self.profile.notice(self.channel.dialect, || Role::of(&words));
         self.request(words).await;
         if let Some(notice) = notice.filter(|_| !self.client.is_relayed()) {

@@ -133,6 +133,9 @@ impl Relay {
                 return Err(Ending::Orderly);
             }
         }
+        if let Some(((clock, deadline), since)) = upstream.deadline.as_ref().zip(transcript.waiting_since()) {
+            *deadline.lock() = clock.at(since + PATIENCE);
+        }
         // What the owner has sent before a failure here is still to be read, and the end of that says how it ended.
         if !to_owner.is_empty()
             && let Poll::Ready(Ok(count)) = Pin::new(&mut upstream.stream).poll_write(context, to_owner)

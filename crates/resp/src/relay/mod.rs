@@ -12,6 +12,7 @@
 //! has been told, so it alone can keep a write that was answered `UNKNOWN` from passing a later one.
 
 mod buffers;
+pub mod deadline;
 mod frames;
 mod link;
 mod parting;
@@ -146,12 +147,13 @@ impl Relay {
                 None => pause().await,
             }
         };
-        let Self { stream, mut flight, input, transcript, link, charge, .. } = self;
+        let Self { mut stream, mut flight, input, transcript, link, charge, .. } = self;
         match (exit, link) {
             (Exit::Broken, _) => Outcome::Broken,
             (Exit::Home, Link::Home(session)) => {
                 flight.arrival.since = transcript.waiting_since().unwrap_or(flight.arrival.since);
                 let mut homecoming = transcript.go_home(&input);
+                stream.stand_ins += homecoming.stand_ins;
                 let input = std::mem::take(&mut homecoming.input);
                 Outcome::Home(Box::new((session, Line { stream, flight, input }, homecoming)))
             }
@@ -273,6 +275,7 @@ impl Relay {
     /// Says whether any could be followed.
     fn take_input(&mut self) -> bool {
         let (before, is_full) = (self.input.len(), self.starved.is_some());
+        self.transcript.stand_ins += std::mem::take(&mut self.stream.stand_ins);
         self.flight.has_written |= self.transcript.take(&mut self.input, self.flight.arrival, is_full);
         if self.transcript.first.is_counting() {
             self.server.counters.note(self.transcript.settings.name.as_str());

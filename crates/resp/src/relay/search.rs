@@ -4,14 +4,19 @@ use std::{io, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use bytes::BytesMut;
 use keelbox_chain::{Owner, TenantName};
-use keelbox_enclave::{Client, Protocol, Route, Tenant, Traffic};
+use keelbox_enclave::{Client, OwnersClock, Protocol, Route, Tenant, Traffic};
 use keelbox_machine::Stream;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     time::{Instant, sleep, timeout},
 };
 
-use super::{Script, frames::Frames, tunnel::Preface};
+use super::{
+    Script,
+    deadline::{self, Deadline},
+    frames::Frames,
+    tunnel::Preface,
+};
 use crate::{Server, reply::Reply};
 
 /// Longer than the owner takes to give up on the ledger, so that its own answer comes first.
@@ -25,6 +30,7 @@ pub const SEARCH_PAUSE: Duration = Duration::from_millis(5);
 pub struct Upstream {
     pub stream: Stream,
     pub owner: Owner,
+    pub deadline: Option<(OwnersClock, Deadline)>,
     /// Its replies to the login.
     pub greeting: BytesMut,
     /// What it has sent since. An owner that loses the tenant just after a login sends its last word in the same packet.
@@ -52,13 +58,15 @@ impl Search<'_> {
         let (began, enclave) = (Instant::now(), &self.server.enclave);
         loop {
             let route = enclave.route_past(self.name, Protocol::Records, stale.as_ref()).await;
-            let (stream, owner) = match route.map_err(|error| Reply::failure(&error, false))? {
+            let (stream, owner, clock) = match route.map_err(|error| Reply::failure(&error, false))? {
                 Route::Local(tenant) => return Ok(Found::Here(tenant)),
-                Route::Relay(stream, owner) => (stream, owner),
+                Route::Relay(stream, owner, clock) => (stream, owner, clock),
             };
             stale = Some(owner.clone());
+            let deadline = Deadline::default();
+            let (stream, deadline) = (deadline::sending(stream, deadline.clone()), Some((clock, deadline)));
             let error = match greet(stream, owner, &self.preface(), self.login).await {
-                Ok(Ok(upstream)) => return Ok(Found::Relayed(Box::new(upstream))),
+                Ok(Ok(upstream)) => return Ok(Found::Relayed(Box::new(Upstream { deadline, ..upstream }))),
                 Ok(Err(error)) if !error.starts_with("FENCED") => return Err(Reply::error(error)),
                 Ok(Err(error)) => error,
                 Err(error) => format!("TRYAGAIN the tenant's owner did not answer: {error}"),
@@ -108,7 +116,7 @@ async fn greet(
                 None => return Err(io::Error::from(io::ErrorKind::UnexpectedEof)),
             }
         }
-        Ok(Ok(Upstream { stream, owner, greeting: input.split_to(followed), input }))
+        Ok(Ok(Upstream { stream, owner, deadline: None, greeting: input.split_to(followed), input }))
     };
     timeout(OWNER_ANSWER_LIMIT, greeted).await?
 }

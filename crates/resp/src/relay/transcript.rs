@@ -21,7 +21,7 @@ use tokio::time::Instant;
 use super::{
     Script,
     frames::Frames,
-    standing::{Role, Settings, Unfinished},
+    standing::{Role, Settings, Unfinished, words_of},
 };
 use crate::{
     flight::{Arrival, FirstReply},
@@ -78,6 +78,8 @@ pub enum Ending {
 pub struct Transcript {
     pub settings: Settings,
     pub first: FirstReply,
+    /// As the [inlet](crate::inlet::Inlet::stand_ins) counts them.
+    pub stand_ins: usize,
     unfinished: Unfinished,
     parser: Parser,
     /// What has come of the next request.
@@ -135,6 +137,7 @@ pub struct Homecoming {
     pub restated: Vec<Bytes>,
     /// The unanswered requests, of which the last may be a part.
     pub input: BytesMut,
+    pub stand_ins: usize,
     pub output: BytesMut,
     /// What of that has been billed.
     pub billed: Traffic,
@@ -157,6 +160,7 @@ impl Transcript {
             settings,
             first,
             unfinished,
+            stand_ins: 0,
             parser: Parser::for_names(),
             partial: Vec::new(),
             is_partial_billed: false,
@@ -275,13 +279,16 @@ impl Transcript {
         let restated = std::mem::take(&mut self.unfinished).restate();
         let billed = Traffic { sent_bytes: self.output.len() as u64, ..self.billed() };
         let mut input = BytesMut::with_capacity(self.asked_bytes + self.partial.len() + unread.len());
+        let is_stand_in =
+            |asked: &&Asked| words_of(&asked.bytes()).is_some_and(|it| Refusal::from_words(&it).is_some());
+        let stand_ins = self.stand_ins + self.asked.iter().filter(is_stand_in).count();
         self.asked.into_iter().for_each(|asked| input.extend_from_slice(&asked.bytes()));
         match self.stop {
             Some(Stop::LastWords(_, request)) => input.extend_from_slice(request),
             _ => input.extend([&self.partial, unread].into_iter().flatten()),
         }
         let output = Bytes::from(Vec::from(self.output)).into();
-        Homecoming { settings: self.settings, first: self.first, restated, input, output, billed }
+        Homecoming { settings: self.settings, first: self.first, restated, input, stand_ins, output, billed }
     }
 }
 

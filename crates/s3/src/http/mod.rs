@@ -238,6 +238,10 @@ impl Connection {
             match self.dispatch(request, former.as_ref(), id, kept).await? {
                 Forwarded::Answered(response) => return Ok(response),
                 Forwarded::Moved(unsent) => (request, former) = (unsent, kept.owner.take()),
+                Forwarded::InDoubt(name, failure) => {
+                    self.enclave.outlast(&name, kept.owner.as_ref().expect("a relay has an owner")).await;
+                    return Err(failure.into());
+                }
             }
         }
         Err(has_moved().into())
@@ -297,7 +301,7 @@ impl Connection {
                     return Ok(send_back(id));
                 }
                 Err(error) => return Err(error.into()),
-                Ok(Route::Relay(stream, owner)) => {
+                Ok(Route::Relay(stream, owner, _)) => {
                     kept.owner = Some(owner);
                     Relay::over(stream, self.enclave.share(&name), name, self.ending.clone()).await?
                 }

@@ -46,6 +46,8 @@ pub enum Forwarded {
     Answered(Response),
     /// The request as it came. It has had no effect.
     Moved(Request<RequestBody>),
+    /// The link broke under a write, which the tenant's owner may still be about to run.
+    InDoubt(TenantName, s3s::S3Error),
 }
 
 impl Relay {
@@ -107,9 +109,13 @@ impl Relay {
         // A body that was not asked for is dropped, and so drained, whatever becomes of the link.
         let unsent = hold.take_back();
         // An owner that has asked for a body does nothing before it has all of it.
-        let word = if is_read || awaits_owner && progress.was_refused() { "TRYAGAIN" } else { "UNKNOWN" };
-        let mut response =
-            response.map_err(|error| unavailable(word, &format!("lost the tenant's host: {error}")))?;
+        let has_no_effect = is_read || awaits_owner && progress.was_refused();
+        let lost = |word, error| unavailable(word, &format!("lost the tenant's host: {error}"));
+        let mut response = match response {
+            Ok(response) => response,
+            Err(error) if has_no_effect => return Err(lost("TRYAGAIN", error).into()),
+            Err(error) => return Ok(Forwarded::InDoubt(self.tenant, lost("UNKNOWN", error))),
+        };
         if response.headers_mut().remove(MOVED).is_some()
             && let Some(request) = unsent
         {

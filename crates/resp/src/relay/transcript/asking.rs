@@ -27,7 +27,10 @@ impl Transcript {
                 self.partial.extend_from_slice(&before[..before.len() - rest.len()]);
             }
             match parsed {
-                Ok(Some(Request::Words(words))) => {
+                Ok(Some(Request::Words(mut words))) => {
+                    if crate::refusal::disarm(&mut words, &mut self.stand_ins) {
+                        self.partial = super::Script::of(&words).bytes;
+                    }
                     let role = Role::of(&words);
                     may_write |= role.may_write();
                     match role {
@@ -72,7 +75,10 @@ impl Transcript {
         arrival: Arrival,
     ) -> bool {
         let mut unrun = BytesMut::from(Bytes::from(unrun));
+        // Imitations among those have been disarmed already.
+        let stand_ins = std::mem::replace(&mut self.stand_ins, usize::MAX);
         let mut may_write = self.take(&mut unrun, arrival, false);
+        self.stand_ins = stand_ins;
         self.parser.skip_like(&parser);
         // It is left over only behind a request that stops the input.
         if !unrun.is_empty() {

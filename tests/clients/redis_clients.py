@@ -38,7 +38,7 @@ def node(lab: Lab, tenant: Tenant, address: Address, *arguments: str | Path) -> 
 def stock(library: str, lab: Lab, tenant: Tenant, address: Address) -> Pipeline:
     if library == "redis-py":
         return _redis_py(lab, tenant, address)
-    process = node(lab, tenant, address, Path(__file__).parents[1] / "programs/pipelines.js", library)
+    process = node(lab, tenant, address, Path(__file__).parent / "programs/pipelines.js", library)
 
     def run(commands: Sequence[Command], is_transaction: bool = False) -> list[Any]:
         assert process.stdin and process.stdout
