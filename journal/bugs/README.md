@@ -117,7 +117,7 @@ numbers were found while they were being fixed. [The README](../../README.md#kno
 | [B109](B109-misleading-commands.md) | Commands that misled | fixed |
 | [B110](B110-pasted-input.md) | A pasted token and a `ca.pem` with a byte order mark were refused | fixed |
 | [B111](B111-interrupted-backup.md) | An interrupted backup left a hidden file | fixed |
-| [B112](B112-unknown-write-lands-late.md) | A write that a relay had answered `UNKNOWN` landed over a newer one (partly open) | open in part |
+| [B112](B112-unknown-write-lands-late.md) | A write that a relay had answered `UNKNOWN` landed over a newer one | fixed |
 | [B113](B113-multi-fenced-though-exec-ran.md) | `MULTI` got `FENCED` though its `EXEC` ran | fixed |
 | [B114](B114-error-to-multi-shifts-replies.md) | An error to `MULTI` shifted go-redis's replies | fixed |
 | [B115](B115-writers-pass-the-quota-together.md) | Writers that reached the quota together ended the run | fixed |
@@ -187,7 +187,7 @@ numbers were found while they were being fixed. [The README](../../README.md#kno
 | [B197](B197-advice-to-delete-for-a-tombstone.md) | `reinstate` advised deleting a living tenant to bring back a tombstone | fixed |
 | [B198](B198-orders-beside-a-running-restore.md) | A running restore made its host look silent, and could be discarded | fixed |
 | [B199](B199-requests-in-a-move-are-not-billed.md) | Requests that cross a move are not billed | fixed |
-| [B200](B200-neighbours-close-a-pipeline.md) | Neighbours' slow readers closed a pipeline, and redis-py wrote twice | open in part |
+| [B200](B200-neighbours-close-a-pipeline.md) | Neighbours' slow readers closed a pipeline, and redis-py wrote twice | fixed |
 | [B201](B201-an-adopted-disk-stays-unlabelled.md) | An adopted disk stayed without its label | fixed |
 | [B202](B202-a-flood-delays-a-neighbour-at-its-address.md) | A neighbour at a flood's own address misses its time to connect | open |
 | [B210](B210-a-run-short-of-resources-evicts.md) | A run that was short of descriptors or processes evicted the running one | fixed |
@@ -222,3 +222,4 @@ numbers were found while they were being fixed. [The README](../../README.md#kno
 | [B266](B266-a-killed-sandbox-hangs-the-run.md) | A run did not end when its sandbox's first process was killed | fixed |
 | [B267](B267-a-replaced-replica-outvotes-the-right-log.md) | A replaced replica helped to outvote the only log with committed entries | fixed |
 | [B268](B268-a-replaced-leaders-entry-lands-late.md) | A replaced leader's entry may reach a follower's log after the floor was taken | open |
+| [B280](B280-a-tenant-erases-its-bill.md) | A tenant erased its bill | fixed |
