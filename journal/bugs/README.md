@@ -159,7 +159,7 @@ numbers were found while they were being fixed. [The README](../../README.md#kno
 | [B158](B158-checked-writes-end-the-run-at-the-quota.md) | A checked write into a hole ended the run at the quota | fixed |
 | [B159](B159-the-tail-of-a-backed-up-pipeline.md) | A host that woke ran the tail of a pipeline that had been given up | fixed |
 | [B160](B160-reused-name-revives-a-tenant.md) | A name that was often reused brings a deleted tenant back | fixed |
-| [B161](B161-old-usage-file-raises-a-bill.md) | A `usage` file in the old format raises a bill | open in part |
+| [B161](B161-old-usage-file-raises-a-bill.md) | A `usage` file in the old format raises a bill | fixed |
 | [B162](B162-long-branch-looks-like-a-fork.md) | A branch of over 128 fences looks like a fork | open in part |
 | [B170](B170-output-to-a-vanished-peer-exits-0.md) | A run exited 0 though its output to a vanished peer was dropped | fixed |
 | [B171](B171-a-move-fails-s3-requests.md) | A planned move gave S3 requests a 503 | fixed |

@@ -1,5 +1,6 @@
 """The host picks the ports. No client takes the reply of a wrong one for an answer."""
 
+import contextlib
 import http.client
 import ssl
 from collections.abc import Callable
@@ -88,6 +89,19 @@ def test_a_presigned_request_gets_no_answer_from_a_monitoring_port(
                 connection.request(method, url.removeprefix(f"https://127.0.0.1:{port}"))
                 assert connection.getresponse().status == 503, (method, url)
                 connection.close()
+
+
+@pytest.mark.parametrize("path", ["/health", "/metrics", "/bucket/key", "/" + "long" * 5000], ids=len)
+def test_no_other_port_gives_a_date_for_an_s3_client_to_set_its_clock_by(fleet: Fleet, path: str) -> None:
+    tls, answered = ssl.create_default_context(cafile=fleet.ca), []
+    for name, port in other_ports(fleet, "files").items():
+        connection = http.client.HTTPSConnection("127.0.0.1", port, context=tls, timeout=10)
+        with contextlib.closing(connection), contextlib.suppress(OSError, http.client.HTTPException):
+            connection.request("GET", path)
+            assert connection.getresponse().getheader("Date") is None, name
+            answered.append(name)
+    # A port may hang up on a request that it has not read to its end.
+    assert len(answered) == 2 or len(path) > 100
 
 
 @pytest.mark.parametrize("protocol", [2, 3])

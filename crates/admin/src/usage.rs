@@ -40,22 +40,12 @@ pub struct Usage {
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Seen {
     counters: BTreeMap<RunId, Totals>,
-    /// What was counted before 0.4.0, which a host can make up at any time. So it is asked for once, and only of the
-    /// hosts of the first reading. `None` stands for a host that has yet to answer.
-    inherited: BTreeMap<HostName, Option<Totals>>,
+    /// Counts with no tag, which the file has a place for. A host can make them up, so they are in no sum.
+    unsigned: BTreeMap<HostName, Option<Totals>>,
 }
 
 impl Seen {
-    fn expect(&mut self, hosts: impl Iterator<Item = HostName>) {
-        if self.inherited.is_empty() {
-            self.inherited.extend(hosts.map(|host| (host, None)));
-        }
-    }
-
-    fn hear(&mut self, host: &HostName, Counts { counter, totals, inherited }: Counts) {
-        if let Some(awaited @ None) = self.inherited.get_mut(host) {
-            *awaited = Some(inherited);
-        }
+    fn hear(&mut self, Counts { counter, totals }: Counts) {
         for (tenant, traffic) in totals {
             let highest = self.counters.entry(counter).or_default().entry(tenant).or_default();
             *highest = Traffic {
@@ -68,7 +58,7 @@ impl Seen {
 
     fn sums(&self) -> Totals {
         let mut sums = Totals::new();
-        for (tenant, traffic) in self.counters.values().chain(self.inherited.values().flatten()).flatten() {
+        for (tenant, traffic) in self.counters.values().flatten() {
             *sums.entry(*tenant).or_default() += *traffic;
         }
         sums
@@ -78,19 +68,17 @@ impl Seen {
 /// What the hosts have said in one run, before it is set against the earlier ones.
 pub struct Reading {
     heads: Vec<Head>,
-    asked: Vec<HostName>,
     missing_hosts: Vec<HostName>,
     stored: BTreeMap<TenantId, (u64, u64)>,
-    counts: Vec<(HostName, Counts)>,
+    counts: Vec<Counts>,
 }
 
 impl Reading {
     /// Adds the counts to `seen`, and gives every tenant, in the order of their names. A deleted one is there if it had any
     /// traffic.
     pub fn add_to(self, seen: &mut Seen) -> Usage {
-        let Self { heads, asked, missing_hosts, stored, counts } = self;
-        seen.expect(asked.into_iter());
-        counts.into_iter().for_each(|(host, counts)| seen.hear(&host, counts));
+        let Self { heads, missing_hosts, stored, counts } = self;
+        counts.into_iter().for_each(|counts| seen.hear(counts));
         let sums = seen.sums();
         let usage = |head: &Head| TenantUsage {
             name: head.descriptor().name.clone(),
@@ -118,8 +106,8 @@ impl Admin {
 
         let listed = self.known.iter().map(|place| &place.host);
         let expected: BTreeSet<_> = listed.chain(live().map(|head| &head.descriptor().owner.host)).collect();
-        let asked: Vec<_> = places.iter().map(|place| place.host.clone()).collect();
-        let mut missing: BTreeSet<_> = asked.iter().filter(|host| expected.contains(host)).cloned().collect();
+        let asked = places.iter().map(|place| &place.host);
+        let mut missing: BTreeSet<_> = asked.filter(|host| expected.contains(host)).cloned().collect();
         let (mut stored, mut counts) = (BTreeMap::new(), Vec::new());
         for answer in answers {
             let Ok(Outcome::Usage(report, counted)) = answer else { continue };
@@ -128,8 +116,8 @@ impl Admin {
                 let newest = stored.entry(served.tenant).or_insert((0, 0));
                 *newest = (served.generation, served.used_bytes).max(*newest);
             }
-            counts.push((report.me.host, counted));
+            counts.push(counted);
         }
-        Ok(Reading { heads, asked, missing_hosts: missing.into_iter().collect(), stored, counts })
+        Ok(Reading { heads, missing_hosts: missing.into_iter().collect(), stored, counts })
     }
 }

@@ -111,14 +111,7 @@ impl Enclave {
             layout: bundle.ledger,
             copies: bundle.copies,
             relayed_clients: Default::default(),
-            usage: crate::usage::Usage::start(
-                &machine,
-                &config.disk,
-                &keys,
-                &me,
-                bundle.identity.is_of_early_fleet(),
-            )
-            .await,
+            usage: crate::usage::Usage::start(&machine, &config.disk, &keys, &me).await,
             verify_full: config.verify_full,
             machine,
             me,

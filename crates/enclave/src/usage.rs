@@ -18,7 +18,7 @@ use std::{
     time::Duration,
 };
 
-use keelbox_chain::{Digest, Owner, RunId, TenantId};
+use keelbox_chain::{Owner, RunId, TenantId};
 use keelbox_machine::Machine;
 use keelbox_seal::{FleetKey, TaggedFile};
 use parking_lot::Mutex;
@@ -26,10 +26,8 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 const FILE: &str = "usage";
-/// The file is this, a tag on the rest, and the [`Counts`] in postcard.
+/// The file is this, a tag on the rest, and a [`Stored`] in postcard.
 const MAGIC: &[u8] = b"keelbox usage 2\n";
-/// Before 0.4.0 it had a plain digest, and only the totals.
-const UNTAGGED_MAGIC: &[u8] = b"keelbox usage 1\n";
 const KEY_CONTEXT: &str = "keelbox usage key v1";
 const SAVE_INTERVAL: Duration = Duration::from_secs(30);
 /// A hung disk holds up neither a report nor a shutdown for longer than this.
@@ -59,9 +57,10 @@ pub struct Counts {
     /// The run that started these totals from zero.
     pub counter: RunId,
     pub totals: Totals,
-    /// What a file from before 0.4.0 said. The host may have made it up.
-    pub inherited: Totals,
 }
+
+/// The second part once held counts that came from a file with no tag. A host can make those up, so they are never billed.
+type Stored = (Counts, Totals);
 
 /// One tenant's running totals.
 #[derive(Default)]
@@ -85,35 +84,27 @@ pub struct Usage {
     machine: Machine,
     file: TaggedFile,
     counter: RunId,
-    inherited: Totals,
     meters: Mutex<BTreeMap<TenantId, Arc<Meter>>>,
     /// What the file holds. Whoever writes the file has the lock.
     saved: Arc<tokio::sync::Mutex<Counts>>,
 }
 
 impl Usage {
-    /// Goes on from the totals in `dir`, and keeps saving them. Only an early fleet can have a true file with no tag.
-    pub(crate) async fn start(
-        machine: &Machine,
-        dir: &Path,
-        fleet_key: &FleetKey,
-        me: &Owner,
-        is_early_fleet: bool,
-    ) -> Arc<Self> {
+    /// Goes on from the totals in `dir`, and keeps saving them.
+    pub(crate) async fn start(machine: &Machine, dir: &Path, fleet_key: &FleetKey, me: &Owner) -> Arc<Self> {
         let key = fleet_key.host_key(KEY_CONTEXT, &me.host);
         let file = TaggedFile { disk: machine.disk.clone(), path: dir.join(FILE), magic: MAGIC, key };
         let (run, found) = (me.run, file.clone());
-        let saved = machine.blocking(move || read(&found, run, is_early_fleet)).await.unwrap_or_else(|error| {
+        let saved = machine.blocking(move || read(&found)).await.unwrap_or_else(|error| {
             if error.kind() != io::ErrorKind::NotFound {
                 tracing::warn!(%error, "the usage file cannot be read, so this host's counts start from zero");
             }
-            Counts { counter: run, totals: Totals::new(), inherited: Totals::new() }
+            Counts { counter: run, totals: Totals::new() }
         });
         let usage = Arc::new(Self {
             machine: machine.clone(),
             file,
             counter: saved.counter,
-            inherited: saved.inherited.clone(),
             meters: Mutex::default(),
             saved: Arc::new(saved.clone().into()),
         });
@@ -137,7 +128,7 @@ impl Usage {
         let meters = self.meters.lock();
         let totals = meters.iter().map(|(tenant, meter)| (*tenant, meter.read()));
         let totals = totals.filter(|(_, traffic)| *traffic != Traffic::default()).collect();
-        Counts { counter: self.counter, totals, inherited: self.inherited.clone() }
+        Counts { counter: self.counter, totals }
     }
 
     /// Returns the counts, once they are durable or the disk has failed to make them so.
@@ -148,7 +139,9 @@ impl Usage {
             if counts == *saved {
                 return Ok(counts);
             }
-            let save = move || file.write(&counts).map(|()| saved.clone_from(&counts)).map(|()| counts);
+            let save = move || {
+                file.write(&(&counts, Totals::new())).map(|()| saved.clone_from(&counts)).map(|()| counts)
+            };
             self.machine.blocking(save).await
         };
         timeout(SAVE_DEADLINE, save).await.unwrap_or_else(|late| Err(late.into())).unwrap_or_else(|error| {
@@ -158,16 +151,8 @@ impl Usage {
     }
 }
 
-/// An untagged file starts a counter of this `run`'s.
-fn read(file: &TaggedFile, run: RunId, takes_untagged: bool) -> io::Result<Counts> {
-    let bytes = file.bytes()?;
-    match bytes.strip_prefix(UNTAGGED_MAGIC).and_then(<[u8]>::split_first_chunk) {
-        Some((digest, body)) if takes_untagged && Digest::of(body).0 == *digest => {
-            let inherited = postcard::from_bytes(body).map_err(io::Error::other)?;
-            Ok(Counts { counter: run, totals: Totals::new(), inherited })
-        }
-        _ => file.decode(&bytes),
-    }
+fn read(file: &TaggedFile) -> io::Result<Counts> {
+    file.decode(&file.bytes()?).map(|(counts, _): Stored| counts)
 }
 
 #[cfg(test)]
@@ -187,7 +172,7 @@ mod tests {
 
     async fn start(disk: &MemoryDisk) -> Arc<Usage> {
         let me = Owner { host: "host".parse().unwrap(), run: RUN, address: String::new() };
-        Usage::start(&disk.machine(), "/".as_ref(), &fleet_key(), &me, false).await
+        Usage::start(&disk.machine(), "/".as_ref(), &fleet_key(), &me).await
     }
 
     #[tokio::test]
@@ -208,17 +193,15 @@ mod tests {
     }
 
     #[test]
-    fn the_golden_files_open_and_only_on_their_own_host() {
+    fn only_a_tagged_golden_file_is_believed_and_only_on_its_own_host() {
         let open = |file: &str, host: &str| {
             let golden = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/golden").join(file);
             let key = fleet_key().host_key(KEY_CONTEXT, &host.parse().unwrap());
-            read(&TaggedFile { disk: Machine::os().disk, path: golden, magic: MAGIC, key }, RUN, true)
+            read(&TaggedFile { disk: Machine::os().disk, path: golden, magic: MAGIC, key })
         };
-        let (some, none) = (Totals::from([(TENANT, TRAFFIC)]), Totals::new());
-        let first = Counts { counter: RUN, totals: none, inherited: some.clone() };
-        assert_eq!(open("usage-1", "host").unwrap(), first);
-        let second = Counts { counter: RunId([1; 16]), totals: some, ..first };
-        assert_eq!(open("usage-2", "host").unwrap(), second);
+        assert!(open("usage-1", "host").is_err(), "it has no tag");
+        let counts = Counts { counter: RunId([1; 16]), totals: Totals::from([(TENANT, TRAFFIC)]) };
+        assert_eq!(open("usage-2", "host").unwrap(), counts);
         assert!(open("usage-2", "other").is_err());
     }
 }

@@ -58,6 +58,8 @@ pub async fn serve(
             });
             let mut http = http1::Builder::new();
             http.timer(TokioTimer::new()).header_read_timeout(IDLE_LIMIT).max_buf_size(MAX_REQUEST_BYTES);
+            // S3 clients set their clocks by the `Date` of an error, and this one would be the host's.
+            http.auto_date_header(false);
             let _ = http.serve_connection(TokioIo::new(stream), service).await;
             drop(admission);
         }

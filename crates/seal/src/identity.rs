@@ -119,15 +119,6 @@ impl Identity {
         roots
     }
 
-    /// Whether the fleet was made before 0.5.0, when its root had another name. No host can change the answer.
-    pub fn is_of_early_fleet(&self) -> bool {
-        const EARLY_NAME: &[u8] = b"Keelbox links ";
-        self.roots()
-            .roots
-            .iter()
-            .any(|root| root.subject.windows(EARLY_NAME.len()).any(|it| it == EARLY_NAME))
-    }
-
     pub fn chain(&self) -> Vec<CertificateDer<'static>> {
         vec![self.certificate.clone().into()]
     }

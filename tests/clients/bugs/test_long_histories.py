@@ -89,11 +89,11 @@ def first_bill(archive: Path, names: list[str], folder: Path) -> int:
 
 
 @pytest.mark.bug("B161")
-def test_a_fleet_that_ran_an_early_release_keeps_its_counts(tmp_path: Path) -> None:
-    assert first_bill(REINSTATED, ["acme"], tmp_path) >= 10**9
+def test_a_fleet_that_ran_an_early_release_bills_no_unsigned_count(tmp_path: Path) -> None:
+    assert first_bill(REINSTATED, ["acme"], tmp_path) < 10**9
 
 
-@pytest.mark.bug("B161", open=True)
+@pytest.mark.bug("B161")
 def test_a_usage_file_of_the_old_format_raises_no_bill_in_a_fleet_that_never_wrote_one(
     tmp_path: Path,
 ) -> None:
