@@ -3,7 +3,9 @@
 //! Product code reaches the outside only through a [`Machine`] and `tokio::time`, so the simulator runs
 //! the same code over its own disk and network, and a seed replays exactly.
 
+mod backoff;
 mod cache;
+mod clock;
 mod crew;
 mod disk;
 mod drive;
@@ -22,7 +24,9 @@ mod steps;
 
 use std::{io, sync::Arc, time::Duration};
 
+pub use backoff::Backoff;
 pub use cache::{PREFETCHED, prefetch};
+pub use clock::{Clock, Moment};
 pub use crew::{in_crew, runtime_with_crew};
 pub use disk::{Disk, File, Open, Space, is_bad_block, is_foreign_dir, is_out_of_space};
 pub use drive::Drive;

@@ -10,6 +10,7 @@ use std::{collections::BTreeMap, io, time::Duration};
 use futures::future::join_all;
 use keelbox_chain::{HostName, Owner};
 use keelbox_ledger_client::{Client, protocol::FIRST_GROUP};
+use keelbox_machine::Backoff;
 use keelbox_seal::{Peer, Role};
 use keelbox_wire::{Link, Node, rpc};
 use serde::{Serialize, de::DeserializeOwned};
@@ -21,7 +22,8 @@ use tokio::{
 use crate::protocol::{BULK, LIVE, Request, Response};
 
 /// The pause between two look-ups: it starts short, and grows while they bring no news.
-const LOOK_UP_GAP: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(1));
+const LOOK_UP_GAP: Backoff = Backoff::new(Duration::from_millis(100), LONGEST_GAP);
+const LONGEST_GAP: Duration = Duration::from_secs(1);
 /// How long a caller waits for the address of a host that is not known yet.
 const UNKNOWN_HOST_WAIT: Duration = Duration::from_millis(250);
 
@@ -42,25 +44,26 @@ impl Directory {
 
     /// Looks the hosts up once, and again after each doubt.
     pub async fn follow(&self, ledger: &Client) {
-        let mut gap = LOOK_UP_GAP.0;
+        let mut gap = LOOK_UP_GAP;
         loop {
             let hosts = tokio::select! {
                 biased;
                 hosts = ledger.hosts() => hosts,
                 never = self.follow_other_groups(ledger) => never,
             };
-            let news = self.learn(hosts.into_iter().map(|info| info.owner));
-            gap = if news { LOOK_UP_GAP.0 } else { (gap * 2).min(LOOK_UP_GAP.1) };
-            sleep(gap).await;
+            if self.learn(hosts.into_iter().map(|info| info.owner)) {
+                gap.reset();
+            }
+            sleep(gap.pause()).await;
             self.doubted.notified().await;
         }
     }
 
     async fn follow_other_groups<Never>(&self, ledger: &Client) -> Never {
         loop {
-            sleep(LOOK_UP_GAP.1).await;
+            sleep(LONGEST_GAP).await;
             let others = (0..ledger.groups()).filter(|&group| group != FIRST_GROUP && ledger.attends(group));
-            let answers = join_all(others.map(|group| timeout(LOOK_UP_GAP.1, ledger.heard_by(group)))).await;
+            let answers = join_all(others.map(|group| timeout(LONGEST_GAP, ledger.heard_by(group)))).await;
             self.learn(answers.into_iter().flatten().flatten());
         }
     }

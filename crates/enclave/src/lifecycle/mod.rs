@@ -13,6 +13,7 @@ use std::{
 
 use keelbox_chain::{Descriptor, FenceKind, Head, RunId};
 use keelbox_commit::Gate;
+use keelbox_machine::Backoff;
 use tokio::{
     sync::{mpsc, oneshot},
     time::{Instant, sleep, timeout},
@@ -28,8 +29,7 @@ use crate::{
     serving::{Access, Serving},
 };
 
-const FIRST_BACKOFF: Duration = Duration::from_millis(20);
-const MAX_BACKOFF: Duration = Duration::from_secs(1);
+const REBOOT: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_secs(1));
 /// A generation that lasted this long was sound, so the back-off starts over.
 const SOUND_GENERATION: Duration = Duration::from_secs(3);
 /// How long an owner that has been replaced still waits for the ledger, to hear the fate of its last anchors.
@@ -77,7 +77,7 @@ pub(crate) struct Lifecycle {
     drained: Option<Arc<Serving>>,
     /// A live block was bad, so the root alone does not show that the right bytes are back.
     damaged: bool,
-    backoff: Duration,
+    backoff: Backoff,
 }
 
 impl Lifecycle {
@@ -93,7 +93,7 @@ impl Lifecycle {
             access: None,
             drained: None,
             damaged: false,
-            backoff: FIRST_BACKOFF,
+            backoff: REBOOT,
         }
     }
 
@@ -155,7 +155,7 @@ impl Lifecycle {
                 None if running.began.elapsed() < SOUND_GENERATION => {
                     // Each such try costs a fence, which the ledger keeps, so it counts twice towards the back-off.
                     let next = self.retry(Duration::ZERO);
-                    self.backoff = (self.backoff * 2).min(MAX_BACKOFF);
+                    self.backoff.pause();
                     next
                 }
                 None => Next::Boot(None),
@@ -194,7 +194,7 @@ impl Lifecycle {
         self.entry.stall.note_end(serving);
         self.damaged |= serving.is_damaged.load(Relaxed);
         if running.began.elapsed() >= SOUND_GENERATION {
-            self.backoff = FIRST_BACKOFF;
+            self.backoff.reset();
         }
         if let Err(cause) = &drained {
             tracing::warn!(tenant = %self.entry.name, generation = serving.generation.number, %cause, "generation ended");
@@ -227,8 +227,8 @@ impl Lifecycle {
                 self.yielded_to = Some(head.descriptor().owner.run);
                 self.stand_down(&head)
             }
-            Err(BootError::Overtaken(newer)) if self.backoff == FIRST_BACKOFF => {
-                self.backoff *= 2;
+            Err(BootError::Overtaken(newer)) if self.backoff.is_fresh() => {
+                self.backoff.pause();
                 Next::Boot(Some(newer))
             }
             // The version may be missing only because a live owner on the same disk has moved on from it.
@@ -349,8 +349,7 @@ impl Lifecycle {
     }
 
     fn retry(&mut self, at_least: Duration) -> Next {
-        let delay = self.env.machine.jitter(self.backoff).max(at_least);
-        self.backoff = (self.backoff * 2).min(MAX_BACKOFF);
+        let delay = self.env.machine.jitter(self.backoff.pause()).max(at_least);
         Next::Retry(delay)
     }
 }

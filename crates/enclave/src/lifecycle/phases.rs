@@ -6,7 +6,7 @@ use keelbox_chain::Head;
 use keelbox_mirror::HealError;
 use tokio::time::Instant;
 
-use super::{FIRST_BACKOFF, Lifecycle, Next};
+use super::{Lifecycle, Next};
 use crate::{Error, boot::BootError, phase::Phase};
 
 impl Lifecycle {
@@ -57,7 +57,7 @@ impl Lifecycle {
     pub(super) fn leave(&mut self, phase: Phase) -> Next {
         self.entry.phase.send_replace(phase);
         self.close_sessions();
-        self.backoff = FIRST_BACKOFF;
+        self.backoff.reset();
         Next::Rest
     }
 

@@ -6,6 +6,7 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::{FutureExt, future::select_all};
+use keelbox_machine::Backoff;
 use keelbox_store::{Booking, Chunk, Error, Extent, MismatchKind, Want};
 use tokio::time::{sleep, timeout};
 
@@ -19,8 +20,8 @@ use crate::protocol::{PIECE_BYTES, Request, Response, Span, Ticket, span};
 const PUT_DEADLINE: Duration = Duration::from_secs(30);
 /// A gap this small is filled at once, ahead of refills.
 const SMALL_GAP_BYTES: u64 = 128 << 10;
-/// The first and the longest pause after a gap could not be read.
-const REREAD: (Duration, Duration) = (Duration::from_millis(1), Duration::from_secs(1));
+/// The pause after a gap could not be read.
+const REREAD: Backoff = Backoff::new(Duration::from_millis(1), Duration::from_secs(1));
 
 impl Shipper {
     /// Counts bytes against the mirrors' room until the result is dropped, which should be once they have been sent.
@@ -99,7 +100,7 @@ impl Shipment {
     }
 
     async fn catch_up(self: Arc<Self>, index: usize, ticket: Ticket) {
-        let (peer, mut pause, mut damaged) = (&self.peers[index], REREAD.0, BTreeSet::new());
+        let (peer, mut reread, mut damaged) = (&self.peers[index], REREAD, BTreeSet::new());
         while let Some(((segment, gap), another_is_whole)) = self.next_gap(ticket) {
             let bytes = (gap.end - gap.start).min(PIECE_BYTES);
             let is_refill = another_is_whole && bytes > SMALL_GAP_BYTES;
@@ -117,7 +118,7 @@ impl Shipment {
                 Ok(chunk) => {
                     self.host.metrics.caught_up_bytes.inc_by(chunk.bytes.len() as u64);
                     self.send(&mut self.state.lock(), ticket, vec![chunk], is_refill, room);
-                    pause = REREAD.0;
+                    reread.reset();
                 }
                 Err(error) => {
                     drop(room);
@@ -125,10 +126,9 @@ impl Shipment {
                     let is_damage = matches!(&error, Error::Mismatch(it) if it.kind == MismatchKind::Damaged);
                     let is_news = is_damage && damaged.insert(segment);
                     if !is_news {
-                        sleep(pause).await;
-                        pause = (pause * 2).min(REREAD.1);
+                        sleep(reread.pause()).await;
                     }
-                    if (is_news || pause == REREAD.1) && !self.state.lock().tally.is_released(segment) {
+                    if (is_news || reread.is_at_longest()) && !self.state.lock().tally.is_released(segment) {
                         let tenant = &self.head.descriptor().name;
                         let want = Want { segment, offset: gap.start, end: gap.start + bytes };
                         let repaired = self.healer.repair(&self.head, &self.folder, &[want]).await;

@@ -5,14 +5,15 @@
 
 use std::{sync::Arc, time::Duration};
 
+use keelbox_machine::Backoff;
 use keelbox_store::{Error, Extent, Want};
 use tokio::time::sleep;
 
 use super::shipment::Shipment;
 use crate::protocol::Span;
 
-/// The first and the longest pause before comparing again.
-const RETRY: (Duration, Duration) = (Duration::from_millis(20), Duration::from_secs(2));
+/// The pause before comparing again.
+const RETRY: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_secs(2));
 
 impl Shipment {
     /// This host has made these bytes durable. It fails if the folder has lost any since the generation began.
@@ -26,7 +27,7 @@ impl Shipment {
 
     /// Runs until the folder is known to hold `needs`, which is what the fence's version needs.
     pub(super) async fn compare_own(self: Arc<Self>, needs: Vec<Extent>) {
-        let (mut pause, generation) = (RETRY.0, self.head.generation().number);
+        let (mut retry, generation) = (RETRY, self.head.generation().number);
         while self.is_open() {
             let (folder, needed) = (self.folder.clone(), needs.clone());
             if let Ok(held) = self.host.compare(move || folder.compare_needed(generation, &needed)).await {
@@ -41,13 +42,13 @@ impl Shipment {
                     self.count_own(needs.iter(), &[]);
                     return;
                 }
-                if is_repaired && pause == RETRY.0 {
-                    pause *= 2;
+                if is_repaired && retry.is_fresh() {
+                    // Only the first repair is checked at once.
+                    retry.pause();
                     continue;
                 }
             }
-            sleep(pause).await;
-            pause = (pause * 2).min(RETRY.1);
+            sleep(retry.pause()).await;
         }
     }
 

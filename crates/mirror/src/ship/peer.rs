@@ -11,6 +11,7 @@ use std::{
 };
 
 use keelbox_chain::{Head, HostName};
+use keelbox_machine::Backoff;
 use keelbox_store::{Chunk, Extent};
 use parking_lot::Mutex;
 use tokio::{
@@ -26,8 +27,7 @@ use crate::{
     protocol::{Notice, Order, Ticket},
 };
 
-/// The first and the longest pause before dialling again.
-const REDIAL: (Duration, Duration) = (Duration::from_millis(20), Duration::from_millis(200));
+const REDIAL: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_millis(200));
 /// How long a link that no tenant uses is kept.
 const IDLE: Duration = Duration::from_secs(30);
 /// Commits that a mirror has yet to sync, for one tenant and for all. It is sent later ones from disk.
@@ -233,7 +233,7 @@ impl Peer {
     }
 
     async fn keep_connected(self: &Arc<Self>, shipping: &Shipping) {
-        let (directory, mut pause) = (&shipping.host.directory, REDIAL.0);
+        let (directory, mut redial) = (&shipping.host.directory, REDIAL);
         loop {
             match self.connect(directory).await {
                 Ok(connection) => {
@@ -250,15 +250,14 @@ impl Peer {
                             .upgrade()
                             .inspect(|shipment| shipment.detached(ticket, Duration::ZERO));
                     }
-                    pause = REDIAL.0;
+                    redial.reset();
                 }
                 Err(error) => {
                     tracing::debug!(mirror = %self.name, %error, "cannot reach a mirror");
                     self.dialled.notify_waiters();
                 }
             }
-            let _ = timeout(shipping.host.machine.jitter(pause), self.wanted.notified()).await;
-            pause = (pause * 2).min(REDIAL.1);
+            let _ = timeout(shipping.host.machine.jitter(redial.pause()), self.wanted.notified()).await;
         }
     }
 
