@@ -2,6 +2,7 @@
 #![allow(unsafe_code)]
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::io::Errno;
 use rustix::mm::{self, MapFlags, ProtFlags};
 use rustix::mount::MountAttrFlags;
 use rustix::process::Pid;
@@ -89,20 +90,94 @@ pub fn listen_to_calls(filter: &[seccompiler::sock_filter]) -> io::Result<OwnedF
     check(listener).map(|()| unsafe { OwnedFd::from_raw_fd(listener as i32) })
 }
 
-/// Waits for a call that the filter has stopped, and gives its id.
-pub fn next_call(listener: BorrowedFd) -> io::Result<u64> {
+/// Waits for a call that the filter has stopped.
+pub fn next_call(listener: BorrowedFd) -> io::Result<libc::seccomp_notif> {
     // SAFETY: it holds only numbers.
     let mut call: libc::seccomp_notif = unsafe { std::mem::zeroed() };
     // SAFETY: this request writes one `seccomp_notif`.
     check(unsafe { libc::ioctl(listener.as_raw_fd(), libc::SECCOMP_IOCTL_NOTIF_RECV, &mut call) })?;
-    Ok(call.id)
+    Ok(call)
 }
 
-pub fn resume_call(listener: BorrowedFd, id: u64) -> io::Result<()> {
-    let flags = libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32;
-    let answer = libc::seccomp_notif_resp { id, val: 0, error: 0, flags };
+/// What becomes of a call that the filter has stopped.
+pub enum Answer {
+    /// The kernel carries it out.
+    Resume,
+    Succeed,
+    Fail(Errno),
+}
+
+pub fn answer_call(listener: BorrowedFd, id: u64, answer: Answer) -> io::Result<()> {
+    let (error, flags) = match answer {
+        Answer::Resume => (0, libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32),
+        Answer::Succeed => (0, 0),
+        Answer::Fail(error) => (-error.raw_os_error(), 0),
+    };
+    let answer = libc::seccomp_notif_resp { id, val: 0, error, flags };
     // SAFETY: this request only reads a `seccomp_notif_resp`.
     check(unsafe { libc::ioctl(listener.as_raw_fd(), libc::SECCOMP_IOCTL_NOTIF_SEND, &answer) })
+}
+
+/// Another process's thread, stopped on its way back from a system call until this is dropped. Only the thread that
+/// made this may use it.
+pub struct Held {
+    thread: i32,
+    /// One that it was about to take, or 0.
+    signal: usize,
+}
+
+impl Held {
+    /// Where a call's result is among the general registers: `rax`, or `x0`.
+    const RESULT: usize = if cfg!(target_arch = "aarch64") { 0 } else { 10 };
+
+    /// The thread must be waiting in the call, for `resume`.
+    pub fn after_call(thread: i32, resume: impl FnOnce() -> io::Result<()>) -> io::Result<Self> {
+        for request in [libc::PTRACE_SEIZE, libc::PTRACE_INTERRUPT] {
+            // SAFETY: these requests touch no memory of ours.
+            check(unsafe { libc::ptrace(request, thread, 0_usize, 0_usize) })?;
+        }
+        resume()?;
+        let mut status = 0;
+        // SAFETY: it writes one `int`.
+        while let Err(error) = check(unsafe { libc::waitpid(thread, &mut status, libc::__WALL) }) {
+            if error.kind() != io::ErrorKind::Interrupted {
+                return Err(error);
+            }
+        }
+        let is_signal = libc::WIFSTOPPED(status) && status >> 16 == 0;
+        Ok(Self { thread, signal: if is_signal { libc::WSTOPSIG(status) as usize } else { 0 } })
+    }
+
+    pub fn result(&self) -> io::Result<i64> {
+        self.with_result(None)
+    }
+
+    pub fn fail(&self, error: Errno) -> io::Result<()> {
+        self.with_result(Some(-i64::from(error.raw_os_error()))).map(drop)
+    }
+
+    fn with_result(&self, replacement: Option<i64>) -> io::Result<i64> {
+        let mut registers = [0_i64; 64];
+        let mut all =
+            libc::iovec { iov_len: size_of_val(&registers), iov_base: registers.as_mut_ptr().cast() };
+        let set = libc::NT_PRSTATUS as usize;
+        // SAFETY: the kernel stays within `all`, which it shortens to the registers that there are.
+        unsafe {
+            check(libc::ptrace(libc::PTRACE_GETREGSET, self.thread, set, &mut all))?;
+            if let Some(replacement) = replacement {
+                all.iov_base.cast::<i64>().add(Self::RESULT).write(replacement);
+                check(libc::ptrace(libc::PTRACE_SETREGSET, self.thread, set, &mut all))?;
+            }
+        }
+        Ok(registers[Self::RESULT])
+    }
+}
+
+impl Drop for Held {
+    fn drop(&mut self) {
+        // SAFETY: this request touches no memory of ours.
+        unsafe { libc::ptrace(libc::PTRACE_DETACH, self.thread, 0_usize, self.signal) };
+    }
 }
 
 /// Adds restrictions to a mount, and with `recursive` to those below it.

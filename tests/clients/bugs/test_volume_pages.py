@@ -59,7 +59,7 @@ assert read(view[8 * MIB:9 * MIB], 0) == MIB
     runner.output(program(DIRECT_READ.format(is_vector=is_vector) + source))
 
 
-@pytest.mark.bug("B27", open=True)
+@pytest.mark.bug("B27")
 def test_a_direct_read_from_outside_the_volume_is_kept_or_fails(runner: Runner) -> None:
     source = f"""
 source, wanted = os.open('{KEELBOX}', os.O_RDONLY | os.O_DIRECT), open('{KEELBOX}', 'rb').read(MIB)

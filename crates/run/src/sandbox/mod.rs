@@ -7,6 +7,7 @@
 mod channel;
 mod clients;
 mod connections;
+mod direct_calls;
 pub mod flusher;
 mod init;
 mod lifeline;
@@ -121,7 +122,7 @@ impl Sandbox {
         let listeners = plan.listen.iter().map(|_| next()).collect::<Result<_>>()?;
         let streams = Streams::receive(&plan.wiring, &mut next)?;
         let sync_calls = match sandbox.events.receive()? {
-            Some((Event::Descriptor, listener)) => SyncCalls::new(listener),
+            Some((Event::Descriptor, listener)) => SyncCalls::new(listener, sandbox.volume_device().ok()),
             other => return Err(failure(other)),
         };
         Ok((

@@ -8,6 +8,7 @@ use rustix::thread::{self, CapabilitySet, UnshareFlags};
 use seccompiler::{
     BpfProgram, SeccompAction, SeccompCmpArgLen, SeccompCmpOp, SeccompCondition, SeccompFilter, SeccompRule,
 };
+use std::collections::BTreeMap;
 use std::fs;
 
 /// What root needs to manage its own files, users and processes. None reaches past a namespace.
@@ -78,9 +79,17 @@ fn refuse(calls: &[i64], rules: &[SeccompRule], error: Errno) -> Result<()> {
 
 /// A filter that allows everything else.
 pub fn filter(calls: &[(i64, &[SeccompRule])], action: SeccompAction) -> Result<BpfProgram> {
-    let rules = calls.iter().flat_map(|&(call, rules)| [call, call | X32].map(|call| (call, rules.to_vec())));
+    let mut all = BTreeMap::<_, Vec<_>>::new();
+    for (call, rules) in calls.iter().flat_map(|&(call, rules)| [(call, rules), (call | X32, rules)]) {
+        all.entry(call).or_default().extend_from_slice(rules);
+    }
     let architecture = std::env::consts::ARCH.try_into()?;
-    Ok(SeccompFilter::new(rules.collect(), SeccompAction::Allow, action, architecture)?.try_into()?)
+    Ok(SeccompFilter::new(all, SeccompAction::Allow, action, architecture)?.try_into()?)
+}
+
+/// Which call a filter has stopped.
+pub fn number(call: &libc::seccomp_notif) -> i64 {
+    i64::from(call.data.nr) & !X32
 }
 
 /// This also sets `no_new_privs`.

@@ -6,8 +6,9 @@
 //!
 //! A signal can end that wait until the call has been received. All that is left of it then is a wake-up of our thread.
 
+use super::direct_calls::{self, DirectCall};
 use super::privileges;
-use crate::sys;
+use crate::sys::{self, Answer};
 use anyhow::{Context, Result};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
@@ -21,18 +22,26 @@ use std::sync::{Arc, OnceLock};
 /// Stops the calls of this thread, and of whatever it starts. Gives the descriptor for [`SyncCalls`].
 ///
 /// A process can have one such listener. If a container has taken that, there is none, and the calls fail with `ENOSYS`.
+/// So it also takes those of [`direct_calls`], which then fail with `EINVAL`.
 pub(super) fn intercept() -> Result<Option<OwnedFd>> {
     let is_lease =
         SeccompCondition::new(1, SeccompCmpArgLen::Dword, SeccompCmpOp::Eq, libc::F_SETLEASE as u64)?;
     let lease = [SeccompRule::new(vec![is_lease])?];
-    let calls = [(libc::SYS_sync, &[][..]), (libc::SYS_syncfs, &[]), (libc::SYS_fcntl, &lease)];
+    let direct = direct_calls::rules()?;
+    let direct: Vec<_> = direct.iter().map(|(call, rules)| (*call, &rules[..])).collect();
+    let ours = [(libc::SYS_sync, &[][..]), (libc::SYS_syncfs, &[]), (libc::SYS_fcntl, &lease)];
+    let calls = [&ours[..], &direct, &[(libc::SYS_openat2, &[])]].concat();
     // The library has no action that notifies, so another stands in for it.
     let mut filter = privileges::filter(&calls, SeccompAction::Log)?;
     for step in filter.iter_mut().filter(|step| step.k == libc::SECCOMP_RET_LOG) {
         step.k = libc::SECCOMP_RET_USER_NOTIF;
     }
     match sys::listen_to_calls(&filter) {
-        Err(error) if error.raw_os_error() == Some(libc::EBUSY) => privileges::apply(&filter).map(|()| None),
+        Err(error) if error.raw_os_error() == Some(libc::EBUSY) => {
+            privileges::apply(&filter)?;
+            privileges::apply(&privileges::filter(&direct, SeccompAction::Errno(libc::EINVAL as u32))?)?;
+            Ok(None)
+        }
         listener => listener.map(Some).context("this machine refuses a seccomp listener"),
     }
 }
@@ -40,6 +49,7 @@ pub(super) fn intercept() -> Result<Option<OwnedFd>> {
 /// The calls as they are made, until every process inside has ended. One thread must take them all.
 pub struct SyncCalls {
     listener: Option<Arc<OwnedFd>>,
+    volume_device: Option<u64>,
     pub missed: Arc<Missed>,
 }
 
@@ -70,9 +80,9 @@ impl Missed {
 }
 
 impl SyncCalls {
-    pub(super) fn new(listener: Option<OwnedFd>) -> Self {
+    pub(super) fn new(listener: Option<OwnedFd>, volume_device: Option<u64>) -> Self {
         let missed = Missed { has_listener: listener.is_some(), ..Missed::default() };
-        Self { listener: listener.map(Arc::new), missed: missed.into() }
+        Self { listener: listener.map(Arc::new), volume_device, missed: missed.into() }
     }
 }
 
@@ -88,13 +98,27 @@ impl Iterator for SyncCalls {
     fn next(&mut self) -> Option<SyncCall> {
         let (listener, missed) = (self.listener.clone()?, &self.missed);
         missed.thread.get_or_init(|| File::open("/proc/thread-self/stat"));
-        missed.steps.fetch_add(1, SeqCst);
-        let id = sys::next_call(listener.as_fd()).ok();
-        missed.steps.fetch_add(1, SeqCst);
-        missed.count.fetch_add(id.is_none().into(), SeqCst);
-        let mut watched = [PollFd::new(&listener, PollFlags::empty())];
-        let has_ended = !matches!(poll(&mut watched, Some(&Timespec::default())), Ok(0) | Err(Errno::INTR));
-        (!has_ended).then_some(SyncCall { listener, id })
+        loop {
+            missed.steps.fetch_add(1, SeqCst);
+            let call = sys::next_call(listener.as_fd()).ok();
+            missed.steps.fetch_add(1, SeqCst);
+            missed.count.fetch_add(call.is_none().into(), SeqCst);
+            if let Some(call) = call.filter(|call| !is_sync(call)) {
+                DirectCall { call, volume: self.volume_device }.start(&listener);
+                continue;
+            }
+            let mut watched = [PollFd::new(&listener, PollFlags::empty())];
+            let has_ended =
+                !matches!(poll(&mut watched, Some(&Timespec::default())), Ok(0) | Err(Errno::INTR));
+            return (!has_ended).then_some(SyncCall { listener, id: call.map(|call| call.id) });
+        }
+    }
+}
+
+fn is_sync(call: &libc::seccomp_notif) -> bool {
+    match privileges::number(call) {
+        libc::SYS_fcntl => call.data.args[1] as i32 == libc::F_SETLEASE,
+        number => matches!(number, libc::SYS_sync | libc::SYS_syncfs),
     }
 }
 
@@ -103,7 +127,7 @@ impl SyncCall {
     pub fn resume(self) {
         if let Some(id) = self.id {
             // It fails if the caller has been killed.
-            let _ = sys::resume_call(self.listener.as_fd(), id);
+            let _ = sys::answer_call(self.listener.as_fd(), id, Answer::Resume);
         }
     }
 }

@@ -12,7 +12,8 @@ impl Served {
         if !self.volume.call(|tree| Ok(tree.mounted.handles.has_mappable())).await? {
             return Ok(());
         }
-        let mappings = self.callers.volume_mappings(thread).await.unwrap_or_default();
+        // A container may forbid the look.
+        let mappings = self.callers.volume_mappings(thread).await.ok_or(Errno::INVAL)?;
         if mappings.is_empty() {
             return Ok(());
         }
