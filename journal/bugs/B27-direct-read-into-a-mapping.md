@@ -16,15 +16,20 @@ The kernel pins the pages before it calls us, and makes them dirty after our ans
 
 A direct read fails with `EINVAL` if its buffers lie in a shared, writable mapping of the volume: `crates/run/src/volume/fuse/direct.rs`.
 
-**A part is open.** We never hear of a direct read from a file outside the volume, and cannot look where a container forbids `/proc/PID/maps`.
+It also fails where a container forbids the look at `/proc/PID/maps`.
+
+We never hear of a read from outside the volume, so no such descriptor keeps the flag: `crates/run/src/sandbox/direct_calls.rs`. The seccomp listener stops each call that asks for it.
+For `F_SETFL`, `keelbox run` takes a copy of the descriptor and sets the other flags. For an `open`, it lets the caller make the call, holds it with `ptrace` on its way back, and clears the flag.
 
 ## Test
 
-`tests/clients/bugs/test_volume_pages.py`: the tests marked B27, of which the one for the open part is expected to fail. They replace one that checked only that the read ends. On 0.4.0 the truncations lost bytes, and the punches did not.
+`tests/clients/bugs/test_volume_pages.py`: the tests marked B27, and `tests/clients/test_run_direct.py`. The first replace one that checked only that the read ends. On 0.4.0 the truncations lost bytes, and the punches did not.
 
 ## Cost
 
 Such a read used to work while nothing was truncated. While any file is open for reading and writing, each direct read also reads its caller's list of mappings. Not measured.
+
+Each `openat2`, and each call that asks for direct reads, now waits for a thread of `keelbox run`. A caller that is already traced cannot be held, so it gets `EINVAL`, on the volume too.
 
 ## What failed
 
@@ -35,5 +40,6 @@ For a read from outside the volume, these were weighed and not built:
 | Way out | Why not |
 |---|---|
 | Have the truncation wait for such reads | Another can pin its pages between our answer and the dropping |
-| Refuse `O_DIRECT` outside the volume | A seccomp filter sees no paths, and a notification would let a signal fail any such `open`. It would also stop `dd iflag=direct`, which loses nothing |
+| Refuse `O_DIRECT` outside the volume | It would stop `dd iflag=direct`, which loses nothing |
+| Open the file for the caller, and hand it the descriptor | We would have to copy its users, groups, root and Landlock rules, and what `/proc/self` means to it |
 | Fail the truncation while a process has both a mapping and such a descriptor | Truncation is promised to work, and each one would have to read every process's mappings |

@@ -31,7 +31,7 @@ numbers were found while they were being fixed. [The README](../../README.md#kno
 | [B24](B24-open-file-has-no-blocks.md) | An open file showed no blocks | fixed |
 | [B25](B25-half-an-answer-looks-whole.md) | Half an answer ended as a whole one | fixed |
 | [B26](B26-dropped-output-exits-0.md) | A run exited 0 though its output was dropped | fixed |
-| [B27](B27-direct-read-into-a-mapping.md) | A direct read into a mapping lost its bytes | open in part |
+| [B27](B27-direct-read-into-a-mapping.md) | A direct read into a mapping lost its bytes | fixed |
 | [B28](B28-shown-and-not-stored.md) | A punch's edge, and a write to a set-id file, were shown and not stored | fixed |
 | [B29](B29-a-kill-fails-anothers-call.md) | One process's kill fails another's call | open |
 | [B30](B30-old-overdraft-counts-again.md) | An overdraft that had ended counted again | fixed |
