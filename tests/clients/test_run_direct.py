@@ -1,4 +1,4 @@
-"""Outside the volume, direct reads go through the cache. Where that cannot be arranged, asking for them fails."""
+"""Outside the volume, direct reads go through the cache. Where that cannot be arranged, asking fails."""
 
 import errno
 
@@ -19,7 +19,8 @@ def checked(result):
 def openat(path):
     return os.open(path, os.O_RDONLY | os.O_DIRECT)
 def old_open(path):
-    return checked(libc.syscall(2, path.encode(), os.O_DIRECT)) if platform.machine() == 'x86_64' else openat(path)
+    exists = platform.machine() == 'x86_64'
+    return checked(libc.syscall(2, path.encode(), os.O_DIRECT)) if exists else openat(path)
 def openat2(path, flags=os.O_DIRECT):
     return checked(libc.syscall(437, -100, path.encode(), struct.pack('3Q', flags, 0, 0), ctypes.c_long(24)))
 def setfl(path):
