@@ -3,11 +3,12 @@
 //! It leaves Raft out, and checks what Raft relies on: a start which has missed the work of its twin never works
 //! again. To work is to be in a majority of starts that have agreed, each of which talks to one among them, the leader.
 //! A start that has missed such work may lack any vote, entry or anchor that its twin acknowledged, and has no floor.
+//! It has not missed the work of a majority if one of them answers its last round afterwards.
 //!
 //! Word that a start has agreed reaches every process at once, since that keeps most starts alive. A start that is told
 //! of its replacement goes on too, as if the answer had been lost.
 
-use std::ops::Range;
+use std::{collections::BTreeSet, ops::Range};
 
 use keelbox_ledger::{Recovery, Report, StartId};
 use keelbox_machine::planted::Bug;
@@ -46,7 +47,8 @@ struct Process {
     restarts: u8,
     /// `None` while it is down.
     recovery: Option<Recovery>,
-    is_stale: bool,
+    /// The majorities, as sets of members, in which its twin has done work that it has not heard of.
+    missed: BTreeSet<Set>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -78,7 +80,7 @@ impl State {
         self.processes[me].restarts += 1;
         let mut recovery = Recovery::new(self.processes[me].member, members, self.id(me));
         recovery.ask(0, Report::default());
-        (self.processes[me].recovery, self.processes[me].is_stale) = (Some(recovery), false);
+        (self.processes[me].recovery, self.processes[me].missed) = (Some(recovery), BTreeSet::new());
     }
 
     /// One probe, and its answer if there is one.
@@ -89,10 +91,14 @@ impl State {
         let probe = asking.probe_for(peer.member)?;
         answering.probed(asker.member, id, probe).ok()?;
         if answering.is_forgotten() {
-            (peer.recovery, peer.is_stale) = (None, false);
+            (peer.recovery, peer.missed) = (None, BTreeSet::new());
             return None;
         }
         asking.answered(peer.member, probe.nonce, answering.starts(), Report::default());
+        if !asking.waiting_for().contains(&peer.member) {
+            // A process that has itself missed the work cannot tell of it.
+            asker.missed.retain(|team| team & 1 << peer.member == 0 || peer.missed.contains(team));
+        }
         Some(())
     }
 
@@ -103,7 +109,7 @@ impl State {
         let recovery = process.recovery.as_mut()?;
         if recovery.waiting_for().is_empty() && recovery.conclude().is_none() {
             recovery.ask(0, Report::default());
-            process.is_stale = false;
+            process.missed.clear();
         }
         Some(())
     }
@@ -137,15 +143,19 @@ impl State {
             let team = team.fold(0, |team: Set, process| team | 1 << process);
             if 2 * team.count_ones() as usize > size {
                 self.working |= team;
+                self.mark_twins_of(team);
             }
         }
-        for worker in members(self.working) {
-            let member = self.processes[worker].member;
-            for (_, twin) in
-                self.processes.iter_mut().enumerate().filter(|(at, it)| *at != worker && it.member == member)
-            {
-                // A round in which no peer has answered yet will hear of the work.
-                twin.is_stale |= twin.recovery.as_ref().is_some_and(|it| it.waiting_for().len() + 1 < size);
+    }
+
+    fn mark_twins_of(&mut self, team: Set) {
+        let majority = members(team).fold(0, |all: Set, worker| all | 1 << self.processes[worker].member);
+        for (at, twin) in self.processes.iter_mut().enumerate() {
+            // A round in which no peer has answered yet will hear of the work.
+            let has_asked =
+                twin.recovery.as_ref().is_some_and(|it| it.waiting_for().len() + 1 < it.starts().members());
+            if has_asked && team & 1 << at == 0 && majority & 1 << twin.member != 0 {
+                twin.missed.insert(majority);
             }
         }
     }
@@ -158,7 +168,7 @@ impl Model for Starts {
     /// Every member has agreed.
     fn init_states(&self) -> Vec<State> {
         plant(None);
-        let down = |member| Process { member, restarts: 0, recovery: None, is_stale: false };
+        let down = |member| Process { member, restarts: 0, recovery: None, missed: BTreeSet::new() };
         let processes = (0..self.members).chain(0..self.twins).map(down).collect();
         let mut state = State { processes, restarts_left: self.restarts, working: 0 };
         state.bring_up(0..self.members, 0, self.members);
@@ -218,7 +228,7 @@ impl Model for Starts {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always(NO_STALE_WORK, |_, state: &State| {
-                members(state.working).all(|worker| !state.processes[worker].is_stale)
+                members(state.working).all(|worker| state.processes[worker].missed.is_empty())
             }),
             Property::sometimes("every twin works, after every restart", |model: &Self, state: &State| {
                 state.restarts_left == 0
