@@ -221,5 +221,5 @@ numbers were found while they were being fixed. [The README](../../README.md#kno
 | [B265](B265-replaced-file-in-a-user-namespace.md) | In a user namespace, a file that is replaced beside a mount never shows | open |
 | [B266](B266-a-killed-sandbox-hangs-the-run.md) | A run did not end when its sandbox's first process was killed | fixed |
 | [B267](B267-a-replaced-replica-outvotes-the-right-log.md) | A replaced replica helped to outvote the only log with committed entries | fixed |
-| [B268](B268-a-replaced-leaders-entry-lands-late.md) | A replaced leader's entry may reach a follower's log after the floor was taken | open |
+| [B268](B268-a-replaced-leaders-entry-lands-late.md) | A replaced leader's entry reached a follower's log after the floor was taken | fixed |
 | [B280](B280-a-tenant-erases-its-bill.md) | A tenant erased its bill | fixed |

@@ -21,6 +21,7 @@ use tokio::{
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 use super::{
+    admitted::Admitted,
     campaign::Elections,
     clock::Clock,
     duties,
@@ -69,6 +70,7 @@ pub(super) struct Incarnation {
     pub calls: messages::Calls,
     /// For calls whose answers carry anchors, so that heartbeats and votes never queue behind those.
     pub anchor_calls: messages::Calls,
+    pub admitted: Admitted,
     pub elections: Elections,
     /// When it last led or heard a leader.
     pub led_at: Mutex<Option<Instant>>,
@@ -113,6 +115,7 @@ impl Incarnation {
             peers: Mutex::new(vec![PeerView::default(); members]),
             calls: Caller::new(messages::CALL_SERVICE),
             anchor_calls: Caller::new(messages::CALL_SERVICE),
+            admitted: Admitted::default(),
             elections: Elections::default(),
             led_at: Mutex::default(),
             lacked_anchors_at: Mutex::default(),

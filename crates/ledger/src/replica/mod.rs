@@ -1,6 +1,7 @@
 //! One process of the ledger: a replica of each group that names it.
 
 mod abridged;
+mod admitted;
 mod campaign;
 mod clients;
 mod clock;

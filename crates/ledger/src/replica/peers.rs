@@ -125,6 +125,9 @@ impl Incarnation {
             self.ended.cancel();
             return Err(Refusal::Starting);
         }
+        if self.admitted.of_replaced_starts(&recovery) > self.store.log.last() {
+            return Err(Refusal::Starting);
+        }
         // Under the lock, the report covers all that was done for the starts that these have replaced.
         Ok((recovery.starts().clone(), recovery.report(self.store.report())))
     }

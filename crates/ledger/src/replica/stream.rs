@@ -5,9 +5,12 @@ use std::{io, pin::pin, sync::Arc, time::Duration};
 use futures::{Stream, StreamExt, stream};
 use keelbox_seal::Peer;
 use keelbox_wire::{Link, Receiver, Sender};
-use openraft::raft::AppendResult;
+use openraft::raft::{AppendEntriesRequest, AppendResult};
 use serde::Serialize;
-use tokio::time::{Instant, sleep};
+use tokio::{
+    sync::oneshot,
+    time::{Instant, sleep},
+};
 
 use super::{
     abridged::Entries,
@@ -71,16 +74,27 @@ pub(super) async fn serve(group: Arc<Group>, from: Peer, link: Link) -> io::Resu
         let incarnation = incarnation.clone();
         move || incarnation.knows(peer, envelope.start)
     };
+    let (feed, (feeding, fed)) = (incarnation.admitted.open(peer, envelope.start), oneshot::channel::<()>());
     let following = async {
         match next(&mut receiver).await? {
             Streamed::Append(first) => {
-                follow(&incarnation, &raft, peer, first, sender, receiver, current).await
+                let (feed, welcome) = (feed.clone(), current.clone());
+                let requests = restore(&incarnation, peer, first, receiver).take_while(move |request| {
+                    let _until_raft_drops_the_stream = &feeding;
+                    feed.admit(request.entries.last().map(|entry| entry.log_id.into()));
+                    std::future::ready(welcome())
+                });
+                follow(&incarnation, &raft, requests, sender, current).await
             }
             first => install(&incarnation, &raft, first, sender, receiver, current).await,
         }
     };
     let ended = incarnation.ended.run_until_cancelled(following).await;
     incarnation.elections.hung_up();
+    // Once Raft reads no more of the stream, a question to it is queued behind every entry that was let in.
+    drop(fed.await);
+    drop(raft.with_raft_state(|_| ()).await);
+    drop(feed);
     ended.unwrap_or(Ok(()))
 }
 
@@ -88,30 +102,36 @@ async fn next(receiver: &mut Receiver<Streamed>) -> io::Result<Streamed> {
     receiver.recv_while_arriving(STREAM_PATIENCE).await
 }
 
-async fn follow(
+/// The leader's requests, each made whole, until one cannot be.
+fn restore(
     incarnation: &Arc<Incarnation>,
-    raft: &Raft,
     leader: usize,
     first: Entries,
-    sender: Sender<Acknowledgement>,
     receiver: Receiver<Streamed>,
-    current: impl Fn() -> bool + Clone + Send + Sync + 'static,
-) -> io::Result<()> {
+) -> impl Stream<Item = AppendEntriesRequest<Types>> + use<> {
     let rest = stream::unfold(receiver, |mut receiver| async {
         let Ok(Streamed::Append(request)) = next(&mut receiver).await else { return None };
         Some((request, receiver))
     });
-    let welcome = current.clone();
     let this = incarnation.clone();
     let restore = move |entries: Entries| {
         let this = this.clone();
         async move { entries.restore(&this, leader).await }
     };
     let restored = stream::iter([first]).chain(rest).map(restore).buffered(MAX_RESTORING);
-    let requests = restored.scan((), move |(), request| {
+    restored.scan((), move |(), request| {
         let request = request.inspect_err(|error| tracing::debug!(%error, "cannot restore an entry"));
-        std::future::ready(request.ok().filter(|_| welcome()))
-    });
+        std::future::ready(request.ok())
+    })
+}
+
+async fn follow(
+    incarnation: &Incarnation,
+    raft: &Raft,
+    requests: impl Stream<Item = AppendEntriesRequest<Types>> + Send + 'static,
+    sender: Sender<Acknowledgement>,
+    current: impl Fn() -> bool,
+) -> io::Result<()> {
     let mut matched = None;
     let acknowledge = |result: Result<AppendResult<Types>, _>| {
         let result = result.map_err(io::Error::other)?;
