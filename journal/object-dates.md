@@ -57,4 +57,5 @@ a 200, and none of 85 to one that had.
 
 ## Since then
 
-Rounding up put listed dates in the future, and the guess and its second commit are gone: see [B15](bugs/B15-dates-in-the-future.md).
+Rounding up put listed dates in the future, and the guess and its second commit are gone: see [B15](bugs/B15-dates-in-the-future.md). Today's rule is in
+[dates-in-one-trip](dates-in-one-trip.md).

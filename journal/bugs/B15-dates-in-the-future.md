@@ -15,6 +15,8 @@ Dates were whole seconds, rounded up, and a second more for a key that was writt
 
 ## Fix
 
+Today's is in [dates-in-one-trip](../dates-in-one-trip.md), which also dates an upload at its start. The rest of this page is about the first fix, in 0.5.0.
+
 A version keeps an exact date beside the one in seconds, and listings show it. The transaction asks the ledger for the time first, so the
 date is no earlier than the request, and the answer waits until it has passed. That replaced the guess, the second commit that raised a wrong
 guess, and the second look at a copy's date.
@@ -49,6 +51,4 @@ These were weighed and not built:
 | Estimate the time from the host's clock, in one trip | The host could date a write before its request |
 | Wait until the ledger says that the date has passed, however long | With no leader it never does. The wait ends after the doubt, by the host's clock |
 
-Still open, from the same review: a file that is changed in place during its own upload is older than its object, so `aws s3 sync` skips it. 0.4.0
-does the same. Dating an upload at its beginning would mend that, but the date could then be earlier than that of a version which was written and
-deleted meanwhile, and a key's date must never go back. A test that is expected to fail shows it.
+The same review found what the first fix left: a file that was changed in place during its own upload was older than its object, so `aws s3 sync` skipped it.

@@ -12,25 +12,25 @@ replaced the object in the second in which it was written, that newer version is
 
 ## Cause
 
-Since B15's fix a listing has the exact date, and the header has it rounded up.
+After B15's first fix a listing had the exact date, and the header had it rounded up.
 
 ## Fix
 
-None yet. The fix of B15 stays, since that bug deleted local files in plain use.
+The header is the listed date rounded down, and conditions no longer compare the header alone: see [dates-in-one-trip](../dates-in-one-trip.md).
 
 ## Test
 
-`test_aws_sync_puts_no_untouched_download_over_a_newer_version`, which is expected to fail.
+`test_aws_sync_puts_no_untouched_download_over_a_newer_version` and `test_aws_sync_does_not_send_an_untouched_download_back`.
 
 ## Cost
 
-None yet.
+Of two writers within a second, a tool that compares dates can prefer the older.
 
 ## What failed
 
 Rounding the header down ended this, and brought back worse: see B15. No pair of dates can be right for every tool while the header has whole seconds and an answer may
 leave before its second has come. A header must be no earlier than the request, or an older file replaces a newer object. It must be no later than the listed date, or this bug shows. And that must be no later than the answer.
-So a whole second must begin between the request and the answer. These are left:
+So a whole second must begin between the request and the answer. These were weighed too:
 
 | Option | Mends | Costs |
 |---|---|---|

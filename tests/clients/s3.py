@@ -3,7 +3,7 @@
 import http.client
 import os
 import ssl
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, nullcontext
 from datetime import UTC, datetime
 from pathlib import Path
@@ -72,6 +72,13 @@ class Store:
 
     def put(self, key: str, body: bytes = b"", **options: Any) -> Any:
         return self.s3.put_object(Bucket=BUCKET, Key=key, Body=body, **options)
+
+    def begin_upload(self, key: str, body: bytes = b"") -> Callable[[], object]:
+        """Sends the one part of a multipart upload, and returns the call that completes it."""
+        upload = {"Bucket": BUCKET, "Key": key}
+        upload["UploadId"] = self.s3.create_multipart_upload(**upload)["UploadId"]
+        part = {"PartNumber": 1, "ETag": self.s3.upload_part(**upload, PartNumber=1, Body=body)["ETag"]}
+        return lambda: self.s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": [part]})
 
     def get(self, key: str, **options: Any) -> bytes:
         return bytes(self.s3.get_object(Bucket=BUCKET, Key=key, **options)["Body"].read())

@@ -8,10 +8,12 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from dataclasses import dataclass
+from hashlib import md5
 from pathlib import Path
 
 import pytest
 from fleet import Fleet, Tenant, running
+from lab import Labs
 from s3 import BUCKET, Store
 
 TARGET = f"/{BUCKET}/key"
@@ -37,6 +39,13 @@ def read(store: Store) -> Version:
     return Version(answer["Body"].read(), answer["ResponseMetadata"]["HTTPHeaders"]["last-modified"])
 
 
+def listed(store: Store, key: str = "key") -> float:
+    [entry] = store.s3.list_objects_v2(Bucket=BUCKET, Prefix=key)["Contents"]
+    date = float(entry["LastModified"].timestamp())
+    assert store.head(key)["LastModified"].timestamp() == int(date)
+    return date
+
+
 def put_if_unmodified(store: Store, since: Version, body: bytes) -> int:
     return store.send_signed("PUT", TARGET, {"If-Unmodified-Since": since.date}, body)[0]
 
@@ -47,8 +56,9 @@ def test_a_date_is_no_earlier_than_its_request_whatever_the_clients_clock(store:
         for error in [2, 0, -30, 600]:
             sent = time.time()
             assert store.send("PUT", TARGET, store.signed("PUT", TARGET, at=sent + error), b"")[0] == 200
-            dates.append(read(store).seconds)
-            assert sent <= dates[-1] <= time.time() + 1
+            answered = time.time()
+            dates.append(listed(store))
+            assert sent <= dates[-1] <= answered
     assert dates == sorted(dates)
 
 
@@ -73,7 +83,7 @@ def copy_over(store: Store, body: bytes) -> None:
     store.put("source", body)
     sent = time.time()
     answer = store.s3.copy_object(Bucket=BUCKET, Key="key", CopySource=f"{BUCKET}/source")
-    assert sent <= answer["CopyObjectResult"]["LastModified"].timestamp() <= read(store).seconds
+    assert sent <= answer["CopyObjectResult"]["LastModified"].timestamp() == listed(store)
 
 
 @pytest.mark.parametrize("replace", [overwrite, delete_and_put, copy_over])
@@ -84,13 +94,75 @@ def test_versions_of_one_second_are_told_apart(store: Store, replace: Callable[[
         replace(store, body)
         assert store.send_signed("GET", TARGET, {"If-Modified-Since": old.date}) == (200, body)
         assert put_if_unmodified(store, old, b"stale") == 412
-        assert old.seconds <= read(store).seconds <= time.time() + 1
-    # Once its second is over, the newest version has a date of its own.
-    time.sleep(1.3)
-    store.head("key")
+        assert old.seconds <= read(store).seconds <= time.time()
+    # Any date after the newest version stands for it.
+    newest = Version(body, email.utils.formatdate(time.time() + 1, usegmt=True))
+    assert store.send_signed("GET", TARGET, {"If-Modified-Since": newest.date})[0] == 304
+    time.sleep(1 - time.time() % 1)
+    assert put_if_unmodified(store, newest, b"next") == 200
+    # So does its own, if it is the first of its second.
     newest = read(store)
     assert store.send_signed("GET", TARGET, {"If-Modified-Since": newest.date})[0] == 304
-    assert put_if_unmodified(store, newest, b"next") == 200
+    assert put_if_unmodified(store, newest, b"last") == 200
+
+
+def begin_put(store: Store, key: str, body: bytes) -> Callable[[], object]:
+    """Sends a `PUT` up to its body, and returns the call that sends that."""
+    connection, target = store.connect(), f"/{BUCKET}/{key}"
+    headers = store.signed("PUT", target) | {"Content-Length": str(len(body)), "Expect": "100-continue"}
+    connection.request("PUT", target, headers=headers)
+    assert connection.sock.recv(100) == b"HTTP/1.1 100 Continue\r\n\r\n"
+
+    def finish() -> None:
+        with closing(connection):
+            connection.send(body)
+            assert connection.getresponse().status == 200
+
+    return finish
+
+
+@pytest.mark.bug("B15")
+@pytest.mark.parametrize("begin", [begin_put, Store.begin_upload])
+def test_an_upload_is_dated_at_its_start_but_after_any_version_that_came_meanwhile(
+    store: Store, begin: Callable[[Store, str, bytes], Callable[[], object]]
+) -> None:
+    sent = time.time()
+    finishes = [begin(store, key, b"slow") for key in ("alone", "replaced", "deleted")]
+    begun, meanwhile = time.time(), {}
+    time.sleep(1.2)
+    for key in "replaced", "deleted":
+        store.put(key, b"quick")
+        meanwhile[key] = listed(store, key)
+    store.s3.delete_object(Bucket=BUCKET, Key="deleted")
+    time.sleep(1.2)
+    for finish in finishes:
+        finish()
+    # The date is ahead by as long as the last question took to reach the ledger.
+    assert sent <= listed(store, "alone") <= begun + 0.3
+    for key, date in meanwhile.items():
+        assert date < listed(store, key) < date + 0.002
+        header = email.utils.formatdate(date, usegmt=True)
+        assert store.send_signed("GET", f"/{BUCKET}/{key}", {"If-Modified-Since": header}) == (200, b"slow")
+        assert store.send_signed("DELETE", f"/{BUCKET}/{key}", {"If-Unmodified-Since": header})[0] == 412
+
+
+@pytest.mark.bug("B15")
+def test_a_multipart_upload_is_dated_alike_by_the_tenants_next_host(labs: Labs) -> None:
+    lab = labs.start()
+    store = Store.with_bucket(lab, lab.tenants[0])
+    finishes = [store.begin_upload(key) for key in ("alone", "deleted")]
+    began = store.s3.list_multipart_uploads(Bucket=BUCKET)["Uploads"][0]["Initiated"].timestamp()
+    sibling = {"Bucket": BUCKET, "Key": "alone"}
+    store.s3.abort_multipart_upload(
+        **sibling, UploadId=store.s3.create_multipart_upload(**sibling)["UploadId"]
+    )
+    store.put("deleted")
+    meanwhile = listed(store, "deleted")
+    store.s3.delete_object(Bucket=BUCKET, Key="deleted")
+    lab.move(store.tenant, lab.others(store.tenant)[0])
+    for finish in finishes:
+        finish()
+    assert listed(store, "alone") == began < meanwhile < listed(store, "deleted") < meanwhile + 0.002
 
 
 def test_writers_that_race_by_dates_lose_no_update_among_other_writes(fleet: Fleet, store: Store) -> None:
@@ -99,11 +171,14 @@ def test_writers_that_race_by_dates_lose_no_update_among_other_writes(fleet: Fle
 
     def count(number: int) -> int:
         own, wins = Store(fleet, store.tenant, relayed=number % 2 == 1), 0
-        while time.time() < until or read(own).body == b"0":
+        while time.time() < until or int(read(own).body) < 3:
             old = read(own)
             status = put_if_unmodified(own, old, b"%d" % (int(old.body) + 1))
             assert status in (200, 412)
             wins += status == 200
+            if status == 412 and time.time() >= old.seconds + 1:
+                # No date matches the second version of a second, so one writer renews it for the next race.
+                own.send_signed("PUT", TARGET, {"If-Match": md5(old.body).hexdigest()}, old.body + b" ")
             own.put(f"other/{number}")
         return wins
 
@@ -139,7 +214,7 @@ def test_a_paused_host_dates_a_write_after_the_pause_and_applies_none_that_expir
             finally:
                 os.kill(host["pid"], signal.SIGCONT)
             assert (timely.getresponse().status, late.getresponse().status) == (200, 403)
-        assert sent <= read(store).seconds <= time.time() + 1
+        assert sent <= listed(store) <= time.time()
         assert store.send_signed("GET", TARGET, {"If-Modified-Since": old.date}) == (200, b"new")
         assert store.keys() == ["key"]
 

@@ -12,6 +12,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from dataclasses import dataclass, field
+from hashlib import md5
 from pathlib import Path
 
 from fleet import Fleet, running
@@ -64,8 +65,8 @@ class Load:
                 assert int(kept.body) >= newest
             elif answer.status == 200:
                 date = seconds(answer.date)
-                assert (seconds(kept.date) if kept else 0) <= date <= time.time() + 1
-                assert int(answer.body) != newest or date >= self.sent[key][newest]
+                assert (seconds(kept.date) if kept else 0) <= date <= time.time()
+                assert int(answer.body) != newest or date >= int(self.sent[key][newest])
                 kept = answer
 
     def count(self) -> list[int]:
@@ -78,6 +79,9 @@ class Load:
                 status = self.send("PUT", "counter", {"If-Unmodified-Since": old.date}, b"%d" % new).status
                 assert status in (200, 412, 503)
                 written += [new] * (status == 200)
+                if status == 412 and time.time() >= seconds(old.date) + 1:
+                    # No date matches the second version of a second, so one writer renews it for the next race.
+                    self.send("PUT", "counter", {"If-Match": md5(old.body).hexdigest()}, old.body + b" ")
         return written
 
     def goes_on(self) -> None:
@@ -117,4 +121,4 @@ def test_no_date_misleads_while_owners_are_paused_and_killed(tmp_path: Path) -> 
         for job in others:
             job.result()
         written = [value for counter in counters for value in counter.result()]
-        assert written and len(set(written)) == len(written)
+        assert len(set(written)) == len(written) > 1

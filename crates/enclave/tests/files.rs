@@ -359,11 +359,8 @@ async fn a_file_is_dated_no_earlier_than_the_call() {
         } else {
             files.put(b"a", Content::default()).await.unwrap()
         };
-        assert!(file.written >= Some(before + pause), "{:?} after {before:?}", file.written);
-        assert!(
-            file.written <= Some(fleet.session.now().await.unwrap().since_epoch()),
-            "it lies in the future"
-        );
+        let now = fleet.session.now().await.unwrap().since_epoch();
+        assert!(file.completed == Some(file.modified) && file.modified <= now, "{file:?} at {now:?}");
         assert!(file.modified >= before + pause, "{:?} after {before:?}", file.modified);
         assert_eq!(file.revision, u64::from(edits));
     }
@@ -376,33 +373,30 @@ async fn a_transaction_that_is_held_up_into_the_next_second_is_dated_between_its
     let support::Fleet { session, .. } = &support::start(folder.path()).await.unwrap();
     let slow = |txn: &mut FileTxn| {
         let file = txn.put(b"a", &Content::default(), Labels::default())?;
-        std::thread::sleep(file.modified - txn.heard() + Duration::from_millis(100));
+        std::thread::sleep(Duration::from_millis(1100 - u64::from(file.modified.subsec_millis())));
         Ok(file)
     };
     // The time last heard is old by the call.
     tokio::time::sleep(Duration::from_millis(100)).await;
     let called = session.machine().system.wall_time();
     let file = session.files().transact(slow).await.unwrap();
-    let written = file.written.unwrap();
+    let written = file.modified;
     assert!(
         called <= written && written <= session.machine().system.wall_time(),
         "{written:?} after {called:?}"
     );
-    assert_eq!(file.modified.as_secs(), written.as_secs() + 1);
+    assert_eq!(file.completed, Some(written));
     assert_eq!(session.files().metadata(b"a").await.unwrap(), Some(file));
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn each_version_of_a_name_is_dated_after_all_that_was_shown_of_the_last() {
     let Setup { files, .. } = &setup().await;
-    let look = |txn: &mut FileTxn| {
-        let file = txn.metadata(b"a")?.ok_or(FileError::NotFound)?;
-        Ok((file.modified, txn.shown_date(&file)))
-    };
+    let look = |txn: &mut FileTxn| txn.metadata(b"a")?.ok_or(FileError::NotFound);
     files.put(b"older", Content::default()).await.unwrap();
     files.put(b"a", Content::default()).await.unwrap();
     for step in 0..5 {
-        let (_, shown_before) = files.transact(look).await.unwrap();
+        let before = files.transact(look).await.unwrap().modified;
         let change = move |txn: &mut FileTxn| match step {
             0 => txn.rename(b"older", b"a"),
             1 => txn.write_at(b"a", 0, &"text".into()).map(drop),
@@ -413,9 +407,31 @@ async fn each_version_of_a_name_is_dated_after_all_that_was_shown_of_the_last() 
             _ => txn.rename(b"a", b"b").and_then(|()| txn.rename(b"b", b"a")),
         };
         files.transact(change).await.unwrap();
-        let ((date, shown), now) = files.transact_timed(look).await.unwrap();
-        assert!(date > shown_before && shown >= shown_before, "step {step}");
-        assert!(date <= now.since_epoch() + Duration::from_secs(2), "step {step}");
+        let (file, now) = files.transact_timed(look).await.unwrap();
+        assert!(before < file.modified && file.modified <= now.since_epoch(), "step {step}");
+        assert!(!file.is_unmodified_since(before.as_secs()), "step {step}");
+        assert!(file.is_unmodified_since(now.since_epoch().as_secs() + 1), "step {step}");
+    }
+}
+
+#[tokio::test]
+async fn a_write_asks_for_the_time_only_if_its_client_knows_a_later_one() {
+    let folder = tempfile::tempdir().unwrap();
+    let support::Fleet { session, .. } = &support::start(folder.path()).await.unwrap();
+    for (signed, asks) in [(Duration::ZERO, false), (Duration::MAX, true)] {
+        let asked = std::sync::Arc::new(std::sync::OnceLock::new());
+        let noted = asked.clone();
+        let put = move |txn: &mut FileTxn| {
+            txn.note_signed_date(signed);
+            let file = txn.put(b"a", &Content::default(), Labels::default());
+            if matches!(txn.records().shortage(), Some(keelbox_region::Shortage::Time)) {
+                let _ = noted.set(());
+            }
+            file
+        };
+        session.now().await.unwrap();
+        session.files().transact(put).await.unwrap();
+        assert_eq!(asked.get().is_some(), asks);
     }
 }
 

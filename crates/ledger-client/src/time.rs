@@ -70,8 +70,18 @@ impl HeardTime {
     /// How far the ledger's time may be past [`get`](Self::get) by now. It is counted from the question, since an answer
     /// can lie unread through a pause. The host's clock measures it, so it must not decide safety.
     pub fn age(&self) -> Duration {
-        let Some((asked, latest)) = *self.0.latest.lock() else { return Duration::MAX };
-        (latest.since_epoch() + asked.elapsed()).saturating_sub(self.get().since_epoch())
+        self.present().map_or(Duration::MAX, |present| present.saturating_sub(self.get().since_epoch()))
+    }
+
+    /// [`get`](Self::get) plus its [`age`](Self::age), unless that is over `max_age`.
+    pub fn estimate(&self, max_age: Duration) -> Option<LedgerTime> {
+        let (present, heard) = (self.present()?, self.get());
+        let age = present.saturating_sub(heard.since_epoch());
+        (age <= max_age).then(|| heard + age)
+    }
+
+    fn present(&self) -> Option<Duration> {
+        self.0.latest.lock().map(|(asked, latest)| latest.since_epoch() + asked.elapsed())
     }
 
     /// The doubt in the last reading, and so probably in the next.

@@ -41,4 +41,4 @@ pub use open::Opened;
 pub use region::{Hold, Region, Sealed, Stats, uploads::Upload};
 pub use store::{Store, StoreStats};
 pub use tree::Pins;
-pub use txn::{Allowance, Applied, COMMIT_WINDOW, Grant, KEY_WORK, Shortage, Time, Txn, Watch};
+pub use txn::{Allowance, Applied, COMMIT_WINDOW, Grant, KEY_WORK, Removals, Shortage, Time, Txn, Watch};

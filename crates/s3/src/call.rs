@@ -18,7 +18,7 @@ use std::{
 use hyper::StatusCode;
 use keelbox_enclave::{
     COMMIT_WINDOW, Charge, LedgerTime, Session,
-    files::{FileError, FileTxn},
+    files::{FileError, FileTxn, Start},
 };
 use s3s::S3Error;
 
@@ -93,11 +93,29 @@ pub struct Call {
     is_judged: AtomicBool,
     /// The size of the body that it stores.
     body_bytes: AtomicU64,
+    start: parking_lot::Mutex<Option<Start>>,
 }
 
 impl Call {
     pub fn new(session: Session, validity: Validity) -> Self {
-        Self { session, validity, is_judged: AtomicBool::new(false), body_bytes: AtomicU64::new(0) }
+        Self {
+            session,
+            validity,
+            is_judged: AtomicBool::new(false),
+            body_bytes: AtomicU64::new(0),
+            start: None.into(),
+        }
+    }
+
+    /// Notes the date, before a body is read.
+    pub async fn note_start(&self) -> Result<()> {
+        let start = self.session.files().start(self.validity.signed()).await?;
+        *self.start.lock() = Some(start);
+        Ok(())
+    }
+
+    pub fn start(&self) -> Option<Start> {
+        *self.start.lock()
     }
 
     /// Whether [`Call::change`] can do without a round trip of its own for the time.
@@ -176,6 +194,11 @@ impl Call {
         &self,
         work: impl Fn(&mut FileTxn) -> Result<T> + Send + Sync + 'static,
     ) -> Result<T> {
+        let signed = self.validity.signed();
+        let work = move |txn: &mut FileTxn| {
+            txn.note_signed_date(signed);
+            work(txn)
+        };
         let settle = move |txn: &mut FileTxn| match work(txn) {
             Ok(value) => Ok((Ok(value), txn.records().wrote())),
             Err(Failure::Files(error @ FileError::Region(_))) => Err(error),
@@ -185,6 +208,7 @@ impl Call {
             }
         };
         let ((outcome, wrote), now) = self.session.files().transact_timed(settle).await?;
+        *self.start.lock() = self.start().map(|start| start.proven_by(now));
         if !wrote && !self.is_judged.load(Relaxed) {
             let is_over = self.session.has_passed(LedgerTime::ZERO + self.validity.end(), now).await?;
             let now = if is_over { now } else { now.min(LedgerTime::ZERO + self.validity.end()) };

@@ -5,7 +5,7 @@ use time::{OffsetDateTime, format_description::well_known::Rfc2822};
 
 use crate::{
     error::{Result, header, refuse},
-    object::{Object, timestamp},
+    object::Object,
 };
 
 #[derive(Clone, Default)]
@@ -57,17 +57,19 @@ impl Conditions {
 
     /// For a read. Returns whether the client lacks this version; if not, the answer is "not modified".
     pub fn wants(&self, object: &Object) -> Result<bool> {
-        let modified = OffsetDateTime::from(timestamp(object.file.modified)).truncate_to_second();
+        let is_unmodified = |since: OffsetDateTime| {
+            u64::try_from(since.unix_timestamp()).is_ok_and(|since| object.file.is_unmodified_since(since))
+        };
         let is_expected = match &self.if_match {
             Some(tags) => names(tags, object),
-            None => self.unmodified_since.is_none_or(|since| modified <= since),
+            None => self.unmodified_since.is_none_or(is_unmodified),
         };
         if !is_expected {
             refuse!(PreconditionFailed, "the object has changed");
         }
         Ok(match &self.if_none_match {
             Some(tags) => !names(&tags.replace("W/", ""), object),
-            None => self.modified_since.is_none_or(|since| modified > since),
+            None => self.modified_since.is_none_or(|since| !is_unmodified(since)),
         })
     }
 

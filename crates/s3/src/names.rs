@@ -32,6 +32,12 @@ pub fn id_of_upload(name: &[u8]) -> String {
     String::from_utf8_lossy(&name[name.len().saturating_sub(UPLOAD_ID_BYTES)..]).into()
 }
 
+/// From an upload's name: the object that it will make, and the prefix of all the uploads of that object.
+pub fn target_of_upload(name: &[u8]) -> Option<(&[u8], &[u8])> {
+    let siblings = &name[..name.len().checked_sub(UPLOAD_ID_BYTES)?];
+    Some((siblings.strip_prefix(UPLOADS.as_bytes())?.strip_suffix(b"\0")?, siblings))
+}
+
 /// The bucket at the start of an upload's name.
 pub fn bucket_of_upload(name: &[u8]) -> String {
     let bucket = name[UPLOADS.len()..].split(|byte| *byte == b'/').next();

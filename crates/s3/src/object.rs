@@ -147,15 +147,13 @@ pub struct Object {
     pub file: Metadata,
     /// Absent if code inside the enclave wrote the file last.
     pub summary: Option<Summary>,
-    /// Its `Last-Modified`. Conditions use the file's own date, which may be later.
+    /// `Last-Modified` is this, rounded down.
     pub shown_date: Duration,
-    exact_date: Duration,
 }
 
 impl Object {
     pub fn new(txn: &FileTxn, file: Metadata) -> Self {
-        let (shown_date, exact_date) = (txn.shown_date(&file), txn.exact_date(&file));
-        Self { summary: decode_label(&file.labels.summary), shown_date, exact_date, file }
+        Self { summary: decode_label(&file.labels.summary), shown_date: txn.shown_date(&file), file }
     }
 
     /// Looks an object up in a bucket, which must exist.
@@ -178,7 +176,7 @@ impl Object {
             // The suffix tells clients that this is not the MD5 of the bytes.
             None => {
                 // A restore brings ids and revisions back, but no date.
-                let written = self.file.written.unwrap_or_default().as_millis() as u64;
+                let written = self.file.completed.unwrap_or_default().as_millis() as u64;
                 format!("{:016x}{:016x}-1", self.file.id, self.file.revision ^ written.reverse_bits())
             }
         })
@@ -203,7 +201,7 @@ impl Object {
 
     /// For listings, which have room for milliseconds.
     pub fn listed_date(&self) -> Timestamp {
-        timestamp(self.exact_date)
+        timestamp(self.shown_date)
     }
 }
 

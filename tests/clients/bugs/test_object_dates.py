@@ -34,7 +34,7 @@ def run(store: Store, program: str, *arguments: str | Path) -> str:
 
 
 def begin_a_second() -> None:
-    """A date that is rounded up is then furthest ahead."""
+    """What follows at once then falls within one second."""
     time.sleep(1 - time.time() % 1)
 
 
@@ -71,22 +71,36 @@ def test_aws_sync_uploads_just_the_file_that_changed_after_its_upload(
 
 
 @pytest.mark.bug("B15")
-def test_the_time_of_a_read_takes_no_later_version_for_the_one_that_it_saw(
+def test_the_time_of_a_read_takes_no_version_of_another_second_for_the_one_that_it_saw(
     fleet: Fleet, tenant: Tenant
 ) -> None:
     store = Store.with_bucket(fleet, tenant)
-    store.put("key", b"old")
-    time.sleep(2)
+    for key in "earlier", "later":
+        store.put(key, b"old")
+    complete = store.begin_upload("earlier", b"new")
     begin_a_second()
-    assert store.get("key") == b"old"
+    assert store.get("earlier") == store.get("later") == b"old"
     read_at = email.utils.formatdate(usegmt=True)
-    store.put("key", b"new")
-    time.sleep(2)
-    assert store.send_signed("GET", f"/{BUCKET}/key", {"If-Modified-Since": read_at}) == (200, b"new")
-    assert store.send_signed("PUT", f"/{BUCKET}/key", {"If-Unmodified-Since": read_at}, b"stale")[0] == 412
+    complete()
+    begin_a_second()
+    store.put("later", b"new")
+    for target in f"/{BUCKET}/earlier", f"/{BUCKET}/later":
+        assert store.send_signed("GET", target, {"If-Modified-Since": read_at}) == (200, b"new")
+        assert store.send_signed("PUT", target, {"If-Unmodified-Since": read_at}, b"stale")[0] == 412
 
 
-@pytest.mark.bug("B150", open=True)
+@pytest.mark.bug("B150")
+def test_aws_sync_does_not_send_an_untouched_download_back(
+    fleet: Fleet, tenant: Tenant, tmp_path: Path
+) -> None:
+    store = Store.with_bucket(fleet, tenant)
+    store.put("key", b"text", Metadata={"author": "me"})
+    run(store, "aws", "s3", "cp", f"s3://{BUCKET}/key", tmp_path / "key")
+    assert run(store, "aws", "s3", "sync", tmp_path, f"s3://{BUCKET}") == ""
+    assert store.head("key")["Metadata"] == {"author": "me"}
+
+
+@pytest.mark.bug("B150")
 def test_aws_sync_puts_no_untouched_download_over_a_newer_version(
     fleet: Fleet, tenant: Tenant, tmp_path: Path
 ) -> None:
@@ -102,16 +116,15 @@ def test_aws_sync_puts_no_untouched_download_over_a_newer_version(
     assert store.get("key") == b"balance=999"
 
 
-@pytest.mark.bug("B15", open=True)
+@pytest.mark.bug("B15")
 def test_aws_sync_uploads_a_file_that_changed_during_its_upload(
     fleet: Fleet, tenant: Tenant, tmp_path: Path
 ) -> None:
-    store, key = Store.with_bucket(fleet, tenant), {"Bucket": BUCKET, "Key": "key"}
-    upload = key | {"UploadId": store.s3.create_multipart_upload(**key)["UploadId"]}
-    etag = store.s3.upload_part(**upload, PartNumber=1, Body=b"balance=100")["ETag"]
+    store = Store.with_bucket(fleet, tenant)
+    complete = store.begin_upload("key", b"balance=100")
     time.sleep(0.02)
     (tmp_path / "key").write_bytes(b"balance=999")
-    store.s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": [{"PartNumber": 1, "ETag": etag}]})
+    complete()
     run(store, "aws", "s3", "sync", tmp_path, f"s3://{BUCKET}")
     assert store.get("key") == b"balance=999"
 
@@ -141,7 +154,7 @@ class Key:
 
     def look(self) -> None:
         date = self.ask("HEAD")[1]
-        assert self.listed <= seconds(date) <= self.answered + 1
+        assert seconds(date) == int(self.listed)
         assert self.listed_date() == self.listed
         self.shown.add(date)
 

@@ -1,34 +1,35 @@
-//! The dates of files, by the ledger's time. Each version has two, since HTTP's dates are whole seconds.
+//! The dates of files, by the ledger's time and to the millisecond. HTTP shows them rounded down to a second.
 //!
-//! - **Its exact date lies between its request and its answer.** Sync tools compare that with a local file's time, and
-//!   with their own clock. So a transaction asks the ledger for the time before it dates anything, and is not answered
-//!   until that date has passed.
-//! - **Its date in seconds is later than any that was shown for an earlier version of its name.** It is the exact date
-//!   rounded up, and none is shown as later than the current second. So a version that shares that second with another
-//!   is given the next one, and any number of versions can have the next one, since it is not shown until the last of
-//!   them has been written.
+//! - **A date lies between its request and its answer.** It is the time last heard plus its age, so it costs no trip to the
+//!   ledger. The host's clock measures that age, so a second of it is the most that counts, and no deadline depends on it.
+//!   A transaction is not answered until the dates that it gave or saw have passed.
+//! - **An upload is dated at its start,** so a local file that changed while it was sent is the newer.
+//! - **No date is before that of an earlier version of its name,** be that replaced, removed or undone. A version knows
+//!   whether one of those had its second.
 //! - **A restore writes every name again,** since any may have had a version that it gave up. So does a reinstatement
 //!   that gives writes up.
 
 use std::time::Duration;
 
 use keelbox_ledger_client::{HeardTime, MAX_DOUBT};
+use keelbox_region::COMMIT_WINDOW;
 
-use super::{FileError, FileTxn, Files, Metadata, counter::Counter};
+use super::{FileError, FileTxn, Files, Metadata};
 use crate::LedgerTime;
 
 const SECOND: Duration = Duration::from_secs(1);
 /// The ledger's readings leave out the fraction of this.
 const TICK: Duration = Duration::from_millis(1);
+/// An older time is asked for again. It is also how far a host can move a date ahead.
+const MAX_AGE: Duration = SECOND;
+/// No date from the ledger's time is further past the time heard. A restore's can be this far.
+const MAX_AHEAD: Duration = MAX_DOUBT.saturating_add(Duration::from_secs(3));
+/// How old a date may be and still leave its commit enough of [`COMMIT_WINDOW`].
+const MAX_UNPROVEN_AGE: Duration = Duration::from_secs(2);
 
-/// The date in seconds of what happens at `time`: the next whole second.
-fn date_at(time: Duration) -> Duration {
-    Duration::from_secs(time.as_secs()) + SECOND
-}
-
-/// The latest date in seconds that can have been shown for a version that a restore at `time` gave up.
-fn last_undone_date(time: Duration) -> Duration {
-    date_at(time) + SECOND
+/// The date of the files of a restore at `time`: the first second that no version which it gave up can have had.
+pub fn restored_date(time: Duration) -> Duration {
+    Duration::from_secs((time + MAX_AGE).as_secs()) + SECOND
 }
 
 /// What a transaction reads the time from.
@@ -44,29 +45,76 @@ impl Clock {
     pub fn read(&self) -> Duration {
         self.heard.as_ref().map_or(self.reached, |heard| heard.get().since_epoch().max(self.reached))
     }
+
+    /// The present, unless the ledger must be asked for it. The request's client said that it was `signed` already.
+    fn estimate(&self, signed: Duration) -> Option<Duration> {
+        let Some(heard) = &self.heard else { return Some(self.reached) };
+        // Both the reading and its age have lost their fractions.
+        let now = heard.estimate(MAX_AGE)?.since_epoch() + 2 * TICK;
+        (now >= signed).then_some(now)
+    }
+}
+
+/// When an upload began.
+#[derive(Clone, Copy, Debug)]
+pub struct Start {
+    date: Duration,
+    /// The ledger has shown that it is no more than [`COMMIT_WINDOW`] before the request.
+    is_proven: bool,
+}
+
+impl Start {
+    /// From what [`FileTxn::begin_upload`] gave in an earlier transaction.
+    pub fn at(date: Duration) -> Self {
+        Self { date, is_proven: true }
+    }
+
+    /// An upload that takes over two seconds keeps its start only if it is given a time that was asked for since, such as
+    /// by [`Files::transact_timed`]. Otherwise a host that held the ledger's answers back could make it as old as it liked.
+    pub fn proven_by(self, now: LedgerTime) -> Self {
+        if self.is_proven {
+            self
+        } else {
+            Self::at(self.date.max(now.since_epoch().saturating_sub(COMMIT_WINDOW)))
+        }
+    }
+}
+
+impl Metadata {
+    /// Whether an HTTP date, in `seconds` since the Unix epoch, can stand for no earlier version of this file's name.
+    pub fn is_unmodified_since(&self, seconds: u64) -> bool {
+        Duration::from_secs(seconds) > self.modified.max(self.completed.unwrap_or_default())
+            || seconds == self.modified.as_secs() && !self.shares_second
+    }
 }
 
 impl FileTxn<'_, '_> {
-    /// When a file was written, to the millisecond. One with no [`Metadata::written`] has whole seconds.
-    pub fn exact_date(&self, file: &Metadata) -> Duration {
-        file.written.unwrap_or(Duration::from_secs(file.modified.as_secs()).min(self.heard()))
-    }
-
-    /// The date in seconds to show for a file. A version that was not the first in its second has the next one as its
-    /// [`Metadata::modified`], which must not be shown before it has come.
+    /// [`Metadata::modified`], or the present if that lies far ahead. The first release took it from the host's clock.
     pub fn shown_date(&self, file: &Metadata) -> Duration {
-        file.modified.min(date_at(self.heard().max(file.written.unwrap_or_default())))
+        self.credible(file.modified)
     }
 
-    /// A time that is no earlier than the request. It costs a trip to the ledger, and has passed when the transaction
-    /// is answered.
-    pub fn now(&mut self) -> Result<Duration, FileError> {
-        if self.clock.heard.is_none() {
-            return Ok(self.clock.reached);
-        }
-        let now = Duration::from_millis(self.records().now()?) + TICK;
+    fn credible(&self, date: Duration) -> Duration {
+        let heard = self.clock.read();
+        if date > heard + MAX_AHEAD { heard } else { date }
+    }
+
+    /// Says when the request was made by its client's clock. The ledger is asked before an earlier date is given.
+    pub fn note_signed_date(&mut self, signed: Duration) {
+        self.signed = signed;
+    }
+
+    /// The date for a write. It has passed when the transaction is answered.
+    pub(super) fn now(&mut self) -> Result<Duration, FileError> {
+        // So the clock is read later than by any transaction that has seen an earlier version.
+        self.records().exclude_others();
+        self.records().date();
+        let now = match self.clock.estimate(self.signed) {
+            Some(now) => now,
+            None => Duration::from_millis(self.records().now()?) + TICK,
+        };
         self.newest_date = self.newest_date.max(now);
-        Ok(now)
+        Ok(now.max(self.clock.read()))
     }
 
     /// Dates a new version of `name`, which takes the place of `replaced`.
@@ -75,47 +123,52 @@ impl FileTxn<'_, '_> {
         name: &[u8],
         file: Metadata,
         replaced: Option<&Metadata>,
+        start: Option<Start>,
     ) -> Result<Metadata, FileError> {
         let now = self.now()?;
-        self.records().date();
-        self.hear_last();
-        let (written_before, shown_before) = match replaced {
-            Some(replaced) => (self.exact_date(replaced), self.shown_date(replaced)),
-            None => {
-                let removed = Counter::load(self.records())?.date_if_removed(name);
-                let undone = self.restored_at()?.map_or(Duration::ZERO, last_undone_date);
-                (removed.saturating_sub(SECOND), removed.max(undone.min(date_at(now.max(self.heard)))))
+        let began = match start {
+            None => now,
+            Some(Start { date, is_proven: true }) => date.min(now),
+            Some(Start { date, is_proven: false }) => {
+                let began = date.clamp(now.saturating_sub(MAX_UNPROVEN_AGE), now);
+                self.records().commit_by((began + COMMIT_WINDOW).as_millis() as u64);
+                began
             }
         };
-        let written_before =
-            written_before.max(self.restored_at()?.map_or(Duration::ZERO, |time| time + TICK));
-        let written = now.max(self.heard).max(written_before.min(now + MAX_DOUBT));
-        if written > self.heard {
-            self.newest_date = self.newest_date.max(written);
-        }
-        let modified = date_at(written).max(date_at(shown_before));
-        Ok(Metadata { written: self.clock.heard.is_some().then_some(written), modified, ..file })
-    }
-
-    /// Keeps what a file that takes this name within the second needs to know of the one that has left it.
-    pub(super) fn note_removal(&mut self, name: &[u8], file: &Metadata) -> Result<(), FileError> {
-        self.hear_last();
-        let (shown, current) = (self.shown_date(file), date_at(self.heard));
-        if shown < current {
-            return Ok(());
-        }
-        let mut counter = Counter::load(self.records())?;
-        counter.note_removal(name, shown, current);
-        counter.store(self.records())
+        let earlier = match replaced {
+            Some(replaced) => replaced.modified,
+            None => {
+                let undone = self.restored_at()?.map_or(Duration::ZERO, |time| time + MAX_AGE);
+                undone.max(self.date_if_removed(name)?)
+            }
+        };
+        let earlier = self.await_credible(earlier);
+        // Later if it can be, but a name that changes many times in a millisecond must not run ahead.
+        let modified = began.max(earlier).max(now.min(earlier + TICK));
+        let shares_second = modified.as_secs() == earlier.as_secs();
+        Ok(Metadata { modified, completed: Some(now.max(modified)), shares_second, ..file })
     }
 
     /// A stored file, with the dates that it has now.
     pub(super) fn decode(&mut self, stored: &[u8]) -> Result<Metadata, FileError> {
-        let file = Metadata::decode(stored)?;
-        Ok(match self.restored_at()?.filter(|time| file.written <= Some(*time)) {
-            Some(time) => Metadata { written: Some(time), modified: last_undone_date(time) + SECOND, ..file },
-            None => file,
-        })
+        let mut file = Metadata::decode(stored)?;
+        if let Some(time) = self.restored_at()?.filter(|time| file.completed <= Some(*time)) {
+            // A date that was rounded up stays so, as do those of the versions that followed it.
+            let rounding = if file.completed < Some(file.modified) { SECOND } else { Duration::ZERO };
+            let modified = restored_date(time) + rounding;
+            file = Metadata { modified, completed: Some(time), shares_second: false, ..file };
+        }
+        self.await_credible(file.modified);
+        Ok(file)
+    }
+
+    /// Holds the answer until `date` has passed, so that nobody is shown one that is to come.
+    fn await_credible(&mut self, date: Duration) -> Duration {
+        let date = self.credible(date);
+        if date > self.clock.reached {
+            self.newest_date = self.newest_date.max(date);
+        }
+        date
     }
 
     fn restored_at(&mut self) -> Result<Option<Duration>, FileError> {
@@ -124,15 +177,24 @@ impl FileTxn<'_, '_> {
         }
         Ok(self.restored_at.flatten())
     }
-
-    /// Reads the clock later than any transaction that comes before this one.
-    fn hear_last(&mut self) {
-        self.records().exclude_others();
-        self.heard = self.clock.read();
-    }
 }
 
 impl Files {
+    pub(super) fn clock(&self, reached: LedgerTime) -> Clock {
+        let ledger = &self.session.tenant().0.env.ledger;
+        let heard = Some(ledger.heard_time(ledger.group_of(self.session.name())).clone());
+        Clock { heard, reached: reached.since_epoch() }
+    }
+
+    /// The start of an upload that begins now, for [`FileTxn::put_upload`]. For `signed`, which may be zero, see
+    /// [`FileTxn::note_signed_date`].
+    pub async fn start(&self, signed: Duration) -> Result<Start, FileError> {
+        Ok(match self.clock(LedgerTime::ZERO).estimate(signed) {
+            Some(date) => Start { date, is_proven: false },
+            None => Start::at(self.session.now().await?.since_epoch() + TICK),
+        })
+    }
+
     /// Returns once a date that an anchored transaction has given is past. Mostly the anchor's answer has said so.
     pub(super) async fn await_date(&self, date: Duration) {
         let doubt = date.saturating_sub(self.session.time().since_epoch());

@@ -10,8 +10,11 @@ use super::FileError;
 const FORMAT: u8 = 1;
 /// Format 1, followed by [`Metadata::extents`].
 const FORMAT_WITH_EXTENTS: u8 = 2;
-/// Format 2, followed by the milliseconds from [`Metadata::written`] to [`Metadata::modified`].
+/// Format 2, followed by the milliseconds from [`Metadata::completed`] to [`Metadata::modified`], which was rounded up.
 const FORMAT_WITH_EXACT_DATE: u8 = 3;
+/// Format 2, followed by any milliseconds from [`Metadata::modified`] to [`Metadata::completed`], with a sign, and then
+/// [`Metadata::shares_second`].
+const FORMAT_WITH_COMPLETION: u8 = 4;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Metadata {
@@ -20,13 +23,15 @@ pub struct Metadata {
     /// Rises with every change to the content, so that `(id, revision)` names one content until a restore.
     pub revision: u64,
     pub len: u64,
-    /// When the content or the name last changed: the ledger's time since the Unix epoch, rounded up to a second. It
-    /// is a second more if an earlier version of the name had that date.
+    /// When the last change of the content or the name began: the ledger's time since the Unix epoch, to the millisecond.
+    /// It is no earlier than that of any earlier version of the name. Releases before 0.6.0 gave whole seconds.
     pub modified: Duration,
-    /// The same to the millisecond, between the change's call and its return. Releases before 0.5.0 did not keep it,
-    /// and nor does [`super::FileTxn::run`].
+    /// When that change took effect. Releases before 0.5.0 did not keep it.
     #[serde(skip)]
-    pub written: Option<Duration>,
+    pub completed: Option<Duration>,
+    /// An earlier version of the name may have been dated in the same second.
+    #[serde(skip)]
+    pub(super) shares_second: bool,
     pub labels: Labels,
     /// Most files are never written in place, and need not be searched for patches or garbage.
     pub(super) is_edited: bool,
@@ -53,34 +58,32 @@ pub struct Entry {
 
 impl Metadata {
     pub(super) fn encode(&self) -> Bytes {
-        let encoded = match self.written {
-            Some(written) => {
-                let rounded_millis = (self.modified - written).as_millis() as u64;
-                postcard::to_stdvec(&(FORMAT_WITH_EXACT_DATE, self, self.extents, rounded_millis))
-            }
-            None if self.extents == self.id => postcard::to_stdvec(&(FORMAT, self)),
-            None => postcard::to_stdvec(&(FORMAT_WITH_EXTENTS, self, self.extents)),
-        };
-        encoded.expect("a vector takes any value").into()
+        let took = self.completed.map(|it| it.as_millis() as i64 - self.modified.as_millis() as i64);
+        let entry = (FORMAT_WITH_COMPLETION, self, self.extents, took, self.shares_second);
+        postcard::to_stdvec(&entry).expect("a vector takes any value").into()
     }
 
     pub(super) fn decode(bytes: &[u8]) -> Result<Self, FileError> {
         let decoded = match bytes {
-            [FORMAT, rest @ ..] => postcard::from_bytes(rest).map(|file: Self| (file.id, file)),
+            [FORMAT, rest @ ..] => postcard::from_bytes(rest).map(|file: Self| (file.id, None, false, file)),
             [FORMAT_WITH_EXTENTS, rest @ ..] => {
-                postcard::from_bytes(rest).map(|(file, extents)| (extents, file))
+                postcard::from_bytes(rest).map(|(file, extents)| (extents, None, false, file))
             }
-            [FORMAT_WITH_EXACT_DATE, rest @ ..] => {
-                postcard::from_bytes(rest).map(|(file, extents, rounded): (Self, _, _)| {
-                    (
-                        extents,
-                        Self { written: file.modified.checked_sub(Duration::from_millis(rounded)), ..file },
-                    )
-                })
+            [FORMAT_WITH_EXACT_DATE, rest @ ..] => postcard::from_bytes(rest)
+                .map(|(file, extents, rounded): (_, _, u64)| (extents, Some(-(rounded as i64)), false, file)),
+            [FORMAT_WITH_COMPLETION, rest @ ..] => {
+                postcard::from_bytes(rest).map(|(file, extents, took, shares)| (extents, took, shares, file))
             }
             _ => return Err(FileError::UnknownFormat),
         };
-        decoded.map(|(extents, file)| Self { extents, ..file }).map_err(|_| FileError::UnknownFormat)
+        let (extents, took, shares_second, file) = decoded.map_err(|_| FileError::UnknownFormat)?;
+        let completed = took.map(|took| {
+            Duration::from_millis((file.modified.as_millis() as u64).saturating_add_signed(took))
+        });
+        // The first releases stored a fraction that they never showed.
+        let modified =
+            if took.is_some() { file.modified } else { Duration::from_secs(file.modified.as_secs()) };
+        Ok(Self { modified, completed, shares_second, extents, ..file })
     }
 }
 
@@ -91,26 +94,36 @@ mod tests {
     #[test]
     fn every_format_keeps_its_bytes() {
         let labels = Labels { attributes: "a".into(), summary: "s".into() };
-        let modified = Duration::new(4, 5);
         let file = Metadata {
             id: 1,
             revision: 2,
             len: 3,
-            modified,
-            written: None,
+            modified: Duration::from_secs(4),
+            completed: None,
+            shares_second: false,
             labels,
             is_edited: true,
             extents: 1,
         };
         let moved = Metadata { extents: 9, ..file.clone() };
-        let exact = Metadata { written: Some(modified - Duration::from_millis(7)), ..moved.clone() };
+        let completed_at = |millis| Metadata {
+            modified: Duration::new(4, 5),
+            completed: Some(Duration::from_millis(millis)),
+            ..moved.clone()
+        };
+        let newest = (
+            Metadata { shares_second: true, ..completed_at(4007) },
+            &b"\x04\x01\x02\x03\x04\x05\x01a\x01s\x01\x09\x01\x0e\x01"[..],
+        );
+        assert_eq!(newest.0.encode(), newest.1);
         for (file, golden) in [
             (file, &b"\x01\x01\x02\x03\x04\x05\x01a\x01s\x01"[..]),
-            (moved, b"\x02\x01\x02\x03\x04\x05\x01a\x01s\x01\x09"),
-            (exact, b"\x03\x01\x02\x03\x04\x05\x01a\x01s\x01\x09\x07"),
+            (moved.clone(), b"\x02\x01\x02\x03\x04\x05\x01a\x01s\x01\x09"),
+            (completed_at(3993), b"\x03\x01\x02\x03\x04\x05\x01a\x01s\x01\x09\x07"),
+            newest,
         ] {
-            assert_eq!(file.encode(), golden);
             assert_eq!(Metadata::decode(golden).unwrap(), file);
+            assert_eq!(Metadata::decode(&file.encode()).unwrap(), file);
         }
     }
 }

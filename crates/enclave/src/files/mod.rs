@@ -28,6 +28,7 @@ mod garbage;
 mod layer;
 mod metadata;
 mod reader;
+mod removed;
 mod txn;
 mod writer;
 
@@ -35,13 +36,13 @@ use std::ops::Range;
 
 use bytes::Bytes;
 pub use content::{Content, View};
+pub use dates::{Start, restored_date};
 pub use extents::{EXTENT_BYTES, Extents, RANGED_EXTENT_BYTES};
 pub use metadata::{Entry, Labels, Metadata};
 pub use reader::Reader;
 pub use txn::FileTxn;
 pub use writer::Writer;
 
-use self::dates::Clock;
 use crate::{Charge, Error, FREE_BYTES, LedgerTime, Session, Share};
 
 pub const MAX_NAME_BYTES: usize = 1536;
@@ -143,9 +144,7 @@ impl Files {
         T: Send + 'static,
         F: Fn(&mut FileTxn) -> Result<T, FileError> + Send + Sync + 'static,
     {
-        let ledger = &self.session.tenant().0.env.ledger;
-        let heard = Some(ledger.heard_time(ledger.group_of(self.session.name())).clone());
-        let clock = Clock { heard, reached: reached.since_epoch() };
+        let clock = self.clock(reached);
         let work = move |txn: &mut FileTxn| Ok((work(txn)?, txn.newest_date, txn.leaves_garbage));
         let body =
             std::sync::Arc::new(move |txn: &mut crate::Txn| FileTxn::run_by(txn, clock.clone(), &work));

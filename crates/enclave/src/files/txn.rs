@@ -7,7 +7,7 @@ use keelbox_region::{Space, Txn};
 
 use super::{
     Content, EXTENT_BYTES, Entry, FileError, Labels, MAX_ACCESS_BYTES, MAX_FILE_BYTES, MAX_LABEL_BYTES,
-    MAX_NAME_BYTES, Metadata, View, at_most, content::Origin, counter::Counter, dates::Clock,
+    MAX_NAME_BYTES, Metadata, Start, View, at_most, content::Origin, counter::Counter, dates::Clock,
     extents::Extents,
 };
 
@@ -15,9 +15,11 @@ use super::{
 pub struct FileTxn<'a, 'txn> {
     txn: &'a mut Txn<'txn>,
     pub(super) clock: Clock,
-    /// The last reading of the clock. The first is taken before any file is looked at.
-    pub(super) heard: Duration,
-    /// The latest date that it has given and that may not have come yet.
+    /// The clock's reading from before any file was looked at.
+    heard: Duration,
+    /// See [`FileTxn::note_signed_date`].
+    pub(super) signed: Duration,
+    /// The latest date that it has given or seen, and that may not have come yet.
     pub(super) newest_date: Duration,
     /// [`Txn::restored_at`], once it has been looked up.
     pub(super) restored_at: Option<Option<Duration>>,
@@ -46,6 +48,7 @@ impl<'a, 'txn> FileTxn<'a, 'txn> {
             txn,
             heard: clock.read(),
             clock,
+            signed: Duration::ZERO,
             newest_date: Duration::ZERO,
             restored_at: None,
             leaves_garbage: false,
@@ -94,6 +97,17 @@ impl<'a, 'txn> FileTxn<'a, 'txn> {
 
     /// Creates a file, or replaces all of its content and labels.
     pub fn put(&mut self, name: &[u8], content: &Content, labels: Labels) -> Result<Metadata, FileError> {
+        self.put_upload(name, content, labels, None)
+    }
+
+    /// [`FileTxn::put`] for content that began to arrive at `start`, which is then its date.
+    pub fn put_upload(
+        &mut self,
+        name: &[u8],
+        content: &Content,
+        labels: Labels,
+        start: Option<Start>,
+    ) -> Result<Metadata, FileError> {
         at_most(content.len, MAX_FILE_BYTES, "a file")?;
         let old = self.metadata(name)?;
         let (id, revision, extents) = match &old {
@@ -102,9 +116,10 @@ impl<'a, 'txn> FileTxn<'a, 'txn> {
             None => self.fresh_id().map(|id| (id, 0, id))?,
         };
         let is_edited = !content.layers.patches.is_empty();
-        let (len, modified) = (content.len, Duration::ZERO);
-        let file = Metadata { id, revision, len, modified, written: None, labels, is_edited, extents };
-        let file = self.date(name, file, old.as_ref())?;
+        let (len, (modified, completed, shares_second)) = (content.len, Default::default());
+        let file =
+            Metadata { id, revision, len, modified, completed, shares_second, labels, is_edited, extents };
+        let file = self.date(name, file, old.as_ref(), start)?;
         self.extents(&file)?.fill(0, content)?;
         self.store(name, file)
     }
@@ -168,7 +183,7 @@ impl<'a, 'txn> FileTxn<'a, 'txn> {
             self.remove(to)?;
             self.txn.delete(Space::Files, from)?;
             self.note_removal(from, &file)?;
-            let file = self.date(to, file, None)?;
+            let file = self.date(to, file, None, None)?;
             self.store(to, file)?;
         }
         Ok(())
@@ -176,10 +191,16 @@ impl<'a, 'txn> FileTxn<'a, 'txn> {
 
     /// Removes a file, and says whether there was one.
     pub fn remove(&mut self, name: &[u8]) -> Result<bool, FileError> {
-        let Some(file) = self.metadata(name)? else { return Ok(false) };
+        let Some(file) = self.discard(name)? else { return Ok(false) };
+        self.note_removal(name, &file).map(|()| true)
+    }
+
+    /// Removes and returns a file whose name will never be used again, so that its date need not be kept.
+    pub fn discard(&mut self, name: &[u8]) -> Result<Option<Metadata>, FileError> {
+        let Some(file) = self.metadata(name)? else { return Ok(None) };
         self.cut(&file, 0)?;
-        self.note_removal(name, &file)?;
-        Ok(self.txn.delete(Space::Files, name)?)
+        self.txn.delete(Space::Files, name)?;
+        Ok(Some(file))
     }
 
     /// Up to `limit` files whose names start with `prefix` and are not below `from`, in byte order.
@@ -211,8 +232,12 @@ impl<'a, 'txn> FileTxn<'a, 'txn> {
 
     fn edited(&mut self, name: &[u8], file: Metadata, len: u64) -> Result<Metadata, FileError> {
         let labels = Labels { summary: Bytes::new(), attributes: file.labels.attributes.clone() };
-        let file =
-            self.date(name, Metadata { revision: file.revision + 1, len, labels, ..file }, Some(&file))?;
+        let file = self.date(
+            name,
+            Metadata { revision: file.revision + 1, len, labels, ..file },
+            Some(&file),
+            None,
+        )?;
         self.store(name, file)
     }
 

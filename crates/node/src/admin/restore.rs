@@ -17,7 +17,7 @@ use keelbox_region::{Error as RegionError, Store};
 use keelbox_wire::{Link, Receiver, Sender};
 use tokio::{
     sync::{Mutex, RwLock},
-    time::timeout,
+    time::{Instant, sleep_until, timeout},
 };
 
 use super::{link_failed, unsealable};
@@ -25,6 +25,7 @@ use keelbox_enclave::{
     Enclave, Error,
     admin::{RestoreOrder, RestoreRequest},
     checked,
+    files::restored_date,
 };
 use keelbox_placement::Placer;
 
@@ -71,15 +72,20 @@ impl Restorer {
         let outcome = self.restore(&scratch, &mut replies, &mut orders).await;
         let disk = self.enclave.machine().disk.clone();
         let _ = self.enclave.machine().blocking(move || clear(&*disk, &scratch)).await;
-        let _ = replies.send(&outcome).await;
+        if let Ok(dated) = outcome {
+            // A local file that is changed after the restore must be newer than its object.
+            sleep_until(dated).await;
+        }
+        let _ = replies.send(&outcome.map(drop)).await;
     }
 
+    /// Returns the moment by which the restored files' date will have passed.
     async fn restore(
         &self,
         scratch: &Path,
         replies: &mut Sender<Result<(), Error>>,
         orders: &mut Receiver<RestoreOrder>,
-    ) -> Result<(), Error> {
+    ) -> Result<Instant, Error> {
         let env = self.enclave.env();
         let RestoreOrder::Begin { backup, authorisation } = next(orders).await? else {
             return Err(Error::Refused("a restore starts with its authorisation".into()));
@@ -103,6 +109,8 @@ impl Restorer {
         let folder = env.store.folder(&name, head.tenant(), &key);
         let (generation, after) = (head.generation().number + 1, head.version().number);
         let (target, time) = (folder.clone(), env.latest_date(&name));
+        let heard = env.ledger.heard_time(env.ledger.group_of(&name)).get().since_epoch();
+        let dated = Instant::now() + restored_date(Duration::from_millis(time)).saturating_sub(heard);
         let copy = move || {
             let version =
                 unpacked.open_with_gaps(&backup.version())?.copy_into(&target, generation, after, time)?;
@@ -141,7 +149,7 @@ impl Restorer {
             return Err(error);
         }
         tracing::warn!(tenant = %name, generation, gave_up_version = after, "restored from a backup");
-        Ok(())
+        Ok(dated)
     }
 
     fn authorised(&self, head: &Head, backup: &Head, authorisation: Digest) -> Result<(), Error> {

@@ -58,6 +58,7 @@ pub struct State {
     pub still_until: Option<Instant>,
     /// See [`crate::Region::note_undoing`].
     pub undone_at: Option<u64>,
+    pub removals: Option<crate::Removals>,
     pub watches: Watches,
     pub expired: Expired,
     /// For this many more commits, writes look up what they replace, so that exact totals can catch up.
@@ -106,6 +107,7 @@ impl State {
             overdraft: Overdraft::default(),
             still_until: None,
             undone_at: None,
+            removals: None,
             watches: Watches::default(),
             expired: Expired::default(),
             exact_commits: 0,

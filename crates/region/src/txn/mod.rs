@@ -9,6 +9,7 @@ mod basis;
 mod expired;
 mod meter;
 mod plain;
+mod removals;
 pub(crate) mod room;
 mod scan;
 mod time;
@@ -25,6 +26,7 @@ use self::{
 pub use self::{
     expired::Expired,
     meter::{Allowance, Grant, KEY_WORK, Shortage},
+    removals::Removals,
     time::{COMMIT_WINDOW, RESTORED_AT, Time},
     watch::{Watch, Watches},
 };

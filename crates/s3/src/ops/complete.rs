@@ -1,10 +1,10 @@
 //! Completing a multipart upload: one transaction joins the parts by reference, and no byte is copied.
 
-use keelbox_enclave::files::{Content, FileTxn};
+use keelbox_enclave::files::{Content, FileTxn, Start};
 use s3s::dto::*;
 
 use super::{
-    multipart::{MAX_PARTS, Plan, UploadName, remove_upload},
+    multipart::{MAX_PARTS, Plan, UploadName, began, remove_upload},
     write::Target,
 };
 use crate::{
@@ -113,7 +113,8 @@ impl Completion {
         };
         let is_even = parts[..parts.len() - 1].iter().all(|part| part.file.len == parts[0].file.len);
         let labels = multipart_labels(&summary, is_even.then_some(parts[0].file.len), &plan.headers);
-        let object = self.target.put(txn, &content, labels)?;
+        let object =
+            self.target.clone().begun_at(began(&self.upload.id).map(Start::at)).put(txn, &content, labels)?;
         remove_upload(txn, &self.upload.file)?;
         Ok(object)
     }

@@ -12,7 +12,7 @@ use crate::{
     conditions::Conditions,
     error::{Result, refuse, unavailable},
     names,
-    object::{Headers, Object, REDIRECT, Summary, decode_label, encode_label, timestamp},
+    object::{Headers, Object, REDIRECT, Summary, decode_label, encode_label},
     receive::rewrite,
     reply,
     request::Request,
@@ -90,8 +90,7 @@ pub async fn copy_object(call: &Call, request: &Request) -> Result<Reply> {
     };
     let result = CopyObjectResult {
         e_tag: Some(copy.etag()),
-        // As in a header, so that it serves for a condition.
-        last_modified: Some(timestamp(copy.shown_date)),
+        last_modified: Some(copy.listed_date()),
         checksum_type: copy.checksum().map(Checksum::kind),
         ..Default::default()
     };

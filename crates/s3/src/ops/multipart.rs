@@ -92,9 +92,16 @@ pub fn key_shown_as(txn: &mut FileTxn, bucket: &str, shown: &str, id: &str) -> R
 pub fn remove_upload(txn: &mut FileTxn, name: &[u8]) -> std::result::Result<usize, FileError> {
     let parts = txn.list(&names::parts(&names::id_of_upload(name)), b"", MAX_PARTS as usize)?;
     for part in &parts {
-        txn.remove(&part.name)?;
+        txn.discard(&part.name)?;
     }
-    txn.remove(name).map(|_| parts.len() + 1)
+    txn.discard(name)?;
+    if let Some((object, siblings)) = names::target_of_upload(name) {
+        // Those of a key that goes on with a zero byte lie among them.
+        if txn.list(siblings, b"", 1)?.iter().all(|upload| upload.name.len() != name.len()) {
+            txn.end_uploads(object)?;
+        }
+    }
+    Ok(parts.len() + 1)
 }
 
 /// The part that a request writes.
@@ -166,8 +173,9 @@ pub async fn create_multipart_upload(call: &Call, request: &Request) -> Result<R
     let (bucket, key) = (request.bucket.clone(), request.key.clone());
     let create = move |txn: &mut FileTxn| {
         require_bucket(txn, &bucket)?;
+        let began = txn.begin_upload(&names::object(&bucket, &key))?;
         // The time comes first, so that a key's uploads are listed in the order in which they began.
-        let upload = UploadName::new(&bucket, &key, format!("{:012x}{random}", txn.now()?.as_millis()))?;
+        let upload = UploadName::new(&bucket, &key, format!("{:012x}{random}", began.as_millis()))?;
         upload.touch(txn, &plan).map(|()| upload.id)
     };
     let (id, passed) = call.change(create).await?;
@@ -182,9 +190,12 @@ pub async fn create_multipart_upload(call: &Call, request: &Request) -> Result<R
 }
 
 /// When the upload with this id began.
+pub fn began(id: &str) -> Option<Duration> {
+    u64::from_str_radix(id.get(..12)?, 16).ok().map(Duration::from_millis)
+}
+
 pub fn initiated(id: &str, now: Duration) -> Option<Timestamp> {
-    let millis = u64::from_str_radix(id.get(..12)?, 16).ok()?;
-    Some((std::time::UNIX_EPOCH + credible(Duration::from_millis(millis), now)).into())
+    Some((std::time::UNIX_EPOCH + credible(began(id)?, now)).into())
 }
 
 pub async fn upload_part(call: &Call, request: &Request, body: Payload) -> Result<Reply> {

@@ -1,7 +1,7 @@
 //! Putting and deleting objects.
 
 use hyper::header::ETAG;
-use keelbox_enclave::files::{Content, FileTxn, Labels};
+use keelbox_enclave::files::{Content, FileTxn, Labels, Start};
 use s3s::{S3Error, dto::*};
 
 use crate::{
@@ -25,12 +25,18 @@ pub struct Target {
     pub bucket: String,
     pub key: String,
     conditions: Conditions,
+    /// Of its upload, if it has one.
+    start: Option<Start>,
 }
 
 impl Target {
     pub fn of(request: &Request) -> Result<Self> {
         let (bucket, key) = (request.bucket.clone(), request.key.clone());
-        Ok(Self { bucket, key, conditions: Conditions::of_write(&request.headers)? })
+        Ok(Self { bucket, key, conditions: Conditions::of_write(&request.headers)?, start: None })
+    }
+
+    pub fn begun_at(self, start: Option<Start>) -> Self {
+        Self { start, ..self }
     }
 
     /// The object that would be replaced, if the conditions allow it.
@@ -48,7 +54,7 @@ impl Target {
 
     pub fn put(&self, txn: &mut FileTxn, content: &Content, labels: Labels) -> Result<Object> {
         self.check(txn)?;
-        let file = txn.put(&names::object(&self.bucket, &self.key), content, labels)?;
+        let file = txn.put_upload(&names::object(&self.bucket, &self.key), content, labels, self.start)?;
         Ok(Object::new(txn, file))
     }
 
@@ -64,8 +70,9 @@ pub async fn put_object(call: &Call, request: &Request, body: Payload) -> Result
     let (target, kept, upload) =
         (Target::of(request)?, Headers::of(&request.headers)?, Upload::new(request, body)?);
     let (foreseen, len) = (target.clone(), upload.len);
+    call.note_start().await?;
     let (content, digests) = upload.receive(call, move |txn| foreseen.foresee(txn, len)).await?;
-    let labels = Summary::from(digests).labels(&kept);
+    let (target, labels) = (target.begun_at(call.start()), Summary::from(digests).labels(&kept));
     let (object, passed) = call.change(move |txn| target.put(txn, &content, labels.clone())).await?;
     Ok(passed.reply(stored(&object)))
 }
@@ -121,7 +128,7 @@ fn delete_listed(txn: &mut FileTxn, bucket: &str, object: &ObjectIdentifier) -> 
         refuse!(KeyTooLongError, "a key is limited to {MAX_KEY_BYTES} bytes");
     }
     let conditions = Conditions::matching(object.e_tag.as_ref().map(|etag| etag.value().to_owned()));
-    Target { bucket: bucket.into(), key: object.key.clone(), conditions }.delete(txn)
+    Target { bucket: bucket.into(), key: object.key.clone(), conditions, start: None }.delete(txn)
 }
 
 fn listed_error(key: Option<String>, error: &S3Error) -> Error {

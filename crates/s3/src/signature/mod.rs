@@ -83,6 +83,14 @@ impl Validity {
         }
     }
 
+    /// When it was made by its client's clock, or zero if it does not say.
+    pub fn signed(self) -> Duration {
+        match self {
+            Self::SentAt(sent) => sent,
+            Self::Until { made, .. } => made.unwrap_or_default(),
+        }
+    }
+
     /// Refuses what has expired even by `heard`, a lower bound on the ledger's time.
     pub fn check_not_over(self, heard: LedgerTime) -> Result<()> {
         if heard.since_epoch() > self.end() { self.check(heard) } else { Ok(()) }
