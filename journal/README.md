@@ -80,7 +80,8 @@ what is true now, and [the architecture page](../docs/architecture.md#the-rules)
 | [file-layout](file-layout.md) | Large extents for streams, with small writes as patches over them |
 | [s3-front-end](s3-front-end.md) | Every S3 answer waits at the gate, and options are allowed by name. Partly replaced by the next |
 | [s3-one-parse](s3-one-parse.md) | An S3 request is read once, and its signature is checked on that reading |
-| [object-dates](object-dates.md) | An object is dated in one round trip, never early, and two versions in one second differ |
+| [object-dates](object-dates.md) | The first rule for objects' dates, and how a write keeps to its signature's end |
+| [dates-in-one-trip](dates-in-one-trip.md) | An upload is dated at its start, from the time last heard, and its header is rounded down |
 | [presigned-restrictions](presigned-restrictions.md) | A presigned request with an unsigned restriction is refused |
 | [door](door.md) | Strangers take turns by address, so that a flood of logins starves no neighbour |
 | [shares](shares.md) | A tenant's work and memory are counted as they are used, not predicted from the request |

@@ -19,7 +19,7 @@ numbers were found while they were being fixed. [The README](../../README.md#kno
 | [B12](B12-sigterm-and-node-redis.md) | SIGTERM makes node-redis reject commands (partly open) | open in part |
 | [B13](B13-write-behind-a-read.md) | A write behind a read was silent for 5 s | fixed |
 | [B14](B14-floats-and-ranges.md) | Two replies differed from Valkey's | fixed |
-| [B15](B15-dates-in-the-future.md) | Listed dates lay in the future | open in part |
+| [B15](B15-dates-in-the-future.md) | Listed dates lay in the future | fixed |
 | [B16](B16-restore-confuses-dates.md) | A restore took dates back | fixed |
 | [B17](B17-pause-cuts-a-download.md) | A short pause cut a download | fixed |
 | [B18](B18-broken-relay-gives-400.md) | A broken relay gave a final 400 | fixed |
@@ -148,7 +148,7 @@ numbers were found while they were being fixed. [The README](../../README.md#kno
 | [B140](B140-owner-stops-before-a-slow-reader.md) | An owner's stop gave errors to a relayed client that read slowly | fixed |
 | [B141](B141-steady-client-holds-up-a-stop.md) | A steady client held up the stop of a whole fleet | open in part |
 | [B142](B142-health-after-the-alerts-clear.md) | A host took itself for cut off when its neighbour started | fixed |
-| [B150](B150-download-looks-newer.md) | A download looks newer than its listed object | open |
+| [B150](B150-download-looks-newer.md) | A download looks newer than its listed object | fixed |
 | [B151](B151-short-cut-in-a-pause.md) | A cut of 20 s reset a client that had paused | fixed |
 | [B152](B152-an-aborted-transaction-revives-a-key.md) | A key that an aborted transaction found gone came back | fixed |
 | [B153](B153-killed-writer-leaves-an-old-time.md) | A killed writer left new bytes under an old time | fixed |

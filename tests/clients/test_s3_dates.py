@@ -177,7 +177,7 @@ def test_writers_that_race_by_dates_lose_no_update_among_other_writes(fleet: Fle
             assert status in (200, 412)
             wins += status == 200
             if status == 412 and time.time() >= old.seconds + 1:
-                # No date matches the second version of a second, so one writer renews it for the next race.
+                # No date matches the second version of a second, so one writer renews it.
                 own.send_signed("PUT", TARGET, {"If-Match": md5(old.body).hexdigest()}, old.body + b" ")
             own.put(f"other/{number}")
         return wins

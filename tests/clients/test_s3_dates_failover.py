@@ -80,7 +80,7 @@ class Load:
                 assert status in (200, 412, 503)
                 written += [new] * (status == 200)
                 if status == 412 and time.time() >= seconds(old.date) + 1:
-                    # No date matches the second version of a second, so one writer renews it for the next race.
+                    # No date matches the second version of a second, so one writer renews it.
                     self.send("PUT", "counter", {"If-Match": md5(old.body).hexdigest()}, old.body + b" ")
         return written
 
