@@ -13,7 +13,7 @@ numbers were found while they were being fixed. [The README](../../README.md#kno
 | [B6](B6-writes-behind-a-first-tryagain.md) | Writes ran behind a first `TRYAGAIN` (partly open) | open in part |
 | [B7](B7-ioredis-loses-its-watch.md) | A close let ioredis run a transaction without its `WATCH` (partly open) | open in part |
 | [B8](B8-exec-after-a-failed-watch.md) | `EXEC` ran after a `WATCH` that was too large | fixed |
-| [B9](B9-django-redis-loses-increments.md) | django-redis lost increments (partly open) | open in part |
+| [B9](B9-django-redis-loses-increments.md) | django-redis lost increments | fixed |
 | [B10](B10-a-reply-too-many.md) | A write got `FENCED` and ran, and each later reply came one late | fixed |
 | [B11](B11-moves-give-errors.md) | Planned moves gave `FENCED`, `TRYAGAIN` or a close | fixed |
 | [B12](B12-sigterm-and-node-redis.md) | SIGTERM makes node-redis reject commands (partly open) | open in part |
@@ -223,3 +223,5 @@ numbers were found while they were being fixed. [The README](../../README.md#kno
 | [B267](B267-a-replaced-replica-outvotes-the-right-log.md) | A replaced replica helped to outvote the only log with committed entries | fixed |
 | [B268](B268-a-replaced-leaders-entry-lands-late.md) | A replaced leader's entry reached a follower's log after the floor was taken | fixed |
 | [B280](B280-a-tenant-erases-its-bill.md) | A tenant erased its bill | fixed |
+| [B286](B286-loading-repeats-a-pipeline.md) | redis-py applied one increment 11 times | fixed |
+| [B287](B287-database-one-lands-on-zero.md) | Commands for database 1 landed on database 0 | fixed |

@@ -240,7 +240,7 @@ class Lab(Fleet):
         client.socket.settimeout(timeout)
         if (verdict := client("AUTH", tenant.name, tenant.secret)) != "OK":
             client.close()
-            raise ConnectionError(verdict)
+            raise ConnectionError(verdict.removeprefix("LOADING "))
         return client
 
     def ask(self, tenant: Tenant, *words: Word) -> Any:

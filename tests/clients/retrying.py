@@ -66,7 +66,7 @@ class LikeGoRedis:
             self.link.socket.settimeout(5)
             if (verdict := self.link.call("AUTH", self.tenant.name, self.tenant.secret)) != b"+OK\r\n":
                 self.link = None
-                return [verdict or b"-BROKEN"] * len(commands)
+                return [verdict.replace(b"-LOADING ", b"-") or b"-BROKEN"] * len(commands)
         began, replies = time.monotonic(), self.link.pipeline(*commands)
         if b"" in replies or time.monotonic() - began > 5:
             raise ConnectionError

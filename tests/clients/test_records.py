@@ -32,13 +32,14 @@ def test_only_the_right_secret_opens_a_connection(fleet: Fleet, tenant: Tenant, 
         ("PING",),
         ("AUTH", tenant.name, tenant.secret),
         ("AUTH", other.name, other.secret),
+        ("AUTH", tenant.name, tenant.secret),
         ("AUTH", tenant.name, "wrong"),
         ("SET", "b", "x" * 100_000),
         ("GET", "a"),
         ("QUIT",),
     )
     words = b" ".join(reply.split()[0] for reply in replies).decode()
-    assert words == "-NOAUTH -NOAUTH " + "-WRONGPASS " * 5 + "-NOAUTH +OK -ERR -WRONGPASS +OK $-1 +OK"
+    assert words == "-NOAUTH -NOAUTH " + "-WRONGPASS " * 5 + "-NOAUTH +OK -ERR +OK -WRONGPASS +OK $-1 +OK"
     assert client.reply() == b""
     assert fleet.redis(tenant).strlen("b") == 100_000
 

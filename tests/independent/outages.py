@@ -31,7 +31,7 @@ async def write(address: str, tls: ssl.SSLContext, tenant: dict[str, str]) -> st
                 line = await reader.readline()
                 if line.startswith(b"+"):
                     line = await reader.readline()
-                return line[1:].split()[0].decode() if line else "BROKEN"
+                return line[1:].removeprefix(b"LOADING ").split()[0].decode() if line else "BROKEN"
             finally:
                 writer.transport.abort()
     except OSError:

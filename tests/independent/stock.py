@@ -46,6 +46,9 @@ def judge(error: Exception) -> tuple[str, str]:
     elif isinstance(error, redis.AuthenticationError):
         # redis-py also raises this for any other answer to AUTH.
         cause = f"WRONGPASS {error}" if str(error)[:1].islower() else str(error)
+    elif isinstance(error, redis.BusyLoadingError):
+        # A login's error, from which redis-py has taken the word LOADING.
+        cause = str(error)
     elif isinstance(error, redis.ResponseError):
         cause = f"{getattr(error, 'status_code', None) or ''} {error}".strip()
     else:

@@ -71,7 +71,7 @@ impl Dialler {
                 let mut link = BufReader::new(Box::new(stream) as Stream);
                 let verdict =
                     exchange(&mut link, std::slice::from_ref(&self.login), usize::MAX).await?.remove(0);
-                return Ok((link, verdict));
+                return Ok((link, verdict.replacen("-LOADING ", "-", 1)));
             }
         }
         Err(io::ErrorKind::ConnectionRefused.into())

@@ -37,7 +37,7 @@ fn deposit(connection: &mut Connection, id: &str, amount: i64) -> Result<i64> {
 }
 
 fn is_passing(error: &RedisError) -> bool {
-    error.is_io_error() || matches!(error.code(), Some("TRYAGAIN" | "FENCED" | "UNKNOWN"))
+    error.is_io_error() || matches!(error.code(), Some("LOADING" | "TRYAGAIN" | "FENCED" | "UNKNOWN"))
 }
 
 fn main() -> Result<()> {

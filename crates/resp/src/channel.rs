@@ -20,6 +20,7 @@ use tokio::{
 use crate::{
     flight::{self, FirstReply, Flight},
     inlet::Inlet,
+    library::Habit,
     parser::Parser,
     relay::{Line, deadline::Deadline},
     reply::{Dialect, Encoder, Output, Reply},
@@ -183,9 +184,9 @@ impl Channel {
         self.unbilled.requests.saturating_sub(self.traffic.requests) as usize
     }
 
-    pub fn note_request(&mut self, may_write: bool, is_counting: bool) {
+    pub fn note_request(&mut self, may_write: bool, habit: impl FnOnce() -> Habit) {
         self.unanswered += 1;
-        self.first.note_request(is_counting);
+        self.first.note_request(habit);
         self.flight.has_written |= may_write;
     }
 
@@ -373,12 +374,12 @@ impl Channel {
     fn judge_first(&mut self, context: &mut Context) {
         let is_settled = self.is_between_requests && !awaits_write(&self.waiting);
         let received_bytes = self.direct.as_ref().map_or(0, |client| client.received_bytes());
-        if self.first.poll_stands(context, received_bytes, is_settled, self.flight.has_one_time_out)
-            == Poll::Ready(false)
-            && let Some((Entry::Ready(replies), _)) = self.waiting.front_mut()
-            && let Some(Reply::Error(why)) = replies.first_mut()
+        if let Some((Entry::Ready(replies), _)) = self.waiting.front_mut()
+            && let Some(Reply::Error(why)) = replies.first()
+            && let Poll::Ready(line) =
+                self.first.poll_line(context, why, received_bytes, is_settled, self.flight.has_one_time_out)
         {
-            *why = flight::in_doubt(why).into();
+            replies[0] = Reply::Line(line.into());
         }
     }
 

@@ -69,6 +69,7 @@ impl Shed {
             Role::Quit => Self::Quit,
             Role::Watch => Self::Refused(Refused::Watch),
             Role::Exec => Self::Refused(Refused::Exec),
+            Role::Select if words[1..] != ["0"] => Self::Refused(Refused::Select),
             _ => Self::Refused(Refused::Other),
         }
     }

@@ -8,6 +8,7 @@
 //!            <- channel: replies in order, once they have passed the gate
 //! ```
 
+mod astray;
 mod batch;
 mod channel;
 mod commands;
@@ -46,7 +47,6 @@ pub struct Server {
     enclave: Enclave,
     tenants: Tenants,
     began: Instant,
-    counters: library::Counters,
     /// Those that lead here, and how many this host has opened to others.
     tunnels: Tunnels,
     tunnels_opened: AtomicU64,
@@ -59,7 +59,6 @@ impl Server {
             tenants: Tenants::new(enclave.env().limits.client_memory_bytes),
             enclave,
             began: Instant::now(),
-            counters: Default::default(),
             tunnels: Tunnels::default(),
             tunnels_opened: AtomicU64::new(0),
         });

@@ -1,15 +1,15 @@
 //! The stock clients whose habits call for more than the rules that suit all. Each names itself in `CLIENT SETINFO`.
 
-use std::collections::BTreeSet;
+use std::borrow::Cow;
 
 use bytes::Bytes;
-use parking_lot::Mutex;
 
 use crate::{
     commands::{about::Profile, table::is},
+    login::Login,
     parser::integer,
     relay::Role,
-    reply::{Dialect, Reply},
+    reply::Dialect,
 };
 
 /// Redis's notices of maintenance. If ioredis loses its connection between the two, it fails its next transaction, rather
@@ -53,51 +53,48 @@ impl Profile {
         }
     }
 
-    /// Whether the request is django-redis's increment, whose script begins with a line end.
-    pub fn is_counting(&self, words: &[Bytes]) -> bool {
-        matches!(words, [name, script, _, _, _] if is(name, "eval") && script.starts_with(b"\n"))
-            && self.is_library("redis-py")
-    }
-}
-
-/// What django-redis is told in place of `error`, if its increment has failed through no fault of the value.
-///
-/// It takes an error for an overflow, and then reads and writes in two steps, which loses others' increments. But redis-py
-/// raises `LOADING` as a broken connection, which django-redis passes on. A program may have redis-py send again after that,
-/// so an increment that is in doubt gets a line of no known type: the one failure that neither library acts on.
-///
-/// The result begins with its type.
-pub fn counting_failure(error: &[u8]) -> Option<String> {
-    let error = String::from_utf8_lossy(error);
-    match error.split(' ').next()? {
-        "TRYAGAIN" | "FENCED" | "REFUSED" | "OOM" => Some(format!("-LOADING {error}")),
-        "UNKNOWN" => Some(format!("?{error}")),
-        _ => None,
-    }
-}
-
-/// The tenants that have counted with django-redis through this host. It logs in within the same call if it has to, before
-/// it has said what it is, and takes that error for an overflow too.
-#[derive(Default)]
-pub struct Counters(Mutex<BTreeSet<Box<[u8]>>>);
-
-impl Counters {
-    pub fn note(&self, tenant: &str) {
-        let mut tenants = self.0.lock();
-        if !tenants.contains(tenant.as_bytes()) {
-            tenants.insert(tenant.as_bytes().into());
-        }
-    }
-
-    /// What a login is told that has failed with `error`. Only one that is spelled as redis-py spells it can be theirs.
-    pub fn login_failure(&self, login: &[Bytes], error: Reply) -> Reply {
-        match (login, &error) {
-            ([verb, _, _, tenant, _] | [verb, tenant, _], Reply::Error(why))
-                if (verb == "HELLO" || verb == "AUTH") && self.0.lock().contains(&tenant[..]) =>
+    pub fn habit(&self, words: &[Bytes]) -> Habit {
+        match words {
+            // Its script begins with a line end.
+            [name, script, _, _, _]
+                if is(name, "eval") && script.starts_with(b"\n") && self.is_library("redis-py") =>
             {
-                counting_failure(why.as_bytes()).map_or(error, |line| Reply::Line(line.into()))
+                Habit::Counting
             }
-            _ => error,
+            [name, ..] if Login::is_one(name) => Habit::Login,
+            _ => Habit::None,
         }
+    }
+}
+
+/// Whether a client sends its whole flight again if this error is the first reply.
+pub fn invites_resend(error: &str) -> bool {
+    error.starts_with("TRYAGAIN ") || error.starts_with("LOADING ")
+}
+
+/// A request whose failure django-redis may take for an overflow. It would then read and write its counter in two steps,
+/// which loses others' increments.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Habit {
+    None,
+    Counting,
+    /// It logs in within the same call if it has to, before it has said what it is. So any login may be its.
+    Login,
+}
+
+impl Habit {
+    /// What is said in place of an `error` that had no effect, and is no fault of the request's. redis-py raises `LOADING` as
+    /// a broken connection, which django-redis passes on. That [invites a resend](invites_resend).
+    pub fn failure(self, error: &str) -> Cow<'_, str> {
+        match (self, error.split(' ').next()) {
+            (Self::Counting | Self::Login, Some("TRYAGAIN" | "FENCED"))
+            | (Self::Counting, Some("REFUSED" | "OOM")) => format!("LOADING {error}").into(),
+            _ => error.into(),
+        }
+    }
+
+    /// An error with its type. An increment that is in doubt gets no known type: the one failure that neither library acts on.
+    pub fn line(self, error: &str) -> String {
+        format!("{}{error}", if self == Self::Counting && error.starts_with("UNKNOWN ") { '?' } else { '-' })
     }
 }

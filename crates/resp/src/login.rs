@@ -27,6 +27,10 @@ pub struct Login {
 }
 
 impl Login {
+    pub fn is_one(command: &[u8]) -> bool {
+        is(command, "auth") || is(command, "hello")
+    }
+
     /// `words` are those of an `AUTH` or a `HELLO`.
     pub fn parse(words: &[Bytes]) -> Result<Self, Reply> {
         let login = if is(&words[0], "hello") { Self::hello(&words[1..]) } else { Self::auth(&words[1..]) }?;

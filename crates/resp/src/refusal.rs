@@ -47,16 +47,22 @@ impl Cause {
     }
 }
 
-/// Besides dooming an open transaction, a refused `WATCH` dooms the next, and a refused `EXEC` ends its own.
+/// Besides dooming an open transaction, a refused `WATCH` dooms the next, a refused `EXEC` ends its own, and a refused
+/// `SELECT` leaves its client [astray](crate::astray).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Refused {
     Watch,
     Exec,
+    Select,
     Other,
 }
 
-const REFUSED: [(Refused, &str); 3] =
-    [(Refused::Watch, "watch"), (Refused::Exec, "exec"), (Refused::Other, "other")];
+const REFUSED: [(Refused, &str); 4] = [
+    (Refused::Watch, "watch"),
+    (Refused::Exec, "exec"),
+    (Refused::Select, "select"),
+    (Refused::Other, "other"),
+];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Refusal(pub Refused, pub Cause);

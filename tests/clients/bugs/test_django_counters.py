@@ -103,15 +103,7 @@ def refusal(cache: Any) -> redis.RedisError | None:
 
 
 @pytest.mark.parametrize("relayed", [False, True])
-@pytest.mark.parametrize(
-    "past",
-    [
-        "is connected",
-        "has counted",
-        "has counted in RESP2",
-        pytest.param("is new", marks=pytest.mark.bug("B9", open=True)),
-    ],
-)
+@pytest.mark.parametrize("past", ["is connected", "has counted", "has counted in RESP2", "is new"])
 def test_an_increment_that_fails_in_an_outage_is_not_taken_for_an_overflow(
     labs: Labs, relayed: bool, past: str
 ) -> None:

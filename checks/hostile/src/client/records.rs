@@ -32,7 +32,7 @@ pub fn show(reply: &Frame) -> String {
 }
 
 impl Connection {
-    /// Connects, and gives the answer to `AUTH`.
+    /// Connects, and gives the answer to `AUTH`, without any `LOADING` before it.
     pub async fn login(
         dialler: &Dialler,
         address: &str,
@@ -40,7 +40,10 @@ impl Connection {
         secret: &str,
     ) -> Result<(Self, Frame)> {
         let mut connection = Self(Framed::new(dialler.dial(address).await?, Resp2::default()));
-        let answer = connection.say(&["AUTH", tenant, secret]).await?;
+        let answer = match connection.say(&["AUTH", tenant, secret]).await? {
+            Frame::Error(why) => Frame::Error(why.trim_start_matches("LOADING ").to_owned().into()),
+            answer => answer,
+        };
         Ok((connection, answer))
     }
 

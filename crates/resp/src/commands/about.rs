@@ -11,6 +11,7 @@ use super::{
     table::{self, COMMANDS, Keys, MAX_KEY_BYTES, Spec, is, wrong_arity},
 };
 use crate::{
+    astray::Astray,
     glob,
     relay::Script,
     reply::{Dialect, Reply, quote},
@@ -30,6 +31,9 @@ const SETTINGS: [(&str, &str); 5] = [
 pub const MAX_NAMES: usize = 128;
 const MAX_SETTING_PATTERN_BYTES: usize = 256;
 
+/// The commands that [`Profile::answer`] answers, for which no owner is needed.
+pub const NAMES: [&str; 7] = ["ping", "echo", "select", "readonly", "client", "config", "command"];
+
 /// What a client has said about itself.
 pub struct Profile {
     pub id: i64,
@@ -37,6 +41,7 @@ pub struct Profile {
     /// Its library's name and version.
     pub library: [Option<Bytes>; 2],
     pub logs_in_like_go_redis: bool,
+    pub astray: Astray,
     began: Instant,
 }
 
@@ -47,6 +52,7 @@ impl Profile {
             name: None,
             library: Default::default(),
             logs_in_like_go_redis: false,
+            astray: Astray::default(),
             began: Instant::now(),
         }
     }

@@ -57,6 +57,12 @@ pub struct Spec {
     pub summary: &'static str,
 }
 
+impl Spec {
+    pub fn touches_keys(&self) -> bool {
+        self.run.is_some() && !matches!(self.name, "info" | "time") || self.name == "watch"
+    }
+}
+
 const fn other(name: &'static str, arity: i8, keys: Keys, summary: &'static str) -> Spec {
     Spec { name, arity, keys, effect: Effect::Reads, run: None, summary }
 }

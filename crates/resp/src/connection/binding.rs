@@ -9,6 +9,7 @@ use super::{
 };
 use crate::{
     batch::{Batch, has_ended},
+    library::Habit,
     login::{self, Admitted, Login},
     parser::Parser,
     refusal::Cause,
@@ -25,8 +26,9 @@ impl Connection {
                 self.client.delay_refusal().await;
                 self.channel.reply(Reply::Error(why));
             }
-            Err(error) if !self.client.is_relayed() => {
-                self.channel.reply(self.server.counters.login_failure(words, error))
+            // Nothing that is sent with it can take effect. A later login obeys the rule for first replies.
+            Err(Reply::Error(why)) if self.bound.is_none() && !self.client.is_relayed() => {
+                self.channel.reply(Reply::error(Habit::Login.failure(&why)))
             }
             Ok(Some(reply)) | Err(reply) => self.channel.reply(reply),
             Ok(None) => {}
@@ -74,6 +76,7 @@ impl Connection {
             ));
         }
         login.apply(&mut self.channel.dialect, &mut self.profile);
+        self.profile.astray.note_success(words);
         Ok(Some(if is_hello { self.profile.greeting(self.channel.dialect) } else { Reply::OK }))
     }
 

@@ -64,7 +64,9 @@ impl Connection {
         let (transcript, upstream) = match way {
             Way::Open(upstream) => {
                 output.extend_from_slice(&upstream.greeting);
-                (Transcript::new(settings, Unfinished::default(), first, &output, woke), Some(upstream))
+                let mut transcript = Transcript::new(settings, Unfinished::default(), first, &output, woke);
+                transcript.begin();
+                (transcript, Some(upstream))
             }
             Way::Search(Departure { unfinished, unrun }) => {
                 let mut transcript = Transcript::new(settings, unfinished, first, &output, woke);

@@ -37,13 +37,10 @@ impl Connection {
     }
 
     pub(super) async fn request(&mut self, words: Vec<Bytes>) {
-        let (found, is_counting) = (table::find(&words), self.profile.is_counting(&words));
-        if let Some(bound) = self.bound.as_ref().filter(|_| is_counting) {
-            self.server.counters.note(bound.session.name().as_str());
-        }
+        let found = table::find(&words).and_then(|spec| self.profile.astray.check(spec));
         self.channel.note_request(
             found.as_ref().is_ok_and(|spec| spec.effect != Effect::Reads || spec.name == "exec"),
-            is_counting,
+            || self.profile.habit(&words),
         );
         if !found.as_ref().is_ok_and(|spec| spec.run.is_some()) && self.has_batch() {
             Box::pin(self.run_batch(&words)).await;
@@ -51,6 +48,11 @@ impl Connection {
                 return;
             }
         }
+        self.profile.astray.note_request(
+            &words,
+            self.bound.as_ref().map(|bound| bound.session.name()),
+            self.multi.is_open(),
+        );
         let spec = match found {
             Ok(spec) => spec,
             Err(error) => return self.turn_away(&words, error),
@@ -118,6 +120,9 @@ impl Connection {
                 if is_queued {
                     return self.queue(Command::Answered(reply, words), count, bytes);
                 }
+                if !matches!(reply, Reply::Error(_)) {
+                    self.profile.astray.note_success(&words);
+                }
                 reply
             }
         };
@@ -141,6 +146,7 @@ impl Connection {
         };
         match refused {
             Refused::Watch => self.multi.lose_watch(&error),
+            Refused::Select => self.profile.astray.database = true,
             Refused::Exec if self.multi.is_open() => self.multi = Multi::default(),
             _ => {}
         }

@@ -1,7 +1,7 @@
-//! A flight's first reply. On `TRYAGAIN` there, go-redis sends the whole flight again.
+//! A flight's first reply. On [some errors](invites_resend) there, a client sends the whole flight again.
 //!
 //! So such a reply is held back, with all behind it, until the client has stopped sending and every write's fate is known.
-//! If a write may have taken effect, or the flight may go on, it becomes `UNKNOWN`.
+//! If a write may have taken effect, or the flight may go on, it gives way to an error on which none does.
 
 use std::{
     task::{Context, Poll, ready},
@@ -11,7 +11,7 @@ use std::{
 use tokio::time::Instant;
 
 use super::{Lull, PATIENCE};
-use crate::library::counting_failure;
+use crate::library::{Habit, invites_resend};
 
 /// Less than this fits in a client's first TLS record, so it cannot be the start of a longer write.
 const WHOLE_BYTES: usize = 1 << 10;
@@ -29,8 +29,8 @@ pub struct FirstReply {
     pub heard: Instant,
     bytes: usize,
     requests: usize,
-    /// It has a request that is not django-redis's increment.
-    is_mixed: bool,
+    /// That of its first request.
+    habit: Habit,
     /// A write has been given an answer other than "no effect".
     pub may_have_effect: bool,
 }
@@ -52,7 +52,7 @@ impl FirstReply {
             heard: now,
             bytes: 0,
             requests: 0,
-            is_mixed: false,
+            habit: Habit::None,
             may_have_effect: false,
         }
     }
@@ -67,13 +67,11 @@ impl FirstReply {
         self.bytes = self.bytes.saturating_add(bytes);
     }
 
-    pub fn note_request(&mut self, is_counting: bool) {
+    pub fn note_request(&mut self, habit: impl FnOnce() -> Habit) {
+        if self.requests == 0 {
+            self.habit = habit();
+        }
         self.requests += 1;
-        self.is_mixed |= !is_counting;
-    }
-
-    pub fn is_counting(&self) -> bool {
-        self.requests > 0 && !self.is_mixed
     }
 
     /// Takes each reply as it becomes known, in order, with its text if it is an error. May return a line to give instead.
@@ -82,15 +80,13 @@ impl FirstReply {
             return None;
         }
         self.state = State::Given;
-        let error = error?;
-        if self.is_counting() {
-            return counting_failure(error);
+        let error = String::from_utf8_lossy(error?);
+        if !invites_resend(&self.habit.failure(&error)) {
+            return Some(self.habit.line(&error));
         }
-        if error.starts_with(b"TRYAGAIN ") {
-            let now = Instant::now();
-            let until = (self.began + PATIENCE).clamp(now + HOLD.0, now + HOLD.1);
-            self.state = State::Held(Box::new(Lull::since(self.heard)), until);
-        }
+        let now = Instant::now();
+        let until = (self.began + PATIENCE).clamp(now + HOLD.0, now + HOLD.1);
+        self.state = State::Held(Box::new(Lull::since(self.heard)), until);
         None
     }
 
@@ -103,15 +99,16 @@ impl FirstReply {
         if self.bytes < SHORT_BYTES { LULL.0 } else { LULL.1 }
     }
 
-    /// Ready when a held reply may go, with whether it stands. The flight `is_settled` if the caller is listening between
+    /// Ready when a held reply may go, with what to say for its `error`, type and all. The flight `is_settled` if the caller is listening between
     /// two requests, and no write awaits its answer.
-    pub fn poll_stands(
+    pub fn poll_line(
         &mut self,
         context: &mut Context,
+        error: &str,
         received_bytes: u64,
         is_settled: bool,
         is_go_redis: bool,
-    ) -> Poll<bool> {
+    ) -> Poll<String> {
         let is_alone = self.requests <= 1;
         // No silence proves that a longer flight has ended. One long request is given the benefit of the doubt, unless its
         // client would send the flight again.
@@ -127,12 +124,16 @@ impl FirstReply {
             has_ended
         };
         self.state = State::Given;
-        Poll::Ready(stands)
+        let error = match error {
+            _ if stands => self.habit.failure(error),
+            // Whoever sends a pipeline judges each reply by itself.
+            _ if !is_alone && !invites_resend(error) => error.into(),
+            _ => {
+                let cause = error.trim_start_matches("TRYAGAIN ");
+                format!("UNKNOWN this request had no effect, but a write sent with it may have: {cause}")
+                    .into()
+            }
+        };
+        Poll::Ready(self.habit.line(&error))
     }
-}
-
-/// What is said in place of a `TRYAGAIN` that does not stand.
-pub fn in_doubt(try_again: &str) -> String {
-    let cause = try_again.trim_start_matches("TRYAGAIN ");
-    format!("UNKNOWN this request had no effect, but a write sent with it may have: {cause}")
 }

@@ -7,7 +7,7 @@
 //! - While a write may be in the flight, no reply is awaited for longer than [`PATIENCE`].
 //! - A write that has waited for that long never runs. Input counts as having waited through [a pause](Pulse) of this host,
 //!   and so does the rest of a flight that the pause has backed up in its client's socket.
-//! - What may be a flight's [first reply](first) is `TRYAGAIN` only if the flight has ended, and had no effect.
+//! - What may be a flight's [first reply](first) invites a resend only if the flight has ended, and had no effect.
 //!
 //! A flight stays with its client's connection, whether this host serves that or relays it.
 
@@ -23,10 +23,7 @@ use tokio::{
     time::{Instant, Sleep, sleep_until},
 };
 
-pub use self::{
-    first::{FirstReply, in_doubt},
-    lull::Lull,
-};
+pub use self::{first::FirstReply, lull::Lull};
 
 /// A flight of which this much has waited through a pause may have filled the socket, and have more to come.
 const BACKED_UP_BYTES: usize = 16 << 10;

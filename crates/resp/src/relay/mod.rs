@@ -277,9 +277,6 @@ impl Relay {
         let (before, is_full) = (self.input.len(), self.starved.is_some());
         self.transcript.stand_ins += std::mem::take(&mut self.stream.stand_ins);
         self.flight.has_written |= self.transcript.take(&mut self.input, self.flight.arrival, is_full);
-        if self.transcript.first.is_counting() {
-            self.server.counters.note(self.transcript.settings.name.as_str());
-        }
         buffers::shrink(&mut self.input);
         self.input.len() < before
     }

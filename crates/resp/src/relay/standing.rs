@@ -6,14 +6,14 @@ use keelbox_chain::TenantName;
 use super::Script;
 use crate::{
     commands::{
-        about::Profile,
+        about::{self, Profile},
         table::{self, Effect},
     },
     library::GO_REDIS_LOGIN,
     login::Login,
     parser::{ARGUMENT_OVERHEAD_BYTES, Limits, Parser, Request},
     refusal::{Cause, Refusal, Refused},
-    reply::Dialect,
+    reply::{Dialect, Reply},
 };
 
 /// What a request does, if it is not turned away.
@@ -27,6 +27,7 @@ pub enum Role {
     Unwatch,
     /// It may change the [`Settings`].
     Setting,
+    Select,
     Volumes,
     Quit,
     Other,
@@ -48,6 +49,7 @@ impl Role {
             ("watch", 2..) | ("keelbox.stalewatch", 1) => Self::Watch,
             ("unwatch", 1) => Self::Unwatch,
             ("auth" | "hello" | "client", _) => Self::Setting,
+            ("select", _) => Self::Select,
             ("keelbox.volumes", _) => Self::Volumes,
             ("quit", _) => Self::Quit,
             _ => Self::Other,
@@ -64,6 +66,7 @@ impl From<Refusal> for Role {
         match refused {
             Refused::Watch => Self::Watch,
             Refused::Exec => Self::Exec,
+            Refused::Select => Self::Select,
             Refused::Other => Self::Other,
         }
     }
@@ -97,9 +100,27 @@ impl Settings {
         script
     }
 
-    /// Follows a [`Role::Setting`] that the owner has accepted.
-    pub fn follow(&mut self, request: &[u8]) {
+    /// The reply to a request that needs no owner.
+    pub fn answer(&mut self, request: &[u8]) -> Option<Reply> {
+        let words = words_of(request)?;
+        let spec = table::find(&words).ok().filter(|spec| about::NAMES.contains(&spec.name))?;
+        Some(
+            self.profile
+                .answer(spec.name, &words[1..], &self.name, self.dialect)
+                .unwrap_or_else(|error| error),
+        )
+    }
+
+    /// Follows a [`Role::Setting`] or a [`Role::Select`] that has been answered.
+    pub fn follow(&mut self, request: &[u8], is_accepted: bool, is_queued: bool) {
         let Some(words) = words_of(request) else { return };
+        self.profile.astray.note_request(&words, Some(&self.name), is_queued);
+        if !is_accepted {
+            return;
+        }
+        if !is_queued {
+            self.profile.astray.note_success(&words);
+        }
         if table::is(&words[0], "client") {
             drop(self.profile.answer("client", &words[1..], &self.name, self.dialect));
         } else if let Ok(login) = Login::parse(&words) {

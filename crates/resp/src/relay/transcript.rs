@@ -253,7 +253,13 @@ impl Transcript {
 
     /// What the next owner will be sent, after the login, that must not be billed again.
     pub fn billed(&self) -> Traffic {
-        let restated = self.unfinished.restate().into_iter().map(|request| (request, true));
+        let restated = self
+            .settings
+            .profile
+            .astray
+            .restate()
+            .chain(self.unfinished.restate())
+            .map(|request| (request, true));
         let repeated = self.asked.iter().take_while(|it| it.is_billed).map(|it| (it.bytes(), it.is_counted));
         let mut billed = Traffic::default();
         for (request, is_counted) in restated.chain(repeated) {
@@ -277,7 +283,9 @@ impl Transcript {
     pub fn go_home(mut self, unread: &[u8]) -> Homecoming {
         (0..self.asked.len()).for_each(|index| self.refuse_if_late(index));
         let restated = std::mem::take(&mut self.unfinished).restate();
+        let astray = std::mem::take(&mut self.settings.profile.astray);
         let billed = Traffic { sent_bytes: self.output.len() as u64, ..self.billed() };
+        self.settings.profile.astray = astray;
         let mut input = BytesMut::with_capacity(self.asked_bytes + self.partial.len() + unread.len());
         let is_stand_in =
             |asked: &&Asked| words_of(&asked.bytes()).is_some_and(|it| Refusal::from_words(&it).is_some());

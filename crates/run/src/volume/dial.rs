@@ -223,7 +223,7 @@ async fn command(stream: &mut Stream, words: &[&str]) -> Result<(), End> {
     while !line.ends_with(b"\r\n") && line.len() < MAX_LINE_BYTES {
         line.push(stream.read_u8().await?);
     }
-    let line = String::from_utf8_lossy(&line);
+    let line = String::from_utf8_lossy(&line).replacen("-LOADING ", "-", 1);
     let lost = |why: String| Err(End::Lost(Lost(why)));
     match line.trim_end().split_once(' ').unwrap_or((line.trim_end(), "")) {
         ("+OK", _) => Ok(()),

@@ -5,6 +5,7 @@ use bytes::{Buf, Bytes, BytesMut};
 use super::{Asked, Exchange, Role, SPARE_BYTES, Stop, Transcript, trim};
 use crate::{
     flight::Arrival,
+    library::Habit,
     parser::{Limits, Parser, Request},
     refusal::{Cause, Refusal, Refused},
     relay::standing::words_of,
@@ -115,24 +116,25 @@ impl Transcript {
         let asked = Asked { role, body, arrival, is_billed, is_counted: false };
         self.asked_bytes += asked.held_bytes();
         self.exchange.is_behind = false;
-        self.first.note_request(self.is_counting(&asked));
+        self.first.note_request(|| {
+            let may_have_one = |request: &&Bytes| {
+                request.len() < LONG_BYTES
+                    && (role == Role::Setting || request.starts_with(b"*5\r\n$4\r\nEVAL\r\n"))
+            };
+            let words = asked.body.as_ref().ok().filter(may_have_one).and_then(|request| words_of(request));
+            words.map_or(Habit::None, |words| self.settings.profile.habit(&words))
+        });
         self.asked.push_back(asked);
         if role == Role::Volumes {
             self.stop = Some(Stop::Switching);
         }
     }
 
-    fn is_counting(&self, asked: &Asked) -> bool {
-        let is_script =
-            |request: &&Bytes| request.starts_with(b"*5\r\n$4\r\nEVAL\r\n") && request.len() < LONG_BYTES;
-        let words = asked.body.as_ref().ok().filter(is_script).and_then(|request| words_of(request));
-        words.is_some_and(|words| self.settings.profile.is_counting(&words))
-    }
-
     /// An owner has accepted the [`Settings`](super::Settings), and knows nothing else.
     pub fn begin(&mut self) {
         self.settle_doubts();
-        let restating = self.unfinished.restate();
+        let restating: Vec<_> =
+            self.settings.profile.astray.restate().chain(self.unfinished.restate()).collect();
         self.exchange = Exchange {
             unheard: restating.len(),
             is_behind: self.partial.len() > LEAD_BYTES,

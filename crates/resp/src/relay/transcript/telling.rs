@@ -5,7 +5,10 @@ use std::task::{Context, Poll};
 use bytes::{Buf, Bytes, BytesMut};
 
 use super::{Ending, LEFT, Role, Stop, Transcript, trim};
-use crate::{flight, relay::standing::Transaction, reply::Reply};
+use crate::{
+    relay::standing::Transaction,
+    reply::{Encoder, Output, Reply},
+};
 
 const UNKNOWN: &str = "UNKNOWN the tenant's owner was lost before it answered";
 const NO_EFFECT: &str = "FENCED the tenant's owner was lost before it answered";
@@ -84,7 +87,10 @@ impl Transcript {
         }
         let request = asked.body.unwrap_or_default();
         match asked.role {
-            Role::Setting if error.is_none() => self.settings.follow(&request),
+            Role::Select if request.is_empty() => self.settings.profile.astray.database = true,
+            Role::Setting | Role::Select => {
+                self.settings.follow(&request, error.is_none(), self.unfinished.is_open())
+            }
             Role::Volumes => {
                 self.stop = (error.is_none() && !self.unfinished.is_open()).then_some(Stop::Switched)
             }
@@ -102,7 +108,8 @@ impl Transcript {
     }
 
     /// Answers the oldest request in an owner's stead. One that only shapes a transaction succeeds, since the next owner
-    /// will be told of it. Any other gets `error`, unless a lost owner may have run it.
+    /// will be told of it. So does one that needs no owner, such as `PING`.
+    /// Any other gets `error`, unless a lost owner may have run it.
     pub fn stand_in(&mut self, error: &str) {
         self.give_notice();
         let error = self
@@ -110,6 +117,18 @@ impl Transcript {
             .pop_front()
             .map_or(error, |is_in_doubt| if is_in_doubt { UNKNOWN } else { NO_EFFECT });
         let oldest = self.asked.front().expect("a request awaits its reply");
+        if let (Ok(request), Role::Setting | Role::Select | Role::Other) = (&oldest.body, oldest.role)
+            && !self.unfinished.is_open()
+            && let Some(reply) = self.settings.answer(request)
+        {
+            let (mut encoder, mut bytes) = (Encoder::default(), BytesMut::new());
+            encoder.begin(vec![reply]);
+            encoder.write(
+                &mut Output { bytes: &mut bytes, dialect: self.settings.dialect, cursors: None },
+                usize::MAX,
+            );
+            return self.answer(&bytes, bytes.strip_prefix(b"-"));
+        }
         let refusal = oldest.body.as_ref().err().map(|refusal| refusal.1.reply());
         let outcome = match (&refusal, oldest.role, self.unfinished.is_open()) {
             (Some(Reply::Error(why)), ..) => Err(&**why),
@@ -205,10 +224,13 @@ impl Transcript {
     pub fn judge_first(&mut self, context: &mut Context, received_bytes: u64, is_listening: bool) {
         let Some(held) = &self.held else { return };
         let is_settled = is_listening && !self.asked.iter().any(|asked| asked.role.may_write());
-        if let Poll::Ready(stands) =
-            self.first.poll_stands(context, received_bytes, is_settled, self.settings.profile.is_go_redis())
-        {
-            let line = format!("-{}", if stands { held.clone() } else { flight::in_doubt(held) });
+        if let Poll::Ready(line) = self.first.poll_line(
+            context,
+            held,
+            received_bytes,
+            is_settled,
+            self.settings.profile.is_go_redis(),
+        ) {
             line.bytes().rev().for_each(|byte| self.output.push_front(byte));
             self.held = None;
         }
