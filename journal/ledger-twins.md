@@ -143,7 +143,7 @@ their restarts before the twins have agreed; they prove little.
 A longer run of those walks, with six restarts, did end in a counterexample, after 2.1 million steps. All five restart, and two then get twins. One twin's second round has an answer from one peer while both old processes
 still work with another, so the model marks it as having missed that work. But its round ends only with that other peer's answer, given once it names both twins, and that report has the work. Any majority
 with both old processes has such a third member. So the model's mark was too eager, and the product is right. The mark now names the majorities that did the work, and each is cleared
-when one of its members, which has not missed that work itself, answers the round. All four planted bugs are still found.
+when one of its members, which has not missed that work itself, answers the round. All four planted bugs are still found, and the 400,000 walks pass.
 
 ### The storm
 
