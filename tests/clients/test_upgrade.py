@@ -5,6 +5,9 @@ Their keys guard nothing else. To store a new one, run:
 
     KEELBOX_BIN=RELEASED_PROGRAM python tests/clients/test_upgrade.py upgrades/VERSION.tar.xz
 
+Do that on an idle machine, and see that the release itself opens it. The power cut is imitated by cutting
+segments back, which takes synced bytes too if the last load lasts so long that a host's log moves on.
+
 Uploads and lifetimes grow old by the replicas' clocks. So a fleet is made on a day in the past, and opened an
 hour later by its nodes' and clients' clocks, whatever the real date. That of 0.1.0 was made a century ahead.
 """
