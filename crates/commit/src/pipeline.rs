@@ -41,7 +41,8 @@ pub enum Failure {
 /// An anchor to send.
 pub struct Outgoing {
     pub record: Record,
-    /// The earliest deadline of the commits that it covers, in the ledger's milliseconds.
+    /// The earliest deadline of the unpublished commits, in the ledger's milliseconds. The ledger may take this anchor
+    /// without those before it, and it then publishes their commits too.
     pub deadline: Option<u64>,
 }
 
@@ -74,6 +75,7 @@ struct Anchor {
     /// The oldest commit that no earlier anchor covers.
     first: u64,
     operation: Operation,
+    /// The earliest of the commits from `first` on.
     deadline: Option<u64>,
 }
 
@@ -136,7 +138,7 @@ impl Pipeline {
         let Commit { version, applied, sealed, .. } = self.commits.drain(..=newest).next()?;
         let anchored = Anchored { record: record.clone(), applied, sealed, sent: now };
         self.anchors.push_back(Anchor { anchored, first: version.number, operation, deadline });
-        Some(Outgoing { record, deadline })
+        Some(Outgoing { record, deadline: self.anchors.iter().filter_map(|anchor| anchor.deadline).min() })
     }
 
     /// Whether a check of the head is to be sent, since a reply is waiting for one.
@@ -154,7 +156,7 @@ impl Pipeline {
         }
     }
 
-    /// The deadline of the oldest anchor that awaits its verdict.
+    /// The earliest deadline of the commits that the next verdict decides.
     pub fn next_deadline(&self) -> Option<u64> {
         self.anchors.front()?.deadline
     }
@@ -265,6 +267,23 @@ mod tests {
         let fence = Head::reinstate(Some(&pipeline.tip), &kept, (Era(1), 2), [0; 16], &key);
         let successor = Head { fence: fence.clone(), last: fence };
         assert!(pipeline.verdict(&mut gate, Verdict::Rejected(Some(successor))).0.is_none());
+    }
+
+    #[test]
+    fn an_anchor_carries_the_deadlines_of_earlier_commits_until_those_are_published() {
+        let (mut pipeline, mut gate) = (pipeline(), Gate::new(0));
+        for (number, own, verdicts, carried) in [
+            (1, Some(50), 0, Some(50)),
+            (2, Some(70), 0, Some(50)),
+            (3, None, 1, Some(70)),
+            (4, None, 1, None),
+        ] {
+            (0..verdicts).for_each(|_| _ = pipeline.verdict(&mut gate, Verdict::Published));
+            pipeline.sealed(Version { number, ..Version::EMPTY }, 700, own, Instant::now(), Instant::now());
+            let sent = pipeline.anchor(&mut gate, Durable::assumed(number), Instant::now()).unwrap();
+            assert_eq!(sent.deadline, carried, "anchor {number}");
+        }
+        assert_eq!(pipeline.next_deadline(), None, "a deadline that was met makes no later write overdue");
     }
 
     #[test]
