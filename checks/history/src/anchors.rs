@@ -37,23 +37,30 @@ fn describe(record: &Published) -> String {
 fn check_links(tenant: Tenant, chain: &[Published], report: &mut Report) {
     for (before, record) in chain.iter().zip(chain.iter().skip(1)) {
         report.count(Promise::OneGeneration, 1);
-        let sound = match record.slot == before.slot + 1 {
-            true if record.previous != before.hash => false,
-            true if record.is_reinstatement() => {
-                record.generation > before.generation
-                    && record.kept.iter().all(|kept| record.generation > kept.generation)
-            }
-            true if record.is_fence => {
-                record.generation == before.generation + 1
-                    && (record.is_restore || record.version == before.version)
-            }
-            true => record.generation == before.generation && record.version > before.version,
-            false => record.slot > before.slot && record.generation >= before.generation,
-        };
-        if !sound {
+        if !leads_to(before, record) {
             let what = format!("the ledger holds {} after {}", describe(record), describe(before));
             report.offend(&[Promise::OneGeneration], tenant, what, &[]);
         }
+    }
+}
+
+/// Whether `record` can come after `before`, with or without skipped slots between them.
+fn leads_to(before: &Published, record: &Published) -> bool {
+    match record.slot == before.slot + 1 {
+        true if record.previous != before.hash => false,
+        true if record.is_reinstatement() => {
+            record.generation > before.generation
+                && record.kept.iter().all(|kept| record.generation > kept.generation)
+        }
+        true if record.is_fence => {
+            record.generation == before.generation + 1
+                && (record.is_restore || record.version == before.version)
+        }
+        true => record.generation == before.generation && record.version > before.version,
+        false if record.generation == before.generation => {
+            record.slot > before.slot && record.fence == before.fence && record.version > before.version
+        }
+        false => record.slot > before.slot && record.generation > before.generation,
     }
 }
 
@@ -68,7 +75,20 @@ fn check_published(receipt: &Receipt, chain: &[Published], report: &mut Report) 
         Ok(index) if chain[index] == receipt.record => return report.count(Promise::Anchored, 1),
         Ok(index) => format!("holds another record there, {}", describe(&chain[index])),
         Err(index) if index == chain.len() => "never reached that slot".into(),
-        Err(_expired) => return,
+        // The slot was skipped or has expired. It is of the generation that the last fence before it began.
+        Err(index) => match chain[..index].iter().rfind(|record| record.is_fence) {
+            Some(owner) if owner.fence != fence => {
+                format!("gave that slot to the generation of {}", describe(owner))
+            }
+            Some(_)
+                if !leads_to(&chain[index - 1], &receipt.record)
+                    || !leads_to(&receipt.record, &chain[index]) =>
+            {
+                format!("has no room for it before {}", describe(&chain[index]))
+            }
+            Some(_) => return report.count(Promise::Anchored, 1),
+            None => return,
+        },
     };
     let what = format!(
         "at {:.6} s connection {} got a receipt for {}, but the ledger {found}",

@@ -156,6 +156,24 @@ fn receipts_must_be_published_and_cover_their_writes() {
     assert_breaks(&covered_by(Published { hash: [9; 32], ..chain[3].clone() }), Promise::Anchored, 0);
 }
 
+#[test]
+fn a_receipt_for_a_skipped_slot_is_held_against_the_fences() {
+    let chain =
+        vec![record(0, 1, 0, true), record(4, 1, 4, false), record(5, 2, 4, true), record(9, 2, 8, false)];
+    let with = |record| History {
+        receipts: vec![receipt(0, 0, record)],
+        chains: [(0, chain.clone())].into(),
+        ..History::default()
+    };
+    assert_passes(&with(record(3, 1, 3, false)));
+    assert_passes(&with(record(7, 2, 6, false)));
+    let of_a_rival = Published { fence: [7; 32], ..record(7, 2, 6, false) };
+    let unnamed = Published { hash: [99; 32], ..record(3, 1, 3, false) };
+    for lost in [record(6, 1, 6, false), record(2, 1, 7, false), of_a_rival, unnamed] {
+        assert_breaks(&with(lost), Promise::Anchored, 0);
+    }
+}
+
 /// The ledger goes back to slot 1. What is kept has generation 1 up to slot 5, and generation 2 up to slot 9.
 fn reinstated(generation: u64) -> Vec<Published> {
     let kept = [(1, 5), (2, 9)].map(|(generation, last_slot)| Kept {

@@ -46,8 +46,11 @@ impl Fleet {
             let skips = if fence.is_reinstatement() { fence.generation - before - 1 } else { 0 };
             (skipped + skips, fence.generation)
         });
+        // Raft may skip slots within a generation, but it takes each one's last anchor.
+        let lacks_a_last_anchor =
+            |pair: &[Record]| pair[1].fence().is_some() && pair[1].previous() != pair[0].hash();
         if owners.len() as u64 + skipped != head.generation().number
-            || keeps_anchors && records.len() as u64 != head.slot().0 + 1
+            || keeps_anchors && records.windows(2).any(lacks_a_last_anchor)
         {
             log.violate(
                 Promise::Anchored,
