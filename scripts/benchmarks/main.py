@@ -14,6 +14,7 @@ import sys
 
 import faults
 import large
+import ledger
 import loads
 import machines
 import operations
@@ -39,6 +40,7 @@ RECORD_CASES: dict[str, Case] = {
 CASES: dict[str, Case] = {
     "roofline": roofline.roofline,
     **loads.CASES,
+    **ledger.CASES,
     **large.CASES,
     **RECORD_CASES,
     **upkeep.CASES,
@@ -99,7 +101,7 @@ def parse_options() -> Options:
     add("--dir", type=os.path.abspath, help="where to keep the fleets' data (default: a temporary folder)")
     disks = "folders on separate disks, with commas, one for each host (default: all share --dir)"
     add("--disks", type=lambda text: text.split(","), default=[], help=disks)
-    rates = "writes a second a host, with commas, for roofline, rate and hosts (default: by the case)"
+    rates = "writes a second a host, with commas, for roofline, rate, hosts and ledger (default: by case)"
     add("--rates", type=lambda text: [int(rate) for rate in text.split(",")], help=rates)
     add("--load", default="--reads 0.5", help="roofline's flags for keelbox bench (default: %(default)s)")
     add("--threads", type=int, help="of each enclave in roofline (default: as for keelbox dev)")
@@ -109,6 +111,7 @@ def parse_options() -> Options:
     add("--host-size", default="40GB", help="for full-host and boot (default: %(default)s)")
     add("--overwrite-seconds", type=int, default=600, help="(default: %(default)s)")
     add("--hosts", type=int, default=30, help="for operator (default: %(default)s)")
+    add("--stand-ins", type=int, default=ledger.HOSTS, help="hosts for ledger (default: %(default)s)")
     add("--files", type=int, default=50_000, help="for run-untar and run-git (default: %(default)s)")
     add("--megabytes", type=int, default=4000, help="for run-large-file (default: %(default)s)")
     if parser.parse_intermixed_args().quick:

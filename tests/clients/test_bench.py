@@ -1,12 +1,13 @@
 """The load generator's flags and reports, and that it notices lost data. No test here judges speed."""
 
 import json
+import os
 import signal
 import subprocess
 from pathlib import Path
 from typing import Any
 
-from fleet import KEELBOX, Fleet
+from fleet import KEELBOX, ROOT, Fleet
 from s3 import Store
 
 SHORT = "--duration 1s --warmup 0s --rate 200 --timeout 60s"
@@ -81,3 +82,13 @@ def test_a_missing_or_changed_value_fails_the_run(fleet: Fleet) -> None:
     client.append(keys[1], "!")
     status, report = bench(f"{flags} --preloaded 1MB --cluster", fleet.cluster_file)
     assert (status, report["wrong"], report["read_back"]["keys"]) == (1, 2, len(keys))
+
+
+def test_the_ledgers_own_case_runs_and_checks_its_heads(tmp_path: Path) -> None:
+    flags = f"ledger --stand-ins=2 --rates=200 --seconds=1 --dir={tmp_path}"
+    environment = {**os.environ, "KEELBOX_BIN": str(KEELBOX)}
+    said = subprocess.check_output([ROOT / "scripts/bench", *flags.split()], env=environment, text=True)
+    figures = dict(
+        line.split(", ", 1)[1].split("  ") for line in said.splitlines() if line.startswith("ledger:")
+    )
+    assert 0 < float(figures["anchors/s"]) < 550

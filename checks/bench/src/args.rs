@@ -139,6 +139,14 @@ pub struct Args {
     #[arg(long, value_name = "UNIX_TIME", help_heading = "Client")]
     pub start_at: Option<u64>,
 
+    /// Load only the ledger: stand in for the hosts of this folder of `keelbox init`, whose replicas are running
+    #[arg(long, value_name = "DIR", help_heading = "The ledger alone")]
+    #[arg(conflicts_with_all = ["cluster", "dir", "hosts", "ledger_rtt", "merge", "save", "pieces"])]
+    pub stand_ins: Option<PathBuf>,
+    /// Each stand-in keeps this many anchors under way, instead of --rate
+    #[arg(long, value_name = "N", requires = "stand_ins", help_heading = "The ledger alone")]
+    pub window: Option<usize>,
+
     /// Print the report as JSON, with every host, second and outage
     #[arg(long, help_heading = "Report")]
     pub json: bool,

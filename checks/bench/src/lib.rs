@@ -17,6 +17,7 @@ mod pieces;
 mod plan;
 mod protocol;
 mod report;
+mod stand_ins;
 mod target;
 mod value;
 mod worker;
@@ -50,6 +51,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
         let pieces =
             pieces::Pieces::measure(dir).with_context(|| format!("cannot measure in {}", dir.display()))?;
         return print(&pieces, args.json).map(|()| ExitCode::SUCCESS);
+    }
+    if let Some(folder) = &args.stand_ins {
+        return print(&stand_ins::run(folder, &args)?, args.json).map(|()| ExitCode::SUCCESS);
     }
     let measurements = if args.merge.is_empty() {
         let (cluster, _fleet) = target::find_or_start(&args)?;

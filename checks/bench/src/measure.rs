@@ -25,7 +25,7 @@ impl Waits {
         self.0.record(wait.as_micros() as u64).expect("the histogram grows");
     }
 
-    fn add(&mut self, other: &Self) {
+    pub fn add(&mut self, other: &Self) {
         self.0.add(&other.0).expect("the histogram grows");
     }
 }

@@ -14,19 +14,19 @@ const LISTED_OUTAGE_MS: f64 = 100.0;
 const MAX_HOST_LINES: usize = 10;
 
 #[derive(Serialize)]
-struct Figures {
+pub struct Figures {
     count: u64,
-    rate: f64,
+    pub rate: f64,
     mean_ms: f64,
     min_ms: f64,
-    p50_ms: f64,
-    p99_ms: f64,
+    pub p50_ms: f64,
+    pub p99_ms: f64,
     p999_ms: f64,
     max_ms: f64,
 }
 
 impl Figures {
-    fn new(Waits(waits): &Waits, seconds: f64) -> Self {
+    pub fn new(Waits(waits): &Waits, seconds: f64) -> Self {
         let [min_ms, p50_ms, p99_ms, p999_ms, max_ms] =
             [0.0, 0.5, 0.99, 0.999, 1.0].map(|quantile| waits.value_at_quantile(quantile) as f64 / 1e3);
         let rate = if waits.is_empty() { 0.0 } else { waits.len() as f64 / seconds };

@@ -1,0 +1,163 @@
+//! Load for the ledger alone: stand-ins for hosts, each with its own links, which sign real anchors for their own tenants.
+//!
+//! Every anchor must be published, and at the end the ledger must have each tenant's last one as its head.
+
+use std::{
+    fmt,
+    path::Path,
+    sync::{Arc, mpsc},
+    thread,
+    time::Duration,
+};
+
+use anyhow::{Context, Result, ensure};
+use futures::future::{join_all, try_join_all};
+use keelbox_chain::{HostName, Owner, RunId};
+use keelbox_fleet::FleetFolder;
+use keelbox_ledger::Writer;
+use keelbox_ledger_client::{Client, ClientConfig, Outcome, Verdict};
+use keelbox_machine::Machine;
+use keelbox_seal::Bundle;
+use keelbox_wire::Node;
+use rand_distr::{Distribution, Exp, Zipf};
+use serde::Serialize;
+use tokio::{
+    sync::Barrier,
+    time::{Instant, sleep_until, timeout},
+};
+
+use crate::{Args, measure::Waits, report::Figures};
+
+const TENANTS_PER_HOST: usize = 133;
+/// About the time that a real host's batch takes to become durable.
+const LEAST_PERIOD: Duration = Duration::from_millis(1);
+
+#[derive(Serialize)]
+pub struct Report {
+    anchors: Figures,
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        let Figures { rate, p50_ms, p99_ms, .. } = self.anchors;
+        writeln!(
+            out,
+            "{rate:.0} anchors/s were published, with a p50 of {p50_ms:.2} ms and a p99 of {p99_ms:.2} ms"
+        )
+    }
+}
+
+/// Stands in for every host of the fleet in `folder`. Only its replicas may be running.
+pub fn run(folder: &Path, args: &Args) -> Result<Report> {
+    let folder = FleetFolder::new(folder)?;
+    let plan = folder.plan()?.with_context(|| format!("{} holds no fleet", folder.path().display()))?;
+    let bundles = plan.hosts.iter().map(|host| folder.node(&host.name).open()).collect::<Result<Vec<_>>>()?;
+    let hosts = bundles.len();
+    let load = Arc::new(Load {
+        rate: args.total_rate.map_or(args.rate, |total| total / hosts as f64),
+        tenants: args.tenants.map_or(TENANTS_PER_HOST, |all| all.div_ceil(hosts)),
+        together: Barrier::new(hosts),
+        args: args.clone(),
+    });
+    ensure!(load.rate > 0.0 && load.tenants > 0, "the rate and the number of tenants must be above 0");
+    let threads = args.threads.map_or(thread::available_parallelism()?.get(), usize::from);
+    let (finished, results) = mpsc::channel();
+    for bundles in bundles.chunks(hosts.div_ceil(threads)) {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let stand_in = |bundle| {
+            let load = load.clone();
+            runtime.spawn(async move { load.stand_in(bundle).await })
+        };
+        let (tasks, finished) = (Vec::from_iter(bundles.iter().cloned().map(stand_in)), finished.clone());
+        let all = try_join_all(tasks.into_iter().map(|task| async { task.await? }));
+        thread::spawn(move || drop(finished.send(runtime.block_on(all))));
+    }
+    drop(finished);
+    let mut waits = Waits::default();
+    for result in results {
+        result?.iter().for_each(|host| waits.add(host));
+    }
+    Ok(Report { anchors: Figures::new(&waits, args.duration.as_secs_f64()) })
+}
+
+struct Load {
+    args: Args,
+    /// These two are for each host.
+    rate: f64,
+    tenants: usize,
+    together: Barrier,
+}
+
+impl Load {
+    async fn stand_in(&self, bundle: Bundle) -> Result<Waits> {
+        let (machine, host) = (Machine::os(), bundle.identity.peer.name.parse::<HostName>()?);
+        let (node, run) = (Node::new(machine.clone(), &bundle.identity, [].into())?, RunId(machine.random()));
+        let presence = Some(Owner { host: host.clone(), address: String::new(), run });
+        let client = Client::start(machine.clone(), node, bundle.ledger, ClientConfig { presence });
+        let mut tenants = Vec::new();
+        for number in 0..self.tenants {
+            let name = format!("t{run:.12}-{number}").parse()?;
+            tenants.push((client.group_of(&name), Writer::create(&machine, name, host.clone(), Vec::new())));
+        }
+        let creations =
+            join_all(tenants.iter().map(|(group, it)| client.append(*group, it.head.fence.clone())));
+        let verdicts = self.in_time(creations).await?;
+        ensure!(verdicts.iter().all(|it| *it == Verdict::Published), "a creation was rejected");
+
+        if self.together.wait().await.is_leader() {
+            eprintln!("measuring for {:?} after {:?}", self.args.duration, self.args.warmup);
+        }
+        let waits = self.anchor(&client, &mut tenants).await?;
+        self.together.wait().await;
+        let heads = self.in_time(join_all(tenants.iter().map(|(_, it)| client.head(it.name())))).await?;
+        for (head, (_, writer)) in heads.iter().zip(&tenants) {
+            ensure!(
+                head.as_ref() == Some(&writer.head),
+                "{:?} was published, but the head is {head:?}",
+                writer.head.last
+            );
+        }
+        Ok(waits)
+    }
+
+    async fn in_time<T>(&self, answer: impl Future<Output = T>) -> Result<T> {
+        timeout(self.args.patience, answer).await.context("the ledger does not answer")
+    }
+
+    /// Ticks as a host does. Each wait is counted from when its anchor fell due.
+    async fn anchor(&self, client: &Client, tenants: &mut [(usize, Writer)]) -> Result<Waits> {
+        let (mut pipe, mut outcomes, mut waits) = (client.pipe::<Instant>(), Vec::new(), Waits::default());
+        let (pauses, choice) =
+            (Exp::new(self.rate)?, Zipf::new(tenants.len() as f64, self.args.tenant_skew)?);
+        let began = Instant::now();
+        let measured = began + self.args.warmup..began + self.args.warmup + self.args.duration;
+        let (mut due, mut tick, mut under_way) = (began, began, 0);
+        while tick < measured.end || under_way > 0 {
+            ensure!(tick < measured.end + self.args.patience, "{under_way} anchors got no verdict");
+            tokio::select! {
+                () = sleep_until(tick) => {
+                    let now = Instant::now();
+                    while now < measured.end && self.args.window.map_or(due <= now, |most| under_way < most) {
+                        let (group, writer) = &mut tenants[choice.sample(&mut rand::rng()) as usize - 1];
+                        pipe.append(*group, writer.anchor(), self.args.window.map_or(due, |_| now));
+                        due += Duration::from_secs_f64(pauses.sample(&mut rand::rng()));
+                        under_way += 1;
+                    }
+                    pipe.flush();
+                    tick = (tick + pipe.gap().max(LEAST_PERIOD)).max(now);
+                }
+                () = pipe.recv(&mut outcomes) => {
+                    let now = Instant::now();
+                    under_way -= outcomes.len();
+                    for (due, outcome, _) in outcomes.drain(..) {
+                        ensure!(outcome == Outcome::Verdict(Verdict::Published), "an anchor got {outcome:?}");
+                        if measured.contains(&due) {
+                            waits.record(now - due);
+                        }
+                    }
+                }
+            }
+        }
+        Ok(waits)
+    }
+}
