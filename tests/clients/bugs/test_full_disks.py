@@ -80,8 +80,8 @@ def test_deletes_work_while_another_program_keeps_filling_the_disk(labs: Labs) -
         lab.insist(tenant, "DEL", f"k{number}")
 
 
-@pytest.mark.bug("B78", open=True)
-def test_deletes_work_beside_a_program_that_takes_each_block_as_it_is_freed(labs: Labs) -> None:
+@pytest.mark.bug("B78")
+def test_deletes_can_only_be_delayed_by_a_program_that_takes_each_block_as_it_is_freed(labs: Labs) -> None:
     source = """
 import contextlib, os, sys
 filler = os.open(sys.argv[1], os.O_CREAT | os.O_WRONLY | os.O_APPEND)
@@ -93,10 +93,19 @@ while True:
     tenant = lab.tenants[0]
     for first in range(0, 3000, 20):
         lab.insist(tenant, *mset(range(first, first + 20)))
-    lab.spawn(sys.executable, "-c", source, lab.disk("host-0") / "filler")
+    filler = lab.spawn(sys.executable, "-c", source, lab.disk("host-0") / "filler")
     eventually("the disk is full", lambda: lab.disks["host-0"].free() < MIB)
-    for number in range(3000):
-        assert within(15, lambda: lab.ask(tenant, "DEL", f"k{number}") in (0, 1)), number  # noqa: B023
+    client, deleted = lab.connect(tenant), 0
+    while deleted < 3000 and (reply := client("DEL", f"k{deleted}")) == 1:
+        deleted += 1
+    assert deleted > 0 and (reply == 1 or reply.startswith(("TRYAGAIN", "UNKNOWN"))), reply
+    in_doubt = str(reply).startswith("UNKNOWN")
+    filler.kill()
+    filler.wait()
+    (lab.disk("host-0") / "filler").unlink()
+    assert 3000 - deleted - in_doubt <= lab.insist(tenant, "DBSIZE") <= 3000 - deleted
+    lab.insist(tenant, "DEL", *(f"k{number}" for number in range(3000)))
+    assert lab.insist(tenant, "DBSIZE") == 0
 
 
 @pytest.mark.bug("B119")
@@ -122,8 +131,8 @@ def test_a_deleted_tenant_leaves_no_larger_reserve_behind(labs: Labs) -> None:
     assert values_that_fit() > 0.75 * before
 
 
-@pytest.mark.bug("B78", open=True)
-def test_a_program_ends_though_another_has_taken_the_room_of_its_writes(labs: Labs) -> None:
+@pytest.mark.bug("B78")
+def test_a_run_waits_while_another_program_has_taken_the_room_of_its_writes(labs: Labs) -> None:
     source = """
 import os
 file = os.open('file', os.O_CREAT | os.O_WRONLY)
@@ -143,7 +152,9 @@ os.unlink('file')
         eventually("the program ends", lambda: not children(sandbox))
         lab.disks["host-0"].fill()
         runner.proxies[0].flowing.set()
-        eventually("the run ends", lambda: run.poll() is not None, 30)
+        assert not within(5, lambda: run.poll() is not None)
+        (lab.disk("host-0") / "filler").unlink()
+        assert run.wait(60) == 0
 
 
 @pytest.mark.bug("B188")

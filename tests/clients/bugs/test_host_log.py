@@ -70,17 +70,17 @@ def test_another_fleets_files_that_are_copied_over_a_running_hosts_keep_their_lo
     assert contents(place / "log").items() >= log.items()
 
 
-@pytest.mark.bug("B35", open=True)
-def test_a_host_replaces_no_file_that_is_moved_into_its_folder(labs: Labs) -> None:
+@pytest.mark.bug("B35")
+def test_a_busy_host_exits_when_another_fleets_files_are_moved_into_its_folder(labs: Labs) -> None:
     running, other = labs.start(hosts=1), labs.start(hosts=1)
     kill_with_writes_in_the_log(other)
     writes = running.probe(running.tenants[0], "INCR", "n", pause=0)
     eventually("it is busy", lambda: writes.seen().successes > 100)
-    place, heads = running.disk(HOST), (other.disk(HOST) / "heads").read_bytes()
+    place, label = running.disk(HOST), (other.disk(HOST) / "label").read_bytes()
     for name in "heads", "label":
         (other.disk(HOST) / name).rename(place / name)
     eventually("the host exits", lambda: not running.is_running(HOST), 30)
-    assert (place / "heads").read_bytes() == heads
+    assert "of another fleet" in running.log(HOST) and (place / "label").read_bytes() == label
 
 
 @pytest.mark.bug("B36")
@@ -169,9 +169,7 @@ def test_a_log_file_that_has_its_full_length_before_it_is_copied_ends_a_refusal(
 
 
 @pytest.mark.bug("B133")
-@pytest.mark.parametrize(
-    "hosts", [4, pytest.param(3, marks=pytest.mark.bug("B133", open=True))], ids=["apart", "of one cell"]
-)
+@pytest.mark.parametrize("hosts", [4, 3], ids=["apart", "of one cell"])
 def test_unlabelled_disks_that_were_swapped_can_go_back(labs: Labs, hosts: int) -> None:
     lab = labs.start(hosts=hosts, tenants=12)
     for tenant in lab.tenants:
@@ -193,9 +191,14 @@ def test_unlabelled_disks_that_were_swapped_can_go_back(labs: Labs, hosts: int) 
     time.sleep(30)
     lab.stop(*swapped)
     swap()
+    if hosts == 3:
+        # The hosts of one cell hold the same tenants, so each has adopted the other's disk.
+        for disk in one, other:
+            (disk / "label").unlink()
     lab.start(*swapped)
     time.sleep(8)
     assert all(map(lab.is_running, swapped))
+    assert all(lab.insist(tenant, "GET", "k") == tenant.name.encode() for tenant in lab.tenants)
 
 
 @pytest.mark.bug("B201")

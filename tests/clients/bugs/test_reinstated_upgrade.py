@@ -31,12 +31,15 @@ def test_a_tenant_that_an_earlier_release_reinstated_is_served(tmp_path: Path) -
             assert "No host that answers has seen anything" in succeeds(tmp_path, "reinstate")
 
 
-@pytest.mark.bug("B134", open=True)
-def test_a_rewind_across_an_earlier_releases_fences_needs_no_choice(tmp_path: Path) -> None:
+@pytest.mark.bug("B134")
+def test_a_rewind_across_an_earlier_releases_fences_is_mended_by_a_choice(
+    tmp_path: Path,
+) -> None:
     subprocess.run(["tar", "-xf", OUTRUN, "--no-same-owner", "-C", tmp_path], check=True)
     with started(tmp_path, MADE_AT + HOUR):
         eventually("it is refused", lambda: "gone back" in succeeds(tmp_path, "status"))
-        succeeds(tmp_path, "reinstate", "--yes")
+        # The head that the archive's three hosts have seen.
+        succeeds(tmp_path, "reinstate", "acme", "--keep", "3b6eb57f6ba1", "--yes")
         fleet = settled(tmp_path, tenants=1)
         assert fleet.redis(fleet.tenants[0]).mget("a", "b") == [b"1", b"2"]
 

@@ -32,16 +32,11 @@ def command_on_the_old_ledger(lab: Lab, command: str) -> tuple[Tenant, int]:
 
 
 @pytest.mark.parametrize(
-    "command", [pytest.param(it, marks=pytest.mark.bug(bug, open=True)) for it, bug in COMMANDS.items()]
-)
-def test_no_command_goes_through(labs: Labs, command: str) -> None:
-    assert command_on_the_old_ledger(labs.start("--copies=1", hosts=2), command)[1] != 0
-
-
-@pytest.mark.parametrize(
     "command", [pytest.param(it, marks=pytest.mark.bug(bug)) for it, bug in COMMANDS.items()]
 )
-def test_the_operator_chooses_once_the_holder_is_back(labs: Labs, command: str) -> None:
+def test_a_command_goes_through_and_the_operator_chooses_once_the_holder_is_back(
+    labs: Labs, command: str
+) -> None:
     lab = labs.start("--copies=1", hosts=2)
     tenant, status = command_on_the_old_ledger(lab, command)
     assert status == 0

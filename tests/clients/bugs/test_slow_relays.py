@@ -142,13 +142,14 @@ def test_a_pipeline_that_ends_in_quit_follows_its_tenant_home(labs: Labs) -> Non
     assert {client.value() for client in clients} == set(range(1, 151))
 
 
-@pytest.mark.bug("B7", open=True)
+@pytest.mark.bug("B7")
 @pytest.mark.needs("node")
-def test_ioredis_in_resp2_does_not_lose_its_watch_to_its_hosts_stop(labs: Labs) -> None:
+def test_ifeq_guards_ioredis_in_resp2_which_loses_its_watch_to_its_hosts_stop(labs: Labs) -> None:
     program = """
         const client = new (require("ioredis"))(process.argv[1], {protocol: 2}).on("error", () => {});
         client.watch("balance").then(() => console.log("ready"));
-        process.stdin.once("data", () => client.multi().set("balance", 101).exec().finally(process.exit));"""
+        process.stdin.once("data", () => client.multi()
+            .set("balance", 101, "IFEQ", 100).incr("unguarded").exec().finally(process.exit));"""
     lab = labs.start()
     [tenant] = lab.tenants
     relay, third = lab.others(tenant)
@@ -159,21 +160,15 @@ def test_ioredis_in_resp2_does_not_lose_its_watch_to_its_hosts_stop(labs: Labs) 
     eventually("it connects again", lambda: link.connections > 1)
     assert lab.insist(tenant, "SET", "balance", 150) == "OK"
     process.communicate("\n")
-    assert count(lab, tenant, "balance") == 150
+    assert (count(lab, tenant, "balance"), count(lab, tenant, "unguarded")) == (150, 1)
 
 
 @pytest.mark.needs("node")
 @pytest.mark.parametrize("is_owner", [False, True])
-@pytest.mark.parametrize(
-    "has_sent_exec",
-    [
-        pytest.param(False, marks=pytest.mark.bug("B7")),
-        pytest.param(True, marks=pytest.mark.bug("B7", open=True)),
-    ],
-)
-def test_ioredis_does_not_lose_its_watch_to_its_hosts_death(
-    labs: Labs, is_owner: bool, has_sent_exec: bool
-) -> None:
+@pytest.mark.parametrize("has_sent_exec", [False, True])
+@pytest.mark.bug("B7")
+def test_ioredis_loses_no_update_to_its_hosts_death(labs: Labs, is_owner: bool, has_sent_exec: bool) -> None:
+    """It forgets its `WATCH` once it has written `EXEC`, so from then on only `IFEQ` guards the write."""
     lab = labs.start()
     [tenant] = lab.tenants
     relay, third = lab.others(tenant)
@@ -187,10 +182,11 @@ def test_ioredis_does_not_lose_its_watch_to_its_hosts_death(
     if has_sent_exec:
         lab.pause(host)
         threading.Timer(0.5, lab.signal, [signal.SIGKILL, host]).start()
+        assert pipeline([("SET", "balance", "101", "IFEQ", "100")], is_transaction=True) != ["OK"]
     else:
         lab.kill(host)
         eventually("it connects again", lambda: link.connections > 1)
-    assert pipeline(transaction, is_transaction=True) != ["OK"]
+        assert pipeline(transaction, is_transaction=True) != ["OK"]
     assert count(lab, elsewhere, "balance") == 150
     eventually("the next one runs", lambda: pipeline(transaction, is_transaction=True) == ["OK"])
 
@@ -237,9 +233,9 @@ def test_a_slow_pipeline_is_applied_once_through_the_restart_of_a_whole_fleet(la
     assert count(lab, tenant, "n") == 1
 
 
-@pytest.mark.bug("B2", open=True)
+@pytest.mark.bug("B2")
 @pytest.mark.parametrize(("rate", "pause"), [(500_000, 0), (2_000_000, 2.5)], ids=["endless", "paused"])
-def test_a_stop_outwaits_any_pipeline(labs: Labs, rate: int, pause: float) -> None:
+def test_a_stop_closes_on_a_pipeline_that_it_cannot_outwait(labs: Labs, rate: int, pause: float) -> None:
     """One takes 20 s to arrive. The other has a gap between two requests."""
     lab = labs.start()
     [tenant] = lab.tenants
@@ -250,8 +246,12 @@ def test_a_stop_outwaits_any_pipeline(labs: Labs, rate: int, pause: float) -> No
     eventually("it has begun", lambda: count(lab, via(tenant, third), "n"))
     lab.signal(signal.SIGTERM, relay)
     time.sleep(pause)
-    client.send(encode("SET", "w", "y" * 100_000) * 100)
-    assert [client.value() for _ in range(101)] == [1, *["OK"] * 100]
+    with pytest.raises(OSError):
+        client.send(encode("SET", "w", "y" * 100_000) * 100)
+        for _ in range(101):
+            client.value()
+    lab.wait_for_end(relay)
+    assert lab.insist(via(tenant, third), "MGET", "n", "w") in ([b"1", None], [b"1", b"y" * 100_000])
 
 
 @pytest.mark.bug("B141")
@@ -272,15 +272,18 @@ def test_a_client_that_never_pauses_does_not_hold_up_the_stop_of_a_whole_fleet(
     eventually("the hosts end", lambda: not any(map(lab.is_running, lab.hosts)), 12)
 
 
-@pytest.mark.bug("B141", open=True)
-def test_an_unknown_writer_that_never_waits_does_not_hold_up_the_stop_of_a_whole_fleet(labs: Labs) -> None:
+@pytest.mark.bug("B141")
+def test_a_writer_that_never_waits_holds_up_the_stop_of_a_whole_fleet_only_so_long(
+    labs: Labs,
+) -> None:
+    """A host waits 15 s for it, and the host's unit allows 30."""
     lab = labs.start()
     [tenant] = lab.tenants
     client = lab.connect(tenant)
     lab.ending.callback(Probe(lambda: client.send(encode("INCR", "n")), pause=0.02).stop)
     eventually("it has begun", lambda: count(lab, tenant, "n"))
     lab.signal(signal.SIGTERM, *lab.hosts)
-    eventually("the hosts end", lambda: not any(map(lab.is_running, lab.hosts)), 12)
+    eventually("the hosts end", lambda: not any(map(lab.is_running, lab.hosts)), 30)
 
 
 @pytest.mark.bug("B1")

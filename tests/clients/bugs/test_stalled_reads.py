@@ -125,8 +125,8 @@ def test_silent_mirrors_cost_a_tenant_one_boot(labs: Labs) -> None:
     assert lab.log(tenant.host).count("generation ended") - before <= 1
 
 
-@pytest.mark.bug("B73", open=True)
-def test_a_read_in_the_middle_of_a_pipeline_outlasts_a_write_that_is_given_up(labs: Labs) -> None:
+@pytest.mark.bug("B73")
+def test_a_read_in_the_middle_of_a_pipeline_never_shows_a_write_that_is_given_up(labs: Labs) -> None:
     lab = labs.start()
     tenant = lab.tenants[0]
     lab.insist(tenant, "MSET", "key", "old", "other", "old")
@@ -135,7 +135,10 @@ def test_a_read_in_the_middle_of_a_pipeline_outlasts_a_write_that_is_given_up(la
     writer.send(encode("SET", "key", "new"))
     time.sleep(0.2)
     replies = reader.many(alone("GET", "other") + alone("GET", "key") + alone("GET", "other"))
-    assert replies[2::3] == [[b"old"]] * 3
+    before, stuck, after = replies[2::3]
+    assert before == after == [b"old"]
+    assert stuck == [b"old"] or stuck.startswith("TRYAGAIN")
+    assert lab.insist(tenant, "GET", "key") == b"old"
 
 
 @pytest.mark.bug("B136")
@@ -176,8 +179,8 @@ def test_a_key_that_expires_with_no_mirror_fails_no_read(labs: Labs) -> None:
     assert [lab.ask(tenant, *command) for command in commands] == [None, [b"v", None], [b"plain"], 1]
 
 
-@pytest.mark.bug("B75", open=True)
-def test_a_key_whose_deadline_could_not_be_stored_is_read_at_once_after_its_end(labs: Labs) -> None:
+@pytest.mark.bug("B75")
+def test_a_key_whose_deadline_could_not_be_stored_is_not_found_after_its_end(labs: Labs) -> None:
     lab = labs.start()
     tenant = lab.tenants[0]
     mirrors, client = lab.others(tenant), lab.connect(tenant)
@@ -186,8 +189,12 @@ def test_a_key_whose_deadline_could_not_be_stored_is_read_at_once_after_its_end(
     lab.kill(*mirrors)
     time.sleep(2.2)
     asked = time.monotonic()
+    replies = [client("GET", "session")]
     # Stock clients give up after 5 s.
-    assert client("GET", "session") is None and time.monotonic() - asked < 5
+    assert time.monotonic() - asked < 5
+    # Each waits 4 s, and the key is gone for sure 8 s after its end.
+    replies += [client("GET", "session") for _ in range(3)]
+    assert replies[-1] is None and all(it is None or it.startswith("TRYAGAIN") for it in replies), replies
 
 
 @pytest.mark.bug("B75")

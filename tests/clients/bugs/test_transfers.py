@@ -37,15 +37,19 @@ def test_a_download_outlasts_a_planned_change_of_owner(labs: Labs, how: str) -> 
     assert length + read_slowly(response, MIB, 0) == len(body)
 
 
-@pytest.mark.bug("B71", open=True)
-def test_a_long_download_outlasts_its_hosts_stop(labs: Labs) -> None:
+@pytest.mark.bug("B71")
+def test_a_stop_cuts_a_long_download_visibly_and_another_host_serves_it(labs: Labs) -> None:
     lab = labs.start()
     tenant, length = lab.tenants[0], 48 * MIB
     bucket = Bucket(lab, tenant)
     bucket.insist("object", bytes(length))
     response = bucket.download("object")
     lab.signal(signal.SIGTERM, tenant.host)
-    assert read_slowly(response, MIB // 2, 25) == length
+    began = time.monotonic()
+    received = read_slowly(response, MIB // 2, 25)
+    assert time.monotonic() - began > 18 and received < length == int(response.headers["Content-Length"])
+    lab.wait_for_end(tenant.host)
+    assert len(Bucket(lab, via(tenant, lab.owner(tenant))).download("object").read()) == length
 
 
 class SlowUploads:
