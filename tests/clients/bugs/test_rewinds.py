@@ -317,3 +317,22 @@ def test_nobody_is_told_to_delete_a_tenant_for_the_sake_of_a_tombstone(labs: Lab
     lab.admin(*re.findall("`keelbox (.*?)`", advice)[0].split(), "--yes")
     lab.admin("reinstate")
     assert lab.insist(new, "GET", "k") == b"new"
+
+
+@pytest.mark.bug("B315")
+@pytest.mark.parametrize("names", [[], ["t00000"]], ids=["all", "one"])
+def test_reinstate_does_not_succeed_while_no_host_answers(labs: Labs, names: list[str]) -> None:
+    lab = labs.start()
+    [tenant] = lab.tenants
+    save_ledger(lab)
+    lab.insist(tenant, "SET", "k", "acknowledged")
+    lab.stop(*lab.hosts)
+    with ledger_going_back(lab):
+        pass
+    ran = lab.operate("reinstate", *names, "--yes")
+    assert ran.returncode == 3 and "Start host-0, host-1, host-2 and" in ran.stdout, ran
+    assert lab.operate("reinstate", *names, "--yes", "--without", ",".join(lab.hosts)).returncode == 0
+    lab.start(*lab.hosts)
+    await_refusal(lab, tenant)
+    eventually("all hosts are heard", lambda: lab.operate("reinstate", *names, "--yes").returncode == 0)
+    assert lab.insist(tenant, "GET", "k") == b"acknowledged"

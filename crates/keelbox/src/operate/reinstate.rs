@@ -1,12 +1,12 @@
 //! `keelbox reinstate`.
 
-use std::process::ExitCode;
+use std::{collections::BTreeSet, process::ExitCode};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, stream};
 use keelbox_admin::{
     Admin,
-    rewind::{Dispute, Keep, Obstacle},
+    rewind::{Dispute, Keep, Obstacle, Rewind},
     survey::TenantStatus,
 };
 use keelbox_chain::{HostName, Lineage, TenantName};
@@ -28,7 +28,7 @@ Examples:
 
 Put the replicas' newest disks back instead, if they exist.
 
-Exit status: 0 if no tenant is left refused, 3 if some are not served or wait for --yes or a choice, and else 1.")]
+Exit status: 0 if no tenant is left refused, 3 if some are not served or wait for --yes, a choice or a silent host, and else 1.")]
 pub struct Args {
     /// Only the tenants with these names [default: all that the ledger has lost]
     names: Vec<TenantName>,
@@ -63,15 +63,12 @@ pub async fn run(admin: &Admin, args: &Args) -> Result<ExitCode> {
         .silent_hosts
         .iter()
         .for_each(|host| say!("{host} does not answer, and may have seen newer heads."));
-    // A mistyped name must not pass for a tenant that is well.
-    for name in args.names.iter().filter(|name| rewind.names.iter().all(|it| it.name != **name)) {
-        admin.last_head(name).await.context("nothing was done")?;
-    }
+    let unheard = unheard(admin, args, &rewind).await?;
     let keep = args.keep.clone().unwrap_or_default();
     if rewind.names.is_empty() {
         say!("No host that answers has seen anything that the ledger lacks.");
         ensure!(keep == Keep::All, "there is nothing to choose, so nothing was done");
-        return conclude(admin, args, &[], 0).await;
+        return conclude(admin, args, &[], 0, &unheard).await;
     }
     let plan: Vec<_> = rewind.names.iter().map(|it| (&it.name, it.choose(&keep, &args.without))).collect();
     let choices = || plan.iter().flat_map(|(name, choices)| choices.iter().map(|choice| (*name, choice)));
@@ -109,7 +106,19 @@ pub async fn run(admin: &Admin, args: &Args) -> Result<ExitCode> {
     if ready > 0 {
         say!("Reinstated: {ready}. Repeat any `host drain` that the ledger has lost.");
     }
-    conclude(admin, args, &plan, undecided).await
+    conclude(admin, args, &plan, undecided, &unheard).await
+}
+
+/// The silent hosts that may know of a loss which no other has reported, but for those that the operator goes on without.
+async fn unheard<'a>(admin: &Admin, args: &Args, rewind: &'a Rewind) -> Result<Vec<&'a HostName>> {
+    let mut holders = BTreeSet::new();
+    for name in args.names.iter().filter(|name| rewind.names.iter().all(|it| it.name != **name)) {
+        // A mistyped name must not pass for a tenant that is well.
+        let head = admin.last_head(name).await.context("nothing was done")?;
+        holders.extend(head.descriptor().holders().cloned());
+    }
+    let matters = |host: &&HostName| args.names.is_empty() || holders.contains(*host);
+    Ok(rewind.silent_hosts.iter().filter(|host| !args.without.contains(host)).filter(matters).collect())
 }
 
 /// Waits for the tenants that were reinstated, and for any other that is refused, as an earlier run may have left it.
@@ -118,6 +127,7 @@ async fn conclude(
     args: &Args,
     plan: &[(&TenantName, Vec<Choice<'_>>)],
     undecided: usize,
+    unheard: &[&HostName],
 ) -> Result<ExitCode> {
     let mut awaited = admin.refused().await;
     awaited.retain(|name| args.names.is_empty() || args.names.contains(name));
@@ -132,10 +142,11 @@ async fn conclude(
     for TenantStatus { name, state, reason, .. } in &unserved {
         say!("{name} is {state}: {reason}. See `keelbox tenant show {name}`.");
     }
-    if undecided + unserved.len() == 0 {
-        return Ok(ExitCode::SUCCESS);
+    match undecided + unserved.len() {
+        0 if unheard.is_empty() => return Ok(ExitCode::SUCCESS),
+        0 => say!("Start {} and run this again, or give --without.", list(unheard.iter().copied())),
+        refused => say!("Still refused: {refused}."),
     }
-    say!("Still refused: {}.", undecided + unserved.len());
     Ok(UNDECIDED.into())
 }
 
