@@ -1,4 +1,4 @@
-# B12: SIGTERM makes node-redis reject commands (partly open)
+# B12: SIGTERM makes node-redis reject commands
 
 ## Found by
 
@@ -34,3 +34,7 @@ Sending the last replies and the close together was not enough.
 
 For the open case, two more ways were read through. node-redis takes an error for one that it has not asked for only while it awaits no reply, which is never so for a program that streams. And it stops writing only
 when the sockets are full, but all that is in them then has to be read and answered, which lets it write again.
+
+## Settled in 0.6.0
+
+What is left is a limit, and will not be fixed: the same clients do the same on Valkey. See [settled limits](../settled-limits.md) for where it is stated, and what its test now asserts.

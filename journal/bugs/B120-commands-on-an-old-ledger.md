@@ -28,3 +28,7 @@ A change from outside takes up to 2 s more if a host hangs, and 1 s more if no h
 
 No fix is possible while every host that remembers is down. The running nodes are then just as they would be if the lost records had never been made, and the command must work
 in that case. [The promises](../../docs/promises.md#a-ledger-that-goes-back) say so. `tests/clients/bugs/test_silent_holders.py` shows it, and that the operator must choose once such a host is back. A leaked secret must be replaced even then. A tombstone settles the lost heads, which is what the operator asked for.
+
+## Settled in 0.6.0
+
+What is left is a limit, and will not be fixed: a majority of the ledger has gone back, and the running nodes cannot tell that from an honest history. See [settled limits](../settled-limits.md) for where it is stated, and what its test now asserts.

@@ -28,3 +28,7 @@ A disk from 0.3.0 that lacked most of its host's copies is labelled only [after 
 
 Two hosts of one cell have the same copies, and a disk from 0.3.0 has nothing else that names its host. Those still get the wrong labels, as does any disk on which its new host
 starts twice. The host's message then says which file to remove.
+
+## Settled in 0.6.0
+
+What is left is a limit, and will not be fixed: it concerns only an upgrade from an older release. See [settled limits](../settled-limits.md) for where it is stated, and what its test now asserts.

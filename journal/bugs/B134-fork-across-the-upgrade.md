@@ -1,4 +1,4 @@
-# B134: `reinstate` sees a fork across 0.3.0's fences (open)
+# B134: `reinstate` sees a fork across 0.3.0's fences
 
 ## Found by
 
@@ -27,3 +27,7 @@ None.
 ## What failed
 
 A default by generation numbers is the rule that lost writes in 0.3.0, so it was not tried. A host could read the whole history once after the upgrade, which would help only if the ledger goes back later than that.
+
+## Settled in 0.6.0
+
+What is left is a limit, and will not be fixed: it concerns only an upgrade from an older release. See [settled limits](../settled-limits.md) for where it is stated, and what its test now asserts.

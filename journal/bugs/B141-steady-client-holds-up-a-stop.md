@@ -29,3 +29,7 @@ Any other client that writes and never pauses still holds a stop for 15 s, since
 
 A host that waited only 4 s when no other carried on passed that test. The model that read the change showed that it made redis-py apply a slow pipeline twice, in 6 runs of 6, so it was
 undone.
+
+## Settled in 0.6.0
+
+What is left is a limit, and will not be fixed: MinIO cuts a download at its stop too, and a shorter stop would repeat writes. See [settled limits](../settled-limits.md) for where it is stated, and what its test now asserts.

@@ -30,3 +30,7 @@ None.
 ## What failed
 
 A default by generation numbers is the rule that lost writes in 0.3.0, so it was not tried. It is the limit that is left of [B55](B55-rewind-past-expired-fences.md).
+
+## Settled in 0.6.0
+
+What is left is a limit, and will not be fixed: a majority of the ledger has gone back, and the running nodes cannot tell that from an honest history. See [settled limits](../settled-limits.md) for where it is stated, and what its test now asserts.

@@ -1,4 +1,4 @@
-# B2: SIGTERM closed in the middle of a pipeline (partly open)
+# B2: SIGTERM closed in the middle of a pipeline
 
 ## Found by
 
@@ -40,3 +40,7 @@ Making those hosts wait brought a third, which is [B141](B141-steady-client-hold
 **Still open:** a pipeline that is still arriving after 15 s, or that pauses for 1.6 s, is sent again. A longer wait only moves these limits. redis-py reads nothing while it writes, so no reply can reach it, and it
 sends everything again when a write fails. A host that must exit can outwait no pipeline of any length. A client that pauses inside a pipeline has sent the same bytes as one that waits for its last reply, and that one
 times out after 5 s.
+
+## Settled in 0.6.0
+
+What is left is a limit, and will not be fixed: the same clients do the same on Valkey. See [settled limits](../settled-limits.md) for where it is stated, and what its test now asserts.

@@ -35,3 +35,7 @@ None.
 The first guess was an overflow of the listen queue.
 
 Serving the newest first was weighed, and not built. It helps a client that comes after the burst, but one that comes during it is buried by the rest, and under a lasting flood may never be served.
+
+## Settled in 0.6.0
+
+What is left is a limit, and will not be fixed: a host can swap files, stop clocks and withhold blocks, and a stranger is known only by its address. See [settled limits](../settled-limits.md) for where it is stated, and what its test now asserts.

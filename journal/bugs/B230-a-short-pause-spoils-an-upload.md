@@ -28,3 +28,7 @@ The upload still fails, which it did not in 0.4.0. A client that reads no answer
 ## What failed
 
 Letting the upload go on was weighed. The owner cannot tell which bytes the relay had in hand when it was paused, except by a guess at the sizes of all the buffers between them.
+
+## Settled in 0.6.0
+
+What is left is a limit, and will not be fixed: the answer is a true `TRYAGAIN`, which the fourth promise allows. See [settled limits](../settled-limits.md) for where it is stated, and what its test now asserts.

@@ -28,3 +28,7 @@ None.
 ## What failed
 
 Nothing.
+
+## Settled in 0.6.0
+
+What is left is a limit, and will not be fixed: the answer is a true `TRYAGAIN`, which the fourth promise allows. See [settled limits](../settled-limits.md) for where it is stated, and what its test now asserts.

@@ -27,3 +27,7 @@ Such a repeat still exits 1. Nothing says which backup an old token was for, so 
 ## What failed
 
 Nothing.
+
+## Settled in 0.6.0
+
+What is left is a limit, and will not be fixed: it concerns only an upgrade from an older release. See [settled limits](../settled-limits.md) for where it is stated, and what its test now asserts.

@@ -32,3 +32,7 @@ On Linux 6.6 to 6.15, each write or other change makes a round trip through the 
 A direct read waits for the second queue too, but takes the file's lock, which the waiting change may hold.
 
 Two first tests passed without the fix. They used Python's `mmap`, which closes a descriptor after `munmap`, and a close waits for the pages.
+
+## Settled in 0.6.0
+
+What is left is a limit, and will not be fixed: it is how Linux behaves, and no acknowledged byte is lost. See [settled limits](../settled-limits.md) for where it is stated, and what its test now asserts.

@@ -1,4 +1,4 @@
-# B29: One process's kill fails another's call (open)
+# B29: One process's kill fails another's call
 
 ## Found by
 
@@ -32,3 +32,7 @@ make an ordinary kill fatal to the whole program, though no byte is wrong. The s
 times clean, or has that call forced.
 
 It depends on timing. On Linux 7.3, eight storms and three small programs once did not show it. Later, on a busy machine, both tests showed it in each of three runs.
+
+## Settled in 0.6.0
+
+What is left is a limit, and will not be fixed: it is how Linux behaves, and no acknowledged byte is lost. See [settled limits](../settled-limits.md) for where it is stated, and what its test now asserts.

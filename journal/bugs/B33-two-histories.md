@@ -48,3 +48,7 @@ The model that tested the operator's tools then lost two newest logs that 0.4.0 
 SIGTERM had raised their votes, so their entries were dropped as displaced. Entries of old formats now count as perhaps committed. The price is that a deposed leader's disk may be set aside at an upgrade.
 
 Putting the start's id into Raft's log id was dropped on paper: entries would no longer match, but a foreign log with a high term would still win.
+
+## Settled in 0.6.0
+
+What is left is a limit, and will not be fixed: a majority of the ledger has gone back, and the running nodes cannot tell that from an honest history. See [settled limits](../settled-limits.md) for where it is stated, and what its test now asserts.

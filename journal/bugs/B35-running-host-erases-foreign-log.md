@@ -42,3 +42,7 @@ can add files and replace `heads` meanwhile, and a replica can write into a file
 the label before every write.
 
 Such a look would only narrow the gap, since a file can be moved in between the look and the write. Names that have the fleet's mark would close it, and need a new layout of both kinds of disk. That was not built.
+
+## Settled in 0.6.0
+
+What is left is a limit, and will not be fixed: a host can swap files, stop clocks and withhold blocks, and a stranger is known only by its address. See [settled limits](../settled-limits.md) for where it is stated, and what its test now asserts.

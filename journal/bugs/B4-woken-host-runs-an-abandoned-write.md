@@ -38,3 +38,7 @@ Then a relay that woke dropped a tunnel that had writes. That was a race: the re
 busy machine, the two writes that this made room for ran 5 times. Another 5 runs closed the client's connection amid a reply. With the fix, 48 runs of 48 passed.
 
 Two more routes have their own pages: [B157](B157-a-write-that-came-with-a-handshake.md) and [B159](B159-the-tail-of-a-backed-up-pipeline.md).
+
+## Settled in 0.6.0
+
+What is left is a limit, and will not be fixed: the same clients do the same on Valkey. See [settled limits](../settled-limits.md) for where it is stated, and what its test now asserts.

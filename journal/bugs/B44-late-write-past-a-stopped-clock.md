@@ -1,4 +1,4 @@
-# B44: A replica with stopped clocks lets in a late write (open)
+# B44: A replica with stopped clocks lets in a late write
 
 ## Found by
 
@@ -36,3 +36,7 @@ None.
 A witness was made to hold a question with a dated anchor until a majority, asked after it came, had said that the deadline had not passed. It was built, and passed a test of its own.
 But no dated write then passes while the replicas are cut off from each other, and two existing tests in `crates/ledger/tests/ledger/witnesses.rs` failed on that. It would have
 traded a fault that needs two stopped clocks and a hostile host for a stall in any partition, so it was undone.
+
+## Settled in 0.6.0
+
+What is left is a limit, and will not be fixed: a host can swap files, stop clocks and withhold blocks, and a stranger is known only by its address. See [settled limits](../settled-limits.md) for where it is stated, and what its test now asserts.

@@ -31,3 +31,7 @@ A count of lost commits needs a proof of descent, which the tenant's offline pro
 
 No fix is possible while every host that remembers is down. The running nodes are then just as they would be if the lost records had never been made, and the command must work
 in that case. [The promises](../../docs/promises.md#a-ledger-that-goes-back) say so. `tests/clients/bugs/test_silent_holders.py` shows it, and that the operator must choose once such a host is back. That is how a tenant whose only disk is gone gets restored. So the message speaks only of what the ledger has recorded.
+
+## Settled in 0.6.0
+
+What is left is a limit, and will not be fixed: a majority of the ledger has gone back, and the running nodes cannot tell that from an honest history. See [settled limits](../settled-limits.md) for where it is stated, and what its test now asserts.

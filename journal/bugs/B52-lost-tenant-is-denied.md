@@ -37,3 +37,7 @@ A name is still denied if all its holders were down before the ledger went back.
 the tenant had never been made. The only safe rule would deny no name and create no tenant while any host is down.
 
 `tests/clients/bugs/test_silent_holders.py` shows it, and that the operator must choose once such a host is back.
+
+## Settled in 0.6.0
+
+What is left is a limit, and will not be fixed: a majority of the ledger has gone back, and the running nodes cannot tell that from an honest history. See [settled limits](../settled-limits.md) for where it is stated, and what its test now asserts.

@@ -37,3 +37,7 @@ entry of each group's [timeline](B33-two-histories.md) beside each head, and ask
 each other, in a new format of `heads`, and was not built.
 
 A revoked host that reaches an old ledger before any other host does is let in until one has.
+
+## Settled in 0.6.0
+
+What is left is a limit, and will not be fixed: a majority of the ledger has gone back, and the running nodes cannot tell that from an honest history. See [settled limits](../settled-limits.md) for where it is stated, and what its test now asserts.

@@ -1,4 +1,4 @@
-# B6: writes ran behind a first `TRYAGAIN` (partly open)
+# B6: writes ran behind a first `TRYAGAIN`
 
 ## Found by
 
@@ -34,3 +34,7 @@ Waiting for a silence of 400 ms after a long pipeline was not enough, since a cl
 
 **Still open:** a client that writes a pipeline in pieces, and pauses for 50 ms after its first request or within its first KiB, is taken to have ended it. Each reply is true, and no stock client sends again on it. Such a client
 has sent the same bytes as one with a single write. Answering both `UNKNOWN` would take the definite answer from every write in an outage, so it was not built.
+
+## Settled in 0.6.0
+
+What is left is a limit, and will not be fixed: the same clients do the same on Valkey. See [settled limits](../settled-limits.md) for where it is stated, and what its test now asserts.

@@ -1,4 +1,4 @@
-# B7: a close let ioredis run a transaction without its `WATCH` (partly open)
+# B7: a close let ioredis run a transaction without its `WATCH`
 
 ## Found by
 
@@ -31,3 +31,7 @@ A stop can take 15 s. During a `WATCH`, ioredis stretches a `commandTimeout` or 
 
 **Still open,** in two cases that no server can mend. ioredis forgets its `WATCH` once it has written `EXEC`, and sends the transaction again if its host dies before the reply. And in RESP2 it has no such notice, so any
 close loses the `WATCH`. In both, the new connection says exactly what one with no `WATCH` would say, perhaps to a host that never saw the old one. The tenant's guide says so.
+
+## Settled in 0.6.0
+
+What is left is a limit, and will not be fixed: the same clients do the same on Valkey. See [settled limits](../settled-limits.md) for where it is stated, and what its test now asserts.

@@ -42,3 +42,7 @@ Carrying the staged segments into the next generation was ruled out by reasoning
 
 Still open: a stop cuts a download that needs over 19 s more. No fix was built. The client's TLS ends in that process, so no other host can take the download over, and the service's unit kills the
 process after 30 s. Waiting without a limit would let any tenant hold up a restart for as long as it liked.
+
+## Settled in 0.6.0
+
+What is left is a limit, and will not be fixed: MinIO cuts a download at its stop too, and a shorter stop would repeat writes. See [settled limits](../settled-limits.md) for where it is stated, and what its test now asserts.

@@ -1,4 +1,4 @@
-# B73: reads stall when the last mirror dies (open in part)
+# B73: reads stall when the last mirror dies
 
 ## Found by
 
@@ -47,3 +47,7 @@ That fix also gave writes up while new ones were still taken, so paused mirrors 
 
 Running a Redis read again only once its reply had failed was ruled out: later commands of its pipeline have run by then. Giving writes up whenever no mirror is whole was ruled out too,
 since a slow mirror would then never get one through. Running a watched `EXEC` again made it answer nil, which the test of [B173](B173-exec-tells-of-a-lost-write.md) forbids.
+
+## Settled in 0.6.0
+
+What is left is a limit, and will not be fixed: the answer is a true `TRYAGAIN`, which the fourth promise allows. See [settled limits](../settled-limits.md) for where it is stated, and what its test now asserts.

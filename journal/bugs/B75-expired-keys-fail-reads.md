@@ -47,3 +47,7 @@ The wait stays. With no mirror nothing can be stored, so the only bound that eve
 - Asking for the time before each such write removes the wait, and doubles the latency of every `SET ... EX`.
 - Storing the deadline straight after the write doubles those writes' anchors, and still leaves a round trip in which the mirror can go.
 - Going by the ledger's time of the last anchor holds only if no later anchor, from any front end or successor, comes before the deadline is stored. That is a new rule for the chain.
+
+## Settled in 0.6.0
+
+What is left is a limit, and will not be fixed: the answer is a true `TRYAGAIN`, which the fourth promise allows. See [settled limits](../settled-limits.md) for where it is stated, and what its test now asserts.

@@ -1,4 +1,4 @@
-# B78: deletes failed while another program filled the disk (open in part)
+# B78: deletes failed while another program filled the disk
 
 ## Found by
 
@@ -41,3 +41,7 @@ owner and every mirror, which only its changes may use. That was not built. Endi
 
 The random test's seed 11, with three copies and such a program on every disk, once had its deletes refused for a minute. Ending a chore early is a guess at the cause,
 and that seed is too rarely wrong to confirm it.
+
+## Settled in 0.6.0
+
+What is left is a limit, and will not be fixed: a host can swap files, stop clocks and withhold blocks, and a stranger is known only by its address. See [settled limits](../settled-limits.md) for where it is stated, and what its test now asserts.

@@ -2,21 +2,22 @@
 
 Each page says who found the bug, how it showed, its cause, its fix and test, what the fix cost, and what failed. B1 to B111 were known in release 0.4.0, and the higher
 numbers were found while they were being fixed. [The README](../../README.md#known-issues) says what a user can do about those that are open.
+A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states it.
 
 | Bug | What happened | State |
 |---|---|---|
 | [B1](B1-move-closes-a-large-pipeline.md) | A move closed a relayed pipeline of large values | fixed |
-| [B2](B2-sigterm-closes-amid-a-pipeline.md) | SIGTERM closed in the middle of a pipeline (partly open) | open in part |
+| [B2](B2-sigterm-closes-amid-a-pipeline.md) | SIGTERM closed in the middle of a pipeline | fixed in part; the rest is a limit |
 | [B3](B3-failover-closes-a-deep-pipeline.md) | A failover closed a deep pipeline | fixed |
-| [B4](B4-woken-host-runs-an-abandoned-write.md) | A host that woke ran a write that its client had given up | open in part |
+| [B4](B4-woken-host-runs-an-abandoned-write.md) | A host that woke ran a write that its client had given up | fixed in part; the rest is a limit |
 | [B5](B5-reads-trail-a-write.md) | One stall made redis-py repeat a slow pipeline | fixed |
-| [B6](B6-writes-behind-a-first-tryagain.md) | Writes ran behind a first `TRYAGAIN` (partly open) | open in part |
-| [B7](B7-ioredis-loses-its-watch.md) | A close let ioredis run a transaction without its `WATCH` (partly open) | open in part |
+| [B6](B6-writes-behind-a-first-tryagain.md) | Writes ran behind a first `TRYAGAIN` | fixed in part; the rest is a limit |
+| [B7](B7-ioredis-loses-its-watch.md) | A close let ioredis run a transaction without its `WATCH` | fixed in part; the rest is a limit |
 | [B8](B8-exec-after-a-failed-watch.md) | `EXEC` ran after a `WATCH` that was too large | fixed |
 | [B9](B9-django-redis-loses-increments.md) | django-redis lost increments | fixed |
 | [B10](B10-a-reply-too-many.md) | A write got `FENCED` and ran, and each later reply came one late | fixed |
 | [B11](B11-moves-give-errors.md) | Planned moves gave `FENCED`, `TRYAGAIN` or a close | fixed |
-| [B12](B12-sigterm-and-node-redis.md) | SIGTERM makes node-redis reject commands (partly open) | open in part |
+| [B12](B12-sigterm-and-node-redis.md) | SIGTERM makes node-redis reject commands | fixed in part; the rest is a limit |
 | [B13](B13-write-behind-a-read.md) | A write behind a read was silent for 5 s | fixed |
 | [B14](B14-floats-and-ranges.md) | Two replies differed from Valkey's | fixed |
 | [B15](B15-dates-in-the-future.md) | Listed dates lay in the future | fixed |
@@ -33,13 +34,13 @@ numbers were found while they were being fixed. [The README](../../README.md#kno
 | [B26](B26-dropped-output-exits-0.md) | A run exited 0 though its output was dropped | fixed |
 | [B27](B27-direct-read-into-a-mapping.md) | A direct read into a mapping lost its bytes | fixed |
 | [B28](B28-shown-and-not-stored.md) | A punch's edge, and a write to a set-id file, were shown and not stored | fixed |
-| [B29](B29-a-kill-fails-anothers-call.md) | One process's kill fails another's call | open |
+| [B29](B29-a-kill-fails-anothers-call.md) | One process's kill fails another's call | a limit |
 | [B30](B30-old-overdraft-counts-again.md) | An overdraft that had ended counted again | fixed |
 | [B31](B31-unexecutable-program-takes-over.md) | A run that could not execute its program took the volume over | fixed |
 | [B32](B32-new-file-is-dated-early.md) | A new file was dated before an earlier write | fixed |
-| [B33](B33-two-histories.md) | Two histories of one group matched | open in part |
+| [B33](B33-two-histories.md) | Two histories of one group matched | fixed in part; the rest is a limit |
 | [B34](B34-lone-replica-cuts-its-log.md) | A lone replica took damage for a torn tail | fixed |
-| [B35](B35-running-host-erases-foreign-log.md) | A running host erased another fleet's log | open in part |
+| [B35](B35-running-host-erases-foreign-log.md) | A running host erased another fleet's log | fixed in part; the rest is a limit |
 | [B36](B36-zeroed-log-header.md) | Nine zeroed bytes hid a whole log file | fixed |
 | [B37](B37-damaged-keys-in-the-log.md) | Damaged keys made a host's own disk another fleet's | fixed |
 | [B38](B38-btrfs-healing-beside-a-reader.md) | On btrfs, healing beside a reader zeroed good blocks | fixed |
@@ -49,18 +50,18 @@ numbers were found while they were being fixed. [The README](../../README.md#kno
 | [B41](B41-hung-mirror-delays-heads.md) | A hung mirror kept heads from the healthy one | fixed |
 | [B42](B42-heads-saved-late.md) | A host that was killed had not saved its newest head | fixed |
 | [B43](B43-clone-on-an-old-disk.md) | A clone on an old disk displaced the working owner | fixed |
-| [B44](B44-late-write-past-a-stopped-clock.md) | A replica with stopped clocks lets in a late write | open |
+| [B44](B44-late-write-past-a-stopped-clock.md) | A replica with stopped clocks lets in a late write | a limit |
 | [B45](B45-reinstate-forgets-a-move.md) | `reinstate` forgot a move | fixed |
-| [B46](B46-restore-hides-the-loss.md) | A restore hid what it would lose | open in part |
+| [B46](B46-restore-hides-the-loss.md) | A restore hid what it would lose | fixed in part; the rest is a limit |
 | [B47](B47-used-token.md) | A used token passed for another backup | fixed |
 | [B48](B48-late-orders.md) | An interrupted command undid a later one | fixed |
 | [B49](B49-revoke-takes-the-last-copy.md) | `host revoke` took a tenant's only copy | fixed |
 | [B50](B50-replayed-logins-are-billed.md) | A relay's logins were billed | fixed |
 | [B51](B51-overlapping-usage.md) | Overlapping runs of `usage` billed twice | fixed |
-| [B52](B52-lost-tenant-is-denied.md) | A tenant that the ledger had lost was denied | open in part |
+| [B52](B52-lost-tenant-is-denied.md) | A tenant that the ledger had lost was denied | fixed in part; the rest is a limit |
 | [B53](B53-upgrade-refuses-a-reinstated-tenant.md) | The upgrade refused a tenant that 0.3.0 had reinstated | fixed |
 | [B54](B54-anchors-outlive-fences.md) | `audit` broke when anchors outlived fences | fixed |
-| [B55](B55-rewind-past-expired-fences.md) | A rewind past expired fences, and lost revocations | open in part |
+| [B55](B55-rewind-past-expired-fences.md) | A rewind past expired fences, and lost revocations | fixed in part; the rest is a limit |
 | [B56](B56-old-admin-file.md) | Old bundles decided how many copies a tenant got | fixed |
 | [B57](B57-unread-replies.md) | Unread replies filled a replica's memory | fixed |
 | [B58](B58-input-buffer-kept-for-life.md) | A connection kept its input buffer, uncharged | fixed |
@@ -76,14 +77,14 @@ numbers were found while they were being fixed. [The README](../../README.md#kno
 | [B68](B68-a-dead-block-refuses-a-whole-mirror.md) | A dead block refuses a whole mirror | fixed |
 | [B69](B69-one-bad-block-stops-every-backup.md) | One bad block stops every backup | fixed |
 | [B70](B70-a-takeover-fills-a-host-without-room.md) | A takeover filled a host without room | fixed |
-| [B71](B71-a-change-of-mirrors-voids-uploads.md) | A change of mirrors voids uploads | open in part |
+| [B71](B71-a-change-of-mirrors-voids-uploads.md) | A change of mirrors voids uploads | fixed in part; the rest is a limit |
 | [B72](B72-a-hung-only-mirror-is-replaced-late.md) | A hung only mirror is replaced late | fixed |
-| [B73](B73-reads-stall-when-the-last-mirror-dies.md) | Reads stall when the last mirror dies | open in part |
+| [B73](B73-reads-stall-when-the-last-mirror-dies.md) | Reads stall when the last mirror dies | fixed in part; the rest is a limit |
 | [B74](B74-a-lifetime-with-no-leader-stops-its-tenant.md) | A lifetime with no leader stops its tenant | fixed |
-| [B75](B75-expired-keys-fail-reads.md) | Expired keys fail reads | open in part |
+| [B75](B75-expired-keys-fail-reads.md) | Expired keys fail reads | fixed in part; the rest is a limit |
 | [B76](B76-uploads-overrun-the-mirrors.md) | Uploads overran the mirrors | fixed |
 | [B77](B77-deletes-free-nothing-on-a-full-disk.md) | Deletes freed nothing on a full disk | fixed |
-| [B78](B78-deletes-fail-while-another-program-fills-the-disk.md) | Deletes failed while another program filled the disk | open in part |
+| [B78](B78-deletes-fail-while-another-program-fills-the-disk.md) | Deletes failed while another program filled the disk | fixed in part; the rest is a limit |
 | [B79](B79-large-writes-get-no-enospc.md) | Large writes hung or ended the run, where `ENOSPC` is promised | fixed |
 | [B80](B80-ledger-fills-past-its-reserve.md) | The ledger filled a small disk past its reserve | fixed |
 | [B81](B81-failed-restore-keeps-its-copy.md) | A failed restore kept its copy | fixed |
@@ -125,7 +126,7 @@ numbers were found while they were being fixed. [The README](../../README.md#kno
 | [B117](B117-keyv-hides-refused-writes.md) | Keyv, set up as the guide said, reported refused writes as stored | fixed |
 | [B118](B118-a-mirror-on-a-failed-drive-counts-as-whole.md) | A mirror on a failed drive counts as whole | fixed |
 | [B119](B119-the-reserve-never-shrinks.md) | The reserve never shrank | fixed |
-| [B120](B120-commands-on-an-old-ledger.md) | Commands appended to a ledger that had gone back | open in part |
+| [B120](B120-commands-on-an-old-ledger.md) | Commands appended to a ledger that had gone back | fixed in part; the rest is a limit |
 | [B121](B121-a-restore-unshares-copies.md) | A restore unshared copies | fixed |
 | [B122](B122-log-file-eaten-while-copied.md) | A log file was removed while the operator copied it in | fixed |
 | [B123](B123-overlapping-attempts.md) | Overlapping runs of `create --attempts` lost the secret | fixed |
@@ -138,15 +139,15 @@ numbers were found while they were being fixed. [The README](../../README.md#kno
 | [B130](B130-broken-input-looks-whole.md) | An input that broke looked whole | fixed |
 | [B131](B131-printing-a-file-hangs.md) | Printing a file hung the run | fixed |
 | [B132](B132-run-gives-up-and-evicts.md) | A run that gave up had evicted the running one | fixed |
-| [B133](B133-swapped-disks-get-the-wrong-labels.md) | Swapped disks got the wrong labels | open in part |
-| [B134](B134-fork-across-the-upgrade.md) | `reinstate` sees a fork across 0.3.0's fences | open |
+| [B133](B133-swapped-disks-get-the-wrong-labels.md) | Swapped disks got the wrong labels | fixed in part; the rest is a limit |
+| [B134](B134-fork-across-the-upgrade.md) | `reinstate` sees a fork across 0.3.0's fences | a limit |
 | [B135](B135-deposit-with-a-numeric-id.md) | The guide's deposit paid a numeric id twice | fixed |
 | [B136](B136-second-lost-mirror.md) | A second lost mirror stopped its tenant for 5 s | fixed |
 | [B137](B137-late-refusal-moves-tenants.md) | One slow packet moved the tenants of a restarted host | fixed |
 | [B138](B138-slow-boot-after-the-mix.md) | Hosts can take 11 s to serve again after a kill | fixed |
 | [B139](B139-new-leader-waits-for-the-hung-one.md) | A new leader waited for the hung one to tell the time | fixed |
 | [B140](B140-owner-stops-before-a-slow-reader.md) | An owner's stop gave errors to a relayed client that read slowly | fixed |
-| [B141](B141-steady-client-holds-up-a-stop.md) | A steady client held up the stop of a whole fleet | open in part |
+| [B141](B141-steady-client-holds-up-a-stop.md) | A steady client held up the stop of a whole fleet | fixed in part; the rest is a limit |
 | [B142](B142-health-after-the-alerts-clear.md) | A host took itself for cut off when its neighbour started | fixed |
 | [B150](B150-download-looks-newer.md) | A download looks newer than its listed object | fixed |
 | [B151](B151-short-cut-in-a-pause.md) | A cut of 20 s reset a client that had paused | fixed |
@@ -160,7 +161,7 @@ numbers were found while they were being fixed. [The README](../../README.md#kno
 | [B159](B159-the-tail-of-a-backed-up-pipeline.md) | A host that woke ran the tail of a pipeline that had been given up | fixed |
 | [B160](B160-reused-name-revives-a-tenant.md) | A name that was often reused brings a deleted tenant back | fixed |
 | [B161](B161-old-usage-file-raises-a-bill.md) | A `usage` file in the old format raises a bill | fixed |
-| [B162](B162-long-branch-looks-like-a-fork.md) | A branch of over 128 fences looks like a fork | open in part |
+| [B162](B162-long-branch-looks-like-a-fork.md) | A branch of over 128 fences looks like a fork | fixed in part; the rest is a limit |
 | [B170](B170-output-to-a-vanished-peer-exits-0.md) | A run exited 0 though its output to a vanished peer was dropped | fixed |
 | [B171](B171-a-move-fails-s3-requests.md) | A planned move gave S3 requests a 503 | fixed |
 | [B172](B172-s5cmd-empties-a-folder.md) | `s5cmd sync --delete` empties its folder when a listing fails | not a fault |
@@ -189,25 +190,25 @@ numbers were found while they were being fixed. [The README](../../README.md#kno
 | [B199](B199-requests-in-a-move-are-not-billed.md) | Requests that cross a move are not billed | fixed |
 | [B200](B200-neighbours-close-a-pipeline.md) | Neighbours' slow readers closed a pipeline, and redis-py wrote twice | fixed |
 | [B201](B201-an-adopted-disk-stays-unlabelled.md) | An adopted disk stayed without its label | fixed |
-| [B202](B202-a-flood-delays-a-neighbour-at-its-address.md) | A neighbour at a flood's own address misses its time to connect | open |
+| [B202](B202-a-flood-delays-a-neighbour-at-its-address.md) | A neighbour at a flood's own address misses its time to connect | a limit |
 | [B210](B210-a-run-short-of-resources-evicts.md) | A run that was short of descriptors or processes evicted the running one | fixed |
 | [B211](B211-a-signal-ends-sync-early.md) | A signal ended `sync` before mapped stores were collected | fixed |
 | [B212](B212-many-punches-end-the-run.md) | Many unaligned punches at once end the run | fixed |
 | [B220](B220-a-hang-that-only-reads-meet.md) | A hung disk that no write met was not reported | fixed |
 | [B221](B221-the-scrub-starts-again.md) | The scrub started again after each restart or move | fixed |
 | [B222](B222-a-fence-on-a-dying-disk.md) | A tenant that was fenced as its disk died did not fail over | fixed |
-| [B230](B230-a-short-pause-spoils-an-upload.md) | An upload that a relay's pause had spoilt failed only at its end | open in part |
+| [B230](B230-a-short-pause-spoils-an-upload.md) | An upload that a relay's pause had spoilt failed only at its end | fixed in part; the rest is a limit |
 | [B231](B231-a-copy-across-a-restore.md) | A copy that outlasted a restore undid a later PUT | fixed |
 | [B232](B232-an-owner-cuts-off-a-slow-relayed-reader.md) | An owner cut off a relayed client that read slowly, and redis-py wrote twice | fixed |
 | [B233](B233-a-short-reply-is-over-its-limit.md) | A reply of 15 MB was said to be over 64 MiB | open in part |
 | [B234](B234-a-late-refusal-resets-an-upload.md) | A late refusal reset a boto3 upload | fixed |
-| [B245](B245-writes-wait-for-an-idle-tenant.md) | Writes behind a bad dead block waited for the tenant to be idle | open in part |
+| [B245](B245-writes-wait-for-an-idle-tenant.md) | Writes behind a bad dead block waited for the tenant to be idle | fixed in part; the rest is a limit |
 | [B246](B246-a-secret-for-a-closed-output.md) | A secret was issued to a closed output | fixed |
 | [B247](B247-tenants-for-a-file-that-is-refused.md) | `create-many` created its tenants, and then refused its file | fixed |
 | [B248](B248-a-restore-holds-up-other-discards.md) | A restore held up the discards of other tenants | fixed |
 | [B249](B249-a-waiting-discard-erases-a-later-restore.md) | A discard that had to wait erased what came later | fixed |
 | [B250](B250-an-old-port-cuts-its-host-off.md) | A refused tenant cut off a host that had changed its address | fixed |
-| [B251](B251-an-old-token-denies-its-restore.md) | The repeat of an earlier release's restore said that nothing had changed | open in part |
+| [B251](B251-an-old-token-denies-its-restore.md) | The repeat of an earlier release's restore said that nothing had changed | fixed in part; the rest is a limit |
 | [B252](B252-a-former-owner-refuses-a-restored-tenant.md) | A former owner went on refusing a restored tenant | fixed |
 | [B253](B253-a-drain-ends-early.md) | A drain ended early beside a restart | fixed |
 | [B254](B254-reinstate-takes-a-mistyped-name.md) | `reinstate` exited 0 for a mistyped name | fixed |
@@ -215,7 +216,7 @@ numbers were found while they were being fixed. [The README](../../README.md#kno
 | [B256](B256-a-lost-clone-stops-a-takeover.md) | Beside a mirror's lost clone, a cut-off owner is not taken over | open |
 | [B260](B260-descriptors-on-their-way.md) | One stalled run kept the same user's other runs from starting | fixed |
 | [B261](B261-folders-changed-their-numbers.md) | Folders outside the volume got a new inode number twice a second | open in part |
-| [B262](B262-munmap-on-older-kernels.md) | Before Linux 6.16, a later call could pass the stores of a `munmap` | open in part |
+| [B262](B262-munmap-on-older-kernels.md) | Before Linux 6.16, a later call could pass the stores of a `munmap` | fixed in part; the rest is a limit |
 | [B263](B263-output-to-dev-tty.md) | Output to `/dev/tty` was dropped once a program had redirected its streams | fixed |
 | [B264](B264-exec-beside-a-refused-write.md) | On Linux 6.12, an `exec` beside a refused write stopped the run for good | fixed |
 | [B265](B265-replaced-file-in-a-user-namespace.md) | In a user namespace, a file that is replaced beside a mount never shows | open |
@@ -223,5 +224,9 @@ numbers were found while they were being fixed. [The README](../../README.md#kno
 | [B267](B267-a-replaced-replica-outvotes-the-right-log.md) | A replaced replica helped to outvote the only log with committed entries | fixed |
 | [B268](B268-a-replaced-leaders-entry-lands-late.md) | A replaced leader's entry reached a follower's log after the floor was taken | fixed |
 | [B280](B280-a-tenant-erases-its-bill.md) | A tenant erased its bill | fixed |
+<<<<<<< HEAD
 | [B286](B286-loading-repeats-a-pipeline.md) | redis-py applied one increment 11 times | fixed |
 | [B287](B287-database-one-lands-on-zero.md) | Commands for database 1 landed on database 0 | fixed |
+=======
+| [B315](B315-reinstate-succeeds-with-no-host.md) | `reinstate --yes` exited 0 with no host answering | fixed |
+>>>>>>> 86efb9b2 (State the settled limits in the manual)
