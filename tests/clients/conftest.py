@@ -1,9 +1,10 @@
 """One fleet for the whole run, and an empty tenant for each test."""
 
 import os
+import re
 import resource
 import shutil
-from collections.abc import Iterator
+from collections.abc import Generator, Iterator
 from contextlib import nullcontext
 from pathlib import Path
 
@@ -27,10 +28,20 @@ def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
     for item in items:
         for mark in item.iter_markers("bug"):
             item.extra_keyword_matches.update(mark.args)
-            # Not strict, since some bugs show only now and then.
-            if mark.kwargs.get("open"):
-                item.add_marker(pytest.mark.xfail(reason=f"{mark.args[0]} is open", strict=False))
-                item.add_marker(pytest.mark.open)
+    # Those that ask for more time start first, so that none runs alone at the end.
+    items.sort(key=lambda item: item.get_closest_marker("timeout") is None)
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_call(item: pytest.Item) -> Generator[None, None, None]:
+    """An open bug excuses only the failure that it names. Its test may pass: some show only at times."""
+    try:
+        yield
+    except AssertionError as failure:
+        for mark in item.iter_markers("bug"):
+            if "open" in mark.kwargs and re.search(mark.kwargs["open"], str(failure)):
+                pytest.xfail(f"{mark.args[0]} is open")
+        raise
 
 
 def pytest_runtest_setup(item: pytest.Item) -> None:

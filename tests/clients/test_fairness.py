@@ -14,6 +14,8 @@ from programs import Runner, eventually, shell
 from raw import Raw, encode
 from s3 import Store
 
+pytestmark = pytest.mark.flood
+
 MIB = 1 << 20
 UNAUTHENTICATED_CONNECTIONS = 4096
 

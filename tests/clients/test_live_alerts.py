@@ -1,7 +1,6 @@
 """Each example alert, in a real Prometheus that scrapes a real fleet through a real fault.
 
-The rules' times are divided by ALERT_SPEED, 30 by default. The long stories run only if ALL_ALERTS is
-set. They take minutes, and need root for a small filesystem of their own.
+The rules' times are divided by ALERT_SPEED, 30 by default. As root, each fleet has a filesystem of its own.
 """
 
 import contextlib
@@ -37,7 +36,6 @@ FORECASTS = {"HostDiskFilling", "LedgerDiskFilling"}
 DIRECT = urllib.request.ProxyHandler({})
 
 pytestmark = [pytest.mark.needs("prometheus"), pytest.mark.timeout(300 + 7200 // SPEED)]
-long = pytest.mark.skipif("ALL_ALERTS" not in os.environ, reason="set ALL_ALERTS to run it")
 
 
 def quickened(rules: str, speed: int) -> str:
@@ -78,7 +76,7 @@ class Watched(contextlib.ExitStack):
             ["cc", "-shared", "-fPIC", "-o", shim, Path(__file__).with_name("bad_disk.c")], check=True
         )
         self.disks.mkdir()
-        if "ALL_ALERTS" in os.environ:
+        if os.geteuid() == 0:
             subprocess.run(["mount", "-t", "tmpfs", "-o", "size=1T", "tmpfs", self.disks], check=True)
             self.callback(lambda: subprocess.run(["umount", "--lazy", self.disks], check=True).returncode)
         self.env = {"LD_PRELOAD": str(shim), "BAD_DISKS": str(self.folder)}
@@ -229,7 +227,6 @@ def test_a_tenant_whose_writes_all_stall_pages_at_the_rules_own_times(tmp_path: 
             assert within(45, lambda: it.firing("page") - FORECASTS)
 
 
-@long
 def test_one_lost_host_is_a_ticket_and_no_page(tmp_path: Path) -> None:
     with Watched(tmp_path, "--tenants", "3") as it, it.writing():
         it.pages_nobody()
@@ -249,7 +246,6 @@ def test_a_ledger_that_stops(tmp_path: Path) -> None:
         it.fires("LedgerIsGone")
 
 
-@long
 def test_a_replica_that_the_hosts_cannot_reach(tmp_path: Path) -> None:
     with Watched(tmp_path, "--tenants", "3") as it, socket.socket() as closed:
         closed.bind(("127.0.0.1", 0))
@@ -273,7 +269,7 @@ def test_a_ledger_that_goes_back(tmp_path: Path) -> None:
         it.fires("LedgerWentBack")
 
 
-@long
+@pytest.mark.flood
 def test_history_that_is_lost(tmp_path: Path) -> None:
     with Watched(tmp_path, "--tenants", "64", "--ledger-replicas", "1") as it:
         disk = Path(it.replicas[0]["disk"])
@@ -299,7 +295,6 @@ def test_a_tenant_whose_only_copy_is_gone(tmp_path: Path) -> None:
         it.fires("TenantRefused")
 
 
-@long
 def test_a_distant_ledger_and_slow_disks(tmp_path: Path) -> None:
     with Watched(tmp_path, "--tenants", "1", "--ledger-rtt", "200ms") as it, it.writing(clients=8):
         it.fires("LedgerSlow")
@@ -307,7 +302,6 @@ def test_a_distant_ledger_and_slow_disks(tmp_path: Path) -> None:
             it.fires("WritesStall")
 
 
-@long
 def test_drives_that_fail(tmp_path: Path) -> None:
     with Watched(tmp_path, "--tenants", "1") as it:
         with it.writing(), it.disks_that("fails-writes", it.hosts[2], it.replicas[2]):
@@ -319,7 +313,6 @@ def test_drives_that_fail(tmp_path: Path) -> None:
                 it.fires("BadBlocks")
 
 
-@long
 def test_tenants_that_keep_booting(tmp_path: Path) -> None:
     with Watched(tmp_path, "--tenants", "1") as it:
         quotas = (f"{size}MiB" for size in range(100, 1 << 20))
@@ -327,7 +320,6 @@ def test_tenants_that_keep_booting(tmp_path: Path) -> None:
             it.fires("TenantsKeepBooting")
 
 
-@long
 @pytest.mark.parametrize(
     ("fault", "alert"), [("reads-slowly", "CleaningBehind"), ("hangs-on-reads", "TenantNotServed")]
 )
@@ -344,7 +336,6 @@ def test_cleaning_that_cannot_read(tmp_path: Path, fault: str, alert: str) -> No
             it.fires(alert)
 
 
-@long
 def test_cleaning_whose_reads_hang(tmp_path: Path) -> None:
     """With the same margin. Only reads of values hang: a delete reads the tree, and a commit the log."""
     rules = RULES.replace("live_bytes + 2^30", "live_bytes + 2^20")
@@ -357,7 +348,7 @@ def test_cleaning_whose_reads_hang(tmp_path: Path) -> None:
             it.fires("CleaningBehind")
 
 
-@long
+@pytest.mark.root
 def test_a_disk_that_fills(tmp_path: Path) -> None:
     with Watched(tmp_path, "--tenants", "1") as it:
         assert not it.firing() & FORECASTS

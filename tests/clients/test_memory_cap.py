@@ -14,6 +14,8 @@ from fleet import KEELBOX, Fleet, Tenant, running
 from raw import Raw, encode
 from test_expiry import eventually
 
+pytestmark = pytest.mark.flood
+
 MIB = 1 << 20
 CAP_MIB = 512
 KEYS = [f"big{number}" for number in range(60)]

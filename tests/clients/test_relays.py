@@ -32,6 +32,7 @@ def links_to(port: int) -> int:
     return sum(row[2].endswith(f":{port:04X}") and row[3] == "01" for row in rows)
 
 
+@pytest.mark.flood
 def test_idle_relayed_connections_take_few_links_and_leave_room_for_the_hosts_own(tmp_path: Path) -> None:
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))

@@ -38,6 +38,7 @@ def test_deleting_every_tenth_value_makes_room(labs: Labs) -> None:
 
 
 @pytest.mark.bug("B77")
+@pytest.mark.flood
 def test_deleting_objects_beside_copied_ones_makes_room(labs: Labs) -> None:
     lab = labs.start(hosts=1, disks={"host-0": Disk("ext4", 200)})
     bucket, body, count = Bucket(lab, lab.tenants[0]), os.urandom(100_000), 0
@@ -69,6 +70,7 @@ def test_a_disk_with_no_inodes_left_takes_deletes(labs: Labs) -> None:
 
 
 @pytest.mark.bug("B78")
+@pytest.mark.flood
 def test_deletes_work_while_another_program_keeps_filling_the_disk(labs: Labs) -> None:
     lab = labs.start(hosts=1, disks={"host-0": Disk("ext4", 200)})
     tenant = lab.tenants[0]
@@ -81,6 +83,7 @@ def test_deletes_work_while_another_program_keeps_filling_the_disk(labs: Labs) -
 
 
 @pytest.mark.bug("B78")
+@pytest.mark.flood
 def test_deletes_can_only_be_delayed_by_a_program_that_takes_each_block_as_it_is_freed(labs: Labs) -> None:
     source = """
 import contextlib, os, sys
@@ -109,6 +112,7 @@ while True:
 
 
 @pytest.mark.bug("B119")
+@pytest.mark.flood
 def test_a_deleted_tenant_leaves_no_larger_reserve_behind(labs: Labs) -> None:
     lab = labs.start(hosts=1, tenants=2, disks={"host-0": Disk("tmpfs", 200)})
     visitor, neighbour = lab.tenants

@@ -16,6 +16,7 @@ CAP_MIB, MOST_TENANTS = 640, 3072
 
 @pytest.mark.bug("B62")
 @pytest.mark.timeout(600)
+@pytest.mark.flood
 def test_a_host_with_all_the_tenants_that_it_takes_stays_within_its_cap(labs: Labs) -> None:
     """Fills every other part of the memory too: the cache, the unfolded commits and the pool."""
     lab = labs.start(hosts=1, tenants=5)

@@ -113,6 +113,7 @@ def test_a_lifetime_with_no_leader_stops_no_plain_request(labs: Labs) -> None:
 
 
 @pytest.mark.bug("B80")
+@pytest.mark.flood
 def test_reads_go_on_when_the_ledger_has_filled_a_small_disk(labs: Labs) -> None:
     replicas = [f"ledger-{number}" for number in range(3)]
     keys = dict.fromkeys(replicas, 'anchor_retention = "10m"')
@@ -136,6 +137,7 @@ def test_status_names_a_replica_whose_disk_is_full_to_the_last_byte(labs: Labs) 
 
 @pytest.mark.bug("B83")
 @pytest.mark.needs("nft")
+@pytest.mark.flood
 def test_a_backlog_of_anchors_crosses_slow_links(labs: Labs) -> None:
     lab = install(labs, tenants=0, top=ONE_GROUP)
     links, file = Links(lab), create_many(lab, 200)
@@ -232,6 +234,7 @@ def test_a_tenant_that_was_written_on_an_old_ledger_waits_for_the_operator(labs:
 
 @pytest.mark.bug("B83")
 @pytest.mark.needs("nft")
+@pytest.mark.flood
 def test_no_replica_is_sent_a_backlog_that_it_keeps_already(labs: Labs) -> None:
     lab = install(labs, tenants=0, top=ONE_GROUP)
     links, file = Links(lab), create_many(lab, 200)
@@ -256,6 +259,7 @@ def test_no_replica_is_sent_a_backlog_that_it_keeps_already(labs: Labs) -> None:
 
 @pytest.mark.bug("B175")
 @pytest.mark.needs("nft")
+@pytest.mark.flood
 def test_a_follower_that_has_missed_a_backlog_gets_it_over_slow_links(labs: Labs) -> None:
     lab = install(labs, tenants=0, top=ONE_GROUP)
     links, file = Links(lab), create_many(lab, 200)

@@ -228,6 +228,7 @@ def test_a_connection_that_got_unknown_can_go_back_to_that_owner(labs: Labs) -> 
 
 
 @pytest.mark.bug("B11")
+@pytest.mark.flood
 def test_thousands_of_connections_follow_their_tenant_away_and_home(labs: Labs) -> None:
     lab = labs.start()
     [tenant] = lab.tenants

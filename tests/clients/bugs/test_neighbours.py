@@ -24,7 +24,7 @@ from lab import Lab, Labs, via
 from raw import Resp, Word, encode
 from waiting import Probe, eventually
 
-pytestmark = pytest.mark.timeout(300)
+pytestmark = [pytest.mark.timeout(300), pytest.mark.flood]
 QUIET, STRANGE = "127.0.0.3", "127.0.0.9"
 
 

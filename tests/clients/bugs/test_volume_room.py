@@ -169,6 +169,7 @@ os.unlink('fill')
 
 @pytest.mark.bug("B94")
 @pytest.mark.timeout(900)
+@pytest.mark.flood
 def test_a_huge_file_can_be_truncated_and_written_at_its_old_end(labs: Labs) -> None:
     """Its extents are made through the protocol, which is many times quicker than through a mount."""
     lab, changes, steps = labs.start(hosts=1), 1125, 2048
@@ -235,6 +236,7 @@ print('made')
 
 @pytest.mark.bug("B115")
 @pytest.mark.timeout(600)
+@pytest.mark.flood
 def test_huge_writers_that_begin_with_ample_room_are_refused(labs: Labs) -> None:
     runner = direct(labs.start(hosts=1))
     set_quota(runner, "3200MiB")
