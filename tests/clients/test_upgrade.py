@@ -34,6 +34,7 @@ from unittest import mock
 import pytest
 import redis
 from fleet import KEELBOX, ROOT, Fleet, Tenant
+from namespaces import private
 from programs import Runner, python, read_line
 from redis.backoff import NoBackoff
 from redis.retry import Retry
@@ -120,10 +121,11 @@ def started(folder: Path, now: int | None) -> Iterator[list[subprocess.Popen[byt
     """Runs each node's stored command line, and kills them all at the end."""
     cluster = json.loads((folder / "cluster.json").read_text())
     with ExitStack() as stack:
-        fcntl.flock(
-            stack.enter_context(open("/tmp/keelbox-upgrade.lock", "w")),
-            fcntl.LOCK_EX,
-        )
+        # Every stored fleet has the same ports. So each gets a network of its own, or else its turn.
+        if os.geteuid() == 0:
+            stack.enter_context(private(Path(stack.enter_context(tempfile.TemporaryDirectory()))))
+        else:
+            fcntl.flock(stack.enter_context(open("/tmp/keelbox-upgrade.lock", "w")), fcntl.LOCK_EX)
         log, nodes = stack.enter_context((folder / "nodes.log").open("wb")), []
         clock = stack.enter_context(wall_clock(folder, now))
         environment = {**os.environ, **clock, "KEELBOX_STOP_WITH_STDIN": "1"}
