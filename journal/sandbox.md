@@ -22,7 +22,7 @@ Three more options were weighed and not built:
 
 - Refusing `AF_UNIX` with seccomp breaks PostgreSQL, and every program whose processes talk to each other that way.
 - Judging each `connect` from outside with seccomp notifications races with the program's own threads, and slows `sendmsg`.
-- Landlock can refuse to resolve socket paths, but only on very new kernels. We would have needed the overlay anyway.
+- Landlock can refuse to resolve socket paths, but only on very new kernels. We would have needed the overlay anyway. It [came later](home-and-scratch.md#showing-the-rest-of-the-machine).
 
 The overlay had two costs.
 
@@ -39,6 +39,7 @@ with an upper layer in memory gives both: the files are there, and no write is s
 on the guess that nobody keeps files there. Our own benchmark did, within ten minutes. It is a private copy too now.
 
 Nothing else is writable, not even `/run` or `/var/tmp`. A write that succeeds and then vanishes is worse than `EROFS`.
+That proved true of the private copies too, and they [were replaced](home-and-scratch.md).
 
 ## What namespaces do not close
 

@@ -16,21 +16,20 @@ The overlays forget unused names every 500 ms, so that the machine's changes sho
 
 ## Fix
 
-The overlays of `/tmp` and `/dev/shm` are mounted with `xino=on`.
-
-**A part is open.** Folders in `$HOME` and in the rest of the machine still change their numbers.
+Where Landlock can refuse sockets and pipes, the machine is shown through read-only binds. Overlays, where they remain, take their second layer as one for data only, and so
+keep every inode's own number. [The design](../home-and-scratch.md#showing-the-rest-of-the-machine) has more.
 
 ## Test
 
-`test_folders_keep_their_inode_numbers`, in `tests/clients/test_run_sandbox.py`, whose case for the open part is expected to fail. `test_the_machines_files_have_their_own_inode_numbers` guards against the first fix.
+`test_folders_keep_their_inode_numbers`, in `tests/clients/test_run_sandbox.py`. `test_the_machines_files_have_their_own_inode_numbers` guards against the first fix.
 
 ## Cost
 
-Files that the machine has in `/tmp` and `/dev/shm` have the two faults below. Files that the program makes there do not.
+A user namespace before Linux 6.16 allows neither, so there the machine's folders still change their numbers. The manual says so.
 
 ## What failed
 
 The first fix set `xino` on every overlay. The model that read it showed two wrong answers in plain use. The machine's files got numbers near 2^62, which JavaScript rounds, so npm's `tar` packed 19 of 20
-hard-linked files with another's bytes. And btrfs's subvolumes got the same number as their parent, so `find` and `cp -a` skipped them.
+hard-linked files with another's bytes. And btrfs's subvolumes got the same number as their parent, so `find` and `cp -a` skipped them. 0.5.0 kept `xino` for `/tmp` and `/dev/shm` alone, with both faults there.
 
 Putting both layers of a read-only overlay on one filesystem would keep the numbers small. It needs an empty folder there, and we may make none.

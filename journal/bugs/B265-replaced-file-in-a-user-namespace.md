@@ -1,4 +1,4 @@
-# B265: In a user namespace, a file that is replaced beside a mount never shows (open)
+# B265: In a user namespace, a file that is replaced beside a mount never shows
 
 ## Found by
 
@@ -14,19 +14,19 @@ No overlay in a user namespace may uncover what a mount hides. So such a folder'
 
 ## Fix
 
-None. The manual now says so.
+The folder is mounted whole, and Landlock refuses its sockets and pipes. [The design](../home-and-scratch.md#showing-the-rest-of-the-machine) has more.
 
 ## Test
 
-`test_a_replaced_file_is_seen_beside_a_mount_in_a_user_namespace`, in `tests/clients/test_run_sandbox.py`, is expected to fail.
+`test_a_replaced_file_is_seen_beside_a_mount_in_a_user_namespace`, in `tests/clients/test_run_sandbox.py`.
 
 ## Cost
 
-None.
+It remains on kernels whose Landlock cannot refuse a socket, and beside a mount in a folder below `/tmp` or `/dev/shm`. The manual says so.
 
 ## What failed
 
-These were weighed, and none was built:
+These were weighed for 0.5.0, which had no fix:
 
 | Way out | Why not |
 |---|---|

@@ -173,7 +173,7 @@ def empty(options: Options) -> Iterator[Disk]:
 
 def run(program: Callable[[Disk, Options], Figures], options: Options) -> Figures:
     options = copy(options)
-    # A case has up to six loads. In the sandbox, /tmp is a private copy.
+    # A case has up to six loads. In the sandbox, /tmp is behind an overlay.
     options.seconds, options.dir = max(1, options.seconds // 12), options.dir or "/var/tmp"
     with tempfile.TemporaryDirectory(dir=options.dir) as options.scratch:
         os.chmod(options.scratch, 0o755)

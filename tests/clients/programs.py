@@ -47,7 +47,7 @@ program = ctypes.create_string_buffer(b''.join(struct.pack('HBBI', *step) for st
 NO_NEW_PRIVS, SECCOMP, FILTER = 38, 22, 2
 assert libc.prctl(NO_NEW_PRIVS, 1, 0, 0, 0) == 0
 assert libc.prctl(SECCOMP, FILTER, struct.pack('HP', len(steps), ctypes.addressof(program)), 0, 0) == 0
-os.execv(sys.argv[1], sys.argv[1:])
+os.execvp(sys.argv[1], sys.argv[1:])
 """
     return python(source)
 

@@ -1,5 +1,7 @@
 """The gate is the only way out. Every socket and file that these tests try to reach is their own."""
 
+import ctypes
+import errno
 import os
 import socket
 import subprocess
@@ -8,11 +10,21 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from programs import Runner, eventually, is_silent, python, read_line, shell
+from programs import PATIENCE, Runner, eventually, faking, is_silent, python, read_line, shell
 
 # Without this capability, root gets a user namespace as any other user does.
 UNPRIVILEGED = ["setpriv", "--bounding-set=-sys_admin", "--inh-caps=-sys_admin"] if os.geteuid() == 0 else []
 both_ways = pytest.mark.parametrize("wrapper", [[], UNPRIVILEGED], ids=["as is", "unprivileged"])
+# From its ninth version, Landlock can refuse a socket.
+HAS_LANDLOCK = ctypes.CDLL(None).syscall(444, None, 0, 1) >= 9
+# Landlock is missing, as on older kernels, or says yes and does nothing.
+NO_LANDLOCK = faking(dict.fromkeys(["x86_64", "aarch64"], 444), errno.ENOSYS)
+IDLE_LANDLOCK = faking(dict.fromkeys(["x86_64", "aarch64"], 446), 0)
+every_way = pytest.mark.parametrize(
+    "wrapper",
+    [[], UNPRIVILEGED, NO_LANDLOCK, [*IDLE_LANDLOCK, *UNPRIVILEGED]],
+    ids=["as is", "unprivileged", "no Landlock", "unprivileged with an idle Landlock"],
+)
 # In a user namespace of its own, a test may mount things as any user.
 PRIVATE_MOUNTS = ["unshare", "--map-root-user", "--mount", "sh", "-ec"]
 
@@ -33,21 +45,105 @@ def outside(request: pytest.FixtureRequest) -> Iterator[Path]:
         yield Path(folder)
 
 
-@both_ways
+@pytest.fixture(params=["/tmp", "/dev/shm"])
+def stem(request: pytest.FixtureRequest) -> Iterator[str]:
+    """Begins names that lie directly in a scratch folder."""
+    with tempfile.NamedTemporaryFile(dir=request.param) as file:
+        yield f"{file.name}-"
+        subprocess.check_call(shell(f"rm -rf {file.name}-*"))
+
+
+@every_way
 def test_the_machine_is_readable_and_never_changed(runner: Runner, outside: Path, wrapper: list[str]) -> None:
+    """A change that seemed to work would be gone at the next run."""
     (outside / "old").write_text("before\n")
-    script = (
-        f"cd {outside}; cat old; (echo after > old && touch new) 2>/dev/null && cat old || echo read-only"
-    )
-    private = not outside.is_relative_to("/var")
-    assert runner.output(shell(script), wrapper=wrapper).split() == [
-        "before",
-        "after" if private else "read-only",
-    ]
-    assert (outside / "old").read_text() == "before\n" and not (outside / "new").exists()
+    attempts = f"""{ATTEMPT}
+os.chdir("{outside}")
+print(open("old").read())
+attempt(lambda: open("old", "a"))
+attempt(lambda: open("new", "w"))
+attempt(lambda: os.unlink("old"))
+attempt(lambda: os.mkdir("folder"))
+"""
+    for environment in [runner.environment, {**runner.environment, "HOME": str(outside)}]:
+        said = runner.output(python(attempts), wrapper=wrapper, env=environment)
+        assert said.split() == ["before", *["EROFS"] * 4]
+    assert (outside / "old").read_text() == "before\n" and os.listdir(outside) == ["old"]
 
 
-@both_ways
+@every_way
+def test_only_what_is_new_in_a_scratch_folder_can_be_changed(
+    runner: Runner, stem: str, wrapper: list[str]
+) -> None:
+    Path(stem + "file").write_text("before")
+    os.symlink(Path(stem + "file").name, stem + "link")
+    os.mkdir(stem + "folder")
+    attempts = f"""{ATTEMPT}
+os.makedirs("{stem}new/below")
+open("{stem}new/below/file", "w").close()
+os.rename("{stem}new/below/file", "{stem}next")
+print(open("{stem}link").read())
+for name in ["{stem}file", "{stem}link"]:
+    attempt(lambda: open(name, "a"))
+    attempt(lambda: os.rename("{stem}next", name))
+    attempt(lambda: os.unlink(name))
+attempt(lambda: os.rename("{stem}new", "{stem}folder"))
+"""
+    for _ in range(2):
+        said = runner.output(python(attempts), wrapper=wrapper)
+        assert said.split() == ["before", *["EROFS", "EBUSY", "EBUSY"] * 2, "EBUSY"]
+    assert not os.path.exists(stem + "new")
+
+
+@every_way
+def test_a_scratch_folder_follows_the_machines(runner: Runner, stem: str, wrapper: list[str]) -> None:
+    """It looks without a pause, since no file may be missing or empty on its way in."""
+
+    def put(name: str, text: str) -> None:
+        Path(stem + "next").write_text(text)
+        os.rename(stem + "next", stem + name)
+
+    os.mkdir(stem + "folder")
+    for name in ["replaced", "removed", "folder/file"]:
+        put(name, "old")
+    script = f"""{ATTEMPT}
+os.chdir("{stem}folder")
+print(open("file").read())
+while not os.path.exists("{stem}added"):
+    assert open("{stem}replaced").read() in ["old", "new"]
+print(open("{stem}added").read())
+while not os.path.exists("{stem}folder/pipe") or os.path.exists("{stem}removed"):
+    pass
+print(open("{stem}replaced").read(), *sorted(os.listdir("{stem}folder")))
+attempt(lambda: open("{stem}added", "a"))
+attempt(lambda: open("{stem}folder/new", "w"))
+attempt(lambda: os.open("{stem}folder/pipe", os.O_WRONLY | os.O_NONBLOCK))
+attempt(lambda: os.open("{stem}pipe", os.O_WRONLY | os.O_NONBLOCK))
+attempt(lambda: open("{stem}folder/last"))
+while not os.path.exists("{stem}folder/last"):
+    pass
+"""
+    os.mkfifo(stem + "pipe")
+    with open(stem + "pipe", "r+b", buffering=0), runner.start(python(script), wrapper=wrapper) as run:
+        assert read_line(run.stdout) == "old\n"
+        put("replaced", "new")
+        put("added", "new")
+        os.unlink(stem + "removed")
+        os.rename(stem + "folder", stem + "aside")
+        os.mkdir(stem + "folder")
+        os.link(stem + "pipe", stem + "folder/pipe")
+        said = [read_line(run.stdout).strip() for _ in range(7)]
+        assert said == ["new", "new pipe", "EROFS", "EROFS", "ENXIO", "ENOENT", "ENOENT"]
+        put("folder/last", "new")
+        assert run.wait(PATIENCE) == 0
+
+
+def test_temporary_files_have_a_place(runner: Runner, outside: Path) -> None:
+    made = runner.output(["mktemp"], env={**runner.environment, "TMPDIR": str(outside)})
+    assert Path(made).parent == Path("/tmp")
+
+
+@every_way
 def test_the_machines_sockets_and_pipes_lead_nowhere(
     runner: Runner, outside: Path, wrapper: list[str]
 ) -> None:
@@ -74,7 +170,9 @@ print(len(open("/proc/net/route").readlines()[1:]))
         said = runner.output(
             python(attempts), wrapper=wrapper, pass_fds=[pipe.fileno(), tcp.fileno()]
         ).split()
-        assert said == ["ECONNREFUSED"] * 4 + ["ENXIO", "EBADF", "EBADF", "ESRCH", "0"]
+        is_bound = HAS_LANDLOCK and wrapper in ([], UNPRIVILEGED) and outside.is_relative_to("/var")
+        by_name, to_pipe = ["EACCES"] * 2 if is_bound else ["ECONNREFUSED", "ENXIO"]
+        assert said == [by_name, "ECONNREFUSED"] * 2 + [to_pipe, "EBADF", "EBADF", "ESRCH", "0"]
         assert all(is_silent(listener) for listener in [stream, abstract, datagrams, tcp])
 
 
@@ -92,16 +190,12 @@ attempt(lambda: socket.socket(socket.AF_VSOCK))
 attempt(lambda: open("/proc/1/environ"))
 attempt(lambda: open("/proc/1/mem"))
 print(os.environ.get("KEELBOX_SECRET"))
-def is_private_copy(place, kind):
-    roots = ["/tmp", "/dev/shm", os.path.realpath(os.environ["HOME"])]
-    return kind in ("overlay", "tmpfs") and any((place + "/").startswith(root + "/") for root in roots)
-print(*sorted(place for _, place, kind, options, *_ in map(str.split, open("/proc/mounts"))
-              if options.startswith("rw") and not is_private_copy(place, kind)))
+print(*sorted(place for _, place, _, options, *_ in map(str.split, open("/proc/mounts")) if options.startswith("rw")))
 print(*sorted(os.listdir("/dev")))
 """
     assert runner.output(python(attempts), wrapper=wrapper).splitlines() == [
         *["EPERM", "ENOSYS", "EAFNOSUPPORT", "EACCES", "EACCES", "None"],
-        "/dev/pts /volume",
+        "/dev/pts /dev/shm /keelbox-home /tmp /volume",
         "fd full null ptmx pts random shm stderr stdin stdout tty urandom zero",
     ]
 
@@ -119,13 +213,14 @@ def test_input_is_no_way_out(runner: Runner) -> None:
 def test_sockets_work_inside(runner: Runner, wrapper: list[str]) -> None:
     script = """
 import socket
-for family, address in [(socket.AF_UNIX, "/tmp/own.socket"), (socket.AF_INET, ("127.0.0.1", 8080))]:
+paths = [(socket.AF_UNIX, f"{it}/own.socket") for it in ["/tmp", "/dev/shm", "/volume", "/keelbox-home"]]
+for family, address in [*paths, (socket.AF_INET, ("127.0.0.1", 8080))]:
     with socket.create_server(address, family=family) as server, socket.socket(family) as client:
         client.connect(address)
         client.send(b"hello")
         print(server.accept()[0].recv(5).decode())
 """
-    assert runner.output(python(script), wrapper=wrapper).split() == ["hello", "hello"]
+    assert runner.output(python(script), wrapper=wrapper).split() == ["hello"] * 5
 
 
 def test_files_that_the_machine_adds_or_replaces_are_seen(runner: Runner, outside: Path) -> None:
@@ -141,7 +236,10 @@ def test_files_that_the_machine_adds_or_replaces_are_seen(runner: Runner, outsid
 
 
 @pytest.mark.root
-@pytest.mark.bug("B265", open=True)
+@pytest.mark.bug("B265")
+@pytest.mark.skipif(
+    not HAS_LANDLOCK, reason="the manual promises it only with a Landlock that refuses sockets"
+)
 def test_a_replaced_file_is_seen_beside_a_mount_in_a_user_namespace(runner: Runner) -> None:
     with tempfile.TemporaryDirectory(dir="/var/tmp") as folder:
         outside = Path(folder)
@@ -157,16 +255,8 @@ def test_a_replaced_file_is_seen_beside_a_mount_in_a_user_namespace(runner: Runn
             assert run.communicate(b"\n")[0] == b"new\n"
 
 
-@both_ways
-@pytest.mark.parametrize(
-    "outside",
-    [
-        pytest.param("/tmp", marks=pytest.mark.bug("B261")),
-        pytest.param("/dev/shm", marks=pytest.mark.bug("B261")),
-        pytest.param("/var/tmp", marks=pytest.mark.bug("B261", open=True)),
-    ],
-    indirect=True,
-)
+@every_way
+@pytest.mark.bug("B261")
 def test_folders_keep_their_inode_numbers(runner: Runner, outside: Path, wrapper: list[str]) -> None:
     """`tar x` and `shutil.rmtree` fail if one changes. The file is seen only once the view is refreshed."""
     (outside / "folder").mkdir()
@@ -180,44 +270,28 @@ def test_folders_keep_their_inode_numbers(runner: Runner, outside: Path, wrapper
 
 
 @pytest.mark.bug("B261")
-@pytest.mark.parametrize("is_home", [False, True], ids=["read-only", "home"])
-def test_the_machines_files_have_their_own_inode_numbers(runner: Runner, is_home: bool) -> None:
+@every_way
+def test_the_machines_files_have_their_own_inode_numbers(
+    runner: Runner, outside: Path, wrapper: list[str]
+) -> None:
     """With larger ones, npm's `tar` takes different files for links to one."""
-    with tempfile.TemporaryDirectory(dir="/var/tmp") as folder:
-        (file := Path(folder, "file")).touch()
-        environment = {**runner.environment, **({"HOME": folder} if is_home else {})}
-        assert int(runner.output(["stat", "-c", "%i", str(file)], env=environment)) == file.stat().st_ino
+    (file := outside / "file").touch()
+    said = runner.output(["stat", "-c", "%i", str(file), str(outside)], wrapper=wrapper)
+    assert said.split() == [str(it.stat().st_ino) for it in [file, outside]]
 
 
-@both_ways
+@every_way
 def test_mounts_are_shown_with_what_is_beside_them(runner: Runner, outside: Path, wrapper: list[str]) -> None:
     (outside / "a b").mkdir()
     (outside / "file").write_text("beside\n")
     mount = f'mount -t tmpfs none "{outside}/a b"; echo within > "{outside}/a b/file"; exec "$@"'
     private = ["unshare", "--mount", "sh", "-ec"] if os.geteuid() == 0 else PRIVATE_MOUNTS
-    script = f'cd {outside}; cat file "a b/file"; ! touch "a b/file" 2>/dev/null'
+    script = f'cd {outside}; cat file "a b/file"'
+    script += '; for it in "a b/file" file new; do if touch "$it" 2>/dev/null; then echo "$it"; fi; done'
     assert runner.output(shell(script), wrapper=[*private, mount, "sh", *wrapper]).split() == [
         "beside",
         "within",
     ]
-
-
-@both_ways
-@pytest.mark.parametrize("has_mount", [False, True], ids=["plain", "with a mount below"])
-def test_home_and_tmp_are_private_copies(
-    runner: Runner, outside: Path, wrapper: list[str], has_mount: bool
-) -> None:
-    for folder in ["mounted", "folder"]:
-        (outside / folder).mkdir(mode=0o750)
-    for file in ["file", "folder/file"]:
-        (outside / file).write_text("old\n")
-    mount = f'mount -t tmpfs none {outside}/mounted; exec "$@"' if has_mount else 'exec "$@"'
-    private = ["unshare", "--mount", "sh", "-ec"] if os.geteuid() == 0 else PRIVATE_MOUNTS
-    script = "cd; echo new | tee -a file folder/file folder/new >new; cat file folder/*; stat -c %a . folder"
-    home = {**runner.environment, "HOME": str(outside)}
-    said = runner.output(shell(script), wrapper=[*private, mount, "sh", *wrapper], env=home)
-    assert said.split() == ["old", "new", "old", "new", "new", "700", "750"]
-    assert [path.read_text() for path in outside.rglob("*") if path.is_file()] == ["old\n"] * 2
 
 
 @pytest.mark.parametrize(

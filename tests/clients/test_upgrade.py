@@ -76,6 +76,8 @@ assert os.path.samefile("hard", "a/b/data") and os.getxattr("hard", "user.colour
 stat = os.stat("hard")
 assert (stat.st_mode, stat.st_nlink, stat.st_mtime_ns) == (0o100640, 2, 1_234_567_890_123_456_789)
 assert os.pread(os.open("sparse", os.O_RDONLY), 9, (1 << 30) - 2) == bytes(2) + b"end"
+assert os.stat(os.environ["HOME"]).st_dev == stat.st_dev
+open(os.path.expanduser("~/new"), "w").close()
 print(open("load").read(), end="")
 open("load", "a").write("after the upgrade")
 """

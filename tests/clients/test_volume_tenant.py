@@ -118,14 +118,14 @@ def test_a_restore_brings_the_volume_back_and_ends_its_program(runner: Runner, t
             subprocess.run([*restore, "--from", backup, "--authorisation", token.split()[-1]]).returncode == 0
         )
 
-    with runner.start(shell("mkdir d; seq 200000 > d/f; cksum d/f; exec sleep 600")) as program:
+    with runner.start(shell("mkdir d; seq 200000 | tee ~/f > d/f; cksum d/f; exec sleep 600")) as program:
         checksum = read_line(program.stdout)
         runner.fleet.admin("tenant", "backup", name, "--out", backup)
         runner.output(shell("echo later > f"), "--volume", "later")
         eventually(is_restored)
         assert program.wait(PATIENCE) == LOST
         assert "restored from a backup" in read_line(program.stderr)
-    assert runner.output(shell("cksum d/f")) == checksum
+    assert runner.output(shell("cmp ~/f d/f; cksum d/f")) == checksum
     assert runner.output(["ls"], "--volume", "later") == ""
 
 

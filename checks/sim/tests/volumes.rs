@@ -12,8 +12,8 @@ use keelbox_run::volume::{
     Login, Volume,
     store::Limits,
     tree::{
-        NewInode, SetInode,
-        format::{ROOT, Time},
+        HOME_DOOR, NewInode, SetInode,
+        format::{HOME, ROOT, Time},
     },
 };
 use keelbox_seal::Authority;
@@ -64,14 +64,18 @@ async fn fill(volume: &Volume) -> Result<(), Errno> {
     };
     let folder = make(ROOT, Some("résumés"), 0o042750, None).await?;
     let file = make(folder, Some("file"), 0o100640, None).await?;
-    make(folder, Some("link"), 0o120777, Some("../twin")).await?;
+    let link = make(folder, Some("link"), 0o120777, Some("../twin")).await?;
     make(folder, Some("device"), 0o020600, None).await?;
     let orphan = make(ROOT, None, 0o100600, None).await?;
     volume.call(|tree| tree.link(file, ROOT, &"twin".into())).await?;
+    volume.call(|tree| tree.link(link, HOME, &"link".into())).await?;
     for (number, offset, bytes) in
         [(file, 0, &[7; 4200][..]), (file, 3, b"patch"), (file, FAR, b"end"), (orphan, 0, b"x")]
     {
         volume.call(|tree| tree.write(number, offset, &Bytes::copy_from_slice(bytes))).await?;
+        // As the kernel would, or the barrier waits for the file's times.
+        let now = SetInode { modified: Some(None), ..SetInode::default() };
+        volume.call(|tree| tree.set_inode(number, now)).await?;
         volume.barrier().await.unwrap();
     }
     volume
@@ -83,7 +87,7 @@ async fn fill(volume: &Volume) -> Result<(), Errno> {
     volume.barrier().await.map_err(|_| Errno::IO)
 }
 
-async fn check(volume: &Volume) -> Result<(), Errno> {
+async fn check(volume: &Volume, format: usize) -> Result<(), Errno> {
     let find = async |parent, name: &'static str| {
         volume.call(|tree| tree.lookup(parent, &name.into())).await.unwrap().unwrap()
     };
@@ -112,6 +116,11 @@ async fn check(volume: &Volume) -> Result<(), Errno> {
     assert_eq!(volume.call(|tree| tree.attribute(file, b"user.colour")).await?, "blue");
     let (link, _) = find(folder, "link").await;
     assert_eq!(volume.call(|tree| tree.target(link)).await?, "../twin");
+    let (home, inode) = volume.call(|tree| tree.lookup(ROOT, &HOME_DOOR.into())).await?.unwrap();
+    let root = volume.call(|tree| tree.inode(ROOT)).await?;
+    assert_eq!((inode.mode, inode.links, inode.uid, inode.gid), (0o040755, 2, root.uid, root.gid));
+    let at_home = volume.call(|tree| tree.next_entry(home, 2)).await?;
+    assert_eq!(at_home.map(|(_, entry)| entry.inode), (format > 1).then_some(link));
     let (device, inode) = find(folder, "device").await;
     assert_eq!(inode.device, 259);
     volume.barrier().await.unwrap();
@@ -153,7 +162,7 @@ fn stored_volumes_open_whole() {
         .map_while(|number| fs::read_to_string(folder.join(format!("volume-{number}.txt"))).ok())
         .collect();
     assert!(!goldens.is_empty());
-    for golden in goldens {
+    for (format, golden) in (1..).zip(goldens) {
         in_enclave(1 << 30, async move |enclave, session| {
             let load = move |txn: &mut Txn| {
                 golden.lines().try_for_each(|line| {
@@ -165,7 +174,7 @@ fn stored_volumes_open_whole() {
                 })
             };
             session.transact(load).await.unwrap();
-            check(&open(enclave, &session).await).await.unwrap();
+            check(&open(enclave, &session).await, format).await.unwrap();
         });
     }
 }

@@ -2,7 +2,8 @@
 
 use super::channel::{CannotRun, Channel, Event, Order};
 use super::{
-    Plan, VOLUME, flusher, lifeline, network, privileges, probe, rehearsal, root, streams, sync_calls, syncer,
+    Plan, VOLUME, flusher, home, lifeline, network, privileges, probe, rehearsal, root, scratch, streams,
+    sync_calls, syncer,
 };
 use crate::SECRET_VARIABLE;
 use crate::sys;
@@ -52,13 +53,15 @@ fn run(plan: &Plan, orders: Channel, events: &Channel, syncs: [Channel; 4]) -> R
     let callers_folder = std::env::current_dir().unwrap_or_default();
 
     let (probe_fuse, rehearsal_fuse) = (root::open_fuse()?, root::open_fuse()?);
-    let (fuse, machine) = root::build()?;
+    // These look at the machine's folders. In the sandbox a path could lead to the volume, which nobody serves yet.
+    let (understudy, mut command) = (command(plan), command(plan));
+    let (fuse, machine, guard) = root::build()?;
+    let mount_home = home::mount_later()?;
     let left_out = machine.keep_fresh()?;
     let explain = |error: &io::Error| cannot_run(plan, error, &left_out, &callers_folder);
     probe::probe(probe_fuse, events)?;
-    rehearsal::rehearse(command(plan), rehearsal_fuse, events, explain)?;
+    rehearsal::rehearse(understudy, rehearsal_fuse, guard, events, explain)?;
     let listeners = network::set_up(plan)?;
-    let mut command = command(plan);
     let streams = streams::create(&plan.wiring, &mut command)?;
     privileges::drop_for_good()?;
     let processes = File::open("/proc")?.into();
@@ -68,6 +71,8 @@ fn run(plan: &Plan, orders: Channel, events: &Channel, syncs: [Channel; 4]) -> R
     proceed()?;
     std::env::set_current_dir(VOLUME).context("cannot enter the volume")?;
     let back_door = syncer::BackDoor::open().context("cannot enter the volume")?;
+    mount_home().context("cannot mount the home folder")?;
+    guard.raise().context("cannot close the machine's sockets and pipes")?;
     let spawned = command.spawn();
     // The command must be alone in holding its streams, so that its closing them is seen.
     drop(command);
@@ -109,6 +114,8 @@ fn command(plan: &Plan) -> Command {
     let mut command = Command::new(&plan.command[0]);
     command.args(&plan.command[1..]).env_remove(SECRET_VARIABLE).process_group(0);
     command.current_dir(VOLUME).env("PWD", VOLUME);
+    home::move_in(&mut command);
+    scratch::take_temporary_files(&mut command);
     command
 }
 

@@ -1,15 +1,17 @@
 //! The machine's files, as the command sees them.
 //!
-//! A read-only bind mount would still let it connect to any Unix socket, and write to any named pipe. Both are
-//! found by inode, and an overlay has inodes of its own. So every folder is shown through an overlay, in which
-//! sockets and pipes are there but lead nowhere.
+//! A read-only bind mount shows them exactly, but would still let it connect to any Unix socket, and write to any named
+//! pipe. So it is used only where [Landlock](super::outlets) refuses both. Elsewhere a folder is shown through an
+//! overlay. That has inodes of its own, so its sockets and pipes lead nowhere.
 
-use super::mounts::{self, READ_ONLY, WRITABLE, path_of};
+use super::mounts::{self, READ_ONLY, WRITABLE};
+use super::outlets::Guard;
+use super::scratch::Scratch;
+use crate::sys;
 use anyhow::{Context, Result};
-use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
 use std::collections::BTreeSet;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::fs::{MetadataExt, lchown, symlink};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -18,98 +20,71 @@ use std::{fs, io, thread};
 /// An overlay remembers what it has looked up, so it misses files that are added or replaced below it.
 const REFRESH_PERIOD: Duration = Duration::from_millis(500);
 
-/// Folders in these keep their inode numbers, where others get a new one each time that their overlay has forgotten them.
-/// It takes `xino`, which suits few of the machine's files: it gives them numbers that JavaScript rounds, and gives
-/// btrfs's subvolumes the same one.
-const SCRATCH_FOLDERS: [&str; 2] = ["/tmp", "/dev/shm"];
-
-/// For all the files of private folders that no overlay can show. The rest of them are read-only.
-const MAX_COPIED_BYTES: u64 = 16 << 20;
-
 pub struct Machine {
     mount_points: BTreeSet<PathBuf>,
     /// Stands for `/` in the sandbox.
     root: PathBuf,
-    /// Holds the overlays' other layers.
-    layers: PathBuf,
+    /// The overlays' other layer.
+    empty: OwnedFd,
     overlays: Vec<OwnedFd>,
+    scratches: Vec<Scratch>,
     left_out: Vec<String>,
-    copied_bytes: u64,
 }
 
 impl Machine {
-    pub fn new(mount_points: BTreeSet<PathBuf>, root: &Path, layers: &Path) -> io::Result<Self> {
-        fs::create_dir(layers.join("empty"))?;
-        Ok(Self {
-            mount_points,
-            root: root.into(),
-            layers: layers.into(),
-            overlays: vec![],
-            left_out: vec![],
-            copied_bytes: 0,
-        })
+    pub fn new(mount_points: BTreeSet<PathBuf>, root: &Path, empty: OwnedFd) -> Self {
+        Self { mount_points, root: root.into(), empty, overlays: vec![], scratches: vec![], left_out: vec![] }
     }
 
     /// Shows a file or folder read-only, at the same path. What cannot be shown safely is left out.
-    pub fn show(&mut self, path: &Path) -> Result<()> {
-        self.show_as(path, false)
-    }
-
-    fn show_as(&mut self, path: &Path, private: bool) -> Result<()> {
+    pub fn show(&mut self, path: &Path, guard: Guard) -> Result<()> {
         let target = self.target(path);
-        let shown = fs::symlink_metadata(path).and_then(|metadata| {
+        let needs_overlay = fs::symlink_metadata(path).and_then(|metadata| {
             if !target.exists() {
                 stand_in(path, &metadata, &target)?;
             }
-            if metadata.is_file() && !(private && self.copy(path, &metadata, &target)) {
-                mounts::bind(path, READ_ONLY, &target)?;
+            if metadata.is_file() || (metadata.is_dir() && guard == Guard::Landlock) {
+                return mounts::bind(path, READ_ONLY, &target).map(|()| false);
             }
             Ok(metadata.is_dir())
         });
-        match shown {
-            Ok(true) => return self.show_folder(path, private),
+        match needs_overlay {
+            Ok(true) => return self.show_overlaid(path),
             Ok(false) => {}
             Err(error) => self.leave_out(path, &error),
         }
         Ok(())
     }
 
-    /// Says whether the file has been copied.
-    fn copy(&mut self, path: &Path, metadata: &fs::Metadata, target: &Path) -> bool {
-        let is_copied =
-            self.copied_bytes + metadata.len() <= MAX_COPIED_BYTES && fs::copy(path, target).is_ok();
-        if is_copied {
-            self.copied_bytes += metadata.len();
-            let _ = metadata.modified().and_then(|time| fs::File::open(target)?.set_modified(time));
-            let _ = imitate(metadata, target);
-        }
-        is_copied
+    /// Shows a folder's entries read-only, and lets the command make others beside them.
+    pub fn show_as_scratch(&mut self, path: &Path) -> Result<()> {
+        let target = self.target(path);
+        let Some(real) = path.canonicalize().ok().filter(|real| fs::read_dir(real).is_ok()) else {
+            return Ok(mounts::create("tmpfs", &[], WRITABLE, &target).map(drop)?);
+        };
+        // Each of these mounts covers the one before. Linux copies only from those that are in our namespace.
+        let machines = mounts::copy(&real, READ_ONLY)?;
+        mounts::attach(&machines, &target)?;
+        let stand_ins = mounts::create("tmpfs", &[], WRITABLE, &target)?.root;
+        self.show_overlaid(path)?;
+        sys::restrict_mount(stand_ins.as_fd(), READ_ONLY, false)?;
+        self.scratches.push(Scratch::cover(&target, machines)?);
+        Ok(())
     }
 
-    /// Shows a folder that can be written, though not the mounts below it. The changes stay in the sandbox.
-    pub fn show_private_copy(&mut self, path: &Path) -> Result<()> {
-        // It is empty, and open to anyone, if the machine has none.
-        mounts::create("tmpfs", &[], WRITABLE, &self.target(path))?;
-        if let Ok(metadata) = fs::metadata(path) {
-            imitate(&metadata, &self.target(path))?;
-        }
-        self.show_folder(path, true)
-    }
-
-    /// Whether a folder has been shown.
-    pub fn has(&self, path: &Path) -> bool {
-        self.target(path).is_dir()
-    }
-
-    fn show_folder(&mut self, path: &Path, private: bool) -> Result<()> {
+    fn show_overlaid(&mut self, path: &Path) -> Result<()> {
         let mut below: Vec<PathBuf> = Vec::new();
         for point in self.mount_points.iter().filter(|point| point.starts_with(path) && *point != path) {
             if !below.last().is_some_and(|outer| point.starts_with(outer)) {
                 below.push(point.clone());
             }
         }
-        let rest = match self.overlay(path, private) {
-            Ok(()) => below,
+        // The dot follows a link, which `/tmp` may be.
+        let rest = match mounts::overlay(&path.join("."), &self.empty, &self.target(path)) {
+            Ok(overlay) => {
+                self.overlays.push(overlay.settings);
+                below
+            }
             Err(error) if matches!(Errno::from_io_error(&error), Some(Errno::NODEV | Errno::PERM)) => {
                 return Err(error).context("this machine refuses an overlay filesystem");
             }
@@ -125,38 +100,7 @@ impl Machine {
                 Vec::new()
             }
         };
-        rest.iter().try_for_each(|path| self.show_as(path, private && !self.mount_points.contains(path)))
-    }
-
-    fn overlay(&mut self, path: &Path, private: bool) -> io::Result<()> {
-        let folder = rustix::fs::open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
-        let (lower, layer) = (path_of(&folder), |name: &str| format!("{}/{name}", self.layers.display()));
-        let mount = if private {
-            let [upper, work] =
-                ["upper", "work"].map(|role| layer(&format!("{role}-{}", self.overlays.len())));
-            [&upper, &work].into_iter().try_for_each(fs::create_dir_all)?;
-            imitate(&fs::metadata(&lower)?, Path::new(&upper))?;
-            let xino = if SCRATCH_FOLDERS.iter().any(|it| path.starts_with(it)) { "on" } else { "off" };
-            let options = [
-                ("lowerdir", &*lower),
-                ("upperdir", &upper),
-                ("workdir", &work),
-                ("userxattr", ""),
-                ("xino", xino),
-            ];
-            mounts::create("overlay", &options, WRITABLE, &self.target(path))?
-        } else {
-            // Without an upper layer, it takes two lower ones.
-            let lower = format!("{lower}:{}", layer("empty"));
-            mounts::create(
-                "overlay",
-                &[("lowerdir", &lower), ("xino", "off")],
-                READ_ONLY,
-                &self.target(path),
-            )?
-        };
-        self.overlays.push(mount.settings);
-        Ok(())
+        rest.iter().try_for_each(|path| self.show(path, Guard::Overlays))
     }
 
     fn target(&self, path: &Path) -> PathBuf {
@@ -169,14 +113,14 @@ impl Machine {
         }
     }
 
-    /// Starts a thread, which keeps our privileges, to make the overlays forget. Gives what was left out.
-    pub fn keep_fresh(self) -> io::Result<String> {
+    /// Starts a thread, which keeps our privileges, to follow the machine's changes. Gives what was left out.
+    pub fn keep_fresh(mut self) -> io::Result<String> {
         thread::Builder::new().spawn(move || {
             loop {
                 thread::sleep(REFRESH_PERIOD);
-                for overlay in &self.overlays {
-                    // Reconfiguring, even with no change, drops every name that is not in use.
-                    let _ = rustix::mount::fsconfig_reconfigure(overlay);
+                self.overlays.iter().for_each(mounts::forget_names);
+                for scratch in &mut self.scratches {
+                    let _ = scratch.refresh(&self.empty);
                 }
             }
         })?;
@@ -192,13 +136,9 @@ fn stand_in(path: &Path, metadata: &fs::Metadata, target: &Path) -> io::Result<(
         fs::File::create(target)?;
     } else if metadata.is_dir() {
         fs::create_dir(target)?;
-        imitate(metadata, target)?;
+        // A user namespace knows only its own user.
+        let _ = lchown(target, Some(metadata.uid()), Some(metadata.gid()));
+        fs::set_permissions(target, metadata.permissions())?;
     }
     Ok(())
-}
-
-fn imitate(metadata: &fs::Metadata, target: &Path) -> io::Result<()> {
-    // A user namespace knows only its own user.
-    let _ = lchown(target, Some(metadata.uid()), Some(metadata.gid()));
-    fs::set_permissions(target, metadata.permissions())
 }

@@ -9,16 +9,19 @@ mod clients;
 mod connections;
 mod direct_calls;
 pub mod flusher;
+mod home;
 mod init;
 mod lifeline;
 mod machine;
 mod mounts;
 mod network;
+mod outlets;
 mod privileges;
 pub mod probe;
 mod rehearsal;
 mod root;
 mod routes;
+mod scratch;
 mod streams;
 pub mod sync_calls;
 pub mod syncer;
@@ -42,11 +45,19 @@ use std::ffi::OsString;
 use std::io;
 use std::net::{IpAddr, SocketAddrV4};
 use std::os::fd::{AsFd, OwnedFd};
+use std::path::Path;
 use sync_calls::SyncCalls;
 use syncer::Syncer;
 
 /// Where the command finds its volume.
 pub const VOLUME: &str = "/volume";
+/// The command's home folder, which is kept with its volume. It hides none of the machine's, where programs may be installed.
+const HOME: &str = "/keelbox-home";
+
+/// Whether a path in the sandbox, with no links in it, is on the volume's filesystem.
+pub fn lasts(path: &Path) -> bool {
+    path.starts_with(VOLUME) || path.starts_with(HOME)
+}
 
 pub struct Plan {
     pub command: Vec<OsString>,

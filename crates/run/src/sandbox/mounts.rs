@@ -1,8 +1,10 @@
 //! Making mounts, and listing the machine's.
 
 use crate::sys;
-use rustix::fs::CWD;
-use rustix::mount::{self, FsMountFlags, FsOpenFlags, MountAttrFlags, MoveMountFlags, OpenTreeFlags};
+use rustix::fs::{CWD, Mode, OFlags};
+use rustix::mount::{
+    self, FsMountFlags, FsOpenFlags, MountAttrFlags, MoveMountFlags, OpenTreeFlags, UnmountFlags,
+};
 use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
@@ -35,15 +37,54 @@ pub fn create(kind: &str, options: &[(&str, &str)], flags: MountAttrFlags, at: &
     Ok(Mount { root, settings })
 }
 
-/// Shows a file, or a folder with the mounts below it, in a second place.
-pub fn bind(source: &Path, flags: MountAttrFlags, at: &Path) -> io::Result<()> {
-    let how = OpenTreeFlags::OPEN_TREE_CLONE | OpenTreeFlags::OPEN_TREE_CLOEXEC | OpenTreeFlags::AT_RECURSIVE;
-    let tree = mount::open_tree(CWD, source, how)?;
-    sys::restrict_mount(tree.as_fd(), flags, true)?;
-    attach(&tree, at)
+/// Shows a folder read-only, without the mounts below it, and with inodes that are not the machine's own.
+pub fn overlay(folder: &Path, empty: &OwnedFd, at: &Path) -> io::Result<Mount> {
+    let folder = locate(folder)?;
+    // Without an upper layer, it takes two lower ones.
+    let with = |separator: &str, option| {
+        let layers = [path_of(&folder), path_of(empty)].join(separator);
+        create("overlay", &[("lowerdir", &layers), option], READ_ONLY, at)
+    };
+    // If the second is only for data, inodes keep their numbers. Before Linux 6.16 that takes `metacopy`, and so root.
+    // Otherwise a folder gets a new number whenever it has been forgotten. `xino` would give it one that JavaScript
+    // rounds, or that another of btrfs's subvolumes has.
+    with("::", ("userxattr", ""))
+        .or_else(|_| with("::", ("metacopy", "on")))
+        .or_else(|_| with(":", ("xino", "off")))
 }
 
-fn attach(root: &OwnedFd, at: &Path) -> io::Result<()> {
+/// Reconfiguring a filesystem, even with no change, drops every name that is not in use.
+pub fn forget_names(settings: impl AsFd) {
+    let _ = mount::fsconfig_reconfigure(settings);
+}
+
+/// Shows a file, a link, or a folder with the mounts below it, in a second place.
+pub fn bind(source: &Path, flags: MountAttrFlags, at: &Path) -> io::Result<()> {
+    attach(&copy(source, flags)?, at)
+}
+
+/// The first half of [`bind`].
+pub fn copy(source: &Path, flags: MountAttrFlags) -> io::Result<OwnedFd> {
+    let how = OpenTreeFlags::OPEN_TREE_CLONE | OpenTreeFlags::OPEN_TREE_CLOEXEC | OpenTreeFlags::AT_RECURSIVE;
+    let tree = mount::open_tree(CWD, source, how | OpenTreeFlags::AT_SYMLINK_NOFOLLOW)?;
+    sys::restrict_mount(tree.as_fd(), flags, true)?;
+    Ok(tree)
+}
+
+/// Takes the place of the mount at `at`, which is never left bare.
+pub fn replace(root: &OwnedFd, at: &Path) -> io::Result<()> {
+    let how = MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH | MoveMountFlags::MOVE_MOUNT_BENEATH;
+    mount::move_mount(root, "", CWD, at, how)?;
+    Ok(mount::unmount(at, UnmountFlags::DETACH | UnmountFlags::NOFOLLOW)?)
+}
+
+/// A way to a folder that still works once it is covered.
+pub fn locate(folder: &Path) -> io::Result<OwnedFd> {
+    let how = OFlags::PATH | OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+    Ok(rustix::fs::open(folder, how, Mode::empty())?)
+}
+
+pub fn attach(root: &OwnedFd, at: &Path) -> io::Result<()> {
     Ok(mount::move_mount(root, "", CWD, at, MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH)?)
 }
 

@@ -5,7 +5,8 @@
 
 use super::VOLUME;
 use super::channel::{CannotRun, Channel, Event};
-use super::{privileges, root};
+use super::outlets::Guard;
+use super::{home, privileges, root};
 use crate::sys;
 use anyhow::{Context, Result};
 use rustix::mount::MountAttrFlags;
@@ -21,35 +22,42 @@ use std::{io, thread};
 pub fn rehearse(
     command: Command,
     fuse: File,
+    guard: Guard,
     events: &Channel,
     explain: impl FnOnce(&io::Error) -> CannotRun + Send,
 ) -> Result<()> {
     // Namespaces and privileges belong to a thread, and end with it.
     let rehearsed = thread::scope(|scope| {
         let stage = thread::Builder::new().spawn_scoped(scope, || {
-            isolate(fuse, events)?;
-            start_and_kill(command, events, explain)
+            let entered = isolate(fuse, guard, events)?;
+            start_and_kill(entered.map(|()| command), events, explain)
         })?;
         stage.join().expect("it does not panic")
     });
     rehearsed.context("cannot try the command")
 }
 
-fn isolate(fuse: File, events: &Channel) -> Result<()> {
+/// The inner error may be the volume's, so it is judged as a failure to start is.
+fn isolate(fuse: File, guard: Guard, events: &Channel) -> Result<io::Result<()>> {
     // The command is the first process of its namespace, so whatever it starts dies with it.
     sys::unshare(UnshareFlags::NEWNS | UnshareFlags::NEWIPC | UnshareFlags::NEWPID)?;
     root::mount_fuse(&fuse, Path::new(VOLUME))?;
     events.send(&Event::Descriptor, Some(fuse.as_fd()))?;
+    drop(fuse);
+    let has_home = home::mount();
     sys::restrict_mount(File::open("/")?.as_fd(), MountAttrFlags::MOUNT_ATTR_RDONLY, true)?;
-    privileges::drop_for_good()
+    privileges::drop_for_good()?;
+    Ok(has_home.and_then(|()| guard.raise()))
 }
 
 fn start_and_kill(
-    mut command: Command,
+    command: io::Result<Command>,
     events: &Channel,
     explain: impl FnOnce(&io::Error) -> CannotRun,
 ) -> Result<()> {
-    match command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::null()).spawn() {
+    match command
+        .and_then(|mut it| it.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::null()).spawn())
+    {
         Ok(mut child) => {
             child.kill()?;
             // This ends any call to the volume that would keep it from dying.

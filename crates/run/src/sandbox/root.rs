@@ -2,7 +2,8 @@
 
 use super::machine::Machine;
 use super::mounts::{self, DEVICES, READ_ONLY, WRITABLE, path_of};
-use super::{VOLUME, network};
+use super::outlets::Guard;
+use super::{HOME, VOLUME, network, scratch};
 use crate::sys;
 use anyhow::{Context, Result};
 use rustix::mount::{self, MountAttrFlags, MountPropagationFlags, UnmountFlags};
@@ -13,7 +14,7 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 /// These are not the machine's.
-const OWN_FOLDERS: [&str; 5] = ["/dev", "/proc", "/sys", "/tmp", VOLUME];
+const OWN_FOLDERS: [&str; 6] = ["/dev", "/proc", "/sys", "/tmp", VOLUME, HOME];
 const HARMLESS_DEVICES: [&str; 6] = ["null", "zero", "full", "random", "urandom", "tty"];
 const DEVICE_LINKS: [(&str, &str); 5] = [
     ("fd", "/proc/self/fd"),
@@ -30,7 +31,7 @@ pub fn open_fuse() -> Result<fs::File> {
 }
 
 /// Builds a new root and moves into it. Gives the volume's `/dev/fuse`, which nobody serves yet.
-pub fn build() -> Result<(OwnedFd, Machine)> {
+pub fn build() -> Result<(OwnedFd, Machine, Guard)> {
     let fuse = open_fuse()?;
     mount::mount_change("/", MountPropagationFlags::PRIVATE | MountPropagationFlags::REC)
         .context("this machine allows no mounts in a new namespace")?;
@@ -43,22 +44,22 @@ pub fn build() -> Result<(OwnedFd, Machine)> {
     let inside = |path: &str| root.join(&path[1..]);
     OWN_FOLDERS.iter().try_for_each(|folder| fs::create_dir(inside(folder)))?;
 
-    // The overlays keep their layers when the volume takes this place.
-    mounts::create("tmpfs", &[], WRITABLE, &inside(VOLUME))?;
-    let mut machine = Machine::new(mount_points, &root, &inside(VOLUME))?;
+    // The sandbox's `/dev` will cover this.
+    let workshop = mounts::create("tmpfs", &[], WRITABLE, &inside("/dev"))?.root;
+    let guard = Guard::probe(&inside("/dev")).context("cannot try Landlock")?;
+    fs::create_dir(inside("/dev/empty"))?;
+    sys::restrict_mount(workshop.as_fd(), READ_ONLY, false).context("it needs Linux 6.6 or later")?;
+    let mut machine = Machine::new(mount_points, &root, mounts::locate(&inside("/dev/empty"))?);
     for entry in fs::read_dir("/")? {
         let path = entry?.path();
         if !OWN_FOLDERS.iter().any(|own| path == Path::new(own)) {
-            machine.show(&path)?;
+            machine.show(&path, guard)?;
         }
     }
     devices(&inside("/dev")).context("cannot make its /dev")?;
-    machine.show_private_copy(Path::new("/tmp"))?;
-    machine.show_private_copy(Path::new("/dev/shm"))?;
-    if let Some(home) = home().filter(|home| machine.has(home)) {
-        machine.show_private_copy(&home)?;
+    for folder in scratch::FOLDERS {
+        machine.show_as_scratch(Path::new(folder)).with_context(|| format!("cannot show {folder}"))?;
     }
-    mount::unmount(inside(VOLUME), UnmountFlags::DETACH)?;
 
     let processes = mounts::create("proc", &[], WRITABLE, &inside("/proc"))
         .context("cannot mount its /proc; a container must not mask parts of its own")?;
@@ -71,14 +72,7 @@ pub fn build() -> Result<(OwnedFd, Machine)> {
     process::fchdir(&top)?;
     process::pivot_root(".", ".").context("cannot change to its root")?;
     mount::unmount(".", UnmountFlags::DETACH)?;
-    Ok((fuse.into(), machine))
-}
-
-/// Unless it is the root, or in a folder that is not the machine's anyway.
-fn home() -> Option<PathBuf> {
-    let home = PathBuf::from(std::env::var_os("HOME")?);
-    let home = home.is_absolute().then(|| home.canonicalize().ok())??;
-    (home.parent().is_some() && !OWN_FOLDERS.iter().any(|own| home.starts_with(own))).then_some(home)
+    Ok((fuse.into(), machine, guard))
 }
 
 fn devices(dev: &Path) -> io::Result<()> {
@@ -86,7 +80,7 @@ fn devices(dev: &Path) -> io::Result<()> {
     for name in HARMLESS_DEVICES {
         fs::File::create(dev.join(name))?;
         let flags = DEVICES | MountAttrFlags::MOUNT_ATTR_RDONLY;
-        mounts::bind(&Path::new("/dev").join(name), flags, &dev.join(name))?;
+        mounts::bind(&Path::new("/dev").join(name).canonicalize()?, flags, &dev.join(name))?;
     }
     DEVICE_LINKS.iter().try_for_each(|(name, target)| symlink(target, dev.join(name)))?;
     ["pts", "shm"].iter().try_for_each(|name| fs::create_dir(dev.join(name)))?;

@@ -39,7 +39,10 @@ use super::{
     dial::{Connection, Dialer, End},
     fuse::convert::attributes,
     store::{Limits, Stop, Store},
-    tree::{Mounted, Tree, format::Inode},
+    tree::{
+        HOME_DOOR, Mounted, Tree,
+        format::{HOME, Inode},
+    },
     unexpected,
 };
 
@@ -235,8 +238,21 @@ impl Reader {
     }
 }
 
+fn new_root() -> Inode {
+    Inode::root(process::geteuid().as_raw(), process::getegid().as_raw())
+}
+
 impl Filesystem for Mount {
     fn lookup(&self, _: &fuser::Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        if parent == INodeNo::ROOT && name.as_bytes() == HOME_DOOR {
+            // Every rehearsal mounts it, and few look inside. Those ask for its attributes first.
+            return reply.entry_with_ttls(
+                &Duration::ZERO,
+                &KEPT,
+                &attributes(HOME, &new_root()),
+                Generation(0),
+            );
+        }
         self.0.has_looked_inside.store(true, Relaxed);
         let name = Bytes::copy_from_slice(name.as_bytes());
         match self.call(|tree| tree.lookup(parent.0, &name)) {
@@ -247,12 +263,13 @@ impl Filesystem for Mount {
     }
 
     fn getattr(&self, _: &fuser::Request, number: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
-        match self.call(|tree| tree.inode(number.0)) {
+        match self.call(|tree| {
+            if number.0 == HOME && !tree.has_home() { Ok(new_root()) } else { tree.inode(number.0) }
+        }) {
             Some(inode) => reply.attr(&KEPT, &attributes(number.0, &inode)),
             // A program that lies outside a vacant volume can still be tried.
-            None if number == INodeNo::ROOT && self.is_vacant() => {
-                let root = Inode::root(process::geteuid().as_raw(), process::getegid().as_raw());
-                reply.attr(&KEPT, &attributes(number.0, &root));
+            None if [INodeNo::ROOT.0, HOME].contains(&number.0) && self.is_vacant() => {
+                reply.attr(&KEPT, &attributes(number.0, &new_root()));
             }
             None => reply.error(UNKNOWN),
         }

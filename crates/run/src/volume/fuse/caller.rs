@@ -13,7 +13,7 @@ use std::{
 use rustix::fs::{Mode, OFlags, openat};
 use tokio::runtime::Handle;
 
-use crate::sandbox::VOLUME;
+use crate::sandbox;
 
 /// A thread shows its call only once it has gone to sleep, which it is about to unless it waits for a processor.
 const QUICK_LOOKS: u32 = 16;
@@ -129,8 +129,7 @@ fn volume_mapping(line: &str) -> Option<Range<u64>> {
     let mut fields = line.split_whitespace();
     let ((start, end), rights, path) = (fields.next()?.split_once('-')?, fields.next()?, fields.nth(3)?);
     let takes_stores = rights.contains('w') && rights.contains('s');
-    (takes_stores && path.strip_prefix(VOLUME)?.starts_with('/'))
-        .then_some(hexadecimal(start)?..hexadecimal(end)?)
+    (takes_stores && sandbox::lasts(path.as_ref())).then_some(hexadecimal(start)?..hexadecimal(end)?)
 }
 
 fn buffer(start: u64, len: u64) -> Range<u64> {
@@ -159,6 +158,7 @@ mod tests {
         let mapping =
             |rights, path| volume_mapping(&format!("1000-3000 {rights} 00000000 00:2f 2    {path}"));
         assert_eq!(mapping("rw-s", "/volume/a file (deleted)"), Some(0x1000..0x3000));
+        assert_eq!(mapping("rw-s", "/keelbox-home/f"), Some(0x1000..0x3000));
         for (rights, path) in
             [("rw-p", "/volume/f"), ("r--s", "/volume/f"), ("rw-s", "/volumes/f"), ("rw-s", "")]
         {

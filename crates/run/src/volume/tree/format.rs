@@ -11,8 +11,10 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::holes::Holes;
 
-pub const FORMAT: u8 = 1;
+pub const FORMAT: u8 = 2;
 pub const ROOT: u64 = 1;
+/// A second root, for the program's home folder. No other inode gets this far, and JavaScript does not round it.
+pub const HOME: u64 = 1 << 52;
 /// The rows of the volume itself are under this number.
 pub const VOLUME: u64 = 0;
 

@@ -17,10 +17,12 @@ pub use attributes::SetInode;
 pub use contents::{Allocate, BLOCK_BYTES, data_blocks};
 pub use edges::EdgeId;
 pub use handles::Access;
-pub use names::{MAX_NAME_BYTES, NewInode};
+pub use names::{HOME_DOOR, MAX_NAME_BYTES, NewInode};
 use rustix::{fs::FileType, io::Errno};
 
-use self::format::{FORMAT, Inode, Part, ROOT, Superblock, Time, VOLUME, decode, encode, key, key_after};
+use self::format::{
+    FORMAT, HOME, Inode, Part, ROOT, Superblock, Time, VOLUME, decode, encode, key, key_after,
+};
 use self::handles::Handles;
 use super::store::{Stop, Store};
 
@@ -54,22 +56,36 @@ impl Mounted {
 }
 
 impl Tree<'_> {
-    /// Reads the superblock, or makes a root with this owner.
+    /// Reads the superblock, or makes a root with this owner. A volume that is new, or of format 1, gets a home folder.
     pub(super) fn mount(&mut self, uid: u32, gid: u32) -> Result<(), Stop> {
-        if !self.read_superblock()? {
-            self.add_inode(&Inode { accessed: self.now, modified: self.now, ..Inode::root(uid, gid) });
-        }
+        let root = if !self.read_superblock()? {
+            let root = Inode { accessed: self.now, modified: self.now, ..Inode::root(uid, gid) };
+            self.add_inode(&root);
+            root
+        } else if self.mounted.superblock.format < FORMAT {
+            self.inode(ROOT)?
+        } else {
+            return Ok(());
+        };
+        self.mounted.superblock.format = FORMAT;
+        let home = Inode::root(root.uid, root.gid);
+        self.add_inode_as(HOME, &Inode { accessed: self.now, modified: self.now, parent: HOME, ..home });
         Ok(())
     }
 
     /// Says whether there is one.
     pub(super) fn read_superblock(&mut self) -> Result<bool, Stop> {
         let Some(row) = self.store.get(&key(VOLUME, Part::Inode, &[]))? else { return Ok(false) };
-        if row.first() != Some(&FORMAT) {
+        if !matches!(row.first(), Some(1..=FORMAT)) {
             return Err(Errno::UCLEAN.into());
         }
         self.mounted.superblock = decode(&row)?;
         Ok(true)
+    }
+
+    /// Only a volume that has not been mounted can lack one.
+    pub(super) fn has_home(&self) -> bool {
+        self.mounted.superblock.format == FORMAT
     }
 
     pub fn inode(&mut self, number: u64) -> Result<Inode, Stop> {
@@ -140,10 +156,14 @@ impl Tree<'_> {
     fn add_inode(&mut self, inode: &Inode) -> u64 {
         let number = self.mounted.superblock.next_inode;
         self.mounted.superblock.next_inode += 1;
+        self.add_inode_as(number, inode);
+        number
+    }
+
+    fn add_inode_as(&mut self, number: u64, inode: &Inode) {
         self.store.set(key(VOLUME, Part::Inode, &[]), Some(encode(&self.mounted.superblock)));
         self.store.set_empty(key(number, Part::Inode, &[]), key(number, Part::End, &[]));
         self.put_inode(number, &mut inode.clone());
-        number
     }
 
     /// Stores an inode that has changed now.

@@ -11,11 +11,13 @@ use rustix::{
 
 use super::{
     Tree,
-    format::{self, Entry, Inode, Part, VOLUME, decode, encode, key, key_after},
+    format::{self, Entry, HOME, Inode, Part, ROOT, VOLUME, decode, encode, key, key_after},
 };
 use crate::volume::store::Stop;
 
 pub const MAX_NAME_BYTES: usize = 255;
+/// Looking this up in the root gives the home folder, so that it can be mounted. It is too long to be a file's name.
+pub const HOME_DOOR: &[u8] = &[b'~'; 300];
 /// Positions for the names that hash alike.
 const BUCKET_POSITIONS: u64 = 64;
 /// What an inode and its entry add under the quota, about.
@@ -41,6 +43,9 @@ struct Place {
 
 impl Tree<'_> {
     pub fn lookup(&mut self, directory: u64, name: &Bytes) -> Result<Option<(u64, Inode)>, Stop> {
+        if directory == ROOT && name == HOME_DOOR {
+            return Ok(Some((HOME, self.inode(HOME)?)));
+        }
         Ok(self.place(directory, name)?.found)
     }
 
