@@ -215,11 +215,11 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B255](B255-a-huge-timeout-panics.md) | A huge `--timeout` was a panic | fixed |
 | [B256](B256-a-lost-clone-stops-a-takeover.md) | Beside a mirror's lost clone, a cut-off owner is not taken over | open |
 | [B260](B260-descriptors-on-their-way.md) | One stalled run kept the same user's other runs from starting | fixed |
-| [B261](B261-folders-changed-their-numbers.md) | Folders outside the volume got a new inode number twice a second | open in part |
+| [B261](B261-folders-changed-their-numbers.md) | Folders outside the volume got a new inode number twice a second | fixed |
 | [B262](B262-munmap-on-older-kernels.md) | Before Linux 6.16, a later call could pass the stores of a `munmap` | fixed in part; the rest is a limit |
 | [B263](B263-output-to-dev-tty.md) | Output to `/dev/tty` was dropped once a program had redirected its streams | fixed |
 | [B264](B264-exec-beside-a-refused-write.md) | On Linux 6.12, an `exec` beside a refused write stopped the run for good | fixed |
-| [B265](B265-replaced-file-in-a-user-namespace.md) | In a user namespace, a file that is replaced beside a mount never shows | open |
+| [B265](B265-replaced-file-in-a-user-namespace.md) | In a user namespace, a file that is replaced beside a mount never shows | fixed |
 | [B266](B266-a-killed-sandbox-hangs-the-run.md) | A run did not end when its sandbox's first process was killed | fixed |
 | [B267](B267-a-replaced-replica-outvotes-the-right-log.md) | A replaced replica helped to outvote the only log with committed entries | fixed |
 | [B268](B268-a-replaced-leaders-entry-lands-late.md) | A replaced leader's entry reached a follower's log after the floor was taken | fixed |
@@ -227,6 +227,7 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 <<<<<<< HEAD
 | [B286](B286-loading-repeats-a-pipeline.md) | redis-py applied one increment 11 times | fixed |
 | [B287](B287-database-one-lands-on-zero.md) | Commands for database 1 landed on database 0 | fixed |
+| [B296](B296-state-outside-the-volume-went-back.md) | State outside the volume went back at each run | fixed |
 =======
 | [B315](B315-reinstate-succeeds-with-no-host.md) | `reinstate --yes` exited 0 with no host answering | fixed |
 >>>>>>> 86efb9b2 (State the settled limits in the manual)

@@ -190,7 +190,8 @@ attempt(lambda: socket.socket(socket.AF_VSOCK))
 attempt(lambda: open("/proc/1/environ"))
 attempt(lambda: open("/proc/1/mem"))
 print(os.environ.get("KEELBOX_SECRET"))
-print(*sorted(place for _, place, _, options, *_ in map(str.split, open("/proc/mounts")) if options.startswith("rw")))
+print(*sorted(place for _, place, _, options, *_ in map(str.split, open("/proc/mounts"))
+              if options.startswith("rw")))
 print(*sorted(os.listdir("/dev")))
 """
     assert runner.output(python(attempts), wrapper=wrapper).splitlines() == [
