@@ -223,6 +223,7 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B266](B266-a-killed-sandbox-hangs-the-run.md) | A run did not end when its sandbox's first process was killed | fixed |
 | [B267](B267-a-replaced-replica-outvotes-the-right-log.md) | A replaced replica helped to outvote the only log with committed entries | fixed |
 | [B268](B268-a-replaced-leaders-entry-lands-late.md) | A replaced leader's entry reached a follower's log after the floor was taken | fixed |
+| [B269](B269-two-empty-replicas.md) | A group started by itself on two empty disks and one that was behind | fixed |
 | [B280](B280-a-tenant-erases-its-bill.md) | A tenant erased its bill | fixed |
 <<<<<<< HEAD
 | [B286](B286-loading-repeats-a-pipeline.md) | redis-py applied one increment 11 times | fixed |

@@ -60,9 +60,12 @@ fn main() -> ExitCode {
                 }
             }
             "replicas" => {
-                for (campaigns, entries, restarts, twins, late_probes, other_histories) in
-                    [(2, 2, 2, 0, 0, 0), (1, 1, 1, 1, 1, 0), (1, 1, 2, 0, 0, 1)]
-                {
+                for (campaigns, entries, restarts, twins, late_probes, other_histories, wipes) in [
+                    (2, 2, 2, 0, 0, 0, false),
+                    (1, 1, 1, 1, 1, 0, false),
+                    (1, 1, 2, 0, 0, 1, false),
+                    (1, 1, 3, 0, 0, 0, true),
+                ] {
                     let budget = replicas::Budget {
                         campaigns,
                         entries,
@@ -70,6 +73,7 @@ fn main() -> ExitCode {
                         twins,
                         late_probes,
                         other_histories,
+                        wipes,
                     };
                     report(format!("replicas {budget:?}"), search(Replicas { budget, flaw: None }, threads));
                 }

@@ -4,7 +4,7 @@
 //! Raft is reduced to its essence, with openraft's order of votes: by term, then by node. With three replicas one
 //! grant elects and one acknowledgement commits, so a request and its answer are one step. What a dead leader had
 //! sent may still arrive, and so may a probe. A disk goes bad only while no other replica is still making up for its
-//! own, or runs twice.
+//! own, or runs twice. With [`Budget::wipes`], any number are emptied at once, and none is old.
 
 use keelbox_ledger::{Judgement, Position, Probe, Recovery, Report, StartId, Timeline};
 use keelbox_ledger_client::protocol::Term;
@@ -26,6 +26,8 @@ pub enum Flaw {
     NoFloor,
     /// A replica heeds the report of one peer, and so of a majority.
     AsksAMajority,
+    /// A restart forgets that the disk was lost.
+    LostInMemory,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -38,6 +40,8 @@ pub struct Budget {
     pub late_probes: u8,
     /// Restarts that may find a disk of another history.
     pub other_histories: u8,
+    /// Each restart finds all that it wrote or an empty disk, whatever has happened to the others.
+    pub wipes: bool,
 }
 
 pub struct Replicas {
@@ -60,6 +64,7 @@ struct Disk {
     log: Vec<Entry>,
     /// How many of the entries are known to be committed.
     committed: usize,
+    is_lost: bool,
 }
 
 fn term((number, member): Vote) -> Term {
@@ -67,6 +72,10 @@ fn term((number, member): Vote) -> Term {
 }
 
 impl Disk {
+    fn empty() -> Self {
+        Self { is_lost: true, ..Self::default() }
+    }
+
     fn last_leader(&self) -> Vote {
         self.log.last().map_or(Vote::default(), |(leader, _)| *leader)
     }
@@ -117,7 +126,8 @@ impl Replica {
 
     fn report(&self) -> Report {
         let (vote, committed) = (term(self.disk.vote), self.disk.committed as u64 + 1);
-        self.recovery.report(Report { vote, timeline: self.disk.timeline(), committed, ..Report::default() })
+        let (timeline, is_lost) = (self.disk.timeline(), self.disk.is_lost);
+        self.recovery.report(Report { vote, timeline, committed, is_lost, ..Report::default() })
     }
 
     fn begin_round(&mut self) {
@@ -180,7 +190,9 @@ pub enum Found {
     NoLastEntry,
     /// Its log, and no vote later than its last entry's.
     AnOlderVote,
+    /// The disk as it was formatted.
     Nothing,
+    AnEmptyDisk,
     /// What it wrote while the ledger had gone back: some of the committed log, and then an entry of this leader's.
     AnotherHistory {
         shared: usize,
@@ -240,7 +252,7 @@ impl Replicas {
         if replica.role != Role::Starting {
             replica.role = Role::Follower;
         }
-        let Disk { vote, log, committed } = &mut replica.disk;
+        let Disk { vote, log, committed, .. } = &mut replica.disk;
         *vote = leader.vote;
         let same = log.iter().zip(&leader.log).take_while(|(ours, theirs)| ours.0 == theirs.0).count();
         if same < leader.log.len() {
@@ -257,7 +269,7 @@ impl Replicas {
                 Some(Judgement::Join(admission)) => admission,
                 Some(Judgement::Outvoted) => {
                     let id = replica.start.0[0] ^ OUTVOTED;
-                    *replica = Replica::starting(replica.member, id, Disk::default(), true);
+                    *replica = Replica::starting(replica.member, id, Disk::empty(), true);
                     continue;
                 }
                 Some(Judgement::Undecided(_)) | None => {
@@ -282,12 +294,14 @@ impl Replicas {
         if role == Role::Leader {
             state.straggler = Some(disk.clone());
         }
-        require(found == Found::AllItWrote || state.others_are_sound(member))?;
+        require(found == Found::AllItWrote || self.budget.wipes || state.others_are_sound(member))?;
+        disk.is_lost &= !self.has(Flaw::LostInMemory);
         match found {
             Found::AllItWrote => {}
             Found::NoLastEntry => drop(disk.log.pop()?),
             Found::AnOlderVote => disk.vote = disk.last_leader(),
             Found::Nothing => disk = Disk::default(),
+            Found::AnEmptyDisk => disk = Disk::empty(),
             Found::AnotherHistory { shared, leader, is_committed } => {
                 spend(&mut state.left.other_histories)?;
                 // An entry that no disk knows to be committed cannot be told from one that a leader has replaced.
@@ -297,7 +311,8 @@ impl Replicas {
                 let mut log = state.committed.get(..shared)?.to_vec();
                 require(log.last().is_none_or(|(before, _)| *before < leader))?;
                 log.push((leader, FOREIGN));
-                disk = Disk { vote: leader, log, committed: shared + usize::from(is_committed) };
+                disk =
+                    Disk { vote: leader, log, committed: shared + usize::from(is_committed), is_lost: false };
             }
         }
         disk.committed = disk.committed.min(disk.log.len());
@@ -344,7 +359,9 @@ impl Replicas {
             }
             Action::AskAgain(me) => {
                 let replica = &mut replicas[me];
-                require(replica.role != Role::Starting && replica.recovery.is_lost(replica.disk.last_log()))?;
+                require(
+                    replica.role != Role::Starting && replica.recovery.is_behind(replica.disk.last_log()),
+                )?;
                 replica.begin_round();
             }
             Action::Campaign(me) => {
@@ -421,10 +438,11 @@ impl Model for Replicas {
         use Action::*;
         let replicas = &state.replicas;
         for me in 0..replicas.len() {
-            let disks = [Found::AllItWrote, Found::NoLastEntry, Found::AnOlderVote, Found::Nothing];
-            actions.extend(
-                disks.map(|found| Restart(me, found)).into_iter().filter(|_| state.left.restarts > 0),
-            );
+            let disks = match self.budget.wipes {
+                true => &[Found::AllItWrote, Found::AnEmptyDisk][..],
+                false => &[Found::AllItWrote, Found::NoLastEntry, Found::AnOlderVote, Found::Nothing],
+            };
+            actions.extend(disks.iter().map(|&found| Restart(me, found)).filter(|_| state.left.restarts > 0));
             for shared in (0..=state.committed.len()).filter(|_| state.left.other_histories > 0) {
                 // A term that this history has used, one that it may use next, and a later one.
                 for (leader, is_committed) in
@@ -454,7 +472,8 @@ impl Model for Replicas {
         let mut state = state.clone();
         self.step(&mut state, action)?;
         for replica in &mut state.replicas {
-            replica.had_bad_disk &= replica.recovery.is_lost(replica.disk.last_log());
+            replica.had_bad_disk &= replica.recovery.is_behind(replica.disk.last_log());
+            replica.disk.is_lost &= replica.had_bad_disk;
         }
         Some(state)
     }

@@ -6,10 +6,18 @@ use keelbox_model::{
     search, walk,
 };
 
-const SMALL: Budget =
-    Budget { campaigns: 1, entries: 1, restarts: 2, twins: 0, late_probes: 0, other_histories: 0 };
+const SMALL: Budget = Budget {
+    campaigns: 1,
+    entries: 1,
+    restarts: 2,
+    twins: 0,
+    late_probes: 0,
+    other_histories: 0,
+    wipes: false,
+};
 const TWINS: Budget = Budget { restarts: 1, twins: 1, ..SMALL };
 const HISTORIES: Budget = Budget { other_histories: 1, ..SMALL };
+const WIPES: Budget = Budget { wipes: true, ..SMALL };
 const READS: &str = "a leader that can confirm a read has every committed entry";
 
 #[test]
@@ -57,4 +65,24 @@ fn a_start_that_compared_no_histories_is_found() {
 fn longer_stories_with_other_histories_are_sound() {
     let budget = Budget { campaigns: 3, entries: 3, restarts: 3, other_histories: 2, ..SMALL };
     walk(Replicas { budget, flaw: None }, 0..20_000).assert_sound();
+}
+
+#[test]
+fn empty_disks_lose_nothing_however_many_they_are() {
+    search(Replicas { budget: WIPES, flaw: None }, 2).assert_sound();
+    let budget = Budget { campaigns: 3, entries: 3, restarts: 4, ..WIPES };
+    walk(Replicas { budget, flaw: None }, 0..20_000).assert_sound();
+}
+
+#[test]
+fn a_group_that_does_not_count_its_lost_disks_is_found() {
+    let flaw = Some(Flaw::Planted(Bug::LostDisksAreNotCounted));
+    search(Replicas { budget: WIPES, flaw }, 2).assert_breaks(READS);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn a_restart_that_forgets_a_lost_disk_is_found() {
+    let budget = Budget { restarts: 3, ..WIPES };
+    search(Replicas { budget, flaw: Some(Flaw::LostInMemory) }, 2).assert_breaks(READS);
 }

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 use keelbox_ledger::{Replica, ReplicaConfig};
-use keelbox_ledger_client::{ReplicaState, ReplicaStatus};
+use keelbox_ledger_client::{ReplicaState, ReplicaStatus, protocol::lost_disks_advice};
 use keelbox_machine::Machine;
 use keelbox_node::{Common, Files, listen_if_given, monitor, process, registry};
 use keelbox_seal::Role;
@@ -75,6 +75,7 @@ async fn serve(args: &Args) -> Result<()> {
 
 fn health(name: &String, groups: &[(usize, ReplicaStatus)]) -> Result<(), String> {
     groups.iter().try_for_each(|(group, status)| match status.state {
+        _ if !status.lost_disks.is_empty() => Err(lost_disks_advice(*group, &status.lost_disks)),
         _ if status.full => Err("the disk is full".to_owned()),
         ReplicaState::Starting => Err(format!("group {group} is waiting to hear from all its replicas")),
         ReplicaState::CatchingUp => Err(format!("group {group} is catching up")),

@@ -111,7 +111,7 @@ pub struct HostChanges {
 }
 
 /// Some of a group's members, by their positions.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Members(u32);
 
 impl Members {
@@ -151,7 +151,7 @@ pub enum ReplicaState {
     /// It is reading its disk, or waiting to hear from all of its peers.
     #[default]
     Starting,
-    /// Its log is behind what its peers had when it started, so it counts as lost.
+    /// Its log is behind what its peers had when it started.
     CatchingUp,
     Follower,
     Leader,
@@ -178,8 +178,19 @@ pub struct ReplicaStatus {
     pub disk_hung: bool,
     /// The members that their peers reach and most of the group's hosts do not.
     pub cut_off: Vec<String>,
+    /// The members whose disks are empty or damaged, if they are a majority. The group then waits for the operator.
+    pub lost_disks: Vec<String>,
     /// Its release.
     pub version: String,
+}
+
+/// What the operator is told of a group with [`ReplicaStatus::lost_disks`].
+pub fn lost_disks_advice(group: usize, members: &[String]) -> String {
+    format!(
+        "group {group} has lost most of its disks ({}), and waits rather than lose acknowledged writes: \
+         see \"The ledger has lost its disks\" in docs/operators.md",
+        members.join(", ")
+    )
 }
 
 /// One leadership. A later one compares greater.

@@ -1,6 +1,6 @@
 //! How a replica that has just started comes to trust its disk, and which start of each peer it talks to. No I/O.
 //!
-//! A replica cannot tell that its disk is old, damaged or new, so it may have forgotten a vote that it gave or
+//! A replica cannot tell that its disk is old, so it may have forgotten a vote that it gave or
 //! an entry that it acknowledged. Nor can it tell that an earlier start of its own has stopped. So before it
 //! answers any Raft message, it takes two rounds with *all* of its peers:
 //!
@@ -24,6 +24,9 @@
 //!
 //! The floor may name an entry that never became durable anywhere. So it is kept only in memory, and a replica
 //! that stays below it with no leader asks again.
+//!
+//! All of that needs one member of every majority to have kept its disk. So while a majority report that theirs are
+//! **lost**, which is to say empty, formatted again, set aside or damaged, no round agrees and none lowers a floor.
 
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -31,7 +34,11 @@ use keelbox_ledger_client::{StartId, Starts};
 use keelbox_machine::planted::{self, Bug};
 use serde::{Deserialize, Serialize};
 
-use crate::{Admission, Judgement, Position, Report, judgement::judge, protocol::Term};
+use crate::{
+    Admission, Judgement, Position, Report,
+    judgement::judge,
+    protocol::{Members, Term},
+};
 
 /// One round's question to one peer. The answer is the peer's [`Starts`] and its [`Report`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -54,6 +61,8 @@ pub struct Recovery {
     replaced: BTreeSet<StartId>,
     /// Peers that have started again since this start agreed, and are not known to have agreed themselves.
     newcomers: BTreeSet<usize>,
+    /// The members whose disks the last round found lost.
+    lost: Members,
     stage: Stage,
     asking: Option<Round>,
 }
@@ -86,7 +95,15 @@ impl Recovery {
         let mut starts = Starts::unknown(members);
         starts.replace(me, start);
         let (replaced, newcomers) = Default::default();
-        Self { me, starts, replaced, newcomers, stage: Stage::FirstRound, asking: None }
+        Self {
+            me,
+            starts,
+            replaced,
+            newcomers,
+            lost: Members::default(),
+            stage: Stage::FirstRound,
+            asking: None,
+        }
     }
 
     /// The start that this one takes for each member.
@@ -187,7 +204,13 @@ impl Recovery {
         let Round { unanimous, reports, .. } = self.asking.take_if(|round| round.waiting_for.is_empty())?;
         let highest = reports.iter().flatten().filter_map(|it| it.timeline.last()).max();
         let agrees = unanimous.as_ref() == Some(&self.starts) || planted::is_on(Bug::NoAgreement);
+        // A commit takes a majority, so those that have honestly never been used are then too few to matter.
+        let has_commits = reports.iter().flatten().any(|it| it.committed > 1);
+        let is_unused = |it: &Report| it.vote == Term::default() && it.timeline.end() <= 1;
+        let is_lost = |it: &Arc<Report>| it.is_lost || (has_commits && is_unused(it));
+        self.lost = (0..reports.len()).filter(|&it| reports[it].as_ref().is_some_and(is_lost)).collect();
         match self.stage {
+            Stage::SecondRound | Stage::Agreed { .. } if self.lost_majority().is_some() => return None,
             Stage::FirstRound if planted::is_on(Bug::OneRound) => {}
             Stage::SecondRound if agrees => {}
             Stage::FirstRound | Stage::SecondRound => {
@@ -216,6 +239,17 @@ impl Recovery {
         Some(judgement)
     }
 
+    /// The members with lost disks, if the last round found too many of them for the group to go on.
+    pub fn lost_majority(&self) -> Option<Members> {
+        let are_counted = !planted::is_on(Bug::LostDisksAreNotCounted);
+        (2 * self.lost.count() > self.starts.members() && are_counted).then_some(self.lost)
+    }
+
+    /// Whether the last round found this replica's own disk lost.
+    pub fn has_lost_disk(&self) -> bool {
+        self.lost.contains(self.me)
+    }
+
     /// Adds what this start knows of itself to the report of its disk.
     pub fn report(&self, disk: Report) -> Report {
         let Stage::Agreed { floor, adopted } = self.stage else { return disk };
@@ -227,9 +261,9 @@ impl Recovery {
         matches!(self.stage, Stage::Agreed { floor, .. } if last_log >= floor)
     }
 
-    /// Whether a replica whose synced log ends at `durable` still counts as lost. A lost replica does not
+    /// Whether a replica whose synced log ends at `durable` is below its floor. It then does not
     /// campaign, and asks again if it finds no leader.
-    pub fn is_lost(&self, durable: Option<Position>) -> bool {
+    pub fn is_behind(&self, durable: Option<Position>) -> bool {
         !self.may_vote_for(durable)
     }
 }
@@ -306,8 +340,8 @@ mod tests {
         assert!(!a.may_vote_for(at(u64::MAX)));
         ask(&mut a, &mut c, report(3, 9)).unwrap();
         assert_eq!(conclude(&mut a), Some(5));
-        assert!(a.is_lost(at(8)) && !a.may_vote_for(at(8)));
-        assert!(!a.is_lost(at(9)) && a.may_vote_for(at(9)));
+        assert!(a.is_behind(at(8)) && !a.may_vote_for(at(8)));
+        assert!(!a.is_behind(at(9)) && a.may_vote_for(at(9)));
     }
 
     #[test]
@@ -318,7 +352,7 @@ mod tests {
             conclude(&mut alone)
         });
         assert_eq!(votes, [None, Some(4)]);
-        assert!(!alone.is_lost(at(2)));
+        assert!(!alone.is_behind(at(2)));
     }
 
     #[test]
@@ -385,11 +419,11 @@ mod tests {
         (0..2).for_each(|_| _ = round(&mut a, [&mut b, &mut c], [report(1, 9), report(1, 9)]));
         a.ask(2, report(1, 4));
         ask(&mut a, &mut b, report(1, 4)).unwrap();
-        assert!(conclude(&mut a).is_none() && a.is_lost(at(4)));
+        assert!(conclude(&mut a).is_none() && a.is_behind(at(4)));
         ask(&mut a, &mut c, report(1, 3)).unwrap();
         a.conclude();
-        assert!(a.has_agreed() && !a.is_lost(at(4)));
+        assert!(a.has_agreed() && !a.is_behind(at(4)));
         round(&mut a, [&mut b, &mut c], [report(1, 9), report(1, 9)]);
-        assert!(a.asking.is_none() && !a.is_lost(at(4)), "and it never rises");
+        assert!(a.asking.is_none() && !a.is_behind(at(4)), "and it never rises");
     }
 }

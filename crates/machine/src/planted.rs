@@ -35,6 +35,8 @@ pub enum Bug {
     AnyOldPeerRemembers,
     /// A starting replica takes all logs to be of one history.
     HistoriesAlwaysMatch,
+    /// A group starts however many of its disks are empty or damaged.
+    LostDisksAreNotCounted,
     /// A host removes any copy whose head does not name it.
     UnnamedCopyIsNeedless,
     /// A host removes a copy whose id is not that of its name's head.

@@ -9,6 +9,7 @@ mod first_draft;
 mod large_tenants;
 mod leftovers;
 mod log;
+mod lost_ledger;
 mod neighbours;
 mod orders_at_random;
 mod regressions;

@@ -10,7 +10,7 @@ use keelbox_admin::{
 };
 use keelbox_chain::HostName;
 use keelbox_fleet::{Access, Node, port};
-use keelbox_ledger_client::{GroupStatus, ReplicaState, ReplicaStatus};
+use keelbox_ledger_client::{GroupStatus, ReplicaState, ReplicaStatus, protocol::lost_disks_advice};
 
 use super::leftovers;
 use crate::output::{self, say};
@@ -65,6 +65,11 @@ pub async fn run(admin: &Admin, access: &Access, args: &Args) -> Result<()> {
     }
     if survey.ledger.iter().any(is_blank) {
         say!("\n{BLANK_LEDGER}");
+    }
+    if survey.ledger.iter().any(|group| !lost_disks(group).is_empty()) {
+        for group in survey.ledger.iter().filter(|group| !lost_disks(group).is_empty()) {
+            say!("\nLedger {}.", lost_disks_advice(group.group, lost_disks(group)));
+        }
     } else if survey.hosts.iter().any(|host| host.conditions.contains(LEDGER_WENT_BACK)) {
         say!("\n{WENT_BACK_ADVICE}");
     } else if let Some(tenant) = survey.tenants.first().filter(|tenant| tenant.state != State::Serving) {
@@ -87,7 +92,9 @@ pub fn name_machines(groups: &mut [GroupStatus], nodes: &[Node]) {
         };
         let machines = BTreeMap::from_iter(replicas.iter().zip(&*addresses).map(machine));
         let named = replicas.iter_mut().flat_map(|(name, status)| {
-            [name].into_iter().chain(status.iter_mut().flat_map(|status| &mut status.cut_off))
+            [name]
+                .into_iter()
+                .chain(status.iter_mut().flat_map(|it| it.cut_off.iter_mut().chain(&mut it.lost_disks)))
         });
         for name in named.chain(leader) {
             *name = machines.get(name).unwrap_or(name).clone();
@@ -98,9 +105,15 @@ pub fn name_machines(groups: &mut [GroupStatus], nodes: &[Node]) {
 /// Whether every replica of the group runs on a disk with no ledger. Such a group never starts by itself.
 fn is_blank(group: &GroupStatus) -> bool {
     let is_blank = |status: &ReplicaStatus| {
-        status.state == ReplicaState::CatchingUp && (status.term, status.applied) == (0, 0)
+        status.lost_disks.len() == group.replicas.len() && (status.term, status.applied) == (0, 0)
     };
     group.replicas.iter().all(|(_, status)| status.as_ref().is_some_and(is_blank))
+}
+
+/// The replicas whose disks are empty or damaged, if they are too many for the group to go on.
+fn lost_disks(group: &GroupStatus) -> &[String] {
+    let statuses = group.replicas.iter().filter_map(|(_, status)| status.as_ref());
+    statuses.map(|status| &status.lost_disks[..]).max_by_key(|lost| lost.len()).unwrap_or_default()
 }
 
 fn lacks_copies(tenant: &TenantStatus) -> bool {
@@ -220,6 +233,7 @@ fn replica_troubles(groups: &[GroupStatus]) -> BTreeMap<&'static str, Vec<&str>>
     for (name, status) in replicas() {
         let trouble = match status {
             None => "down",
+            Some(status) if status.lost_disks.contains(name) => "disk empty or damaged",
             Some(status) if status.disk_hung => "disk hangs",
             // A disk with no room at all makes its replica start again and again.
             Some(status) if status.full => "disk full",

@@ -29,10 +29,12 @@ pub struct Report {
     pub timeline: Timeline,
     /// The entries before this index are known to be committed.
     pub committed: u64,
-    /// `None` while it is starting, or if its whole group was empty.
+    /// `None` while it is starting.
     pub floor: Option<Position>,
     /// This very start has campaigned for its vote, so it holds every entry of that term and may add more.
     pub may_lead: bool,
+    /// Its disk was found empty or damaged, and it has yet to reach its floor and take its peers' anchors.
+    pub is_lost: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

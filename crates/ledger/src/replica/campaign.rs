@@ -84,7 +84,7 @@ async fn watch(incarnation: &Incarnation, raft: &Raft, ask_again: &Notify) -> io
         if !watchdog.campaigns() {
             continue;
         }
-        if incarnation.is_lost() {
+        if incarnation.is_behind() {
             ask_again.notify_one();
         } else {
             end_loyalty(incarnation, raft).await;
@@ -100,7 +100,7 @@ fn look(incarnation: &Incarnation, raft: &Raft) -> io::Result<Seen> {
     metrics.running_state.clone().map_err(io::Error::other)?;
     let (vote, leading) = (metrics.vote, metrics.state == ServerState::Leader);
     drop(metrics);
-    // Only openraft's own timer can end a hand-over whose successor never took the lead. A leader is not lost.
+    // Only openraft's own timer can end a hand-over whose successor never took the lead. A leader is not behind.
     if raft.runtime_config().is_elect_enabled() != leading {
         raft.runtime_config().elect(leading);
     }

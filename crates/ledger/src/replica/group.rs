@@ -133,10 +133,12 @@ impl Group {
         };
         let state = match incarnation.running().ok() {
             None => ReplicaState::Starting,
+            Some(_) if incarnation.store.lost.is_set() => ReplicaState::CatchingUp,
             Some(_) if incarnation.leader.borrow().is_some() => ReplicaState::Leader,
-            Some(_) if incarnation.is_lost() => ReplicaState::CatchingUp,
+            Some(_) if incarnation.is_behind() => ReplicaState::CatchingUp,
             Some(_) => ReplicaState::Follower,
         };
+        let has_joined = matches!(state, ReplicaState::Leader | ReplicaState::Follower);
         let (applied, chains, catalogues) = {
             let state = incarnation.store.state.lock();
             let catalogue = |tier| (tier, state.catalogue(tier).retained(), state.catalogue(tier).bytes());
@@ -161,6 +163,7 @@ impl Group {
             missing_volumes: missing.len() as u64,
             lost_volumes: incarnation.lost_volumes.lock().intersection(&missing).count() as u64,
             cut_off: incarnation.cut_off().into_iter().map(|member| self.members()[member].clone()).collect(),
+            lost_disks: if has_joined { Vec::new() } else { incarnation.lost_majority() },
             version: env!("CARGO_PKG_VERSION").to_owned(),
             disk_free_bytes: incarnation.free_bytes.load(Relaxed),
             full: incarnation.full.load(Relaxed),

@@ -16,7 +16,7 @@ use openraft::{Config, SnapshotPolicy};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Semaphore, SetOnce, watch},
-    time::Instant,
+    time::{Instant, sleep},
 };
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
@@ -31,6 +31,7 @@ use super::{
     messages::{self, Health},
     network::Network,
     reach::{self, Reach, Words},
+    rounds::ASK_AGAIN,
     time::Surveys,
     volumes, witness_loop,
 };
@@ -142,14 +143,14 @@ impl Incarnation {
 
     async fn recover_and_serve(self: &Arc<Self>) -> io::Result<()> {
         duties::measure_disk(self).await?;
-        let vote = self.agree_with_peers().await.map_err(io::Error::other)?;
-        self.take_over_from_peers(vote).await?;
+        let (vote, starts) = self.agree_with_peers().await.map_err(io::Error::other)?;
+        self.take_over_from_peers(vote, starts).await?;
         let (state_machine, chores) = StateMachine::new(self.store.clone(), self.witness.clone());
         let (network, log) = (Network(self.clone()), self.store.log.clone());
         let raft = Raft::new(self.group.me as u8, raft_config(), network, log, state_machine).await;
         let raft = raft.map_err(io::Error::other)?;
         let raft = self.raft.get_or_init(|| raft);
-        tracing::info!(group = self.group.number, lost = self.is_lost(), "every peer has answered");
+        tracing::info!(group = self.group.number, behind = self.is_behind(), "every peer has answered");
         // Leading is busy work, so it has a task to itself.
         let leader = AbortOnDropHandle::new(tokio::spawn(leader::hold(self.clone(), raft.clone())));
         tokio::select! {
@@ -158,15 +159,29 @@ impl Incarnation {
             error = self.witness.failed() => Err(error),
             ended = duties::run(self, raft) => ended,
             Err(error) = self.become_witness(raft), if self.has_witnesses() => Err(error),
+            Err(error) = self.recover_disk(), if self.store.lost.is_set() => Err(error),
             ended = volumes::run(self) => ended,
             ended = leader => ended?,
         }
     }
 
     /// Makes durable what an earlier start may have promised. The peers have agreed, and Raft has not begun.
-    async fn take_over_from_peers(&self, vote: Term) -> io::Result<()> {
+    async fn take_over_from_peers(&self, vote: Term, starts: Starts) -> io::Result<()> {
+        if self.recovery.lock().has_lost_disk() {
+            let store = self.store.clone();
+            self.store.folder.blocking(move || store.lost.set()).await?;
+        }
         self.store.log.adopt(vote).await?;
-        self.take_over_anchors().await
+        self.take_over_anchors(starts).await
+    }
+
+    /// Takes the mark off a lost disk once it has reached its floor. It has its peers' anchors already.
+    async fn recover_disk(&self) -> io::Result<()> {
+        while self.is_behind() || self.store.is_installing() {
+            sleep(ASK_AGAIN).await;
+        }
+        let store = self.store.clone();
+        self.store.folder.blocking(move || store.lost.clear()).await
     }
 
     /// To be called, with the lock still held, after whatever may have changed the starts that `recovery` names.
@@ -174,9 +189,9 @@ impl Incarnation {
         self.starts.send_replace(recovery.starts().clone());
     }
 
-    pub fn is_lost(&self) -> bool {
+    pub fn is_behind(&self) -> bool {
         let durable = self.store.log.durable();
-        durable.is_none() || self.recovery.lock().is_lost(durable)
+        durable.is_none() || self.recovery.lock().is_behind(durable)
     }
 
     /// The least that a follower which answers has applied, if this replica leads.
@@ -205,7 +220,7 @@ impl Incarnation {
 
     /// Whether it could lead well.
     pub fn is_fit(&self) -> bool {
-        !self.is_lost() && !self.full.load(Relaxed) && self.store.log.stalled_for() < HUNG_DISK
+        !self.is_behind() && !self.full.load(Relaxed) && self.store.log.stalled_for() < HUNG_DISK
     }
 
     /// Whether some disk is full, and the replicas that answer and have room are no majority.

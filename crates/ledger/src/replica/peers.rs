@@ -199,7 +199,7 @@ impl Incarnation {
                 Reply::Voted(self.may_vote(&request)?.vote(request).await.map_err(stopped)?)
             }
             // A transfer starts a campaign, whatever the watchdog thinks.
-            Request::Transfer(_) if self.is_lost() => return Err(Refusal::BelowFloor),
+            Request::Transfer(_) if self.is_behind() => return Err(Refusal::BelowFloor),
             Request::Transfer(request) => {
                 Reply::Transferred(self.running()?.handle_transfer_leader(request).await.map_err(stopped)?)
             }

@@ -3,6 +3,7 @@
 use std::{io, mem, time::Duration};
 
 use futures::future::join_all;
+use keelbox_ledger_client::Starts;
 use tokio::time::{Instant, sleep};
 
 use super::{
@@ -11,7 +12,7 @@ use super::{
 };
 use crate::{
     Admission, Judgement, Probe,
-    protocol::{Term, Tier},
+    protocol::{Term, Tier, lost_disks_advice},
 };
 
 /// The pause before a peer that has not answered, or does not agree, is asked again.
@@ -27,15 +28,16 @@ type FirstRetained = [u64; 2];
 pub(super) struct Outvoted;
 
 impl Incarnation {
-    /// Takes both rounds of a start, however long that takes, and returns the highest vote.
-    pub async fn agree_with_peers(&self) -> Result<Term, Outvoted> {
+    /// Takes both rounds of a start, however long that takes, and returns the highest vote and the agreed starts.
+    pub async fn agree_with_peers(&self) -> Result<(Term, Starts), Outvoted> {
         let (mut complained, mut is_first) = (Instant::now(), true);
         loop {
             let retained = self.ask_peers().await;
-            let rivals = match self.conclude() {
+            let (judgement, starts) = self.conclude();
+            let rivals = match judgement {
                 Some(Judgement::Join(admission)) => {
                     self.expire_as_peers_have(retained, &admission).await;
-                    return Ok(admission.vote);
+                    return Ok((admission.vote, starts));
                 }
                 Some(Judgement::Outvoted) => return Err(Outvoted),
                 Some(Judgement::Undecided(rivals)) => Some(rivals.map(|it| &self.group.members()[it])),
@@ -43,8 +45,9 @@ impl Incarnation {
                 None => None,
             };
             if complained.elapsed() >= COMPLAINT_INTERVAL {
-                let group = self.group.number;
+                let (group, lost) = (self.group.number, self.lost_majority());
                 match rivals {
+                    _ if !lost.is_empty() => tracing::warn!("{}", lost_disks_advice(group, &lost)),
                     Some([one, other]) => tracing::warn!(
                         group,
                         "{one} and {other} have disks of different histories, and neither has a majority: \
@@ -78,14 +81,20 @@ impl Incarnation {
         join_all(self.group.peers().map(|peer| async move { (peer, self.ask_peer(peer).await) })).await
     }
 
-    fn conclude(&self) -> Option<Judgement> {
+    fn conclude(&self) -> (Option<Judgement>, Starts) {
         let mut recovery = self.recovery.lock();
         let judgement = recovery.conclude();
         // Under the lock, so that no peer is told of a floor together with a log that has yet to be judged.
         if let Some(Judgement::Join(admission)) = &judgement {
             self.store.log.admit(admission);
         }
-        judgement
+        (judgement, recovery.starts().clone())
+    }
+
+    /// The names of the members with lost disks, if they are too many for the group to go on.
+    pub fn lost_majority(&self) -> Vec<String> {
+        let (lost, names) = (self.recovery.lock().lost_majority().unwrap_or_default(), self.group.members());
+        (0..names.len()).filter(|&member| lost.contains(member)).map(|member| names[member].clone()).collect()
     }
 
     /// A replica whose disk is too full to follow the log can still drop what has expired in its own history.

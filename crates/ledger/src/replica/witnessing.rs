@@ -37,12 +37,27 @@ impl Incarnation {
         self.group.members().len() > 1
     }
 
-    /// The first step of becoming a witness. Every peer must know this start already.
-    pub async fn take_over_anchors(&self) -> io::Result<()> {
+    /// The first step of becoming a witness, once it has agreed on the starts `counted`.
+    pub async fn take_over_anchors(&self, mut counted: Starts) -> io::Result<()> {
         if planted::is_on(Bug::StartTakesNoAnchors) || planted::is_on(Bug::ReplicaTrustsItsDisk) {
             return Ok(());
         }
-        try_join_all(self.group.peers().map(|peer| self.take_over_anchors_of(peer))).await.map(drop)
+        let starts = || self.recovery.lock().starts().clone();
+        loop {
+            try_join_all(self.group.peers().map(|peer| self.take_over_anchors_of(peer))).await?;
+            if starts() == counted {
+                return Ok(());
+            }
+            // A peer that has started again may have lost its disk since the lost ones were counted.
+            loop {
+                counted = starts();
+                self.ask_again().await;
+                if self.recovery.lock().lost_majority().is_none() {
+                    break;
+                }
+                sleep(ASK_AGAIN).await;
+            }
+        }
     }
 
     async fn take_over_anchors_of(&self, peer: usize) -> io::Result<()> {

@@ -15,7 +15,7 @@ use super::folder::{Folder, is_lost};
 const NAME: &str = "extent";
 
 /// A file of the log, and an offset in it.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct Extent {
     pub file: u64,
     pub bytes: u64,

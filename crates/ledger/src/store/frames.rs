@@ -14,8 +14,8 @@ use super::folder::{is_lost, read_range};
 
 /// The version of every file's format. In format 1, commands and snapshots end before the ledger's time.
 /// Before format 3, no append has a deadline. Format 3 keeps witnessed anchors in the log. Before format 5,
-/// nothing says who wrote an entry, or that it is committed.
-const VERSION: u32 = 5;
+/// nothing says who wrote an entry, or that it is committed. Before format 6, no frame says what was durable.
+const VERSION: u32 = 6;
 const CHECK_BYTES: usize = 16;
 const PREFIX_BYTES: usize = 4 + CHECK_BYTES;
 /// The most that is held of a frame which is checked on the disk.
@@ -58,6 +58,11 @@ impl Frames {
 
     /// Checks a file's first bytes, and returns the offset of its next frame.
     pub fn check_header(&self, bytes: &[u8]) -> io::Result<usize> {
+        Ok(self.read_header(bytes)?.1)
+    }
+
+    /// The same, after the file's format.
+    pub fn read_header(&self, bytes: &[u8]) -> io::Result<(u32, usize)> {
         let (header, end) = self.take::<Header>(bytes, 0)?;
         if !(1..=VERSION).contains(&header.version) {
             return Err(
@@ -67,7 +72,7 @@ impl Frames {
         if header.group != self.group {
             return Err(self.refusal("belongs to another ledger, or to a group with other members"));
         }
-        Ok(end)
+        Ok((header.version, end))
     }
 
     /// Adds a frame to `bytes`, whose first byte goes at `base` in the file.
@@ -119,12 +124,17 @@ impl Frames {
         }
     }
 
-    /// Whether an intact frame of a `T` begins anywhere in `file` after `offset`. Damage may have hidden where.
-    pub fn has_any_after<T: DeserializeOwned>(&self, file: &[u8], offset: usize) -> bool {
+    /// Each intact frame of a `T` that begins anywhere in `file` from `offset` on. Damage may have hidden where.
+    pub fn salvage<T: DeserializeOwned>(&self, file: &[u8], mut offset: usize) -> impl Iterator<Item = T> {
         // Hashing at every place that has a likely length would take hours.
-        let decodes = |body| matches!(postcard::take_from_bytes::<T>(body), Ok((_, [])));
-        (offset + 1..file.len()).any(|at| {
-            claimed_body(&file[at..]).is_some_and(decodes) && self.intact(&file[at..], at as u64).is_some()
+        let at = move |at: usize| match postcard::take_from_bytes(claimed_body(&file[at..])?) {
+            Ok((value, [])) => Some((value, at + self.intact(&file[at..], at as u64)?)),
+            _ => None,
+        };
+        std::iter::from_fn(move || {
+            let value;
+            (value, offset) = (offset..file.len()).find_map(at)?;
+            Some(value)
         })
     }
 

@@ -24,7 +24,8 @@ use tokio::{sync::oneshot, time::Instant};
 
 use super::{
     Folder,
-    segments::{Change, Frame, Segments},
+    extent::Extent,
+    segments::{Change, Frame, Repair, Segments},
 };
 use crate::{
     Admission, Report, Timeline,
@@ -58,6 +59,8 @@ struct Memory {
     entries: VecDeque<Entry>,
     /// The last entry that is synced.
     durable: Option<Position>,
+    /// How much of the files is synced.
+    synced: Extent,
     /// The last entry that is known to be committed, and whether the next frame has to say so. It costs no sync.
     committed: Option<Position>,
     has_committed_more: bool,
@@ -88,7 +91,7 @@ impl Memory {
                 self.committed.take_if(|committed| committed.index >= *index);
             }
             Change::Committed(at) => self.committed = Some(*at),
-            Change::Follows(_) | Change::MoreAnchors(_) | Change::AllAnchors(_) => {}
+            Change::Follows(_) | Change::Synced(_) | Change::MoreAnchors(_) | Change::AllAnchors(_) => {}
             Change::Append(at, command) => {
                 // Entries that do not follow on were written after a snapshot had replaced the log.
                 if self.entries.back().is_some_and(|last| last.log_id.index + 1 != at.index) {
@@ -143,25 +146,72 @@ impl Memory {
     fn frame(&mut self) -> Frame {
         let is_news = mem::take(&mut self.has_committed_more);
         self.unsynced.extend(self.committed.filter(|_| is_news).map(Change::Committed));
+        self.unsynced.push(Change::Synced(self.synced));
         Frame { vote: self.vote, elected: self.elected, changes: mem::take(&mut self.unsynced) }
     }
 }
 
-impl Log {
-    /// Reads the log that follows a snapshot at `base`, and the witnessed anchors that it has if it is of format 3. Blocks.
+/// A log that has been read, with nothing changed yet.
+pub(super) struct Unrepaired {
+    /// Something is gone that was durable.
+    pub is_damaged: bool,
+    /// The witnessed anchors that it has if it is of format 3.
+    pub anchors: Vec<Record>,
+    folder: Folder,
+    base: Option<Position>,
+    alone: bool,
+    memory: Memory,
+    segments: Segments,
+    repair: Repair,
+}
+
+impl Unrepaired {
+    pub fn has_no_file(&self) -> bool {
+        self.segments.extent() == Extent::default()
+    }
+
+    pub fn has_noted_a_commit(&self) -> bool {
+        self.memory.committed.is_some()
+    }
+
+    /// Makes what was read durable, and drops the rest, unless `allowed` is an error. Blocks.
     ///
     /// If the disk takes no writes, the log opens as one that has failed. The replica can then still answer its
     /// peers, and learn from them which volumes it may drop to make room.
-    pub(super) fn open(
+    pub fn repair(self, allowed: io::Result<()>, syncs: Histogram) -> Log {
+        let Self { folder, base, alone, mut memory, mut segments, repair, .. } = self;
+        let mut written = allowed.and_then(|()| segments.repair(repair));
+        memory.synced = segments.extent();
+        if !memory.continues(base) {
+            memory.entries.clear();
+            memory.unsynced.push(Change::Truncate(0));
+            written = written.and_then(|()| segments.append(memory.frame())?());
+        }
+        if let Some(base) = base {
+            memory.purge(base);
+        }
+        match written {
+            Ok(()) => memory.durable = memory.last(),
+            Err(error) => memory.fail(&folder, &error),
+        }
+        // A replica that is alone takes an intact frame behind a torn one for damage, so it syncs one at a time.
+        let overlap = if alone { Overlap::default() } else { Overlap::allowed() };
+        let (memory, segments) = (Mutex::new(memory), Mutex::new(segments));
+        Log(Arc::new(Shared { folder, memory, segments, overlap, syncs }))
+    }
+}
+
+impl Log {
+    /// Reads the log that follows a snapshot at `base`. Changes nothing. Blocks.
+    pub(super) fn read(
         folder: &Folder,
         names: &[String],
         base: Option<Position>,
         alone: bool,
         segment_bytes: u64,
-        syncs: Histogram,
-    ) -> io::Result<(Self, Vec<Record>)> {
+    ) -> io::Result<Unrepaired> {
         let (mut memory, mut anchors) = (Memory::default(), Vec::new());
-        let (mut segments, repair) = Segments::read(folder, names, alone, segment_bytes, |frame| {
+        let (segments, repair) = Segments::read(folder, names, alone, segment_bytes, |frame| {
             let follows = !memory.is_gap_before(frame, base);
             if follows {
                 (memory.vote, memory.elected) = (frame.vote, frame.elected);
@@ -180,27 +230,17 @@ impl Log {
         if last_known.term > memory.vote {
             (memory.vote, memory.elected) = (last_known.term, false);
         }
-        let continues = memory.continues(base);
-        if !continues && alone && Some(last_known) > base {
+        if !memory.continues(base) && alone && Some(last_known) > base {
             return Err(folder.beyond_repair("snapshot"));
         }
-        let mut written = segments.repair(repair);
-        if !continues {
-            memory.entries.clear();
-            memory.unsynced.push(Change::Truncate(0));
-            written = written.and_then(|()| segments.append(memory.frame())?());
-        }
-        if let Some(base) = base {
-            memory.purge(base);
-        }
-        match written {
-            Ok(()) => memory.durable = memory.last(),
-            Err(error) => memory.fail(folder, &error),
-        }
-        // A replica that is alone takes an intact frame behind a torn one for damage, so it syncs one at a time.
-        let overlap = if alone { Overlap::default() } else { Overlap::allowed() };
-        let (folder, memory, segments) = (folder.clone(), Mutex::new(memory), Mutex::new(segments));
-        Ok((Self(Arc::new(Shared { folder, memory, segments, overlap, syncs })), anchors))
+        // Files go only once a snapshot covers them, and the last one never does.
+        let covered = base.unwrap_or_default().index;
+        let lacks_first_files = match memory.entries.front() {
+            Some(first) => first.log_id.index > covered + 1,
+            None => covered > 0 && segments.extent() == Extent::default(),
+        };
+        let (is_damaged, folder) = (repair.is_damaged || lacks_first_files, folder.clone());
+        Ok(Unrepaired { is_damaged, anchors, folder, base, alone, memory, segments, repair })
     }
 
     /// What this replica tells a peer that is starting, given the timeline of what it has `applied`. It counts what is
@@ -244,6 +284,10 @@ impl Log {
     pub fn durable(&self) -> Option<Position> {
         let memory = self.0.memory.lock();
         memory.durable.max(memory.purged)
+    }
+
+    pub(super) fn purged(&self) -> Option<Position> {
+        self.0.memory.lock().purged
     }
 
     pub fn command_at(&self, at: Position) -> Option<Encoded> {
@@ -322,9 +366,9 @@ impl Shared {
             (memory.frame(), memory.last(), memory.released, mem::take(&mut memory.waiting))
         };
         let began = Instant::now();
-        let (written, needless) = {
+        let (written, extent, needless) = {
             let mut segments = self.segments.lock();
-            (segments.append(frame), segments.release(released))
+            (segments.append(frame), segments.extent(), segments.release(released))
         };
         let synced = match written {
             Ok(sync) => append.sync(sync).await,
@@ -339,7 +383,7 @@ impl Shared {
         if failure.is_some() {
             waiting.append(&mut memory.waiting);
         } else {
-            memory.durable = last;
+            (memory.durable, memory.synced) = (last, extent);
             memory.needless.extend(needless);
         }
         drop(memory);

@@ -1,7 +1,7 @@
 //! One group's files on one replica: the log, the snapshot, the witnessed anchors and the volumes of locked history.
 //!
 //! Whatever is missing or damaged is treated as never written. That makes the disk an old one, which a replica
-//! expects at every start. Files of another ledger or a later release are refused, and so is any damage to the log or
+//! expects at every start, and it is [marked](lost) first. Files of another ledger or a later release are refused, and so is any damage to the log or
 //! snapshot of a replica that is alone in its group.
 
 mod archive;
@@ -9,6 +9,7 @@ mod extent;
 mod folder;
 mod frames;
 mod log;
+mod lost;
 mod segments;
 mod snapshot;
 mod state_machine;
@@ -30,7 +31,7 @@ use prometheus_client::metrics::histogram::Histogram;
 pub(crate) use state_machine::StateMachine;
 pub(crate) use witnessed::Witnessed;
 
-use self::snapshot::Saved;
+use self::{lost::LostMark, snapshot::Saved, witnessed::Found};
 use crate::{
     Report, Witness,
     dial::Dial,
@@ -45,6 +46,7 @@ const LAP_DIVISOR: u64 = 8;
 pub(crate) struct Store {
     pub folder: Folder,
     pub log: Log,
+    pub lost: LostMark,
     pub archive: Archive,
     pub state: Mutex<State>,
     /// Until the witness loop takes them.
@@ -85,9 +87,24 @@ impl Store {
         let names = folder.prepare()?;
         let (saved, stored) = Saved::read(&folder, members == 1)?.unzip();
         let base = saved.as_ref().map(|saved| saved.applied);
-        let (log, mut anchors) =
-            Log::open(&folder, &names, base, members == 1, volume_bytes / SEGMENT_DIVISOR, syncs)?;
-        let witnessed = Witnessed::open(&folder, &names, volume_bytes / LAP_DIVISOR, &mut anchors)?;
+        let mut log = Log::read(&folder, &names, base, members == 1, volume_bytes / SEGMENT_DIVISOR)?;
+        let mut anchors = std::mem::take(&mut log.anchors);
+        let (mut witnessed, found) =
+            Witnessed::open(&folder, &names, volume_bytes / LAP_DIVISOR, &mut anchors)?;
+        // A start writes to its log before it takes any anchor, and to its witness's files before it takes any entry.
+        let is_damaged = match found {
+            Found::Nothing => log.has_noted_a_commit(),
+            Found::Whole => log.has_no_file() && !anchors.is_empty(),
+            Found::Damage => true,
+        };
+        let (lost, mut marked) = (LostMark::read(&folder, &names), Ok(()));
+        if members == 1 {
+            lost.set_in_memory(saved.is_none());
+        } else if saved.is_none() || log.is_damaged || is_damaged {
+            tracing::warn!(%folder, "the disk is empty or damaged; what it lacks must come from the other replicas");
+            marked = lost.set().inspect_err(|_| witnessed.forbid_writes());
+        }
+        let log = log.repair(marked, syncs);
         let (state, mut witness) = (State::from(stored.unwrap_or_default()), Witness::default());
         witness.install(state.table());
         for anchor in &anchors {
@@ -99,6 +116,7 @@ impl Store {
             dial: Arc::new(Dial::new(folder.machine().clone())),
             folder,
             log,
+            lost,
             archive,
             state,
             witness: Mutex::new(Some((witness, witnessed))),
@@ -111,7 +129,14 @@ impl Store {
 
     /// What this replica tells a peer that is starting.
     pub fn report(&self) -> Report {
-        self.log.report(&self.state.lock().stored.timeline)
+        // Read first, so that a log from before it was made good never passes for a whole one.
+        let is_lost = self.lost.is_set();
+        Report { is_lost, ..self.log.report(&self.state.lock().stored.timeline) }
+    }
+
+    /// Whether the log counts on a leader's snapshot that is not durable yet.
+    pub fn is_installing(&self) -> bool {
+        self.log.purged() > self.saved.lock().as_ref().map(|saved| saved.applied)
     }
 
     /// The witness as the disk has left it, and its files.

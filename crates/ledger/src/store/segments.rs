@@ -51,9 +51,15 @@ pub(super) enum Change {
     AllAnchors(Vec<Record>),
     /// The log is committed as far as this entry. Formats before 5 have none.
     Committed(Position),
+    /// The log was durable this far when this frame was written. Formats before 6 have none.
+    Synced(Extent),
 }
 
 impl Frame {
+    fn synced(&self) -> Option<Extent> {
+        self.changes.iter().find_map(|change| if let Change::Synced(it) = change { Some(*it) } else { None })
+    }
+
     fn last_index(&self) -> u64 {
         let index = |change: &Change| if let Change::Append(at, _) = change { at.index } else { 0 };
         self.changes.iter().map(index).max().unwrap_or(0)
@@ -83,6 +89,8 @@ struct Tail {
 /// What reading has found, and what must be done before any of it counts as durable.
 #[must_use]
 pub(super) struct Repair {
+    /// Something is gone that was durable, so no power cut explains it.
+    pub is_damaged: bool,
     /// The files after the intact log.
     dropped: Vec<u64>,
     /// The last frames, each with its file and offset. Their syncs may have failed, or never have run.
@@ -108,6 +116,8 @@ impl Segments {
             tail: None,
         };
         let (mut unsure, mut damaged) = (VecDeque::new(), false);
+        // What each intact frame beyond the intact log says was durable.
+        let (mut later, mut has_bad_block, mut unread) = (Vec::new(), false, &numbers[..]);
         for (read, &number) in numbers.iter().enumerate() {
             if number != numbers[0] + read as u64 {
                 damaged = true;
@@ -117,12 +127,15 @@ impl Segments {
             let (bytes, is_readable) = folder.read_good_part(&file.name)?;
             let is_short = |change: &Change| matches!(change, Change::Follows(size) if before.is_some_and(|found| found != *size));
             let follows = |frame: &Frame| !frame.changes.first().is_some_and(is_short) && replay(frame);
-            let Scan { ends, last_index, has_gap } = scan(&file.frames, &bytes, follows)?;
+            let Scan { ends, last_index } = scan(&file.frames, &bytes, follows)?;
             let end = *ends.last().expect("it starts with zero");
             let whole = is_readable && end == bytes.len() && end > 0;
             // The first frame is written together with the header.
-            let torn_inside = file.frames.has_any_after::<Frame>(&bytes, end.max(file.frames.header().len()));
-            damaged = !whole && (!is_readable || has_gap || torn_inside || read + 1 < numbers.len());
+            later.extend(
+                file.frames.salvage(&bytes, end.max(file.frames.header().len())).map(|it: Frame| it.synced()),
+            );
+            damaged = !whole && (!is_readable || !later.is_empty() || read + 1 < numbers.len());
+            (has_bad_block, unread) = (!is_readable, &numbers[read + 1..]);
             for frame in ends.windows(2).rev().take(Overlap::MAX_APPENDS).rev() {
                 unsure.push_back((number, frame[0] as u64, bytes[frame[0]..frame[1]].to_vec()));
             }
@@ -138,15 +151,22 @@ impl Segments {
         }
         if alone && (damaged || segments.extent() < Extent::read(folder)?) {
             return Err(folder.beyond_repair(KIND));
-        } else if damaged {
-            tracing::warn!(%folder, "the log is damaged; its later part will come from the other replicas");
         }
+        for file in unread.iter().map(|&number| segments.tail(number)).take(Overlap::MAX_APPENDS) {
+            let (bytes, _) = folder.read_good_part(&file.name)?;
+            later
+                .extend(file.frames.salvage(&bytes, file.frames.header().len()).map(|it: Frame| it.synced()));
+        }
+        // Syncs overlap, so a power cut can leave a few frames beyond one that it tore.
+        let is_damaged = has_bad_block
+            || later.len() >= Overlap::MAX_APPENDS
+            || later.into_iter().flatten().any(|synced| synced > segments.extent());
         let dropped = numbers[segments.files.len()..].to_vec();
-        Ok((segments, Repair { dropped, unsure }))
+        Ok((segments, Repair { is_damaged, dropped, unsure }))
     }
 
     /// Removes what follows the intact log, and makes the rest durable.
-    pub fn repair(&self, Repair { dropped, mut unsure }: Repair) -> io::Result<()> {
+    pub fn repair(&self, Repair { dropped, mut unsure, .. }: Repair) -> io::Result<()> {
         for &number in dropped.iter().rev() {
             self.folder.remove(&numbered(KIND, number))?;
             self.folder.sync()?;
@@ -164,7 +184,7 @@ impl Segments {
         Ok(())
     }
 
-    fn extent(&self) -> Extent {
+    pub fn extent(&self) -> Extent {
         let end = self.files.back().zip(self.tail.as_ref());
         end.map(|(&(file, _), tail)| Extent { file, bytes: tail.size }).unwrap_or_default()
     }
@@ -221,18 +241,15 @@ struct Scan {
     /// Zero, and then where each frame ends. The header counts as part of the first.
     ends: Vec<usize>,
     last_index: u64,
-    /// The next frame is intact, and does not follow on.
-    has_gap: bool,
 }
 
 fn scan(frames: &Frames, bytes: &[u8], mut follows: impl FnMut(&Frame) -> bool) -> io::Result<Scan> {
-    let mut scan = Scan { ends: vec![0], last_index: 0, has_gap: false };
+    let mut scan = Scan { ends: vec![0], last_index: 0 };
     let mut read = || -> io::Result<()> {
         let mut end = frames.check_header(bytes)?;
         while end < bytes.len() {
             let (frame, size) = frames.take::<Frame>(&bytes[end..], end as u64)?;
             if !follows(&frame) {
-                scan.has_gap = true;
                 break;
             }
             end += size;

@@ -51,7 +51,7 @@ impl Saved {
                 Err(folder.beyond_repair(NAME))
             }
             Err(error) if is_lost(&error) => {
-                tracing::warn!(%folder, %error, "there is no usable snapshot; one must come from another replica");
+                tracing::warn!(%folder, %error, "there is no usable snapshot");
                 Ok(None)
             }
             read => read.map(Some),

@@ -1,6 +1,7 @@
 mod alone;
 mod bad_disks;
 mod interleaved;
+mod lost;
 mod overlap;
 mod witnessed;
 
@@ -27,7 +28,8 @@ use crate::{
     state::Command,
 };
 
-const GOLDEN: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/golden/v5");
+const GOLDEN: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/golden/v6");
+const GOLDEN_V5: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/golden/v5");
 const GOLDEN_V4: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/golden/v4");
 const GOLDEN_V3: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/golden/v3");
 const GOLDEN_V2: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/golden/v2");
@@ -145,7 +147,8 @@ async fn any_damaged_byte_or_missing_file_leaves_an_older_log() {
     for index in 1..=30 {
         append(&store, entry(TERM, index, vec![7; 20])).await.unwrap();
     }
-    let whole = positions(&store).await;
+    // Opening cuts the zeros off.
+    let whole = positions(&open(&disk).unwrap()).await;
     for path in disk.files(Path::new("/disk")) {
         for byte in (0..disk.machine().disk.size(&path).unwrap() as usize).map(Some).chain([None]) {
             let damaged = disk.copy();
@@ -254,6 +257,7 @@ async fn the_golden_files_open_whole() {
     check_golden(GOLDEN_V2, [GOLDEN_MILLIS + 6, GOLDEN_MILLIS + 9]).await;
     check_golden(GOLDEN_V3, [GOLDEN_MILLIS + 6, GOLDEN_MILLIS + 9]).await;
     check_golden(GOLDEN_V4, [GOLDEN_MILLIS + 6, GOLDEN_MILLIS + 9]).await;
+    check_golden(GOLDEN_V5, [GOLDEN_MILLIS + 6, GOLDEN_MILLIS + 9]).await;
     check_golden(GOLDEN, [GOLDEN_MILLIS + 6, GOLDEN_MILLIS + 9]).await;
 }
 
@@ -261,7 +265,8 @@ async fn the_golden_files_open_whole() {
 async fn check_golden(files: &str, millis: [u64; 2]) {
     let store = open(&disk_with(files)).unwrap();
     assert_eq!(store.state.lock().stored.time.as_millis(), millis[0]);
-    let has_witnesses = [GOLDEN_V3, GOLDEN_V4, GOLDEN].contains(&files);
+    let has_witnesses = [GOLDEN_V3, GOLDEN_V4, GOLDEN_V5, GOLDEN].contains(&files);
+    let has_authors = [GOLDEN_V5, GOLDEN].contains(&files);
     assert_eq!(store.state.lock().closure().is_in_force(), has_witnesses);
     let witnessed: Vec<_> = store.take_witness().0.kept().map(Record::slot).collect();
     assert_eq!(witnessed, if has_witnesses { vec![Slot(34), Slot(35)] } else { vec![] });
@@ -270,9 +275,9 @@ async fn check_golden(files: &str, millis: [u64; 2]) {
         positions(&store).await,
         (7..=9).map(|index| Position { term: TERM, index }).collect::<Vec<_>>()
     );
-    let (first, author, committed) = if files == GOLDEN { (1, AUTHOR, 9) } else { (6, None, 7) };
+    let (first, author, committed) = if has_authors { (1, AUTHOR, 9) } else { (6, None, 7) };
     let mut timeline = Timeline::default();
-    if files == GOLDEN {
+    if has_authors {
         timeline.push(Position::default(), || None);
     }
     (first..=9).for_each(|index| timeline.push(Position { term: TERM, index }, || author));
@@ -296,7 +301,7 @@ async fn check_golden(files: &str, millis: [u64; 2]) {
     assert!(chains[1].0.is_deleted());
     assert_eq!(state.stored.time.as_millis(), millis[1]);
     assert_eq!(state.stored.revoked.len(), if files == GOLDEN_V1 { 0 } else { 2 });
-    assert_eq!(state.stored.revocations.len(), usize::from(files == GOLDEN));
+    assert_eq!(state.stored.revocations.len(), usize::from(has_authors));
     for tier in Tier::BOTH {
         store.archive.scrub((tier, 0)).unwrap();
     }

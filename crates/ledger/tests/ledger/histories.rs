@@ -125,18 +125,21 @@ async fn with_no_majority_for_either_history_the_group_waits_for_the_operator() 
     let (mut cluster, newest, abandoned) = fork(3, &[400], &[5, 5]).await;
     cluster.start_on(&[newest.disks[0].clone(), abandoned.disks[1].clone(), MemoryDisk::new(0)]).await;
     never(cluster.client.head(newest.writer.name())).await;
-    cluster.wipe(1);
+    cluster.kill(1);
+    cluster.members[1].disk.rewind(&newest.disks[0].snapshot(), &Path::new(DISK).join("group-0"));
     cluster.start(1).await;
     cluster.assert_holds(&newest).await;
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_real_disk_that_comes_to_an_empty_group_is_taken() {
+async fn real_disks_that_come_to_an_empty_group_are_taken_once_they_are_a_majority() {
     let (mut cluster, newest, _) = fork(3, &[400], &[]).await;
     cluster.start_on(&[0, 1, 2].map(MemoryDisk::new)).await;
-    sleep(seconds(1)).await;
-    cluster.kill(0);
-    cluster.members[0].disk = newest.disks[0].copy();
-    cluster.start(0).await;
+    for member in 0..2 {
+        never(cluster.client.head(newest.writer.name())).await;
+        cluster.kill(member);
+        cluster.members[member].disk = newest.disks[member].copy();
+        cluster.start(member).await;
+    }
     cluster.assert_holds(&newest).await;
 }

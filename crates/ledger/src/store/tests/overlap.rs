@@ -114,6 +114,7 @@ async fn a_power_cut_at_a_file_boundary_keeps_what_was_acknowledged() {
     drop(second);
     thread::sleep(Duration::from_millis(100));
     let after = disk.copy_after_power_cut(Loss::All);
+    assert!(!open(&after).lost.is_set(), "a power cut passes for damage");
     let left = open(&after).log.durable().unwrap().index;
     assert!(left >= acknowledged, "acknowledged {acknowledged} entries; {left} are left after the cut");
 }

@@ -27,7 +27,7 @@ impl Keeper {
     }
 }
 
-fn writer(name: &str) -> Writer {
+pub fn writer(name: &str) -> Writer {
     Writer::create(&Machine::os(), name.parse().unwrap(), "host".parse().unwrap(), vec![])
 }
 
@@ -47,6 +47,9 @@ async fn go_round(disk: &MemoryDisk, creation: &Record, stuck: &Record, anchors:
     let (mut synced, mut unapplied, mut applied) = (Vec::new(), VecDeque::new(), vec![creation.clone()]);
     for (start, anchors) in anchors.chunks(15).enumerate() {
         let Ok(store) = Store::open(folder(disk), 3, 4 * VOLUME_BYTES, Histogram::new([])) else { break };
+        if store.log.adopt(TERM).await.is_err() {
+            break;
+        }
         let mut keeper = Keeper::of(&store);
         applied.iter().for_each(|record| keeper.witness.apply(Change::Appended(record.clone())));
         for anchor in (start == 0).then_some(stuck).into_iter().chain(anchors) {
@@ -76,7 +79,12 @@ async fn a_power_cut_at_any_step_keeps_every_synced_anchor_that_is_not_applied()
         disk.stop_after(steps);
         let kept = go_round(&disk, &creation, &stuck, &anchors).await;
         for loss in [Loss::All, Loss::Random, Loss::Random] {
-            let found = found(&disk.copy_after_power_cut(loss));
+            let after = disk.copy_after_power_cut(loss);
+            assert!(
+                !open(&after).unwrap().lost.is_set(),
+                "a power cut after {steps} steps passes for damage"
+            );
+            let found = found(&after);
             assert!(kept.iter().all(|it| found.contains(it)), "{found:?} after {steps} steps");
         }
         if !disk.has_stopped() {

@@ -1,0 +1,51 @@
+//! The mark on a disk that is known to have forgotten: it was found empty or damaged.
+//!
+//! A repair makes such a disk look merely old. So the mark is durable before any repair, and stays through restarts
+//! until the replica has made good the loss. It is an empty file, which needs no room and has nothing to damage.
+
+use std::{
+    io,
+    sync::atomic::{AtomicBool, Ordering::SeqCst},
+};
+
+use keelbox_machine::Open;
+
+use super::Folder;
+
+const NAME: &str = "lost";
+
+pub(crate) struct LostMark {
+    folder: Folder,
+    is_set: AtomicBool,
+}
+
+impl LostMark {
+    /// `names` are the folder's files, and are durable.
+    pub(super) fn read(folder: &Folder, names: &[String]) -> Self {
+        Self { folder: folder.clone(), is_set: names.iter().any(|name| name == NAME).into() }
+    }
+
+    pub fn is_set(&self) -> bool {
+        self.is_set.load(SeqCst)
+    }
+
+    /// For a loss that nothing will repair, and so every start finds for itself.
+    pub(super) fn set_in_memory(&self, is_set: bool) {
+        self.is_set.store(is_set, SeqCst);
+    }
+
+    /// After an error it is set in memory alone, and nothing may be repaired. Blocks.
+    pub fn set(&self) -> io::Result<()> {
+        if self.is_set.swap(true, SeqCst) {
+            return Ok(());
+        }
+        self.folder.open(NAME, Open::New)?.sync()?;
+        self.folder.sync()
+    }
+
+    /// Blocks.
+    pub fn clear(&self) -> io::Result<()> {
+        self.folder.remove(NAME)?;
+        self.folder.sync().map(|()| self.set_in_memory(false))
+    }
+}

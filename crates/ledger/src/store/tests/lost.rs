@@ -1,0 +1,73 @@
+//! Which disks are marked as lost, and that no repair hides a loss.
+
+use super::{witnessed::Keeper, *};
+
+/// A disk with several files of log and of witnessed anchors, and a copy of it from before the last frame of each.
+async fn used_disk() -> (MemoryDisk, MemoryDisk) {
+    let (disk, mut writer) = (formatted(0), witnessed::writer("a"));
+    let store = Store::open(folder(&disk), 3, 2 * VOLUME_BYTES, Histogram::new([])).unwrap();
+    let mut keeper = Keeper::of(&store);
+    for index in 1..=30 {
+        append(&store, entry(TERM, index, vec![7; 60])).await.unwrap();
+    }
+    keeper.keep(&[writer.anchor()]).await.unwrap();
+    let before = disk.copy();
+    store.log.note_committed(Position { term: TERM, index: 30 });
+    append(&store, entry(TERM, 31, vec![7; 20])).await.unwrap();
+    keeper.keep(&[writer.anchor()]).await.unwrap();
+    (disk, before)
+}
+
+fn is_lost(disk: &MemoryDisk) -> bool {
+    open(disk).unwrap().report().is_lost
+}
+
+#[tokio::test]
+async fn any_damaged_byte_before_the_last_frame_marks_the_disk() {
+    let (disk, before) = used_disk().await;
+    assert!(!is_lost(&disk.copy()) && !is_lost(&formatted(0)) && is_lost(&MemoryDisk::new(0)));
+    for name in folder(&before).prepare().unwrap() {
+        let (bytes, path) = (folder(&before).read(&name).unwrap(), Path::new("/disk/group-0").join(&name));
+        // Witnessed anchors are found without their file's header.
+        let first =
+            if name.starts_with("witnessed") { folder(&disk).frames(&name).header().len() } else { 0 };
+        for byte in first..=bytes.iter().rposition(|&byte| byte != 0).unwrap() {
+            let damaged = disk.copy();
+            damaged.tamper(&path, |bytes| bytes[byte] ^= 0x10).unwrap();
+            assert!(is_lost(&damaged), "{name} at {byte}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn missing_files_mark_the_disk() {
+    let (disk, _) = used_disk().await;
+    for missing in ["snapshot", "log", "log-0000000000", "log-0000000001", "witnessed"] {
+        let damaged = disk.copy();
+        let names = folder(&damaged).prepare().unwrap();
+        names.iter().filter(|it| it.starts_with(missing)).for_each(|it| folder(&damaged).remove(it).unwrap());
+        assert!(is_lost(&damaged), "{missing}");
+    }
+}
+
+#[tokio::test]
+async fn the_mark_outlasts_a_power_cut_at_any_step_of_the_repair_until_it_is_cleared() {
+    let (disk, _) = used_disk().await;
+    for name in ["log-0000000001", "witnessed-0000000000"] {
+        for steps in 0.. {
+            let damaged = disk.copy();
+            damaged.tamper(&Path::new("/disk/group-0").join(name), |bytes| bytes[99] ^= 1).unwrap();
+            damaged.stop_after(steps);
+            if let Ok(store) = open(&damaged) {
+                drop(Keeper::of(&store).keep(&[]).await);
+            }
+            let after = damaged.copy_after_power_cut(Loss::Random);
+            assert!(is_lost(&after) && is_lost(&after), "{name} after {steps} steps");
+            if !damaged.has_stopped() {
+                open(&after).unwrap().lost.clear().unwrap();
+                assert!(!is_lost(&after.copy_after_power_cut(Loss::All)));
+                break;
+            }
+        }
+    }
+}
