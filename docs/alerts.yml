@@ -171,3 +171,17 @@ groups:
         annotations:
           summary: "The ledger disk of {{ $labels.instance }} is full, or will be within four hours"
           runbook: A disk is filling
+      - alert: KeelboxArchiveBehind
+        expr: keelbox_archive_lag_seconds > 600
+        labels: { severity: ticket }
+        annotations:
+          summary: "The archive may lack writes that {{ $labels.instance }} took {{ $value | humanizeDuration }} ago"
+          runbook: The archive is behind
+      # A host that has restarted knows no lag until an archiver calls.
+      - alert: KeelboxArchiverGone
+        expr: keelbox_archiver_seen == 0 and max_over_time(keelbox_archiver_seen[1d]) == 1
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "No archiver has called {{ $labels.instance }} since it started"
+          runbook: The archive is behind

@@ -25,8 +25,15 @@ def group(number: int, size: int, down: range) -> list[dict[str, str]]:
     ]
 
 
+def host(name: str, values: str) -> list[dict[str, str]]:
+    return [*group(0, 1, range(0)), {"series": f'keelbox_{name}{{instance="host"}}', "values": values}]
+
+
 CASES = {
     "all well": (group(0, 1, range(0)) + group(1, 3, range(0)) + group(2, 5, range(0)), {}),
+    "never archived": (host("archiver_seen", "0x20"), {}),
+    "an archiver stops": (host("archive_lag_seconds", "0+60x20"), {"KeelboxArchiveBehind": ""}),
+    "no archiver after a restart": (host("archiver_seen", "1x5 0x15"), {"KeelboxArchiverGone": ""}),
     "one of three": (group(0, 3, range(2, 3)), {"KeelboxLedgerReplicaLost": "0"}),
     "one of five": (group(0, 5, range(4, 5)), {"KeelboxLedgerReplicaLost": "0"}),
     "a whole group": (group(0, 3, range(0)) + group(1, 3, range(3)), {"KeelboxLedgerGroupHasNoLeader": "1"}),

@@ -2,11 +2,12 @@
 
 use std::{fs, io, path::Path};
 
-use keelbox_fuzz::{anchors, blocks, heads, log, records, relays, requests, s3, segments, volumes};
+use keelbox_fuzz::{anchors, archives, blocks, heads, log, records, relays, requests, s3, segments, volumes};
 
 fn main() -> io::Result<()> {
     for (target, examples) in [
         ("anchors", anchors::examples()),
+        ("archives", archives::examples()),
         ("blocks", blocks::examples()),
         ("heads", heads::examples()),
         ("log", log::examples()),

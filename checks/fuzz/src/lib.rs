@@ -4,6 +4,7 @@
 //! The tests mutate those with a seeded generator. `targets/` hands the same checks to libFuzzer.
 
 pub mod anchors;
+pub mod archives;
 pub mod blocks;
 mod edits;
 pub mod heads;

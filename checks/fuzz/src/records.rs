@@ -57,7 +57,9 @@ pub fn check(input: &[u8]) {
             assert_eq!((record.slot(), record.previous()), (head.slot().next(), head.last.hash()));
         }
         if let Ok(head) = Head::start(record) {
-            assert!(head.version() == Version::EMPTY || head.era() > Era(0));
+            let (version, generation) = (head.version(), head.generation().number);
+            let is_recovered = version.segment.is_of_restore() && version.segment.generation == generation;
+            assert!(version == Version::EMPTY || is_recovered || head.era() > Era(0));
         }
     }
     if let Ok(head) = postcard::from_bytes::<Head>(input)

@@ -1,6 +1,6 @@
 //! A short run of each target, on seeded mutations of its examples.
 
-use keelbox_fuzz::{anchors, blocks, heads, log, records, relays, requests, segments, volumes};
+use keelbox_fuzz::{anchors, archives, blocks, heads, log, records, relays, requests, segments, volumes};
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 
 fn mutate(input: &mut Vec<u8>, other: &[u8], rng: &mut SmallRng) {
@@ -76,4 +76,9 @@ fn edited_heads() {
 #[test]
 fn edited_log() {
     fuzz(&log::examples(), log::check, 3000);
+}
+
+#[test]
+fn forged_archives() {
+    fuzz(&archives::examples(), archives::check, 5000);
 }

@@ -24,21 +24,21 @@ use crate::{Admin, Place};
 const MAGIC: &[u8; 17] = b"keelbox backup 1\n";
 
 /// Checks a backup's pieces as they go by.
-struct Check {
-    head: Head,
-    bytes: u64,
+pub(crate) struct Check {
+    pub head: Head,
+    pub bytes: u64,
     tally: Tally,
 }
 
 impl Check {
-    fn start(first: &Piece) -> Result<Self> {
+    pub fn start(first: &Piece) -> Result<Self> {
         let Piece::Start { head, bytes } = first else { bail!("its header is missing") };
         head.verify().context("its header is not authentic")?;
         Ok(Self { head: head.clone(), bytes: *bytes, tally: Tally::new(head, *bytes) })
     }
 
     /// The piece's chunk, or `None` for an end that vouches for all the pieces before it.
-    fn take<'a>(&mut self, piece: &'a Piece) -> Result<Option<&'a Chunk>> {
+    pub fn take<'a>(&mut self, piece: &'a Piece) -> Result<Option<&'a Chunk>> {
         match piece {
             Piece::Start { .. } => bail!("it has a second header"),
             Piece::Chunk(chunk) => {
@@ -109,17 +109,7 @@ impl Admin {
         mut file: Stream,
         progress: impl Fn(u64, u64),
     ) -> Result<Head> {
-        let deadline = self.deadline();
-        let (mut piece, mut pieces) = loop {
-            let owner = Place::from(&self.head(name).await?.descriptor().owner);
-            match self.begin_backup(name, &owner).await {
-                Ok(begun) => break begun,
-                Err(error) if matches!(error.downcast_ref(), Some(Error::Refused(_))) => {
-                    return Err(error.context("the tenant is refused, so there is no version to back up"));
-                }
-                Err(setback) => deadline.retry_after(setback).await?,
-            }
-        };
+        let (mut piece, mut pieces) = self.start_backup(name).await?;
         let mut check = Check::start(&piece)?;
         file.write_all(MAGIC).await?;
         let (mut file, _) = Link::new(file).split::<Piece, ()>();
@@ -135,6 +125,24 @@ impl Admin {
         }
     }
 
+    /// The first piece, and the link for the rest.
+    pub(crate) async fn start_backup(
+        &self,
+        name: &TenantName,
+    ) -> Result<(Piece, Receiver<Result<Piece, Error>>)> {
+        let deadline = self.deadline();
+        loop {
+            let owner = Place::from(&self.head(name).await?.descriptor().owner);
+            match self.begin_backup(name, &owner).await {
+                Ok(begun) => return Ok(begun),
+                Err(error) if matches!(error.downcast_ref(), Some(Error::Refused(_))) => {
+                    return Err(error.context("the tenant is refused, so there is no version to back up"));
+                }
+                Err(setback) => deadline.retry_after(setback).await?,
+            }
+        }
+    }
+
     async fn begin_backup(
         &self,
         name: &TenantName,
@@ -146,7 +154,7 @@ impl Admin {
         Ok((self.receive(&mut pieces).await?, pieces))
     }
 
-    async fn receive(&self, pieces: &mut Receiver<Result<Piece, Error>>) -> Result<Piece> {
+    pub(crate) async fn receive(&self, pieces: &mut Receiver<Result<Piece, Error>>) -> Result<Piece> {
         Ok(timeout(self.patience, pieces.recv()).await.context("the host has gone silent")???)
     }
 }

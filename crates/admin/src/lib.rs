@@ -4,11 +4,13 @@
 //! next step, and looks again, until the goal holds or its patience ends. So it succeeds only once its change
 //! is anchored, and it can be repeated after any crash.
 
+mod archiving;
 pub mod audit;
 pub mod backup;
 pub mod diagnosis;
 mod hosts;
 pub mod leftovers;
+mod recover;
 mod restore;
 pub mod rewind;
 pub mod seating;
@@ -19,6 +21,7 @@ pub mod usage;
 use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::{Context, Result, anyhow, ensure};
+pub use archiving::ArchiveLink;
 use futures::{StreamExt, TryStreamExt, future::try_join_all};
 pub use hosts::Remaining;
 use keelbox_chain::{Head, HostName, Owner, Record, TenantName};
@@ -31,6 +34,7 @@ use keelbox_machine::Machine;
 use keelbox_seal::{Identity, LedgerLayout, Peer, Role};
 use keelbox_wire::{Node, rpc};
 use parking_lot::Mutex;
+pub use recover::{Contents, Supply};
 pub use restore::Restored;
 pub use tenants::{Credentials, DEFAULT_QUOTA_BYTES, Offers};
 use tokio::{
@@ -177,7 +181,7 @@ impl Admin {
     }
 
     /// The newest head of this name, which may be a tombstone.
-    async fn any_head(&self, name: &TenantName) -> Result<Option<Head>> {
+    pub async fn any_head(&self, name: &TenantName) -> Result<Option<Head>> {
         let head = self.of_ledger(self.ledger.checked_head(name)).await??;
         head.iter()
             .try_for_each(Head::verify)
@@ -210,14 +214,25 @@ impl Admin {
     }
 
     async fn heads_in(&self, group: usize, page_deadline: Duration) -> Result<Vec<Head>> {
-        let mut heads: Vec<Head> = Vec::new();
+        let mut heads = Vec::new();
+        self.visit_heads_in(group, page_deadline, |head| heads.push(head)).await?;
+        Ok(heads)
+    }
+
+    async fn visit_heads_in(
+        &self,
+        group: usize,
+        page_deadline: Duration,
+        mut visit: impl FnMut(Head),
+    ) -> Result<()> {
+        let mut after = None;
         loop {
-            let page = self.ledger.list(group, heads.last().map(|head| &head.descriptor().name), PAGE_HEADS);
+            let page = self.ledger.list(group, after.as_ref(), PAGE_HEADS);
             let page = timeout(page_deadline, page).await.map_err(|_| self.ledger_out_of_reach())?;
-            let is_last = page.len() < PAGE_HEADS;
-            heads.extend(page);
-            if is_last {
-                return Ok(heads);
+            after = page.get(PAGE_HEADS - 1).and(page.last()).map(|head| head.descriptor().name.clone());
+            page.into_iter().for_each(&mut visit);
+            if after.is_none() {
+                return Ok(());
             }
         }
     }

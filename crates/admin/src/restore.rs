@@ -1,6 +1,7 @@
 //! The administrator's side of a restore. The enclave checks the tenant's authorisation.
 
 use anyhow::{Context, Result, bail, ensure};
+use futures::{StreamExt, TryStreamExt};
 use keelbox_chain::{Descriptor, Digest, FenceKind, Head, HostName, Lineage, Record, Slot, TenantName};
 use keelbox_enclave::{
     Error, State,
@@ -8,7 +9,7 @@ use keelbox_enclave::{
 };
 use tokio::time::{Duration, Instant, sleep, timeout};
 
-use crate::{Admin, Deadline, Failure, ORDER, Place, QUESTION, RETRY, backup::Backup};
+use crate::{Admin, Contents, Deadline, Failure, ORDER, Place, QUESTION, RETRY, backup::Backup};
 
 /// The slowest that an enclave is expected to copy a backup into fresh segments.
 const SLOWEST_COPY_BYTES_PER_SECOND: u64 = 2 << 20;
@@ -51,7 +52,7 @@ impl Admin {
         backup: Backup,
         authorisation: Digest,
         host: Option<&HostName>,
-        progress: impl Fn(u64),
+        progress: impl Fn(u64) + Sync,
     ) -> Result<Restored> {
         let (of_backup, head) = (backup.head().clone(), self.head_to_restore(backup.head()).await?);
         if !RestoreRequest::is_marked_for(authorisation, &of_backup) {
@@ -65,7 +66,7 @@ impl Admin {
             );
         }
         self.require_undisputed(&head).await?;
-        let copying = self.time_to_copy(&backup);
+        let copying = self.time_to_copy(backup.bytes());
         let slot = match self.send_restore(&head, backup, authorisation, host, progress).await {
             Ok(()) => head.slot().next(),
             // A lost reply and a used authorisation both look like failure. The chain knows better.
@@ -104,17 +105,17 @@ impl Admin {
         Ok(())
     }
 
-    fn time_to_copy(&self, backup: &Backup) -> Duration {
-        self.patience + Duration::from_secs(backup.bytes() / SLOWEST_COPY_BYTES_PER_SECOND)
+    pub(crate) fn time_to_copy(&self, bytes: u64) -> Duration {
+        self.patience + Duration::from_secs(bytes / SLOWEST_COPY_BYTES_PER_SECOND)
     }
 
     async fn send_restore(
         &self,
         head: &Head,
-        mut backup: Backup,
+        backup: Backup,
         authorisation: Digest,
         host: Option<&HostName>,
-        progress: impl Fn(u64),
+        progress: impl Fn(u64) + Sync,
     ) -> Result<()> {
         let place = self.place_of(host.unwrap_or(&head.descriptor().owner.host)).await?;
         let link = self.node.connect(&place.address, &place.peer(), RESTORE_SERVICE).await;
@@ -131,16 +132,10 @@ impl Admin {
         };
         orders.send(&RestoreOrder::Begin { backup: backup.head().clone(), authorisation }).await?;
         reply(self.patience).await?;
-        loop {
-            let chunk = backup.next().await.context("cannot use the backup")?;
-            let size = chunk.as_ref().map(|chunk| chunk.bytes.len() as u64);
-            let order = chunk.map_or(RestoreOrder::Commit, RestoreOrder::Chunk);
-            // If the host has hung up, its reply says why.
-            let sent = matches!(timeout(self.patience, orders.send(&order)).await, Ok(Ok(())));
-            let Some(size) = size.filter(|_| sent) else { break };
-            progress(size);
-        }
-        reply(self.time_to_copy(&backup)).await
+        let Contents { bytes, chunks, .. } = backup.into();
+        self.send_chunks(&mut orders, chunks.inspect_ok(|chunk| progress(chunk.bytes.len() as u64)).boxed())
+            .await?;
+        reply(self.time_to_copy(bytes)).await
     }
 
     /// The slot of the restore that used `authorisation`, unless a reinstatement has left that out.

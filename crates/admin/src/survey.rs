@@ -87,6 +87,8 @@ pub struct HostStatus {
     /// Lasting trouble that it reports of itself.
     pub conditions: BTreeSet<String>,
     pub tenants: usize,
+    /// No write of this host that the archive lacks is older. `None` if no archiver has called it since it started.
+    pub archive_lag_seconds: Option<u64>,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -171,6 +173,9 @@ impl Admin {
             has_old_bundle: answered.get(name).is_some_and(|report| report.copies < copies),
             conditions: conditions.get(name).cloned().unwrap_or_default(),
             tenants,
+            archive_lag_seconds: answered
+                .get(name)
+                .and_then(|it| Some(it.archive_lag?.as_secs_f64().ceil() as u64)),
         };
         let hosts = owned.into_iter().map(host).collect();
         let refusals = self.node.refusals().into_iter().map(|(peer, cause)| (peer.name, cause)).collect();

@@ -7,12 +7,12 @@ use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use keelbox_chain::{Head, HostName, TenantId, TenantName, Version};
 use keelbox_enclave::{
     Error, State,
-    admin::{Change, HostReport, Order, Outcome},
+    admin::{Change, Creation, HostReport, Order, Outcome},
 };
 use keelbox_seal::Secret;
 use serde::Serialize;
 
-use crate::{Admin, Failure, ORDER, PAGE_HEADS, Place, QUESTION, seating};
+use crate::{Admin, Failure, ORDER, PAGE_HEADS, Place, QUESTION, Supply, recover::Unusable, seating};
 
 pub const DEFAULT_QUOTA_BYTES: u64 = 16 << 30;
 /// What a fleet file means if it names no number, and has as many hosts.
@@ -51,6 +51,10 @@ pub trait Offers: Send {
     fn made(&self) -> Result<Vec<Secret>>;
     /// It is called before the secret is sent anywhere.
     fn add(&mut self, secret: Secret) -> Result<()>;
+    /// The secret of every try, for a creator that does not want a new one each time.
+    fn fixed(&self) -> Option<Secret> {
+        None
+    }
 }
 
 impl Offers for Vec<Secret> {
@@ -91,22 +95,36 @@ impl Admin {
         quota_bytes: u64,
         host: Option<&HostName>,
     ) -> Result<Credentials> {
+        self.create_from(None, offered, name, quota_bytes, host).await
+    }
+
+    /// [`create_after`](Self::create_after) for a tenant that may start with contents. It has all of them, or is not made.
+    pub async fn create_from(
+        &self,
+        contents: Option<&Supply<'_>>,
+        offered: &mut impl Offers,
+        name: &TenantName,
+        quota_bytes: u64,
+        host: Option<&HostName>,
+    ) -> Result<Credentials> {
         self.require_not_lost(std::slice::from_ref(name)).await?;
         let place = match host {
             Some(host) => Some(self.place_of(host).await?),
             None => None,
         };
-        self.create_at(offered, name, quota_bytes, place.as_ref()).await
+        self.create_at(contents, offered, name, quota_bytes, place.as_ref()).await
     }
 
-    async fn create_at(
+    /// [`create_from`](Self::create_from) for a caller that has seen that the name is [not lost](Self::require_not_lost).
+    pub async fn create_at(
         &self,
+        contents: Option<&Supply<'_>>,
         offered: &mut impl Offers,
         name: &TenantName,
         quota_bytes: u64,
         place: Option<&Place>,
     ) -> Result<Credentials> {
-        let deadline = self.deadline();
+        let (mut deadline, mut has_copied) = (self.deadline(), contents.is_none());
         loop {
             let attempt = match self.any_head(name).await? {
                 Some(head) if !head.is_deleted() => {
@@ -125,15 +143,26 @@ impl Admin {
                         self.of_ledger(self.ledger.unbar(tombstone)).await??;
                     }
                     // An earlier try may have made a tenant that has since been deleted, which ended its secret.
-                    let secret = Secret::generate(&self.machine);
+                    let secret = offered.fixed().unwrap_or_else(|| Secret::generate(&self.machine));
                     offered.add(secret.clone())?;
-                    self.ask_to_create(name, tombstone.map(|it| it.tenant()), &secret, quota_bytes, place)
-                        .await
+                    self.ask_to_create(
+                        contents,
+                        name,
+                        tombstone.map(|it| it.tenant()),
+                        &secret,
+                        quota_bytes,
+                        place,
+                    )
+                    .await
                 }
             };
+            // One copy may take longer than all the patience.
+            if !std::mem::replace(&mut has_copied, true) {
+                deadline = self.deadline();
+            }
             match attempt {
                 Ok(credentials) => return Ok(credentials),
-                Err(error) if error.is::<UnknownCopies>() => return Err(error),
+                Err(error) if error.is::<UnknownCopies>() || error.is::<Unusable>() => return Err(error),
                 Err(error) => match error.downcast_ref() {
                     Some(Failure::Declined(_, Error::TooLarge(_))) => return Err(error),
                     Some(Failure::Declined(_, Error::Refused(_))) if place.is_some() => return Err(error),
@@ -145,6 +174,7 @@ impl Admin {
 
     async fn ask_to_create(
         &self,
+        contents: Option<&Supply<'_>>,
         name: &TenantName,
         after: Option<TenantId>,
         secret: &Secret,
@@ -163,9 +193,12 @@ impl Admin {
             bail!(UnknownCopies(copies));
         }
         let force = self.takes_lost_names;
-        let order =
-            Order::Create { name: name.clone(), after, secret: secret.clone(), quota_bytes, copies, force };
-        self.order(&place, order, ORDER).await?;
+        let creation =
+            Creation { name: name.clone(), after, secret: secret.clone(), quota_bytes, copies, force };
+        match contents {
+            Some(contents) => self.send_recovery(&place, creation, contents).await?,
+            None => drop(self.order(&place, Order::Create(creation), ORDER).await?),
+        }
         Ok(Credentials { name: name.clone(), secret: secret.clone(), host: place.host })
     }
 
@@ -228,7 +261,7 @@ impl Admin {
         }
         self.require_not_lost(&tenants.iter().map(|(name, _)| name.clone()).collect::<Vec<_>>()).await?;
         let create = async |(name, place): &(TenantName, Place)| {
-            let created = self.create_at(&mut Vec::new(), name, quota_bytes, Some(place)).await;
+            let created = self.create_at(None, &mut Vec::new(), name, quota_bytes, Some(place)).await;
             progress();
             match created {
                 Err(error) if !error.is::<Exists>() => Err(error.context(format!("cannot create {name}"))),

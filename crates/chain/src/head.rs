@@ -80,7 +80,10 @@ impl Head {
         let is_first = (record.slot(), record.previous()) == (Slot(0), Digest::ZERO);
         match record.fence().map(|fence| fence.kind) {
             Some(FenceKind::Create) => {
-                let is_new = (record.generation().number, record.version()) == (1, Version::EMPTY);
+                let (generation, version) = (record.generation().number, record.version());
+                let is_recovered =
+                    version.segment.is_of_restore() && version.segment.generation == generation;
+                let is_new = (generation, version) == (1, Version::EMPTY) || generation > 1 && is_recovered;
                 require(is_first && is_new && record.ancestors().is_empty(), Rejection::MisplacedCreation)?;
             }
             Some(FenceKind::Reinstate { .. }) if is_first => {

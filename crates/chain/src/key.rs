@@ -27,7 +27,7 @@ impl PublicKey {
     }
 }
 
-/// Signs records and backups, and nothing else. Cheap to clone.
+/// Signs records, points and backups, and nothing else. Cheap to clone.
 #[derive(Clone)]
 pub struct SigningKey(Arc<Ed25519KeyPair>);
 

@@ -13,6 +13,7 @@ mod id;
 mod key;
 mod lineage;
 mod name;
+mod point;
 mod record;
 
 pub use descriptor::{Descriptor, Fence, FenceKind, Owner, Placement};
@@ -21,4 +22,5 @@ pub use id::{BootId, Digest, Era, Extent, Generation, RunId, SegmentId, Slot, Te
 pub use key::{PublicKey, SigningKey};
 pub use lineage::{Lineage, Span};
 pub use name::{HostName, InvalidName, MAX_NAME_BYTES, TenantName};
+pub use point::Point;
 pub use record::{Invalid, MAX_RECORD_BYTES, Record, Sequel};

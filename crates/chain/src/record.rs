@@ -115,9 +115,20 @@ pub struct Sequel {
 impl Record {
     /// The fence in slot 0, which creates a tenant.
     pub fn create(tenant: TenantId, descriptor: Descriptor, boot_id: BootId, key: &SigningKey) -> Self {
+        Self::create_with(Version::EMPTY, tenant, descriptor, boot_id, key)
+    }
+
+    /// The creation of a tenant that a recovery has given its first version. Its generation is that of the version's segment.
+    pub fn create_with(
+        version: Version,
+        tenant: TenantId,
+        descriptor: Descriptor,
+        boot_id: BootId,
+        key: &SigningKey,
+    ) -> Self {
         let kind = Kind::Fence(Box::new(Fence { kind: FenceKind::Create, boot_id, descriptor }), None);
-        let (previous, version) = (Digest::ZERO, Version::EMPTY);
-        Self::sign(Body { tenant, slot: Slot(0), generation: 1, previous, version, kind }, key)
+        let (previous, generation) = (Digest::ZERO, version.segment.generation.max(1));
+        Self::sign(Body { tenant, slot: Slot(0), generation, previous, version, kind }, key)
     }
 
     /// This anchor in short, if [`followed_by`](Self::followed_by) would give its very bytes back.

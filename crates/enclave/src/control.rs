@@ -3,19 +3,22 @@
 //! An order goes on when its future is dropped, and waits for the ledger however long that takes. After an
 //! error or a time-out, the head says what happened.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
-use keelbox_chain::{Descriptor, FenceKind, Head, HostName, Record, TenantId, TenantName};
-use keelbox_region::{Error as RegionError, Folder, Hold};
+use keelbox_chain::{Descriptor, FenceKind, Head, HostName, Record, TenantId, TenantName, Version};
+use keelbox_region::{Error as RegionError, Extent, Folder, Hold};
 use keelbox_seal::{Secret, TenantKey};
 use tokio::sync::oneshot;
 
 use crate::{
-    Enclave, Error,
+    Enclave, Error, Tenant,
     chores::contained,
     lifecycle::{Answer, Order},
     serving::Serving,
 };
+
+/// About how long a commit takes to seal.
+const SEALING: Duration = Duration::from_millis(1);
 
 /// A drained tenant, waiting for another host to take it. Dropping this resumes it, if it is still ours.
 pub struct Released {
@@ -31,9 +34,11 @@ impl Released {
     }
 }
 
-/// An anchored version. Its generation keeps its segments while this lives; a later one may not.
+/// A version. Its generation keeps its segments while this lives; a later one may not.
 pub struct Pinned {
     pub head: Head,
+    /// The head's, or a later one that is not yet anchored.
+    pub version: Version,
     pub folder: Folder,
     serving: Arc<Serving>,
     _hold: Hold,
@@ -56,6 +61,20 @@ impl Pinned {
             Err(live) => serving.recover(live).await?,
         }
         Err(Error::TryAgain(format!("the owner's copy is being repaired: {error}")))
+    }
+}
+
+impl Tenant {
+    /// Holds on to the newest sealed version, and gives what it needs. It asks neither the disk nor the ledger.
+    pub async fn pin_newest(&self) -> Result<(Pinned, Vec<Extent>), Error> {
+        loop {
+            let serving = self.serving().await?;
+            let (head, folder) = (serving.head.lock().clone(), serving.folder.clone());
+            if let Some((version, needs, _hold)) = serving.region.hold_newest() {
+                return Ok((Pinned { head, version, folder, serving, _hold }, needs));
+            }
+            tokio::time::sleep(SEALING).await;
+        }
     }
 }
 
@@ -87,6 +106,17 @@ impl Enclave {
         quota_bytes: u64,
         mirrors: Vec<HostName>,
     ) -> Result<Head, Error> {
+        self.publish_after(after, name, self.new_tenant(name, secret, quota_bytes, mirrors)).await
+    }
+
+    /// A creation that has yet to be published.
+    pub fn new_tenant(
+        &self,
+        name: &TenantName,
+        secret: &Secret,
+        quota_bytes: u64,
+        mirrors: Vec<HostName>,
+    ) -> Record {
         let (machine, keys) = (&self.env.machine, &self.env.keys);
         let (id, key) = (TenantId(machine.random()), TenantKey::generate(machine));
         let signing = key.signing_key();
@@ -101,13 +131,22 @@ impl Enclave {
             former: Vec::new(),
             placement: Default::default(),
         };
-        let fence = Record::create(id, descriptor, machine.random(), &signing);
+        Record::create(id, descriptor, machine.random(), &signing)
+    }
+
+    /// [`publish`](Self::publish) for a creation, which lands only if `after` is still the last tenant to have had the name.
+    pub async fn publish_after(
+        &self,
+        after: Option<TenantId>,
+        name: &TenantName,
+        fence: Record,
+    ) -> Result<Head, Error> {
         self.ask(name, |answer| Order::Publish { fence, after, answer }).await
     }
 
     /// Appends exactly this fence, which names this enclave, once its version opens whole; then serves it.
     pub async fn publish(&self, name: &TenantName, fence: Record) -> Result<Head, Error> {
-        self.ask(name, |answer| Order::Publish { fence, after: None, answer }).await
+        self.publish_after(None, name, fence).await
     }
 
     /// As the owner: drains, fences with the descriptor as `edit` leaves it, and serves on, unless `kind` is a
@@ -162,6 +201,7 @@ impl Enclave {
         let head = serving.head.lock();
         Ok(Pinned {
             head: head.clone(),
+            version: head.version(),
             folder: serving.folder.clone(),
             serving: serving.clone(),
             _hold: serving.region.hold(),

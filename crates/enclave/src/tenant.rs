@@ -50,9 +50,18 @@ impl Tenant {
 
     /// A session for code that the tenant trusts. It asks for no secret.
     pub async fn session(&self) -> Result<Session, Error> {
+        self.session_on(self.0.sessions.clone()).await
+    }
+
+    /// A session for the enclave's own brief work, which the tenant's clients cannot crowd out.
+    pub async fn session_without_seat(&self) -> Result<Session, Error> {
+        self.session_on(Arc::new(Semaphore::new(1))).await
+    }
+
+    async fn session_on(&self, seats: Arc<Semaphore>) -> Result<Session, Error> {
         let serving = self.serving().await?;
         let (access, meter) = (serving.access.clone(), self.0.env.usage.meter(serving.head.lock().tenant()));
-        let seat = self.0.sessions.clone().try_acquire_owned().map_err(|_| {
+        let seat = seats.try_acquire_owned().map_err(|_| {
             let limit = self.0.env.limits.sessions_per_tenant;
             Error::TryAgain(format!("the tenant has reached its limit of {limit} connections"))
         })?;

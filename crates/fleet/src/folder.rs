@@ -3,6 +3,7 @@
 //! ```text
 //! authority.toml   the root of trust, and the plan that was last applied
 //! admin.toml       the administrator's credential, and where the nodes are
+//! archiver/        a credential that reads only heads and ciphertext, and a systemd unit
 //! ca.pem           what clients trust
 //! nodes/NAME/      bundle, platform.key and a systemd unit
 //! unfinished       only until the first admin.toml is written
@@ -176,6 +177,10 @@ impl FleetFolder {
             ..access
         }
         .write(&self.admin_config())?;
+        let archiver = self.0.join("archiver");
+        Access { hosts: plan.hosts.clone(), ..Self::access(&root, Peer::new(Role::Archiver, "archiver")) }
+            .write(&archiver.join("archiver.toml"))?;
+        files::write_public(&archiver.join("keelbox-archiver.service"), unit::archiver().as_bytes())?;
         root.applied = true;
         self.save(&root)?;
         Ok(changed.iter().map(|(_, node)| node.name.clone()).collect())

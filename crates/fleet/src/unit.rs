@@ -1,4 +1,4 @@
-//! The systemd unit of a node.
+//! The systemd units of nodes and archivers.
 
 use std::path::Path;
 
@@ -21,15 +21,24 @@ pub(crate) fn text(kind: Kind, node: &Node) -> String {
     let arguments = arguments.collect::<Vec<_>>().join(" ");
     let has_low_port = node.ports.values().any(|port| *port < FIRST_FREE_PORT);
     let capabilities = if has_low_port { "AmbientCapabilities=CAP_NET_BIND_SERVICE\n" } else { "" };
+    template(&format!("{role} {name}"), &format!("RequiresMountsFor={disk}\n"), &arguments, capabilities)
+}
+
+/// Its file of variables names the archive, and has a bucket's keys.
+pub(crate) fn archiver() -> String {
+    let arguments = "--config /etc/keelbox/archiver/archiver.toml archive run";
+    template("archiver", "", arguments, "EnvironmentFile=/etc/keelbox/archiver/environment\n")
+}
+
+fn template(what: &str, needs: &str, arguments: &str, settings: &str) -> String {
     format!(
         "\
 {HEADING}
 [Unit]
-Description=Keelbox {role} {name}
+Description=Keelbox {what}
 After=network-online.target
 Wants=network-online.target
-RequiresMountsFor={disk}
-StartLimitIntervalSec=0
+{needs}StartLimitIntervalSec=0
 
 [Service]
 ExecStart=/usr/local/bin/keelbox {arguments}
@@ -42,7 +51,7 @@ TimeoutStopSec=30
 LimitNOFILE=1048576
 LimitCORE=0
 NoNewPrivileges=true
-{capabilities}
+{settings}
 [Install]
 WantedBy=multi-user.target
 "

@@ -41,7 +41,7 @@ pub async fn start(
         let placer = Placer::start(enclave, zone, services, registry);
         tokio::spawn(refuse_revoked_hosts(enclave.clone()));
         enclave.env().mirrors.watch_disk(label);
-        admin::register(&placer, &disk, services);
+        admin::register(&placer, &disk, services, registry);
         placer
     })
     .await

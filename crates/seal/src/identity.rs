@@ -19,10 +19,12 @@ pub enum Role {
     Administrator,
     /// May read one tenant's chain, and nothing else. See [`Peer::auditor`].
     Auditor,
+    /// May read heads, and the ciphertext of segments.
+    Archiver,
 }
 
 impl Role {
-    const ALL: [Self; 4] = [Self::Enclave, Self::Ledger, Self::Administrator, Self::Auditor];
+    const ALL: [Self; 5] = [Self::Enclave, Self::Ledger, Self::Administrator, Self::Auditor, Self::Archiver];
 
     pub fn as_str(self) -> &'static str {
         match self {
@@ -30,6 +32,7 @@ impl Role {
             Self::Ledger => "ledger",
             Self::Administrator => "administrator",
             Self::Auditor => "auditor",
+            Self::Archiver => "archiver",
         }
     }
 }

@@ -195,7 +195,7 @@ impl Admin {
     }
 
     /// Fails if a running host knows one of `names` as that of a tenant which the ledger has lost.
-    pub(crate) async fn require_not_lost(&self, names: &[TenantName]) -> Result<()> {
+    pub async fn require_not_lost(&self, names: &[TenantName]) -> Result<()> {
         if self.takes_lost_names || names.is_empty() || self.identity.peer.role != Role::Administrator {
             return Ok(());
         }

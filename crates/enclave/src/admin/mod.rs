@@ -1,11 +1,14 @@
 //! What the administrator and an enclave say to each other. The `keelbox-node` crate answers it.
 
+mod archive;
 mod protocol;
 
+pub use archive::{ARCHIVE_SERVICE, ArchiveReply, ArchiveRequest, Cursor, Listed, Mark, Reached};
 pub use keelbox_mirror::{Leftover, Lost};
 pub use protocol::{
-    BACKUP_SERVICE, Change, CopyState, HostReport, ORDERS_SERVICE, Order, Outcome, Piece, RESTORE_SERVICE,
-    Reinstatement, RestoreOrder, RestoreRequest, ServedReport, Tally, TenantReport,
+    BACKUP_SERVICE, Change, CopyState, Creation, HostReport, ORDERS_SERVICE, Order, Outcome, Piece,
+    RECOVER_SERVICE, RESTORE_SERVICE, Reinstatement, RestoreOrder, RestoreRequest, ServedReport, Source,
+    Tally, TenantReport,
 };
 
 pub use crate::rewind::Sighting;

@@ -1,7 +1,9 @@
 //! What the administrator and an enclave say to each other.
 
+use std::time::Duration;
+
 use keelbox_chain::{
-    Digest, Era, Generation, Head, HostName, Lineage, Owner, Slot, TenantId, TenantName, Version,
+    Digest, Era, Generation, Head, HostName, Lineage, Owner, Point, Slot, TenantId, TenantName, Version,
 };
 use keelbox_mirror::{Leftover, Lost};
 use keelbox_region::{Chunk, Mismatch};
@@ -16,6 +18,8 @@ pub const ORDERS_SERVICE: &str = "admin";
 pub const BACKUP_SERVICE: &str = "admin-backup";
 /// Takes a [`RestoreOrder`] and then the backup's chunks, and answers each of the two with a `Result`.
 pub const RESTORE_SERVICE: &str = "admin-restore";
+/// The same for a [`RestoreOrder::Recover`].
+pub const RECOVER_SERVICE: &str = "admin-recover";
 
 const RESTORE_PREFIX: &[u8] = b"restore 2";
 /// How much of a token says which backup it is for. The rest is the proof of consent.
@@ -26,16 +30,7 @@ pub enum Order {
     Report,
     /// The report, and the traffic that this host has served.
     Usage,
-    /// Refused if the host would keep fewer than `copies`, or without `force` if the name is a lost tenant's.
-    Create {
-        name: TenantName,
-        /// The last tenant to have had the name. The creation follows that one or nothing.
-        after: Option<TenantId>,
-        secret: Secret,
-        quota_bytes: u64,
-        copies: usize,
-        force: bool,
-    },
+    Create(Creation),
     /// The secrets that these heads' fences seal.
     Secrets(Vec<Head>),
     /// Fences with `change`, if `generation` is still the newest. With `from_outside` any enclave does it,
@@ -71,6 +66,18 @@ pub enum Order {
     Leftover(TenantId),
     /// Gives up what the ledger lacks of this tenant.
     Discard(TenantId),
+}
+
+/// Refused if the host would keep fewer than `copies`, or without `force` if the name is a lost tenant's.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Creation {
+    pub name: TenantName,
+    /// The last tenant to have had the name. The creation follows that one or nothing.
+    pub after: Option<TenantId>,
+    pub secret: Secret,
+    pub quota_bytes: u64,
+    pub copies: usize,
+    pub force: bool,
 }
 
 /// An operator's choice. It holds all that the fence needs, so any enclave can carry it out, whatever that remembers.
@@ -121,6 +128,8 @@ pub struct HostReport {
     pub conditions: Vec<crate::Condition>,
     pub tenants: Vec<TenantReport>,
     pub leftovers: Vec<Leftover>,
+    /// No write that the archive lacks is older. `None` until an archiver has called.
+    pub archive_lag: Option<Duration>,
 }
 
 /// A [`Report`], cut down so that a whole fleet's are quick to gather.
@@ -267,6 +276,32 @@ fn backup_mark(slot: Slot, version: Version) -> [u8; BACKUP_MARK_BYTES] {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum RestoreOrder {
     Begin { backup: Head, authorisation: Digest },
+    Recover(Box<(Source, Creation)>),
     Chunk(Chunk),
     Commit,
+}
+
+/// What vouches for the version that a recovery copies.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Source {
+    Backup(Head),
+    Point(Point),
+}
+
+impl Source {
+    /// A host turns away any more recoveries.
+    pub const AT_ONCE_PER_HOST: usize = 16;
+
+    pub fn head(&self) -> &Head {
+        match self {
+            Self::Backup(head) | Self::Point(Point { head, .. }) => head,
+        }
+    }
+
+    pub fn version(&self) -> Version {
+        match self {
+            Self::Backup(head) => head.version(),
+            Self::Point(point) => point.version,
+        }
+    }
 }

@@ -60,7 +60,7 @@ pub struct Verify {
     public_key: Option<PublicKey>,
 }
 
-async fn open(path: &Path) -> Result<Backup> {
+pub async fn open(path: &Path) -> Result<Backup> {
     let file =
         tokio::fs::File::open(path).await.with_context(|| format!("cannot read {}", path.display()))?;
     Backup::open(Box::new(file)).await.with_context(|| format!("cannot use {}", path.display()))

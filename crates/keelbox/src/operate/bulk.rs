@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{Result, ensure};
-use keelbox_admin::{Admin, seating};
+use anyhow::{Context, Result, ensure};
+use keelbox_admin::{Admin, Place, seating};
 use keelbox_chain::{Head, TenantName};
 use keelbox_fleet::{Access, Tenant};
 
@@ -36,6 +36,21 @@ pub async fn create_missing(
     let heads = admin.heads().await?;
     let kept = heads.iter().filter(|head| deleted == Deleted::Stay || !head.is_deleted());
     let existing: BTreeSet<_> = kept.map(|head| &head.descriptor().name).collect();
+    let missing = || names.iter().enumerate().filter(|(_, name)| !existing.contains(name));
+    let places =
+        deal(access, |place| !admin.is_revoked(&place.host), missing()).context("every host is revoked")?;
+    let missing = Vec::from_iter(missing().map(|(_, name)| name.clone()).zip(places));
+    let bar = progress("creating tenants", Progress::Items(missing.len()));
+    admin.create_many(&missing, quota_bytes, || bar.inc(1)).await?;
+    Ok(names.into_iter().collect())
+}
+
+/// A host of the fleet file for each numbered tenant, or `None` if no host is usable.
+pub fn deal<'a>(
+    access: &Access,
+    is_usable: impl Fn(&Place) -> bool,
+    tenants: impl Iterator<Item = (usize, &'a TenantName)>,
+) -> Option<Vec<Place>> {
     let mut places: Vec<_> = access.hosts.iter().map(super::place_of).collect();
     // With several groups, in the order in which `tenant create` finds each group's hosts.
     if access.ledger.groups.len() > 1 {
@@ -43,16 +58,10 @@ pub async fn create_missing(
         places =
             seating::in_planned_order(places.into_iter().zip(zones).collect(), access.copies.unwrap_or(1));
     }
-    places.retain(|place| !admin.is_revoked(&place.host));
-    ensure!(!places.is_empty(), "every host is revoked");
-    let missing = (0..count).filter(|&number| !existing.contains(&names[number]));
-    let missing: Vec<_> = missing.map(|number| (number, access.ledger.group_of(&names[number]))).collect();
-    let dealt = missing.iter().zip(seating::deal(&missing, places.len()));
-    let missing: Vec<_> =
-        dealt.map(|(&(number, _), at)| (names[number].clone(), places[at].clone())).collect();
-    let bar = progress("creating tenants", Progress::Items(missing.len()));
-    admin.create_many(&missing, quota_bytes, || bar.inc(1)).await?;
-    Ok(names.into_iter().collect())
+    places.retain(is_usable);
+    let tenants = Vec::from_iter(tenants.map(|(number, name)| (number, access.ledger.group_of(name))));
+    let deal = || seating::deal(&tenants, places.len()).into_iter().map(|at| places[at].clone()).collect();
+    (!places.is_empty()).then(deal)
 }
 
 /// The entries of `cluster.json` for the `wanted` tenants, with their present secrets and owners.

@@ -1,11 +1,15 @@
 //! The commands that act on a running fleet.
 
+mod archive;
 mod attempts;
 mod audit;
 mod backup;
 pub mod bulk;
 mod host;
 mod leftovers;
+mod moment;
+mod recover;
+mod recover_all;
 mod reinstate;
 mod status;
 mod tenant;
@@ -51,9 +55,18 @@ impl Fleet {
     }
 
     fn as_administrator(&self) -> Result<(Admin, Access)> {
+        self.as_at_least(Role::Administrator)
+    }
+
+    fn as_at_least(&self, enough: Role) -> Result<(Admin, Access)> {
         let access = self.access()?;
-        let is_administrator = access.credential.peer.role == Role::Administrator;
-        ensure!(is_administrator, "{} only allows `keelbox audit`", access.path.display());
+        let role = access.credential.peer.role;
+        let allowed = if role == Role::Archiver { "archive run" } else { "audit" };
+        ensure!(
+            role == Role::Administrator || role == enough,
+            "{} only allows `keelbox {allowed}`",
+            access.path.display()
+        );
         Ok((connect(&access, self.timeout)?, access))
     }
 }
@@ -80,9 +93,12 @@ pub enum Command {
     Top(top::Args),
     /// Show every tenant's stored bytes, requests and traffic, for billing
     Usage(usage::Args),
-    /// Create, inspect, change, move, back up and delete tenants
+    /// Create, inspect, change, move, back up, recover and delete tenants
     #[command(subcommand)]
     Tenant(tenant::Command),
+    /// Keep every tenant's past in a folder or a bucket
+    #[command(subcommand)]
+    Archive(archive::Command),
     /// Drain a host, bring it back, or revoke it
     #[command(subcommand)]
     Host(host::Command),
@@ -101,6 +117,7 @@ pub fn run(fleet: &Fleet, command: Command) -> Result<ExitCode> {
         match command {
             Command::Audit(args) => return audit::run(fleet, args).await,
             Command::Tenant(command) => return tenant::run(fleet, command).await,
+            Command::Archive(command) => archive::run(fleet, command).await?,
             Command::Usage(args) => return usage::run(fleet, &args).await,
             Command::Reinstate(args) => return reinstate::run(&fleet.as_administrator()?.0, &args).await,
             Command::Status(args) => {

@@ -151,7 +151,24 @@ fn summary(survey: &Survey) -> String {
         _ if survey.cells_forming => "\nCells    not known until every host has reached the ledger".into(),
         cells => format!("\nCells    {}", cells_summary(cells)),
     };
-    format!("Tenants  {tenants}\nHosts    {hosts}{cells}\nLedger   {ledger}\nVersion  {}", versions(survey))
+    format!(
+        "Tenants  {tenants}\nHosts    {hosts}{cells}\nLedger   {ledger}{}\nVersion  {}",
+        archive_line(&survey.hosts),
+        versions(survey)
+    )
+}
+
+/// Nothing in a fleet that no archiver calls.
+fn archive_line(hosts: &[HostStatus]) -> String {
+    let lag = match hosts.iter().filter_map(|host| host.archive_lag_seconds).max() {
+        None => return String::new(),
+        Some(0) => "has every write".to_owned(),
+        Some(seconds) => {
+            format!("at most {} behind", humantime::format_duration(std::time::Duration::from_secs(seconds)))
+        }
+    };
+    let unknown = hosts.iter().filter(|host| host.tenants > 0 && host.archive_lag_seconds.is_none());
+    format!("\nArchive  {lag}{}", names("not known of", unknown.map(|host| host.name.as_str()).collect()))
 }
 
 fn cells_summary(cells: &[Cell]) -> String {

@@ -10,7 +10,7 @@ use keelbox_admin::{
 use keelbox_chain::{HostName, TenantName};
 use keelbox_fleet::{Access, Cluster, FleetFolder, Node, files};
 
-use super::{Fleet, attempts::Attempts, backup, bulk, leftovers, parse_size, size, status};
+use super::{Fleet, attempts::Attempts, backup, bulk, leftovers, parse_size, recover, size, status};
 use crate::output::{self, Progress, progress, say};
 
 const CA_FILE: &str = "ca.pem";
@@ -97,11 +97,11 @@ pub enum Command {
         #[arg(long, value_name = "HOST")]
         to: HostName,
     },
-    /// Delete a tenant and every copy of its data, for good
+    /// Delete a tenant, and its data from every host
     #[command(after_help = "Example:\n  keelbox --config admin.toml tenant delete acme --yes")]
     Delete {
         name: TenantName,
-        /// Confirm; not even a backup brings a deleted tenant back
+        /// Confirm; only an archive or a backup brings its data back
         #[arg(long)]
         yes: bool,
     },
@@ -111,6 +111,10 @@ pub enum Command {
     Backup(backup::Take),
     /// Go back to a backup, with the tenant's consent
     Restore(backup::Restore),
+    /// Make a new tenant from a point in an archive, or from a backup
+    Recover(recover::Recover),
+    /// Make a new tenant that starts as a copy of a running one
+    Clone(recover::Clone),
     /// Write the file with which a tenant audits its own chain; needs authority.toml beside --config
     #[command(after_help = "\
 Example:
@@ -193,6 +197,8 @@ pub async fn run(fleet: &Fleet, command: Command) -> Result<ExitCode> {
         Command::Discard(args) => return leftovers::discard(&admin, &args).await,
         Command::Backup(args) => backup::take(&admin, &args).await?,
         Command::Restore(args) => return backup::restore(&admin, &args).await,
+        Command::Recover(args) => recover::recover(&admin, &args).await?,
+        Command::Clone(args) => recover::clone(&admin, &args).await?,
         Command::Auditor { name, out } => {
             FleetFolder::new(access.folder())?.auditor(&admin.head(&name).await?)?.write(&out)?;
             say!("Wrote {}. It can read this tenant's chain, and nothing else.", out.display());
@@ -207,9 +213,14 @@ pub async fn waiting<T>(doing: impl Into<String>, work: impl Future<Output = T>)
 }
 
 fn hand_over(credentials: &Credentials, format: &Format) -> Result<()> {
+    hand_over_as(credentials, credentials, format)
+}
+
+/// `json` holds the credentials too.
+pub fn hand_over_as(credentials: &Credentials, json: &impl serde::Serialize, format: &Format) -> Result<()> {
     let Credentials { name, secret, host, .. } = credentials;
     let delivered = match format.json {
-        true => output::json(credentials),
+        true => output::json(json),
         false => output::deliver(format_args!("name    {name}\nsecret  {}\nhost    {host}", secret.as_str())),
     };
     delivered.with_context(|| {

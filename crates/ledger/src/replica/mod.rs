@@ -210,7 +210,7 @@ fn memberships(
 }
 
 fn services(groups: &Groups, stopping: &CancellationToken) -> Services {
-    const CLIENTS: &[Role] = &[Role::Enclave, Role::Administrator, Role::Auditor];
+    const CLIENTS: &[Role] = &[Role::Enclave, Role::Administrator, Role::Auditor, Role::Archiver];
     let mut services = Services::new();
     macro_rules! serve {
         ($name:expr, $roles:expr, $handler:path) => {

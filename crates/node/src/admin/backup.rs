@@ -59,7 +59,7 @@ async fn send_all(enclave: &Enclave, name: &TenantName, pieces: &mut Pieces) -> 
 
 /// The first frames in `rest`. Once a segment has failed to read, `live` has the frames that the version needs of it, and
 /// what lies between those is passed over.
-async fn next_chunk(
+pub(super) async fn next_chunk(
     enclave: &Enclave,
     pinned: &Pinned,
     segment: SegmentId,
@@ -78,7 +78,7 @@ async fn next_chunk(
                 Ok(chunk) => return Ok(Some(chunk)),
                 Err(error) => error,
             };
-            let version = pinned.head.version();
+            let version = pinned.version;
             let frames = read(enclave, pinned, move |folder| folder.live_frames(&version, segment)).await?;
             if frames.contains(&rest.start) {
                 return Err(error);

@@ -2,27 +2,32 @@
 
 use std::sync::Arc;
 
-use keelbox_chain::{Descriptor, FenceKind, Generation, Head, TenantName};
+use keelbox_chain::{Descriptor, FenceKind, Generation, Head, HostName, TenantName};
 use keelbox_ledger_client::Verdict;
 use keelbox_region::{Error as RegionError, Mismatch, MismatchKind};
 use keelbox_seal::Secret;
 use tokio::time::timeout;
 
-use super::{restore::Restorer, unsealable};
+use super::{changes::Changes, restore::Restorer, unsealable};
 use keelbox_enclave::{
     Env, Error,
-    admin::{Change, CopyState, HostReport, Order, Outcome},
+    admin::{Change, CopyState, Creation, HostReport, Order, Outcome},
     checked,
 };
 use keelbox_placement::Placer;
 
-pub(super) async fn obey(placer: Placer, restorer: Arc<Restorer>, order: Order) -> Result<Outcome, Error> {
+pub(super) async fn obey(
+    placer: Placer,
+    restorer: Arc<Restorer>,
+    changes: Changes,
+    order: Order,
+) -> Result<Outcome, Error> {
     let (enclave, env) = (placer.enclave(), placer.enclave().env());
     match order {
-        Order::Report => return Ok(Outcome::Report(report(&placer))),
+        Order::Report => return Ok(Outcome::Report(report(&placer, &changes))),
         Order::Usage => {
             let counts = env.usage.save().await;
-            return Ok(Outcome::Usage(report(&placer), counts));
+            return Ok(Outcome::Usage(report(&placer, &changes), counts));
         }
         Order::Secrets(heads) => {
             let unseal =
@@ -36,19 +41,10 @@ pub(super) async fn obey(placer: Placer, restorer: Arc<Restorer>, order: Order) 
         }
         Order::Inspect(head) => return inspect(env, head, false).await.map(Outcome::Copy),
         Order::Verify(head) => return inspect(env, head, true).await.map(Outcome::Copy),
-        Order::Create { copies, .. } if env.copies < copies => {
-            let own = env.copies;
-            return Err(Error::Refused(format!(
-                "its bundle has copies = {own}, and the fleet has copies = {copies}; give it its new bundle"
-            )));
-        }
-        Order::Create { name, after, secret, quota_bytes, force, .. } => {
-            let mirrors = placer.pick_mirrors().await?;
-            let _counted = placer.admit(&name, &mirrors)?;
-            if !force {
-                env.require_not_lost(&name).await?;
-            }
-            enclave.create_after(after, &name, &secret, quota_bytes, mirrors).await?;
+        Order::Create(creation) => {
+            let (mirrors, _counted) = admit(&placer, &creation).await?;
+            let Creation { name, after, secret, quota_bytes, .. } = &creation;
+            enclave.create_after(*after, name, secret, *quota_bytes, mirrors).await?;
         }
         Order::Amend { name, generation, change, from_outside } => {
             tracing::info!(tenant = %name, ?change, from_outside, "the administrator changes a tenant");
@@ -90,7 +86,27 @@ pub(super) async fn obey(placer: Placer, restorer: Arc<Restorer>, order: Order) 
     Ok(Outcome::Done)
 }
 
-fn report(placer: &Placer) -> HostReport {
+/// Picks a new tenant's mirrors. The tenant counts toward this host's limit while the second result lives.
+pub(super) async fn admit(
+    placer: &Placer,
+    creation: &Creation,
+) -> Result<(Vec<HostName>, impl Send + use<>), Error> {
+    let (env, Creation { name, copies, force, .. }) = (placer.enclave().env(), creation);
+    if env.copies < *copies {
+        let own = env.copies;
+        return Err(Error::Refused(format!(
+            "its bundle has copies = {own}, and the fleet has copies = {copies}; give it its new bundle"
+        )));
+    }
+    let mirrors = placer.pick_mirrors().await?;
+    let counted = placer.admit(name, &mirrors)?;
+    if !force {
+        env.require_not_lost(name).await?;
+    }
+    Ok((mirrors, counted))
+}
+
+fn report(placer: &Placer, changes: &Changes) -> HostReport {
     let enclave = placer.enclave();
     HostReport {
         me: enclave.me().clone(),
@@ -99,6 +115,7 @@ fn report(placer: &Placer) -> HostReport {
         knows_its_tenants: enclave.knows_its_tenants(),
         has_capacity: placer.has_capacity(),
         conditions: enclave.conditions(),
+        archive_lag: changes.lag(),
         leftovers: enclave.env().mirrors.leftovers(),
         tenants: enclave.report().into_iter().map(Into::into).collect(),
     }

@@ -1,37 +1,34 @@
 //! The deliberate restore: the one way in which a chain gives up acknowledged writes.
 //!
-//! The backup is unpacked beside the tenant's folder, opened against its signed version, and copied into fresh
-//! segments, here and on one mirror. Only then is the fence sent, on top of the very head that the tenant authorised.
+//! The fence is sent once the backup has been [unpacked](super::unpack), on top of the very head that the tenant authorised.
 //! Until it lands nothing has changed, and once it has, that head is gone, so the authorisation cannot be used again.
 
 use std::{
-    io,
     path::{Path, PathBuf},
     sync::{Arc, Weak},
     time::Duration,
 };
 
 use keelbox_chain::{Digest, Head, Lineage, TenantId};
-use keelbox_machine::Disk;
-use keelbox_region::{Error as RegionError, Store};
 use keelbox_wire::{Link, Receiver, Sender};
 use tokio::{
     sync::{Mutex, RwLock},
     time::{Instant, sleep_until, timeout},
 };
 
-use super::{link_failed, unsealable};
+use super::{
+    link_failed,
+    unpack::{Placed, clear, next, unpack},
+    unsealable,
+};
 use keelbox_enclave::{
     Enclave, Error,
     admin::{RestoreOrder, RestoreRequest},
     checked,
-    files::restored_date,
 };
 use keelbox_placement::Placer;
 
-const STALLED_SENDER: Duration = Duration::from_secs(60);
 const TURN_WAIT: Duration = Duration::from_secs(5);
-const SCRATCH_CACHE_BYTES: u64 = 16 << 20;
 
 pub(super) struct Restorer {
     enclave: Enclave,
@@ -97,39 +94,10 @@ impl Restorer {
         replies.send(&Ok(())).await.map_err(link_failed)?;
 
         let key = env.keys.unseal_key(head.tenant(), &head.descriptor().sealed_key).map_err(unsealable)?;
-        let config = keelbox_region::Config { cache_bytes: SCRATCH_CACHE_BYTES, ..Default::default() };
-        let unpacked = Store::new(env.machine.clone(), scratch, config).folder(&name, head.tenant(), &key);
-        while let RestoreOrder::Chunk(chunk) = next(orders).await? {
-            let unpacked = unpacked.clone();
-            env.machine
-                .blocking(move || unpacked.put(&chunk))
-                .await
-                .map_err(|error| unusable(error.into()))?;
-        }
-        let folder = env.store.folder(&name, head.tenant(), &key);
+        let opened = unpack(env, scratch, (&backup, &key), backup.version(), orders).await?;
         let (generation, after) = (head.generation().number + 1, head.version().number);
-        let (target, time) = (folder.clone(), env.latest_date(&name));
-        let heard = env.ledger.heard_time(env.ledger.group_of(&name)).get().since_epoch();
-        let dated = Instant::now() + restored_date(Duration::from_millis(time)).saturating_sub(heard);
-        let copy = move || {
-            let version =
-                unpacked.open_with_gaps(&backup.version())?.copy_into(&target, generation, after, time)?;
-            Ok((version, target.open(&version)?.needs()))
-        };
-        let (version, needs) = env.machine.blocking(copy).await.map_err(unusable)?;
-        let segments: Vec<_> = needs.iter().map(|extent| extent.segment).collect();
-        let discard = || {
-            let folder = folder.clone();
-            env.machine.blocking(move || drop(folder.remove(&segments)))
-        };
-        let descriptor = match self.placer.place_restored(&head, &folder, version, needs.clone()).await {
-            Ok(descriptor) => descriptor,
-            Err(error) => {
-                discard().await;
-                return Err(error);
-            }
-        };
-        let mirrors = descriptor.mirrors.clone();
+        let placed = Placed::copy(&self.placer, opened, (&head, &key), generation, after).await?;
+        let (version, descriptor) = (placed.version, placed.descriptor.clone());
         let fence =
             head.restore(version, authorisation, descriptor, env.machine.random(), &key.signing_key());
         if let Err(error) = self.enclave.publish(&name, fence.clone()).await {
@@ -141,15 +109,12 @@ impl Restorer {
                     && Lineage::of(&now).has(&fence) == Some(false)
             };
             if env.head(&name).await.is_ok_and(has_lost_its_slot) {
-                discard().await;
-                for mirror in &mirrors {
-                    env.mirrors.unseed(mirror, &head, &needs).await;
-                }
+                placed.discard(env).await;
             }
             return Err(error);
         }
         tracing::warn!(tenant = %name, generation, gave_up_version = after, "restored from a backup");
-        Ok(dated)
+        Ok(placed.dated)
     }
 
     fn authorised(&self, head: &Head, backup: &Head, authorisation: Digest) -> Result<(), Error> {
@@ -171,29 +136,4 @@ impl Restorer {
 
 fn under_way() -> Error {
     Error::try_again("a restore is under way there; try again when that has ended")
-}
-
-async fn next(orders: &mut Receiver<RestoreOrder>) -> Result<RestoreOrder, Error> {
-    timeout(STALLED_SENDER, orders.recv())
-        .await
-        .unwrap_or_else(|stalled| Err(stalled.into()))
-        .map_err(link_failed)
-}
-
-/// Removes a file, or a folder with all that it holds.
-fn clear(disk: &dyn Disk, path: &Path) -> io::Result<()> {
-    // Removing comes first, so that a link is never followed.
-    disk.remove(path).or_else(|_| {
-        disk.list(path)?.iter().try_for_each(|name| clear(disk, &path.join(name)))?;
-        disk.remove_dir(path)
-    })
-}
-
-fn unusable(error: RegionError) -> Error {
-    match error {
-        RegionError::Mismatch(_) | RegionError::Forged => {
-            Error::Refused(format!("the backup is not whole: {error}"))
-        }
-        _ => Error::try_again(error),
-    }
 }

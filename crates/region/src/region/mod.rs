@@ -9,7 +9,7 @@ pub mod uploads;
 
 use std::sync::Arc;
 
-use keelbox_chain::SegmentId;
+use keelbox_chain::{SegmentId, Version};
 use keelbox_machine::planted::{self, Bug};
 use keelbox_store::Faults;
 use keelbox_store::Room;
@@ -134,6 +134,13 @@ impl Region {
     /// What the newest sealed version needs, and what a finished chore has added since.
     pub fn needs(&self) -> Vec<Extent> {
         self.0.state.lock().table.needs()
+    }
+
+    /// The newest sealed version, with its [needs](Self::needs) and a hold on them. `None` while a commit is being sealed.
+    pub fn hold_newest(&self) -> Option<(Version, Vec<Extent>, Hold)> {
+        let state = self.0.state.lock();
+        let hold = || Hold { _segments: state.table.all().cloned().collect() };
+        (state.head.number == state.sealed).then(|| (state.head, state.table.needs(), hold()))
     }
 
     /// Blocking. Checks that the path of every needed segment names a file that is long enough.

@@ -92,6 +92,10 @@ impl Connection<'_> {
             (Role::Enclave, _) => true,
             (Role::Administrator, op) => op.record().is_none(),
             (Role::Auditor, Op::Read(Read::Head(name))) => self.peer.audits(name),
+            (
+                Role::Archiver,
+                Op::Read(Read::Head(_) | Read::Heads { .. } | Read::Hosts { mine: None, .. }),
+            ) => true,
             _ => false,
         };
         if !allowed {

@@ -1,0 +1,40 @@
+//! What an archiver asks of a fleet. An archiver's credential allows all of it.
+
+use anyhow::Result;
+use keelbox_chain::Head;
+use keelbox_enclave::{
+    Error,
+    admin::{ARCHIVE_SERVICE, ArchiveReply, ArchiveRequest},
+};
+use keelbox_wire::rpc;
+
+use crate::{Admin, Place, QUESTION};
+
+pub type ArchiveLink = rpc::Client<ArchiveRequest, Result<ArchiveReply, Error>>;
+
+impl Admin {
+    /// The hosts that the ledger has just heard from, and so the only ones that can vouch for a point.
+    pub async fn heard_hosts(&self) -> Result<Vec<Place>> {
+        let hosts = self.of_ledger(self.ledger.hosts()).await?;
+        let heard = hosts.iter().filter(|info| info.silence < QUESTION && !info.revoked);
+        Ok(heard.map(|info| Place::from(&info.owner)).collect())
+    }
+
+    pub fn archive_link(&self, place: &Place) -> ArchiveLink {
+        rpc::Client::new(&self.node, &place.address, &place.peer(), ARCHIVE_SERVICE)
+    }
+
+    /// The ledger's time at its last answer, in milliseconds.
+    pub fn heard_time(&self) -> u64 {
+        let times = (0..self.ledger.groups()).map(|group| self.ledger.heard_time(group).get());
+        times.max().unwrap_or_default().as_millis()
+    }
+
+    /// As [`heads`](Self::heads), in any order, with only a page in memory.
+    pub async fn visit_heads(&self, mut visit: impl FnMut(Head)) -> Result<()> {
+        for group in 0..self.ledger.groups() {
+            self.visit_heads_in(group, self.patience, &mut visit).await?;
+        }
+        Ok(())
+    }
+}

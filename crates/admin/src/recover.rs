@@ -1,0 +1,100 @@
+//! Making a new tenant from a point, a backup or a running tenant.
+
+use anyhow::{Context, Result, bail};
+use futures::{
+    FutureExt, StreamExt, TryStreamExt,
+    future::BoxFuture,
+    stream::{self, BoxStream},
+};
+use keelbox_chain::TenantName;
+use keelbox_enclave::{
+    Error,
+    admin::{Creation, RECOVER_SERVICE, RestoreOrder, Source},
+};
+use keelbox_region::Chunk;
+use keelbox_wire::Sender;
+use tokio::time::timeout;
+
+use crate::{
+    Admin, Failure, Place,
+    backup::{Backup, Check},
+};
+
+/// A version, and the chunks that it needs.
+pub struct Contents<'a> {
+    pub source: Source,
+    pub bytes: u64,
+    pub chunks: BoxStream<'a, Result<Chunk>>,
+}
+
+/// Reads the contents from their start, as each try must.
+pub type Supply<'a> = dyn Fn() -> BoxFuture<'a, Result<Contents<'a>>> + Sync + 'a;
+
+/// Another try would fail in the same way.
+#[derive(Debug, thiserror::Error)]
+#[error("no tenant was made")]
+pub(crate) struct Unusable;
+
+impl From<Backup> for Contents<'_> {
+    fn from(backup: Backup) -> Self {
+        let (source, bytes) = (Source::Backup(backup.head().clone()), backup.bytes());
+        let next = |mut backup: Backup| async {
+            Ok(backup.next().await.context("cannot use the backup")?.map(|chunk| (chunk, backup)))
+        };
+        Self { source, bytes, chunks: stream::try_unfold(backup, next).boxed() }
+    }
+}
+
+impl Admin {
+    /// A version of a running tenant, with every write that was acknowledged before this call.
+    pub async fn contents(&self, name: &TenantName) -> Result<Contents<'_>> {
+        let (first, pieces) = self.start_backup(name).await?;
+        let check = Check::start(&first)?;
+        let (source, bytes) = (Source::Backup(check.head.clone()), check.bytes);
+        let chunks = stream::try_unfold((check, pieces), move |(mut check, mut pieces)| async move {
+            let piece =
+                self.receive(&mut pieces).await.context("the copy broke off; run the command again")?;
+            Ok(check.take(&piece)?.cloned().map(|chunk| (chunk, (check, pieces))))
+        });
+        Ok(Contents { source, bytes, chunks: chunks.boxed() })
+    }
+
+    pub(crate) async fn send_recovery(
+        &self,
+        place: &Place,
+        creation: Creation,
+        supply: &Supply<'_>,
+    ) -> Result<()> {
+        let Contents { source, bytes, chunks } = supply().await.context(Unusable)?;
+        let link = self.node.connect(&place.address, &place.peer(), RECOVER_SERVICE).await;
+        let link = link.with_context(|| format!("{} does not answer", place.host))?;
+        let (mut orders, mut replies) = link.split::<RestoreOrder, Result<(), Error>>();
+        let judge = |reply| match reply {
+            Ok(Ok(Ok(()))) => Ok(()),
+            Ok(Ok(Err(error @ Error::Refused(_)))) => {
+                Err(Failure::Declined(place.host.clone(), error)).context(Unusable)
+            }
+            Ok(Ok(Err(error))) => Err(Failure::Declined(place.host.clone(), error).into()),
+            _ => bail!("{} has gone silent", place.host),
+        };
+        orders.send(&RestoreOrder::Recover(Box::new((source, creation)))).await?;
+        timeout(self.patience, replies.recv()).map(judge).await?;
+        self.send_chunks(&mut orders, chunks).await.context(Unusable)?;
+        timeout(self.time_to_copy(bytes), replies.recv()).map(judge).await
+    }
+
+    /// Ends with the order to commit. It fails only if a chunk does: if the host has hung up, its reply says why.
+    pub(crate) async fn send_chunks(
+        &self,
+        orders: &mut Sender<RestoreOrder>,
+        mut chunks: BoxStream<'_, Result<Chunk>>,
+    ) -> Result<()> {
+        loop {
+            let order = chunks.try_next().await?.map_or(RestoreOrder::Commit, RestoreOrder::Chunk);
+            let is_sent = matches!(timeout(self.patience, orders.send(&order)).await, Ok(Ok(())));
+            if !is_sent || matches!(order, RestoreOrder::Commit) {
+                return Ok(());
+            }
+        }
+    }
+}

@@ -1,0 +1,305 @@
+//! An archiver's rounds: ask the hosts what has changed, and then give each shard its points and some of its pruning.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    str::FromStr,
+    time::Duration,
+};
+
+use anyhow::{Context, Result, anyhow};
+use futures::{StreamExt, TryStreamExt, stream};
+use keelbox_admin::Admin;
+use keelbox_enclave::admin::Mark;
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, sleep, sleep_until},
+};
+
+use crate::{
+    Archive, Retention, Shard,
+    copy::{CALLS_AT_ONCE, Copier},
+    fleet::{Fleet, Host},
+    format::{Entry, Key},
+    is_damage,
+    prune::Pruning,
+};
+
+const SHARDS_AT_ONCE: usize = 8;
+/// The least and the most time that a shard has for large copies, and again for pruning, before it commits.
+const SLICE: (Duration, Duration) = (Duration::from_millis(250), Duration::from_secs(30));
+const RETRY: Duration = Duration::from_millis(250);
+
+pub struct Settings {
+    /// The time between two points of a tenant that keeps changing.
+    pub every: Duration,
+    pub retention: Retention,
+    pub share: Share,
+}
+
+/// Which shards an archiver tends.
+#[derive(Clone, Copy, Debug)]
+pub struct Share {
+    /// Counted from 1.
+    pub number: u32,
+    pub of: u32,
+}
+
+impl Share {
+    fn has(self, shard: u32) -> bool {
+        shard % self.of == self.number - 1
+    }
+}
+
+impl FromStr for Share {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let parse = |(number, of): (&str, &str)| {
+            Some(Self { number: number.trim().parse().ok()?, of: of.trim().parse().ok()? })
+        };
+        let share = text.split_once('/').and_then(parse).filter(|it| (1..=it.of).contains(&it.number));
+        share.context("the shares of three archivers are 1/3, 2/3 and 3/3")
+    }
+}
+
+/// What a round has done.
+#[derive(Default)]
+pub struct Round {
+    /// The tenants that have a new point.
+    pub points: Vec<Key>,
+    /// What it stored for them.
+    pub bytes: u64,
+    pub failures: Vec<anyhow::Error>,
+    /// A large copy or a pruning has made headway, and is not done.
+    has_more: bool,
+}
+
+impl Round {
+    fn add(&mut self, other: Self) {
+        self.points.extend(other.points);
+        self.failures.extend(other.failures);
+        (self.bytes, self.has_more) = (self.bytes + other.bytes, self.has_more || other.has_more);
+    }
+}
+
+pub struct Archiver<'a> {
+    admin: &'a Admin,
+    archive: Archive,
+    settings: Settings,
+    fleet: Fleet,
+    shards: BTreeMap<u32, Tended>,
+}
+
+struct Tended {
+    shard: Shard,
+    pruning: Option<Pruning>,
+    /// A pruning has met damage. New points may rest on it, so the hosts are not told of them, and their alert fires.
+    is_damaged: bool,
+    /// Tenants that no host serves, and that the ledger has not called deleted since this time.
+    undeleted: (BTreeSet<Key>, u64),
+}
+
+/// What all the shards of one round share.
+struct Shared<'a> {
+    admin: &'a Admin,
+    served: &'a BTreeMap<Key, (Mark, &'a Host)>,
+    calls: Semaphore,
+    retention: Retention,
+    slice: Duration,
+    now: u64,
+}
+
+impl<'a> Archiver<'a> {
+    pub fn new(admin: &'a Admin, archive: Archive, settings: Settings) -> Self {
+        let tended = |number| Tended {
+            shard: Shard::unread(&archive, number),
+            pruning: None,
+            is_damaged: false,
+            undeleted: Default::default(),
+        };
+        let shards =
+            (0..archive.shards).filter(|it| settings.share.has(*it)).map(|it| (it, tended(it))).collect();
+        Self { admin, archive, settings, fleet: Fleet::default(), shards }
+    }
+
+    /// Never returns. Dropping it at any moment harms nothing.
+    pub async fn run(&mut self, report: impl Fn(&Round)) {
+        let mut due = Instant::now();
+        loop {
+            // Rounds in between only carry on with large copies and prunings.
+            let is_due = Instant::now() >= due;
+            if is_due {
+                due = Instant::now() + self.settings.every;
+            }
+            let round = self
+                .round(|_, mark, entry| entry.is_some_and(|it| it.is_partial) || is_due && !has(entry, mark))
+                .await;
+            report(&round);
+            if !round.has_more {
+                sleep_until(due).await;
+            }
+        }
+    }
+
+    /// Returns once the archive has every write that was acknowledged before this call, and the pruning that is due is
+    /// done. It gives up after `patience` with no headway, and the result then has failures.
+    pub async fn run_once(&mut self, patience: Duration) -> Result<Round> {
+        let (mut owed, mut total, mut headway) = (BTreeMap::new(), Round::default(), Instant::now());
+        let note = |head: keelbox_chain::Head| {
+            let name = &head.descriptor().name;
+            if !head.is_deleted() && self.settings.share.has(self.archive.shard_of(name)) {
+                owed.insert((name.clone(), head.tenant()), Mark::new(&head, head.version()));
+            }
+        };
+        self.admin.visit_heads(note).await?;
+        loop {
+            let mut round =
+                self.round(|key, _, entry| owed.get(key).is_some_and(|mark| !has(entry, *mark))).await;
+            round.points.iter().for_each(|key| _ = owed.remove(key));
+            owed.retain(|key, mark| {
+                !has(self.shards[&self.archive.shard_of(&key.0)].shard.entries.get(key), *mark)
+            });
+            let served = self.fleet.served();
+            let unserved = Vec::from_iter(owed.keys().filter(|key| !served.contains_key(key)).cloned());
+            deleted_among(self.admin, &unserved).await?.iter().for_each(|key| _ = owed.remove(key));
+            let (has_more, mut failures) = (round.has_more, std::mem::take(&mut round.failures));
+            let has_moved = has_more || !round.points.is_empty();
+            total.add(round);
+            if owed.is_empty() && !has_more && !failures.iter().any(|it| it.is::<crate::Fault>()) {
+                return Ok(total);
+            } else if has_moved {
+                headway = Instant::now();
+            } else if headway.elapsed() < patience && !failures.iter().any(is_damage) {
+                sleep(RETRY).await;
+            } else {
+                failures.extend(
+                    unserved.iter().map(|(name, _)| anyhow!("{name} has no new point: no host serves it")),
+                );
+                failures
+                    .extend(failures.is_empty().then(|| anyhow!("{} tenants have no new point", owed.len())));
+                return Ok(Round { failures, ..total });
+            }
+        }
+    }
+
+    /// `is_wanted` is given each served tenant's mark, and its entry in the archive.
+    async fn round(&mut self, is_wanted: impl Fn(&Key, Mark, Option<&Entry>) -> bool) -> Round {
+        let (archive, Settings { every, retention, share }) = (&self.archive, &self.settings);
+        let mut round = match self.fleet.survey(self.admin, |name| share.has(archive.shard_of(name))).await {
+            Ok(failures) => Round { failures, ..Round::default() },
+            Err(error) => return Round { failures: vec![error], ..Round::default() },
+        };
+        let (now, began, served) = (self.admin.heard_time(), Instant::now(), self.fleet.served());
+        let turns = 4 * self.shards.len().div_ceil(SHARDS_AT_ONCE).max(1) as u32;
+        let (calls, slice) = (Semaphore::new(CALLS_AT_ONCE), (*every / turns).clamp(SLICE.0, SLICE.1));
+        let shared = &Shared { admin: self.admin, served: &served, calls, retention: *retention, slice, now };
+        let mut by_shard = BTreeMap::<_, Vec<_>>::new();
+        served.keys().for_each(|key| by_shard.entry(archive.shard_of(&key.0)).or_default().push(key));
+        let tend = async |(number, tended): (&u32, &mut Tended)| {
+            let (mut round, keys) = (Round::default(), by_shard.get(number).map_or(&[][..], Vec::as_slice));
+            let outcome = tended.tend(shared, keys, &is_wanted, &mut round).await;
+            round.failures.extend(outcome.with_context(|| format!("shard {number}")).err());
+            round
+        };
+        let rounds = stream::iter(&mut self.shards).map(tend).buffer_unordered(SHARDS_AT_ONCE);
+        rounds.collect::<Vec<_>>().await.into_iter().for_each(|of_shard| round.add(of_shard));
+        let newest = |key: &Key| {
+            let tended = self.shards.get(&archive.shard_of(&key.0)).filter(|tended| !tended.is_damaged)?;
+            let (mark, time) = tended.shard.entries.get(key)?.newest?;
+            Some((
+                mark,
+                (Duration::from_millis(now) + began.elapsed()).saturating_sub(Duration::from_millis(time)),
+            ))
+        };
+        self.fleet.report(newest).await;
+        round
+    }
+}
+
+fn has(entry: Option<&Entry>, mark: Mark) -> bool {
+    entry.and_then(|entry| entry.newest).is_some_and(|(stored, _)| stored == mark)
+}
+
+impl Tended {
+    async fn tend(
+        &mut self,
+        shared: &Shared<'_>,
+        keys: &[&Key],
+        is_wanted: impl Fn(&Key, Mark, Option<&Entry>) -> bool,
+        round: &mut Round,
+    ) -> Result<()> {
+        self.shard.refresh().await?;
+        let wanted =
+            keys.iter().filter(|key| is_wanted(key, shared.served[**key].0, self.shard.entries.get(**key)));
+        let (wanted, mut draft) =
+            (wanted.map(|key| (*key, shared.served[*key].1)).collect(), self.shard.draft());
+        let copier = Copier { calls: &shared.calls, until: Instant::now() + shared.slice };
+        round.failures = copier.copy_all(&self.shard, &mut draft, wanted).await?;
+        let whole = draft.changes.iter().filter(|(_, entry)| entry.is_some_and(|entry| !entry.is_partial));
+        let points = Vec::from_iter(whole.map(|(key, _)| key.clone()));
+        if !draft.changes.is_empty() {
+            let has_more = points.len() < draft.changes.len();
+            if self.shard.manifest.is_settled {
+                draft.manifest.pruned_at = shared.now;
+            }
+            round.bytes = self.shard.commit(draft).await?;
+            (round.points, round.has_more) = (points, has_more);
+        }
+        self.note_deletions(shared).await?;
+        let pruned = self.prune(shared).await;
+        self.is_damaged = pruned.as_ref().is_err_and(is_damage);
+        pruned.map(|()| round.has_more |= self.pruning.is_some())
+    }
+
+    /// A reinstatement can undo a deletion, so the note is also taken back.
+    async fn note_deletions(&mut self, shared: &Shared<'_>) -> Result<()> {
+        let (entries, mut draft, mut unserved) = (&self.shard.entries, self.shard.draft(), Vec::new());
+        for (key, entry) in entries {
+            match (entry.deleted_at, shared.served.contains_key(key)) {
+                (None, false) => unserved.push(key.clone()),
+                (Some(_), true) => {
+                    _ = draft.changes.insert(key.clone(), Some(Entry { deleted_at: None, ..*entry }))
+                }
+                _ => {}
+            }
+        }
+        if shared.now.abs_diff(self.undeleted.1) >= shared.retention.between_looks_for_deletions() {
+            self.undeleted = (BTreeSet::new(), shared.now);
+        }
+        let unasked = Vec::from_iter(unserved.iter().filter(|key| !self.undeleted.0.contains(key)).cloned());
+        for key in deleted_among(shared.admin, &unasked).await? {
+            draft.changes.insert(key.clone(), Some(Entry { deleted_at: Some(shared.now), ..entries[key] }));
+        }
+        if !draft.changes.is_empty() {
+            self.shard.commit(draft).await?;
+        }
+        self.undeleted.0 = unserved.into_iter().collect();
+        Ok(())
+    }
+
+    async fn prune(&mut self, shared: &Shared<'_>) -> Result<()> {
+        let manifest = &self.shard.manifest;
+        let is_due = !manifest.is_settled
+            && shared.now.abs_diff(manifest.pruned_at) >= shared.retention.between_prunings();
+        if self.pruning.is_none() && (is_due || !manifest.tainted.is_empty()) {
+            self.pruning = Some(Pruning::begin(&self.shard, Some((shared.retention, shared.now))).await?);
+        }
+        if let Some(pruning) = &mut self.pruning
+            && pruning.step(&mut self.shard, Instant::now() + shared.slice).await?
+        {
+            self.pruning = None;
+        }
+        Ok(())
+    }
+}
+
+/// Those whose names have a tombstone, or another tenant. One that the ledger has never heard of may be a lost fleet's.
+async fn deleted_among<'a>(admin: &Admin, keys: &'a [Key]) -> Result<Vec<&'a Key>> {
+    let ask = async |key: &'a Key| {
+        let head = admin.any_head(&key.0).await?;
+        anyhow::Ok(Vec::from_iter(
+            head.is_some_and(|head| head.is_deleted() || head.tenant() != key.1).then_some(key),
+        ))
+    };
+    stream::iter(keys).map(ask).buffer_unordered(CALLS_AT_ONCE).try_concat().await
+}

@@ -1,0 +1,296 @@
+//! Dropping old points and forgotten tenants, and getting their space back.
+//!
+//! A pruning goes through a shard's tenants twice, in steps between which points are made as usual. It first counts what
+//! is live in each pack. It then writes each history as one page, and moves what is live out of the emptiest packs.
+//!
+//! A new page points only at new packs, and at what its tenant pointed at before. So a pack from before the pruning,
+//! which no tenant pointed at when its turn ended, is dead for good, whoever else is writing.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Bound,
+};
+
+use anyhow::{Context, Result, ensure};
+use futures::StreamExt;
+use keelbox_chain::TenantName;
+use tokio::time::{Duration, Instant};
+
+use crate::{
+    Archive, Fault, Retention, Shard,
+    format::{self, Entry, Key, PackId, Page, Piece},
+    history::{HISTORIES_AT_ONCE, History, needed},
+    shard::Draft,
+};
+
+/// Neighbours that are both smaller are joined, or a slow writer would gather a piece for every point.
+const SMALL_PIECE_BYTES: u32 = 4 << 10;
+const JOINED_PIECE_BYTES: usize = 1 << 20;
+/// A step is lost if an archiver commits first, so `forget` takes short ones.
+const FORGETTING_STEP: Duration = Duration::from_millis(500);
+
+pub(crate) struct Pruning {
+    /// The rule and the time. Without them every point stays.
+    thinning: Option<(Retention, u64)>,
+    /// The manifest that it began with.
+    began: u64,
+    /// The size and the live bytes of each pack from before that.
+    packs: BTreeMap<PackId, (u64, u64)>,
+    /// What the tenants pointed at when their second turns ended.
+    used: BTreeSet<PackId>,
+    tainted: BTreeSet<PackId>,
+    /// The packs to be emptied. `None` until all is counted.
+    doomed: Option<BTreeSet<PackId>>,
+    /// The last tenant that has had its turn.
+    after: Option<Key>,
+    /// The last manifest that it has seen.
+    latest: u64,
+    is_settled: bool,
+}
+
+/// One tenant's turn.
+struct Turn {
+    key: Key,
+    entry: Entry,
+    /// `None` if nothing is to stay.
+    page: Option<Page>,
+    has_changed: bool,
+}
+
+impl Pruning {
+    pub async fn begin(shard: &Shard, thinning: Option<(Retention, u64)>) -> Result<Self, Fault> {
+        let (began, tainted) = (shard.manifest.number, shard.manifest.tainted.clone());
+        let listed = shard.packs.archive.list(&PackId::folder(shard.packs.shard)).await?;
+        let packs = listed.iter().filter_map(|(name, size)| Some((PackId::parse(name)?, (*size, 0))));
+        let packs = packs.filter(|(id, _)| id.manifest <= began).collect();
+        Ok(Self {
+            thinning,
+            began,
+            packs,
+            used: BTreeSet::new(),
+            tainted,
+            doomed: None,
+            after: None,
+            latest: began,
+            is_settled: true,
+        })
+    }
+
+    /// Works until about `until`, and says whether it is done. After a failure it can go on with the shard refreshed.
+    pub async fn step(&mut self, shard: &mut Shard, until: Instant) -> Result<bool, Fault> {
+        // An archive that was put back to an older state has tenants that point at other packs.
+        if shard.manifest.number < self.latest {
+            return Ok(true);
+        }
+        self.is_settled &=
+            std::mem::replace(&mut self.latest, shard.manifest.number) == shard.manifest.number;
+        let (mut draft, mut after, mut used) = (shard.draft(), self.after.clone(), BTreeSet::new());
+        let is_through = loop {
+            let turns = self.next_turns(shard, &after).await?;
+            after = turns.last().map(|turn| turn.key.clone());
+            match &self.doomed {
+                Some(_) if turns.is_empty() => break true,
+                Some(doomed) => rewrite(shard, &mut draft, turns, doomed, &mut used).await?,
+                None => {
+                    self.count(&turns);
+                    self.after = after.clone();
+                }
+            }
+            if Instant::now() >= until {
+                break false;
+            }
+        };
+        draft.merges_all = is_through && shard.manifest.runs.iter().any(|run| !self.spares(run.pack));
+        if draft.merges_all || !draft.changes.is_empty() {
+            shard.commit(draft).await?;
+            self.latest = shard.manifest.number;
+        }
+        self.used.append(&mut used);
+        if !is_through {
+            self.after = after;
+            return Ok(false);
+        }
+        self.after = shard.entries.last_key_value().map(|(key, _)| key.clone());
+        self.finish(shard).await.map(|()| true)
+    }
+
+    fn spares(&self, pack: PackId) -> bool {
+        self.doomed.as_ref().is_some_and(|doomed| !doomed.contains(&pack))
+    }
+
+    async fn next_turns(&mut self, shard: &Shard, after: &Option<Key>) -> Result<Vec<Turn>, Fault> {
+        let rest =
+            shard.entries.range((after.as_ref().map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
+        let tenants = Vec::from_iter(rest.take(HISTORIES_AT_ONCE).map(|(key, entry)| (key.clone(), *entry)));
+        let histories = shard.packs.histories(&tenants).await;
+        tenants
+            .into_iter()
+            .zip(histories)
+            .map(|((key, entry), history)| Ok(self.thin(key, entry, history?)))
+            .collect()
+    }
+
+    fn thin(&mut self, key: Key, entry: Entry, history: History) -> Turn {
+        let mut traces = history.traces();
+        let History { whole: mut page, pages } = history;
+        let before = (page.points.len(), page.pieces.len());
+        if let Some((retention, now)) = self.thinning {
+            if entry.deleted_at.is_some_and(|since| retention.has_run_out(since, now)) {
+                return Turn { key, entry, page: None, has_changed: true };
+            }
+            let mut ends = Vec::from_iter(page.points.iter().skip(1).map(|next| next.until)).into_iter();
+            page.points.retain(|point| ends.next().is_none_or(|end| retention.keeps(point.until, end, now)));
+        }
+        page.pieces =
+            needed(&page.pieces, page.points.iter().flat_map(|point| &point.needs).chain(page.have()));
+        traces.retain(|id| id.manifest > self.began || self.packs.contains_key(id));
+        page.traces = traces;
+        self.is_settled &= page.points.len() <= 1 && entry.deleted_at.is_none();
+        let has_changed = pages.len() > 1 || before != (page.points.len(), page.pieces.len());
+        Turn { key, entry, page: Some(page), has_changed }
+    }
+
+    /// With no more turns, it dooms each pack that is under half live.
+    fn count(&mut self, turns: &[Turn]) {
+        for turn in turns {
+            let pieces = turn.page.iter().flat_map(|page| &page.pieces).map(|piece| piece.span);
+            for span in pieces.chain((!turn.has_changed).then_some(turn.entry.page)) {
+                self.packs.entry(span.pack).and_modify(|(_, live)| *live += u64::from(span.len));
+            }
+        }
+        if turns.is_empty() {
+            let sparse = self.packs.iter().filter(|(_, (size, live))| *live < size / 2).map(|(id, _)| *id);
+            self.doomed = Some(sparse.chain(self.tainted.iter().copied()).collect());
+        }
+    }
+
+    async fn finish(&self, shard: &mut Shard) -> Result<(), Fault> {
+        let (archive, number) = (shard.packs.archive.clone(), shard.packs.shard);
+        let is_dead =
+            |id: &&PackId| !self.used.contains(id) && shard.manifest.runs.iter().all(|run| run.pack != **id);
+        archive.delete(self.packs.keys().filter(is_dead).map(|id| id.path(number)).collect()).await?;
+        archive
+            .remove_unfinished(number, self.began)
+            .await
+            .map_err(|error| Fault::Store(error.to_string()))?;
+        let mut draft = shard.draft();
+        draft.manifest.tainted.retain(|id| !self.tainted.contains(id));
+        if let Some((_, now)) = self.thinning {
+            (draft.manifest.pruned_at, draft.manifest.is_settled) = (now, self.is_settled);
+        }
+        shard.commit(draft).await.map(drop)
+    }
+}
+
+/// Moves the pieces that must move, writes the pages that have changed, and notes the packs that are still `used`.
+async fn rewrite(
+    shard: &Shard,
+    draft: &mut Draft,
+    mut turns: Vec<Turn>,
+    doomed: &BTreeSet<PackId>,
+    used: &mut BTreeSet<PackId>,
+) -> Result<(), Fault> {
+    let take =
+        |turn: &mut Turn| turn.page.as_mut().map_or(Vec::new(), |page| take_movers(&mut page.pieces, doomed));
+    let movers = Vec::from_iter(turns.iter_mut().map(take));
+    let mut moved = shard.packs.stream(movers.iter().flatten().map(|piece| piece.span));
+    for (Turn { key, mut entry, page, has_changed }, movers) in turns.into_iter().zip(movers) {
+        let Some(mut page) = page else {
+            draft.changes.insert(key, None);
+            continue;
+        };
+        let mut joined = Vec::new();
+        for (at, piece) in movers.iter().enumerate() {
+            joined.extend_from_slice(&moved.next().await.expect("each span has its bytes")?);
+            let fits = |next: &Piece| {
+                piece.adjoins(next) && joined.len() + next.span.len as usize <= JOINED_PIECE_BYTES
+            };
+            if !movers.get(at + 1).is_some_and(fits) {
+                let offset = piece.end().saturating_sub(joined.len() as u64);
+                page.pieces.push(Piece {
+                    offset,
+                    span: draft.packer.add(std::mem::take(&mut joined).into()).await?,
+                    ..*piece
+                });
+            }
+        }
+        for piece in &page.pieces {
+            page.traces.remove(&piece.span.pack);
+            used.insert(piece.span.pack);
+        }
+        if has_changed || !movers.is_empty() || doomed.contains(&entry.page.pack) {
+            entry.page = draft.packer.add(format::encode(&page)).await?;
+            draft.changes.insert(key, Some(entry));
+        }
+        used.insert(entry.page.pack);
+    }
+    Ok(())
+}
+
+/// Takes out the pieces that lie in doomed packs, and the small ones that can be joined.
+fn take_movers(pieces: &mut Vec<Piece>, doomed: &BTreeSet<PackId>) -> Vec<Piece> {
+    let can_join = |a: &Piece, b: &Piece| a.adjoins(b) && a.span.len.max(b.span.len) < SMALL_PIECE_BYTES;
+    let (movers, stayers): (Vec<_>, Vec<_>) =
+        pieces.chunk_by(can_join).partition(|row| row.len() > 1 || doomed.contains(&row[0].span.pack));
+    let movers = movers.concat();
+    *pieces = stayers.concat();
+    movers
+}
+
+/// What [`Archive::forget`] did.
+#[derive(Debug, Default)]
+pub struct Forgotten {
+    pub points: usize,
+    /// A damaged page hid where some of the tenant's bytes lie. They go when their packs are next emptied.
+    pub is_partial: bool,
+}
+
+impl Archive {
+    /// Erases every tenant that has had the name. Whatever shares an object with them is first moved.
+    pub async fn forget(&self, name: &TenantName) -> Result<Forgotten> {
+        let (mut shard, mut forgotten) = (self.shard(self.shard_of(name)).await?, Forgotten::default());
+        // An earlier call may have been interrupted.
+        ensure!(
+            !shard.named(name).is_empty() || !shard.manifest.tainted.is_empty(),
+            "the archive has no tenant named {name}"
+        );
+        let mut pruning = None;
+        while !shard.named(name).is_empty() || !shard.manifest.tainted.is_empty() {
+            let step = async {
+                if !shard.named(name).is_empty() {
+                    forgotten = unlist(&mut shard, name).await?;
+                } else if let Some(running) = &mut pruning {
+                    if Pruning::step(running, &mut shard, Instant::now() + FORGETTING_STEP).await? {
+                        pruning = None;
+                    }
+                } else {
+                    pruning = Some(Pruning::begin(&shard, None).await?);
+                }
+                Ok::<_, Fault>(())
+            };
+            if let Err(fault) = step.await
+                && !shard.refresh().await?
+            {
+                return Err(fault).with_context(|| format!("some bytes of {name} may remain"));
+            }
+        }
+        Ok(forgotten)
+    }
+}
+
+/// Takes a name out of the index, and taints the packs that have its bytes.
+async fn unlist(shard: &mut Shard, name: &TenantName) -> Result<Forgotten, Fault> {
+    let (tenants, mut draft, mut forgotten) = (shard.named(name), shard.draft(), Forgotten::default());
+    for history in shard.packs.histories(&tenants).await {
+        match history {
+            Ok(history) => {
+                forgotten.points += history.whole.points.len();
+                draft.manifest.tainted.extend(history.traces());
+            }
+            Err(Fault::Damage(..)) => forgotten.is_partial = true,
+            Err(fault) => return Err(fault),
+        }
+    }
+    draft.changes.extend(tenants.into_iter().map(|(key, _)| (key, None)));
+    shard.commit(draft).await.map(|_| forgotten)
+}

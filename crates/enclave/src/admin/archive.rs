@@ -1,0 +1,65 @@
+//! What an archiver and an enclave say to each other.
+
+use std::time::Duration;
+
+use keelbox_chain::{Digest, Extent, Head, Point, RunId, TenantId, TenantName, Version};
+use keelbox_region::Chunk;
+use serde::{Deserialize, Serialize};
+
+/// Answers each [`ArchiveRequest`] with a `Result` of an [`ArchiveReply`].
+pub const ARCHIVE_SERVICE: &str = "archive";
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ArchiveRequest {
+    /// The tenants that have changed since the reply which gave this cursor, or that no archive is known to have.
+    Changes(Option<Cursor>),
+    /// The next bytes that the tenant's newest version needs, beyond those that the archive has.
+    Copy { name: TenantName, tenant: TenantId, have: Vec<Extent> },
+    /// The archive has points of these marks and ages. It moves only a gauge.
+    Stored(Vec<(TenantName, Mark, Duration)>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ArchiveReply {
+    /// With `is_whole`, these are all the tenants that the host serves.
+    Changes {
+        cursor: Cursor,
+        is_whole: bool,
+        tenants: Vec<Listed>,
+    },
+    Copy(Vec<Chunk>, Reached),
+    Done,
+}
+
+/// What an archive has of a tenant, once it has stored a reply's chunks.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Reached {
+    Part(Vec<Extent>),
+    Point(Box<Point>),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Cursor {
+    pub run: RunId,
+    pub look: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Listed {
+    pub name: TenantName,
+    pub tenant: TenantId,
+    pub generation: u64,
+    pub mark: Mark,
+}
+
+/// Stands for all that a recovery gives back: a tenant needs a new point only if this has changed. Archives store it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mark([u8; 16]);
+
+impl Mark {
+    pub fn new(head: &Head, version: Version) -> Self {
+        let quota = head.descriptor().quota_bytes.to_le_bytes();
+        let digest = Digest::of(&[&head.tenant().0[..], &version.digest.0, &quota].concat());
+        Self(*digest.0.first_chunk().expect("a digest is longer than a mark"))
+    }
+}

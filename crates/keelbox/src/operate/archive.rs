@@ -1,0 +1,247 @@
+//! `keelbox archive`.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use futures::{StreamExt, TryStreamExt, stream};
+use keelbox_archive::{
+    Archive, Archiver, Found, Location, MAX_SHARDS, Retention, Round, Settings, Share, Verified,
+};
+use keelbox_chain::{Point, TenantName};
+use keelbox_node::process;
+use keelbox_seal::Role;
+use serde_json::json;
+
+use super::{
+    Fleet, MOST_PATIENCE, moment, recover_all, size,
+    tenant::{Format, waiting},
+};
+use crate::output::{self, Progress, progress, say};
+
+/// A new archive has a shard for this many hosts, and at least that many, since fleets grow.
+const SHARDS: (usize, u32) = (4, 16);
+pub const SHARDS_AT_ONCE: usize = 8;
+const SHOWN_FAILURES: usize = 10;
+
+#[derive(clap::Subcommand)]
+#[command(after_help = "\
+Examples:
+  keelbox --config admin.toml archive run --to file:///srv/archive
+  keelbox archive list acme --from file:///srv/archive
+  keelbox --config admin.toml tenant recover acme --from file:///srv/archive --at '10min ago' --as acme-before
+
+A bucket is s3://bucket/prefix. Its keys come from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, its region from
+AWS_REGION, and a server other than Amazon's from AWS_ENDPOINT_URL.")]
+pub enum Command {
+    /// Make a point for each tenant that changes, and thin out the old ones
+    #[command(after_help = "Example:\n  keelbox --config archiver.toml archive run --to s3://backups/fleet")]
+    Run(Run),
+    /// List the archive's tenants, or one name's points; needs no fleet
+    #[command(after_help = "Example:\n  keelbox archive list acme --from s3://backups/fleet")]
+    List {
+        name: Option<TenantName>,
+        #[command(flatten)]
+        archive: Source,
+        #[command(flatten)]
+        format: Format,
+    },
+    /// Read the archive through, or one name's part, and report any damage; needs no fleet
+    #[command(after_help = "Example:\n  keelbox archive verify --from s3://backups/fleet")]
+    Verify {
+        name: Option<TenantName>,
+        #[command(flatten)]
+        archive: Source,
+    },
+    /// Recover every tenant of a lost fleet into a new one, or those of some lost hosts
+    Recover(recover_all::Args),
+    /// Erase every point of a name, for good; needs no fleet
+    #[command(after_help = "Example:\n  keelbox archive forget acme --from s3://backups/fleet --yes")]
+    Forget {
+        name: TenantName,
+        #[command(flatten)]
+        archive: Source,
+        /// Confirm
+        #[arg(long)]
+        yes: bool,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct Source {
+    /// The archive: file:///folder or s3://bucket/prefix
+    #[arg(long, value_name = "URL", env = "KEELBOX_ARCHIVE")]
+    pub from: Location,
+}
+
+#[derive(clap::Args)]
+pub struct Run {
+    /// file:///folder or s3://bucket/prefix
+    #[arg(long, value_name = "URL", env = "KEELBOX_ARCHIVE")]
+    to: Location,
+    /// Exit once the archive has every write that was acknowledged before the start
+    #[arg(long)]
+    once: bool,
+    /// The time between the points of a tenant that keeps changing
+    #[arg(long, value_name = "TIME", env = "KEELBOX_ARCHIVE_EVERY", default_value = "1min", value_parser = parse_span)]
+    every: Duration,
+    /// How far back a tenant can be recovered; a shorter time than before erases the older points
+    #[arg(long, value_name = "TIME", env = "KEELBOX_ARCHIVE_KEEP", default_value = "30days", value_parser = parse_span)]
+    keep: Duration,
+    /// This archiver's part of the fleet, such as 2/3 for the second of three
+    #[arg(long, value_name = "N/M", env = "KEELBOX_ARCHIVE_SHARE", default_value = "1/1")]
+    share: Share,
+    /// For a new archive, the most archivers that can share it [default: one for 4 hosts, and at least 16]
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(1..=i64::from(MAX_SHARDS)))]
+    shards: Option<u32>,
+}
+
+fn parse_span(text: &str) -> Result<Duration> {
+    let span = keelbox_node::parse_time(text)?;
+    ensure!(!span.is_zero(), "it must be more than zero");
+    Ok(span.min(MOST_PATIENCE))
+}
+
+pub async fn run(fleet: &Fleet, command: Command) -> Result<()> {
+    match command {
+        Command::Run(args) => archive(fleet, &args).await,
+        Command::List { name: Some(name), archive, format } => {
+            list_points(&find(&archive.from, &name).await?, &format)
+        }
+        Command::List { name: None, archive, format } => {
+            list_tenants(&Archive::open(&archive.from).await?, &format).await
+        }
+        Command::Verify { name, archive } => verify(&archive.from, name.as_ref()).await,
+        Command::Recover(args) => {
+            let (admin, access) = fleet.as_administrator()?;
+            recover_all::run(&admin, &access, &args).await
+        }
+        Command::Forget { name, archive, yes } => {
+            let archive = Archive::open(&archive.from).await?;
+            ensure!(yes, "this erases every point of {name} for good; add --yes to do it");
+            let forgotten = waiting(format!("erasing {name}"), archive.forget(&name)).await?;
+            say!(
+                "Erased {} points of {name}. If that tenant still exists, an archiver copies it afresh.",
+                forgotten.points
+            );
+            if forgotten.is_partial {
+                say!(
+                    "Damage hid some of its bytes, which stay until the objects that hold them are mostly dead."
+                );
+            }
+            Ok(())
+        }
+    }
+}
+
+async fn archive(fleet: &Fleet, args: &Run) -> Result<()> {
+    let (admin, access) = fleet.as_at_least(Role::Archiver)?;
+    let usual = (access.hosts.len().div_ceil(SHARDS.0) as u32).clamp(SHARDS.1, MAX_SHARDS);
+    let archive = Archive::open_or_create(&args.to, args.shards.unwrap_or(usual)).await?;
+    let shards = archive.shards();
+    ensure!(
+        args.shards.is_none_or(|it| it == shards),
+        "{} has {shards} shards, which cannot change",
+        args.to
+    );
+    ensure!(args.share.of <= shards, "{} has {shards} shards, so no more archivers can share it", args.to);
+    let settings = Settings { every: args.every, retention: Retention(args.keep), share: args.share };
+    let mut archiver = Archiver::new(&admin, archive, settings);
+    let made =
+        |round: &Round| format!("Made {} points, and stored {}.", round.points.len(), size(round.bytes));
+    if args.once {
+        let round = waiting("archiving", archiver.run_once(fleet.timeout)).await?;
+        say!("{}", made(&round));
+        complain(&round.failures);
+        ensure!(
+            round.failures.is_empty(),
+            "the archive is not up to date; it is safe to run the command again"
+        );
+        return Ok(());
+    }
+    let stop = process::stop_requested()?;
+    say!("Archiving to {}.", args.to);
+    let report = |round: &Round| {
+        if round.bytes > 0 {
+            say!("{} {}", moment::show(admin.heard_time()), made(round));
+        }
+        complain(&round.failures);
+    };
+    tokio::select! {
+        () = archiver.run(report) => Ok(()),
+        () = stop => Ok(()),
+    }
+}
+
+fn complain(failures: &[anyhow::Error]) {
+    failures.iter().take(SHOWN_FAILURES).for_each(|failure| eprintln!("{failure:#}"));
+    if failures.len() > SHOWN_FAILURES {
+        eprintln!("... and {} more", failures.len() - SHOWN_FAILURES);
+    }
+}
+
+/// It has at least one point.
+pub async fn find(location: &Location, name: &TenantName) -> Result<Found> {
+    let archive = Archive::open(location).await?;
+    let found = archive.shard(archive.shard_of(name)).await?.find(name).await?;
+    ensure!(!found.points().is_empty(), "{location} has no point of a tenant named {name}");
+    Ok(found)
+}
+
+fn list_points(found: &Found, format: &Format) -> Result<()> {
+    let points = found.points();
+    points.iter().try_for_each(|point| point.verify()).context("a point is not authentic")?;
+    if format.json {
+        let entry = |it: &&Point| {
+            json!({"time": moment::show(it.time), "until": moment::show(it.until), "id": it.head.tenant(),
+            "version": it.version.number, "bytes": it.bytes()})
+        };
+        return output::json(&Vec::from_iter(points.iter().map(entry)));
+    }
+    let row = |it: &&Point| {
+        [moment::show(it.time), it.version.number.to_string(), size(it.bytes()), it.head.tenant().to_string()]
+    };
+    say!("{}", output::table(["TIME", "VERSION", "SIZE", "TENANT'S ID"], points.iter().map(row)));
+    Ok(())
+}
+
+async fn list_tenants(archive: &Archive, format: &Format) -> Result<()> {
+    let read = async |number| anyhow::Ok(Vec::from_iter(archive.shard(number).await?.tenants()));
+    let mut tenants =
+        stream::iter(0..archive.shards()).map(read).buffered(SHARDS_AT_ONCE).try_concat().await?;
+    tenants.sort_by(|a, b| (&a.name, a.newest).cmp(&(&b.name, b.newest)));
+    let rows = tenants
+        .iter()
+        .map(|it| (&it.name, it.id, it.newest.map(moment::show), it.deleted_at.map(moment::show)));
+    if format.json {
+        let entries = rows.map(|(name, id, newest, deleted)| json!({"name": name, "id": id, "newest": newest, "deleted": deleted}));
+        return output::json(&Vec::from_iter(entries));
+    }
+    let rows = rows.map(|(name, id, newest, deleted)| {
+        [name.to_string(), id.to_string(), newest.unwrap_or("none yet".into()), deleted.unwrap_or_default()]
+    });
+    say!("{}", output::table(["TENANT", "ID", "NEWEST POINT", "FOUND DELETED"], rows));
+    Ok(())
+}
+
+async fn verify(location: &Location, name: Option<&TenantName>) -> Result<()> {
+    let archive = Archive::open(location).await?;
+    let shards = name.map(|name| archive.shard_of(name)).map_or(0..archive.shards(), |it| it..it + 1);
+    let (bar, mut verified, mut unread) =
+        (progress("verifying", Progress::Items(shards.len())), Verified::default(), 0);
+    for number in shards {
+        if let Err(fault) = async { archive.shard(number).await?.verify(name, &mut verified).await }.await {
+            bar.suspend(|| say!("every tenant of shard {number}: {fault}"));
+            unread += 1;
+        }
+        bar.inc(1);
+    }
+    drop(bar);
+    let Verified { tenants, points, bytes, faults } = verified;
+    faults.iter().for_each(|(name, fault)| say!("{name}: {fault}"));
+    ensure!(faults.is_empty() && unread == 0, "{location} is not whole; {tenants} other tenants are");
+    if let Some(name) = name {
+        ensure!(tenants > 0, "{location} has no tenant named {name}");
+    }
+    say!("{location} is whole: {tenants} tenants, {points} points, {}.", size(bytes));
+    Ok(())
+}

@@ -1,0 +1,153 @@
+//! `keelbox tenant recover` and `tenant clone`.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use futures::{FutureExt, StreamExt, TryStreamExt, future::BoxFuture};
+use keelbox_admin::{Admin, Contents, Credentials};
+use keelbox_archive::{Found, Location};
+use keelbox_chain::{Head, HostName, Point, TenantName};
+use serde::Serialize;
+
+use super::{
+    archive,
+    attempts::Attempts,
+    backup, moment, parse_size,
+    tenant::{Format, hand_over_as},
+};
+use crate::output::{self, Progress, progress};
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  keelbox --config admin.toml tenant recover acme --from s3://backups/fleet --at 2027-01-05T14:00:00Z --as acme-before
+  keelbox --config admin.toml tenant recover acme --from acme.backup --as acme
+
+The source is not touched, and need not exist any more. The new tenant has a secret of its own.")]
+pub struct Recover {
+    name: TenantName,
+    /// An archive, as file:///folder or s3://bucket/prefix, or a backup's file
+    #[arg(long, value_name = "URL", env = "KEELBOX_ARCHIVE")]
+    from: Location,
+    /// Take the last point at or before this, such as 2027-01-05T14:00:00Z or "10min ago" [default: the newest]
+    #[arg(long, value_name = "TIME", value_parser = moment::parse)]
+    at: Option<u64>,
+    #[command(flatten)]
+    new: New,
+}
+
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  keelbox --config admin.toml tenant clone acme --as acme-staging")]
+pub struct Clone {
+    name: TenantName,
+    #[command(flatten)]
+    new: New,
+}
+
+#[derive(clap::Args)]
+struct New {
+    /// The new tenant's name, which must be free
+    #[arg(long = "as", id = "as", value_name = "NEW")]
+    name: TenantName,
+    /// Its quota [default: the source's]
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    quota: Option<u64>,
+    /// The host that will own it [default: a lightly loaded one]
+    #[arg(long)]
+    host: Option<HostName>,
+    /// Makes a repeat safe: with the same FILE, it succeeds only if an earlier run made the tenant
+    #[arg(long, value_name = "FILE")]
+    attempts: Option<PathBuf>,
+    #[command(flatten)]
+    format: Format,
+}
+
+#[derive(Serialize)]
+struct Recovered<'a> {
+    #[serde(flatten)]
+    credentials: &'a Credentials,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    time: Option<String>,
+}
+
+pub async fn recover(admin: &Admin, Recover { name, from, at, new }: &Recover) -> Result<()> {
+    if let Location::Folder(path) = from
+        && path.is_file()
+    {
+        ensure!(at.is_none(), "{from} is a backup, which has only one version; leave out --at");
+        let head = backup::open(path).await?.head().clone();
+        ensure!(
+            head.descriptor().name == *name,
+            "{from} is a backup of {}, not of {name}",
+            head.descriptor().name
+        );
+        return new
+            .make(admin, &head, None, || backup::open(path).map(|it| it.map(Contents::from)).boxed())
+            .await;
+    }
+    let found = archive::find(from, name).await?;
+    let point = choose(&found, name, *at)?;
+    if found.points().iter().any(|other| other.head.tenant() != point.head.tenant()) {
+        eprintln!(
+            "Several tenants have been named {name}, and this is {}. `keelbox archive list {name}` shows them all.",
+            point.head.tenant()
+        );
+    }
+    new.make(admin, &point.head, Some(point.time), || std::future::ready(found.contents(point)).boxed()).await
+}
+
+pub fn choose<'a>(found: &'a Found, name: &TenantName, at: Option<u64>) -> Result<&'a Point> {
+    found.choose(at).with_context(|| match found.points().first() {
+        Some(oldest) => {
+            format!("{name} has no point that early; its oldest is of {}", moment::show(oldest.time))
+        }
+        None => format!("{name} has no point yet"),
+    })
+}
+
+pub async fn clone(admin: &Admin, Clone { name, new }: &Clone) -> Result<()> {
+    new.make(admin, &admin.head(name).await?, None, || admin.contents(name).boxed()).await
+}
+
+impl New {
+    async fn make<'a>(
+        &self,
+        admin: &Admin,
+        source: &Head,
+        time: Option<u64>,
+        open: impl Fn() -> BoxFuture<'a, Result<Contents<'a>>> + Sync + 'a,
+    ) -> Result<()> {
+        output::require_open()?;
+        let (name, host, quota) =
+            (&self.name, self.host.as_ref(), self.quota.unwrap_or(source.descriptor().quota_bytes));
+        let bar = progress(format!("making {name}"), Progress::Bytes(0));
+        let supply = move || {
+            let (opening, bar) = (open(), bar.clone());
+            async move {
+                let contents = opening.await?;
+                bar.update(|it| (it.set_len(contents.bytes), it.set_pos(0)).0);
+                let chunks =
+                    contents.chunks.inspect_ok(move |chunk| bar.inc(chunk.bytes.len() as u64)).boxed();
+                Ok(Contents { chunks, ..contents })
+            }
+            .boxed()
+        };
+        let credentials = match self.attempts.clone() {
+            Some(path) => {
+                admin.create_from(Some(&supply), &mut Attempts::open(path, name)?, name, quota, host).await?
+            }
+            None => admin.create_from(Some(&supply), &mut Vec::new(), name, quota, host).await?,
+        };
+        drop(supply);
+        let time = time.map(moment::show);
+        hand_over_as(
+            &credentials,
+            &Recovered { credentials: &credentials, time: time.clone() },
+            &self.format,
+        )?;
+        if let Some(time) = time.filter(|_| !self.format.json) {
+            output::say!("as of   {time}");
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,144 @@
+//! Which of this host's tenants have changed since an archiver last asked, and how far behind the archive is.
+//!
+//! Writes pay nothing for it: the heads are compared when somebody asks, and not at all until an archiver has.
+
+use std::{collections::BTreeMap, fmt, sync::Arc, time::Duration};
+
+use keelbox_chain::TenantName;
+use keelbox_enclave::{
+    Enclave,
+    admin::{ArchiveReply, Cursor, Listed, Mark},
+};
+use parking_lot::{Mutex, MutexGuard};
+use prometheus_client::{
+    collector::Collector,
+    encoding::{DescriptorEncoder, EncodeMetric},
+    metrics::{MetricType, gauge::ConstGauge},
+};
+use tokio::time::Instant;
+
+/// Cheap to clone.
+#[derive(Clone)]
+pub(super) struct Changes {
+    enclave: Enclave,
+    table: Arc<Mutex<Table>>,
+}
+
+#[derive(Default)]
+struct Table {
+    /// How often the heads have been compared.
+    looks: u64,
+    /// The last look that found a tenant gone.
+    shrank: u64,
+    rows: BTreeMap<TenantName, Row>,
+}
+
+struct Row {
+    listed: Listed,
+    /// The look that found it so.
+    changed: u64,
+    stored: Option<Mark>,
+    /// The archive has all that this process acknowledged before then.
+    safe_at: Instant,
+}
+
+impl Row {
+    fn is_stored(&self) -> bool {
+        self.stored == Some(self.listed.mark)
+    }
+}
+
+impl Changes {
+    pub fn new(enclave: Enclave) -> Self {
+        Self { enclave, table: Arc::default() }
+    }
+
+    pub fn since(&self, cursor: Option<Cursor>) -> ArchiveReply {
+        let (table, run) = (self.look(), self.enclave.me().run);
+        let since = cursor.filter(|it| it.run == run && it.look >= table.shrank).map(|it| it.look);
+        let rows = table.rows.values().filter(|row| Some(row.changed) > since || !row.is_stored());
+        let tenants = rows.map(|row| row.listed.clone()).collect();
+        ArchiveReply::Changes {
+            cursor: Cursor { run, look: table.looks },
+            is_whole: since.is_none(),
+            tenants,
+        }
+    }
+
+    pub fn note_stored(&self, points: Vec<(TenantName, Mark, Duration)>) {
+        let mut table = self.table.lock();
+        for (name, mark, age) in points {
+            if let Some(row) = table.rows.get_mut(&name) {
+                row.stored = Some(mark);
+                row.safe_at += row.safe_at.elapsed().saturating_sub(age);
+            }
+        }
+    }
+
+    /// No write that the archive lacks is older. `None` until an archiver has called.
+    pub fn lag(&self) -> Option<Duration> {
+        if self.table.lock().looks == 0 {
+            return None;
+        }
+        let table = self.look();
+        let behind = table.rows.values().filter(|row| !row.is_stored());
+        Some(behind.map(|row| row.safe_at.elapsed()).max().unwrap_or_default())
+    }
+
+    fn look(&self) -> MutexGuard<'_, Table> {
+        let mut table = self.table.lock();
+        table.looks += 1;
+        let (now, look, mut before) = (Instant::now(), table.looks, std::mem::take(&mut table.rows));
+        for report in self.enclave.report() {
+            let mut row = before.remove(&report.name);
+            if let Some(head) = report.served.map(|served| served.head) {
+                let (generation, mark) = (head.generation().number, Mark::new(&head, head.version()));
+                let listed = Listed { name: report.name.clone(), tenant: head.tenant(), generation, mark };
+                let row = row.get_or_insert(Row {
+                    listed: listed.clone(),
+                    changed: look,
+                    stored: None,
+                    safe_at: now,
+                });
+                if (row.listed.generation, row.listed.mark) != (generation, mark) {
+                    (row.listed, row.changed) = (listed, look);
+                }
+                if row.is_stored() {
+                    row.safe_at = now;
+                }
+            }
+            table.rows.extend(row.map(|row| (report.name, row)));
+        }
+        if !before.is_empty() {
+            table.shrank = look;
+        }
+        table
+    }
+}
+
+impl fmt::Debug for Changes {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("Changes")
+    }
+}
+
+impl Collector for Changes {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        let lag = self.lag();
+        let gauges = [
+            (
+                "archiver_seen",
+                "Whether an archiver has called since this process started.",
+                f64::from(lag.is_some()),
+            ),
+            (
+                "archive_lag_seconds",
+                "The age of the oldest write that the archive may lack.",
+                lag.unwrap_or_default().as_secs_f64(),
+            ),
+        ];
+        gauges.into_iter().try_for_each(|(name, help, value)| {
+            ConstGauge::new(value).encode(encoder.encode_descriptor(name, help, None, MetricType::Gauge)?)
+        })
+    }
+}

@@ -1,0 +1,126 @@
+//! Going back makes a new tenant: a point or a backup is written afresh, under a new id, key, secret and chain.
+//!
+//! It needs only the fleet's key, and does not touch the source. The creation is sent last, and already names the whole
+//! version. So there is either no tenant, or one with all its data.
+
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+
+use keelbox_chain::{Head, Record, TenantId};
+use keelbox_enclave::{
+    Env, Error,
+    admin::{Creation, RestoreOrder, Source},
+};
+use keelbox_placement::Placer;
+use keelbox_seal::TenantKey;
+use keelbox_wire::{Link, Receiver, Sender};
+use tokio::{sync::Semaphore, time::timeout};
+
+use super::{
+    link_failed,
+    orders::admit,
+    unpack::{Placed, clear, next, unpack},
+    unsealable,
+};
+
+const TURN_WAIT: Duration = Duration::from_secs(5);
+
+pub(super) struct Recoverer {
+    placer: Placer,
+    /// Each recovery unpacks in a folder of its own below this.
+    scratch: PathBuf,
+    turns: Arc<Semaphore>,
+}
+
+impl Recoverer {
+    pub fn new(placer: Placer, disk: &Path) -> Self {
+        let (machine, scratch) = (placer.enclave().machine(), disk.join("recovering"));
+        let turns = Arc::new(Semaphore::new(Source::AT_ONCE_PER_HOST));
+        // A crash may have left some there.
+        let all = turns.clone().try_acquire_many_owned(Source::AT_ONCE_PER_HOST as u32);
+        let (os, leftovers) = (machine.disk.clone(), scratch.clone());
+        drop(machine.blocking(move || drop((clear(&*os, &leftovers), all))));
+        Self { placer, scratch, turns }
+    }
+
+    pub async fn serve(self: Arc<Self>, link: Link) {
+        let ((mut replies, mut orders), machine) = (link.split(), self.placer.enclave().machine());
+        let Ok(RestoreOrder::Recover(order)) = next(&mut orders).await else { return };
+        let Ok(turn) = timeout(TURN_WAIT, self.turns.acquire()).await else {
+            return drop(
+                replies.send(&Err(Error::try_again("too many recoveries are under way there"))).await,
+            );
+        };
+        let (scratch, disk) =
+            (self.scratch.join(TenantId(machine.random()).to_string()), machine.disk.clone());
+        let outcome = self.recover(&order.0, &order.1, &scratch, &mut replies, &mut orders).await;
+        let _ = machine.blocking(move || clear(&*disk, &scratch)).await;
+        drop(turn);
+        let _ = replies.send(&outcome).await;
+    }
+
+    async fn recover(
+        &self,
+        source: &Source,
+        creation: &Creation,
+        scratch: &Path,
+        replies: &mut Sender<Result<(), Error>>,
+        orders: &mut Receiver<RestoreOrder>,
+    ) -> Result<(), Error> {
+        let (enclave, env) = (self.placer.enclave(), self.placer.enclave().env());
+        let (Creation { name, after, secret, quota_bytes, .. }, old_key) = (creation, key_of(env, source)?);
+        let (mirrors, _counted) = admit(&self.placer, creation).await?;
+        // This also hears the time of the name's group, which dates the files.
+        if env.ledger.head(name).await.map(|head| head.tenant()) != *after {
+            return Err(Error::try_again("the name has just been taken"));
+        }
+        replies.send(&Ok(())).await.map_err(link_failed)?;
+
+        let opened = unpack(env, scratch, (source.head(), &old_key), source.version(), orders).await?;
+        // It is never published. It only carries the new key to a mirror.
+        let draft = enclave.new_tenant(name, secret, *quota_bytes, mirrors);
+        let draft = Head { fence: draft.clone(), last: draft };
+        let key = env.keys.unseal_key(draft.tenant(), &draft.descriptor().sealed_key).map_err(unsealable)?;
+        // Entries may name the generations and versions that wrote them, so neither number is used again.
+        let generation = source.head().generation().number.saturating_add(1);
+        let placed =
+            Placed::copy(&self.placer, opened, (&draft, &key), generation, source.version().number).await?;
+        let (id, descriptor) = (draft.tenant(), placed.descriptor.clone());
+        let fence =
+            Record::create_with(placed.version, id, descriptor, env.machine.random(), &key.signing_key());
+        if let Err(error) = enclave.publish_after(*after, name, fence).await {
+            // The creation can land until another tenant has had the name.
+            if env
+                .ledger
+                .head(name)
+                .await
+                .is_some_and(|now| now.tenant() != id && Some(now.tenant()) != *after)
+            {
+                placed.discard(env).await;
+            }
+            return Err(error);
+        }
+        let (from, version) = (source.head().tenant(), source.version().number);
+        tracing::warn!(tenant = %name, %from, version, "recovered as a new tenant");
+        Ok(())
+    }
+}
+
+/// The source's key, if that very key has signed it.
+fn key_of(env: &Env, source: &Source) -> Result<TenantKey, Error> {
+    let head = source.head();
+    let key = env.keys.unseal_key(head.tenant(), &head.descriptor().sealed_key).map_err(|_| {
+        Error::Refused("it is of another fleet: only hosts with the same authority.toml can open it".into())
+    })?;
+    let verified = match source {
+        Source::Backup(head) => head.verify(),
+        Source::Point(point) => point.verify(),
+    };
+    if verified.is_err() || key.signing_key().public_key() != head.descriptor().public_key {
+        return Err(Error::Refused("it is not signed by its tenant's key".into()));
+    }
+    Ok(key)
+}
