@@ -9,9 +9,11 @@ import tempfile
 import time
 from collections.abc import Iterator
 
+import forms
 import pytest
 from fleet import Fleet, Tenant
 from raw import Raw, Word
+from test_expiry import eventually, used_bytes
 
 KEYS = [b"", b"a", b"b", b"n", b"\x00\xff\r\n", b"k" * 1024]
 HASHES = [b"h", b"g\r\n", b"h" * 1024]
@@ -193,6 +195,47 @@ def test_replies_match(fleet: Fleet, tenant: Tenant, valkey: list[Raw], protocol
         expected = list(zip(commands, valkey[side].pipeline(*commands), strict=True))
         for found, (command, reply) in zip(keelbox[side].pipeline(*commands), expected, strict=True):
             assert is_same(command, found, reply), (command, found, reply)
+
+
+def comparable(command: Command, reply: bytes) -> list[bytes]:
+    """Without the order of a set, the times of deliveries, and the size of Valkey's tree."""
+    name = str(command[0])
+    if name == "XPENDING":
+        reply = re.sub(rb":\d+(\r\n:\d+\r\n)", rb":idle\1", reply)
+    elif name == "XINFO":
+        reply = re.sub(rb"(radix-tree-\w+|idle|inactive)\r\n:\d+|:\d{13}", rb"\1", reply)
+    lines = reply.split(b"\r\n")
+    return sorted(lines) if name in "SMEMBERS SUNION SINTER SDIFF SRANDMEMBER SPOP".split() else lines
+
+
+@pytest.mark.parametrize("kind", forms.FORMS)
+@pytest.mark.parametrize(("protocol", "spread", "pipelines"), [(2, 12, 300), (3, 12, 300), (3, 4000, 30)])
+def test_replies_on_collections_match(
+    fleet: Fleet, tenant: Tenant, valkey: list[Raw], kind: str, protocol: int, spread: int, pipelines: int
+) -> None:
+    rng = random.Random(f"{os.environ.get('KEELBOX_SEED', 0)} {kind} {protocol} {spread}")
+    ours, theirs = Raw.logged_in(fleet, tenant, relayed=spread < 100), valkey[0]
+    for client in (ours, theirs):
+        client.call("HELLO", protocol)
+    for _ in range(pipelines):
+        commands: list[Command] = [("DEL", "plain"), ("SET", "text", 1), ("SADD", "plain", "m0", "m1", 3)]
+        if kind == "stream" and rng.random() < 0.2:
+            commands += [("DEL", "a", "b"), *(("XADD", "a", f"{n // 2}-*", "n", n) for n in range(spread))]
+            commands.append(("XGROUP", "CREATE", "a", "g", 0))
+        commands += [forms.command(rng, kind, spread) for _ in range(40)]
+        for command, found, reply in zip(
+            commands, ours.pipeline(*commands), theirs.pipeline(*commands), strict=True
+        ):
+            assert comparable(command, found) == comparable(command, reply), (command, found, reply)
+    # Every change has counted its bytes rightly, and has left nothing behind but the last number given out.
+    ours.call("DEL", *fleet.redis(tenant).keys())
+    eventually(lambda: used_bytes(fleet.redis(tenant)) == 8)
+
+
+def test_scores_are_printed_alike(fleet: Fleet, tenant: Tenant, valkey: list[Raw]) -> None:
+    scores = [f"{digits}e{exponent}" for digits in (1, -25, 123456789) for exponent in range(-25, 20)]
+    commands: list[Command] = [("ZADD", "z", "INCR", score, score) for score in scores]
+    assert Raw.logged_in(fleet, tenant).pipeline(*commands) == valkey[0].pipeline(*commands)
 
 
 def test_patterns_match_the_same_keys(fleet: Fleet, tenant: Tenant, valkey: list[Raw]) -> None:

@@ -16,7 +16,9 @@ pub enum Error {
     #[error("the tenant's quota is used up")]
     Quota { saw: u64 },
     /// The request had no effect. The verdict depends on version `saw`, so it is gated like a read.
-    #[error("the Rust API reads only plain records, and this key is a hash or has an expiry")]
+    #[error(
+        "the Rust API reads only plain records, and this key is a list, a set, a stream or a hash or has an expiry"
+    )]
     NotPlain { saw: u64 },
     /// The request had no effect: try again.
     #[error("a FLUSHDB is still deleting the tenant's records")]

@@ -40,7 +40,7 @@ impl Astray {
             Self { database: true, .. } => ("a SELECT", "send SELECT 0"),
             _ => return Ok(spec),
         };
-        if !spec.touches_keys() {
+        if !spec.touches_keys {
             return Ok(spec);
         }
         Err(Reply::error(format_args!(

@@ -1,4 +1,4 @@
-//! The cursors of `SCAN` and `HSCAN`, which go in key order.
+//! The cursors of `SCAN`, `HSCAN` and `ZSCAN`, which go in key order.
 //!
 //! Clients keep a cursor as a number below 2^53, which cannot hold a key. So it is a random name for the next
 //! key, in a table that the tenant's connections share. A cursor that is not there is an error: guessing a
@@ -6,7 +6,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
-    sync::Arc,
+    sync::{Arc, OnceLock},
 };
 
 use bytes::Bytes;
@@ -45,6 +45,7 @@ pub struct Cursors {
     machine: Machine,
     all: AllCursors,
     id: u64,
+    salt: OnceLock<u64>,
 }
 
 struct Table {
@@ -67,7 +68,7 @@ impl AllCursors {
         let tables = &mut *self.0.lock();
         tables.last_id += 1;
         tables.by_id.insert(tables.last_id, table);
-        Cursors { machine, all: self.clone(), id: tables.last_id }
+        Cursors { machine, all: self.clone(), id: tables.last_id, salt: OnceLock::new() }
     }
 }
 
@@ -83,7 +84,12 @@ impl Tables {
 }
 
 impl Cursors {
-    pub fn random(&self) -> u64 {
+    /// A random number that stays the same.
+    pub fn salt(&self) -> u64 {
+        *self.salt.get_or_init(|| self.random())
+    }
+
+    fn random(&self) -> u64 {
         u64::from_le_bytes(self.machine.random())
     }
 

@@ -6,7 +6,13 @@ use keelbox_enclave::{
     Txn, TxnError,
 };
 
-use crate::{commands::Command, keyspace};
+use crate::{
+    commands::{
+        Command,
+        table::{Fetch, MAX_KEY_BYTES},
+    },
+    keyspace,
+};
 
 /// Half of a tenant's disk jobs, so that its other connections are not kept waiting.
 const MAX_PARTS: usize = 8;
@@ -47,16 +53,16 @@ fn list_reads(command: &Command, has_meta: bool, reads: &mut Vec<(Bytes, Read)>)
             return commands.iter().take(room).for_each(|command| list_reads(command, has_meta, reads));
         }
         Command::Answered(..) => return,
-        Command::Keys(spec, words) => match spec.name {
-            "set" | "mset" if !has_meta && (spec.name == "mset" || words.len() == 3) => return,
-            "get" | "mget" | "getex" | "getdel" | "getset" | "append" | "incr" | "incrby" => Read::Value,
-            "hmget" | "hdel" | "hget" | "hset" | "hincrby" => {
-                let fields =
-                    words[2..].iter().step_by(if matches!(spec.name, "hset" | "hincrby") { 2 } else { 1 });
-                return reads
-                    .extend(fields.take(room).map(|field| (words[1].clone(), Read::Field(field.clone()))));
+        Command::Keys(spec, words) => match spec.fetch {
+            Fetch::NothingUpTo(most) if !has_meta && words.len() <= most => return,
+            Fetch::NothingUpTo(_) | Fetch::Entry => Read::Nothing,
+            Fetch::Value => Read::Value,
+            Fetch::Members { step, entry } => {
+                // Naming a longer one takes work that nobody is charged for here.
+                let members =
+                    words[2..].iter().step_by(step).take(room).filter(|member| member.len() <= MAX_KEY_BYTES);
+                return reads.extend(members.map(|member| (words[1].clone(), Read::Field(entry(member)))));
             }
-            _ => Read::Nothing,
         },
     };
     reads.extend(command.keys().take(room).map(|key| (key.clone(), read.clone())));

@@ -22,10 +22,12 @@ pub enum Reply {
     /// Its first word says what happened to the request.
     Error(Box<str>),
     Integer(i64),
+    Double(f64),
     String(Option<Bytes>),
     /// A string that `valkey-cli` prints as it is.
     Text(String),
     Array(Vec<Reply>),
+    Set(Vec<Reply>),
     Map(Vec<(&'static str, Reply)>),
     /// Names and values in turn.
     Pairs(Vec<Reply>),
@@ -39,9 +41,16 @@ pub enum Reply {
     Line(Box<str>),
 }
 
+impl From<u64> for Reply {
+    fn from(count: u64) -> Self {
+        Self::Integer(count as i64)
+    }
+}
+
 impl Reply {
     pub const OK: Self = Self::Status("OK");
     pub const NIL: Self = Self::String(None);
+    pub const NIL_ARRAY: Self = Self::Aborted;
 
     pub fn error(message: impl Display) -> Self {
         Self::Error(message.to_string().replace(['\r', '\n'], " ").into())
@@ -86,11 +95,13 @@ impl Reply {
     pub fn bytes(&self) -> usize {
         size_of::<Self>()
             + match self {
-                Self::Status(_) | Self::Integer(_) | Self::Aborted | Self::Notice(_) => 0,
+                Self::Status(_) | Self::Integer(_) | Self::Double(_) | Self::Aborted | Self::Notice(_) => 0,
                 Self::Error(message) | Self::Line(message) => message.len(),
                 Self::String(text) | Self::Cursor(text) => text.as_ref().map_or(0, Bytes::len),
                 Self::Text(text) => text.len(),
-                Self::Array(items) | Self::Pairs(items) => items.iter().map(Self::bytes).sum(),
+                Self::Array(items) | Self::Set(items) | Self::Pairs(items) => {
+                    items.iter().map(Self::bytes).sum()
+                }
                 Self::Map(entries) => entries.iter().map(|(name, value)| name.len() + value.bytes()).sum(),
             }
     }
@@ -99,6 +110,19 @@ impl Reply {
 /// A client's text, cut short, for an error message.
 pub fn quote(text: &[u8]) -> impl Display {
     String::from_utf8_lossy(&text[..text.len().min(MAX_QUOTED_BYTES)])
+}
+
+/// The shortest digits that give the number back, with an exponent where Valkey uses one.
+pub fn decimal(number: f64) -> String {
+    if !number.is_finite() || number.fract() == 0.0 && number.abs() <= (i64::MAX / 2) as f64 {
+        return format!("{number:.0}");
+    }
+    let scientific = format!("{number:e}");
+    let (digits, exponent) = scientific.split_once('e').expect("it has an exponent");
+    let exponent: i32 = exponent.parse().expect("that is a number");
+    let last_place = exponent + 1 - digits.bytes().filter(u8::is_ascii_digit).count() as i32;
+    let is_plain = (-6..=7).contains(&last_place) || last_place < 0 && exponent.abs() < 4;
+    if is_plain { number.to_string() } else { format!("{digits}e{exponent:+}") }
 }
 
 /// Turns replies into bytes a piece at a time, so that a large one is neither copied whole nor holds the thread.
@@ -168,7 +192,13 @@ impl Encoder {
                 out.number(b"=", "txt:".len() + text.len());
                 out.line(b"txt:", text.as_bytes());
             }
-            (Reply::Array(items), _) | (Reply::Pairs(items), Dialect::Resp2) => {
+            (Reply::Double(number), Dialect::Resp2) => out.string(decimal(number).as_bytes()),
+            (Reply::Double(number), Dialect::Resp3) => out.line(b",", decimal(number).as_bytes()),
+            (Reply::Set(items), Dialect::Resp3) => {
+                out.number(b"~", items.len());
+                self.begin(items);
+            }
+            (Reply::Array(items), _) | (Reply::Pairs(items) | Reply::Set(items), Dialect::Resp2) => {
                 out.number(b"*", items.len());
                 self.begin(items);
             }

@@ -7,7 +7,7 @@ use crate::{
     reply::Reply,
 };
 
-const MAX_REPLY_BYTES: usize = 64 << 20;
+pub const MAX_REPLY_BYTES: usize = 64 << 20;
 
 pub struct Room {
     pub charge: Charge,

@@ -1,4 +1,4 @@
-//! The entries that hashes and expiry leave in a region never change, and are read as they were meant, by the
+//! The entries that collections and expiry leave in a region never change, and are read as they were meant, by the
 //! Rust API too.
 
 #[path = "../../enclave/examples/support/mod.rs"]
@@ -13,6 +13,19 @@ const GOLDEN: &str = include_str!("golden/keys-1.txt");
 const WRITES: &str = "SET plain text\nSET timed text PXAT 4102444800000\nHSET hash a 1 b 2\nHSET both c 3\n\
                       PEXPIREAT both 4102444800001\n";
 
+const COLLECTIONS: &str = include_str!("golden/keys-2.txt");
+
+/// Every kind of entry that a list, a set, a sorted set and a stream can have. The sorted set's tree has a branch.
+fn collection_writes() -> String {
+    let long = "long ".repeat(16);
+    let scored: String = (0..12).map(|number| format!(" {number} '{long}{number}'")).collect();
+    format!(
+        "RPUSH list b c\nLPUSH list a\nPEXPIREAT list 4102444800000\nSADD set a '{long}'\nZADD zset -1.5 a{scored}\n\
+         XADD stream 1-1 f v\nXADD stream 2-2 g w\nXADD stream 3-3 h x\nXDEL stream 2-2\n\
+         XGROUP CREATE stream group 0\nXCLAIM stream group consumer 0 1-1 FORCE TIME 5\n"
+    )
+}
+
 /// Every reply to some inline requests.
 async fn converse(fleet: &support::Fleet, requests: &str) -> String {
     let (mut ours, theirs) = tokio::io::duplex(1 << 16);
@@ -26,39 +39,68 @@ async fn converse(fleet: &support::Fleet, requests: &str) -> String {
 
 #[tokio::test]
 async fn commands_write_the_golden_entries() {
+    assert_eq!(entries_after(WRITES).await, GOLDEN);
+    assert_eq!(entries_after(&collection_writes()).await, COLLECTIONS);
+}
+
+async fn entries_after(writes: &str) -> String {
     let folder = tempfile::tempdir().unwrap();
     let fleet = support::start(folder.path()).await.unwrap();
-    converse(&fleet, WRITES).await;
+    converse(&fleet, writes).await;
     let dump = |txn: &mut Txn| -> Result<String, TxnError> {
         txn.keep_to_plain_records(false);
         let mut lines = String::new();
         for &space in Space::ALL {
             for (key, value) in txn.scan(space, b"", usize::MAX)? {
-                lines +=
-                    &format!("{}:{}:{}\n", space as u8, hex::encode(key), hex::encode(txn.read(&value)?));
+                let mut value = txn.read(&value)?.to_vec();
+                if key.ends_with(b"consumer") {
+                    // When it was last seen, and last active.
+                    value[8..24].fill(0);
+                }
+                lines += &format!("{}:{}:{}\n", space as u8, hex::encode(key), hex::encode(value));
             }
         }
         Ok(lines)
     };
-    assert_eq!(fleet.session.transact(dump).await.unwrap(), GOLDEN);
+    fleet.session.transact(dump).await.unwrap()
 }
 
-#[tokio::test]
-async fn the_golden_entries_are_read() {
+async fn replies_from(entries: &'static str, requests: &str) -> String {
     let folder = tempfile::tempdir().unwrap();
     let fleet = support::start(folder.path()).await.unwrap();
-    let load = |txn: &mut Txn| {
-        GOLDEN.lines().try_for_each(|line| {
+    let load = move |txn: &mut Txn| {
+        entries.lines().try_for_each(|line| {
             let [number, key, value] = line.split(':').collect::<Vec<_>>()[..] else { panic!("{line}") };
             let space = Space::ALL.iter().find(|space| (**space as u8).to_string() == number).unwrap();
             txn.put(*space, &hex::decode(key).unwrap(), hex::decode(value).unwrap().into())
         })
     };
     fleet.session.transact(load).await.unwrap();
+    converse(&fleet, requests).await
+}
+
+#[tokio::test]
+async fn the_golden_collections_are_read() {
+    let long = "long ".repeat(16);
+    let reads = format!(
+        "LRANGE list 0 -1\nPEXPIRETIME list\nSMISMEMBER set a b '{long}'\nSREM set a\nSPOP set\nZPOPMIN zset\n\
+         ZRANK zset '{long}11'\nZRANGE zset 3 3\nXREVRANGE stream + -\nXPENDING stream group\n\
+         XREADGROUP GROUP group consumer STREAMS stream 0\n"
+    );
+    let expected = format!(
+        "+OK *3 $1 a $1 b $1 c :4102444800000 *3 :1 :0 :1 :1 $80 {long} *2 $1 a $4 -1.5 :11 *1 $81 {long}3 \
+         *2 *2 $3 3-3 *2 $1 h $1 x *2 $3 1-1 *2 $1 f $1 v *4 :1 $3 1-1 $3 1-1 *1 *2 $8 consumer $1 1 \
+         *1 *2 $6 stream *1 *2 $3 1-1 *2 $1 f $1 v +OK "
+    );
+    assert_eq!(replies_from(COLLECTIONS, &reads).await, expected);
+}
+
+#[tokio::test]
+async fn the_golden_entries_are_read() {
     let reads =
         "MGET plain timed hash\nHGETALL hash\nHGET both c\nTTL plain\nPEXPIRETIME timed\nPEXPIRETIME both\n";
     assert_eq!(
-        converse(&fleet, reads).await,
+        replies_from(GOLDEN, reads).await,
         "+OK *3 $4 text $4 text $-1 *4 $1 a $1 1 $1 b $1 2 $1 3 :-1 :4102444800000 :4102444800001 +OK "
     );
 }
@@ -67,14 +109,14 @@ async fn the_golden_entries_are_read() {
 async fn the_rust_api_reads_only_plain_records() {
     let folder = tempfile::tempdir().unwrap();
     let fleet = support::start(folder.path()).await.unwrap();
-    converse(&fleet, WRITES).await;
+    converse(&fleet, &(collection_writes() + WRITES)).await;
     let get = |key: &'static str| fleet.session.transact(move |txn| txn.get(Space::Records, key.as_bytes()));
     assert_eq!(get("plain").await, Ok(Some("text".into())));
     assert_eq!(get("missing").await, Ok(None));
-    for key in ["timed", "hash", "both"] {
+    for key in ["timed", "hash", "both", "list", "set", "zset", "stream"] {
         assert!(matches!(get(key).await, Err(Error::TooLarge(why)) if why.contains("hash or has an expiry")));
     }
-    let scan = |limit| fleet.session.transact(move |txn| Ok(txn.scan(Space::Records, b"i", limit)?.len()));
+    let scan = |limit| fleet.session.transact(move |txn| Ok(txn.scan(Space::Records, b"m", limit)?.len()));
     assert_eq!(scan(1).await, Ok(1));
     assert!(matches!(scan(2).await, Err(Error::TooLarge(_))));
 }
@@ -84,9 +126,12 @@ async fn a_rust_write_leaves_no_expiry_type_or_fields() {
     let folder = tempfile::tempdir().unwrap();
     let fleet = support::start(folder.path()).await.unwrap();
     for deletes in [false, true] {
-        converse(&fleet, &format!("FLUSHDB\n{WRITES}SET lifetime text EX 1000\n")).await;
+        converse(&fleet, &format!("FLUSHDB\n{WRITES}{}SET lifetime text EX 1000\n", collection_writes()))
+            .await;
         let write = move |txn: &mut Txn| {
-            for key in ["timed", "hash", "both", "lifetime"].map(str::as_bytes) {
+            for key in
+                ["timed", "hash", "both", "lifetime", "list", "set", "zset", "stream"].map(str::as_bytes)
+            {
                 if deletes {
                     assert!(txn.delete(Space::Records, key)?);
                 } else {
@@ -94,10 +139,15 @@ async fn a_rust_write_leaves_no_expiry_type_or_fields() {
                     assert_eq!(txn.get(Space::Records, key)?, Some("new".into()));
                 }
             }
-            Ok([txn.count(Space::KeyMeta)?, txn.count(Space::Due)?, txn.count(Space::Fields)?])
+            Ok([
+                txn.count(Space::KeyMeta)?,
+                txn.count(Space::Due)?,
+                txn.count(Space::Fields)?,
+                txn.count(Space::Ranks)?,
+            ])
         };
-        // `Fields` keeps the last number given to a hash.
-        assert_eq!(fleet.session.transact(write).await, Ok([0, 0, 1]));
+        // `Fields` keeps the last number given to a collection.
+        assert_eq!(fleet.session.transact(write).await, Ok([0, 0, 1, 0]));
         let expected =
             if deletes { "+OK *2 $-1 $-1 :-2 :-2 +OK " } else { "+OK *2 $3 new $3 new :-1 :-1 +OK " };
         assert_eq!(converse(&fleet, "MGET hash both\nTTL timed\nTTL lifetime\n").await, expected);

@@ -5,6 +5,7 @@ pub mod commit;
 pub mod entry;
 pub mod filter;
 pub mod node;
+pub mod records;
 pub mod space;
 
 pub use keelbox_store::frame;

@@ -19,7 +19,7 @@ pub enum Space {
     System = 5,
     /// The type and expiry of each Redis key that is more than a plain string.
     KeyMeta = 6,
-    /// The fields of hashes.
+    /// The members of hashes, lists, sets, sorted sets and streams.
     Fields = 7,
     /// Background work on Redis keys, in the order in which it falls due.
     Due = 8,
@@ -28,6 +28,8 @@ pub enum Space {
     Volumes = 10,
     /// Which session holds each volume. A restore leaves this space out, and so ends them all.
     Holders = 11,
+    /// The trees that keep sorted sets in order.
+    Ranks = 12,
 }
 
 impl Space {
@@ -44,6 +46,7 @@ impl Space {
         Self::Flush,
         Self::Volumes,
         Self::Holders,
+        Self::Ranks,
     ];
 
     /// Spaces of bulk values, which stay where they were written unless they are very short. The others hold

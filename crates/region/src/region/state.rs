@@ -27,7 +27,7 @@ use crate::{
     segment::Appender,
     store,
     tree::Tree,
-    txn::{Expired, Watches, room::Overdraft},
+    txn::{Expired, Gaps, Watches, room::Overdraft},
 };
 
 pub struct State {
@@ -61,6 +61,7 @@ pub struct State {
     pub removals: Option<crate::Removals>,
     pub watches: Watches,
     pub expired: Expired,
+    pub gaps: Gaps,
     /// For this many more commits, writes look up what they replace, so that exact totals can catch up.
     pub exact_commits: u32,
     /// Since the last checkpoint began, something was read from the tail, or from the tree. Then what is
@@ -110,6 +111,7 @@ impl State {
             removals: None,
             watches: Watches::default(),
             expired: Expired::default(),
+            gaps: Gaps::default(),
             exact_commits: 0,
             tail_was_read: false,
             tree_was_read: false,

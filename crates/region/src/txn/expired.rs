@@ -3,8 +3,8 @@
 //! `Due` lists keys by their deadlines, so these are a prefix of it. Millions can expire at once, and deleting them takes
 //! far longer than counting. The count is kept in memory, so each key is passed over once in a generation.
 
-use super::{Mode, Shortage, Txn, plain::DUE_EXPIRY};
-use crate::{Error, Space::Due, format::entry::Key, region::changes::Changes};
+use super::{Mode, Shortage, Txn};
+use crate::{Error, Space::Due, format::entry::Key, records::DUE_EXPIRY, region::changes::Changes};
 
 /// The keys that one transaction passes over, which keeps it within a slice of work.
 const STEP_KEYS: usize = 4096;

@@ -7,6 +7,7 @@ mod access;
 mod ahead;
 mod basis;
 mod expired;
+mod gaps;
 mod meter;
 mod plain;
 mod removals;
@@ -25,6 +26,7 @@ use self::{
 };
 pub use self::{
     expired::Expired,
+    gaps::Gaps,
     meter::{Allowance, Grant, KEY_WORK, Shortage},
     removals::Removals,
     time::{COMMIT_WINDOW, RESTORED_AT, Time},
@@ -69,6 +71,8 @@ pub struct Txn<'a> {
     /// Keys that count as written for those who watch them.
     touched: Vec<crate::format::entry::Key>,
     foreign: Vec<Blob>,
+    /// They count only once it is applied. Until then each run must take the way that its dry run took.
+    found_gaps: Vec<std::ops::Range<crate::format::entry::Key>>,
     /// The room under the quota that it was promised before it began.
     promised_bytes: Option<i64>,
     is_quota_waived: bool,
@@ -137,6 +141,7 @@ impl<'a> Txn<'a> {
             meter: Meter::default(),
             touched: Vec::new(),
             foreign: Vec::new(),
+            found_gaps: Vec::new(),
             promised_bytes: None,
             is_quota_waived: false,
             is_plain: false,
@@ -147,6 +152,13 @@ impl<'a> Txn<'a> {
 
     fn apply<T>(&mut self, value: T) -> Result<Applied<T>, Error> {
         self.access.begin();
+        let basis = self.basis.min(self.access.saw);
+        for gap in self.found_gaps.drain(..) {
+            self.access.with(|state| {
+                state.gaps.add(gap.start, gap.end, basis);
+                Ok(())
+            })?;
+        }
         if !self.wrote() {
             if let Some(time) = self.counted_at {
                 // A transaction that has found one of those keys alive must start over.
@@ -169,6 +181,7 @@ impl<'a> Txn<'a> {
             }
             state.watches.touch_all(&self.writes);
             state.expired.note_all(&self.writes);
+            state.gaps.note_all(&self.writes);
             for (newest, basis) in state.bases.iter_mut().zip(self.writes.bases) {
                 *newest = basis.min(state.sealed + 1).max(*newest);
             }
@@ -212,6 +225,27 @@ impl<'a> Txn<'a> {
 
     /// Names a staged or existing value without copying it. Any number of keys may share one.
     pub fn put_blob(&mut self, space: Space, key: &[u8], blob: Blob) -> Result<(), Error> {
+        self.put_over(space, key, None, blob)
+    }
+
+    /// The same, for a caller that knows the length of what the key holds, as with [`Txn::replace`].
+    pub fn replace_blob(
+        &mut self,
+        space: Space,
+        key: &[u8],
+        old_len: Option<usize>,
+        blob: Blob,
+    ) -> Result<(), Error> {
+        self.put_over(space, key, Some(old_len.map(|len| len as u32)), blob)
+    }
+
+    fn put_over(
+        &mut self,
+        space: Space,
+        key: &[u8],
+        replaced: Option<Size>,
+        blob: Blob,
+    ) -> Result<(), Error> {
         if key.len() > MAX_KEY_BYTES {
             return Err(Error::TooLarge { what: "a key", limit_bytes: MAX_KEY_BYTES as u64 });
         }
@@ -222,7 +256,7 @@ impl<'a> Txn<'a> {
         }
         self.access.keep();
         self.make_plain(space, key)?;
-        let bytes = self.write(space.key(key), Some(blob), None);
+        let bytes = self.write(space.key(key), Some(blob), replaced);
         self.spend(KEY_WORK + bytes)?;
         self.check_size()
     }

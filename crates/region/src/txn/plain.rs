@@ -1,24 +1,21 @@
 //! `Records` for code that knows only plain strings.
 //!
-//! Redis clients can make a key a hash or give it an expiry, which other spaces record (see `docs/records.md`). Its
+//! Redis clients can make a key a collection or give it an expiry, which other spaces record (see `docs/records.md`). Its
 //! entry in `Records` alone then misleads. So a transaction that [keeps to plain
 //! records](Txn::keep_to_plain_records) cannot read such a key, and makes it plain before it writes it, as `SET` does.
+
+use bytes::Bytes;
 
 use super::{Shortage, Txn};
 use crate::{
     Error,
-    Space::{self, Due, Fields, Flush, KeyMeta, Records},
+    Space::{self, Due, Flush, KeyMeta, Records},
+    records::{DUE_EXPIRY, DUE_START, Kind, Members, Meta, unpack},
     region::state::Purpose,
 };
 
-/// The flags of an entry in `KeyMeta`.
-const HASH: u8 = 1;
-const AT: u8 = 2;
-const AFTER: u8 = 4;
-const AFTER_DATED: u8 = 8;
-/// The first bytes of the keys in `Due`.
-const DUE_START: u8 = 1;
-pub(super) const DUE_EXPIRY: u8 = 2;
+/// The most entries of a collection that are deleted along with its key. The rest go when the tenant is next swept.
+const DELETED_AT_ONCE: usize = 1 << 18;
 
 impl Txn<'_> {
     /// Whether `Records` is guarded from here on. Only code that maintains types and expiry itself may turn that off.
@@ -62,7 +59,11 @@ impl Txn<'_> {
     }
 
     pub(super) fn has_expired(&mut self, key: &[u8]) -> Result<bool, Error> {
-        match self.get(KeyMeta, key)?.and_then(|meta| latest_deadline(&meta)) {
+        match self
+            .get(KeyMeta, key)?
+            .and_then(|meta| Meta::decode(&meta))
+            .map(|meta| meta.expiry.latest_deadline())
+        {
             Some(deadline) if self.has_passed(deadline) => Ok(true),
             Some(deadline) if deadline < self.now()? => Err(self.lack(Shortage::Time)),
             _ => Ok(false),
@@ -85,38 +86,33 @@ impl Txn<'_> {
         Ok(expired)
     }
 
-    /// Removes the expiry, type and fields of a key that is about to be replaced or deleted.
+    /// Removes the expiry, kind and members of a key that is about to be replaced or deleted.
     pub(super) fn make_plain(&mut self, space: Space, key: &[u8]) -> Result<(), Error> {
         let meta = if self.is_guarded(space)? { self.get(KeyMeta, key)? } else { None };
         let Some(meta) = meta else { return Ok(()) };
         let unknown = Error::NotPlain { saw: self.access.saw };
-        let (flags, numbers) = meta.split_first().ok_or(unknown.clone())?;
-        match (flags & !HASH, numbers.len()) {
-            (0, 0) => false,
-            (AT, 8) => self.delete(Due, &[&[DUE_EXPIRY], numbers, key].concat())?,
-            (AFTER, 24) | (AFTER_DATED, 32) => {
-                self.delete(Due, &[&[DUE_START], &numbers[..16], key].concat())?
-            }
-            _ => return Err(unknown),
-        };
-        if flags & HASH != 0 {
+        let meta = Meta::decode(&meta).ok_or(unknown.clone())?;
+        if let Some(due) = meta.expiry.due_key(key) {
+            self.delete(Due, &due)?;
+        }
+        if meta.is_collection() {
             let header = self.find(&Records.key(key), Purpose::Value)?.ok_or(unknown.clone())?;
-            let number = *self.read(&header)?.first_chunk().ok_or(unknown)?;
-            let next = u64::from_be_bytes(number).saturating_add(1).to_be_bytes();
-            self.delete_range(Fields, &number, &next, usize::MAX)?;
+            let ([number], _) = unpack(&self.read(&header)?).ok_or(unknown)?;
+            self.discard_members(meta.kind, number, DELETED_AT_ONCE)?;
         }
         self.delete(KeyMeta, key).map(drop)
     }
-}
 
-/// The deadline in an entry of `KeyMeta`. For a lifetime whose start has yet to be stored, the latest that it can be.
-fn latest_deadline(meta: &[u8]) -> Option<u64> {
-    let (flags, numbers) = meta.split_first()?;
-    match (flags & !HASH, numbers.as_chunks().0) {
-        (AT, [deadline]) => Some(u64::from_be_bytes(*deadline)),
-        (AFTER_DATED, [_, _, millis, latest_start]) => {
-            Some(u64::from_be_bytes(*latest_start).saturating_add(u64::from_be_bytes(*millis)))
+    /// Deletes a collection's entries, up to `at_once` in each space. Says whether it has listed the rest in `Due`.
+    pub fn discard_members(&mut self, kind: Kind, number: u64, at_once: usize) -> Result<bool, Error> {
+        let mut has_rest = false;
+        for &space in kind.spaces() {
+            let members = Members { space, number };
+            if self.delete_range(space, &members.key(b""), &members.end(), at_once)? == at_once {
+                self.put(Due, &members.due_key(), Bytes::new())?;
+                has_rest = true;
+            }
         }
-        _ => None,
+        Ok(has_rest)
     }
 }

@@ -5,6 +5,7 @@ mod bad_blocks;
 mod basis;
 mod damage;
 mod full_disk;
+mod gaps;
 mod golden;
 mod mirroring;
 mod model;

@@ -8,7 +8,7 @@ use tokio::time::Instant;
 
 use super::{
     number,
-    table::{self, COMMANDS, Keys, MAX_KEY_BYTES, Spec, is, wrong_arity},
+    table::{self, Keys, MAX_KEY_BYTES, Spec, is, wrong_arity},
 };
 use crate::{
     astray::Astray,
@@ -86,8 +86,8 @@ impl Profile {
             }
             ("client", [verb]) if is(verb, "info") => self.describe(tenant, dialect),
             ("config", [verb, patterns @ ..]) if is(verb, "get") => config(patterns)?,
-            ("command", []) => Reply::Array(COMMANDS.iter().map(describe).collect()),
-            ("command", [verb]) if is(verb, "count") => Reply::count(COMMANDS.len()),
+            ("command", []) => Reply::Array(table::all().map(describe).collect()),
+            ("command", [verb]) if is(verb, "count") => Reply::count(table::all().count()),
             ("command", [verb, names @ ..]) if is(verb, "docs") => docs(names)?,
             ("client" | "config" | "command", [verb, ..]) => Reply::error(format_args!(
                 "ERR unknown subcommand '{}' of '{name}', or wrong arguments for it",
@@ -165,9 +165,10 @@ fn config(patterns: &[Bytes]) -> Result<Reply, Reply> {
 
 fn describe(spec: &Spec) -> Reply {
     let (first, last, step) = match spec.keys {
-        Keys::None => (0, 0, 0),
-        Keys::First => (1, 1, 1),
+        Keys::None | Keys::Counted | Keys::Streams => (0, 0, 0),
+        Keys::First | Keys::FirstAndCounted => (1, 1, 1),
         Keys::FirstTwo => (1, 2, 1),
+        Keys::Second => (2, 2, 1),
         Keys::Third => (3, 3, 1),
         Keys::All => (1, -1, 1),
         Keys::EveryOther => (1, -1, 2),
@@ -188,6 +189,6 @@ fn docs(names: &[Bytes]) -> Result<Reply, Reply> {
         let fields = vec![("summary", Reply::string(spec.summary)), ("group", Reply::string("keelbox"))];
         (spec.name, Reply::Map(fields))
     };
-    let chosen = COMMANDS.iter().filter(|spec| names.is_empty() || named.contains(&spec.name));
+    let chosen = table::all().filter(|spec| names.is_empty() || named.contains(&spec.name));
     Ok(Reply::Map(chosen.map(entry).collect()))
 }

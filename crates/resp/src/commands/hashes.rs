@@ -10,13 +10,10 @@ use super::{
     table::{MAX_KEY_BYTES, is, syntax_error, wrong_arity},
 };
 use crate::{
-    keyspace::{Hash, Result, after},
+    keyspace::{Hash, ROUND_MEMBERS, Result, after},
     parser::integer,
     reply::Reply,
 };
-
-/// A whole hash is read this many fields at a time, so that one too large for a reply is not read to its end.
-const ROUND_FIELDS: usize = 1024;
 
 fn check_field(field: &[u8]) -> Result<()> {
     if field.len() > MAX_KEY_BYTES {
@@ -27,14 +24,14 @@ fn check_field(field: &[u8]) -> Result<()> {
 
 fn set_one(call: &mut Call, words: &[Bytes], mut hash: Hash, value: Bytes) -> Result<()> {
     check_field(&words[2])?;
-    call.keys.set_field(&mut hash, &words[2], value)?;
-    call.keys.save(&words[1], &hash)
+    hash.set(call.keys.txn, &words[2], value)?;
+    call.keys.save(&words[1], hash.0)
 }
 
 /// The hash that a command names first, and the field that it names second.
 fn field(call: &mut Call, words: &[Bytes]) -> Result<(Hash, Option<Blob>)> {
-    let hash = call.keys.hash(&words[1])?;
-    Ok((hash, call.keys.field(&hash, &words[2])?))
+    let hash = Hash::open(&mut call.keys, &words[1])?;
+    Ok((hash, hash.get(call.keys.txn, &words[2])?))
 }
 
 fn text(call: &mut Call, value: Option<Blob>) -> Result<Bytes> {
@@ -46,13 +43,13 @@ pub fn hset(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
     let (pairs, []) = words[2..].as_chunks() else { return Err(wrong_arity(&name(words)).into()) };
     pairs.iter().try_for_each(|[field, _]| check_field(field))?;
     call.keys.txn.expect_write();
-    let mut hash = call.keys.hash(&words[1])?;
-    let before = hash.len;
+    let mut hash = Hash::open(&mut call.keys, &words[1])?;
+    let before = hash.0.len;
     for [field, value] in pairs {
-        call.keys.set_field(&mut hash, field, value.clone())?;
+        hash.set(call.keys.txn, field, value.clone())?;
     }
-    call.keys.save(&words[1], &hash)?;
-    Ok(if is(&words[0], "hmset") { Reply::OK } else { Reply::Integer((hash.len - before) as i64) })
+    call.keys.save(&words[1], hash.0)?;
+    Ok(if is(&words[0], "hmset") { Reply::OK } else { Reply::Integer((hash.0.len - before) as i64) })
 }
 
 pub fn hsetnx(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
@@ -69,8 +66,8 @@ pub fn hget(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
 }
 
 pub fn hmget(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
-    let hash = call.keys.hash(&words[1])?;
-    let value = |field: &Bytes| call.keys.field(&hash, field).and_then(|value| call.read(value.as_ref()));
+    let hash = Hash::open(&mut call.keys, &words[1])?;
+    let value = |field: &Bytes| hash.get(call.keys.txn, field).and_then(|value| call.read(value.as_ref()));
     words[2..].iter().map(value).collect::<Result<_>>().map(Reply::Array)
 }
 
@@ -83,20 +80,20 @@ pub fn hstrlen(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
 }
 
 pub fn hlen(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
-    Ok(Reply::Integer(call.keys.hash(&words[1])?.len as i64))
+    Ok(Hash::open(&mut call.keys, &words[1])?.0.len.into())
 }
 
 fn delete(call: &mut Call, key: &[u8], mut hash: Hash, fields: &[Bytes]) -> Result<Reply> {
-    let before = hash.len;
-    let deleted = count(fields, |field| call.keys.delete_field(&mut hash, field))?;
-    if hash.len < before {
-        call.keys.save(key, &hash)?;
+    let before = hash.0.len;
+    let deleted = count(fields, |field| hash.delete(call.keys.txn, field))?;
+    if hash.0.len < before {
+        call.keys.save(key, hash.0)?;
     }
     Ok(deleted)
 }
 
 pub fn hdel(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
-    let hash = call.keys.hash(&words[1])?;
+    let hash = Hash::open(&mut call.keys, &words[1])?;
     delete(call, &words[1], hash, &words[2..])
 }
 
@@ -107,9 +104,9 @@ pub fn hgetdel(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
     } else if !is(&words[2], "fields") {
         return Err(syntax_error().into());
     }
-    let (hash, mut seen) = (call.keys.hash(&words[1])?, std::collections::BTreeSet::new());
+    let (hash, mut seen) = (Hash::open(&mut call.keys, &words[1])?, std::collections::BTreeSet::new());
     let value = |field| {
-        let value = call.keys.field(&hash, field)?.filter(|_| seen.insert(field));
+        let value = hash.get(call.keys.txn, field)?.filter(|_| seen.insert(field));
         call.read(value.as_ref())
     };
     let values = fields.iter().map(|field| &field[..]).map(value).collect::<Result<_>>()?;
@@ -139,10 +136,10 @@ pub fn hincrbyfloat(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
 /// `HGETALL`, `HKEYS` and `HVALS`.
 pub fn hgetall(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
     let (wants_fields, wants_values) = (!is(&words[0], "hvals"), !is(&words[0], "hkeys"));
-    let hash = call.keys.hash(&words[1])?;
-    let (mut items, mut from, mut left) = (Vec::new(), Bytes::new(), hash.len as usize);
+    let hash = Hash::open(&mut call.keys, &words[1])?;
+    let (mut items, mut from, mut left) = (Vec::new(), Bytes::new(), hash.0.len as usize);
     while left > 0 {
-        let fields = call.keys.fields(&hash, &from, None, left.min(ROUND_FIELDS))?;
+        let fields = hash.scan(call.keys.txn, &from, None, left.min(ROUND_MEMBERS as usize))?;
         let Some((last, _)) = fields.last() else { break };
         (from, left) = (after(last), left - fields.len());
         for (field, value) in fields {

@@ -6,10 +6,7 @@ use super::{
     Call, count, error, number,
     table::{is, syntax_error},
 };
-use crate::{
-    keyspace::{Meta, Result},
-    reply::Reply,
-};
+use crate::{keyspace::Result, reply::Reply};
 
 const SAME_KEY: &str = "ERR source and destination objects are the same";
 
@@ -21,12 +18,8 @@ pub fn exists(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
     count(&words[1..], |key| Ok(call.keys.find(key)?.is_some()))
 }
 
-pub fn type_name(meta: Meta) -> &'static str {
-    if meta.is_hash { "hash" } else { "string" }
-}
-
 pub fn type_of(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
-    Ok(Reply::Status(call.keys.find(&words[1])?.map_or("none", type_name)))
+    Ok(Reply::Status(call.keys.find(&words[1])?.map_or("none", |meta| meta.kind.name())))
 }
 
 /// `RENAME` and `RENAMENX`.

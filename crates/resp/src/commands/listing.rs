@@ -5,14 +5,14 @@ use keelbox_enclave::SLICE_WORK;
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::SliceRandom};
 
 use super::{
-    Call, error,
-    keys::type_name,
-    number,
+    Call,
+    arguments::Draw,
+    error, number,
     table::{MAX_KEY_BYTES, is, syntax_error},
 };
 use crate::{
     glob,
-    keyspace::{Meta, Result, after, after_prefix},
+    keyspace::{Hash, Kind, Meta, Result, after, after_prefix},
     reply::{Dialect, Reply, quote},
 };
 
@@ -22,13 +22,12 @@ const MAX_PATTERN_BYTES: usize = 2 * MAX_KEY_BYTES;
 /// A page ends early once matching its keys has taken this much work.
 const PAGE_MATCHING_WORK: u64 = SLICE_WORK / 4;
 const MATCHING_STEP_WORK: u64 = 4;
-/// A page of a hash ends early once its values take this much.
-const PAGE_VALUE_BYTES: usize = 1 << 20;
+/// A page of a collection ends early once its values take this much.
+pub const PAGE_VALUE_BYTES: usize = 1 << 20;
 /// A random choice is made among this many neighbours, or among all if there are no more.
 const SAMPLE_KEYS: usize = 256;
-const TYPES: [&str; 6] = ["string", "hash", "list", "set", "zset", "stream"];
 
-struct Pattern<'a> {
+pub struct Pattern<'a> {
     text: Option<&'a [u8]>,
     /// The work of matching it so far.
     work: u64,
@@ -48,8 +47,17 @@ impl<'a> Pattern<'a> {
         (from.max(Bytes::copy_from_slice(prefix)), after_prefix(prefix))
     }
 
-    fn matches(&mut self, call: &mut Call, key: &[u8]) -> Result<bool> {
+    /// Whether its page must end.
+    pub fn is_spent(&self) -> bool {
+        self.work > PAGE_MATCHING_WORK
+    }
+
+    pub fn matches(&mut self, call: &mut Call, key: &[u8]) -> Result<bool> {
         let Some(text) = self.text else { return Ok(true) };
+        if key.len() > MAX_KEY_BYTES {
+            // One match of a long member could hold the thread.
+            call.keys.txn.spend((key.len() * text.len()) as u64 * MATCHING_STEP_WORK)?;
+        }
         let (matches, steps) = glob::matches(text, key);
         self.work += steps * MATCHING_STEP_WORK;
         call.keys.txn.spend(steps * MATCHING_STEP_WORK)?;
@@ -57,21 +65,22 @@ impl<'a> Pattern<'a> {
     }
 }
 
-/// The arguments of `SCAN` and `HSCAN`.
-struct Scan<'a> {
-    keys: usize,
-    pattern: Pattern<'a>,
-    kind: Option<&'a [u8]>,
-    wants_values: bool,
+/// The options of `SCAN`, or of a scan `within` a collection.
+pub struct Scan<'a> {
+    pub keys: usize,
+    pub pattern: Pattern<'a>,
+    kind: Option<Kind>,
+    pub wants_values: bool,
 }
 
 impl<'a> Scan<'a> {
-    fn parse(mut options: &'a [Bytes], is_hash: bool) -> Result<Self> {
+    pub fn parse(mut options: &'a [Bytes], within: Option<Kind>) -> Result<Self> {
         let (mut keys, mut pattern, mut kind, mut wants_values) = (DEFAULT_PAGE_KEYS, None, None, true);
         while let Some(option) = options.split_off_first() {
-            if is(option, "novalues") {
-                if !is_hash {
-                    return error("ERR NOVALUES option can only be used in HSCAN");
+            let bare = [("NOVALUES", Kind::Hash, "HSCAN"), ("NOSCORES", Kind::SortedSet, "ZSCAN")];
+            if let Some((name, kind, command)) = bare.into_iter().find(|(name, ..)| is(option, name)) {
+                if within != Some(kind) {
+                    return error(format_args!("ERR {name} option can only be used in {command}"));
                 }
                 wants_values = false;
                 continue;
@@ -82,11 +91,11 @@ impl<'a> Scan<'a> {
                     keys = count.ok_or_else(syntax_error)?.min(MAX_PAGE_KEYS);
                 }
                 Some(text) if is(option, "match") => pattern = Some(&text[..]),
-                Some(name) if is(option, "type") && !is_hash => {
-                    if !TYPES.iter().any(|known| is(name, known)) {
+                Some(name) if is(option, "type") && within.is_none() => {
+                    kind = Kind::ALL.into_iter().find(|kind| is(name, kind.name()));
+                    if kind.is_none() {
                         return error(format_args!("ERR unknown type name '{}'", quote(name)));
                     }
-                    kind = Some(&name[..]);
                 }
                 _ => return Err(syntax_error().into()),
             }
@@ -95,26 +104,26 @@ impl<'a> Scan<'a> {
     }
 }
 
-fn cursor(text: &[u8]) -> Result<u64> {
+pub fn cursor(text: &[u8]) -> Result<u64> {
     str::from_utf8(text)
         .ok()
         .and_then(|text| text.parse().ok())
         .map_or_else(|| error("ERR invalid cursor"), Ok)
 }
 
-fn page(next: Option<Bytes>, items: Vec<Reply>) -> Reply {
+pub fn page(next: Option<Bytes>, items: Vec<Reply>) -> Reply {
     Reply::Array(vec![Reply::Cursor(next), Reply::Array(items)])
 }
 
 pub fn scan(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
-    let (cursor, mut scan) = (cursor(&words[1])?, Scan::parse(&words[2..], false)?);
+    let (cursor, mut scan) = (cursor(&words[1])?, Scan::parse(&words[2..], None)?);
     let (from, to) = scan.pattern.range(call.cursors.find(cursor)?);
     let mut items = Vec::new();
     for (index, (key, meta)) in call.keys.list(&from, to.as_deref(), scan.keys + 1)?.into_iter().enumerate() {
-        if index == scan.keys || scan.pattern.work > PAGE_MATCHING_WORK {
+        if index == scan.keys || scan.pattern.is_spent() {
             return Ok(page(Some(key), items));
         }
-        let is_wanted = meta.is_some_and(|meta| scan.kind.is_none_or(|kind| is(kind, type_name(meta))));
+        let is_wanted = meta.is_some_and(|meta| scan.kind.is_none_or(|kind| kind == meta.kind));
         if is_wanted && scan.pattern.matches(call, &key)? {
             items.push(call.room.take(Reply::string(key))?);
         }
@@ -123,16 +132,16 @@ pub fn scan(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
 }
 
 pub fn hscan(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
-    let (cursor, hash) = (cursor(&words[2])?, call.keys.hash(&words[1])?);
-    if hash.len == 0 {
+    let (cursor, hash) = (cursor(&words[2])?, Hash::open(&mut call.keys, &words[1])?);
+    if hash.0.len == 0 {
         return Ok(page(None, Vec::new()));
     }
-    let mut scan = Scan::parse(&words[3..], true)?;
+    let mut scan = Scan::parse(&words[3..], Some(Kind::Hash))?;
     let (from, to) = scan.pattern.range(call.cursors.find(cursor)?);
-    let fields = call.keys.fields(&hash, &from, to.as_deref(), scan.keys + 1)?;
+    let fields = hash.scan(call.keys.txn, &from, to.as_deref(), scan.keys + 1)?;
     let (mut items, mut value_bytes) = (Vec::new(), 0);
     for (index, (field, value)) in fields.into_iter().enumerate() {
-        if index == scan.keys || scan.pattern.work > PAGE_MATCHING_WORK || value_bytes >= PAGE_VALUE_BYTES {
+        if index == scan.keys || scan.pattern.is_spent() || value_bytes >= PAGE_VALUE_BYTES {
             return Ok(page(Some(field), items));
         }
         if scan.pattern.matches(call, &field)? {
@@ -197,7 +206,7 @@ fn sample<T>(
 }
 
 pub fn randomkey(call: &mut Call, _: &[Bytes]) -> Result<Reply> {
-    let rng = &mut SmallRng::seed_from_u64(call.cursors.random());
+    let rng = &mut SmallRng::seed_from_u64(call.seed());
     let mut keys = sample(rng, 1, |from, to, limit| call.keys.list(from, to, limit))?;
     let has_none = |keys: &[(Bytes, Option<Meta>)]| keys.iter().all(|(_, meta)| meta.is_none());
     // Counting is far quicker than passing over all that have expired.
@@ -212,36 +221,19 @@ pub fn randomkey(call: &mut Call, _: &[Bytes]) -> Result<Reply> {
 }
 
 pub fn hrandfield(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
-    let count = words.get(2).map(|count| number(count)).transpose()?;
-    let wants_values = words.len() > 3;
-    if count == Some(i64::MIN) {
-        return error(format_args!(
-            "ERR value is out of range, value must between {} and {}",
-            -i64::MAX,
-            i64::MAX
-        ));
-    } else if words.len() > 4 || wants_values && !is(&words[3], "withvalues") {
-        return Err(syntax_error().into());
-    } else if wants_values && count.is_some_and(|count| count.abs() > i64::MAX / 2) {
-        return error("ERR value is out of range");
-    }
-    let (hash, may_repeat) = (call.keys.hash(&words[1])?, count < Some(0));
-    let asked = count.map_or(1, i64::unsigned_abs);
-    let wanted = if may_repeat && hash.len > 0 { asked } else { asked.min(hash.len) } as usize;
-    // Before the work, since the count alone can ask for any amount of it.
-    call.room.reserve(wanted.saturating_mul(size_of::<Reply>()))?;
-    call.keys.txn.spend(wanted as u64 * size_of::<Reply>() as u64)?;
-    let rng = &mut SmallRng::seed_from_u64(call.cursors.random());
-    let mut fields = sample(rng, wanted, |from, to, limit| call.keys.fields(&hash, from, to, limit))?;
+    let (draw, hash) = (Draw::parse(words, "withvalues")?, Hash::open(&mut call.keys, &words[1])?);
+    let (wanted, may_repeat) = (draw.wanted(call, hash.0.len)?, draw.may_repeat());
+    let rng = &mut SmallRng::seed_from_u64(call.seed());
+    let mut fields = sample(rng, wanted, |from, to, limit| hash.scan(call.keys.txn, from, to, limit))?;
     fields.shuffle(rng);
     let mut items = Vec::new();
     for index in (0..wanted).take_while(|index| *index < fields.len() || may_repeat && !fields.is_empty()) {
         let (field, value) = &fields[if may_repeat { rng.random_range(0..fields.len()) } else { index }];
         let field = call.room.take(Reply::string(field.clone()))?;
-        match wants_values.then(|| call.read(Some(value))).transpose()? {
+        match draw.wants_pairs.then(|| call.read(Some(value))).transpose()? {
             Some(value) if call.dialect == Dialect::Resp3 => items.push(Reply::Array(vec![field, value])),
             value => items.extend([field].into_iter().chain(value)),
         }
     }
-    Ok(if count.is_some() { Reply::Array(items) } else { items.pop().unwrap_or(Reply::NIL) })
+    Ok(draw.reply(items))
 }

@@ -3,27 +3,36 @@
 //! A command checks all that it can before it writes, so one that answers with an error has changed nothing.
 
 pub mod about;
+mod arguments;
+mod combining;
 mod expiry;
 mod float;
 mod hashes;
 mod info;
 mod keys;
 mod listing;
+mod lists;
 mod scripts;
+mod sets;
+mod sort;
+mod sorted;
+mod streams;
 mod strings;
 pub mod table;
+#[cfg(test)]
+mod tests;
 
 use bytes::Bytes;
-use keelbox_enclave::{Blob, Space::Records};
+use keelbox_enclave::{Blob, Space::Records, TxnError};
 use tokio::time::Instant;
 
-use self::table::{Effect, Spec};
+use self::table::{Effect, Fetch, Spec};
 use crate::{
     cursors::Cursors,
     keyspace::{Keyspace, READ_MARGIN_MILLIS, Result, Stop, WRITE_MARGIN_MILLIS, Watched},
     parser::{Limits, integer},
     reply::{Dialect, Reply},
-    room::Room,
+    room::{MAX_REPLY_BYTES, Room},
 };
 
 const MAX_VALUE_BYTES: usize = Limits::AFTER_AUTH.argument_bytes;
@@ -67,7 +76,7 @@ impl Command {
 
     /// Whether all that it does is get its keys' values.
     pub fn is_get(&self) -> bool {
-        matches!(self, Self::Keys(Spec { name: "get" | "mget", .. }, _))
+        matches!(self, Self::Keys(Spec { effect: Effect::Reads, fetch: Fetch::Value, .. }, _))
     }
 
     /// An error that is the command's own is its reply.
@@ -126,9 +135,33 @@ fn exec(
 }
 
 impl Call<'_, '_> {
+    /// Makes room for a part of the reply, or for what a command gathers. One that writes may have done so by now, so it
+    /// fails its whole transaction, whose other commands then run by themselves.
+    fn hold(&mut self, bytes: usize) -> Result<()> {
+        match self.room.reserve(bytes) {
+            Err(Stop::Reply(_)) if self.keys.txn.wrote() && !self.keys.is_reading => {
+                Err(TxnError::TooLarge { what: "the reply", limit_bytes: MAX_REPLY_BYTES as u64 }.into())
+            }
+            result => result,
+        }
+    }
+
+    fn string(&mut self, text: impl Into<Bytes>) -> Result<Reply> {
+        let reply = Reply::string(text);
+        self.hold(reply.bytes()).map(|()| reply)
+    }
+
+    fn seed(&mut self) -> u64 {
+        self.cursors.salt() ^ self.keys.next_draw()
+    }
+
+    fn read_all(&mut self, values: &[Blob]) -> Result<Vec<Reply>> {
+        values.iter().map(|value| self.read(Some(value))).collect()
+    }
+
     /// A value as a part of the reply. There must be room for it before it is read.
     fn read(&mut self, value: Option<&Blob>) -> Result<Reply> {
-        self.room.reserve(Reply::string_bytes(value.map_or(0, Blob::len)))?;
+        self.hold(Reply::string_bytes(value.map_or(0, Blob::len)))?;
         Ok(Reply::String(value.map(|value| self.keys.txn.read(value)).transpose()?))
     }
 

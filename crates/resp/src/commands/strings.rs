@@ -155,7 +155,7 @@ pub fn delifeq(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
 }
 
 pub fn mget(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
-    let value = |key: &Bytes| match call.keys.meta(key)?.is_hash {
+    let value = |key: &Bytes| match call.keys.meta(key)?.is_collection() {
         true => call.room.take(Reply::NIL),
         false => call.value(key),
     };

@@ -1,10 +1,16 @@
 //! The commands that exist, and the checks that apply before one runs or is queued.
 
+use std::sync::LazyLock;
+
 use bytes::Bytes;
 
-use super::{Call, expiry, hashes, info, keys, listing, scripts, strings};
+use super::{
+    Call, combining, expiry, hashes, info, keys, listing, lists, scripts, sets, sort, sorted, streams,
+    strings,
+};
 use crate::{
     keyspace::Result,
+    parser::integer,
     reply::{Reply, quote},
 };
 
@@ -16,21 +22,38 @@ pub enum Keys {
     None,
     First,
     FirstTwo,
+    Second,
     Third,
     All,
     EveryOther,
+    /// A count, and so many keys.
+    Counted,
+    FirstAndCounted,
+    /// The first half of what follows `STREAMS`.
+    Streams,
 }
 
 impl Keys {
     /// The keys among a request's words.
     pub fn of(self, words: &[Bytes]) -> impl Iterator<Item = &Bytes> + Clone {
+        let counted_at = |at: usize| {
+            (at + 1, words.get(at).and_then(|count| integer(count)).unwrap_or(0).max(0) as usize, 1)
+        };
         let (first, count, step) = match self {
             Self::None => (1, 0, 1),
             Self::First => (1, 1, 1),
             Self::FirstTwo => (1, 2, 1),
+            Self::Second => (2, 1, 1),
             Self::Third => (3, 1, 1),
             Self::All => (1, usize::MAX, 1),
             Self::EveryOther => (1, usize::MAX, 2),
+            Self::Counted => counted_at(1),
+            // The count is short, and passes for one more key.
+            Self::FirstAndCounted => (1, counted_at(2).1 + 2, 1),
+            Self::Streams => {
+                let (first, count) = streams::reading::keys_among(words);
+                (first, count, 1)
+            }
         };
         words.iter().skip(first).step_by(step).take(count)
     }
@@ -44,6 +67,21 @@ pub enum Effect {
     Writes,
 }
 
+/// What a command will read of each of its keys, so that the disk can be asked for a pipeline's at once.
+#[derive(Clone, Copy)]
+pub enum Fetch {
+    /// Whether it exists, and its kind and expiry.
+    Entry,
+    /// Nothing, if the request has at most so many words and the tenant has only plain strings. Otherwise its entry.
+    NothingUpTo(usize),
+    Value,
+    /// Every `step`th word from the third may be a member, and this gives the name of its entry.
+    Members {
+        step: usize,
+        entry: fn(&Bytes) -> Bytes,
+    },
+}
+
 type Run = fn(&mut Call, &[Bytes]) -> Result<Reply>;
 
 pub struct Spec {
@@ -52,44 +90,82 @@ pub struct Spec {
     pub arity: i8,
     pub keys: Keys,
     pub effect: Effect,
+    pub fetch: Fetch,
+    /// What it does depends on the database that the client has chosen.
+    pub touches_keys: bool,
     /// `None` if the connection answers it without a transaction.
     pub run: Option<Run>,
     pub summary: &'static str,
 }
 
 impl Spec {
-    pub fn touches_keys(&self) -> bool {
-        self.run.is_some() && !matches!(self.name, "info" | "time") || self.name == "watch"
+    const fn fetching(self, fetch: Fetch) -> Self {
+        Self { fetch, ..self }
+    }
+
+    pub const fn fetching_members(self, step: usize, entry: fn(&Bytes) -> Bytes) -> Self {
+        self.fetching(Fetch::Members { step, entry })
+    }
+
+    const fn about_the_server(self) -> Self {
+        Self { touches_keys: false, ..self }
     }
 }
 
 const fn other(name: &'static str, arity: i8, keys: Keys, summary: &'static str) -> Spec {
-    Spec { name, arity, keys, effect: Effect::Reads, run: None, summary }
+    Spec {
+        name,
+        arity,
+        keys,
+        effect: Effect::Reads,
+        fetch: Fetch::Entry,
+        touches_keys: !matches!(keys, Keys::None),
+        run: None,
+        summary,
+    }
 }
 
-const fn reads(name: &'static str, arity: i8, keys: Keys, run: Run, summary: &'static str) -> Spec {
-    Spec { run: Some(run), ..other(name, arity, keys, summary) }
+pub const fn reads(name: &'static str, arity: i8, keys: Keys, run: Run, summary: &'static str) -> Spec {
+    Spec { run: Some(run), touches_keys: true, ..other(name, arity, keys, summary) }
 }
 
-const fn in_place(name: &'static str, arity: i8, keys: Keys, run: Run, summary: &'static str) -> Spec {
+pub const fn in_place(name: &'static str, arity: i8, keys: Keys, run: Run, summary: &'static str) -> Spec {
     Spec { effect: Effect::WritesInPlace, ..reads(name, arity, keys, run, summary) }
 }
 
-const fn writes(name: &'static str, arity: i8, keys: Keys, run: Run, summary: &'static str) -> Spec {
+pub const fn writes(name: &'static str, arity: i8, keys: Keys, run: Run, summary: &'static str) -> Spec {
     Spec { effect: Effect::Writes, ..reads(name, arity, keys, run, summary) }
 }
 
-/// The busiest come first, as this is searched in order.
+pub fn all() -> impl Iterator<Item = &'static Spec> {
+    let groups = [
+        COMMANDS,
+        lists::COMMANDS,
+        sets::COMMANDS,
+        sorted::COMMANDS,
+        sorted::ranges::COMMANDS,
+        combining::COMMANDS,
+        sort::COMMANDS,
+        streams::COMMANDS,
+        streams::reading::COMMANDS,
+        streams::groups::COMMANDS,
+        streams::claims::COMMANDS,
+        streams::info::COMMANDS,
+    ];
+    groups.into_iter().flatten()
+}
+
+/// Those on strings, hashes, keys and the connection.
 #[rustfmt::skip]
-pub static COMMANDS: &[Spec] = &[
-    in_place("set", -3, Keys::First, strings::set, "Stores a value, perhaps on a condition or for a time."),
-    reads("get", 2, Keys::First, strings::get, "Reads a value."),
+static COMMANDS: &[Spec] = &[
+    in_place("set", -3, Keys::First, strings::set, "Stores a value, perhaps on a condition or for a time.").fetching(Fetch::NothingUpTo(3)),
+    reads("get", 2, Keys::First, strings::get, "Reads a value.").fetching(Fetch::Value),
     in_place("del", -2, Keys::All, keys::del, "Deletes keys."),
-    in_place("incr", 2, Keys::First, strings::incr, "Adds one to a number."),
-    reads("mget", -2, Keys::All, strings::mget, "Reads several values at one instant."),
-    writes("mset", -3, Keys::EveryOther, strings::mset, "Stores several values, all or none."),
-    in_place("hset", -4, Keys::First, hashes::hset, "Stores fields of a hash."),
-    reads("hget", 3, Keys::First, hashes::hget, "Reads a field of a hash."),
+    in_place("incr", 2, Keys::First, strings::incr, "Adds one to a number.").fetching(Fetch::Value),
+    reads("mget", -2, Keys::All, strings::mget, "Reads several values at one instant.").fetching(Fetch::Value),
+    writes("mset", -3, Keys::EveryOther, strings::mset, "Stores several values, all or none.").fetching(Fetch::NothingUpTo(usize::MAX)),
+    in_place("hset", -4, Keys::First, hashes::hset, "Stores fields of a hash.").fetching_members(2, Bytes::clone),
+    reads("hget", 3, Keys::First, hashes::hget, "Reads a field of a hash.").fetching_members(1, Bytes::clone),
     writes("setex", 4, Keys::First, strings::setex, "Stores a value for some seconds."),
     in_place("expire", -3, Keys::First, expiry::expire, "Gives a key some seconds to live."),
     other("multi", 1, Keys::None, "Begins a transaction."),
@@ -102,32 +178,32 @@ pub static COMMANDS: &[Spec] = &[
     in_place("setnx", 3, Keys::First, strings::setnx, "Stores a value if the key has none."),
     writes("psetex", 4, Keys::First, strings::setex, "Stores a value for some milliseconds."),
     writes("msetnx", -3, Keys::EveryOther, strings::msetnx, "Stores several values if none of the keys exists."),
-    in_place("getset", 3, Keys::First, strings::getset, "Stores a value and gives the old one."),
-    in_place("getex", -2, Keys::First, strings::getex, "Reads a value and changes when it expires."),
-    in_place("getdel", 2, Keys::First, strings::getdel, "Reads a value and deletes it."),
+    in_place("getset", 3, Keys::First, strings::getset, "Stores a value and gives the old one.").fetching(Fetch::Value),
+    in_place("getex", -2, Keys::First, strings::getex, "Reads a value and changes when it expires.").fetching(Fetch::Value),
+    in_place("getdel", 2, Keys::First, strings::getdel, "Reads a value and deletes it.").fetching(Fetch::Value),
     in_place("delifeq", 3, Keys::First, strings::delifeq, "Deletes a key if it has this value."),
-    in_place("append", 3, Keys::First, strings::append, "Adds bytes to the end of a value."),
+    in_place("append", 3, Keys::First, strings::append, "Adds bytes to the end of a value.").fetching(Fetch::Value),
     reads("strlen", 2, Keys::First, strings::strlen, "Gives a value's length."),
     reads("getrange", 4, Keys::First, strings::getrange, "Reads a part of a value."),
     reads("substr", 4, Keys::First, strings::getrange, "Reads a part of a value."),
     in_place("setrange", 4, Keys::First, strings::setrange, "Overwrites a part of a value."),
-    in_place("incrby", 3, Keys::First, strings::incr, "Adds to a number."),
+    in_place("incrby", 3, Keys::First, strings::incr, "Adds to a number.").fetching(Fetch::Value),
     in_place("decr", 2, Keys::First, strings::decr, "Takes one from a number."),
     in_place("decrby", 3, Keys::First, strings::decr, "Subtracts from a number."),
     in_place("incrbyfloat", 3, Keys::First, strings::incrbyfloat, "Adds to a decimal number."),
     in_place("eval", 5, Keys::Third, scripts::eval, "Runs one of django-redis's two increment scripts, and no other."),
     in_place("hmset", -4, Keys::First, hashes::hset, "Stores fields of a hash."),
     in_place("hsetnx", 4, Keys::First, hashes::hsetnx, "Stores a field that a hash does not have."),
-    reads("hmget", -3, Keys::First, hashes::hmget, "Reads several fields of a hash."),
+    reads("hmget", -3, Keys::First, hashes::hmget, "Reads several fields of a hash.").fetching_members(1, Bytes::clone),
     reads("hgetall", 2, Keys::First, hashes::hgetall, "Reads a whole hash."),
     reads("hkeys", 2, Keys::First, hashes::hgetall, "Lists the fields of a hash."),
     reads("hvals", 2, Keys::First, hashes::hgetall, "Lists the values of a hash."),
     reads("hlen", 2, Keys::First, hashes::hlen, "Counts the fields of a hash."),
     reads("hexists", 3, Keys::First, hashes::hexists, "Says whether a hash has a field."),
     reads("hstrlen", 3, Keys::First, hashes::hstrlen, "Gives the length of a field's value."),
-    in_place("hdel", -3, Keys::First, hashes::hdel, "Deletes fields of a hash."),
+    in_place("hdel", -3, Keys::First, hashes::hdel, "Deletes fields of a hash.").fetching_members(1, Bytes::clone),
     in_place("hgetdel", -5, Keys::First, hashes::hgetdel, "Reads fields of a hash and deletes them."),
-    in_place("hincrby", 4, Keys::First, hashes::hincrby, "Adds to a number in a hash."),
+    in_place("hincrby", 4, Keys::First, hashes::hincrby, "Adds to a number in a hash.").fetching_members(2, Bytes::clone),
     in_place("hincrbyfloat", 4, Keys::First, hashes::hincrbyfloat, "Adds to a decimal number in a hash."),
     reads("hscan", -3, Keys::First, listing::hscan, "Lists a hash in order, a page at a time."),
     reads("hrandfield", -2, Keys::First, listing::hrandfield, "Picks fields of a hash."),
@@ -139,7 +215,7 @@ pub static COMMANDS: &[Spec] = &[
     reads("pttl", 2, Keys::First, expiry::ttl, "Gives the milliseconds that a key has left."),
     reads("expiretime", 2, Keys::First, expiry::ttl, "Gives the second at which a key expires."),
     reads("pexpiretime", 2, Keys::First, expiry::ttl, "Gives the millisecond at which a key expires."),
-    reads("time", 1, Keys::None, expiry::time, "Gives the ledger's time."),
+    reads("time", 1, Keys::None, expiry::time, "Gives the ledger's time.").about_the_server(),
     reads("type", 2, Keys::First, keys::type_of, "Gives a key's type."),
     reads("touch", -2, Keys::All, keys::exists, "Counts how many of the keys exist."),
     writes("rename", 3, Keys::FirstTwo, keys::rename, "Moves a value to another key."),
@@ -151,7 +227,7 @@ pub static COMMANDS: &[Spec] = &[
     reads("dbsize", 1, Keys::None, keys::dbsize, "Counts the tenant's keys."),
     writes("flushdb", -1, Keys::None, keys::flush, "Deletes all the tenant's keys."),
     writes("flushall", -1, Keys::None, keys::flush, "Deletes all the tenant's keys."),
-    reads("info", -1, Keys::None, info::info, "Describes the server and the tenant."),
+    reads("info", -1, Keys::None, info::info, "Describes the server and the tenant.").about_the_server(),
     other("keelbox.receipt", 1, Keys::None, "Gives the signed record that covers the writes so far."),
     other("keelbox.volumes", 2, Keys::None, "Turns the connection over to the protocol of `keelbox run`."),
     other("keelbox.stalewatch", 1, Keys::None, "Makes the next transaction find that a watched key has changed."),
@@ -168,28 +244,8 @@ pub static COMMANDS: &[Spec] = &[
 ];
 
 /// Valkey's commands that stay out of the process that holds the keys.
-const ELSEWHERE: [(&str, &str); 6] = [
-    (
-        "lists",
-        "blmove blmpop blpop brpop brpoplpush lindex linsert llen lmove lmpop lpop lpos lpush lpushx lrange lrem \
-         lset ltrim rpop rpoplpush rpush rpushx sort sort_ro",
-    ),
-    (
-        "sets",
-        "sadd scard sdiff sdiffstore sinter sintercard sinterstore sismember smembers smismember smove spop \
-         srandmember srem sscan sunion sunionstore",
-    ),
-    (
-        "sorted sets",
-        "bzmpop bzpopmax bzpopmin zadd zcard zcount zdiff zdiffstore zincrby zinter zintercard zinterstore \
-         zlexcount zmpop zmscore zpopmax zpopmin zrandmember zrange zrangebylex zrangebyscore zrangestore zrank zrem \
-         zremrangebylex zremrangebyrank zremrangebyscore zrevrange zrevrangebylex zrevrangebyscore zrevrank zscan \
-         zscore zunion zunionstore",
-    ),
-    (
-        "streams",
-        "xack xadd xautoclaim xclaim xdel xgroup xinfo xlen xpending xrange xread xreadgroup xrevrange xsetid xtrim",
-    ),
+const ELSEWHERE: [(&str, &str); 3] = [
+    ("blocking commands", "blmove blmpop blpop brpop brpoplpush bzmpop bzpopmax bzpopmin"),
     (
         "pub/sub",
         "psubscribe publish pubsub punsubscribe spublish ssubscribe subscribe sunsubscribe unsubscribe",
@@ -198,21 +254,36 @@ const ELSEWHERE: [(&str, &str); 6] = [
 ];
 
 pub fn named(name: &[u8]) -> Option<&'static Spec> {
-    COMMANDS.iter().find(|spec| spec.name.as_bytes().eq_ignore_ascii_case(name))
+    /// Few names share their length and their first letter.
+    fn shape(name: &[u8]) -> usize {
+        usize::from(name.first().map_or(0, |letter| letter % 32)) * 8 + name.len() % 8
+    }
+    static BY_SHAPE: LazyLock<[Vec<&Spec>; 256]> = LazyLock::new(|| {
+        std::array::from_fn(|index| all().filter(|spec| shape(spec.name.as_bytes()) == index).collect())
+    });
+    BY_SHAPE[shape(name)].iter().copied().find(|spec| is(name, spec.name))
 }
 
 /// Finds the request's command, and checks its number of arguments and the length of its keys.
 pub fn find(words: &[Bytes]) -> Result<&'static Spec, Reply> {
     let is_known = |spec: &&Spec| spec.name != "eval" || scripts::Script::of(words).is_some();
     let spec = named(&words[0]).filter(is_known).ok_or_else(|| unknown(words))?;
-    let least = usize::from(spec.arity.unsigned_abs());
-    if words.len() < least || (spec.arity > 0 && words.len() > least) {
+    if !fits_arity(spec.arity, words) {
         return Err(wrong_arity(spec.name));
     }
-    if spec.keys.of(words).any(|key| key.len() > MAX_KEY_BYTES) {
+    spec.keys.of(words).try_for_each(check_key).map(|()| spec)
+}
+
+pub fn fits_arity(arity: i8, words: &[Bytes]) -> bool {
+    let least = usize::from(arity.unsigned_abs());
+    words.len() == least || arity < 0 && words.len() > least
+}
+
+pub fn check_key(key: &Bytes) -> Result<(), Reply> {
+    if key.len() > MAX_KEY_BYTES {
         return Err(Reply::error(format_args!("ERR a key is over its limit of {MAX_KEY_BYTES} bytes")));
     }
-    Ok(spec)
+    Ok(())
 }
 
 pub fn wrong_arity(name: &str) -> Reply {
@@ -233,7 +304,7 @@ fn unknown(words: &[Bytes]) -> Reply {
         ELSEWHERE.iter().find(|(_, names)| names.split(' ').any(|name| is(&words[0], name)))
     {
         return Reply::error(format_args!(
-            "ERR unknown command '{}': this port has strings and hashes, and no {feature}. For that, run Valkey \
+            "ERR unknown command '{}': this port has no {feature}. For that, run Valkey \
              itself under `keelbox run`, which keeps the same promise",
             quote(&words[0])
         ));

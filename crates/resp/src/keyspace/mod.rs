@@ -1,9 +1,10 @@
-//! A tenant's keys as Redis sees them: strings and hashes, each perhaps with a time to expire.
+//! A tenant's keys as Redis sees them: strings and collections, each perhaps with a time to expire.
 //!
 //! ```text
-//! Records   key -> a string, or a hash's header
-//! KeyMeta   key -> its type and expiry; absent for a string that never expires
-//! Fields    a hash's number, field -> value
+//! Records   key -> a string, or a collection's header
+//! KeyMeta   key -> its kind and expiry; absent for a string that never expires
+//! Fields    a collection's number, a name -> a member, or what its kind keeps of one
+//! Ranks     a sorted set's number, a node's -> a node of its tree
 //! Due       what is left to do in the background, in the order in which it falls due
 //! Flush     how far a FLUSHDB has got, while one is under way
 //! ```
@@ -19,12 +20,19 @@
 //!   against [`Keyspace::presumed_until`] at the gate;
 //! - a tenant that has only plain strings reads and writes nothing but `Records`.
 
+mod collection;
+mod groups;
 mod hash;
-mod meta;
+mod list;
+mod ranks;
+mod set;
+mod sorted;
+mod stream;
 mod timeline;
 mod upkeep;
 
 use bytes::Bytes;
+pub use keelbox_enclave::records::{Expiry, Kind, Meta};
 use keelbox_enclave::{
     Blob, COMMIT_WINDOW,
     Space::{Due, Flush, KeyMeta, Records},
@@ -32,9 +40,15 @@ use keelbox_enclave::{
 };
 use keelbox_machine::planted::{self, Bug};
 
+use self::collection::unreadable;
 pub use self::{
-    hash::{Hash, peek_field},
-    meta::{Expiry, Meta},
+    collection::{End, Header, ROUND_MEMBERS, name_of, peek_field, rounds},
+    groups::{Consumer, Delivery, Group},
+    hash::Hash,
+    list::List,
+    set::Set,
+    sorted::SortedSet,
+    stream::{Id, Stream, Walk, pack_fields, packed_bytes, unpack_fields},
     timeline::{AwaitsStart, Moment, Timeline},
     upkeep::{Agenda, Bookmarks},
 };
@@ -139,6 +153,7 @@ pub struct Keyspace<'a, 'txn> {
     pub agenda: Agenda,
     /// The keys that it has found expired and a successor could find alive, so that their deletion must be stored.
     told_gone: Vec<Bytes>,
+    draws: u64,
 }
 
 pub fn wrong_type() -> Reply {
@@ -158,6 +173,7 @@ impl<'a, 'txn> Keyspace<'a, 'txn> {
             presumed_until: None,
             agenda: Agenda::default(),
             told_gone: Vec::new(),
+            draws: 0,
         }
     }
 
@@ -201,7 +217,7 @@ impl<'a, 'txn> Keyspace<'a, 'txn> {
     /// The key's type and expiry as they are stored, even if it has expired.
     fn stored_meta(&mut self, key: &[u8]) -> Result<Meta> {
         let stored = if self.has_meta()? { self.txn.get(KeyMeta, key)? } else { None };
-        stored.map_or(Ok(Meta::PLAIN), |bytes| Meta::decode(&bytes))
+        stored.map_or(Ok(Meta::PLAIN), |bytes| Meta::decode(&bytes).ok_or_else(unreadable))
     }
 
     /// The type and expiry of a key, which is deleted first if it has expired. A missing key has a plain string's.
@@ -270,9 +286,9 @@ impl<'a, 'txn> Keyspace<'a, 'txn> {
         Ok((meta != Meta::PLAIN || self.txn.size(Records, key)?.is_some()).then_some(meta))
     }
 
-    /// [`Keyspace::meta`] for a key that must not be a hash.
+    /// [`Keyspace::meta`] for a key that must not be a collection.
     pub fn string_meta(&mut self, key: &[u8]) -> Result<Meta> {
-        Some(self.meta(key)?).filter(|meta| !meta.is_hash).ok_or_else(|| wrong_type().into())
+        Some(self.meta(key)?).filter(|meta| !meta.is_collection()).ok_or_else(|| wrong_type().into())
     }
 
     pub fn string(&mut self, key: &[u8]) -> Result<Option<Bytes>> {
@@ -282,7 +298,7 @@ impl<'a, 'txn> Keyspace<'a, 'txn> {
         // A key that is missing, as many of a cache's are, has no meta to look for.
         let Some(value) = self.txn.blob(Records, key)? else { return Ok(None) };
         match self.live_meta(key)? {
-            Some(meta) if meta.is_hash => Err(wrong_type().into()),
+            Some(meta) if meta.is_collection() => Err(wrong_type().into()),
             Some(_) => Ok(Some(self.txn.read(&value)?)),
             None => Ok(None),
         }
@@ -301,7 +317,7 @@ impl<'a, 'txn> Keyspace<'a, 'txn> {
             self.has_meta = HasMeta::PresumedNot;
             return Ok(self.txn.put_blob(Records, key, Blob::prepare(value))?);
         }
-        self.replace(key, Blob::prepare(value), Meta { is_hash: false, expiry })
+        self.replace(key, Blob::prepare(value), Meta { kind: Kind::String, expiry })
     }
 
     /// Gives the key this stored value and meta, whatever it was.
@@ -311,8 +327,8 @@ impl<'a, 'txn> Keyspace<'a, 'txn> {
         if self.has_passed(meta.expiry) {
             return self.remove(key, old).map(drop);
         }
-        if old.is_hash {
-            self.drop_fields(key)?;
+        if old.is_collection() {
+            self.drop_members(key, old.kind)?;
         }
         self.txn.put_blob(Records, key, value)?;
         self.change_meta(key, old, meta)
@@ -333,21 +349,31 @@ impl<'a, 'txn> Keyspace<'a, 'txn> {
         Ok(self.txn.delete(Records, key)?)
     }
 
+    /// Deletes a key, whatever it is, without asking whether it has expired.
+    pub fn vacate(&mut self, key: &[u8]) -> Result<()> {
+        let meta = self.stored_meta(key)?;
+        self.remove(key, meta).map(drop)
+    }
+
     /// Deletes all that a key has outside `Records`.
     fn make_plain(&mut self, key: &[u8], meta: Meta) -> Result<()> {
-        if meta.is_hash {
-            self.drop_fields(key)?;
+        if meta.is_collection() {
+            self.drop_members(key, meta.kind)?;
         }
         self.change_meta(key, meta, Meta::PLAIN)
     }
 
     /// Gives `to` the value and expiry of `from`, which has been found with `meta`. No value is read.
     pub fn copy(&mut self, from: &[u8], meta: Meta, to: &[u8]) -> Result<()> {
-        let value = if meta.is_hash { self.copy_fields(from)?.into() } else { self.stored(from)? };
+        let value = if meta.is_collection() {
+            self.copy_members(from, meta.kind)?.into()
+        } else {
+            self.stored(from)?
+        };
         self.replace(to, value, meta)
     }
 
-    /// [`Keyspace::copy`], and deletes `from`. A hash's fields stay where they are.
+    /// [`Keyspace::copy`], and deletes `from`. A collection's members stay where they are.
     pub fn rename(&mut self, from: &[u8], meta: Meta, to: &[u8]) -> Result<()> {
         let value = self.stored(from)?;
         self.replace(to, value, meta)?;
@@ -356,7 +382,7 @@ impl<'a, 'txn> Keyspace<'a, 'txn> {
     }
 
     fn stored(&mut self, key: &[u8]) -> Result<Blob> {
-        self.txn.blob(Records, key)?.ok_or_else(meta::unreadable)
+        self.txn.blob(Records, key)?.ok_or_else(unreadable)
     }
 
     /// `old` must be what is stored.
@@ -392,7 +418,7 @@ impl<'a, 'txn> Keyspace<'a, 'txn> {
         let mut keys: Vec<_> = rows.into_iter().map(|(key, _)| (key, Some(Meta::PLAIN))).collect();
         let Some((last, _)) = keys.last().filter(|_| has_meta) else { return Ok(keys) };
         for (key, stored) in self.txn.scan_range(KeyMeta, from, Some(&after(last)), keys.len())? {
-            let meta = Meta::decode(&self.txn.read(&stored)?)?;
+            let meta = Meta::decode(&self.txn.read(&stored)?).ok_or_else(unreadable)?;
             let is_alive = self.is_alive(meta.expiry)?;
             if !is_alive && self.could_return(meta) {
                 self.remove_expired(&key, meta)?;
@@ -402,6 +428,13 @@ impl<'a, 'txn> Keyspace<'a, 'txn> {
             }
         }
         Ok(keys)
+    }
+
+    /// A number for one random choice. Each run of a transaction gets the same ones, or else it would never want what its dry
+    /// run has fetched from the disk.
+    pub fn next_draw(&mut self) -> u64 {
+        self.draws += 1;
+        self.moment.ticket ^ self.draws.reverse_bits()
     }
 
     /// The ledger's time, no earlier than the request.

@@ -1,5 +1,5 @@
-//! The work that commands leave for later: starting lifetimes, deleting expired keys and the fields of large
-//! hashes, and the rest of a large `FLUSHDB`.
+//! The work that commands leave for later: starting lifetimes, deleting expired keys and the members of large
+//! collections, and the rest of a large `FLUSHDB`.
 //!
 //! All of it is listed in the region, so it survives a crash. An [`Agenda`] only says where to look, which saves
 //! passing over what has just been deleted.
@@ -7,17 +7,17 @@
 use bytes::Bytes;
 use keelbox_enclave::{
     Blob, COMMIT_WINDOW,
-    Space::{self, Due, Fields, Flush, KeyMeta, Records},
+    Space::{self, Due, Fields, Flush, KeyMeta, Ranks, Records},
+    records::{DUE_EXPIRY, DUE_MEMBERS, DUE_START, Members, pack},
 };
 
 use super::{
     Deadline, Expiry, HasMeta, Keyspace, Meta, Result, Wait,
-    hash::field_key,
-    meta::{DUE_EXPIRY, DUE_FIELDS, DUE_START, pack, unpack, unreadable},
+    collection::{unpack, unreadable},
 };
 
 /// What a `FLUSHDB` empties, in this order.
-const FLUSHED: [Space; 4] = [Due, KeyMeta, Fields, Records];
+const FLUSHED: [Space; 5] = [Due, KeyMeta, Fields, Records, Ranks];
 /// The entries that `FLUSHDB` deletes by itself. Any more go in the background, while other commands wait.
 const FLUSHED_AT_ONCE: usize = 20_000;
 
@@ -27,7 +27,7 @@ pub struct Agenda {
     /// A generation and a ticket.
     pub unstarted: Option<(u64, u64)>,
     pub deadline: Option<u64>,
-    /// Fields of deleted hashes, or an unfinished `FLUSHDB`.
+    /// Members of deleted collections, or an unfinished `FLUSHDB`.
     pub has_garbage: bool,
 }
 
@@ -171,11 +171,11 @@ impl Keyspace<'_, '_> {
 
     /// Says whether there may be more.
     fn delete_garbage(&mut self, mut limit: usize) -> Result<bool> {
-        let marks = self.txn.scan_range(Due, &[DUE_FIELDS], Some(&[DUE_FIELDS + 1]), 16)?;
+        let marks = self.txn.scan_range(Due, &[DUE_MEMBERS], Some(&[DUE_MEMBERS + 1]), 16)?;
         for (mark, progress) in &marks {
-            let ([number], _) = unpack(&mark[1..])?;
-            let (from, to) = (field_key(number, &self.txn.read(progress)?), field_key(number + 1, b""));
-            match self.delete_some(Fields, &from, Some(&to), &mut limit)? {
+            let members = Members::listed_at(mark).ok_or_else(unreadable)?;
+            let (from, to) = (members.key(&self.txn.read(progress)?), members.end());
+            match self.delete_some(members.space, &from, Some(&to), &mut limit)? {
                 Some(next) => {
                     return Ok(self.txn.put(Due, mark, next.slice(size_of::<u64>()..)).map(|()| true)?);
                 }
@@ -245,7 +245,7 @@ impl Keyspace<'_, '_> {
     }
 
     fn count_expiring(&mut self) -> Result<u64> {
-        let garbage = self.txn.scan_range(Due, &[DUE_FIELDS], Some(&[DUE_FIELDS + 1]), usize::MAX)?;
+        let garbage = self.txn.scan_range(Due, &[DUE_MEMBERS], Some(&[DUE_MEMBERS + 1]), usize::MAX)?;
         Ok(self.txn.count(Due)?.saturating_sub(garbage.len() as u64))
     }
 }

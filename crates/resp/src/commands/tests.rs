@@ -1,0 +1,208 @@
+//! Commands on a region by itself: what they cost at different sizes, and what they find on a disk with no cache.
+
+use std::{collections::BTreeMap, path::Path};
+
+use bytes::{Bytes, BytesMut};
+use keelbox_chain::{TenantId, Version};
+use keelbox_enclave::{KEY_WORK, Share, Txn, TxnError};
+use keelbox_machine::memory::MemoryDisk;
+use keelbox_region::{Config, Pins, Region, Store};
+use keelbox_seal::TenantKey;
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use tokio::time::Instant;
+
+use super::{Call, Command, table};
+use crate::{
+    cursors::{AllCursors, Cursors},
+    keyspace::{Keyspace, Moment, Stop, Timeline},
+    reply::{Dialect, Encoder, Output},
+    room::Room,
+};
+
+#[path = "../../../enclave/examples/support/mod.rs"]
+mod support;
+
+struct Rig {
+    region: Region,
+    timeline: Timeline,
+    share: Share,
+    cursors: Cursors,
+}
+
+struct Outcome {
+    /// In RESP3, with spaces for line ends.
+    reply: String,
+    work: u64,
+    commit_bytes: u64,
+}
+
+impl Rig {
+    async fn new(config: Config) -> Self {
+        let (scratch, machine) = (tempfile::tempdir().unwrap(), MemoryDisk::new(1).machine());
+        let share = support::start(scratch.path()).await.unwrap().enclave.share(&"rig".parse().unwrap());
+        let cursors = AllCursors::new(1 << 30).add(machine.clone(), share.empty_charge());
+        let (store, key) = (Store::new(machine, Path::new("/disk"), config), TenantKey::from_bytes([9; 32]));
+        let opened = store.folder(&"rig".parse().unwrap(), TenantId([7; 16]), &key).open(&Version::EMPTY);
+        Self { region: opened.unwrap().begin(1, u64::MAX), timeline: Timeline::default(), share, cursors }
+    }
+
+    /// With nobody else at work, one dry run must be enough.
+    fn run(&self, request: &str) -> Outcome {
+        let words: Vec<_> = request.split(' ').map(|word| Bytes::from(word.to_owned())).collect();
+        let command = Command::Keys(table::find(&words).ok().unwrap(), words);
+        let moment = Moment { now: Some(0), doubt_millis: 0, ticket: self.timeline.ticket() };
+        let body = |txn: &mut Txn| {
+            let (keys, room) =
+                (Keyspace::new(txn, &self.timeline, moment), Room::new(&self.share, usize::MAX));
+            let call = &mut Call {
+                keys,
+                room,
+                cursors: &self.cursors,
+                dialect: Dialect::Resp3,
+                server_began: Instant::now(),
+            };
+            match command.run(call) {
+                Ok(reply) => Ok((reply, txn.work(), txn.commit_bytes())),
+                Err(Stop::Region(error)) => Err(error),
+                Err(_) => panic!("{request} waits"),
+            }
+        };
+        let mut pins = Pins::default();
+        let applied = match self.region.transact(&pins, &body) {
+            Err(TxnError::Cold) => {
+                self.region.warm(&body, &mut pins).and_then(|()| self.region.transact(&pins, &body))
+            }
+            applied => applied,
+        };
+        let (reply, work, commit_bytes) = applied.unwrap_or_else(|error| panic!("{request}: {error}")).value;
+        let (mut encoder, mut bytes) = (Encoder::default(), BytesMut::new());
+        encoder.begin(vec![reply]);
+        encoder.write(
+            &mut Output { bytes: &mut bytes, dialect: Dialect::Resp3, cursors: Some(&self.cursors) },
+            usize::MAX,
+        );
+        let reply = String::from_utf8_lossy(&bytes).replace("\r\n", " ");
+        assert!(!reply.starts_with('-'), "{request}: {reply}");
+        Outcome { reply, work, commit_bytes }
+    }
+
+    /// Puts everything on the disk, and into the tree.
+    fn settle(&self) {
+        loop {
+            if let Some(sealed) = self.region.seal() {
+                self.region.persist(std::slice::from_ref(&sealed)).unwrap();
+                self.region.folder().remove(&self.region.published(sealed.version.number)).unwrap();
+            }
+            let Some(mut chore) = self.region.chore(true) else { return };
+            while !chore.step().unwrap().done {}
+            self.region.finish(chore);
+        }
+    }
+
+    /// One of each kind, with this many members.
+    fn fill(&self, len: u64) {
+        let forms = [("HSET hash", "m# v"), ("RPUSH list", "m#"), ("SADD set", "m#"), ("ZADD zset", "# m#")];
+        for first in (0..len).step_by(1000) {
+            for (command, form) in forms {
+                let members = (first..first + 1000)
+                    .map(|number| form.replace('#', &format!("{:08}", number * 7919 % len)));
+                self.run(&members.fold(command.to_owned(), |request, member| request + " " + &member));
+            }
+            (first..first + 1000).for_each(|number| drop(self.run(&format!("XADD stream {number}-1 f v"))));
+        }
+        self.run("XGROUP CREATE stream group 0");
+        self.settle();
+    }
+
+    fn used_bytes(&self) -> u64 {
+        let (mut pins, body) = (Pins::default(), |txn: &mut Txn| txn.used_bytes());
+        self.region.warm(&body, &mut pins).unwrap();
+        self.region.transact(&pins, &body).unwrap().value
+    }
+}
+
+/// Each is run 500 times with `#` counting up, and no chore clears deletions away meanwhile.
+const COSTED: &str = "HSCAN hash 0 COUNT 1; HDEL hash m#
+RPUSH list m#; LPOP list; LINDEX list 400; LRANGE list -10 -1
+SADD set n#; SPOP set; SRANDMEMBER set
+ZINCRBY zset 300.5 m#; ZRANK zset m#; ZREVRANGE zset 400 409; ZCOUNT zset 100 +inf
+ZADD zset 1# n#; ZPOPMIN zset
+ZADD zset -1# o#; ZPOPMAX zset
+XADD stream * f v; XREADGROUP GROUP group c COUNT 1 STREAMS stream >; XPENDING stream group; XACK stream group #-1
+XTRIM stream MINID #; XREVRANGE stream + - COUNT 10; XRANGE stream - + COUNT 1";
+
+/// With `--nocapture` it prints each command's work, in lookups, and its commit's memory.
+#[tokio::test]
+async fn a_hundred_times_the_members_cost_at_most_twice_the_work() {
+    let mut costs = BTreeMap::<_, Vec<_>>::new();
+    for len in [1000, 100_000] {
+        let rig = Rig::new(Config::default()).await;
+        rig.fill(len);
+        for line in COSTED.lines() {
+            let round = |number| {
+                Vec::from_iter(
+                    line.split("; ").map(|form| rig.run(&form.replace('#', &format!("{number:08}")))),
+                )
+            };
+            let rounds: Vec<_> = (0..500).map(round).collect();
+            for (index, form) in line.split("; ").enumerate() {
+                let mean =
+                    |rounds: &[Vec<Outcome>]| rounds.iter().map(|round| round[index].work).sum::<u64>() / 100;
+                let (early, late) = (mean(&rounds[..100]), mean(&rounds[400..]));
+                assert!(2 * late <= 3 * early, "{form} slows down from {early} to {late}");
+                costs
+                    .entry(form)
+                    .or_default()
+                    .push((late as f64 / KEY_WORK as f64, rounds[499][index].commit_bytes));
+            }
+        }
+        let deleting = rig.run("DEL hash list set zset stream");
+        costs.entry("DEL").or_default().push((deleting.work as f64 / KEY_WORK as f64, deleting.commit_bytes));
+    }
+    costs.iter().for_each(|(form, costs)| println!("{form}: {costs:.1?}"));
+    costs.iter().for_each(|(form, costs)| assert!(costs[1].0 <= 2.0 * costs[0].0, "{form}"));
+}
+
+#[tokio::test]
+async fn a_random_choice_wants_what_its_dry_run_has_fetched() {
+    let rig = Rig::new(Config::tiny()).await;
+    rig.fill(3000);
+    for _ in 0..10 {
+        for request in ["HRANDFIELD hash 5", "SRANDMEMBER set -5", "SPOP set 5", "ZRANDMEMBER zset 5"] {
+            assert_eq!(&rig.run(request).reply[1..3], "5 ");
+        }
+    }
+}
+
+/// Long members make the tree tall, and those with one start and score must be read to be ordered.
+#[tokio::test]
+async fn a_sorted_set_keeps_its_order_and_no_removal_adds_a_byte() {
+    let (rig, rng) = (Rig::new(Config::tiny()).await, &mut SmallRng::seed_from_u64(1));
+    let mut sorted = Vec::<(u32, String)>::new();
+    for step in 0..12_000 {
+        let number = rng.random_range(0..5000);
+        let (score, member) =
+            (rng.random_range(0..40), format!("{}{number}", "x".repeat([0, 40, 76, 200][number % 4])));
+        if rng.random_ratio(if step % 6000 < 4000 { 19 } else { 8 }, 20) || sorted.is_empty() {
+            rig.run(&format!("ZADD zset {score} {member}"));
+            sorted.retain(|(_, other)| *other != member);
+            let rank = sorted.partition_point(|other| (other.0, &other.1) < (score, &member));
+            assert_eq!(rig.run(&format!("ZRANK zset {member}")).reply, format!(":{rank} "));
+            sorted.insert(rank, (score, member));
+        } else {
+            let first = rng.random_range(0..sorted.len());
+            let last = (first + if rng.random_ratio(1, 20) { 40 } else { 0 }).min(sorted.len() - 1);
+            let items = sorted
+                .drain(first..=last)
+                .map(|(score, member)| format!("*2 ${} {member} ,{score} ", member.len()));
+            let expected = format!("*{} {}", last + 1 - first, items.collect::<String>());
+            assert_eq!(rig.run(&format!("ZRANGE zset {first} {last} WITHSCORES")).reply, expected);
+            let before = rig.used_bytes();
+            rig.run(&format!("ZREMRANGEBYRANK zset {first} {last}"));
+            assert!(rig.used_bytes() < before);
+        }
+        if step % 500 == 0 {
+            rig.settle();
+        }
+    }
+}

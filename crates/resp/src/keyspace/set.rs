@@ -1,0 +1,90 @@
+//! Sets: the members fill slots from 0, and each member's name leads to its slot.
+//!
+//! The last member takes the slot of one that is removed. So a random choice is even and takes one lookup, and a scan from the
+//! last slot down misses no member that stays.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use keelbox_enclave::{Blob, Txn, records::pack};
+
+use super::{
+    Header, Keyspace, Kind, Result,
+    collection::{name_in, name_of, numbers, unpack, unreadable},
+};
+
+/// The first bytes of its entries' names.
+const SLOT: u8 = 0;
+const MEMBER: u8 = 1;
+const SLOT_BYTES: usize = size_of::<u64>();
+
+pub struct Set(pub Header<0>);
+
+fn slot_name(slot: u64) -> Vec<u8> {
+    pack(SLOT, &[slot], b"")
+}
+
+impl Set {
+    /// An empty one if the key is missing.
+    pub fn open(keys: &mut Keyspace, key: &[u8]) -> Result<Self> {
+        keys.open(key, Kind::Set).map(Self)
+    }
+
+    /// The entry that is read to find a member.
+    pub fn entry_of(member: &Bytes) -> Bytes {
+        pack(MEMBER, &[], &name_of(member)).into()
+    }
+
+    fn entry_in(txn: &mut Txn, member: &Bytes) -> Result<Vec<u8>> {
+        Ok(pack(MEMBER, &[], &name_in(txn, member)?))
+    }
+
+    pub fn contains(&self, txn: &mut Txn, member: &Bytes) -> Result<bool> {
+        let entry = Self::entry_in(txn, member)?;
+        Ok(self.0.entries.blob(txn, &entry)?.is_some())
+    }
+
+    /// A member, which must be there, and is not read.
+    pub fn get(&self, txn: &mut Txn, slot: u64) -> Result<Blob> {
+        self.0.entries.blob(txn, &slot_name(slot))?.ok_or_else(unreadable)
+    }
+
+    /// The same for one of the [`rounds`](super::rounds).
+    pub fn range(&self, txn: &mut Txn, slots: Range<u64>) -> Result<Vec<Blob>> {
+        let count = (slots.end - slots.start) as usize;
+        let rows = self.0.entries.scan(txn, &slot_name(slots.start), Some(&slot_name(slots.end)), count)?;
+        Ok(rows.into_iter().map(|(_, member)| member).collect())
+    }
+
+    /// Says whether it is new.
+    pub fn add(&mut self, txn: &mut Txn, member: &Bytes) -> Result<bool> {
+        let (entry, Header { entries, len, .. }) = (Self::entry_in(txn, member)?, &mut self.0);
+        if entries.blob(txn, &entry)?.is_some() {
+            return Ok(false);
+        }
+        entries.put(txn, &entry, None, Bytes::from(numbers(&[*len])))?;
+        entries.put(txn, &slot_name(*len), None, Blob::prepare(member.clone()))?;
+        *len += 1;
+        Ok(true)
+    }
+
+    /// Says whether it was there.
+    pub fn remove(&mut self, txn: &mut Txn, member: &Bytes) -> Result<bool> {
+        let entry = Self::entry_in(txn, member)?;
+        let Some(slot) = self.0.entries.get(txn, &entry)? else { return Ok(false) };
+        let (([slot], _), last) = (unpack(&slot)?, self.0.len.checked_sub(1).ok_or_else(unreadable)?);
+        let mut last_len = member.len();
+        if slot != last {
+            let moved = self.get(txn, last)?;
+            let moved_member = txn.read(&moved)?;
+            let moved_entry = Self::entry_in(txn, &moved_member)?;
+            last_len = moved.len();
+            self.0.entries.put(txn, &moved_entry, Some(SLOT_BYTES), Bytes::from(numbers(&[slot])))?;
+            self.0.entries.put(txn, &slot_name(slot), Some(member.len()), moved)?;
+        }
+        self.0.entries.delete(txn, &entry, SLOT_BYTES)?;
+        self.0.entries.delete(txn, &slot_name(last), last_len)?;
+        self.0.len = last;
+        Ok(true)
+    }
+}
