@@ -25,7 +25,7 @@ keep every inode's own number. [The design](../home-and-scratch.md#showing-the-r
 
 ## Cost
 
-A user namespace before Linux 6.16 allows neither, so there the machine's folders still change their numbers. The manual says so.
+A user namespace before Linux 6.16 allows neither, so there the machine's folders still change their numbers. The manual says so. On 6.12, root had the true numbers, and a user namespace had them for files alone.
 
 ## What failed
 

@@ -3,6 +3,7 @@
 import ctypes
 import errno
 import os
+import re
 import socket
 import subprocess
 import tempfile
@@ -43,6 +44,13 @@ def attempt(action):
 def outside(request: pytest.FixtureRequest) -> Iterator[Path]:
     with tempfile.TemporaryDirectory(dir=request.param) as folder:
         yield Path(folder)
+
+
+@pytest.fixture
+def true_numbers(wrapper: list[str]) -> None:
+    release = tuple(map(int, re.findall(r"\d+", os.uname().release)[:2]))
+    if release < (6, 16) and (os.geteuid() != 0 or "setpriv" in wrapper):
+        pytest.skip("the manual promises a user namespace no folder's number on this kernel")
 
 
 @pytest.fixture(params=["/tmp", "/dev/shm"])
@@ -258,6 +266,7 @@ def test_a_replaced_file_is_seen_beside_a_mount_in_a_user_namespace(runner: Runn
 
 @every_way
 @pytest.mark.bug("B261")
+@pytest.mark.usefixtures("true_numbers")
 def test_folders_keep_their_inode_numbers(runner: Runner, outside: Path, wrapper: list[str]) -> None:
     """`tar x` and `shutil.rmtree` fail if one changes. The file is seen only once the view is refreshed."""
     (outside / "folder").mkdir()
@@ -272,6 +281,7 @@ def test_folders_keep_their_inode_numbers(runner: Runner, outside: Path, wrapper
 
 @pytest.mark.bug("B261")
 @every_way
+@pytest.mark.usefixtures("true_numbers")
 def test_the_machines_files_have_their_own_inode_numbers(
     runner: Runner, outside: Path, wrapper: list[str]
 ) -> None:

@@ -2,6 +2,7 @@
 
 use crate::sys;
 use rustix::fs::{CWD, Mode, OFlags};
+use rustix::io::Errno;
 use rustix::mount::{
     self, FsMountFlags, FsOpenFlags, MountAttrFlags, MoveMountFlags, OpenTreeFlags, UnmountFlags,
 };
@@ -10,11 +11,20 @@ use std::ffi::OsString;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStringExt;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::{fs, io};
 
 pub const DEVICES: MountAttrFlags = MountAttrFlags::MOUNT_ATTR_NOSUID;
 pub const WRITABLE: MountAttrFlags = DEVICES.union(MountAttrFlags::MOUNT_ATTR_NODEV);
 pub const READ_ONLY: MountAttrFlags = WRITABLE.union(MountAttrFlags::MOUNT_ATTR_RDONLY);
+
+/// Without an upper layer, an overlay takes two lower ones. These are the ways to join them, the best first.
+///
+/// If the second is only for data, inodes keep their numbers. Before Linux 6.16 that takes `metacopy`, and so root.
+/// Otherwise a folder gets a new number whenever it has been forgotten. `xino` would give it one that JavaScript
+/// rounds, or that another of btrfs's subvolumes has.
+const LAYERINGS: [(&str, (&str, &str)); 3] =
+    [("::", ("userxattr", "")), ("::", ("metacopy", "on")), (":", ("xino", "off"))];
 
 pub struct Mount {
     pub root: OwnedFd,
@@ -39,18 +49,22 @@ pub fn create(kind: &str, options: &[(&str, &str)], flags: MountAttrFlags, at: &
 
 /// Shows a folder read-only, without the mounts below it, and with inodes that are not the machine's own.
 pub fn overlay(folder: &Path, empty: &OwnedFd, at: &Path) -> io::Result<Mount> {
-    let folder = locate(folder)?;
-    // Without an upper layer, it takes two lower ones.
-    let with = |separator: &str, option| {
+    /// The kernel logs each refusal, so a way that has lost to a later one is not tried again.
+    static FIRST_WAY: AtomicUsize = AtomicUsize::new(0);
+    let (folder, mut way) = (locate(folder)?, FIRST_WAY.load(Relaxed));
+    loop {
+        let (separator, option) = LAYERINGS[way];
         let layers = [path_of(&folder), path_of(empty)].join(separator);
-        create("overlay", &[("lowerdir", &layers), option], READ_ONLY, at)
-    };
-    // If the second is only for data, inodes keep their numbers. Before Linux 6.16 that takes `metacopy`, and so root.
-    // Otherwise a folder gets a new number whenever it has been forgotten. `xino` would give it one that JavaScript
-    // rounds, or that another of btrfs's subvolumes has.
-    with("::", ("userxattr", ""))
-        .or_else(|_| with("::", ("metacopy", "on")))
-        .or_else(|_| with(":", ("xino", "off")))
+        match create("overlay", &[("lowerdir", &layers), option], READ_ONLY, at) {
+            Err(error)
+                if matches!(Errno::from_io_error(&error), Some(Errno::INVAL | Errno::PERM))
+                    && way + 1 < LAYERINGS.len() =>
+            {
+                way += 1
+            }
+            made => return made.inspect(|_| FIRST_WAY.store(way, Relaxed)),
+        }
+    }
 }
 
 /// Reconfiguring a filesystem, even with no change, drops every name that is not in use.

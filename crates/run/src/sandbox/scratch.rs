@@ -12,7 +12,7 @@ use rustix::thread::UnshareFlags;
 use std::collections::HashMap;
 use std::ffi::{OsStr, OsString};
 use std::os::fd::OwnedFd;
-use std::os::unix::fs::DirEntryExt;
+use std::os::unix::fs::{DirEntryExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::{env, fs, io, thread};
@@ -26,6 +26,9 @@ pub struct Scratch {
     /// The machine's folder itself. Its sockets and pipes work, so it is covered, and only this leads there.
     machines: OwnedFd,
     shown: HashMap<OsString, Shown>,
+    /// When the machine's folder had last changed, at each of the last two listings. One is not enough, since a change
+    /// just after it can have the same time.
+    listed_at: [Option<(i64, i64)>; 2],
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -45,7 +48,7 @@ impl Scratch {
     pub fn cover(at: &Path, machines: OwnedFd) -> Result<Self> {
         let overlaid = mounts::locate(at)?;
         let own = mounts::create("tmpfs", &[], WRITABLE, at)?.root;
-        let mut scratch = Self { own, machines, shown: HashMap::new() };
+        let mut scratch = Self { own, machines, shown: HashMap::new(), listed_at: [None; 2] };
         let entries = scratch.list()?;
         ensure!(entries.len() <= MAX_ENTRIES, "it has over {MAX_ENTRIES} entries; move some into a folder");
         for (name, entry) in entries {
@@ -64,9 +67,14 @@ impl Scratch {
         Ok(scratch)
     }
 
-    /// Follows what the machine has added, replaced and removed. What fails is tried again the next time.
+    /// Follows what the machine has added, replaced and removed. What fails is tried again at its next change.
     pub fn refresh(&mut self, empty: &OwnedFd) -> io::Result<()> {
+        let changed = fs::metadata(path_of(&self.machines)).map(|it| Some((it.ctime(), it.ctime_nsec())))?;
+        if self.listed_at == [changed; 2] {
+            return Ok(());
+        }
         let mut listed = self.list()?;
+        self.listed_at = [self.listed_at[1], changed];
         for (name, mut shown) in std::mem::take(&mut self.shown) {
             match listed.get(&name) {
                 Some(&entry) if entry == shown.entry => {}
