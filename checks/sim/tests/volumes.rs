@@ -13,7 +13,7 @@ use keelbox_run::volume::{
     store::Limits,
     tree::{
         HOME_DOOR, NewInode, SetInode,
-        format::{HOME, ROOT, Time},
+        format::{FORMAT, HOME, ROOT, Time},
     },
 };
 use keelbox_seal::Authority;
@@ -51,7 +51,8 @@ async fn open(enclave: Enclave, session: &Session) -> Volume {
     Volume::open_on(machine, login, "main", Limits::default()).await.unwrap()
 }
 
-async fn fill(volume: &Volume) -> Result<(), Errno> {
+/// Gives the file that it leaves open with no name.
+async fn fill(volume: &Volume) -> Result<u64, Errno> {
     let make = async |parent, name: Option<&'static str>, mode, target: Option<&'static str>| {
         let new = NewInode { mode, uid: 1000, gid: 100, device: 259, target: target.map(Bytes::from) };
         let name = name.map(Bytes::from);
@@ -73,9 +74,6 @@ async fn fill(volume: &Volume) -> Result<(), Errno> {
         [(file, 0, &[7; 4200][..]), (file, 3, b"patch"), (file, FAR, b"end"), (orphan, 0, b"x")]
     {
         volume.call(|tree| tree.write(number, offset, &Bytes::copy_from_slice(bytes))).await?;
-        // As the kernel would, or the barrier waits for the file's times.
-        let now = SetInode { modified: Some(None), ..SetInode::default() };
-        volume.call(|tree| tree.set_inode(number, now)).await?;
         volume.barrier().await.unwrap();
     }
     volume
@@ -84,7 +82,7 @@ async fn fill(volume: &Volume) -> Result<(), Errno> {
     volume
         .call(|tree| tree.set_inode(file, SetInode { modified: Some(Some(LONG_AGO)), ..SetInode::default() }))
         .await?;
-    volume.barrier().await.map_err(|_| Errno::IO)
+    volume.barrier().await.map_or(Err(Errno::IO), |()| Ok(orphan))
 }
 
 async fn check(volume: &Volume, format: usize) -> Result<(), Errno> {
@@ -132,6 +130,17 @@ async fn check(volume: &Volume, format: usize) -> Result<(), Errno> {
     let new = NewInode { mode: 0o100644, uid: 0, gid: 0, device: 0, target: None };
     assert_eq!(volume.call(|tree| tree.make(ROOT, Some(&"new".into()), &new)).await?.0, device + 2);
     Ok(())
+}
+
+#[test]
+fn a_new_volume_holds_what_it_was_given() {
+    in_enclave(1 << 30, async move |enclave, session| {
+        let volume = open(enclave, &session).await;
+        let orphan = fill(&volume).await.unwrap();
+        assert_eq!(volume.call(|tree| Ok(tree.forget(orphan, 1))).await, Ok(true));
+        volume.call(|tree| tree.reap(orphan)).await.unwrap();
+        check(&volume, FORMAT.into()).await.unwrap();
+    });
 }
 
 #[test]

@@ -56,7 +56,9 @@ impl Volume {
     /// Starts a barrier once all that is dirty now has been collected.
     pub(super) fn collect_for(&self, pass: Pass) {
         let mut state = self.shared.state.lock();
-        if state.mounted.handles.has_any_to_collect() && !state.collection.is_over {
+        // Only a mounted volume has a kernel to collect from, and a collector. A simulated one has neither.
+        let is_mounted = state.clock.is_some();
+        if is_mounted && state.mounted.handles.has_any_to_collect() && !state.collection.is_over {
             drop(state);
             self.await_round(Waiting::Barrier(pass));
         } else {
