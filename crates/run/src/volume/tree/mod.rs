@@ -10,8 +10,7 @@ pub mod format;
 mod handles;
 mod holes;
 mod names;
-
-use std::collections::HashMap;
+mod references;
 
 pub use attributes::SetInode;
 pub use contents::{Allocate, BLOCK_BYTES, data_blocks};
@@ -23,14 +22,14 @@ use rustix::{fs::FileType, io::Errno};
 use self::format::{
     FORMAT, HOME, Inode, Part, ROOT, Superblock, Time, VOLUME, decode, encode, key, key_after,
 };
-use self::handles::Handles;
+use self::{handles::Handles, references::References};
 use super::store::{Stop, Store};
 
 /// What lasts from call to call.
 pub struct Mounted {
     superblock: Superblock,
-    /// How many references the kernel holds to each inode. One with no links lives until it has none.
-    references: HashMap<u64, u64>,
+    /// An inode with no links lives until it has none of these.
+    references: References,
     pub(super) handles: Handles,
     /// A file may have the present time, and the next change is to get a later one.
     pub(super) has_used_time: bool,
@@ -48,7 +47,7 @@ impl Mounted {
     pub fn new(seed: [u8; 32]) -> Self {
         Self {
             superblock: Superblock { format: FORMAT, next_inode: ROOT, seed },
-            references: HashMap::new(),
+            references: References::default(),
             handles: Handles::default(),
             has_used_time: false,
         }
@@ -94,29 +93,26 @@ impl Tree<'_> {
 
     /// Notes that the kernel has been given the inode.
     pub fn reference(&mut self, number: u64) {
-        *self.mounted.references.entry(number).or_default() += 1;
+        self.mounted.references.add(number);
     }
 
     pub fn is_referenced(&self, number: u64) -> bool {
-        self.mounted.references.contains_key(&number)
+        self.mounted.references.has(number)
     }
 
     /// Notes that the kernel has dropped references. If they were the last, [`Self::reap`] must follow.
     pub fn forget(&mut self, number: u64, count: u64) -> bool {
-        let Some(left) = self.mounted.references.get_mut(&number) else { return false };
-        *left = left.saturating_sub(count);
-        if *left > 0 {
-            return false;
+        let were_last = self.mounted.references.remove(number, count);
+        if were_last {
+            self.mounted.handles.forget(number);
         }
-        self.mounted.references.remove(&number);
-        self.mounted.handles.forget(number);
-        true
+        were_last
     }
 
     /// Frees the inode if it has neither links nor references.
     pub fn reap(&mut self, number: u64) -> Result<(), Stop> {
         let orphan = key(VOLUME, Part::Orphan, &number.to_be_bytes());
-        if self.mounted.references.contains_key(&number) || self.store.get(&orphan)?.is_none() {
+        if self.is_referenced(number) || self.store.get(&orphan)?.is_none() {
             return Ok(());
         }
         let inode = self.inode(number)?;
