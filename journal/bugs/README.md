@@ -225,12 +225,9 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B268](B268-a-replaced-leaders-entry-lands-late.md) | A replaced leader's entry reached a follower's log after the floor was taken | fixed |
 | [B269](B269-two-empty-replicas.md) | A group started by itself on two empty disks and one that was behind | fixed |
 | [B280](B280-a-tenant-erases-its-bill.md) | A tenant erased its bill | fixed |
-<<<<<<< HEAD
 | [B286](B286-loading-repeats-a-pipeline.md) | redis-py applied one increment 11 times | fixed |
 | [B287](B287-database-one-lands-on-zero.md) | Commands for database 1 landed on database 0 | fixed |
 | [B296](B296-state-outside-the-volume-went-back.md) | State outside the volume went back at each run | fixed |
 | [B297](B297-simulated-barriers-stuck-after-a-write.md) | In the simulator, a barrier after a write never passed | fixed |
 | [B298](B298-memory-grew-with-the-files.md) | The memory of `keelbox run` grew with the files in the kernel's cache | fixed |
-=======
 | [B315](B315-reinstate-succeeds-with-no-host.md) | `reinstate --yes` exited 0 with no host answering | fixed |
->>>>>>> 86efb9b2 (State the settled limits in the manual)
