@@ -39,6 +39,11 @@ have made a listed date move.
 **Old entries keep their header.** Their exact date, rounded down, could equal the header that a client holds for the version before, and give it a stale 304. Marking them all as shared would end
 their 304s for good. So their listed date rises to their header, by up to 2 s, once.
 
+## Second trips
+
+They were counted by lines printed from `dates.rs`, under `keelbox bench --rate 150 --reads 0.5 --expiring 0.5 --objects 0.1`: three hosts, 399 tenants and a ledger 30 ms away, in a debug build
+on a busy machine. None of 1,428 `PUT`s asked for the time. For 144 the anchor's answer was short of the date, so they waited: 97 for 1 ms, 28 for 2 ms, and the rest for up to 6 ms.
+
 ## What it costs
 
 A key that is written twice in one second has a header that matches nothing. [The first design](object-dates.md) rejected that, since it shuts out a writer that locks by date. The alternative was a

@@ -21,9 +21,13 @@ use tokio::{
 pub struct Arrival(Arc<Mutex<Instant>>);
 
 impl Arrival {
+    pub fn earliest(&self) -> Instant {
+        *self.0.lock()
+    }
+
     /// For the write whose head has just been read.
     pub fn of_write(&self, enclave: &Enclave) -> Age {
-        Age::Direct(Arc::new((*self.0.lock(), enclave.clone())))
+        Age::Direct(Arc::new((self.earliest(), enclave.clone())))
     }
 }
 

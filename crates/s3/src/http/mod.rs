@@ -6,6 +6,7 @@ mod body;
 mod ending;
 mod link;
 mod local;
+mod parting;
 mod relay;
 #[cfg(test)]
 mod tests;
@@ -38,6 +39,7 @@ pub use self::body::RequestBody;
 use self::{
     arrival::{Age, Arrival, Dated},
     ending::{Ending, Seat},
+    parting::Parting,
     relay::{Forwarded, MOVED, Relay},
 };
 use crate::{
@@ -68,6 +70,7 @@ struct Connection {
     download: parking_lot::Mutex<Option<TaskTrackerToken>>,
     relayer: Option<Relayer>,
     arrival: Arrival,
+    parting: Parting,
     /// Its last request was answered with no word to continue. A client that tires of waiting for that sends its body anyway.
     may_get_body: AtomicBool,
 }
@@ -78,6 +81,8 @@ struct Kept {
     relay: Option<Relay>,
     /// Where the newest relay led.
     owner: Option<Owner>,
+    /// The tenant whose owner may be about to run the present request, if that is a write.
+    in_doubt: Option<TenantName>,
     /// Kept only after an authentic request. So idle connections count toward their tenant's limit, and strangers'
     /// do not.
     seat: Option<Seat>,
@@ -119,8 +124,16 @@ impl Payer {
 pub async fn serve(enclave: Enclave, stream: Stream, client: Client, relayer: Option<Relayer>) {
     let (is_relayed, began) = (client.is_relayed(), client.began());
     let (stream, arrival) = Dated::new(stream, enclave.env().pulse().vigil(began), began);
-    let kept =
-        Kept { payer: Payer { client, buffers: Arc::default() }, relay: None, owner: None, seat: None };
+    let (input, output) = tokio::io::split(stream);
+    let parting = Parting::new(input, arrival.clone());
+    let stream = tokio::io::join(parting.clone(), output);
+    let kept = Kept {
+        payer: Payer { client, buffers: Arc::default() },
+        relay: None,
+        owner: None,
+        in_doubt: None,
+        seat: None,
+    };
     let connection = Arc::new(Connection {
         enclave,
         kept: Mutex::new(kept),
@@ -128,6 +141,7 @@ pub async fn serve(enclave: Enclave, stream: Stream, client: Client, relayer: Op
         download: Default::default(),
         relayer,
         arrival,
+        parting,
         may_get_body: AtomicBool::new(false),
     });
     // Boxed, so that an idle connection holds none of a request's state.
@@ -142,6 +156,8 @@ pub async fn serve(enclave: Enclave, stream: Stream, client: Client, relayer: Op
         .header_read_timeout(idle)
         .max_buf_size(BUFFER_BYTES + usize::from(is_relayed) * RELAYED_BYTES)
         .max_headers(MAX_HEADERS + usize::from(is_relayed))
+        // A relay ends its side only to give a request up.
+        .half_close(!is_relayed)
         // Otherwise a body is copied into a buffer that nobody is charged for.
         .writev(true)
         // It would be the host's, and clients set their clocks by it.
@@ -203,7 +219,15 @@ impl Connection {
         let id = hex::encode_upper(self.enclave.machine().random::<8>());
         let kept = &mut *self.kept.lock().await;
         kept.payer.client.allow_shedding(is_read);
-        let mut response = self.follow(request, &id, kept).await.unwrap_or_else(|failure| {
+        let outcome = tokio::select! {
+            biased;
+            () = self.parting.wait(is_read) => Err(unavailable("UNKNOWN", "the client seems to have left").into()),
+            outcome = self.follow(request, &id, kept) => outcome,
+        };
+        if let Some(name) = kept.in_doubt.take() {
+            self.enclave.outlast(&name, kept.owner.as_ref().expect("a relay has an owner")).await;
+        }
+        let mut response = outcome.unwrap_or_else(|failure| {
             (kept.relay, kept.seat) = (None, None);
             reply::of_error(failure.into(), &id)
         });
@@ -238,10 +262,7 @@ impl Connection {
             match self.dispatch(request, former.as_ref(), id, kept).await? {
                 Forwarded::Answered(response) => return Ok(response),
                 Forwarded::Moved(unsent) => (request, former) = (unsent, kept.owner.take()),
-                Forwarded::InDoubt(name, failure) => {
-                    self.enclave.outlast(&name, kept.owner.as_ref().expect("a relay has an owner")).await;
-                    return Err(failure.into());
-                }
+                Forwarded::InDoubt(failure) => return Err(failure.into()),
             }
         }
         Err(has_moved().into())
@@ -303,13 +324,17 @@ impl Connection {
                 Err(error) => return Err(error.into()),
                 Ok(Route::Relay(stream, owner, _)) => {
                     kept.owner = Some(owner);
-                    Relay::over(stream, self.enclave.share(&name), name, self.ending.clone()).await?
+                    Relay::over(stream, self.enclave.share(&name), name.clone(), self.ending.clone()).await?
                 }
             },
         };
         drop((request, claim));
         body.require_awaited()?;
-        relay.forward(hyper::Request::from_parts(head, body), &kept.payer, &mut kept.relay).await
+        kept.in_doubt = (!head.method.is_safe()).then_some(name);
+        let forwarded =
+            relay.forward(hyper::Request::from_parts(head, body), &kept.payer, &mut kept.relay).await;
+        kept.in_doubt.take_if(|_| !matches!(forwarded, Ok(Forwarded::InDoubt(_))));
+        forwarded
     }
 }
 

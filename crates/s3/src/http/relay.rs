@@ -47,7 +47,7 @@ pub enum Forwarded {
     /// The request as it came. It has had no effect.
     Moved(Request<RequestBody>),
     /// The link broke under a write, which the tenant's owner may still be about to run.
-    InDoubt(TenantName, s3s::S3Error),
+    InDoubt(s3s::S3Error),
 }
 
 impl Relay {
@@ -114,7 +114,7 @@ impl Relay {
         let mut response = match response {
             Ok(response) => response,
             Err(error) if has_no_effect => return Err(lost("TRYAGAIN", error).into()),
-            Err(error) => return Ok(Forwarded::InDoubt(self.tenant, lost("UNKNOWN", error))),
+            Err(error) => return Ok(Forwarded::InDoubt(lost("UNKNOWN", error))),
         };
         if response.headers_mut().remove(MOVED).is_some()
             && let Some(request) = unsent

@@ -29,7 +29,7 @@ fn relay_over(link: Stream, shares: &Shares) -> DuplexStream {
                 let request = request.map(|body| RequestBody::new(body, true, None));
                 let response = relay.forward(request, &payer, &mut None).await.and_then(|it| match it {
                     Forwarded::Answered(response) => Ok(response),
-                    Forwarded::InDoubt(_, failure) => Err(failure.into()),
+                    Forwarded::InDoubt(failure) => Err(failure.into()),
                     Forwarded::Moved(_) => unreachable!("there is one host"),
                 });
                 Ok::<_, Infallible>(response.unwrap_or_else(|failure| reply::of_error(failure.into(), "")))
