@@ -10,6 +10,7 @@
 
 mod blocks;
 mod bookmarks;
+mod cargo;
 mod checkup;
 mod config;
 mod error;
@@ -23,6 +24,7 @@ mod quota;
 mod store;
 
 pub use blocks::{bad_block_reads, read_exact};
+pub use cargo::{pack_cargo, unpack_cargo};
 pub use checkup::Ailments;
 pub use config::{Config, MAX_BODY_BYTES, MAX_CHUNK_BYTES};
 pub use error::{Error, Mismatch, MismatchKind, Want};
