@@ -1,4 +1,4 @@
-"""Times expiry and hashes on Keelbox, or on a peer."""
+"""Times expiry and collections on Keelbox, or on a peer."""
 
 import csv
 import os
@@ -56,6 +56,11 @@ SMALL: dict[str, tuple[Callable[[int], Exchange], int]] = {
     "EXPIRETIME": (lambda n: call(b":4000000000\r\n", "EXPIRETIME", key(n)), 200),
     "INCRBYFLOAT": (lambda n: call(string(b"%d.5" % n), "INCRBYFLOAT", "float", 1 if n else "0.5"), 200),
     "HSET of 10 fields": (lambda n: hset(f"small{n}", range(10), 10), 200),
+    "RPUSH": (lambda n: call(b":%d\r\n" % (n + 1), "RPUSH", "list", VALUE), 200),
+    "LPOP": (lambda _: call(string(VALUE), "LPOP", "list"), 200),
+    "SADD": (lambda n: call(ONE, "SADD", "set", key(n)), 200),
+    "ZADD": (lambda n: call(ONE, "ZADD", "zset", n, key(n)), 200),
+    "XADD": (lambda n: call(string(b"1-%d" % n), "XADD", "stream", "1-*", "f", VALUE), 200),
     "HGETALL of 10 fields": (lambda n: in_order(f"small{n}", range(10)), 200),
 }
 BULK: dict[str, tuple[Callable[[int], Exchange], int]] = {
@@ -80,7 +85,23 @@ RATES = {
     "SET beside keys that expire": "SET p:__rand_int__ VALUE",
     "HSET": "HSET h f:__rand_int__ VALUE",
     "HGET": "HGET h f:__rand_int__",
+    "RPUSH": "RPUSH l VALUE",
+    "LPOP": "LPOP l",
+    "SADD": "SADD s __rand_int__:__rand_int__",
+    "SPOP": "SPOP s",
+    "ZADD": "ZADD z __rand_int__ __rand_int__:__rand_int__",
+    "ZPOPMIN": "ZPOPMIN z",
+    "XADD": "XADD x * f VALUE",
 }
+# These leave a collection at its size.
+SIZED_RATES = {
+    "RPOPLPUSH": "RPOPLPUSH list list",
+    "LINDEX": "LINDEX list 500",
+    "ZADD of a random score": "ZADD zset __rand_int__ m:__rand_int__",
+    "ZRANK": "ZRANK zset m:__rand_int__",
+    "ZREVRANGE of the top ten": "ZREVRANGE zset 0 9",
+}
+SIZES = (1000, 10_000_000)
 
 
 def waits(
@@ -92,8 +113,8 @@ def waits(
     return {name: median(*case) for name, case in cases.items()}
 
 
-def rate(server: Server, command: str, requests: int) -> float:
-    flags = f"-r {KEYS} -c 200 -P 4 -n {requests} --threads 8 --csv".split()
+def rate(server: Server, command: str, requests: int, keys: int = KEYS) -> float:
+    flags = f"-r {keys} -c 200 -P 4 -n {requests} --threads 8 --csv".split()
     words = [VALUE.decode() if word == "VALUE" else word for word in command.split()]
     output = subprocess.check_output(["valkey-benchmark", *flags, *server.login(), *words], text=True)
     (row,) = csv.DictReader(output.splitlines())
@@ -116,4 +137,20 @@ def command_rates(options: Options) -> Figures:
         figures = {f"{name}/s": rate(server, command, requests) for name, command in RATES.items()}
         client = server.connect()
         assert client.call("HLEN", "h") != ZERO and int(client.call("TTL", "e:000000000001")[1:]) != -1
+        assert client.call("LLEN", "l") == ZERO and int(client.call("XLEN", "x")[1:]) >= requests
+    return figures
+
+
+def collection_sizes(options: Options) -> Figures:
+    requests, figures = options.seconds * REQUESTS_PER_SECOND // 20, dict[str, float]()
+    for size in SIZES:
+        with fresh_server(options) as server:
+            client = server.connect()
+            for first in range(0, size, 1000):
+                scored = [word for n in range(first, first + 1000) for word in (str(n), f"m:{n:012}")]
+                exchange(client, *call(b":1000\r\n", "ZADD", "zset", *scored))
+                exchange(client, *call(b":%d\r\n" % (first + 1000), "RPUSH", "list", *scored[1::2]))
+            for name, command in SIZED_RATES.items():
+                figures[f"{name} in {size:,}/s"] = rate(server, command, requests, size)
+            assert client.pipeline(("LLEN", "list"), ("ZCARD", "zset")) == [b":%d\r\n" % size] * 2
     return figures

@@ -22,7 +22,7 @@ import records
 import roofline
 import upkeep
 import volumes
-from commands import command_rates, command_waits
+from commands import collection_sizes, command_rates, command_waits
 from local_fleet import ROOT, Case, Figures, Options
 
 TOLERANCE = 0.05
@@ -36,6 +36,7 @@ RECORD_CASES: dict[str, Case] = {
     "paths": records.paths,
     "commands": command_waits,
     "command-rates": command_rates,
+    "collection-sizes": collection_sizes,
 }
 CASES: dict[str, Case] = {
     "roofline": roofline.roofline,

@@ -23,6 +23,7 @@ mod anchors;
 mod expiry;
 mod history;
 mod order;
+mod queues;
 mod report;
 mod search;
 mod service;
@@ -33,6 +34,7 @@ pub use history::{
     Expect, Expectation, GARBLED, History, Kept, Key, Operation, Outcome, Published, Receipt, Step, Tenant,
     Value,
 };
+pub use queues::{Queue, Queued, Transfer, check_queues};
 pub use report::{Promise, Report, Violation};
 
 /// Checks every promise. The same history always gives the same report.

@@ -1,18 +1,16 @@
-//! Clients of keys that expire. They speak the Redis protocol to the front end of the enclave that they run in.
+//! Clients of keys that expire.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
-use keelbox_history::{Act, Outcome, Tenant, Term, Timed};
+use keelbox_history::{Act, Outcome, Term, Timed};
 use keelbox_resp::Server;
-use rand::{Rng, SeedableRng, rngs::SmallRng};
-use tokio::{
-    io::{AsyncBufReadExt, AsyncWriteExt, BufReader, DuplexStream},
-    time::sleep,
-};
+use rand::{Rng, rngs::SmallRng};
+use tokio::time::sleep;
 
 use crate::{
     Fleet,
     clients::Client,
+    records::Connection,
     shape::pick,
     world::{EPOCH, Millis, Site},
 };
@@ -22,25 +20,6 @@ const LIFETIMES: [Millis; 7] = [20, 200, 700, 1300, 2000, 3500, 7000];
 /// Requests go to one of the tenant's newest keys.
 const RECENT_KEYS: usize = 40;
 const FOLLOWED_KEY: u64 = u64::MAX;
-
-struct Connection {
-    client: Client,
-    stream: BufReader<DuplexStream>,
-    tenant: Tenant,
-}
-
-/// Makes random requests until its process dies.
-pub(crate) async fn load(client: Client, server: Arc<Server>, seed: u64, think: Millis) {
-    let rng = &mut SmallRng::seed_from_u64(seed);
-    loop {
-        if let Some(mut connection) = Connection::open(&client, &server).await {
-            while !client.log.lock().is_quiet && connection.request(rng).await == Outcome::Done {
-                sleep(Duration::from_millis(rng.random_range(0..=think))).await;
-            }
-        }
-        sleep(Duration::from_millis(rng.random_range(1..500))).await;
-    }
-}
 
 impl Fleet {
     /// Gives the enclave at `site` a client that looks at one key again and again, and sets other keys in between. With
@@ -80,28 +59,7 @@ impl Fleet {
 }
 
 impl Connection {
-    async fn open(client: &Client, server: &Arc<Server>) -> Option<Self> {
-        let known = client.connect().await.ok()?;
-        let (ours, theirs) = tokio::io::duplex(4096);
-        server.attach(Box::new(theirs));
-        let mut connection =
-            Self { client: client.clone(), stream: BufReader::new(ours), tenant: known.tenant };
-        let login = format!("AUTH {} {}", client.name, known.session.secret().as_str());
-        (connection.call(&login).await? == "+OK").then_some(connection)
-    }
-
-    /// The first line of the reply.
-    async fn call(&mut self, request: &str) -> Option<String> {
-        self.stream.write_all(format!("{request}\r\n").as_bytes()).await.ok()?;
-        let mut line = String::new();
-        self.stream.read_line(&mut line).await.ok().filter(|count| *count > 0)?;
-        if line.starts_with('$') && !line.starts_with("$-1") {
-            self.stream.read_line(&mut String::new()).await.ok()?;
-        }
-        Some(line.trim_end().to_owned())
-    }
-
-    async fn request(&mut self, rng: &mut SmallRng) -> Outcome {
+    pub(crate) async fn request(&mut self, rng: &mut SmallRng) -> Outcome {
         let (key, act, request) = self.draw(rng);
         self.perform(key, act, &request).await
     }
@@ -114,12 +72,9 @@ impl Connection {
             log.timed.push(Timed { tenant, key, invoked: now, returned: now, act, outcome, found: false });
             log.timed.len() - 1
         };
-        let reply = self.call(request).await;
-        let (outcome, found) = match reply.as_deref().and_then(|reply| reply.split(' ').next()) {
-            None | Some("-UNKNOWN") => (Outcome::Unknown, false),
-            Some("-TRYAGAIN" | "-FENCED" | "-REFUSED" | "-OOM") => (Outcome::Rejected, false),
-            Some(error) if error.starts_with('-') => panic!("{request} got {reply:?}"),
-            Some(reply) => (Outcome::Done, !matches!(reply, ":0" | ":-2" | "$-1")),
+        let (outcome, found) = match self.try_call(request).await {
+            Ok(reply) => (Outcome::Done, !matches!(&reply[..], ":0" | ":-2" | "$-1")),
+            Err(outcome) => (outcome, false),
         };
         let mut log = self.client.log.lock();
         log.timed[index] = Timed { returned: log.now(), outcome, found, ..log.timed[index] };

@@ -12,6 +12,8 @@ mod faults;
 mod fleet;
 mod log;
 mod programs;
+mod queues;
+mod records;
 mod recovery;
 mod shape;
 mod slips;
@@ -51,6 +53,11 @@ pub fn run(seed: u64) -> Result<Run, String> {
 /// [`run`] with clients of keys that expire.
 pub fn run_with_expiry(seed: u64) -> Result<Run, String> {
     play(seed, Shape { has_expiry: true, ..Shape::draw(seed) })
+}
+
+/// [`run`] with clients that push and pop.
+pub fn run_with_queues(seed: u64) -> Result<Run, String> {
+    play(seed, Shape { has_queues: true, ..Shape::draw(seed) })
 }
 
 fn play(seed: u64, shape: Shape) -> Result<Run, String> {

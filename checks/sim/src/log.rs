@@ -20,6 +20,7 @@ pub struct Entries {
     clock: Clock,
     pub operations: Vec<Operation>,
     pub timed: Vec<keelbox_history::Timed>,
+    pub queued: Vec<keelbox_history::Queued>,
     /// Every tenant that was served, by its number in the history.
     pub tenants: Vec<(TenantName, TenantId)>,
     /// The secrets that each name's sessions have had.

@@ -7,7 +7,7 @@ use std::{
 
 use keelbox_enclave::Error;
 use keelbox_history::{
-    Expect, Expectation, History, Promise, Receipt, Report, Tolerance, check, check_expiry,
+    Expect, Expectation, History, Promise, Receipt, Report, Tolerance, check, check_expiry, check_queues,
 };
 use keelbox_machine::memory::Loss;
 use rand::Rng;
@@ -85,7 +85,19 @@ impl Fleet {
         report
     }
 
+    /// Every push and pop so far.
+    pub fn queued(&self) -> Vec<keelbox_history::Queued> {
+        self.log.lock().queued.clone()
+    }
+
+    pub fn check_queues(&self) -> Report {
+        let mut report = Report::default();
+        check_queues(&self.log.lock().queued, &mut report);
+        report
+    }
+
     fn verdict(self) -> Run {
+        let queues = self.check_queues();
         let expiry = self.check_expiry(Some(keelbox_enclave::COMMIT_WINDOW.as_millis() as Millis));
         let mut log = self.log.lock();
         let (until, operations) = (log.now(), std::mem::take(&mut log.operations));
@@ -109,6 +121,8 @@ impl Fleet {
         };
         let mut report = check(&history);
         report.merge(expiry);
+        log.count("pops checked", queues.checks(Promise::Durable));
+        report.merge(queues);
         log.violations.drain(..).for_each(|violation| report.add(violation));
 
         let mut fingerprint = DefaultHasher::new();

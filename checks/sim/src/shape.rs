@@ -29,6 +29,8 @@ pub struct Shape {
     pub has_second_storm: bool,
     /// The load is on keys that expire. They are judged by the true time, so the ledger's clocks are left alone.
     pub has_expiry: bool,
+    /// The load is pushes and pops.
+    pub has_queues: bool,
     /// Every host's disk is attacked, so tenants may be lost. They still must not be served stale.
     pub is_lawless: bool,
     pub quota_bytes: u64,
@@ -61,6 +63,7 @@ impl Default for Shape {
             storm: 5000,
             has_second_storm: false,
             has_expiry: false,
+            has_queues: false,
             is_lawless: false,
             quota_bytes: 1 << 30,
             records: 24,

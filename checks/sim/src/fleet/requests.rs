@@ -29,8 +29,8 @@ impl Fleet {
         if let Some(programs) = self.programs.clone() {
             programs.open_port(self, site);
         }
-        if self.shape.has_expiry {
-            return self.load_with_expiry(site);
+        if self.shape.has_expiry || self.shape.has_queues {
+            return self.load_over_redis(site);
         }
         for tenant in 0..self.names.len() {
             for _ in 0..self.shape.clients {
@@ -40,14 +40,15 @@ impl Fleet {
         }
     }
 
-    fn load_with_expiry(&mut self, site: Site) {
+    fn load_over_redis(&mut self, site: Site) {
         let (server, think) = (Arc::new(std::sync::OnceLock::new()), self.shape.think / 2);
+        let has_queues = self.shape.has_queues;
         for tenant in (0..self.names.len()).cycle().take(self.names.len() * (self.shape.clients + 1)) {
             let (seed, server) = (self.world.rng.random(), server.clone());
             self.as_client(site, tenant, move |client| {
                 let server =
                     server.get_or_init(|| keelbox_resp::Server::start(client.enclave.clone())).clone();
-                crate::expiry::load(client, server, seed, think)
+                crate::records::load(client, server, seed, think, has_queues)
             });
         }
     }

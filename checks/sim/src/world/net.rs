@@ -59,6 +59,8 @@ struct Wires {
     now: Millis,
     rng: SmallRng,
     max_latency: Millis,
+    /// Added to all that a site sends.
+    distances: BTreeMap<Site, Millis>,
     pipes: Vec<Pipe>,
     busy: BTreeSet<usize>,
     sites: BTreeMap<String, Site>,
@@ -73,7 +75,8 @@ struct Wires {
 impl Wires {
     fn send(&mut self, id: usize, packet: Packet) {
         let most = if self.rng.random_bool(STRAGGLERS) { STRAGGLER_MILLIS } else { self.max_latency };
-        let due = self.now + self.rng.random_range(1..=most);
+        let distance = self.distances.get(&self.pipes[id].from).unwrap_or(&0);
+        let due = self.now + distance + self.rng.random_range(1..=most);
         (self.now, id, if let Packet::Data(bytes) = &packet { bytes.len() } else { 0 }).hash(&mut self.trace);
         self.pipes[id].in_flight.push_back((due, packet));
         self.busy.insert(id);
@@ -122,6 +125,7 @@ impl Network {
             now: 0,
             rng,
             max_latency,
+            distances: BTreeMap::new(),
             pipes,
             busy,
             sites,
@@ -176,6 +180,11 @@ impl Network {
     /// Holds back what `from` sends to `to`.
     pub fn cut(&self, from: Site, to: Site) {
         self.0.lock().cut.insert((from, to));
+    }
+
+    /// Adds so much to each of the site's round trips.
+    pub fn set_distance(&self, site: Site, distance: Millis) {
+        self.0.lock().distances.insert(site, distance);
     }
 
     pub fn mend(&self, from: Site, to: Site) {
