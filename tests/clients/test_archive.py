@@ -3,6 +3,7 @@
 import json
 import random
 import shutil
+import signal
 import socket
 import subprocess
 from datetime import UTC, datetime
@@ -18,7 +19,7 @@ from fleet import Tenant
 from lab import Lab, Labs
 from programs import Runner, free_port, shell
 from s3 import MIB, NO_RETRIES, Store
-from waiting import eventually
+from waiting import eventually, within
 
 
 def now() -> str:
@@ -226,14 +227,60 @@ def test_old_points_and_deleted_tenants_go_and_give_their_space_back(labs: Labs)
     lab.admin("tenant", "delete", deleted.name, "--yes")
     archive.once()
     assert [bool(it["deleted"]) for it in archive.listed()] == [False, False, True]
-    archiver = archive.start("--every=50ms", "--keep=1s")
+    assert "keeps 30days, and keeping 1s erases" in archive.failure("archive", "run", "--keep=1s")
+    archiver = archive.start("--every=50ms", "--keep=1s", "--yes")
     eventually("they go", lambda: len(archive.listed()) == 2 and len(archive.listed(busy.name)) == 1)
     archiver.kill()
     archiver.wait()
-    archive.once("--keep=1s")
+    archive.once()
     assert sum(objects(archive.folder).values()) < 20_000
     assert lab.redis(archive.recover(idle.name, "idle")).get("key") == b"idle"
     assert lab.redis(archive.recover(busy.name, "busy")).get("key") == b"2"
+
+
+def test_an_archive_remembers_its_retention_and_its_fleet(labs: Labs) -> None:
+    archive = Archive.beside(labs.start(hosts=1))
+    archive.once()
+    archive.once("--keep=1year")
+    archive.once()
+    assert "keeps 1year" in archive.failure("archive", "run", "--once", "--keep=30days")
+    stranger = Archive(labs.start(hosts=1), archive.url)
+    assert "another authority.toml" in stranger.failure("archive", "run", "--once")
+
+
+def test_a_tenant_is_forgotten_beside_a_busy_archiver(labs: Labs) -> None:
+    archive = Archive.beside(lab := labs.start(tenants=2))
+    gone, busy = lab.tenants
+    lab.redis(gone).set("key", bytes(MIB))
+    writer = lab.probe(busy, "INCR", "count", pause=0.005)
+    archive.once("--shards=1")
+    key = bytes.fromhex(json.loads(lab.admin("tenant", "show", gone.name, "--json"))["public_key"])
+    assert any(key in path.read_bytes() for path in objects(archive.folder))
+    lab.admin("tenant", "delete", gone.name, "--yes")
+    archiver = archive.start("--every=10ms")
+    eventually("it makes points", lambda: len(archive.listed(busy.name)) > 3)
+    archive.command("archive", "forget", gone.name, "--yes")
+    archiver.kill()
+    archiver.wait()
+    assert not any(key in path.read_bytes() or size > MIB for path, size in objects(archive.folder).items())
+    writer.stop()
+    archive.once()
+    assert lab.redis(archive.recover(busy.name, "new")).get("count") == lab.redis(busy).get("count")
+
+
+def test_a_stalled_archiver_holds_up_no_cleaning(labs: Labs) -> None:
+    archive = Archive.beside(lab := labs.start(hosts=1))
+    records = lab.redis(tenant := lab.tenants[0])
+    for number in range(100):
+        records.set(f"key{number}", bytes(MIB))
+    archiver = archive.start("--once")
+    assert within(60, lambda: any(archive.folder.glob("shards/*/packs/*")), pause=0.001)
+    archiver.send_signal(signal.SIGSTOP)
+    records.delete(*(f"key{number}" for number in range(99)))
+    eventually("the space comes back", lambda: lab.held(tenant.host, tenant) < 20 * MIB)
+    archiver.send_signal(signal.SIGCONT)
+    assert archiver.wait() == 0
+    assert lab.redis(archive.recover(tenant.name, "new")).get("key99") == bytes(MIB)
 
 
 def test_one_run_fails_if_a_tenant_is_left_out(labs: Labs) -> None:

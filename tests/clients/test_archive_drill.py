@@ -97,7 +97,7 @@ def test_an_archive_of_format_1_comes_back_in_a_new_fleet(labs: Labs) -> None:
     assert_holds_everything(lab, saved, {b"after the backup": b"1"})
     assert_holds_hashes_and_lifetimes(lab.redis(busy))
     assert Runner(lab, saved).output(python(CHECK_VOLUME)) == "0\n"
-    archive.once("--keep=1day")
+    archive.once()
     assert "is whole: 5 tenants" in archive.command("archive", "verify")
 
 

@@ -62,7 +62,7 @@ def seconds(text: str) -> float:
 @pytest.mark.parametrize("seed", range(int(os.environ.get("ARCHIVE_SEEDS", "1"))))
 def test_every_point_is_a_true_state_whatever_is_killed(labs: Labs, seed: int) -> None:
     archive, rng = Archive.beside(lab := labs.start(tenants=3, rtt="4ms")), random.Random(seed)
-    archive.once("--shards=2")
+    archive.once("--shards=2", "--keep=4min")
     # It prunes every two seconds.
     flags = ("--every=150ms", "--keep=4min")
     archivers, over = [archive.start(*flags), archive.start(*flags)], threading.Event()

@@ -50,7 +50,7 @@ fn build(mut edit: impl FnMut(u8, &[u8]) -> Vec<u8>) -> Vec<(Path, Vec<u8>)> {
     vec![
         (id.path(0), pack),
         (manifest.path(), wrap(2, &format::encode(&manifest))),
-        ("keelbox-archive".into(), wrap(3, &format::encode(&Root { shards: 1 }))),
+        ("keelbox-archive".into(), wrap(3, &format::encode(&Root { shards: 1, ..Root::default() }))),
     ]
 }
 

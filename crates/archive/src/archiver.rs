@@ -32,7 +32,6 @@ const RETRY: Duration = Duration::from_millis(250);
 pub struct Settings {
     /// The time between two points of a tenant that keeps changing.
     pub every: Duration,
-    pub retention: Retention,
     pub share: Share,
 }
 
@@ -118,7 +117,7 @@ impl<'a> Archiver<'a> {
             undeleted: Default::default(),
         };
         let shards =
-            (0..archive.shards).filter(|it| settings.share.has(*it)).map(|it| (it, tended(it))).collect();
+            (0..archive.shards()).filter(|it| settings.share.has(*it)).map(|it| (it, tended(it))).collect();
         Self { admin, archive, settings, fleet: Fleet::default(), shards }
     }
 
@@ -184,15 +183,16 @@ impl<'a> Archiver<'a> {
 
     /// `is_wanted` is given each served tenant's mark, and its entry in the archive.
     async fn round(&mut self, is_wanted: impl Fn(&Key, Mark, Option<&Entry>) -> bool) -> Round {
-        let (archive, Settings { every, retention, share }) = (&self.archive, &self.settings);
-        let mut round = match self.fleet.survey(self.admin, |name| share.has(archive.shard_of(name))).await {
-            Ok(failures) => Round { failures, ..Round::default() },
+        let (archive, Settings { every, share }) = (&self.archive, &self.settings);
+        let survey = self.fleet.survey(self.admin, |name| share.has(archive.shard_of(name)));
+        let (mut round, retention) = match async { Ok((survey.await?, archive.retention().await?)) }.await {
+            Ok((failures, retention)) => (Round { failures, ..Round::default() }, retention),
             Err(error) => return Round { failures: vec![error], ..Round::default() },
         };
         let (now, began, served) = (self.admin.heard_time(), Instant::now(), self.fleet.served());
         let turns = 4 * self.shards.len().div_ceil(SHARDS_AT_ONCE).max(1) as u32;
         let (calls, slice) = (Semaphore::new(CALLS_AT_ONCE), (*every / turns).clamp(SLICE.0, SLICE.1));
-        let shared = &Shared { admin: self.admin, served: &served, calls, retention: *retention, slice, now };
+        let shared = &Shared { admin: self.admin, served: &served, calls, retention, slice, now };
         let mut by_shard = BTreeMap::<_, Vec<_>>::new();
         served.keys().for_each(|key| by_shard.entry(archive.shard_of(&key.0)).or_default().push(key));
         let tend = async |(number, tended): (&u32, &mut Tended)| {
@@ -228,13 +228,19 @@ impl Tended {
         is_wanted: impl Fn(&Key, Mark, Option<&Entry>) -> bool,
         round: &mut Round,
     ) -> Result<()> {
-        self.shard.refresh().await?;
+        let known = self.shard.manifest.number;
+        if self.shard.refresh().await? && self.shard.manifest.number < known {
+            let path = self.shard.manifest.path();
+            round.failures.push(anyhow!(
+                "the archive has lost points: {path} is its newest manifest, where there was number {known}"
+            ));
+        }
         let wanted =
             keys.iter().filter(|key| is_wanted(key, shared.served[**key].0, self.shard.entries.get(**key)));
         let (wanted, mut draft) =
             (wanted.map(|key| (*key, shared.served[*key].1)).collect(), self.shard.draft());
         let copier = Copier { calls: &shared.calls, until: Instant::now() + shared.slice };
-        round.failures = copier.copy_all(&self.shard, &mut draft, wanted).await?;
+        round.failures.extend(copier.copy_all(&self.shard, &mut draft, wanted).await?);
         let whole = draft.changes.iter().filter(|(_, entry)| entry.is_some_and(|entry| !entry.is_partial));
         let points = Vec::from_iter(whole.map(|(key, _)| key.clone()));
         if !draft.changes.is_empty() {

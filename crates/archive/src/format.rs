@@ -19,9 +19,13 @@ pub const MAX_SPAN_BYTES: u32 = 1 << 30;
 pub const DAMAGED: &str = "is damaged";
 pub const MISSING: &str = "is missing";
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Root {
     pub shards: u32,
+    /// The digest of the certificate of the fleet's authority.
+    pub fleet: [u8; 16],
+    /// It is kept here, so that an archiver which is started without its flags erases nothing.
+    pub keep_millis: u64,
 }
 
 /// A shard's state. Only the one with the highest number counts. Times are the ledger's, in milliseconds.

@@ -22,30 +22,29 @@ mod packs;
 mod prune;
 mod read;
 mod retention;
+mod root;
 mod shard;
 #[cfg(test)]
 mod tests;
 
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use keelbox_chain::TenantName;
 use object_store::{ObjectStore, ObjectStoreExt, PutMode, path::Path};
 
-use crate::format::{Manifest, PackId, Root};
+use crate::format::{PackId, Root};
 pub use crate::{
     archiver::{Archiver, Round, Settings, Share},
     location::Location,
     prune::Forgotten,
     read::{Found, Summary, Verified},
     retention::Retention,
+    root::{MAX_SHARDS, Terms},
     shard::Shard,
 };
 
-pub const MAX_SHARDS: u32 = 4096;
-const ROOT: &str = "keelbox-archive";
 /// Requests to the store that one job keeps under way.
 const REQUESTS_AT_ONCE: usize = 16;
 
@@ -81,77 +80,17 @@ pub struct Archive {
     store: Arc<dyn ObjectStore>,
     /// Where it lies, if that is on this machine.
     folder: Option<Arc<std::path::Path>>,
-    shards: u32,
+    root: Root,
 }
 
 impl Archive {
-    pub async fn open(location: &Location) -> Result<Self> {
-        let opened =
-            async { Self::at(location)?.with_root().await?.context("there is no Keelbox archive there") };
-        opened.await.with_context(|| format!("cannot read {location}"))
-    }
-
-    /// An archive in any store, for tests.
-    #[doc(hidden)]
-    pub async fn open_in(store: Arc<dyn ObjectStore>) -> Result<Option<Self>> {
-        Self { store, folder: None, shards: 0 }.with_root().await
-    }
-
-    /// Makes one with this many shards, unless there is one.
-    pub async fn open_or_create(location: &Location, shards: u32) -> Result<Self> {
-        let opened = async {
-            if let Location::Folder(folder) = location {
-                std::fs::create_dir_all(folder)?;
-            }
-            Self { shards, ..Self::at(location)? }.create().await
-        };
-        opened.await.with_context(|| format!("cannot archive to {location}"))
-    }
-
-    fn at(location: &Location) -> Result<Self> {
-        let folder =
-            if let Location::Folder(folder) = location { Some(folder.as_path().into()) } else { None };
-        Ok(Self { store: location.store()?, folder, shards: 0 })
-    }
-
-    async fn with_root(&self) -> Result<Option<Self>> {
-        let Some(bytes) = self.get(&ROOT.into()).await? else { return Ok(None) };
-        let Root { shards } = format::unwrap(&bytes).map_err(|why| Fault::Damage(ROOT.into(), why))?;
-        ensure!((1..=MAX_SHARDS).contains(&shards), Fault::Damage(ROOT.into(), format::DAMAGED));
-        Ok(Some(Self { shards, ..self.clone() }))
-    }
-
-    /// The root comes last, so an archive that has one must have a manifest in every shard.
-    async fn create(self) -> Result<Self> {
-        let root = |archive: &Self| format::wrap(&Root { shards: archive.shards });
-        if self.with_root().await?.is_none() {
-            let is_pack =
-                |it: object_store::ObjectMeta| async move { it.location.as_ref().contains("/packs/") };
-            if !self.store.list(Some(&"shards".into())).try_any(is_pack).await.map_err(Fault::from)? {
-                let begin = async |shard| {
-                    let manifest = Manifest { shard, is_settled: true, ..Manifest::default() };
-                    self.put_new(&manifest.path(), format::wrap(&manifest)).await.map(drop)
-                };
-                stream::iter(0..self.shards).map(Ok).try_for_each_concurrent(REQUESTS_AT_ONCE, begin).await?;
-                self.put_new(&ROOT.into(), root(&self)).await?;
-            }
-        }
-        let archive = self.with_root().await?.ok_or(Fault::Damage(ROOT.into(), format::MISSING))?;
-        if archive.put_new(&ROOT.into(), root(&archive)).await? {
-            bail!(
-                "the store ignores `If-None-Match`, which alone keeps two archivers from harming each other"
-            );
-        }
-        Ok(archive)
-    }
-
     pub fn shards(&self) -> u32 {
-        self.shards
+        self.root.shards
     }
 
     pub fn shard_of(&self, name: &TenantName) -> u32 {
         let [a, b, c, d, ..] = *blake3::hash(name.as_str().as_bytes()).as_bytes();
-        u32::from_be_bytes([a, b, c, d]) % self.shards
+        u32::from_be_bytes([a, b, c, d]) % self.root.shards
     }
 
     /// A root or a manifest, if there is one.

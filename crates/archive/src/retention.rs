@@ -11,6 +11,10 @@ impl Retention {
         (u64::try_from(self.0.as_millis()).unwrap_or(u64::MAX) / parts).max(1)
     }
 
+    pub fn millis(self) -> u64 {
+        self.share(1)
+    }
+
     /// Six hours.
     pub(crate) fn between_prunings(self) -> u64 {
         self.share(120)
@@ -22,7 +26,7 @@ impl Retention {
     }
 
     pub(crate) fn has_run_out(self, since: u64, now: u64) -> bool {
-        now.saturating_sub(since) > self.share(1)
+        now.saturating_sub(since) > self.millis()
     }
 
     /// Whether a point stays that was the newest `from` one time `until` another. Its age counts from the second: a tenant

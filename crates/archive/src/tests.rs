@@ -21,7 +21,7 @@ use tokio::{
 };
 
 use crate::{
-    Archive, Fault, Location, Retention, Shard, Verified,
+    Archive, Fault, Location, Retention, Shard, Terms, Verified,
     copy::{Copier, Owner},
     format::{Key, PackId},
     prune::Pruning,
@@ -30,6 +30,7 @@ use crate::{
 const REPLY_BYTES: u64 = 6000;
 /// It keeps every point for a second.
 const BRIEF: Retention = Retention(Duration::from_secs(360));
+const TERMS: Terms = Terms { shards: 1, fleet: b"", retention: BRIEF };
 
 /// The one right content of a segment.
 fn bytes_of(segment: SegmentId, offset: u64, len: u64) -> Vec<u8> {
@@ -117,7 +118,10 @@ impl Owner for &Tenant {
 }
 
 async fn new_archive() -> Archive {
-    Archive { store: Arc::new(InMemory::new()), folder: None, shards: 1 }.create().await.unwrap()
+    Archive { store: Arc::new(InMemory::new()), folder: None, root: Default::default() }
+        .create(&TERMS)
+        .await
+        .unwrap()
 }
 
 fn slow(archive: &Archive, millis: u64) -> Archive {
@@ -336,7 +340,7 @@ async fn verifying_finds_any_object_that_is_damaged_cut_swapped_or_missing() {
 #[tokio::test]
 async fn a_pruning_removes_what_a_kill_left_in_a_folder_and_nothing_else() {
     let folder = tempfile::tempdir().unwrap();
-    let archive = Archive::open_or_create(&Location::Folder(folder.path().into()), 1).await.unwrap();
+    let archive = Archive::open_or_create(&Location::Folder(folder.path().into()), &TERMS).await.unwrap();
     let mut shard = Shard::unread(&archive, 0);
     round(&mut shard, &[Tenant::new(0, 0)], 1000).await.unwrap();
     let file =

@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
+use humantime::format_duration as span_of;
 use keelbox_archive::{
-    Archive, Archiver, Found, Location, MAX_SHARDS, Retention, Round, Settings, Share, Verified,
+    Archive, Archiver, Found, Location, MAX_SHARDS, Retention, Round, Settings, Share, Terms, Verified,
 };
 use keelbox_chain::{Point, TenantName};
 use keelbox_node::process;
@@ -21,6 +22,7 @@ use crate::output::{self, Progress, progress, say};
 /// A new archive has a shard for this many hosts, and at least that many, since fleets grow.
 const SHARDS: (usize, u32) = (4, 16);
 pub const SHARDS_AT_ONCE: usize = 8;
+const USUAL_KEEP: Duration = Duration::from_secs(30 * 86_400);
 const SHOWN_FAILURES: usize = 10;
 
 #[derive(clap::Subcommand)]
@@ -84,9 +86,12 @@ pub struct Run {
     /// The time between the points of a tenant that keeps changing
     #[arg(long, value_name = "TIME", env = "KEELBOX_ARCHIVE_EVERY", default_value = "1min", value_parser = parse_span)]
     every: Duration,
-    /// How far back a tenant can be recovered; a shorter time than before erases the older points
-    #[arg(long, value_name = "TIME", env = "KEELBOX_ARCHIVE_KEEP", default_value = "30days", value_parser = parse_span)]
-    keep: Duration,
+    /// How far back a tenant can be recovered; the archive remembers it [default: as before, or 30days]
+    #[arg(long, value_name = "TIME", env = "KEELBOX_ARCHIVE_KEEP", value_parser = parse_span)]
+    keep: Option<Duration>,
+    /// Confirm a shorter --keep than the archive's, which erases the older points
+    #[arg(long, requires = "keep")]
+    yes: bool,
     /// This archiver's part of the fleet, such as 2/3 for the second of three
     #[arg(long, value_name = "N/M", env = "KEELBOX_ARCHIVE_SHARE", default_value = "1/1")]
     share: Share,
@@ -136,7 +141,9 @@ pub async fn run(fleet: &Fleet, command: Command) -> Result<()> {
 async fn archive(fleet: &Fleet, args: &Run) -> Result<()> {
     let (admin, access) = fleet.as_at_least(Role::Archiver)?;
     let usual = (access.hosts.len().div_ceil(SHARDS.0) as u32).clamp(SHARDS.1, MAX_SHARDS);
-    let archive = Archive::open_or_create(&args.to, args.shards.unwrap_or(usual)).await?;
+    let retention = Retention(args.keep.unwrap_or(USUAL_KEEP));
+    let terms = Terms { shards: args.shards.unwrap_or(usual), fleet: &access.credential.ca, retention };
+    let archive = Archive::open_or_create(&args.to, &terms).await?;
     let shards = archive.shards();
     ensure!(
         args.shards.is_none_or(|it| it == shards),
@@ -144,7 +151,17 @@ async fn archive(fleet: &Fleet, args: &Run) -> Result<()> {
         args.to
     );
     ensure!(args.share.of <= shards, "{} has {shards} shards, so no more archivers can share it", args.to);
-    let settings = Settings { every: args.every, retention: Retention(args.keep), share: args.share };
+    let kept = archive.retention().await?;
+    if args.keep.is_some() && retention.millis() != kept.millis() {
+        let [old, new] = [kept, retention].map(|it| span_of(it.0));
+        ensure!(
+            retention.0 > kept.0 || args.yes,
+            "{} keeps {old}, and keeping {new} erases its older points; add --yes once to do it",
+            args.to
+        );
+        archive.set_retention(retention).await?;
+    }
+    let settings = Settings { every: args.every, share: args.share };
     let mut archiver = Archiver::new(&admin, archive, settings);
     let made =
         |round: &Round| format!("Made {} points, and stored {}.", round.points.len(), size(round.bytes));
@@ -159,7 +176,7 @@ async fn archive(fleet: &Fleet, args: &Run) -> Result<()> {
         return Ok(());
     }
     let stop = process::stop_requested()?;
-    say!("Archiving to {}.", args.to);
+    say!("Archiving to {}, which keeps {}.", args.to, span_of(args.keep.unwrap_or(kept.0)));
     let report = |round: &Round| {
         if round.bytes > 0 {
             say!("{} {}", moment::show(admin.heard_time()), made(round));
@@ -172,7 +189,7 @@ async fn archive(fleet: &Fleet, args: &Run) -> Result<()> {
     }
 }
 
-fn complain(failures: &[anyhow::Error]) {
+pub fn complain(failures: &[anyhow::Error]) {
     failures.iter().take(SHOWN_FAILURES).for_each(|failure| eprintln!("{failure:#}"));
     if failures.len() > SHOWN_FAILURES {
         eprintln!("... and {} more", failures.len() - SHOWN_FAILURES);

@@ -161,7 +161,7 @@ pub async fn run(admin: &Admin, access: &Access, args: &Args) -> Result<()> {
     files::write(&args.out, &serde_json::to_vec_pretty(&secrets)?)?;
     let count = secrets.tenants.len();
     say!("Recovered {} tenants. {} has the secrets of {count}.", count - earlier, args.out.display());
-    failures.iter().for_each(|failure| eprintln!("{failure:#}"));
+    archive::complain(&failures);
     ensure!(
         failures.is_empty(),
         "{} tenants were not recovered; it is safe to run the command again",

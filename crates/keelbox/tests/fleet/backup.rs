@@ -1,7 +1,10 @@
 //! Backups, and the deliberate restore.
 
-use std::{fs, thread};
+use std::{fs, thread, time::Duration};
 
+use keelbox_admin::Admin;
+use keelbox_fleet::Access;
+use keelbox_machine::Machine;
 use redis::Commands;
 
 use crate::harness::{Fleet, Ran, eventually, keelbox, login, verdict};
@@ -110,4 +113,27 @@ fn keys_that_keep_expiring_void_no_consent() {
     });
     fleet.run(&restore).ok();
     assert_eq!(redis::cmd("DBSIZE").query(&mut fleet.client("t00000")), Ok(1));
+}
+
+#[test]
+fn the_nodes_let_an_archiver_read_heads_but_learn_no_secret_and_change_nothing() {
+    let fleet = Fleet::start(1, 1, 1);
+    let access = Access::read(&fleet.dir().join("archiver/archiver.toml")).unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let connect = |patience| {
+            Admin::connect(Machine::os(), &access.credential, access.ledger.clone(), Vec::new(), patience)
+                .unwrap()
+        };
+        let (patient, brief) = (connect(Duration::from_secs(30)), connect(Duration::from_secs(1)));
+        let (heads, host) = (patient.heads().await.unwrap(), "host-0".parse().unwrap());
+        let name = &heads[0].descriptor().name;
+        let (secrets, deletion, copy, marking) = tokio::join!(
+            brief.credentials(&heads),
+            brief.delete(name),
+            brief.contents(name),
+            brief.resume(&host)
+        );
+        assert!(secrets.is_err() && deletion.is_err() && copy.is_err() && marking.is_err());
+    });
+    assert_eq!(fleet.status_of("t00000")["generation"], 1);
 }

@@ -1,0 +1,105 @@
+//! Making and opening an archive, and what holds for all of its shards.
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
+
+use crate::{
+    Archive, Fault, Location, REQUESTS_AT_ONCE, Retention,
+    format::{self, Manifest, Root},
+};
+
+pub const MAX_SHARDS: u32 = 4096;
+const ROOT: &str = "keelbox-archive";
+
+/// What a new archive is made with.
+pub struct Terms<'a> {
+    pub shards: u32,
+    /// The certificate of the fleet's authority. An archive takes no other fleet's tenants.
+    pub fleet: &'a [u8],
+    pub retention: Retention,
+}
+
+impl Archive {
+    pub async fn open(location: &Location) -> Result<Self> {
+        let opened =
+            async { Self::at(location)?.with_root().await?.context("there is no Keelbox archive there") };
+        opened.await.with_context(|| format!("cannot read {location}"))
+    }
+
+    /// An archive in any store, for tests.
+    #[doc(hidden)]
+    pub async fn open_in(store: Arc<dyn ObjectStore>) -> Result<Option<Self>, Fault> {
+        Self { store, folder: None, root: Root::default() }.with_root().await
+    }
+
+    /// For writing. It makes an archive unless there is one.
+    pub async fn open_or_create(location: &Location, terms: &Terms<'_>) -> Result<Self> {
+        let opened = async {
+            if let Location::Folder(folder) = location {
+                std::fs::create_dir_all(folder)?;
+            }
+            Self::at(location)?.create(terms).await
+        };
+        opened.await.with_context(|| format!("cannot archive to {location}"))
+    }
+
+    fn at(location: &Location) -> Result<Self> {
+        let folder =
+            if let Location::Folder(folder) = location { Some(folder.as_path().into()) } else { None };
+        Ok(Self { store: location.store()?, folder, root: Root::default() })
+    }
+
+    async fn with_root(&self) -> Result<Option<Self>, Fault> {
+        let Some(bytes) = self.get(&ROOT.into()).await? else { return Ok(None) };
+        match format::unwrap(&bytes) {
+            Ok(root @ Root { shards: 1..=MAX_SHARDS, .. }) => Ok(Some(Self { root, ..self.clone() })),
+            other => Err(Fault::Damage(ROOT.into(), other.err().unwrap_or(format::DAMAGED))),
+        }
+    }
+
+    async fn reopen(&self) -> Result<Self, Fault> {
+        self.with_root().await?.ok_or(Fault::Damage(ROOT.into(), format::MISSING))
+    }
+
+    /// The root comes last, so an archive that has one must have a manifest in every shard.
+    pub(crate) async fn create(self, terms: &Terms<'_>) -> Result<Self> {
+        let root = Root {
+            shards: terms.shards,
+            fleet: format::digest(terms.fleet),
+            keep_millis: terms.retention.millis(),
+        };
+        let is_pack = |it: ObjectMeta| async move { it.location.as_ref().contains("/packs/") };
+        if self.with_root().await?.is_none()
+            && !self.store.list(Some(&"shards".into())).try_any(is_pack).await.map_err(Fault::from)?
+        {
+            let begin = async |shard| {
+                let manifest = Manifest { shard, is_settled: true, ..Manifest::default() };
+                self.put_new(&manifest.path(), format::wrap(&manifest)).await.map(drop)
+            };
+            stream::iter(0..root.shards).map(Ok).try_for_each_concurrent(REQUESTS_AT_ONCE, begin).await?;
+            self.put_new(&ROOT.into(), format::wrap(&root)).await?;
+        }
+        let archive = self.reopen().await?;
+        ensure!(archive.root.fleet == root.fleet, "it is the archive of a fleet with another authority.toml");
+        if archive.put_new(&ROOT.into(), format::wrap(&archive.root)).await? {
+            bail!(
+                "the store ignores `If-None-Match`, which alone keeps two archivers from harming each other"
+            );
+        }
+        Ok(archive)
+    }
+
+    /// As it is now.
+    pub async fn retention(&self) -> Result<Retention, Fault> {
+        Ok(Retention(Duration::from_millis(self.reopen().await?.root.keep_millis)))
+    }
+
+    /// Every archiver follows it from its next round.
+    pub async fn set_retention(&self, retention: Retention) -> Result<(), Fault> {
+        let root = Root { keep_millis: retention.millis(), ..self.root };
+        Ok(self.store.put(&ROOT.into(), format::wrap(&root).into()).await.map(drop)?)
+    }
+}
