@@ -3,7 +3,7 @@
 use crate::faults::{Fault, Notes, Stage};
 use crate::host::processes::{Fleet, Node};
 use crate::host::search::search;
-use crate::load::{Load, check_listings, read_back};
+use crate::load::{Archivers, Load, check_listings, read_back};
 use crate::operator::Operator;
 use crate::programs::{self, Programs};
 use crate::recorder::Recorder;
@@ -32,9 +32,10 @@ pub async fn run(args: &Args) -> Result<bool> {
         let seed = first_seed.wrapping_add(round.into());
         let only: Vec<String> = args.only.iter().map(|fault| format!(" --only {}", fault.name())).collect();
         let again = format!(
-            "keelbox hostile --seed {seed} --copies {copies} --duration {}s{}",
+            "keelbox hostile --seed {seed} --copies {copies} --duration {}s{}{}",
             duration.as_secs(),
-            only.concat()
+            only.concat(),
+            if args.archive { " --archive" } else { "" }
         );
         println!("round {} of {rounds}: {again}", round + 1);
         let parent = args.dir.clone().unwrap_or_else(std::env::temp_dir);
@@ -103,6 +104,7 @@ async fn play_round(args: &Args, dir: &Path, seed: u64, copies: usize, duration:
     let stage = Stage { fleet, operator, recorder, load, programs, copies, scratch, notes };
     stage.say(format!("the time is {}", humantime::format_rfc3339_millis(std::time::SystemTime::now())));
 
+    let archivers = args.archive.then(|| Archivers::start(&dir.join("fleet"), seed));
     let mut deck = Vec::new();
     let mut whole = stage.settle("after the first start").await;
     while whole && stage.recorder.now() < duration {
@@ -131,6 +133,9 @@ async fn play_round(args: &Args, dir: &Path, seed: u64, copies: usize, duration:
         operator.read_chains(&recorder).await;
         for account in &recorder.accounts {
             recorder.require(Promise::Anchored, operator.run(&["audit", &account.name]).await);
+        }
+        if let Some(archivers) = archivers {
+            archivers.check(&operator, &recorder).await;
         }
     }
     drop(keeper);

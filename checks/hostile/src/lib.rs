@@ -45,6 +45,9 @@ pub struct Args {
     /// Play only these faults
     #[arg(long, value_name = "FAULT,...", value_delimiter = ',')]
     only: Vec<faults::Fault>,
+    /// Also run archivers, kill them at random, and check tenants that are recovered from their points
+    #[arg(long)]
+    archive: bool,
     /// Record requests per second over all tenants, besides the surge before each fault
     #[arg(long, value_name = "N", default_value = "4000")]
     rate: NonZeroU32,
@@ -58,7 +61,7 @@ pub struct Args {
     #[arg(long, value_name = "DIR")]
     dir: Option<PathBuf>,
     /// Only load and check this running fleet, until the time is up or SIGINT; leaves its test data there
-    #[arg(long, value_name = "CLUSTER.JSON", conflicts_with_all = ["copies", "only", "dir"])]
+    #[arg(long, value_name = "CLUSTER.JSON", conflicts_with_all = ["copies", "only", "dir", "archive"])]
     cluster: Option<PathBuf>,
     /// Be the program that a round runs behind the gate
     #[arg(long, hide = true)]

@@ -38,6 +38,13 @@ fn one_copy_keeps_every_promise() {
 }
 
 #[test]
+fn every_recovered_point_is_a_true_state() {
+    attack(
+        "--seed 9 --copies 3 --duration 12s --archive --only kill,damage,rewind,clone-on-copied-disk,move",
+    );
+}
+
+#[test]
 fn gated_programs_keep_every_promise() {
     attack("--seed 3 --copies 3 --duration 12s --only kill-program,clone-program,cut-off-ledger");
 }

@@ -1,5 +1,6 @@
 //! The workload: pipelined record requests and file transfers, through any host, all recorded.
 
+mod archive;
 mod expiry;
 mod files;
 mod listing;
@@ -7,6 +8,7 @@ mod read_back;
 mod records;
 mod request;
 
+pub use archive::Archivers;
 pub use listing::check_listings;
 pub use read_back::read_back;
 

@@ -14,7 +14,7 @@ use std::sync::atomic::Ordering::Relaxed;
 pub const FIRST_FRESH_KEY: u64 = GROUPS * KEYS_PER_GROUP;
 /// A transaction stays within one group.
 const GROUPS: u64 = 48;
-const KEYS_PER_GROUP: u64 = 3;
+pub const KEYS_PER_GROUP: u64 = 3;
 /// Only the keys of odd groups are ever deleted: in the others, "absent" after a write is always a loss.
 const DELETED_EVERY: u64 = 2;
 
