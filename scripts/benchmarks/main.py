@@ -12,6 +12,7 @@ import statistics
 import subprocess
 import sys
 
+import archiving
 import faults
 import large
 import ledger
@@ -46,6 +47,7 @@ CASES: dict[str, Case] = {
     **RECORD_CASES,
     **upkeep.CASES,
     **operations.CASES,
+    **archiving.CASES,
     **volumes.CASES,
 }
 # The cases that each can run.
@@ -112,6 +114,8 @@ def parse_options() -> Options:
     add("--host-size", default="40GB", help="for full-host and boot (default: %(default)s)")
     add("--overwrite-seconds", type=int, default=600, help="(default: %(default)s)")
     add("--hosts", type=int, default=30, help="for operator (default: %(default)s)")
+    add("--archived-hosts", type=int, default=18, help="for archive-lag (default: %(default)s)")
+    add("--recovered-size", default="4GB", help="for recover (default: %(default)s)")
     add("--stand-ins", type=int, default=ledger.HOSTS, help="hosts for ledger (default: %(default)s)")
     add("--files", type=int, default=50_000, help="for run-untar and run-git (default: %(default)s)")
     add("--megabytes", type=int, default=4000, help="for run-large-file (default: %(default)s)")
