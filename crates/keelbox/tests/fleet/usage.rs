@@ -95,17 +95,17 @@ fn nothing_that_hosts_do_with_their_files_raises_a_bill() {
 }
 
 #[test]
-fn the_first_format_of_what_was_seen_still_counts() {
+fn the_first_format_of_what_was_seen_counts_only_what_was_signed() {
     let fleet = Fleet::start(1, 1, 1);
     let id = hex::decode(fleet.run("usage --json").json()["tenants"][0]["id"].as_str().unwrap()).unwrap();
-    let (counter, inherited) = (
+    let (counter, unsigned) = (
         [&[1][..], &[9; 16], &[1], &id, &[5, 6, 7]].concat(),
         [b"\x01\x01h\x01\x01", &id[..], &[1, 1, 1]].concat(),
     );
     fs::write(
         fleet.dir().join("usage-seen"),
-        [&b"keelbox usage seen 1\n"[..], &counter, &inherited].concat(),
+        [&b"keelbox usage seen 1\n"[..], &counter, &unsigned].concat(),
     )
     .unwrap();
-    assert_eq!(usage_of(&fleet, "t00000")[1..], [6, 7, 8]);
+    assert_eq!(usage_of(&fleet, "t00000")[1..], [5, 6, 7]);
 }
