@@ -44,6 +44,17 @@ their 304s for good. So their listed date rises to their header, by up to 2 s, o
 They were counted by lines printed from `dates.rs`, under `keelbox bench --rate 150 --reads 0.5 --expiring 0.5 --objects 0.1`: three hosts, 399 tenants and a ledger 30 ms away, in a debug build
 on a busy machine. None of 1,428 `PUT`s asked for the time. For 144 the anchor's answer was short of the date, so they waited: 97 for 1 ms, 28 for 2 ms, and the rest for up to 6 ms.
 
+## What it gains
+
+`scripts/bench peak mix --seconds 30` ran three times on each build, in turn, on an idle machine with 32 AMD EPYC cores. Every answer was checked.
+
+| A write's p99, ms | `f171d34` | `b112d516`, with this rule and the other fixes of losses |
+|---|---|---|
+| `peak`: plain writes and reads | 35.4, 36.1, 35.8 | 36.1, 36.3, 40.3 |
+| `mix`: with lifetimes and objects | 68.0, 68.0, 68.4 | 37.1, 36.9, 37.0 |
+
+So the mix is 0.7 ms over plain writes, by their medians. In the run of 40.3 the reads' p99 rose as much, and no stage's median moved. Its cause was not found.
+
 ## What it costs
 
 A key that is written twice in one second has a header that matches nothing. [The first design](object-dates.md) rejected that, since it shuts out a writer that locks by date. The alternative was a
