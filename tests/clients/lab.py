@@ -240,7 +240,7 @@ class Lab(Fleet):
         client.socket.settimeout(timeout)
         if (verdict := client("AUTH", tenant.name, tenant.secret)) != "OK":
             client.close()
-            raise ConnectionError(verdict.removeprefix("LOADING "))
+            raise ConnectionError(re.sub("^LOADING (?=TRYAGAIN|FENCED)", "", verdict))
         return client
 
     def ask(self, tenant: Tenant, *words: Word) -> Any:

@@ -28,10 +28,10 @@ async def write(address: str, tls: ssl.SSLContext, tenant: dict[str, str]) -> st
             reader, writer = await asyncio.open_connection(host, int(port), ssl=tls)
             try:
                 writer.write(f"AUTH {tenant['name']} {tenant['secret']}\r\nSET outages x\r\n".encode())
-                line = await reader.readline()
+                line = (await reader.readline()).replace(b"-LOADING ", b"-", 1)
                 if line.startswith(b"+"):
                     line = await reader.readline()
-                return line[1:].removeprefix(b"LOADING ").split()[0].decode() if line else "BROKEN"
+                return line[1:].split()[0].decode() if line else "BROKEN"
             finally:
                 writer.transport.abort()
     except OSError:

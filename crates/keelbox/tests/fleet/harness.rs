@@ -245,11 +245,9 @@ pub fn login(cluster: &Cluster, host: &str, tenant: &str, secret: &str) -> Redis
     redis::cmd("AUTH").arg(tenant).arg(secret).exec(&mut connection).map(|()| connection)
 }
 
-/// The first word of the error, past a login's `LOADING`, or `""` if there was none.
+/// The first word of the error, or `""` if there was none.
 pub fn verdict<T>(result: RedisResult<T>) -> String {
-    let Err(error) = result else { return String::new() };
-    let behind_loading = error.detail().filter(|_| error.code() == Some("LOADING"));
-    behind_loading.and_then(|detail| detail.split(' ').next()).or(error.code()).unwrap_or("closed").to_owned()
+    result.err().map_or(String::new(), |error| error.code().unwrap_or("closed").to_owned())
 }
 
 /// The whole HTTP response of a node's monitoring port.
