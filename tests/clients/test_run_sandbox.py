@@ -2,16 +2,19 @@
 
 import ctypes
 import errno
+import fcntl
 import os
 import re
 import socket
 import subprocess
 import tempfile
 from collections.abc import Iterator
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
-from programs import PATIENCE, Runner, eventually, faking, is_silent, python, read_line, shell
+from programs import PATIENCE, Runner, eventually, faking, is_silent, ledger_paused, python, read_line, shell
+from waiting import within
 
 # Without this capability, root gets a user namespace as any other user does.
 UNPRIVILEGED = ["setpriv", "--bounding-set=-sys_admin", "--inh-caps=-sys_admin"] if os.geteuid() == 0 else []
@@ -144,6 +147,25 @@ while not os.path.exists("{stem}folder/last"):
         assert said == ["new", "new pipe", "EROFS", "EROFS", "ENXIO", "ENOENT", "ENOENT"]
         put("folder/last", "new")
         assert run.wait(PATIENCE) == 0
+
+
+@pytest.mark.bug("B321", open="the machine learns")
+def test_a_lock_on_a_file_of_the_machines_says_nothing_early(runner: Runner, outside: Path) -> None:
+    """Whoever waits for a job's lock takes its release to mean that the work is done."""
+    job = ["flock", str(outside / "lock"), *shell("echo locked; read go; mkdir work")]
+    with open(outside / "lock", "w") as lock, runner.start(job) as run:
+
+        def is_free() -> bool:
+            with suppress(BlockingIOError):
+                fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                return True
+            return False
+
+        assert read_line(run.stdout) == "locked\n" and run.stdin is not None
+        is_hidden = is_free()
+        with ledger_paused(runner.fleet):
+            run.stdin.write(b"\n")
+            assert is_hidden or not within(1, is_free), "the machine learns of work that is not anchored"
 
 
 def test_temporary_files_have_a_place(runner: Runner, outside: Path) -> None:

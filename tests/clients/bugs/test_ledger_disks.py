@@ -126,3 +126,27 @@ def test_a_replica_recovers_from_a_file_that_is_a_terabyte_too_long(labs: Labs, 
     lab.kill(next(iter(lab.replicas)))
     assert lab.insist(tenant, "GET", "k") == b"v"
     assert lab.operate("audit", tenant.name).returncode == 0
+
+
+@pytest.mark.bug("B320", open="the group goes on")
+@pytest.mark.parametrize("part_left", [0, 0.5])
+def test_a_group_waits_if_most_of_its_witnesses_files_have_lost_their_ends(
+    labs: Labs, part_left: float
+) -> None:
+    lab = labs.start(hosts=1)
+    behind, *damaged = lab.replicas
+    lab.kill(behind)
+    for number in range(50):
+        lab.insist(lab.tenants[0], "SET", "k", number)
+    lab.kill(*damaged, *lab.hosts)
+    for replica in damaged:
+        for file in folder(lab, replica).glob("witnessed-*"):
+            os.truncate(file, int(len(file.read_bytes().rstrip(b"\0")) * part_left))
+    lab.start(*lab.nodes)
+
+    def waits() -> bool:
+        status, health = lab.monitor(behind, "/health")
+        assert status != 200, "the group goes on"
+        return "has lost most of its disks" in health
+
+    eventually("it waits for the operator", waits)

@@ -1,0 +1,34 @@
+# B321: A program's locks on the machine's files show before the gate
+
+## Found by
+
+The model that [tried to break the fixes](../breaking-the-fixes.md) made after 0.5.0.
+
+## How it showed
+
+`keelbox run -- flock /var/tmp/job/lock JOB` ran while the ledger was paused. A process outside got the lock as soon as the job had ended, though its work was not anchored.
+
+| The machine's file or pipe | `flock` and `fcntl` locks | A reader of a named pipe |
+|---|---|---|
+| In a folder that is bound, under Landlock | Seen | Seen |
+| Directly in `/tmp`, with or without Landlock | Seen | Pipes are left out |
+| Behind an overlay | Hidden | Hidden |
+
+## Cause
+
+A bind shows the machine's own inodes. The overlays of 0.5.0 had their own. [The design](../home-and-scratch.md#showing-the-rest-of-the-machine) knew that, and took it for a channel that only a
+program which means to signal would use. But an ordinary job says "done" by releasing its lock, so R25 does not hold as it is worded. No byte of the program's gets out, and its output and exit still wait.
+
+## Fix
+
+None yet. These were weighed, and not built:
+
+| Way out | Its price |
+|---|---|
+| Overlays everywhere | [B265](B265-replaced-file-in-a-user-namespace.md) returns. A lock then excludes nobody outside, so a reader of the machine's SQLite file can see half a transaction |
+| Hold the release at the gate | A `close` or a death releases a lock too |
+| Refuse locks outside the volume | SQLite cannot read the machine's databases, and every lock on the volume waits for the seccomp listener |
+
+## Test
+
+`test_a_lock_on_a_file_of_the_machines_says_nothing_early`, in `tests/clients/test_run_sandbox.py`.

@@ -1,0 +1,29 @@
+# B323: After some refused logins for another tenant, writes land on the first
+
+## Found by
+
+The model that [tried to break the fixes](../breaking-the-fixes.md) made after 0.5.0.
+
+## How it showed
+
+On a connection of one tenant's, each of these was refused, and a `SET` behind it was applied to that tenant, direct or relayed:
+
+- `HELLO 4 AUTH other secret`
+- `HELLO 2 AUTH other secret SETNAME "a b"`
+- `MULTI`, `AUTH other secret`, `EXEC`
+- `AUTH secret`, with the other tenant's secret alone
+- `RESET`, which on Valkey ends the login
+
+No stock client was seen to send these.
+
+## Cause
+
+The fix of [B287](B287-database-one-lands-on-zero.md) notes only a login that parses, names a tenant, and is outside a transaction.
+
+## Fix
+
+None yet.
+
+## Test
+
+None yet. The cases belong in `tests/clients/test_refused_settings.py`.
