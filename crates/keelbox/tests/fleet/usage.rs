@@ -102,10 +102,7 @@ fn the_first_format_of_what_was_seen_counts_only_what_was_signed() {
         [&[1][..], &[9; 16], &[1], &id, &[5, 6, 7]].concat(),
         [b"\x01\x01h\x01\x01", &id[..], &[1, 1, 1]].concat(),
     );
-    fs::write(
-        fleet.dir().join("usage-seen"),
-        [&b"keelbox usage seen 1\n"[..], &counter, &unsigned].concat(),
-    )
-    .unwrap();
+    fs::write(fleet.dir().join("usage-seen"), [&b"keelbox usage seen 1\n"[..], &counter, &unsigned].concat())
+        .unwrap();
     assert_eq!(usage_of(&fleet, "t00000")[1..], [5, 6, 7]);
 }
