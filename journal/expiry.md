@@ -31,6 +31,22 @@ check serves, with `UNKNOWN`. One that would let the key outlive its deadline, s
 conditional on the anchor's time was worked through and dropped: after a crash the successor has only an upper bound on that time, and so
 must either lose an acknowledged renewal or revive an expired key.
 
+### A renewal in one trip
+
+Asking first doubled the wait of every rate limiter and lock, whose `EXPIRE`, `SET IFEQ` or transaction meets a key with a lifetime. [Deadlines](deadlines.md), which came
+later, make it needless. A dated write takes effect within 8 s of the time heard, or never. If the key lives past that, it was alive when the request arrived, and no
+successor has anything to work out. A command that ends up writing nothing has no deadline, so its reply is checked at the gate as a read's is.
+
+| Option | Keys that still take two trips | Fault |
+|---|---|---|
+| The write's deadline is the key's own | None | A client chooses a deadline of 1 ms, and missing it ends the generation for all the tenant's clients |
+| The usual deadline, if the key outlives it | Those in their last 8 s | Kept |
+
+The price is one more case of a known doubt. One witness with wrong clocks can keep a late anchor, whose write is then `UNKNOWN` and takes effect. That write may
+now be a renewal which arrived after its key's end. Nobody can have been told that the key was gone.
+
+`checks/sim/tests/trips.rs` counts the trips: each of these took two, and takes one.
+
 ## Finding a key gone
 
 The first idea was that "the deadline has passed" needs no write, as the ledger's time never goes back. It fails between two requests:

@@ -59,8 +59,9 @@ struct Wires {
     now: Millis,
     rng: SmallRng,
     max_latency: Millis,
-    /// Added to all that a site sends.
+    /// Added to all that a site sends to those that have no distance.
     distances: BTreeMap<Site, Millis>,
+    has_stragglers: bool,
     pipes: Vec<Pipe>,
     busy: BTreeSet<usize>,
     sites: BTreeMap<String, Site>,
@@ -74,8 +75,13 @@ struct Wires {
 
 impl Wires {
     fn send(&mut self, id: usize, packet: Packet) {
-        let most = if self.rng.random_bool(STRAGGLERS) { STRAGGLER_MILLIS } else { self.max_latency };
-        let distance = self.distances.get(&self.pipes[id].from).unwrap_or(&0);
+        let Pipe { from, to, .. } = self.pipes[id];
+        let most = if self.has_stragglers && self.rng.random_bool(STRAGGLERS) {
+            STRAGGLER_MILLIS
+        } else {
+            self.max_latency
+        };
+        let distance = self.distances.get(&from).filter(|_| !self.distances.contains_key(&to)).unwrap_or(&0);
         let due = self.now + distance + self.rng.random_range(1..=most);
         (self.now, id, if let Packet::Data(bytes) = &packet { bytes.len() } else { 0 }).hash(&mut self.trace);
         self.pipes[id].in_flight.push_back((due, packet));
@@ -126,6 +132,7 @@ impl Network {
             rng,
             max_latency,
             distances: BTreeMap::new(),
+            has_stragglers: true,
             pipes,
             busy,
             sites,
@@ -182,7 +189,13 @@ impl Network {
         self.0.lock().cut.insert((from, to));
     }
 
-    /// Adds so much to each of the site's round trips.
+    /// From now on every packet takes a millisecond, besides any distance.
+    pub fn steady(&self) {
+        let wires = &mut *self.0.lock();
+        (wires.max_latency, wires.has_stragglers) = (1, false);
+    }
+
+    /// Adds so much to the site's round trips, except to other distant sites.
     pub fn set_distance(&self, site: Site, distance: Millis) {
         self.0.lock().distances.insert(site, distance);
     }

@@ -16,8 +16,8 @@
 //! - a write that starts a lifetime, or lets a key outlive one, is [dated](Txn::date), so the host cannot stretch a
 //!   lifetime by more than [`COMMIT_WINDOW`];
 //! - a key is taken to be alive only against a time of the ledger's that is no earlier than the request. Either that
-//!   time is known beforehand, or the command leaves no trace that outlives the key, and its reply is checked
-//!   against [`Keyspace::presumed_until`] at the gate;
+//!   time is known beforehand, or the reply is checked against [`Keyspace::presumed_until`] at the gate. A write then
+//!   leaves no trace that outlives the key, or has a deadline that comes before the key's;
 //! - a tenant that has only plain strings reads and writes nothing but `Records`.
 
 mod collection;
@@ -143,7 +143,8 @@ pub struct Keyspace<'a, 'txn> {
     timeline: &'a Timeline,
     moment: Moment,
     has_meta: HasMeta,
-    /// How long a key must have left for the running command to presume that it is alive, if it may at all.
+    /// How long a key must have left for the running command to presume that it is alive. `None` for a write that could
+    /// outlive the key, which needs the whole [`COMMIT_WINDOW`].
     pub margin_millis: Option<u64>,
     /// The running command only reads, so it must not fail for want of a write.
     pub is_reading: bool,
@@ -509,7 +510,7 @@ impl<'a, 'txn> Keyspace<'a, 'txn> {
         let own = (self.txn.generation(), self.moment.ticket);
         let is_own =
             matches!(expiry, Expiry::After { generation, ticket, .. } if (generation, ticket) == own);
-        let heard = self.heard();
+        let left_millis = time.saturating_sub(self.heard() + self.moment.doubt_millis);
         match self.margin_millis {
             _ if self.txn.has_passed(time) => {
                 self.txn.hide_expired();
@@ -519,7 +520,11 @@ impl<'a, 'txn> Keyspace<'a, 'txn> {
             _ if self.moment.now.is_some_and(|now| time < now) => return Err(Wait::Time.into()),
             None if self.moment.now.is_some() => _ = self.txn.date(),
             _ if self.moment.now.is_some() || planted::is_on(Bug::AliveByTimeLastHeard) => {}
-            Some(margin) if time - heard >= margin + self.moment.doubt_millis => {
+            margin if left_millis >= margin.unwrap_or(COMMIT_WINDOW.as_millis() as u64) => {
+                if margin.is_none() {
+                    // So it takes effect while the key is alive, or never.
+                    self.txn.date();
+                }
                 self.presumed_until = Some(time.min(self.presumed_until.unwrap_or(time)))
             }
             _ => return Err(Wait::Time.into()),

@@ -1,0 +1,108 @@
+//! What a request waits for, in round trips to the ledger on the simulated clock.
+
+use std::sync::Arc;
+
+use keelbox_resp::Server;
+use keelbox_sim::{
+    Fleet, Shape,
+    world::{Millis, Task},
+};
+use tokio::{
+    io::{AsyncBufReadExt, AsyncWriteExt, BufReader, DuplexStream},
+    sync::Mutex,
+};
+
+const TRIP: Millis = 100;
+
+/// A Redis client at the only tenant's owner, in a fleet with three copies.
+struct Client {
+    fleet: Fleet,
+    stream: Arc<Mutex<BufReader<DuplexStream>>>,
+}
+
+impl Client {
+    fn new() -> Self {
+        let (region, limits) = Default::default();
+        let mut fleet = Fleet::start(0, Shape { copies: 3, tenants: 1, region, limits, ..Shape::default() });
+        fleet.world.net.steady();
+        fleet.replicas.iter().for_each(|replica| fleet.world.net.set_distance(*replica, TRIP));
+        fleet.sites().into_iter().for_each(|site| fleet.world.set_disk_delay(site, 1));
+        // Until the pace no longer takes the new distance for a queue.
+        fleet.run_for(25_000);
+        let name = fleet.names[0].clone();
+        let opened = fleet.in_enclave(fleet.hosts[0], async move |enclave| {
+            let session = enclave.tenant(&name).await.unwrap().session().await.unwrap();
+            let (ours, theirs) = tokio::io::duplex(1 << 20);
+            Server::start(enclave).attach(Box::new(theirs));
+            (ours, format!("AUTH {name} {}", session.secret().as_str()))
+        });
+        let (stream, login) = fleet.wait(opened).flatten().unwrap();
+        let mut client = Self { fleet, stream: Arc::new(Mutex::new(BufReader::new(stream))) };
+        assert_eq!(client.call(&format!("{login}; SET first 1")).0, "+OK +OK");
+        client
+    }
+
+    /// Sends a pipeline whose commands are parted by semicolons. Its result is the replies' lines.
+    fn send(&mut self, pipeline: &str) -> Task<String> {
+        let (stream, request) = (self.stream.clone(), pipeline.replace("; ", "\r\n") + "\r\nPING\r\n");
+        self.fleet.world.spawn(self.fleet.hosts[0], async move {
+            let (mut stream, mut replies) = (stream.lock().await, String::new());
+            stream.write_all(request.as_bytes()).await.unwrap();
+            while !replies.ends_with("+PONG\r\n") && stream.read_line(&mut replies).await.unwrap() > 0 {}
+            replies.trim_end_matches("+PONG\r\n").trim_end().replace("\r\n", " ")
+        })
+    }
+
+    /// The replies, and how long they took.
+    fn call(&mut self, pipeline: &str) -> (String, Millis) {
+        let (began, sent) = (self.fleet.world.now(), self.send(pipeline));
+        (self.fleet.wait(sent).unwrap(), self.fleet.world.now() - began)
+    }
+}
+
+#[test]
+fn a_write_that_could_outlive_its_key_takes_a_second_trip_only_in_the_last_seconds() {
+    let mut client = Client::new();
+    for (pipeline, expected) in [
+        ("EXPIRE k 100", ":1"),
+        ("PERSIST k", ":1"),
+        ("GETEX k EX 100", "$1 1"),
+        ("SET k 2 IFEQ 1 EX 100", "+OK"),
+        ("SET k 2 XX", "+OK"),
+        ("RENAME k other", "+OK"),
+        ("MULTI; INCR k; EXPIRE k 100; EXEC", "+OK +QUEUED +QUEUED *2 :2 :1"),
+    ] {
+        for (seconds, pause, trips) in [(10, 0, 1), (60, 5000, 1), (7, 0, 2), (12, 5000, 2)] {
+            client.call(&format!("SET k 1 EX {seconds}"));
+            client.fleet.run_for(pause);
+            let (replies, took) = client.call(pipeline);
+            assert_eq!(
+                (&*replies, took / TRIP),
+                (expected, trips),
+                "{pipeline}, {pause} ms into {seconds} s"
+            );
+        }
+    }
+}
+
+/// The enclave's clock stands still, so the time that it last heard seems fresh, and the key far from its end.
+#[test]
+fn a_frozen_host_cannot_renew_or_find_a_key_that_has_expired_meanwhile() {
+    for request in ["PERSIST k", "EXPIRE k 100", "SET k 2 IFEQ 0 GET"] {
+        let mut client = Client::new();
+        client.call("SET k 1 EX 15");
+        let (host, fleet) = (client.fleet.hosts[0], &mut client.fleet);
+        fleet.run_for(4000);
+        fleet.replicas.iter().for_each(|replica| fleet.world.net.cut(*replica, host));
+        fleet.hosts.clone().into_iter().for_each(|host| fleet.world.pause(host));
+        fleet.run_for(12_000);
+        fleet.hosts.clone().into_iter().for_each(|host| fleet.world.resume(host, false));
+        let sent = client.send(request);
+        client.fleet.run_for(50);
+        client.fleet.world.net.mend_all();
+        let reply = client.fleet.wait(sent).unwrap();
+        assert!(reply.starts_with("-TRYAGAIN") || reply.starts_with("-UNKNOWN"), "{request}: {reply}");
+        client.fleet.run_for(5000);
+        assert_eq!(client.call("EXISTS k").0, ":0", "{request}");
+    }
+}
