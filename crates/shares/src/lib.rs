@@ -12,6 +12,7 @@ mod memory;
 mod outlet;
 mod panics;
 mod processor;
+mod reserve;
 mod shedding;
 mod socket;
 mod strangers;

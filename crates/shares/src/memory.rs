@@ -24,6 +24,7 @@ use tokio::{
 
 use crate::{
     Share, Shares,
+    reserve::{Loan, Reserve},
     shedding::{Claim, Claims},
 };
 
@@ -61,6 +62,7 @@ pub(crate) struct Pool {
     released: Notify,
     waiters: AtomicUsize,
     pub claims: Claims,
+    reserve: Reserve,
 }
 
 impl Pool {
@@ -74,6 +76,7 @@ impl Pool {
             released: Notify::new(),
             waiters: AtomicUsize::new(0),
             claims: Claims::default(),
+            reserve: Reserve::new(bytes),
         }
     }
 
@@ -146,6 +149,7 @@ pub struct Charge {
     bytes: usize,
     /// What it has grown by while the share would not have allowed that. This part is the first to be released.
     overdrawn_bytes: usize,
+    loan: Option<Loan>,
 }
 
 impl Shares {
@@ -170,17 +174,18 @@ impl Shares {
 impl Share {
     /// A charge of no bytes yet, for a connection's requests and replies.
     pub fn empty_charge(&self) -> Charge {
-        Charge { share: self.clone(), of: Use::Clients, bytes: 0, overdrawn_bytes: 0 }
+        Charge { share: self.clone(), of: Use::Clients, bytes: 0, overdrawn_bytes: 0, loan: None }
     }
 
     /// A charge of no bytes yet, for what a transaction reads and writes.
     pub fn transaction_charge(&self) -> Charge {
-        Charge { share: self.clone(), of: Use::Transactions, bytes: 0, overdrawn_bytes: 0 }
+        Charge { share: self.clone(), of: Use::Transactions, bytes: 0, overdrawn_bytes: 0, loan: None }
     }
 
     /// For what a connection holds even while it is idle.
     pub fn connection_charge(&self, bytes: usize) -> Result<Charge, Exhausted> {
-        let mut charge = Charge { share: self.clone(), of: Use::Connections, bytes: 0, overdrawn_bytes: 0 };
+        let mut charge =
+            Charge { share: self.clone(), of: Use::Connections, bytes: 0, overdrawn_bytes: 0, loan: None };
         charge.try_resize(bytes).map(|()| charge)
     }
 
@@ -223,7 +228,7 @@ impl Charge {
 
     /// Shrinking always succeeds. After a failure the charge is as it was.
     pub fn try_resize(&mut self, bytes: usize) -> Result<(), Exhausted> {
-        let Some(more @ 1..) = bytes.checked_sub(self.bytes) else {
+        let Some(more @ 1..) = bytes.checked_sub(self.bytes).filter(|_| !self.is_lent(bytes)) else {
             self.force(bytes);
             return Ok(());
         };
@@ -273,6 +278,7 @@ impl Charge {
             return;
         }
         let pool = &self.share.0.host.pool;
+        self.loan.take_if(|_| bytes <= pool.small_bytes());
         pool.note(&self.share.0.held[self.of as usize], bytes.wrapping_sub(before));
         pool.used.fetch_add(bytes.wrapping_sub(before), SeqCst);
         let account = &self.share.0;
@@ -281,6 +287,7 @@ impl Charge {
             self.overdrawn_bytes -= repaid_bytes;
             account.overdrawn.fetch_sub(repaid_bytes, SeqCst);
         } else if bytes > before
+            && !self.is_lent(bytes)
             && pool.used_bytes()
                 > pool.ceiling(account.held[self.of as usize].load(SeqCst), self.of, &self.share)
         {
@@ -295,26 +302,42 @@ impl Charge {
     /// Whether the share would allow what its tenant now holds.
     pub fn is_within_share(&self) -> bool {
         let pool = &self.share.0.host.pool;
-        pool.used_bytes()
-            <= pool.unclaimed_ceiling(self.share.0.held[self.of as usize].load(SeqCst), self.of, &self.share)
+        self.is_lent(self.bytes)
+            || pool.used_bytes()
+                <= pool.unclaimed_ceiling(
+                    self.share.0.held[self.of as usize].load(SeqCst),
+                    self.of,
+                    &self.share,
+                )
     }
 
-    /// Asks much larger tenants for the room to hold `bytes`, which [`Charge::resize`] does by itself. Returns whether the
+    fn is_lent(&self, bytes: usize) -> bool {
+        self.loan.as_ref().is_some_and(|loan| loan.covers(bytes))
+    }
+
+    /// Asks much larger tenants, and failing that the [reserve](crate::reserve), for the room to hold `bytes`, which [`Charge::resize`] does by itself. Returns whether the
     /// room is there, or slow clients are being [shed](crate::Shed) for it.
-    pub fn claim(&self, bytes: usize) -> bool {
+    pub fn claim(&mut self, bytes: usize) -> bool {
         let (pool, more) = (&self.share.0.host.pool, bytes.saturating_sub(self.bytes));
         let held = self.share.0.held[self.of as usize].load(SeqCst) + more;
         let ceiling = pool.unclaimed_ceiling(held, self.of, &self.share);
         let missing_bytes = (pool.used_bytes() + more).saturating_sub(ceiling);
-        let bytes = self.share.held_bytes() + more;
-        let claim = Claim { bytes, against_bytes: (2 * bytes).max(pool.bytes() / 6) };
+        let all_bytes = self.share.held_bytes() + more;
+        let claim = Claim { bytes: all_bytes, against_bytes: (2 * all_bytes).max(pool.bytes() / 6) };
         // Room for as much again saves a growing request most of its rounds.
-        missing_bytes == 0 || ceiling > 0 && pool.claims.make(&self.share, claim, missing_bytes + held)
+        if missing_bytes == 0 || ceiling > 0 && pool.claims.make(&self.share, claim, missing_bytes + held) {
+            return true;
+        }
+        let may_borrow = bytes > pool.small_bytes() && pool.used_bytes() + more <= pool.bytes() / 16 * 15;
+        may_borrow && pool.reserve.lend(&mut self.loan, bytes, all_bytes)
     }
 
     /// [`Charge::try_resize`] for memory that a request cannot do without. A failure makes a [claim](Charge::claim).
     pub fn resize_or_claim(&mut self, bytes: usize) -> Result<(), Exhausted> {
-        self.try_resize(bytes).inspect_err(|_| _ = self.claim(bytes))
+        self.try_resize(bytes).or_else(|_| {
+            self.claim(bytes);
+            self.try_resize(bytes)
+        })
     }
 
     /// Whether forced charges have taken the tenant past its share, and the pool nearly to its end. What a client has left
@@ -335,6 +358,9 @@ impl Charge {
         assert!(self.share.0.id == other.share.0.id && self.of as usize == other.of as usize);
         self.bytes += std::mem::take(&mut other.bytes);
         self.overdrawn_bytes += std::mem::take(&mut other.overdrawn_bytes);
+        if let Some(loan) = other.loan.take() {
+            loan.add_to(&mut self.loan);
+        }
     }
 
     /// The same bytes, which keep this charge until their last clone is dropped.
