@@ -14,11 +14,11 @@ The limit is on a reply's memory, which is 40 bytes more for each string. The ma
 
 ## Fix
 
-The manual and the error say how strings count. The limit is as it was, so such a hash is still read with `HSCAN`.
+There are two limits: 64 MiB of the strings' own bytes, and 3 million strings. A reply at both takes 179 MiB, which fits a default share.
 
 ## Test
 
-`test_a_reply_of_many_short_strings_is_told_how_they_count`, in `tests/clients/test_hashes.py`.
+`test_a_reply_of_many_short_strings_is_judged_by_their_own_size`, in `tests/clients/test_hashes.py`.
 
 ## Cost
 

@@ -15,7 +15,7 @@ short one earned credit for other requests.
 
 ## Fix
 
-A host counts the stand-ins that it has put in a client's input itself. Any other is an unknown command, whether the host serves the client or relays it.
+A relay and an owner exchange [typed messages](../one-conversation.md), of which a client's words are only the payload. `KEELBOX.REFUSE` is an unknown command.
 
 ## Test
 
@@ -27,4 +27,4 @@ None.
 
 ## What failed
 
-Nothing.
+The first fix had a host count the stand-ins that it had put in a client's input itself. It worked, but the count had to follow the connection through five files.

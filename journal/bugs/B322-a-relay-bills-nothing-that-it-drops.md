@@ -10,12 +10,12 @@ Through a relay, a `SET` of 20 MB was billed for 0.0% of its bytes. Half a megab
 
 ## Cause
 
-Not traced. These are the requests that a relay can drop or refuse without sending their bytes on.
+Only the owner counted bytes, and a relay drops or refuses these without sending them on.
 
 ## Fix
 
-None yet. Count bytes where they are read from the client.
+[The conversation](../one-conversation.md) counts bytes as it reads them, and reports them to the owner.
 
 ## Test
 
-None yet. Log in at a host that does not own the tenant, send one of those and then an `ECHO`, and compare `received_bytes` in `keelbox usage --json`.
+`test_what_a_relay_drops_is_billed`, in `tests/clients/test_relays.py`.

@@ -21,6 +21,8 @@ Charges that ask first stop at 3/4, so modest tenants keep a sixteenth.
 A tenant that finds no room also makes a claim (`shares/src/shedding.rs`). Tenants that hold over twice as much, and a sixth of the pool, must leave that room free, and the largest loses its slow clients:
 those that take a second over 128 KiB, or over one request or transaction. A connection is closed for that only if its client can repeat no write.
 
+If nobody can be shed, a large charge borrows from a reserve that is counted apart (`shares/src/reserve.rs`).
+
 ## Test
 
 `test_unread_replies_do_not_lock_a_neighbour_out`, `test_unread_answers_to_batch_deletes_do_not_lock_a_neighbour_out` and
@@ -39,8 +41,8 @@ A connection that was shed kept its replies while it waited for room. And the sy
 
 The first fix left the `MGET` of 8 MiB refused, as the pool stayed over 5/8 full. One more row in the table of shares was weighed for that, but two more greedy tenants would fill that row too.
 
-Still open: unread Redis replies are not taken back behind a write or through a relay, since a close makes stock clients write twice ([B200](B200-neighbours-close-a-pipeline.md)). They go after 60 s.
-The test's `write_and_leave_replies_unread` case shows it, and is expected to fail. Nor is anything taken from tenants that each hold under 64 MiB.
+Shedding could not take back unread Redis replies behind a write, since a close makes stock clients write twice ([B200](B200-neighbours-close-a-pipeline.md)). Nor did it take anything from tenants that each hold under 64 MiB,
+or any idle connection: about 7,700 of those kept a neighbour to 6 MiB. That is what the reserve is for. As one more row of the table, at 11/16, it failed two of those three tests, because the hoarders had taken up to 12/16 by other rows.
+Small tenants that are slow with large requests can still use it up.
 
-Also still open: idle connections are never taken back. Two or more tenants with about 7,700 in all keep a neighbour to 6 MiB of requests and replies. The test's `stay_idle` case shows it, and is expected to fail.
 Closing idle connections was ruled out, since a close can cross a pipeline or lose a `WATCH`. A lower limit on all connections would refuse the neighbour's logins instead.

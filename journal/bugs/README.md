@@ -95,10 +95,10 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B86](B86-lost-fences-refuse-a-tenant.md) | A lost file of fences refused a healthy tenant | fixed |
 | [B87](B87-stalled-tenant-pages-nobody.md) | A tenant whose writes all stalled paged nobody | fixed |
 | [B88](B88-flood-starves-old-strangers.md) | A flood starved other strangers, and a tenant through them | fixed |
-| [B89](B89-unread-replies-lock-neighbours-out.md) | Unread replies locked neighbours out | open in part |
+| [B89](B89-unread-replies-lock-neighbours-out.md) | Unread replies locked neighbours out | fixed |
 | [B90](B90-cursors-outlive-their-tenants.md) | Cursors outlived their tenants | fixed |
 | [B91](B91-long-work-stops-a-neighbour.md) | Long work stops a neighbour | fixed |
-| [B92](B92-slow-uploads-stop-small-requests.md) | Slow uploads stopped small requests | open in part |
+| [B92](B92-slow-uploads-stop-small-requests.md) | Slow uploads stopped small requests | fixed |
 | [B93](B93-signal-at-start.md) | A signal at the start left the run unkillable | fixed |
 | [B94](B94-write-after-truncating-a-huge-file.md) | A write after truncating a huge file hung the run | fixed |
 | [B95](B95-stops-too-soon-or-never.md) | SIGTERM ended a run too soon, and Ctrl-C never | fixed |
@@ -200,7 +200,7 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B230](B230-a-short-pause-spoils-an-upload.md) | An upload that a relay's pause had spoilt failed only at its end | fixed in part; the rest is a limit |
 | [B231](B231-a-copy-across-a-restore.md) | A copy that outlasted a restore undid a later PUT | fixed |
 | [B232](B232-an-owner-cuts-off-a-slow-relayed-reader.md) | An owner cut off a relayed client that read slowly, and redis-py wrote twice | fixed |
-| [B233](B233-a-short-reply-is-over-its-limit.md) | A reply of 15 MB was said to be over 64 MiB | open in part |
+| [B233](B233-a-short-reply-is-over-its-limit.md) | A reply of 15 MB was said to be over 64 MiB | fixed |
 | [B234](B234-a-late-refusal-resets-an-upload.md) | A late refusal reset a boto3 upload | fixed |
 | [B245](B245-writes-wait-for-an-idle-tenant.md) | Writes behind a bad dead block waited for the tenant to be idle | fixed in part; the rest is a limit |
 | [B246](B246-a-secret-for-a-closed-output.md) | A secret was issued to a closed output | fixed |
@@ -234,5 +234,5 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B315](B315-reinstate-succeeds-with-no-host.md) | `reinstate --yes` exited 0 with no host answering | fixed |
 | [B320](B320-emptied-witness-files-pass-for-whole.md) | A witness's files that have lost their ends pass for whole | open |
 | [B321](B321-locks-pass-the-gate.md) | A program's locks on the machine's files show before the gate | open |
-| [B322](B322-a-relay-bills-nothing-that-it-drops.md) | Bytes that a relay does not pass on are not billed | open |
+| [B322](B322-a-relay-bills-nothing-that-it-drops.md) | Bytes that a relay does not pass on are not billed | fixed |
 | [B323](B323-odd-logins-leave-a-client-astray.md) | After some refused logins for another tenant, writes land on the first | open |

@@ -71,7 +71,8 @@ def test_replacing_a_field_counts_as_a_change_to_a_watched_hash(fleet: Fleet, te
 
 
 @pytest.mark.bug("B233")
-def test_a_reply_of_many_short_strings_is_told_how_they_count(fleet: Fleet, tenant: Tenant) -> None:
+def test_a_reply_of_many_short_strings_is_judged_by_their_own_size(fleet: Fleet, tenant: Tenant) -> None:
     client = Raw.logged_in(fleet, tenant)
     assert client.call("HSET", "hash", "f", "v") == b":1\r\n"
-    assert client.call("HRANDFIELD", "hash", -2_000_000).endswith(b"counting 40 extra for each string\r\n")
+    assert client.call("HRANDFIELD", "hash", -2_000_000) == b"*2000000\r\n" + b"$1\r\nf\r\n" * 2_000_000
+    assert client.call("HRANDFIELD", "hash", -3_000_001).endswith(b"its limit of 3000000 strings\r\n")

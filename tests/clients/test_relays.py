@@ -71,6 +71,20 @@ def test_a_client_cannot_say_what_relays_say_and_is_billed_for_trying(labs: Labs
     eventually("all is billed", lambda: billed() >= 1000 * sum(map(len, spellings)), 10)
 
 
+@pytest.mark.bug("B322")
+def test_what_a_relay_drops_is_billed(labs: Labs) -> None:
+    lab = labs.start("--copies=1", hosts=2)
+    client = lab.connect(via(lab.tenants[0], "host-1"))
+    dropped = b"\r\n*0\r\n" * 50_000 + encode("SET", "k", "x" * 2_000_000)
+    client.send(dropped)
+    assert "over its limit" in client.value()
+
+    def billed() -> int:
+        return int(json.loads(lab.admin("usage", "--json"))["tenants"][0]["received_bytes"])
+
+    eventually("all is billed", lambda: billed() >= len(dropped))
+
+
 @pytest.mark.bug("B112")
 def test_an_upload_is_not_stored_after_a_relay_that_alone_lost_the_link_has_failed_it(labs: Labs) -> None:
     """It waits at the owner for the ledger's time."""

@@ -1,6 +1,6 @@
-//! A relay's transcript: however its owners are lost, each request gets one true reply, in order.
+//! A Redis conversation: however its owners are lost, each request gets one true reply, in order.
 
-pub use keelbox_resp::check_transcript as check;
+pub use keelbox_resp::check_conversation as check;
 
 /// Each pair of bytes chooses what happens next, and how much of it.
 pub fn examples() -> Vec<Vec<u8>> {

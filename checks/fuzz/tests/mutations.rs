@@ -34,7 +34,7 @@ fn chain_records() {
 }
 
 #[test]
-fn relays_transcripts() {
+fn conversations() {
     fuzz(&relays::examples(), relays::check, 30_000);
 }
 

@@ -67,6 +67,12 @@ impl Pulse {
         self.0.borrow().at(Instant::now()).woke
     }
 
+    /// When a pause began, if what it has held up is still coming in.
+    pub fn recent_pause(&self) -> Option<Instant> {
+        let Beats { last, paused, calm, .. } = self.0.borrow().at(Instant::now());
+        (last < calm).then_some(paused)
+    }
+
     /// For a socket that was `empty` then.
     pub fn vigil(&self, empty: Instant) -> Vigil {
         Vigil { beats: self.0.subscribe(), empty, calming: FuturesUnordered::new() }

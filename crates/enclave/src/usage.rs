@@ -9,7 +9,7 @@
 use std::{
     collections::BTreeMap,
     io,
-    ops::AddAssign,
+    ops::{AddAssign, Sub},
     path::Path,
     sync::{
         Arc,
@@ -46,6 +46,18 @@ impl AddAssign for Traffic {
         self.requests = self.requests.saturating_add(more.requests);
         self.received_bytes = self.received_bytes.saturating_add(more.received_bytes);
         self.sent_bytes = self.sent_bytes.saturating_add(more.sent_bytes);
+    }
+}
+
+impl Sub for Traffic {
+    type Output = Self;
+
+    fn sub(self, part: Self) -> Self {
+        Self {
+            requests: self.requests.saturating_sub(part.requests),
+            received_bytes: self.received_bytes.saturating_sub(part.received_bytes),
+            sent_bytes: self.sent_bytes.saturating_sub(part.sent_bytes),
+        }
     }
 }
 

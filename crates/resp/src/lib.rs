@@ -4,51 +4,50 @@
 //! cannot send one early. Its own duties are order, atomic transactions, expiry, and charging what it holds.
 //!
 //! ```text
-//! connection -> parser -> batch -> commands -> keyspace -> the tenant's transaction
-//!            <- channel: replies in order, once they have passed the gate
+//!          the client's host                                  the tenant's owner, which may be the same
+//! connection <-> conversation <-> route <-> [tunnel <->] runner -> commands -> keyspace -> the tenant's transaction
+//!   (I/O)       (RESP, MULTI,           batches ->
+//!             order, time-outs)         <- answers
 //! ```
 
-mod astray;
 mod batch;
-mod channel;
+mod clock;
 mod commands;
 mod connection;
+mod conversation;
 mod cursors;
-mod flight;
 mod glob;
-mod inlet;
 mod keyspace;
-mod library;
-mod login;
-mod multi;
 pub mod parser;
 mod prefetch;
-mod refusal;
-mod relay;
 mod reply;
 mod room;
+mod route;
+mod runner;
+mod search;
 mod stall;
 mod sweeper;
 mod tenants;
+mod tunnel;
 
 use std::sync::{Arc, atomic::AtomicU64};
 
-use keelbox_enclave::{Client, Enclave, Protocol, Relayer};
-use keelbox_machine::{Listener, Stream};
 #[cfg(feature = "fuzz")]
-pub use relay::check_transcript;
-use relay::{Preface, Tunnels};
+pub use conversation::model::check as check_conversation;
+use keelbox_enclave::{Client, Enclave, Protocol, Relayer, Session};
+use keelbox_machine::{Listener, Stream};
 use rustls::ServerConfig;
 use tenants::Tenants;
 use tokio::time::Instant;
+use tunnel::Seats;
 
 /// The Redis front end of one enclave, which must have no other.
 pub struct Server {
     enclave: Enclave,
     tenants: Tenants,
     began: Instant,
-    /// Those that lead here, and how many this host has opened to others.
-    tunnels: Tunnels,
+    /// The tunnels that lead here, and how many this host has opened to others.
+    seats: Seats,
     tunnels_opened: AtomicU64,
 }
 
@@ -59,7 +58,7 @@ impl Server {
             tenants: Tenants::new(enclave.env().limits.client_memory_bytes),
             enclave,
             began: Instant::now(),
-            tunnels: Tunnels::default(),
+            seats: Seats::default(),
             tunnels_opened: AtomicU64::new(0),
         });
         let Self { enclave, .. } = &*server;
@@ -74,25 +73,24 @@ impl Server {
 
     /// Serves one client whose stream needs no TLS, such as one in the same process. Its login is never relayed.
     pub fn attach(self: &Arc<Self>, stream: Stream) {
-        let serve = |stream, client| connection::serve(self.clone(), stream, client, None);
+        let serve = |stream, client| connection::serve(self.clone(), stream, client);
         self.enclave.env().shares.accept_relayed(stream, serve);
     }
 
     /// Serves a client of the port, or the far end of another host's tunnel.
-    async fn serve(self: Arc<Self>, mut stream: Stream, client: Client, relayer: Option<Relayer>) {
-        let Some(relayer) = relayer else { return connection::serve(self, stream, client, None).await };
-        let deadline = relay::deadline::Deadline::default();
-        stream = relay::deadline::receiving(stream, deadline.clone());
-        if let Ok(preface) = Preface::read(&mut stream).await {
-            let served = Box::pin(connection::serve(
-                self.clone(),
-                stream,
-                client,
-                Some((relayer, deadline, preface.unbilled)),
-            ));
-            self.tunnels.in_turn(&preface, served).await;
+    async fn serve(self: Arc<Self>, stream: Stream, client: Client, relayer: Option<Relayer>) {
+        match relayer {
+            None => connection::serve(self, stream, client).await,
+            Some(relayer) => _ = tunnel::serve(self, stream, client, relayer).await,
         }
     }
+}
+
+/// Turns a connection over to volumes, with what has been read behind its last request.
+async fn serve_volumes(session: Session, stream: &mut Stream, unread: Vec<u8>) {
+    let mut charge = session.share().empty_charge();
+    charge.force(unread.len());
+    Box::pin(keelbox_volume::serve(session, stream, &unread)).await;
 }
 
 /// Serves the clients of `listener`, and those that other hosts relay, forever.

@@ -8,16 +8,12 @@ mod inline;
 
 use bytes::Bytes;
 
-use crate::refusal;
-
 /// What an argument is charged beyond its bytes.
 pub(crate) const ARGUMENT_OVERHEAD_BYTES: usize = 64;
 /// The longest `*<count>` or `$<length>` line.
 const MAX_HEADER_BYTES: usize = 32;
 /// A longer string is taken for a broken stream instead of being skipped. Valkey draws the line here too.
 const MAX_SKIPPED_BYTES: usize = 512 << 20;
-/// Every word of a stand-in is a name.
-const STAND_IN_WORDS: usize = 3;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
@@ -92,27 +88,11 @@ pub struct Parser {
     searched: usize,
     /// An array of too many strings is reported only once its first has come, which says what is being refused.
     awaits_names: bool,
-    /// An array's other strings are checked, and given as empty.
-    keeps_only_names: bool,
 }
 
 impl Parser {
-    /// What stands in for input that could not be followed.
-    pub(crate) const GARBAGE: &[u8] = b"*\r\n";
-
     pub(crate) fn logged_in() -> Self {
         Self { awaits_names: true, ..Self::default() }
-    }
-
-    /// For a caller that keeps the requests' bytes itself.
-    pub(crate) fn for_names() -> Self {
-        Self { keeps_only_names: true, ..Self::logged_in() }
-    }
-
-    /// What such a parser holds.
-    pub(crate) fn name_bytes(&self) -> usize {
-        let kept_bytes: usize = self.words.iter().take(STAND_IN_WORDS).map(Bytes::len).sum();
-        self.words.capacity() * size_of::<Bytes>() + kept_bytes + self.string.capacity()
     }
 
     /// Whether it is within a request that has been dropped.
@@ -120,20 +100,9 @@ impl Parser {
         self.is_skipping && self.is_within_request()
     }
 
-    /// Carries on for another parser, if that [is skipping](Self::is_skipping).
-    pub(crate) fn skip_like(&mut self, other: &Self) {
-        if other.is_skipping() {
-            (self.strings_left, self.bytes_left, self.is_skipping) =
-                (other.strings_left, other.bytes_left, true);
-        }
-    }
-
-    fn keeps_string(&self) -> bool {
-        let is_name = || match &self.words[..] {
-            [] => true,
-            [command, ..] => self.words.len() < STAND_IN_WORDS && command == refusal::COMMAND,
-        };
-        !self.is_skipping && (!self.keeps_only_names || is_name())
+    /// The words of the unfinished request that have come whole.
+    pub(crate) fn words(&self) -> &[Bytes] {
+        &self.words
     }
 
     /// What the unfinished request holds or has announced.
@@ -149,21 +118,6 @@ impl Parser {
     /// Consumes `input` up to the end of the next request. After `None`, call again with what is left of
     /// `input` and more bytes behind it.
     pub fn next(&mut self, input: &mut &[u8], limits: &Limits) -> Result<Option<Request>, ProtocolError> {
-        loop {
-            let before = input.len();
-            match self.next_or_end_of_skip(input, limits)? {
-                None if self.is_skipping && !self.is_within_request() && input.len() < before => {}
-                parsed => return Ok(parsed),
-            }
-        }
-    }
-
-    /// As [`next`](Self::next), but it also stops, with `None`, where a request that is being skipped ends.
-    pub(crate) fn next_or_end_of_skip(
-        &mut self,
-        input: &mut &[u8],
-        limits: &Limits,
-    ) -> Result<Option<Request>, ProtocolError> {
         while let Some(&first) = input.first() {
             if let Some(left) = self.bytes_left {
                 if !self.continue_string(input, left)? {
@@ -171,7 +125,9 @@ impl Parser {
                 }
                 if self.strings_left == 0 {
                     self.held_bytes = 0;
-                    return Ok((!self.is_skipping).then(|| Request::Words(std::mem::take(&mut self.words))));
+                    if !self.is_skipping {
+                        return Ok(Some(Request::Words(std::mem::take(&mut self.words))));
+                    }
                 }
                 if self.strings_left >= limits.arguments && !self.is_skipping {
                     return Ok(Some(self.skip(Excess::Arguments)));
@@ -221,14 +177,14 @@ impl Parser {
             return Some(Excess::RequestBytes);
         }
         // Each string gets an allocation of its own, so a stored value never keeps a read buffer alive.
-        self.string.reserve_exact(if self.keeps_string() { length } else { 0 });
+        self.string.reserve_exact(length);
         None
     }
 
     /// Whether the string has ended.
     fn continue_string(&mut self, input: &mut &[u8], left: usize) -> Result<bool, ProtocolError> {
         let (part, rest) = input.split_at(left.min(input.len()));
-        if self.keeps_string() {
+        if !self.is_skipping {
             self.string.extend_from_slice(part);
         }
         (*input, self.bytes_left) = (rest, Some(left - part.len()));
@@ -253,21 +209,6 @@ impl Parser {
     fn skip(&mut self, excess: Excess) -> Request {
         self.abandon();
         Request::TooLarge(excess)
-    }
-
-    /// What has been consumed of the unfinished request, unless that is being skipped.
-    pub(crate) fn unparse(&self) -> Vec<u8> {
-        if !self.is_within_request() || self.is_skipping {
-            return Vec::new();
-        }
-        let mut bytes = format!("*{}\r\n", self.words.len() + self.strings_left).into_bytes();
-        for word in &self.words {
-            bytes.extend([format!("${}\r\n", word.len()).as_bytes(), word, b"\r\n"].concat());
-        }
-        if let Some(left) = self.bytes_left {
-            bytes.extend([format!("${}\r\n", self.string.len() + left).as_bytes(), &self.string].concat());
-        }
-        bytes
     }
 
     /// The command of the last array that was dropped, if that much had come.

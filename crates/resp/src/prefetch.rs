@@ -49,9 +49,6 @@ pub fn parts<'a>(
 fn list_reads(command: &Command, has_meta: bool, reads: &mut Vec<(Bytes, Read)>) {
     let room = MAX_KEYS - reads.len();
     let read = match command {
-        Command::Exec(_, commands) => {
-            return commands.iter().take(room).for_each(|command| list_reads(command, has_meta, reads));
-        }
         Command::Answered(..) => return,
         Command::Keys(spec, words) => match spec.fetch {
             Fetch::NothingUpTo(most) if !has_meta && words.len() <= most => return,

@@ -4,13 +4,14 @@ use std::{fmt::Display, vec};
 
 use bytes::{BufMut, Bytes, BytesMut};
 use keelbox_enclave::Error;
+use serde::{Deserialize, Serialize};
 
 use crate::cursors::Cursors;
 
 /// How much of a client's own text an error repeats.
 const MAX_QUOTED_BYTES: usize = 128;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Dialect {
     Resp2 = 2,
     Resp3 = 3,
@@ -33,12 +34,12 @@ pub enum Reply {
     Pairs(Vec<Reply>),
     /// A watched key has changed.
     Aborted,
-    /// The key that a scan goes on from. It is named only when it is sent, since a transaction may run twice.
+    /// The key that a scan goes on from. It is [named](Self::name_cursors) only at the gate, since a transaction may run twice.
     Cursor(Option<Bytes>),
     /// A push message, which answers no request.
     Notice(&'static [u8]),
-    /// A failure as one library must hear it, with its type.
-    Line(Box<str>),
+    /// Bytes that are sent as they are.
+    Encoded(Bytes),
 }
 
 impl From<u64> for Reply {
@@ -91,12 +92,29 @@ impl Reply {
         Self::error(format_args!("{word} {error}"))
     }
 
+    pub fn name_cursors(&mut self, cursors: &Cursors) {
+        match self {
+            Self::Cursor(next) => {
+                *self = Self::string(next.as_ref().map_or(0, |key| cursors.name(key)).to_string())
+            }
+            Self::Array(items) => items.iter_mut().for_each(|item| item.name_cursors(cursors)),
+            _ => {}
+        }
+    }
+
+    pub fn encode(self, dialect: Dialect) -> Bytes {
+        let mut bytes = BytesMut::new();
+        Encoder::default().write_one(self, &mut Output { bytes: &mut bytes, dialect }, usize::MAX);
+        bytes.freeze()
+    }
+
     /// Roughly the memory that it holds.
     pub fn bytes(&self) -> usize {
         size_of::<Self>()
             + match self {
                 Self::Status(_) | Self::Integer(_) | Self::Double(_) | Self::Aborted | Self::Notice(_) => 0,
-                Self::Error(message) | Self::Line(message) => message.len(),
+                Self::Error(message) => message.len(),
+                Self::Encoded(bytes) => bytes.len(),
                 Self::String(text) | Self::Cursor(text) => text.as_ref().map_or(0, Bytes::len),
                 Self::Text(text) => text.len(),
                 Self::Array(items) | Self::Set(items) | Self::Pairs(items) => {
@@ -138,14 +156,18 @@ pub struct Encoder {
 pub struct Output<'a> {
     pub bytes: &'a mut BytesMut,
     pub dialect: Dialect,
-    /// Every reply with a cursor has them.
-    pub cursors: Option<&'a Cursors>,
 }
 
 impl Encoder {
     /// The replies before them must have been written.
     pub fn begin(&mut self, replies: Vec<Reply>) {
         self.open.push(replies.into_iter());
+    }
+
+    /// [`begin`](Self::begin) and [`write`](Self::write), for one reply.
+    pub fn write_one(&mut self, reply: Reply, out: &mut Output, limit: usize) -> bool {
+        self.write_head(reply, out, limit.saturating_sub(out.bytes.len()));
+        self.write(out, limit)
     }
 
     /// Writes until the output has `limit` bytes, and says whether that has finished the replies.
@@ -176,7 +198,7 @@ impl Encoder {
         match (reply, out.dialect) {
             (Reply::Status(status), _) => out.line(b"+", status.as_bytes()),
             (Reply::Error(message), _) => out.line(b"-", message.as_bytes()),
-            (Reply::Line(line), _) => out.line(b"", line.as_bytes()),
+            (Reply::Encoded(bytes), _) => out.bytes.put_slice(&bytes),
             (Reply::Notice(bytes), _) => out.bytes.put_slice(bytes),
             (Reply::Integer(number), _) => out.number(b":", number),
             (Reply::String(Some(value)), _) if value.len() > room => {
@@ -210,10 +232,7 @@ impl Encoder {
                 let items = entries.into_iter().flat_map(|(name, value)| [Reply::string(name), value]);
                 self.write_head(Reply::Pairs(items.collect()), out, room);
             }
-            (Reply::Cursor(next), _) => {
-                let cursor = next.map_or(0, |key| out.cursors.expect("a scan has a tenant").name(&key));
-                out.string(itoa::Buffer::new().format(cursor).as_bytes());
-            }
+            (Reply::Cursor(_), _) => unreachable!("it has been named at the gate"),
         }
     }
 }

@@ -7,20 +7,28 @@ use crate::{
     reply::Reply,
 };
 
+/// What the strings of one reply may add up to, and how many it may have. One at both limits still fits a default share.
 pub const MAX_REPLY_BYTES: usize = 64 << 20;
+const MAX_REPLY_STRINGS: usize = 3_000_000;
+
+/// Charges what a connection holds beyond what every connection may.
+pub fn charge_connection(charge: &mut Charge, held_bytes: usize) {
+    charge.force(held_bytes.saturating_sub(FREE_BYTES).next_multiple_of(FREE_BYTES));
+}
 
 pub struct Room {
     pub charge: Charge,
     /// What the connection may still hold without a charge.
     free_bytes: usize,
     taken_bytes: usize,
-    /// What had been taken when the running command began.
-    before_bytes: usize,
+    /// What the running command's reply has so far.
+    reply_bytes: usize,
+    reply_strings: usize,
 }
 
 impl Room {
     pub fn new(share: &Share, free_bytes: usize) -> Self {
-        Self { charge: share.empty_charge(), free_bytes, taken_bytes: 0, before_bytes: 0 }
+        Self { charge: share.empty_charge(), free_bytes, taken_bytes: 0, reply_bytes: 0, reply_strings: 0 }
     }
 
     pub fn share(&self) -> &Share {
@@ -32,18 +40,24 @@ impl Room {
     }
 
     pub fn begin_reply(&mut self) {
-        self.before_bytes = self.taken_bytes;
+        (self.reply_bytes, self.reply_strings) = (0, 0);
     }
 
-    /// Makes room for a part of the running command's reply.
+    /// Fails if the running command's reply cannot have so many more strings.
+    pub fn expect(&self, strings: usize) -> Result<()> {
+        let (limit, unit) = match () {
+            () if self.reply_bytes > MAX_REPLY_BYTES => (MAX_REPLY_BYTES, "bytes"),
+            () if strings > MAX_REPLY_STRINGS - self.reply_strings => (MAX_REPLY_STRINGS, "strings"),
+            () => return Ok(()),
+        };
+        Err(Reply::error(format_args!("ERR the reply is over its limit of {limit} {unit}")).into())
+    }
+
+    /// Makes room for one string of that reply, of so many [`Reply::bytes`].
     pub fn reserve(&mut self, bytes: usize) -> Result<()> {
-        if bytes > MAX_REPLY_BYTES - (self.taken_bytes - self.before_bytes) {
-            let extra = size_of::<Reply>();
-            let error = format_args!(
-                "ERR the reply is over its limit of {MAX_REPLY_BYTES} bytes, counting {extra} extra for each string"
-            );
-            return Err(Reply::error(error).into());
-        }
+        self.reply_bytes = self.reply_bytes.saturating_add(bytes.saturating_sub(size_of::<Reply>()));
+        self.expect(1)?;
+        self.reply_strings += 1;
         self.taken_bytes += bytes;
         let charged_bytes = self.taken_bytes.saturating_sub(self.free_bytes).next_multiple_of(FREE_BYTES);
         self.charge.resize_or_claim(charged_bytes).map_err(|_| Wait::Room(charged_bytes).into())

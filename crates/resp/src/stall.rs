@@ -20,8 +20,8 @@ pub struct Stall {
 
 impl Stall {
     /// A write has had to wait. Returns when the client is to be dropped.
-    pub fn note_full(&mut self) -> Instant {
-        let since = *self.since.get_or_insert_with(Instant::now);
+    pub fn note_full(&mut self, now: Instant) -> Instant {
+        let since = *self.since.get_or_insert(now);
         self.stuck.get_or_insert((since, 0));
         since + STALL_LIMIT
     }
@@ -38,6 +38,11 @@ impl Stall {
     /// Whether the last write had to wait.
     pub fn is_on(&self) -> bool {
         self.since.is_some()
+    }
+
+    /// Whether the client has taken next to nothing since a write had to wait.
+    pub fn is_unrelieved(&self) -> bool {
+        self.stuck.is_some()
     }
 
     /// Since when the client has taken next to nothing, if it is taking nothing now.

@@ -254,8 +254,8 @@ def upload_slowly(lab: Lab, tenant: Tenant, uploads: int = 800) -> None:
         pytest.param(leave_replies_unread, 1, marks=pytest.mark.bug("B89")),
         pytest.param(leave_requests_unfinished, 2, marks=pytest.mark.bug("B89")),
         pytest.param(leave_transactions_open, 2, marks=pytest.mark.bug("B89")),
-        pytest.param(write_and_leave_replies_unread, 1, marks=pytest.mark.bug("B89", open=True)),
-        pytest.param(stay_idle, 2, marks=pytest.mark.bug("B89", open=True)),
+        pytest.param(write_and_leave_replies_unread, 1, marks=pytest.mark.bug("B89")),
+        pytest.param(stay_idle, 2, marks=pytest.mark.bug("B89")),
         pytest.param(upload_slowly, 1, marks=pytest.mark.bug("B92")),
     ],
 )
@@ -276,7 +276,7 @@ def test_slow_clients_of_larger_tenants_make_room_for_a_neighbours_large_request
     assert (client(*write), client("MGET", *range(8))) == ("OK", values)
 
 
-@pytest.mark.bug("B92", open=True)
+@pytest.mark.bug("B92")
 def test_slow_uploads_of_many_middling_tenants_make_room_for_a_neighbours_large_requests(labs: Labs) -> None:
     lab = labs.start(hosts=1, tenants=9)
     neighbour, *others = lab.tenants

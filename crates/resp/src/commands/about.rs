@@ -11,9 +11,8 @@ use super::{
     table::{self, Keys, MAX_KEY_BYTES, Spec, is, wrong_arity},
 };
 use crate::{
-    astray::Astray,
+    conversation::astray::Astray,
     glob,
-    relay::Script,
     reply::{Dialect, Reply, quote},
 };
 
@@ -31,9 +30,6 @@ const SETTINGS: [(&str, &str); 5] = [
 pub const MAX_NAMES: usize = 128;
 const MAX_SETTING_PATTERN_BYTES: usize = 256;
 
-/// The commands that [`Profile::answer`] answers, for which no owner is needed.
-pub const NAMES: [&str; 7] = ["ping", "echo", "select", "readonly", "client", "config", "command"];
-
 /// What a client has said about itself.
 pub struct Profile {
     pub id: i64,
@@ -46,14 +42,14 @@ pub struct Profile {
 }
 
 impl Profile {
-    pub fn new(id: i64) -> Self {
+    pub fn new(id: i64, began: Instant) -> Self {
         Self {
             id,
             name: None,
             library: Default::default(),
             logs_in_like_go_redis: false,
             astray: Astray::default(),
-            began: Instant::now(),
+            began,
         }
     }
 
@@ -64,6 +60,7 @@ impl Profile {
         arguments: &[Bytes],
         tenant: &TenantName,
         dialect: Dialect,
+        now: Instant,
     ) -> Result<Reply, Reply> {
         Ok(match (name, arguments) {
             ("ping", []) => Reply::Status("PONG"),
@@ -84,7 +81,7 @@ impl Profile {
                 self.library[index] = label(text, quote(field))?;
                 Reply::OK
             }
-            ("client", [verb]) if is(verb, "info") => self.describe(tenant, dialect),
+            ("client", [verb]) if is(verb, "info") => self.describe(tenant, dialect, now),
             ("config", [verb, patterns @ ..]) if is(verb, "get") => config(patterns)?,
             ("command", []) => Reply::Array(table::all().map(describe).collect()),
             ("command", [verb]) if is(verb, "count") => Reply::count(table::all().count()),
@@ -97,23 +94,15 @@ impl Profile {
         })
     }
 
-    /// The requests that give another connection this profile.
-    pub fn restate(&self, script: &mut Script) {
-        let verbs: [&[&[u8]]; 3] = [&[b"SETNAME"], &[b"SETINFO", b"LIB-NAME"], &[b"SETINFO", b"LIB-VER"]];
-        for (verb, text) in verbs.into_iter().zip([&self.name, &self.library[0], &self.library[1]]) {
-            text.iter().for_each(|text| script.add(&[&[b"CLIENT".as_slice()], verb, &[text]].concat()));
-        }
-    }
-
     /// The host chooses what addresses the enclave sees, so there are none here.
-    fn describe(&self, tenant: &TenantName, dialect: Dialect) -> Reply {
+    fn describe(&self, tenant: &TenantName, dialect: Dialect, now: Instant) -> Reply {
         let [name, library, version] = [&self.name, &self.library[0], &self.library[1]]
             .map(|text| String::from_utf8_lossy(text.as_deref().unwrap_or_default()));
         Reply::Text(format!(
             "id={} name={name} age={} idle=0 flags=N db=0 sub=0 psub=0 ssub=0 multi=-1 cmd=client|info \
              user={tenant} redir=-1 resp={} lib-name={library} lib-ver={version}\n",
             self.id,
-            self.began.elapsed().as_secs(),
+            (now - self.began).as_secs(),
             dialect as u8
         ))
     }

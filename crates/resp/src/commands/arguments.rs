@@ -108,7 +108,7 @@ impl Draw {
     pub fn wanted(self, call: &mut Call, len: u64) -> Result<usize> {
         let asked = self.count.map_or(1, i64::unsigned_abs);
         let wanted = if self.may_repeat() && len > 0 { asked } else { asked.min(len) } as usize;
-        call.hold(wanted.saturating_mul(size_of::<Reply>()))?;
+        call.room.expect(wanted)?;
         call.keys.txn.spend(wanted as u64 * size_of::<Reply>() as u64)?;
         Ok(wanted)
     }
@@ -116,6 +116,7 @@ impl Draw {
     /// Places below `len`, chosen evenly.
     pub fn places(self, call: &mut Call, len: u64) -> Result<Vec<u64>> {
         let (wanted, rng) = (self.wanted(call, len)?, &mut SmallRng::seed_from_u64(call.seed()));
+        call.hold(wanted * size_of::<u64>())?;
         Ok(match self.may_repeat() {
             true => (0..wanted).map(|_| rng.random_range(0..len)).collect(),
             false => rand::seq::index::sample(rng, len as usize, wanted)

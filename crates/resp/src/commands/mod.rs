@@ -30,7 +30,7 @@ use self::table::{Effect, Fetch, Spec};
 use crate::{
     cursors::Cursors,
     keyspace::{Keyspace, READ_MARGIN_MILLIS, Result, Stop, WRITE_MARGIN_MILLIS, Watched},
-    parser::{Limits, integer},
+    parser::{ARGUMENT_OVERHEAD_BYTES, Limits, integer},
     reply::{Dialect, Reply},
     room::{MAX_REPLY_BYTES, Room},
 };
@@ -41,10 +41,8 @@ const MAX_VALUE_BYTES: usize = Limits::AFTER_AUTH.argument_bytes;
 pub enum Command {
     /// With all its words, the name included.
     Keys(&'static Spec, Vec<Bytes>),
-    /// It undoes its whole transaction if it fails, so it never shares one with other commands.
-    Exec(Vec<Watched>, Vec<Command>),
-    /// A queued command whose reply does not depend on the records, with its words.
-    Answered(Reply, Vec<Bytes>),
+    /// A queued command whose reply does not depend on the records.
+    Answered(Reply),
 }
 
 /// What a command runs with.
@@ -60,8 +58,15 @@ impl Command {
     pub fn may_write(&self) -> bool {
         match self {
             Self::Keys(spec, _) => spec.effect != Effect::Reads,
-            Self::Exec(_, commands) => commands.iter().any(Self::may_write),
             Self::Answered(..) => false,
+        }
+    }
+
+    /// Roughly the memory that it holds.
+    pub fn bytes(&self) -> usize {
+        match self {
+            Self::Keys(_, words) => words.iter().map(|word| word.len() + ARGUMENT_OVERHEAD_BYTES).sum(),
+            Self::Answered(reply) => reply.bytes(),
         }
     }
 
@@ -93,20 +98,30 @@ impl Command {
 
     fn run_with(&self, call: &mut Call, margin_millis: Option<u64>) -> Result<Reply> {
         call.keys.margin_millis = margin_millis;
-        let result = match self {
+        own_error_as_reply(match self {
             Self::Keys(spec, words) => (spec.run.expect("it is a command on keys"))(call, words),
-            Self::Exec(watches, commands) => exec(call, watches, commands, margin_millis),
-            Self::Answered(reply, _) => call.room.take(reply.clone()),
-        };
-        match result {
-            Err(Stop::Reply(error)) => Ok(error),
-            result => result,
-        }
+            Self::Answered(reply) => call.room.take(reply.clone()),
+        })
     }
 }
 
+fn own_error_as_reply(result: Result<Reply>) -> Result<Reply> {
+    match result {
+        Err(Stop::Reply(error)) => Ok(error),
+        result => result,
+    }
+}
+
+/// Runs the commands of a `MULTI`. It undoes its whole transaction if one fails, so it never shares that with others.
+pub fn exec(call: &mut Call, watches: &[Watched], commands: &[Command]) -> Result<Reply> {
+    call.room.begin_reply();
+    call.keys.is_reading = !commands.iter().any(Command::may_write);
+    call.keys.margin_millis = call.keys.is_reading.then_some(READ_MARGIN_MILLIS);
+    own_error_as_reply(run_all(call, watches, commands, call.keys.margin_millis))
+}
+
 /// Valkey carries on past a failed command. Here the transaction takes effect whole or not at all.
-fn exec(
+fn run_all(
     call: &mut Call,
     watches: &[Watched],
     commands: &[Command],
@@ -117,9 +132,9 @@ fn exec(
             return Ok(Reply::Aborted);
         }
     }
-    call.room.reserve(commands.len() * size_of::<Reply>())?;
     let mut replies = Vec::with_capacity(commands.len());
     for command in commands {
+        call.room.reserve(size_of::<Reply>())?;
         match command.run_with(call, margin_millis)? {
             Reply::Error(cause) => {
                 call.keys.rollback()?;

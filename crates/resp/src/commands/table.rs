@@ -82,6 +82,25 @@ pub enum Fetch {
     },
 }
 
+/// What a conversation does with a request.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Role {
+    /// The owner runs it in a transaction.
+    Keys,
+    /// The client's own host answers it.
+    About,
+    Select,
+    Login,
+    Quit,
+    Multi,
+    Exec,
+    Discard,
+    Watch,
+    Unwatch,
+    Receipt,
+    Volumes,
+}
+
 type Run = fn(&mut Call, &[Bytes]) -> Result<Reply>;
 
 pub struct Spec {
@@ -93,6 +112,7 @@ pub struct Spec {
     pub fetch: Fetch,
     /// What it does depends on the database that the client has chosen.
     pub touches_keys: bool,
+    pub role: Role,
     /// `None` if the connection answers it without a transaction.
     pub run: Option<Run>,
     pub summary: &'static str,
@@ -112,11 +132,12 @@ impl Spec {
     }
 }
 
-const fn other(name: &'static str, arity: i8, keys: Keys, summary: &'static str) -> Spec {
+const fn other(name: &'static str, arity: i8, keys: Keys, role: Role, summary: &'static str) -> Spec {
     Spec {
         name,
         arity,
         keys,
+        role,
         effect: Effect::Reads,
         fetch: Fetch::Entry,
         touches_keys: !matches!(keys, Keys::None),
@@ -126,7 +147,7 @@ const fn other(name: &'static str, arity: i8, keys: Keys, summary: &'static str)
 }
 
 pub const fn reads(name: &'static str, arity: i8, keys: Keys, run: Run, summary: &'static str) -> Spec {
-    Spec { run: Some(run), touches_keys: true, ..other(name, arity, keys, summary) }
+    Spec { run: Some(run), touches_keys: true, ..other(name, arity, keys, Role::Keys, summary) }
 }
 
 pub const fn in_place(name: &'static str, arity: i8, keys: Keys, run: Run, summary: &'static str) -> Spec {
@@ -168,11 +189,11 @@ static COMMANDS: &[Spec] = &[
     reads("hget", 3, Keys::First, hashes::hget, "Reads a field of a hash.").fetching_members(1, Bytes::clone),
     writes("setex", 4, Keys::First, strings::setex, "Stores a value for some seconds."),
     in_place("expire", -3, Keys::First, expiry::expire, "Gives a key some seconds to live."),
-    other("multi", 1, Keys::None, "Begins a transaction."),
-    other("exec", 1, Keys::None, "Runs the transaction, all or none of it."),
-    other("watch", -2, Keys::All, "Makes the next transaction depend on keys staying as they are."),
-    other("unwatch", 1, Keys::None, "Forgets the watched keys."),
-    other("discard", 1, Keys::None, "Drops the transaction."),
+    other("multi", 1, Keys::None, Role::Multi, "Begins a transaction."),
+    other("exec", 1, Keys::None, Role::Exec, "Runs the transaction, all or none of it."),
+    other("watch", -2, Keys::All, Role::Watch, "Makes the next transaction depend on keys staying as they are."),
+    other("unwatch", 1, Keys::None, Role::Unwatch, "Forgets the watched keys."),
+    other("discard", 1, Keys::None, Role::Discard, "Drops the transaction."),
     reads("exists", -2, Keys::All, keys::exists, "Counts how many of the keys exist."),
     in_place("unlink", -2, Keys::All, keys::del, "Deletes keys."),
     in_place("setnx", 3, Keys::First, strings::setnx, "Stores a value if the key has none."),
@@ -228,19 +249,18 @@ static COMMANDS: &[Spec] = &[
     writes("flushdb", -1, Keys::None, keys::flush, "Deletes all the tenant's keys."),
     writes("flushall", -1, Keys::None, keys::flush, "Deletes all the tenant's keys."),
     reads("info", -1, Keys::None, info::info, "Describes the server and the tenant.").about_the_server(),
-    other("keelbox.receipt", 1, Keys::None, "Gives the signed record that covers the writes so far."),
-    other("keelbox.volumes", 2, Keys::None, "Turns the connection over to the protocol of `keelbox run`."),
-    other("keelbox.stalewatch", 1, Keys::None, "Makes the next transaction find that a watched key has changed."),
-    other("ping", -1, Keys::None, "Tests the connection."),
-    other("echo", 2, Keys::None, "Repeats its argument."),
-    other("auth", -2, Keys::None, "Binds the connection to a tenant."),
-    other("hello", -1, Keys::None, "Chooses RESP2 or RESP3, and may log in."),
-    other("quit", -1, Keys::None, "Closes the connection after its last reply."),
-    other("client", -2, Keys::None, "Names and describes the connection."),
-    other("select", 2, Keys::None, "Selects database 0, the only one."),
-    other("readonly", 1, Keys::None, "Changes nothing: only the owner serves reads."),
-    other("command", -1, Keys::None, "Describes the commands."),
-    other("config", -2, Keys::None, "Reads the settings that tools ask for."),
+    other("keelbox.receipt", 1, Keys::None, Role::Receipt, "Gives the signed record that covers the writes so far."),
+    other("keelbox.volumes", 2, Keys::None, Role::Volumes, "Turns the connection over to the protocol of `keelbox run`."),
+    other("ping", -1, Keys::None, Role::About, "Tests the connection."),
+    other("echo", 2, Keys::None, Role::About, "Repeats its argument."),
+    other("auth", -2, Keys::None, Role::Login, "Binds the connection to a tenant."),
+    other("hello", -1, Keys::None, Role::Login, "Chooses RESP2 or RESP3, and may log in."),
+    other("quit", -1, Keys::None, Role::Quit, "Closes the connection after its last reply."),
+    other("client", -2, Keys::None, Role::About, "Names and describes the connection."),
+    other("select", 2, Keys::None, Role::Select, "Selects database 0, the only one."),
+    other("readonly", 1, Keys::None, Role::About, "Changes nothing: only the owner serves reads."),
+    other("command", -1, Keys::None, Role::About, "Describes the commands."),
+    other("config", -2, Keys::None, Role::About, "Reads the settings that tools ask for."),
 ];
 
 /// Valkey's commands that stay out of the process that holds the keys.

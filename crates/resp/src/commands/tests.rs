@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, path::Path};
 
-use bytes::{Bytes, BytesMut};
+use bytes::Bytes;
 use keelbox_chain::{TenantId, Version};
 use keelbox_enclave::{KEY_WORK, Share, Txn, TxnError};
 use keelbox_machine::memory::MemoryDisk;
@@ -15,7 +15,7 @@ use super::{Call, Command, table};
 use crate::{
     cursors::{AllCursors, Cursors},
     keyspace::{Keyspace, Moment, Stop, Timeline},
-    reply::{Dialect, Encoder, Output},
+    reply::Dialect,
     room::Room,
 };
 
@@ -74,14 +74,10 @@ impl Rig {
             }
             applied => applied,
         };
-        let (reply, work, commit_bytes) = applied.unwrap_or_else(|error| panic!("{request}: {error}")).value;
-        let (mut encoder, mut bytes) = (Encoder::default(), BytesMut::new());
-        encoder.begin(vec![reply]);
-        encoder.write(
-            &mut Output { bytes: &mut bytes, dialect: Dialect::Resp3, cursors: Some(&self.cursors) },
-            usize::MAX,
-        );
-        let reply = String::from_utf8_lossy(&bytes).replace("\r\n", " ");
+        let (mut reply, work, commit_bytes) =
+            applied.unwrap_or_else(|error| panic!("{request}: {error}")).value;
+        reply.name_cursors(&self.cursors);
+        let reply = String::from_utf8_lossy(&reply.encode(Dialect::Resp3)).replace("\r\n", " ");
         assert!(!reply.starts_with('-'), "{request}: {reply}");
         Outcome { reply, work, commit_bytes }
     }

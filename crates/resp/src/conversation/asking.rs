@@ -1,0 +1,363 @@
+//! The requests that need the owner: handing them over in batches, and taking its answers.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use keelbox_enclave::{Error, PATIENCE};
+use tokio::time::Instant;
+
+use super::{Conversation, Stage, flight::Arrival, multi::unguarded, outage::Owner};
+use crate::{
+    batch::{Answer, Batch, Draft, FULL_BYTES, Kind, MAX_COMMANDS, Order, Terms},
+    commands::Command,
+    reply::Reply,
+};
+
+/// How long a client hears nothing while a write is at stake. An owner that is well has answered by then, and one that is
+/// not has passed its deadline.
+pub const OWNER_PATIENCE: Duration = PATIENCE.saturating_add(Duration::from_millis(400));
+/// An owner is listened to for this long at least before it is given up, since this host may have just been paused.
+const LEAST_SILENCE: Duration = Duration::from_millis(100);
+/// The longest reply that is kept back until it is whole.
+const WHOLE_REPLY_BYTES: usize = 8 << 20;
+/// A batch is used again only if it has room for no more commands than this.
+const SPARE_COMMANDS: usize = 16;
+
+/// A batch of which some requests have no reply yet.
+pub struct Asked {
+    pub batch: Arc<Batch>,
+    pub done: usize,
+    pub arrival: Arrival,
+    is_billed: bool,
+    notice: Option<&'static [u8]>,
+    /// The reply to its one request, whatever the owner says.
+    pub instead: Option<Reply>,
+    /// The replies to the requests between it and the next.
+    pub then: Vec<Reply>,
+    /// The memory of those, and of its commands.
+    pub bytes: usize,
+}
+
+/// How far the present owner has got.
+#[derive(Default)]
+pub struct Exchange {
+    /// How many of the oldest batches it has been given, and the size of the others' commands.
+    sent: usize,
+    pub unsent_bytes: usize,
+    /// What has come of the next reply, and is kept from the client.
+    partial: Vec<Reply>,
+    pub partial_bytes: usize,
+    /// The client may have a part of the next reply, so only this owner can finish it.
+    is_torn: bool,
+    /// Since when it has been listened to in vain.
+    silent_since: Option<Instant>,
+}
+
+/// How an owner was lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ending {
+    /// It has said [`Answer::Left`].
+    Orderly,
+    Broken,
+}
+
+impl Asked {
+    fn commands_bytes(&self) -> usize {
+        self.bytes - self.then.iter().map(Reply::bytes).sum::<usize>()
+    }
+
+    /// Whether each request that has no reply may write.
+    fn writers(&self) -> impl Iterator<Item = bool> {
+        (self.done..self.batch.requests()).map(|index| self.batch.may_write(index..index + 1))
+    }
+}
+
+impl Conversation {
+    /// Has a command share the newest batch if it can, and so one turn at the tenant's lock and one place at the gate.
+    pub(super) fn ask_command(&mut self, command: Command, arrival: Arrival) {
+        let has_room = |newest: &Asked| {
+            (newest.batch.kind, newest.arrival) == (Kind::Commands, arrival)
+                && newest.then.is_empty()
+                && !newest.is_billed
+                && newest.batch.commands.len() < MAX_COMMANDS
+                && newest.bytes < FULL_BYTES
+                && Arc::strong_count(&newest.batch) == 1
+        };
+        if self.exchange.sent == self.asked.len() || !self.asked.back().is_some_and(has_room) {
+            self.ask(Kind::Commands, Vec::new(), arrival);
+        }
+        let (newest, bytes) = (self.asked.back_mut().expect("there is one now"), command.bytes());
+        Arc::get_mut(&mut newest.batch).expect("no owner has it").commands.push(command);
+        newest.bytes += bytes;
+        self.asked_bytes += bytes;
+        self.exchange.unsent_bytes += bytes;
+    }
+
+    pub(super) fn ask(&mut self, kind: Kind, commands: Vec<Command>, arrival: Arrival) -> &mut Asked {
+        let bytes = size_of::<(Asked, Batch)>() + commands.iter().map(Command::bytes).sum::<usize>();
+        // A transaction began with its `MULTI`.
+        let number =
+            self.requests - if matches!(kind, Kind::Exec(_)) { commands.len() as u64 + 1 } else { 0 };
+        let mut new = Batch { number, kind, dialect: self.outbox.dialect, commands };
+        let batch = match self.spare.take() {
+            Some(mut batch) => {
+                let old = Arc::get_mut(&mut batch).expect("no owner has it");
+                if new.commands.is_empty() {
+                    std::mem::swap(&mut new.commands, &mut old.commands);
+                }
+                *old = new;
+                batch
+            }
+            None => Arc::new(new),
+        };
+        self.asked_bytes += bytes;
+        self.exchange.unsent_bytes += bytes;
+        let (notice, then) = (self.notice.take(), Vec::new());
+        self.asked.push_back(Asked {
+            batch,
+            done: 0,
+            arrival,
+            is_billed: false,
+            notice,
+            instead: None,
+            then,
+            bytes,
+        });
+        self.asked.back_mut().expect("it has just been added")
+    }
+
+    /// The next batch for the owner, which counts as sent from now on. This host last `woke` from a long pause at that time.
+    pub fn next_order(&mut self, woke: impl FnOnce() -> Instant) -> Option<Order> {
+        let asked = self.asked.get(self.exchange.sent)?;
+        let (deadline, bytes) = (self.flight.since(asked.arrival) + PATIENCE, asked.commands_bytes());
+        let terms = Terms {
+            may_write: self.clock.now < deadline && asked.arrival.earliest >= woke(),
+            is_urgent: self.is_urgent(),
+            is_renewable: !self.habits.has_one_time_out,
+            is_billed: asked.is_billed,
+        };
+        self.exchange.sent += 1;
+        self.exchange.unsent_bytes -= bytes;
+        Some(Order { batch: asked.batch.clone(), done: asked.done, bytes, deadline, terms })
+    }
+
+    /// What has come of the next batch, if that is long. `None` while an earlier one has yet to be sent.
+    pub fn draft(&self) -> Option<Draft<'_>> {
+        let words = if self.parser.held_bytes() > FULL_BYTES { self.parser.words() } else { &[] };
+        (self.exchange.sent == self.asked.len()).then(|| match self.multi.queued() {
+            Some((number, commands)) if self.multi.held_bytes() > FULL_BYTES || !words.is_empty() => {
+                Draft { number: Some(number), commands, words }
+            }
+            None if !self.multi.is_open() && !words.is_empty() => {
+                Draft { number: Some(self.requests), commands: &[], words }
+            }
+            _ => Draft::default(),
+        })
+    }
+
+    /// Input that has not been parsed may hold a write.
+    pub(super) fn is_urgent(&self) -> bool {
+        self.flight.has_written || self.inbox.has_requests()
+    }
+
+    pub(super) fn awaits_write(&self) -> bool {
+        self.asked.iter().flat_map(Asked::writers).any(|may_write| may_write)
+    }
+
+    /// When the oldest request came, or the client last had reason to start its time-out afresh.
+    pub(super) fn waiting_since(&self) -> Option<Instant> {
+        self.asked.front().map(|oldest| self.flight.since(oldest.arrival))
+    }
+
+    /// The client has had a sign of life for requests that came then. That gives it more time, unless it may have given up.
+    pub(super) fn renew(&mut self, arrival: Arrival) {
+        if !self.habits.has_one_time_out && self.clock.now < self.flight.since(arrival) + PATIENCE {
+            self.flight.renew(self.clock.now);
+        }
+    }
+
+    /// If it does not, the owner's answers wait for the client.
+    pub fn takes_answers(&self) -> bool {
+        self.unread_bytes() < self.unread_limit && !matches!(self.stage, Stage::Switched)
+    }
+
+    /// An error means that the owner is to be [given up](Self::lose_owner).
+    pub fn note_answer(&mut self, answer: Answer) -> Result<(), Ending> {
+        if matches!(answer, Answer::Left) {
+            return Err(Ending::Orderly);
+        }
+        let oldest = self.asked.front().filter(|_| self.exchange.sent > 0).ok_or(Ending::Broken)?;
+        let requests = match &answer {
+            Answer::Replies(replies) => replies.len(),
+            Answer::Encoded { requests, .. } | Answer::Failed { requests, .. } => *requests,
+            Answer::Left => 0,
+        };
+        let (range, arrival) = (oldest.done..oldest.done + requests, oldest.arrival);
+        let has_part = matches!(answer, Answer::Encoded { part: [_, ..], .. });
+        if range.end + usize::from(has_part) > oldest.batch.requests() {
+            return Err(Ending::Broken);
+        }
+        self.outbox.first.may_have_effect |= answer.may_have_run() && oldest.batch.may_write(range);
+        self.exchange.silent_since = None;
+        if answer.is_progress() && (requests > 0 || self.exchange.is_torn) {
+            self.renew(arrival);
+        }
+        match answer {
+            Answer::Replies(replies) => {
+                self.bill.requests += requests as u64;
+                self.answer(requests, |it| it.outbox.push(replies, it.clock.now));
+            }
+            Answer::Encoded { ends, part, .. } => self.take_encoded(ends, requests, part),
+            Answer::Failed { error, .. } => {
+                self.bill.requests += requests as u64;
+                (0..requests).for_each(|_| self.fail(|may_write| Reply::failure(&error, may_write)));
+            }
+            Answer::Left => {}
+        }
+        Ok(())
+    }
+
+    /// A part of a reply is kept back if it can be, so that another owner can still give the whole.
+    fn take_encoded(&mut self, ends: &[u8], requests: usize, part: &[u8]) {
+        self.outbox.billed_bytes += ends.len() + part.len();
+        if requests > 0 {
+            self.answer(requests, |it| {
+                it.pass_partial_on();
+                it.outbox.push_encoded(ends, it.clock.now);
+            });
+            self.exchange.is_torn = false;
+        }
+        let Some(since) = self.waiting_since().filter(|_| !part.is_empty()) else { return };
+        let is_slow = self.clock.now > since + PATIENCE / 2;
+        let may_keep = self.around.has_room && !is_slow && self.exchange.partial_bytes < WHOLE_REPLY_BYTES;
+        if may_keep && !self.exchange.is_torn {
+            self.exchange.partial.push(Reply::Encoded(Bytes::copy_from_slice(part)));
+            return self.exchange.partial_bytes += part.len();
+        }
+        if !std::mem::replace(&mut self.exchange.is_torn, true) {
+            self.renew(self.asked[0].arrival);
+            self.give_notice();
+            self.pass_partial_on();
+        }
+        self.outbox.push_encoded(part, self.clock.now);
+    }
+
+    fn pass_partial_on(&mut self) {
+        if self.exchange.partial_bytes > 0 {
+            self.exchange.partial_bytes = 0;
+            self.outbox.push(std::mem::take(&mut self.exchange.partial), self.clock.now);
+        }
+    }
+
+    /// It goes ahead of its reply, since a host that stops keeps the end of that back.
+    fn give_notice(&mut self) {
+        if let Some(notice) = self.asked[0].notice.take() {
+            self.outbox.push_one(Reply::Notice(notice), self.clock.now);
+        }
+    }
+
+    /// Ends the oldest request with an error, which depends on whether it may write.
+    fn fail(&mut self, error: impl FnOnce(bool) -> Reply) {
+        let oldest = &self.asked[0];
+        let error = error(oldest.writers().next() == Some(true));
+        if let (Kind::Watch(number), Reply::Error(why)) = (oldest.batch.kind, &error)
+            && self.failed_watch.as_ref().is_none_or(|(failed, _)| *failed != number)
+        {
+            self.failed_watch = Some((number, why.clone()));
+        }
+        if oldest.batch.kind == Kind::Volumes {
+            self.stage = Stage::Open;
+        }
+        self.answer(1, |it| it.outbox.push_one(error, it.clock.now));
+    }
+
+    /// Ends so many of the oldest requests, whose replies `give` puts in the outbox.
+    fn answer(&mut self, requests: usize, give: impl FnOnce(&mut Self)) {
+        self.give_notice();
+        self.flight.active = self.clock.now;
+        let oldest = &mut self.asked[0];
+        oldest.done += requests;
+        let instead = match oldest.batch.kind {
+            // The owner has found a watch missing, and so has run nothing.
+            Kind::Exec(watches) if watches.count > 0 => self
+                .failed_watch
+                .take_if(|(number, _)| *number == watches.number)
+                .map(|(_, why)| unguarded(&why)),
+            _ => oldest.instead.take(),
+        };
+        match instead {
+            Some(reply) => self.outbox.push_one(reply, self.clock.now),
+            None => give(self),
+        }
+        let Some(mut answered) = self.asked.pop_front_if(|it| it.done == it.batch.requests()) else { return };
+        self.asked_bytes -= answered.bytes;
+        match self.exchange.sent {
+            0 => self.exchange.unsent_bytes -= answered.commands_bytes(),
+            _ => self.exchange.sent -= 1,
+        }
+        if answered.batch.kind == Kind::Volumes && matches!(self.stage, Stage::Switching) {
+            self.stage = Stage::Switched;
+        }
+        if !answered.then.is_empty() {
+            self.outbox.push(answered.then, self.clock.now);
+        }
+        if let Some(batch) =
+            Arc::get_mut(&mut answered.batch).filter(|it| it.commands.capacity() <= SPARE_COMMANDS)
+        {
+            batch.commands.clear();
+            self.spare = Some(answered.batch);
+        }
+    }
+
+    /// Answers the oldest request in an owner's stead, with `error` unless a lost owner may have run it. A `WATCH`
+    /// succeeds, and the next owner will find it missing.
+    pub(super) fn stand_in(&mut self, error: &Error) {
+        let is_in_doubt = self.doubts > 0;
+        self.doubts -= usize::from(is_in_doubt);
+        self.outbox.first.may_have_effect |= is_in_doubt;
+        if matches!(self.asked[0].batch.kind, Kind::Watch(_)) {
+            return self.answer(1, |it| it.outbox.push_one(Reply::OK, it.clock.now));
+        }
+        self.fail(|may_write| {
+            let lost = if may_write { Error::Unknown } else { Error::Fenced };
+            let lost = is_in_doubt.then(|| lost("the tenant's owner was lost before it answered".into()));
+            Reply::failure(lost.as_ref().unwrap_or(error), is_in_doubt)
+        });
+    }
+
+    /// The owner has no answer ready. An error means that it is to be [given up](Self::lose_owner).
+    pub fn note_owners_silence(&mut self) -> Result<(), Ending> {
+        // An owner that is given up amid a reply takes the connection with it, so only its tunnel's end does that.
+        let Some(since) = self.waiting_since().filter(|_| self.is_urgent() && !self.exchange.is_torn) else {
+            return Ok(());
+        };
+        if !self.clock.is_past(since + OWNER_PATIENCE - LEAST_SILENCE) {
+            self.exchange.silent_since = None;
+            return Ok(());
+        }
+        let silent_since = *self.exchange.silent_since.get_or_insert(self.clock.now);
+        if self.clock.is_past(silent_since + LEAST_SILENCE) { Err(Ending::Broken) } else { Ok(()) }
+    }
+
+    /// The driver has dropped its way to the owner.
+    pub fn lose_owner(&mut self, ending: Ending) {
+        let Exchange { sent, is_torn, .. } = std::mem::take(&mut self.exchange);
+        if is_torn {
+            self.owner = Owner::None;
+            return self.abandon();
+        }
+        self.owner = Owner::Lost { since: self.clock.now, searched: None };
+        self.exchange.unsent_bytes = self.asked.iter().map(Asked::commands_bytes).sum();
+        if ending == Ending::Broken {
+            let writers = (1..).zip(self.asked.range(..sent).flat_map(Asked::writers));
+            self.doubts = writers.filter(|(_, may_write)| *may_write).last().map_or(0, |(count, _)| count);
+            self.asked.range_mut(..sent).for_each(|asked| asked.is_billed = true);
+        }
+    }
+
+    /// Ends the conversation with its requests unanswered.
+    pub(super) fn abandon(&mut self) {
+        (self.asked, self.asked_bytes, self.exchange) = Default::default();
+        self.end();
+    }
+}

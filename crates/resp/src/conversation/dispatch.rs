@@ -1,0 +1,188 @@
+//! Decides what each request is: asked of the owner, queued for `EXEC`, answered here or refused.
+
+use bytes::Bytes;
+use keelbox_enclave::Exhausted;
+
+use super::{
+    Conversation, MEAGRE_BYTES, Stage,
+    flight::Arrival,
+    library::{Habit, Habits},
+};
+use crate::{
+    batch::Kind,
+    commands::{
+        Command,
+        table::{self, Effect, Role, Spec},
+    },
+    parser::{Excess, Limits, ProtocolError},
+    reply::Reply,
+    runner::watch_bytes,
+};
+
+/// A request whose turn has come.
+pub enum Taken {
+    Words(Vec<Bytes>),
+    /// Its words have not been kept.
+    Refused(Role, Cause),
+    /// The stream cannot be followed from here on.
+    Garbage(ProtocolError),
+}
+
+#[derive(Clone, Copy)]
+pub enum Cause {
+    TooLarge(Excess),
+    Overloaded,
+}
+
+impl Cause {
+    fn reply(self) -> Reply {
+        match self {
+            Self::TooLarge(excess) => Reply::error(format_args!("ERR {}", excess.of(&Limits::AFTER_AUTH))),
+            Self::Overloaded => Reply::failure(&Exhausted.into(), false),
+        }
+    }
+}
+
+impl Conversation {
+    pub(super) fn take(&mut self, request: Taken, arrival: Arrival) {
+        match request {
+            Taken::Words(words) => self.take_words(words, arrival),
+            Taken::Refused(_, Cause::TooLarge(excess)) if self.tenant.is_none() => {
+                self.end_with_error(format_args!("before AUTH, {}", excess.of(&Limits::BEFORE_AUTH)));
+            }
+            Taken::Refused(role, cause) => {
+                self.outbox.first.note_request(|| Habit::None);
+                self.refuse(role, cause.reply(), arrival);
+            }
+            Taken::Garbage(error) => self.end_with_error(error),
+        }
+        self.requests += 1;
+    }
+
+    fn end_with_error(&mut self, error: impl std::fmt::Display) {
+        self.append(Reply::error(format_args!("ERR Protocol error: {error}")));
+        self.end();
+    }
+
+    fn take_words(&mut self, words: Vec<Bytes>, arrival: Arrival) {
+        let found = table::find(&words).and_then(|spec| self.profile.astray.check(spec));
+        self.outbox.first.note_request(|| self.habits.of_request(&words));
+        self.profile.astray.note_request(
+            &words,
+            self.tenant.as_ref().map(|(name, _)| name),
+            self.multi.is_open(),
+        );
+        let error = match found {
+            Ok(spec) => return self.take_command(spec, words, arrival),
+            Err(error) => error,
+        };
+        match table::named(&words[0]).map(|spec| spec.role) {
+            Some(Role::Exec) => {
+                let error = "EXECABORT Transaction discarded because of: wrong number of arguments for 'exec' command";
+                self.notice = self.habits.notice(self.outbox.dialect, Role::Exec);
+                self.end_transaction(Reply::error(error), arrival);
+            }
+            Some(Role::Watch) if words.len() > 1 => self.refuse(Role::Watch, error, arrival),
+            _ => self.refuse(Role::Keys, error, arrival),
+        }
+    }
+
+    fn take_command(&mut self, spec: &'static Spec, words: Vec<Bytes>, arrival: Arrival) {
+        self.flight.has_written |= spec.effect != Effect::Reads || spec.role == Role::Exec;
+        self.notice = self.habits.notice(self.outbox.dialect, spec.role);
+        match (spec.role, self.multi.is_open()) {
+            (Role::Quit, _) => {
+                self.say(Reply::OK);
+                self.end();
+            }
+            (Role::Login, false) => self.begin_login(&words, arrival),
+            _ if self.tenant.is_none() => self.say(Reply::error("NOAUTH Authentication required.")),
+            (Role::Keys, false) => self.ask_command(Command::Keys(spec, words), arrival),
+            (Role::Keys, true) => self.queue(words.len(), Command::Keys(spec, words), arrival),
+            (Role::Login | Role::Multi | Role::Watch | Role::Receipt | Role::Volumes, true) => {
+                let error = format_args!("ERR Command '{}' not allowed inside a transaction", spec.name);
+                self.refuse(Role::Keys, Reply::error(error), arrival);
+            }
+            (Role::Multi, false) => {
+                self.multi.begin(self.requests);
+                self.say(Reply::OK);
+            }
+            (Role::Exec, true) => match self.multi.commands_to_run() {
+                Ok(commands) => {
+                    let kind = Kind::Exec(std::mem::take(&mut self.multi).watches);
+                    self.ask(kind, commands, arrival);
+                }
+                Err(error) => self.end_transaction(error, arrival),
+            },
+            (Role::Discard, true) | (Role::Unwatch, false) => self.end_transaction(Reply::OK, arrival),
+            (Role::Exec | Role::Discard, false) => {
+                self.say(Reply::error(format_args!("ERR {} without MULTI", spec.name.to_uppercase())));
+            }
+            (Role::Watch, false) => self.watch(Command::Keys(spec, words), arrival),
+            (Role::Unwatch, true) => self.queue(words.len(), Command::Answered(Reply::OK), arrival),
+            (Role::Receipt, false) => _ = self.ask(Kind::Receipt, Vec::new(), arrival),
+            (Role::Volumes, false) if words[1] == keelbox_volume::protocol::VERSION => {
+                self.ask(Kind::Volumes, Vec::new(), arrival);
+                self.stage = Stage::Switching;
+            }
+            (Role::Volumes, false) => {
+                self.say(Reply::error("ERR unsupported version of the volume protocol"))
+            }
+            (Role::About | Role::Select, _) => self.answer_here(spec, &words, arrival),
+        }
+    }
+
+    fn answer_here(&mut self, spec: &Spec, words: &[Bytes], arrival: Arrival) {
+        let (tenant, _) = self.tenant.as_ref().expect("it has logged in");
+        let answer = self.profile.answer(spec.name, &words[1..], tenant, self.outbox.dialect, self.clock.now);
+        let reply = answer.unwrap_or_else(|error| error);
+        self.habits = Habits::of(&self.profile);
+        if self.multi.is_open() {
+            return self.queue(words.len(), Command::Answered(reply), arrival);
+        }
+        if !matches!(reply, Reply::Error(_)) {
+            self.profile.astray.note_success(words);
+        }
+        self.say(reply);
+    }
+
+    /// Answers a request that is neither run nor queued. Besides dooming an open transaction, a refused `WATCH` dooms the
+    /// next, and a refused `EXEC` ends its own.
+    fn refuse(&mut self, role: Role, error: Reply, arrival: Arrival) {
+        self.notice = self.habits.notice(self.outbox.dialect, role);
+        match role {
+            Role::Exec if self.multi.is_open() => return self.end_transaction(error, arrival),
+            Role::Watch => self.multi.lose_watch(&error),
+            Role::Select => self.profile.astray.database = true,
+            Role::Login => self.profile.astray.tenant |= !self.multi.is_open(),
+            _ => {}
+        }
+        self.multi.doom();
+        self.say(error);
+    }
+
+    /// Forgets the transaction and its watches, and has the owner forget those too.
+    fn end_transaction(&mut self, reply: Reply, arrival: Arrival) {
+        match std::mem::take(&mut self.multi).watches.count {
+            0 => self.say(reply),
+            _ => self.ask(Kind::Unwatch, Vec::new(), arrival).instead = Some(reply),
+        }
+    }
+
+    fn queue(&mut self, words: usize, command: Command, arrival: Arrival) {
+        let bytes = command.bytes();
+        let has_room = self.around.has_room || self.multi.held_bytes() + bytes < MEAGRE_BYTES;
+        match if has_room { self.multi.queue(command, words, bytes) } else { Err(Cause::Overloaded.reply()) }
+        {
+            Ok(()) => self.say(Reply::Status("QUEUED")),
+            Err(error) => self.refuse(Role::Keys, error, arrival),
+        }
+    }
+
+    fn watch(&mut self, command: Command, arrival: Arrival) {
+        match self.multi.watch(self.requests, command.keys().count(), watch_bytes(&command)) {
+            Ok(number) => _ = self.ask(Kind::Watch(number), vec![command], arrival),
+            Err(error) => self.refuse(Role::Watch, error, arrival),
+        }
+    }
+}

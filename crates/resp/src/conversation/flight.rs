@@ -1,0 +1,99 @@
+//! Keeps a stock client from sending a write again that has taken effect, and an owner from running one that was given up.
+//!
+//! A **flight** is the requests that a client sends without having had all its replies in between. A client sends a whole
+//! flight again if it hears nothing for five seconds, and some do after certain first replies. Nothing on the wire says
+//! where a flight ends, so each rule takes the reading on which no client sends again:
+//!
+//! - While a write may be in the flight, no reply is awaited for longer than [`PATIENCE`].
+//! - A write that has waited for that long never runs. Input counts as having waited through a pause of this host, and so
+//!   does the rest of a flight that the pause has backed up in its client's socket.
+//! - What may be a flight's [first reply](super::first) invites a resend only if the flight has ended, and had no effect.
+
+use std::time::Duration;
+
+use keelbox_enclave::PATIENCE;
+use tokio::time::Instant;
+
+/// A flight of which this much has waited through a pause may have filled the socket, and have more to come.
+const BACKED_UP_BYTES: usize = 16 << 10;
+/// The silence that ends such a flight. A client that never rests is believed again after [`PATIENCE`]: one that had left
+/// would have reset the connection on its first reply.
+const DRAINED: Duration = Duration::from_secs(1);
+
+/// When requests came.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Arrival {
+    /// When their client's time-out is taken to have begun.
+    since: Instant,
+    /// They came no sooner than this.
+    pub earliest: Instant,
+}
+
+pub struct Flight {
+    /// That of the newest input.
+    pub arrival: Arrival,
+    /// When the client last had reason to start its time-out afresh.
+    renewed: Instant,
+    /// A client that gave up now might send a write again.
+    pub has_written: bool,
+    /// When the last request came, or the last reply was known.
+    pub active: Instant,
+    /// The socket was empty, and has been watched since.
+    pub is_listening: bool,
+    listening_since: Instant,
+    /// How much of the newest input counts as having waited through a long pause.
+    stale_bytes: usize,
+}
+
+impl Flight {
+    /// For a connection that `began` then.
+    pub fn new(began: Instant, now: Instant) -> Self {
+        Self {
+            arrival: Arrival { since: now, earliest: began },
+            renewed: began,
+            has_written: false,
+            active: now,
+            is_listening: false,
+            listening_since: now,
+            stale_bytes: 0,
+        }
+    }
+
+    /// Since when the client has been waiting for requests that came then. It never goes back.
+    pub fn since(&self, arrival: Arrival) -> Instant {
+        arrival.since.max(self.renewed)
+    }
+
+    pub fn renew(&mut self, now: Instant) {
+        self.renewed = now;
+    }
+
+    pub fn note_silence(&mut self, now: Instant) {
+        if !std::mem::replace(&mut self.is_listening, true) {
+            self.listening_since = now;
+        }
+    }
+
+    /// Dates the `bytes` that have just been read. `is_owed` if an earlier request has yet to be answered.
+    pub fn note_input(
+        &mut self,
+        bytes: usize,
+        is_owed: bool,
+        now: Instant,
+        earliest: Instant,
+        woke: Instant,
+    ) {
+        self.has_written &= is_owed || now < self.active + PATIENCE;
+        self.active = now;
+        if std::mem::take(&mut self.is_listening) {
+            let is_draining = self.stale_bytes >= BACKED_UP_BYTES
+                && now < (self.listening_since + DRAINED).min(woke + PATIENCE);
+            let earliest = if is_draining { self.arrival.earliest } else { earliest };
+            let is_stale = now >= earliest + PATIENCE;
+            // Reads are still worth an answer.
+            self.arrival = Arrival { since: if is_stale { now } else { earliest }, earliest };
+        }
+        self.stale_bytes =
+            if self.arrival.earliest < woke { self.stale_bytes.saturating_add(bytes) } else { 0 };
+    }
+}

@@ -1,0 +1,126 @@
+//! The stock clients whose habits call for more than the rules that suit all. Each names itself in `CLIENT SETINFO`.
+
+use std::borrow::Cow;
+
+use bytes::Bytes;
+
+use super::login::Login;
+use crate::{
+    commands::{
+        about::Profile,
+        table::{Role, is},
+    },
+    parser::integer,
+    reply::{Dialect, Reply},
+};
+
+/// Redis's notices of maintenance. If ioredis loses its connection between the two, it fails its next transaction, rather
+/// than run it without its `WATCH`.
+pub const MIGRATING: &[u8] = b">3\r\n+MIGRATING\r\n:1\r\n:0\r\n";
+const MIGRATED: &[u8] = b">2\r\n+MIGRATED\r\n:1\r\n";
+/// `HELLO` and its `AUTH`, as go-redis alone spells them. That shows it even if it is told not to name itself.
+pub const GO_REDIS_LOGIN: [&str; 2] = ["hello", "auth"];
+
+#[derive(Clone, Copy)]
+pub struct Habits {
+    /// It gives all of a pipeline's replies one time-out together, where others start afresh with each.
+    pub has_one_time_out: bool,
+    /// It sends a pipeline again if the first reply is `TRYAGAIN`.
+    pub resends_after_tryagain: bool,
+    /// After a close, it never sends again a request that has had its reply.
+    pub keeps_its_replies: bool,
+    /// It goes on writing for a moment after a close, and rejects what it wrote. After an error that it has not asked for,
+    /// it keeps new commands for its next connection.
+    pub needs_last_word: bool,
+    /// It acts on the notices of maintenance.
+    heeds_notices: bool,
+    /// django-redis may be counting through it.
+    may_count: bool,
+}
+
+/// By the start of a library's name, and its least major version. The first row that fits holds.
+#[rustfmt::skip]
+const LIBRARIES: [(&str, i64, Habits); 5] = [
+    ("go-redis", 0, Habits { has_one_time_out: true, resends_after_tryagain: true, ..Habits::NONE }),
+    ("ioredis", 0, Habits { keeps_its_replies: true, heeds_notices: true, ..Habits::NONE }),
+    ("node-redis", 5, Habits { keeps_its_replies: true, needs_last_word: true, ..Habits::NONE }),
+    ("node-redis", 0, Habits { keeps_its_replies: true, ..Habits::NONE }),
+    ("redis-py", 0, Habits { may_count: true, ..Habits::NONE }),
+];
+
+impl Habits {
+    pub const NONE: Self = Self {
+        has_one_time_out: false,
+        resends_after_tryagain: false,
+        keeps_its_replies: false,
+        needs_last_word: false,
+        heeds_notices: false,
+        may_count: false,
+    };
+
+    pub fn of(profile: &Profile) -> Self {
+        let [name, version] = profile.library.each_ref().map(|text| text.as_deref().unwrap_or_default());
+        let name = if profile.logs_in_like_go_redis { b"go-redis" } else { name };
+        let major = version.split(|it| *it == b'.').next().and_then(integer).unwrap_or(0).max(0);
+        let row =
+            LIBRARIES.iter().find(|(start, least, _)| name.starts_with(start.as_bytes()) && major >= *least);
+        row.map_or(Self::NONE, |(.., habits)| *habits)
+    }
+
+    /// What is sent with the reply to such a request. A host that is killed can say nothing, so every `WATCH` is announced
+    /// as maintenance.
+    pub fn notice(self, dialect: Dialect, role: Role) -> Option<&'static [u8]> {
+        match role {
+            _ if !self.heeds_notices || dialect != Dialect::Resp3 => None,
+            Role::Watch => Some(MIGRATING),
+            Role::Exec | Role::Discard | Role::Unwatch => Some(MIGRATED),
+            _ => None,
+        }
+    }
+
+    pub fn of_request(self, words: &[Bytes]) -> Habit {
+        match words {
+            // Its script begins with a line end.
+            [name, script, _, _, _] if self.may_count && is(name, "eval") && script.starts_with(b"\n") => {
+                Habit::Counting
+            }
+            [name, ..] if Login::is_one(name) => Habit::Login,
+            _ => Habit::None,
+        }
+    }
+}
+
+/// Whether a client sends its whole flight again if this error is the first reply.
+pub fn invites_resend(error: &str) -> bool {
+    error.starts_with("TRYAGAIN ") || error.starts_with("LOADING ")
+}
+
+/// A request whose failure django-redis may take for an overflow. It would then read and write its counter in two steps,
+/// which loses others' increments.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Habit {
+    None,
+    Counting,
+    /// It logs in within the same call if it has to, before it has said what it is. So any login may be its.
+    Login,
+}
+
+impl Habit {
+    /// What is said in place of an `error` that had no effect, and is no fault of the request's. redis-py raises `LOADING` as
+    /// a broken connection, which django-redis passes on. That [invites a resend](invites_resend).
+    pub fn failure(self, error: &str) -> Cow<'_, str> {
+        match (self, error.split(' ').next()) {
+            (Self::Counting | Self::Login, Some("TRYAGAIN" | "FENCED"))
+            | (Self::Counting, Some("REFUSED" | "OOM")) => format!("LOADING {error}").into(),
+            _ => error.into(),
+        }
+    }
+
+    /// An increment that is in doubt gets no known type: the one failure that neither library acts on.
+    pub fn reply(self, error: &str) -> Reply {
+        if self == Self::Counting && error.starts_with("UNKNOWN ") {
+            return Reply::Encoded(format!("?{error}\r\n").into());
+        }
+        Reply::Error(error.into())
+    }
+}

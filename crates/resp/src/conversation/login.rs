@@ -1,0 +1,155 @@
+//! `AUTH` and `HELLO`.
+
+use bytes::Bytes;
+use keelbox_enclave::{Error, PATIENCE};
+
+use super::{
+    Conversation, Stage,
+    flight::Arrival,
+    library::{GO_REDIS_LOGIN, Habit, Habits},
+    outage::{Credentials, Purpose, no_owner},
+};
+use crate::{
+    commands::{
+        about::client_name,
+        table::{is, syntax_error},
+    },
+    parser::{Parser, integer},
+    reply::{Dialect, Reply, quote},
+};
+
+#[derive(Default)]
+pub struct Login {
+    words: Vec<Bytes>,
+    pub credentials: Option<Credentials>,
+    dialect: Option<Dialect>,
+    client_name: Option<Option<Bytes>>,
+    is_like_go_redis: bool,
+}
+
+impl Login {
+    pub fn is_one(command: &[u8]) -> bool {
+        is(command, "auth") || is(command, "hello")
+    }
+
+    /// `words` are those of an `AUTH` or a `HELLO`.
+    pub fn parse(words: &[Bytes]) -> Result<Self, Reply> {
+        let login = if is(&words[0], "hello") { Self::hello(&words[1..]) } else { Self::auth(&words[1..]) }?;
+        let is_like_go_redis = words.iter().step_by(2).take(2).eq(&GO_REDIS_LOGIN);
+        Ok(Self { words: words.to_vec(), is_like_go_redis, ..login })
+    }
+
+    fn auth(arguments: &[Bytes]) -> Result<Self, Reply> {
+        match arguments {
+            [name, secret] => {
+                Ok(Self { credentials: Some((name.clone(), secret.clone())), ..Self::default() })
+            }
+            [_] => {
+                Err(Reply::error("WRONGPASS give the tenant's name as the user name: AUTH <tenant> <secret>"))
+            }
+            _ => Err(syntax_error()),
+        }
+    }
+
+    fn hello(arguments: &[Bytes]) -> Result<Self, Reply> {
+        let Some((version, mut options)) = arguments.split_first() else { return Ok(Self::default()) };
+        let dialect = match integer(version) {
+            Some(2) => Dialect::Resp2,
+            Some(3) => Dialect::Resp3,
+            Some(_) => return Err(Reply::error("NOPROTO unsupported protocol version")),
+            None => return Err(Reply::error("ERR Protocol version is not an integer or out of range")),
+        };
+        let mut login = Self { dialect: Some(dialect), ..Self::default() };
+        loop {
+            options = match options {
+                [] => return Ok(login),
+                [option, name, secret, rest @ ..] if is(option, "auth") => {
+                    login.credentials = Some((name.clone(), secret.clone()));
+                    rest
+                }
+                [option, name, rest @ ..] if is(option, "setname") => {
+                    login.client_name = Some(client_name(name)?);
+                    rest
+                }
+                [option, ..] => {
+                    return Err(Reply::error(format_args!(
+                        "ERR Syntax error in HELLO option '{}'",
+                        quote(option)
+                    )));
+                }
+            };
+        }
+    }
+}
+
+impl Conversation {
+    pub(super) fn begin_login(&mut self, words: &[Bytes], arrival: Arrival) {
+        match Login::parse(words) {
+            Ok(login) if login.credentials.is_none() && self.tenant.is_none() => self.say(Reply::error(
+                "NOAUTH HELLO must be called with the client already authenticated, otherwise the HELLO <proto> \
+                 AUTH <user> <pass> option can be used to authenticate the client and select the RESP protocol \
+                 version at the same time",
+            )),
+            Ok(Login { credentials: Some((name, _)), .. })
+                if let Some((own, _)) = &self.tenant && own.as_str() != name =>
+            {
+                let error = format!("ERR this connection is bound to {own}: open another for another tenant");
+                self.say(Reply::error(error));
+            }
+            Ok(login) => self.stage = Stage::LoggingIn(Box::new((login, arrival))),
+            Err(error) => self.say(error),
+        }
+    }
+
+    /// The login whose turn has come. It may change the dialect, so all earlier replies must have been encoded.
+    fn due_login(&self) -> Option<&(Login, Arrival)> {
+        let Stage::LoggingIn(login) = &self.stage else { return None };
+        (self.asked.is_empty() && self.outbox.is_encoded()).then_some(login)
+    }
+
+    pub(super) fn credentials_to_check(&self) -> Option<Credentials> {
+        self.due_login()?.0.credentials.clone()
+    }
+
+    /// Ends a login that needs no owner, or a second one that is holding a write up. Says whether it has.
+    pub(super) fn judge_login(&mut self) -> bool {
+        let Some((login, arrival)) = self.due_login() else { return false };
+        let deadline = self.flight.since(*arrival) + PATIENCE;
+        if login.credentials.is_none() {
+            self.end_login(Ok(()));
+        } else if self.tenant.is_some() && self.is_urgent() && self.clock.is_past(deadline) {
+            self.search.take_if(|purpose| *purpose != Purpose::Outage);
+            self.end_login(Err(no_owner()));
+        }
+        !matches!(self.stage, Stage::LoggingIn(_))
+    }
+
+    pub(super) fn end_login(&mut self, outcome: Result<(), Error>) {
+        let Stage::LoggingIn(login) = std::mem::replace(&mut self.stage, Stage::Open) else {
+            unreachable!("nothing else is taken while a login is checked");
+        };
+        let (login, arrival) = *login;
+        match outcome.map_err(|error| Reply::failure(&error, false)) {
+            // Nothing that is sent with it can take effect. A later login obeys the rule for first replies.
+            Err(Reply::Error(why)) if self.tenant.is_none() => {
+                return self.say(Reply::error(Habit::Login.failure(&why)));
+            }
+            Err(error) => return self.say(error),
+            Ok(()) => self.renew(arrival),
+        }
+        if let Some((name, secret)) = login.credentials {
+            let name = crate::search::tenant_name(&name).expect("an owner has accepted it");
+            (self.tenant, self.parser) = (Some((name, secret)), Parser::logged_in());
+        }
+        self.outbox.dialect = login.dialect.unwrap_or(self.outbox.dialect);
+        self.profile.name = login.client_name.unwrap_or(self.profile.name.take());
+        self.profile.logs_in_like_go_redis |= login.is_like_go_redis;
+        self.profile.astray.note_success(&login.words);
+        self.habits = Habits::of(&self.profile);
+        self.say(if is(&login.words[0], "hello") {
+            self.profile.greeting(self.outbox.dialect)
+        } else {
+            Reply::OK
+        });
+    }
+}

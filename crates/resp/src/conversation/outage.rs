@@ -1,0 +1,161 @@
+//! When to look for an owner, and what a client is told while there is none.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use keelbox_enclave::{Error, PATIENCE};
+use tokio::time::Instant;
+
+use super::{Conversation, Stage, asking::OWNER_PATIENCE};
+use crate::{batch::Kind, reply::Reply, search::SEARCH_LIMIT};
+
+/// The pause after a search that has failed, while the client waits and while it does not.
+const RETRY: (Duration, Duration) = (Duration::from_millis(50), Duration::from_secs(2));
+/// When the secret has ended, requests that keep coming are turned down for this long. A client learns from that that
+/// they had no effect, which it could not from a closed connection.
+const CLOSING_LIMIT: Duration = Duration::from_millis(500);
+/// A host that has been unable to reach any owner for this long lets its clients try another.
+const HOPELESS: Duration = Duration::from_secs(10);
+
+pub enum Owner {
+    /// None is wanted.
+    None,
+    Found,
+    /// With when the last search failed.
+    Lost {
+        since: Instant,
+        searched: Option<Instant>,
+    },
+    /// The secret is not good any more. The connection closes at this time.
+    Ended(Instant),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Purpose {
+    /// With whether the conversation had no owner when it began. Otherwise it only checks the secret.
+    Login(bool),
+    Outage,
+}
+
+/// A tenant's name and secret, as a client has given them.
+pub type Credentials = (Bytes, Bytes);
+
+impl Conversation {
+    /// What the driver is to log in with at the tenant's owner, in place of any search that it has under way.
+    pub fn next_search(&mut self) -> Option<Credentials> {
+        if let Some(credentials) =
+            self.credentials_to_check().filter(|_| !matches!(self.search, Some(Purpose::Login(_))))
+        {
+            self.search = Some(Purpose::Login(!matches!(self.owner, Owner::Found)));
+            return Some(credentials);
+        }
+        let (Owner::Lost { searched, .. }, None) = (&self.owner, self.search) else { return None };
+        let pause = if self.asked.is_empty() { RETRY.1 } else { RETRY.0 };
+        if searched.is_some_and(|searched| !self.clock.is_past(searched + pause)) {
+            return None;
+        }
+        self.search = Some(Purpose::Outage);
+        let (name, secret) = self.tenant.as_ref().expect("it has had an owner");
+        Some((name.to_string().into(), secret.clone()))
+    }
+
+    /// Takes the end of the last search. Says whether the driver is to use the owner that it has found.
+    pub fn note_search(&mut self, outcome: Result<(), Error>) -> bool {
+        let is_wanted = outcome.is_ok() && self.search != Some(Purpose::Login(false));
+        match (self.search.take(), outcome) {
+            (None, _) => return false,
+            (Some(Purpose::Login(_)), outcome) => self.end_login(outcome),
+            (Some(Purpose::Outage), Err(error)) => self.do_without_owner(&error),
+            (Some(Purpose::Outage), Ok(())) => {}
+        }
+        if is_wanted {
+            // The old owner has been replaced, or has ended the old tunnel.
+            self.settle_doubts();
+            self.parting.take_if(|parting| !parting.is_final);
+            self.owner = Owner::Found;
+        }
+        is_wanted
+    }
+
+    fn settle_doubts(&mut self) {
+        while self.doubts > 0 {
+            self.stand_in(&no_owner());
+        }
+    }
+
+    fn do_without_owner(&mut self, error: &Error) {
+        let Owner::Lost { since, searched } = &mut self.owner else { return };
+        *searched = Some(self.clock.now);
+        let outage = self.clock.now - *since;
+        match error {
+            Error::WrongSecret | Error::NoSuchTenant => {
+                self.settle_doubts();
+                self.owner = Owner::Ended(self.clock.now + CLOSING_LIMIT);
+            }
+            // Its client does better to wait for another host than to have errors from this one.
+            _ if self.parting.as_ref().is_some_and(|parting| parting.is_final) && self.may_hang_up() => {
+                self.abandon();
+                self.append(Reply::Notice(self.last_words()));
+            }
+            // This host is cut off, or a clone has replaced it. Stock clients go to another only after a close.
+            Error::Fenced(_) => {
+                if outage >= HOPELESS {
+                    self.begin_parting();
+                }
+                self.turn_down_all(error);
+            }
+            _ if matches!(error, Error::Refused(_)) || outage >= SEARCH_LIMIT => {
+                _ = self.turn_down_all(error)
+            }
+            _ => {}
+        }
+    }
+
+    /// Whether all that the client would send again after a close has had no effect.
+    fn may_hang_up(&self) -> bool {
+        let is_in_transaction = self.multi.is_unfinished()
+            || self.asked.iter().any(|asked| matches!(asked.batch.kind, Kind::Exec(_) | Kind::Unwatch));
+        matches!(self.stage, Stage::Open)
+            && self.doubts == 0
+            && !is_in_transaction
+            && (!self.flight.has_written || self.habits.keeps_its_replies)
+    }
+
+    /// Says whether it has answered any.
+    fn turn_down_all(&mut self, error: &Error) -> bool {
+        let can_answer = !self.asked.is_empty() && self.doubts == 0;
+        while can_answer && !self.asked.is_empty() {
+            self.stand_in(error);
+        }
+        can_answer
+    }
+
+    /// Says whether anything has happened.
+    pub(super) fn turn_down_overdue(&mut self) -> bool {
+        match self.owner {
+            Owner::None | Owner::Found => false,
+            Owner::Ended(closing) => {
+                let is_closing = self.inbox.last_words.is_none() && self.clock.is_past(closing);
+                if is_closing {
+                    self.note_end_of_input();
+                }
+                self.turn_down_all(&Error::Fenced("the session has ended: connect again".into()))
+                    || is_closing
+            }
+            Owner::Lost { .. } => {
+                let mut has_answered = false;
+                while let Some(since) = self.waiting_since()
+                    && self.clock.is_past(since + if self.doubts > 0 { OWNER_PATIENCE } else { PATIENCE })
+                {
+                    self.stand_in(&no_owner());
+                    has_answered = true;
+                }
+                has_answered
+            }
+        }
+    }
+}
+
+pub(super) fn no_owner() -> Error {
+    Error::try_again("the tenant's owner is out of reach")
+}

@@ -1,0 +1,100 @@
+//! Chooses the moment at which a host that is stopping closes a client's connection.
+//!
+//! A stock client connects again after a close, and sends again all of a pipeline that it has not had every reply to. So
+//! the moment must lie between two flights. A client that is owed nothing may still be writing one, and a client that has
+//! its replies begins the next at once. So its last reply is kept back: once it has stopped sending, it is waiting for that.
+
+use std::time::Duration;
+
+use keelbox_enclave::PATIENCE;
+use tokio::time::Instant;
+
+use super::{Conversation, Stage, library::MIGRATING, lull::Lull};
+use crate::reply::Dialect;
+
+/// A close that comes too early cannot be made good, so it takes this many times the silence that ends a flight.
+const CAUTION: u32 = 4;
+/// A client that is not waiting for a reply may send at any moment, so the close could cross its request.
+const IDLE: Duration = Duration::from_secs(2);
+/// What is kept back of the last reply. node-redis takes a reply for whole without its last line ends.
+const TAIL_BYTES: usize = 8;
+/// At first all replies are kept back, up to this much, which brings callers that share a connection to rest together.
+const GATHERING: (Duration, usize) = (Duration::from_secs(1), 128 << 10);
+/// A client that never rests is served for this long. The host waits a little longer, for its last replies.
+const LIMIT: Duration = Duration::from_secs(15);
+
+const STOPPING: &[u8] = b"-FENCED this host is stopping: connect to another\r\n";
+
+pub struct Parting {
+    began: Instant,
+    lull: Lull,
+    /// It goes on even if an owner is found.
+    pub is_final: bool,
+}
+
+impl Conversation {
+    /// This host is stopping.
+    pub fn see_off(&mut self) {
+        self.begin_parting().is_final = true;
+    }
+
+    pub(super) fn begin_parting(&mut self) -> &mut Parting {
+        let (began, heard) = (self.clock.now, self.outbox.first.heard);
+        self.parting.get_or_insert_with(|| Parting {
+            began,
+            lull: Lull::since(heard, began),
+            is_final: false,
+        })
+    }
+
+    /// What a client is sent after its last reply.
+    pub(super) fn last_words(&self) -> &'static [u8] {
+        match self.outbox.dialect {
+            _ if self.habits.needs_last_word => STOPPING,
+            Dialect::Resp3 if self.multi.is_unfinished() => MIGRATING,
+            _ => b"",
+        }
+    }
+
+    fn is_reading(&self) -> bool {
+        matches!(self.stage, Stage::Open | Stage::LoggingIn(_)) && self.inbox.last_words.is_none()
+    }
+
+    /// Whether a request awaits its reply, or a `WATCH` or a transaction its end.
+    fn is_busy(&self) -> bool {
+        !self.asked.is_empty() || self.multi.is_unfinished() || !matches!(self.stage, Stage::Open)
+    }
+
+    /// How much of the end of the replies is kept back.
+    pub(super) fn kept_bytes(&self) -> usize {
+        let Some(parting) = self.parting.as_ref().filter(|_| self.is_reading()) else { return 0 };
+        let has_time =
+            self.clock.now < (self.outbox.first.heard + PATIENCE / 2).min(parting.began + GATHERING.0);
+        if has_time && self.unread_bytes() < GATHERING.1 {
+            usize::MAX
+        } else if self.is_busy() {
+            0
+        } else {
+            TAIL_BYTES
+        }
+    }
+
+    /// Stops reading if the moment has come, and says whether it has.
+    pub(super) fn judge_parting(&mut self, socket_bytes: u64) -> bool {
+        let Some(Parting { began, lull, .. }) = &mut self.parting else { return false };
+        let (began, Some(lull)) = (*began, lull.measure(&mut self.clock, socket_bytes)) else { return false };
+        let has_ended = if self.is_owed() {
+            lull >= CAUTION * self.outbox.first.ending_lull()
+        } else {
+            lull.min(self.clock.now - self.flight.active) >= IDLE
+        };
+        let is_at_rest = has_ended && self.is_listening_between_requests() && !self.is_busy();
+        let is_due = self.is_reading() && (is_at_rest || self.clock.now >= began + LIMIT);
+        if is_due {
+            self.inbox.last_words = Some(self.last_words());
+            // They must leave with the last reply, or the client begins its next flight in between.
+            self.end_if_drained();
+        }
+        is_due
+    }
+}

@@ -1,0 +1,251 @@
+//! How far a client is read ahead of its replies, and what becomes of input that has no room.
+
+use bytes::Buf;
+use keelbox_enclave::FREE_BYTES;
+use tokio::time::Instant;
+
+use super::{
+    Conversation, MEAGRE_BYTES, Stage,
+    dispatch::{Cause, Taken},
+    flight::Arrival,
+    inbox::{CHUNK_BYTES, Inbox},
+};
+use crate::{
+    batch::FULL_BYTES,
+    clock::ROOM_PATIENCE,
+    commands::table::{self, Role},
+    parser::{Limits, Request},
+    reply::Reply,
+    stall::JAM,
+};
+
+/// The most requests that await their replies, with the replies that await the client. At 30 ms to the ledger it allows
+/// about 500 MB/s.
+const WINDOW_BYTES: usize = 16 << 20;
+/// The replies that are taken from the owner ahead of a client that is reading.
+const UNREAD_BYTES: usize = 256 << 10;
+/// How much is read ahead from a client that takes no replies. Some send a whole pipeline before they read.
+const MAX_READ_AHEAD_BYTES: usize = 64 << 20;
+/// What its unread replies may then grow by in one turn.
+const JAM_STEP_BYTES: usize = 1 << 20;
+
+impl Conversation {
+    /// How much may be read from the client. The owner `is_backed_up` if a long request comes faster than it takes that.
+    pub fn readable_bytes(&mut self, is_backed_up: bool) -> usize {
+        let may_read = match self.stage {
+            Stage::Switched | Stage::Over => false,
+            _ if self.inbox.last_words.is_some() => false,
+            _ if self.inbox.is_counting => !self.inbox.has_unparsed(),
+            _ if self.inbox.is_overflowing || self.is_stuck() && self.may_read_ahead() => true,
+            _ => !self.inbox.has_requests() && !self.is_starving() && !is_backed_up,
+        };
+        self.flight.is_listening &= may_read;
+        match may_read {
+            false => 0,
+            true if self.around.has_room || self.inbox.is_counting || self.parser.is_skipping() => {
+                CHUNK_BYTES
+            }
+            true => MEAGRE_BYTES,
+        }
+    }
+
+    fn may_read_ahead(&self) -> bool {
+        self.around.has_room && self.inbox.held_bytes() < MAX_READ_AHEAD_BYTES
+    }
+
+    /// Takes what has been read. If it was being listened for, it came no sooner than `earliest`. This host last `woke`
+    /// from a long pause at that time.
+    pub fn note_input(&mut self, mut bytes: &[u8], earliest: Instant, woke: Instant) {
+        let (is_owed, now) = (self.is_owed(), self.clock.now);
+        let may_begin = !is_owed && self.is_between_requests() && self.tenant.is_some();
+        self.bill.received_bytes += bytes.len() as u64;
+        self.outbox.first.note_input(bytes.len(), may_begin, now);
+        if !is_owed && !self.flight.is_listening {
+            self.renew(self.flight.arrival);
+        }
+        self.flight.note_input(bytes.len(), is_owed, now, earliest, woke);
+        let arrival = self.flight.arrival;
+        self.inbox.is_counting |= self.inbox.is_overflowing;
+        if !self.inbox.is_empty() || self.inbox.is_counting {
+            return self.inbox.push(bytes, arrival);
+        }
+        let is_fragment = self.take_from(&mut bytes, arrival);
+        self.inbox.put_back(bytes.into(), arrival, is_fragment);
+    }
+
+    /// The socket has nothing to read, and will say when it has.
+    pub fn note_silence(&mut self) {
+        self.flight.note_silence(self.clock.now);
+    }
+
+    /// The client has closed its side. It may still be reading.
+    pub fn note_end_of_input(&mut self) {
+        self.inbox.last_words.get_or_insert(b"");
+    }
+
+    fn is_between_requests(&self) -> bool {
+        !self.parser.is_within_request() && self.inbox.is_empty()
+    }
+
+    pub(super) fn is_listening_between_requests(&self) -> bool {
+        self.flight.is_listening && self.is_between_requests()
+    }
+
+    /// A client that is stuck may be writing its pipeline. That is read ahead, then run although its replies pile up,
+    /// and at last refused.
+    pub(super) fn set_unread_limit(&mut self) {
+        self.unread_limit = if self.around.has_room { UNREAD_BYTES } else { 1 };
+        self.inbox.is_counting &= self.stall.is_unrelieved();
+        self.inbox.is_overflowing = false;
+        let Some(since) = self.stall.stuck_since() else { return };
+        let takes_input = self.tenant.is_some() && self.inbox.last_words.is_none();
+        if self.may_read_ahead() || !takes_input || !self.clock.is_past(since + JAM) {
+            return;
+        }
+        // With room to spare, or each command would wait for memory that only the client can free.
+        if self.around.has_room && self.around.has_room_to_spare {
+            self.unread_limit = self.unread_bytes() + JAM_STEP_BYTES;
+        } else {
+            let is_in_requests = matches!(self.stage, Stage::Open | Stage::LoggingIn(_));
+            self.inbox.is_overflowing = is_in_requests && self.clock.is_past(since + ROOM_PATIENCE);
+        }
+    }
+
+    fn owed_bytes(&self) -> usize {
+        self.asked_bytes + self.unread_bytes()
+    }
+
+    /// Whether another request may be taken, in a turn that began with so much `owed`.
+    fn may_take(&self, owed_bytes: usize) -> bool {
+        let has_room = match self.around.has_room {
+            false => self.owed_bytes() < MEAGRE_BYTES && !self.is_starving(),
+            true if self.unread_bytes() < self.unread_limit => self.asked_bytes < WINDOW_BYTES,
+            true => self.owed_bytes() < WINDOW_BYTES,
+        };
+        has_room
+            && matches!(self.stage, Stage::Open)
+            && self.exchange.unsent_bytes < FULL_BYTES
+            && self.owed_bytes() < owed_bytes + 2 * FULL_BYTES
+    }
+
+    /// Says whether it has taken all the requests that `input` holds.
+    fn take_from(&mut self, input: &mut &[u8], arrival: Arrival) -> bool {
+        let owed_bytes = self.owed_bytes();
+        while self.may_take(owed_bytes) {
+            let Some(request) = self.parse(input) else { return true };
+            self.take(request, arrival);
+        }
+        false
+    }
+
+    fn parse(&mut self, input: &mut &[u8]) -> Option<Taken> {
+        let limits = if self.tenant.is_some() { &Limits::AFTER_AUTH } else { &Limits::BEFORE_AUTH };
+        Some(match self.parser.next(input, limits).transpose()? {
+            Ok(Request::Words(words)) => Taken::Words(words),
+            Ok(Request::TooLarge(excess)) => self.skipped(Cause::TooLarge(excess)),
+            Err(error) => Taken::Garbage(error),
+        })
+    }
+
+    /// The request that the parser has dropped.
+    fn skipped(&self, cause: Cause) -> Taken {
+        let spec = self.parser.skipped_name().and_then(|name| table::named(name));
+        Taken::Refused(spec.map_or(Role::Keys, |spec| spec.role), cause)
+    }
+
+    /// Takes or counts some of what is in the inbox, and says whether it did.
+    pub(super) fn take_waiting(&mut self) -> bool {
+        if !self.inbox.has_requests() {
+            return self.end_if_drained();
+        }
+        let (owed_bytes, mut has_taken) = (self.owed_bytes(), false);
+        while self.may_take(owed_bytes)
+            && let Some(request) = self.inbox.pop_counted()
+        {
+            self.take(request, self.flight.arrival);
+            has_taken = true;
+        }
+        let may_parse =
+            if self.inbox.is_counting { self.inbox.can_count() } else { self.may_take(owed_bytes) };
+        let Some((mut chunk, arrival)) = may_parse.then(|| self.inbox.pop_chunk()).flatten() else {
+            return has_taken;
+        };
+        let mut rest = &chunk[..];
+        let is_fragment = if self.inbox.is_counting {
+            self.count_from(&mut rest)
+        } else {
+            self.take_from(&mut rest, arrival)
+        };
+        chunk.advance(chunk.len() - rest.len());
+        self.inbox.put_back(chunk, arrival, is_fragment);
+        true
+    }
+
+    /// As [`take_from`](Self::take_from), for requests that are to be refused.
+    fn count_from(&mut self, input: &mut &[u8]) -> bool {
+        while let Some(request) = self.parse(input) {
+            if matches!(request, Taken::Garbage(_)) {
+                while self.inbox.pop_chunk().is_some() {}
+                (*input, self.inbox.last_words) = (&[], Some(&b""[..]));
+            }
+            self.inbox.count(request);
+        }
+        if self.parser.held_bytes() > MEAGRE_BYTES {
+            self.parser.abandon();
+            self.inbox.count(self.skipped(Cause::Overloaded));
+        }
+        true
+    }
+
+    pub(super) fn end_if_drained(&mut self) -> bool {
+        let (Some(words), Stage::Open) = (self.inbox.last_words, &self.stage) else { return false };
+        self.append(Reply::Notice(words));
+        self.end();
+        true
+    }
+
+    /// Takes no more requests, not even those that have been read.
+    pub(super) fn end(&mut self) {
+        (self.stage, self.inbox) = (Stage::Over, Inbox::default());
+    }
+
+    /// Whether a long request is arriving that its tenant has no room for.
+    pub fn is_starving(&self) -> bool {
+        !self.around.has_room && self.tenant.is_some() && self.parser.held_bytes() > MEAGRE_BYTES
+    }
+
+    /// Refuses such a request if waiting will not do, and says whether it has. Only shedding and its own earlier requests
+    /// are sure to make room: others may be waiting for this one's.
+    pub fn judge_starving(&mut self, is_shedding: impl FnOnce() -> bool) -> bool {
+        if !self.is_starving() {
+            self.starved = None;
+            return false;
+        }
+        let is_room_coming = is_shedding() || self.is_owed();
+        let has_starved = self.clock.has_starved(&mut self.starved, is_room_coming);
+        if has_starved {
+            self.refuse_unfinished();
+        }
+        has_starved
+    }
+
+    fn refuse_unfinished(&mut self) {
+        self.parser.abandon();
+        self.inbox.count(self.skipped(Cause::Overloaded));
+    }
+
+    /// Whether it holds much that no reply will free before the client has sent more.
+    pub fn holds_unfinished(&self) -> bool {
+        self.parser.held_bytes().max(self.multi.held_bytes()) > FREE_BYTES
+    }
+
+    /// Gives that up, to make room for a smaller tenant.
+    pub fn shed_unfinished(&mut self) {
+        if self.multi.held_bytes() > FREE_BYTES {
+            self.multi.doom();
+        }
+        if self.parser.held_bytes() > FREE_BYTES {
+            self.refuse_unfinished();
+        }
+    }
+}

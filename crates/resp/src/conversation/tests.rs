@@ -1,0 +1,343 @@
+use std::time::Duration;
+
+use keelbox_enclave::{Error, PATIENCE};
+use proptest::prelude::*;
+
+use super::{Ending::*, asking::OWNER_PATIENCE, inbox::MAX_RUNS, model::Driver, *};
+use crate::{
+    batch::{Answer, Kind},
+    commands::Command,
+    stall::STALL_LIMIT,
+};
+
+const MOMENT: Duration = Duration::from_millis(1);
+const SECOND: Duration = Duration::from_secs(1);
+
+impl Driver {
+    fn asking(requests: &str) -> Self {
+        let mut driver = Self::logged_in();
+        requests.as_bytes().chunks(CHUNK_BYTES).for_each(|piece| driver.send(piece));
+        driver
+    }
+
+    /// The first word of each line that the client has had since the last call.
+    fn told(&mut self) -> String {
+        let heard = String::from_utf8(std::mem::take(&mut self.heard)).unwrap();
+        Vec::from_iter(heard.lines().flat_map(|line| line.split(' ').next())).join(" ")
+    }
+
+    /// The batches that the owner is sent now. Those whose writes must not run are marked.
+    fn sent(&mut self) -> String {
+        let orders = std::iter::from_fn(|| self.next_order()).map(|order| {
+            let names = order.batch.commands_of(order.done..order.batch.requests()).iter();
+            let names = names.map(|it| if let Command::Keys(spec, _) = it { spec.name } else { "answered" });
+            let kind = match order.batch.kind {
+                Kind::Exec(watches) => format!(" exec/{}", watches.count),
+                Kind::Commands | Kind::Watch(_) => String::new(),
+                other => format!("{other:?}"),
+            };
+            Vec::from_iter(names).join(" ") + &kind + if order.terms.may_write { "" } else { " (late)" }
+        });
+        Vec::from_iter(orders).join(", ")
+    }
+
+    fn fail(&mut self, error: Error) {
+        self.answer(Answer::Failed { error, requests: 1 });
+    }
+
+    fn succeed(&mut self) {
+        self.answer(Answer::one(Reply::Integer(1)));
+    }
+
+    fn fail_search(&mut self, error: Error) {
+        assert!(self.conversation.next_search().is_some() && !self.conversation.note_search(Err(error)));
+        self.settle();
+    }
+}
+
+fn array(words: &[&str]) -> String {
+    let words = words.iter().map(|word| Reply::string(word.to_string()));
+    String::from_utf8(Reply::Array(words.collect()).encode(Dialect::Resp2).into()).unwrap()
+}
+
+/// The owner is lost after so many `answers`. The client is `told` this, and the next owner is sent that `again`.
+#[track_caller]
+fn check(requests: &str, answers: usize, ending: Ending, told: &str, again: &str) {
+    let mut driver = Driver::asking(requests);
+    driver.sent();
+    (0..answers).for_each(|_| driver.succeed());
+    driver.lose_owner(ending);
+    driver.find_owner();
+    assert_eq!((driver.told().as_str(), driver.sent().as_str()), (told, again));
+}
+
+proptest! {
+    #[test]
+    fn however_owners_are_lost_each_request_gets_one_true_reply(choices in prop::collection::vec(any::<u8>(), 0..600)) {
+        model::check(&choices);
+    }
+}
+
+#[test]
+fn a_write_of_unknown_fate_is_never_sent_again_and_neither_is_a_read_before_it() {
+    check("GET a\nINCR a\nGET a\n", 0, Broken, "-FENCED -UNKNOWN", "get");
+    check("INCR a\nGET a\n", 1, Broken, ":1", "get");
+    check(&"INCR a\n".repeat(5000), 0, Broken, &["-UNKNOWN"; 5000].join(" "), "");
+}
+
+#[test]
+fn what_the_owner_did_not_run_is_sent_again() {
+    check("INCR a\nDECR b\nPING\nGET c\n", 1, Orderly, ":1", "decr, get");
+}
+
+#[test]
+fn only_the_exec_of_a_transaction_goes_to_an_owner_and_it_names_its_watches() {
+    check("MULTI\nINCR a\nEXEC\n", 0, Broken, "+OK +QUEUED -UNKNOWN", "");
+    check("MULTI\nINCR a\nPING\nEXEC\n", 0, Orderly, "+OK +QUEUED +QUEUED", "incr answered exec/0");
+    check("MULTI\nGET a\nEXEC\n", 0, Broken, "+OK +QUEUED", "get exec/0");
+    check("WATCH a\nWATCH b\nMULTI\nINCR a\nEXEC\n", 1, Orderly, ":1", "watch, incr exec/2");
+    check(
+        "WATCH a\nEXEC\nDISCARD x\nUNWATCH x\nMULTI\nEXEC\n",
+        1,
+        Broken,
+        ":1 -ERR -ERR -ERR +OK",
+        " exec/1",
+    );
+    check("WATCH a\nUNWATCH\nMULTI\nEXEC\n", 2, Broken, ":1 +OK +OK", " exec/0");
+    check("MULTI\nINCR\nINCR a\nEXEC\n", 0, Orderly, "+OK -ERR +QUEUED -EXECABORT", "");
+}
+
+#[test]
+fn a_watch_that_one_owner_has_failed_fails_its_transaction_at_the_next() {
+    let mut driver = Driver::asking("WATCH a\nMULTI\nINCR a\nEXEC\n");
+    driver.sent();
+    driver.fail(Error::Refused("no copy matches".into()));
+    driver.lose_owner(Orderly);
+    driver.find_owner();
+    assert_eq!(driver.sent(), "incr exec/1");
+    driver.answer(Answer::one(Reply::Aborted));
+    assert_eq!(driver.told(), "-REFUSED +OK +QUEUED -EXECABORT");
+}
+
+#[test]
+fn no_text_in_a_reply_means_anything_to_the_conversation() {
+    let mut driver = Driver::asking("INCR a\nINCR a\n");
+    driver.sent();
+    driver.answer(Answer::Encoded { ends: b"-FENCED the tenant has left\r\n", requests: 1, part: b"" });
+    driver.succeed();
+    assert_eq!((driver.told().as_str(), driver.conversation.next_search()), ("-FENCED :1", None));
+}
+
+#[test]
+fn a_part_of_a_reply_is_taken_back_unless_the_client_may_have_it() {
+    for (wait, told, outcome) in [(SECOND, "", None), (3 * SECOND, "*2", Some(Outcome::Close))] {
+        let mut driver = Driver::asking("MGET a b\n");
+        driver.sent();
+        driver.wait(wait);
+        driver.answer(Answer::Encoded { ends: b"", requests: 0, part: b"*2\r\n" });
+        driver.lose_owner(Broken);
+        assert_eq!((driver.told().as_str(), driver.conversation.outcome()), (told, outcome));
+    }
+}
+
+#[test]
+fn a_write_is_called_unknown_only_after_its_deadline_and_before_its_client_gives_up() {
+    let mut driver = Driver::asking("INCR a\n");
+    driver.wait(3 * SECOND);
+    let deadline = driver.next_order().unwrap().deadline;
+    driver.lose_owner(Broken);
+    driver.wait(OWNER_PATIENCE - 3 * SECOND - MOMENT);
+    assert!(driver.told().is_empty() && driver.around.now > deadline);
+    driver.wait(MOMENT);
+    assert_eq!(driver.told(), "-UNKNOWN");
+}
+
+#[test]
+fn a_silent_owner_is_given_up_only_if_a_write_is_at_stake() {
+    for (requests, verdict) in [("GET a\n", Ok(())), ("GET a\nINCR a\n", Err(Broken))] {
+        let mut driver = Driver::asking(requests);
+        driver.sent();
+        let mut listen_after = |time| {
+            driver.wait(time);
+            driver.settle();
+            driver.conversation.note_owners_silence()
+        };
+        // It is first listened to, however late this host is.
+        assert_eq!(
+            [listen_after(PATIENCE), listen_after(SECOND), listen_after(SECOND)],
+            [Ok(()), Ok(()), verdict]
+        );
+    }
+}
+
+#[test]
+fn a_write_that_has_waited_too_long_or_through_a_pause_may_not_run() {
+    let mut driver = Driver::asking("INCR a\nGET a\n");
+    driver.wait(PATIENCE);
+    assert_eq!(driver.sent(), "incr get (late)");
+    let began = driver.pause();
+    driver.send_since(b"INCR b\n", began);
+    driver.send(b"DECR b\n");
+    assert_eq!(driver.sent(), "incr (late), decr");
+}
+
+#[test]
+fn each_reply_gives_a_pipeline_more_time_unless_its_client_has_one_time_out() {
+    for (library, again) in [("redis-py", "incr"), ("go-redis(,go1.24)", "incr (late)")] {
+        let mut driver = Driver::asking(&format!("CLIENT SETINFO LIB-NAME {library}\nINCR a\nINCR a\n"));
+        driver.sent();
+        driver.wait(3 * SECOND);
+        driver.succeed();
+        driver.lose_owner(Orderly);
+        driver.find_owner();
+        driver.wait(2 * SECOND);
+        assert_eq!(driver.sent(), again);
+    }
+}
+
+#[test]
+fn a_first_tryagain_stands_only_once_its_flight_has_ended_with_no_effect() {
+    for (second, told) in [(None, "-UNKNOWN :1"), (Some(Error::try_again("booting")), "-TRYAGAIN -TRYAGAIN")]
+    {
+        let mut driver = Driver::asking("GET a\n");
+        driver.sent();
+        driver.answer(Answer::Encoded { ends: b"-TRYAGAIN whoever says it\r\n", requests: 1, part: b"" });
+        driver.wait(40 * MOMENT);
+        driver.send(b"INCR b\n");
+        driver.wait(200 * MOMENT);
+        assert_eq!((driver.told().as_str(), driver.sent().as_str()), ("", "incr"));
+        match second {
+            Some(error) => driver.fail(error),
+            None => driver.succeed(),
+        }
+        driver.wait(50 * MOMENT);
+        assert_eq!(driver.told(), told);
+    }
+}
+
+#[test]
+fn with_no_owner_each_request_waits_its_own_time_and_ping_needs_none() {
+    let mut driver = Driver::logged_in();
+    driver.lose_owner(Orderly);
+    driver.send(b"PING\nINCR a\n");
+    driver.wait(SECOND);
+    driver.send(b"GET a\n");
+    driver.wait(PATIENCE - SECOND - MOMENT);
+    assert_eq!(driver.told(), "+PONG");
+    driver.wait(MOMENT);
+    driver.find_owner();
+    assert_eq!((driver.told().as_str(), driver.sent().as_str()), ("-TRYAGAIN", "get"));
+}
+
+#[test]
+fn when_the_secret_has_ended_requests_are_turned_down_for_a_moment_before_the_close() {
+    let mut driver = Driver::asking("INCR a\n");
+    driver.lose_owner(Orderly);
+    driver.fail_search(Error::WrongSecret);
+    driver.wait(400 * MOMENT);
+    driver.send(b"INCR a\n");
+    assert_eq!((driver.told().as_str(), driver.conversation.outcome()), ("-FENCED -FENCED", None));
+    driver.wait(100 * MOMENT);
+    assert_eq!(driver.conversation.outcome(), Some(Outcome::Close));
+}
+
+#[test]
+fn a_host_that_stops_closes_with_the_last_reply_or_once_idle_or_at_its_limit() {
+    for (requests, millis) in [("PING\n", 200), ("", 2000), ("MULTI\n", 15_000)] {
+        let mut driver = Driver::logged_in();
+        driver.conversation.see_off();
+        driver.send(requests.as_bytes());
+        driver.wait(MOMENT * (millis - 1));
+        assert!(driver.conversation.outcome().is_none() && !driver.heard.ends_with(b"PONG\r\n"));
+        driver.wait(MOMENT);
+        assert_eq!(driver.conversation.outcome(), Some(Outcome::Close));
+    }
+}
+
+#[test]
+fn node_redis_is_sent_its_last_word_in_one_write_with_its_last_reply() {
+    let mut driver = Driver::asking("CLIENT SETINFO LIB-NAME node-redis\nCLIENT SETINFO LIB-VER 5.0.0\n");
+    driver.conversation.see_off();
+    driver.send(b"PING\n");
+    driver.wait(199 * MOMENT);
+    driver.conversation.begin_turn(Surroundings { now: driver.around.now + MOMENT, ..driver.around });
+    driver.conversation.judge(driver.socket_bytes);
+    assert!(driver.conversation.output().starts_with(b"+PONG\r\n-FENCED"));
+}
+
+#[test]
+fn a_host_that_stops_and_finds_no_owner_hangs_up_only_if_no_write_or_watch_is_at_stake() {
+    for (requests, hangs_up) in [("GET a\n", true), ("INCR a\n", false), ("WATCH a\nGET a\n", false)] {
+        let mut driver = Driver::asking(requests);
+        driver.conversation.see_off();
+        driver.lose_owner(Orderly);
+        driver.fail_search(Error::try_again("nobody answers"));
+        assert_eq!((driver.told().as_str(), driver.conversation.outcome().is_some()), ("", hangs_up));
+    }
+}
+
+#[test]
+fn a_client_that_takes_no_replies_is_dropped_after_a_minute() {
+    let mut driver = Driver::logged_in();
+    driver.is_reading = false;
+    driver.send(b"PING\n");
+    driver.wait(STALL_LIMIT - MOMENT);
+    driver.settle();
+    assert!(driver.conversation.note_full().is_some());
+    driver.wait(MOMENT);
+    assert!(driver.conversation.note_full().is_none());
+}
+
+#[test]
+fn past_its_share_any_number_of_transactions_is_counted_and_only_an_unfinished_one_is_left_open() {
+    let mut driver = Driver::logged_in();
+    (driver.is_reading, driver.around.has_room) = (false, false);
+    driver.send(b"COMMAND\n");
+    driver.send(b"PING\n");
+    assert_eq!(driver.conversation.readable_bytes(false), 0);
+    driver.wait(2 * SECOND);
+    let requests = "GET a\nMULTI\nINCR a\nINCR b\nEXEC\n".repeat(MAX_RUNS) + "MULTI\nINCR a\n";
+    for piece in requests.as_bytes().chunks(1000) {
+        assert!(driver.conversation.readable_bytes(false) > 0, "the client is not left blocked");
+        driver.send(piece);
+    }
+    assert!(driver.conversation.held_bytes() < 1 << 20);
+    (driver.is_reading, driver.around.has_room) = (true, true);
+    driver.settle();
+    let told = driver.told();
+    assert_eq!(told[told.find("-TRYAGAIN").unwrap()..].split(' ').count(), 1 + requests.lines().count());
+    driver.send(b"INCR a\nEXEC\nEXEC\n");
+    assert_eq!((driver.told().as_str(), driver.sent().as_str()), ("+QUEUED -EXECABORT -ERR", ""));
+}
+
+#[test]
+fn a_long_request_or_transaction_is_offered_ahead_under_the_number_of_its_batch() {
+    let request = array(&["MSET", "a", &"v".repeat(100_000), "b", "v"]);
+    let (start, end) = request.split_at(request.len() - 2);
+    for (before, after, commands) in [("", "", 0), ("MULTI\nPING\nINCR a\n", "EXEC\n", 2)] {
+        let mut driver = Driver::asking(&(before.to_owned() + start));
+        let draft = driver.conversation.draft().unwrap();
+        assert_eq!((draft.commands.len(), draft.words.len()), (commands, 4));
+        let number = draft.number;
+        driver.send((end.to_owned() + after).as_bytes());
+        assert_eq!(driver.next_order().map(|order| order.batch.number), number);
+    }
+}
+
+#[test]
+fn a_request_past_a_limit_keeps_its_place_and_its_effect_on_a_transaction() {
+    let (long, many) = ("v".repeat((1 << 20) + 1), [["WATCH"].as_slice(), &[""; 200_001]].concat());
+    let requests = array(&["SET", "a", &long]) + &array(&many) + "MULTI\nINCR a\nEXEC\n";
+    check(&requests, 0, Broken, "-ERR -ERR +OK +QUEUED -EXECABORT", "");
+}
+
+#[test]
+fn a_last_request_is_answered_after_the_others() {
+    check("GET a\nQUIT\nINCR a\n", 1, Orderly, ":1 +OK", "");
+    check("GET a\n*x\r\nINCR a\n", 1, Orderly, ":1 -ERR", "");
+    let mut driver = Driver::asking(&format!("KEELBOX.VOLUMES {}\nmore", keelbox_volume::protocol::VERSION));
+    assert_eq!(driver.sent(), "Volumes");
+    driver.succeed();
+    assert_eq!(driver.conversation.outcome(), Some(Outcome::Volumes));
+    assert_eq!(driver.conversation.into_unparsed(), b"more");
+}

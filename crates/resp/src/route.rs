@@ -1,0 +1,104 @@
+//! A conversation's way to its tenant's owner. A move or a failover replaces this, and nothing else.
+
+use std::task::{Context, Poll};
+
+use keelbox_enclave::{Pulse, Traffic};
+
+use crate::{
+    conversation::{Conversation, Ending},
+    runner::{Means, Runner},
+    tunnel::Link,
+};
+
+/// The answers that are taken from a tunnel in one turn, so that what they hold is charged as it grows.
+const TURN_BYTES: usize = 48 << 10;
+
+pub enum Route {
+    /// This host is the owner. The batches run in the conversation's own task.
+    Here(Box<Runner>),
+    Away(Box<Link>),
+}
+
+impl Route {
+    /// What it holds besides the conversation's batches.
+    pub fn held_bytes(&self) -> usize {
+        match self {
+            Self::Here(runner) => runner.held_bytes(),
+            Self::Away(link) => link.held_bytes(),
+        }
+    }
+
+    pub fn is_backed_up(&self) -> bool {
+        matches!(self, Self::Away(link) if link.is_backed_up())
+    }
+
+    /// Passes the conversation's bill on.
+    pub fn bill(&mut self, conversation: &mut Conversation) {
+        match (std::mem::take(conversation.bill()), self) {
+            (traffic, _) if traffic == Traffic::default() => {}
+            (traffic, Self::Here(runner)) => runner.session().count(traffic),
+            (traffic, Self::Away(link)) => link.bill(traffic),
+        }
+    }
+
+    /// Passes batches one way and answers the other, and says whether anything has happened.
+    pub fn exchange(
+        &mut self,
+        context: &mut Context,
+        conversation: &mut Conversation,
+        pulse: &Pulse,
+        means: Means,
+    ) -> Result<bool, Ending> {
+        self.bill(conversation);
+        let mut has_moved = false;
+        match self {
+            Self::Here(runner) => {
+                if !conversation.takes_answers() {
+                    runner.excuse_stall(means.clock.now);
+                }
+                while runner.takes_orders()
+                    && let Some(order) = conversation.next_order(|| pulse.woke())
+                {
+                    runner.push(order);
+                    has_moved = true;
+                }
+                has_moved |= runner.poll(context, means);
+                while conversation.takes_answers() {
+                    let Some(answer) = runner.next_answer() else {
+                        return conversation.note_owners_silence().map(|()| has_moved);
+                    };
+                    conversation.note_answer(answer)?;
+                    has_moved = true;
+                }
+            }
+            // Answers first, since no batch should leave for an owner that is about to be given up.
+            Self::Away(link) => {
+                has_moved = hear(link, context, conversation)?;
+                while link.takes_orders()
+                    && let Some(order) = conversation.next_order(|| pulse.woke())
+                {
+                    link.push(order);
+                    has_moved = true;
+                }
+                let was_backed_up = link.is_backed_up();
+                if let Some(draft) = conversation.draft() {
+                    link.send_ahead(draft, conversation.dialect());
+                }
+                has_moved |= link.send(context) || was_backed_up && !link.is_backed_up();
+            }
+        }
+        Ok(has_moved)
+    }
+}
+
+fn hear(link: &mut Link, context: &mut Context, conversation: &mut Conversation) -> Result<bool, Ending> {
+    let (held_bytes, mut has_heard) = (conversation.held_bytes(), false);
+    while conversation.takes_answers() && conversation.held_bytes() < held_bytes + TURN_BYTES {
+        match link.poll_answer(context, |answer| conversation.note_answer(answer)) {
+            Poll::Ready(taken) => taken.unwrap_or(Err(Ending::Broken))?,
+            Poll::Pending => return conversation.note_owners_silence().map(|()| has_heard),
+        }
+        has_heard = true;
+    }
+    Ok(has_heard)
+}

@@ -1,0 +1,161 @@
+//! A runner's answers, in order, from when their requests have run until they are taken.
+
+use std::{
+    collections::VecDeque,
+    task::{Context, Poll},
+};
+
+use keelbox_enclave::{Error, PATIENCE, Pending};
+use tokio::time::Instant;
+
+use super::job::Ran;
+use crate::{
+    batch::{Answer, Order},
+    clock::Clock,
+    reply::Reply,
+    tenants::Shared,
+};
+
+#[derive(Default)]
+pub struct Gate {
+    entries: VecDeque<Entry>,
+    /// How many of them, from the front, are known.
+    cleared: usize,
+    pub bytes: usize,
+    /// No answer is awaited once it is [due](Self::due).
+    pub is_urgent: bool,
+    /// When the client is taken to have last started its time-out afresh.
+    pub renewed: Option<Instant>,
+}
+
+struct Entry {
+    answer: Result<Answer<'static>, Gated>,
+    may_write: bool,
+    bytes: usize,
+}
+
+/// So many requests that ran as one transaction.
+struct Gated {
+    pending: Pending<Ran>,
+    requests: usize,
+    /// It stored lifetimes with this ticket, which begin at the time that comes back with its anchor.
+    ticket: Option<u64>,
+    deadline: Instant,
+    is_renewable: bool,
+}
+
+/// The cause of a wait that [`PATIENCE`] has ended.
+pub fn lateness() -> String {
+    format!("the ledger, a disk or the tenant's earlier work has held it up for {} s", PATIENCE.as_secs())
+}
+
+fn due(deadline: Instant, is_renewable: bool, renewed: Option<Instant>) -> Instant {
+    renewed.filter(|_| is_renewable).map_or(deadline, |renewed| deadline.max(renewed + PATIENCE))
+}
+
+impl Gate {
+    /// When the client must have heard of a batch. It may be after the deadline, and allows no write.
+    pub fn due(&self, order: &Order) -> Instant {
+        due(order.deadline, order.terms.is_renewable, self.renewed)
+    }
+
+    pub fn push(&mut self, answer: Answer<'static>, may_write: bool) {
+        self.add(Ok(answer), may_write, 0);
+    }
+
+    /// For the next `requests` of the `order`, whose replies hold so many `bytes`.
+    pub fn push_pending(
+        &mut self,
+        pending: Pending<Ran>,
+        order: &Order,
+        requests: usize,
+        ticket: Option<u64>,
+        bytes: usize,
+    ) {
+        let (deadline, is_renewable) = (order.deadline, order.terms.is_renewable);
+        let may_write = order.batch.may_write(order.done..order.done + requests);
+        self.add(Err(Gated { pending, requests, ticket, deadline, is_renewable }), may_write, bytes);
+    }
+
+    fn add(&mut self, answer: Result<Answer<'static>, Gated>, may_write: bool, bytes: usize) {
+        let bytes = bytes + 2 * size_of::<Entry>();
+        self.bytes += bytes;
+        self.entries.push_back(Entry { answer, may_write, bytes });
+    }
+
+    pub fn is_waiting(&self) -> bool {
+        self.cleared < self.entries.len()
+    }
+
+    /// Takes replies from the ledger's gate as soon as it lets them go, even if the client is slow, since the ledger's
+    /// time at that moment is a part of the answer. Says whether it took any.
+    pub fn clear(&mut self, context: &mut Context, clock: &mut Clock, shared: &Shared) -> bool {
+        let before = self.cleared;
+        while let Some(Entry { answer, .. }) = self.entries.get_mut(self.cleared) {
+            if let Err(gated) = answer {
+                let due = due(gated.deadline, gated.is_renewable, self.renewed);
+                let outcome = match gated.pending.poll_timed(context) {
+                    Poll::Ready(outcome) => outcome,
+                    Poll::Pending if self.is_urgent && clock.is_past(due) => {
+                        Err(Error::Unknown(format!("the write may or may not take effect: {}", lateness())))
+                    }
+                    Poll::Pending => break,
+                };
+                let known = match outcome {
+                    Ok((ran, now)) => gated.replies(ran, now.as_millis(), shared),
+                    Err(error) => Answer::Failed { error, requests: gated.requests },
+                };
+                if known.is_progress() && clock.now < due {
+                    self.renewed = Some(clock.now);
+                }
+                *answer = Ok(known);
+            }
+            self.cleared += 1;
+        }
+        self.cleared > before
+    }
+
+    /// Whether the next answer says that another generation owns the tenant.
+    pub fn is_fenced(&self) -> bool {
+        matches!(
+            self.entries.front(),
+            Some(Entry { answer: Ok(Answer::Failed { error: Error::Fenced(_), .. }), .. })
+        )
+    }
+
+    /// The next answer. If nothing more will run, requests that were fenced are left to the next owner, unless a write
+    /// behind them may have taken effect.
+    pub fn pop(&mut self, is_leaving: bool) -> Option<Answer<'static>> {
+        let may_have_written =
+            |entry: &Entry| entry.may_write && entry.answer.as_ref().map_or(true, Answer::may_have_run);
+        if is_leaving && (self.entries.is_empty() || self.is_fenced()) {
+            if !self.entries.iter().any(may_have_written) {
+                return Some(Answer::Left);
+            }
+            if self.is_waiting() {
+                return None;
+            }
+        }
+        let Entry { answer, bytes, .. } = self.entries.pop_front_if(|_| self.cleared > 0)?;
+        (self.cleared, self.bytes) = (self.cleared - 1, self.bytes - bytes);
+        if self.entries.is_empty() {
+            self.entries.shrink_to(8);
+        }
+        answer.ok()
+    }
+}
+
+impl Gated {
+    fn replies(&self, Ran { mut replies, presumed }: Ran, now: u64, shared: &Shared) -> Answer<'static> {
+        if let Some(ticket) = self.ticket {
+            shared.timeline.note(ticket, now);
+        }
+        for (_, index, may_write) in presumed.into_iter().filter(|(until, ..)| *until < now) {
+            let late =
+                Error::Unknown("the ledger answered so late that the key may have expired first".into());
+            replies[index] = Reply::failure(&late, may_write);
+        }
+        replies.iter_mut().for_each(|reply| reply.name_cursors(&shared.cursors));
+        Answer::Replies(replies)
+    }
+}

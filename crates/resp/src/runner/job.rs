@@ -1,0 +1,188 @@
+//! The body of a batch's transaction, which may run several times, and on another thread.
+
+use std::{ops::Range, sync::Arc};
+
+use keelbox_enclave::{Charge, KEY_WORK, LedgerTime, SLICE_WORK, Session, Space, Txn, TxnError};
+use parking_lot::Mutex;
+
+use crate::{
+    Server,
+    batch::{Batch, Kind},
+    commands::{self, Call, Command},
+    keyspace::{Agenda, Keyspace, Moment, READ_MARGIN_MILLIS, Result, Stop, Wait, Watched},
+    reply::Reply,
+    room::Room,
+    sweeper,
+    tenants::Shared,
+};
+
+/// A transaction takes no more commands once it has this much, so that its runner can check its backlog.
+const STEP_REPLY_BYTES: usize = 128 << 10;
+const STEP_WORK: u64 = SLICE_WORK / 4;
+
+/// What a transaction's body shares with its runner.
+pub struct Job {
+    pub server: Arc<Server>,
+    pub session: Session,
+    pub shared: Arc<Shared>,
+    /// The ticket of the step under way, and how far its body's last run got. That says nothing of what it found.
+    progress: Mutex<Option<(u64, Option<Progress>)>>,
+}
+
+pub enum Progress {
+    Ran {
+        requests: usize,
+        reply_bytes: usize,
+        agenda: Agenda,
+        ticket: u64,
+        charge: Charge,
+    },
+    Watched(Vec<Watched>),
+    /// The requests before this one would have run.
+    Waits {
+        at: usize,
+        wait: Wait,
+    },
+}
+
+/// What one transaction runs with.
+pub struct Step {
+    pub batch: Arc<Batch>,
+    pub range: Range<usize>,
+    pub watched: Option<Arc<Vec<Watched>>>,
+    pub moment: Moment,
+    pub free_bytes: usize,
+}
+
+/// What a transaction gives back.
+pub struct Ran {
+    pub replies: Vec<Reply>,
+    /// The replies that hold only if the ledger's time is no later than this: their index, and whether they may write.
+    pub presumed: Vec<(u64, usize, bool)>,
+}
+
+impl Job {
+    pub fn new(server: &Arc<Server>, session: Session) -> Arc<Self> {
+        let shared = server.tenants.shared(&session);
+        Arc::new(Self { server: server.clone(), session, shared, progress: Mutex::default() })
+    }
+
+    /// `now` is a time of the ledger's that is no earlier than the step's requests.
+    pub fn begin_step(&self, now: Option<LedgerTime>) -> Moment {
+        let ticket = self.shared.timeline.ticket();
+        *self.progress.lock() = Some((ticket, None));
+        Moment::new(&self.session, now, ticket)
+    }
+
+    /// A body that has not got to its end by now undoes itself.
+    pub fn end_step(&self) -> Option<Progress> {
+        self.progress.lock().take()?.1
+    }
+
+    pub fn schedule(&self, agenda: Agenda) {
+        if !agenda.is_empty() {
+            sweeper::schedule(&self.shared, &self.session, agenda);
+        }
+    }
+
+    pub fn run(&self, txn: &mut Txn, step: &Step) -> Result<Ran, TxnError> {
+        // An earlier run's replies are gone, and their charge must go too.
+        self.report(step, None);
+        loop {
+            let call = Call {
+                keys: Keyspace::new(txn, &self.shared.timeline, step.moment),
+                room: Room::new(self.session.share(), step.free_bytes),
+                cursors: &self.shared.cursors,
+                dialect: step.batch.dialect,
+                server_began: self.server.began,
+            };
+            let mut ran = Ran { replies: Vec::with_capacity(step.range.len()), presumed: Vec::new() };
+            let progress = match step.run(call, &mut ran) {
+                Ok(progress) => progress,
+                Err(Stop::Region(error)) => return Err(error),
+                Err(Stop::Reply(_)) => unreachable!("a command's own error is its reply"),
+                Err(Stop::Wait(wait)) => {
+                    txn.rollback();
+                    if wait == Wait::Nothing {
+                        continue;
+                    }
+                    Progress::Waits { at: ran.replies.len(), wait }
+                }
+            };
+            if !self.report(step, Some(progress)) {
+                txn.rollback();
+            }
+            return Ok(ran);
+        }
+    }
+
+    /// Says whether the step is still wanted. One that has timed out may be running on.
+    fn report(&self, step: &Step, progress: Option<Progress>) -> bool {
+        let under_way = &mut *self.progress.lock();
+        let wanted = under_way.as_mut().filter(|(ticket, _)| *ticket == step.moment.ticket);
+        wanted.map(|(_, reported)| *reported = progress).is_some()
+    }
+}
+
+impl Step {
+    fn run(&self, mut call: Call, ran: &mut Ran) -> Result<Progress> {
+        let commands = self.batch.commands_of(self.range.clone());
+        match self.batch.kind {
+            Kind::Watch(_) => return watch_all(&mut call.keys, &commands[0]).map(Progress::Watched),
+            Kind::Exec(_) => {
+                let reply = commands::exec(&mut call, self.watched.as_ref().map_or(&[], |it| it), commands)?;
+                ran.add(reply, &mut call, || self.batch.may_write(0..1));
+            }
+            _ => self.run_commands(&mut call, commands, ran)?,
+        }
+        call.keys.finish()?;
+        Ok(Progress::Ran {
+            requests: ran.replies.len(),
+            reply_bytes: ran.replies.iter().map(Reply::bytes).sum(),
+            agenda: call.keys.agenda,
+            ticket: self.moment.ticket,
+            charge: call.room.charge,
+        })
+    }
+
+    fn run_commands(&self, call: &mut Call, commands: &[Command], ran: &mut Ran) -> Result<()> {
+        // Only once, since long values end a transaction after a few of its keys.
+        if self.range.start == 0 {
+            let gets = commands.iter().take_while(|command| command.is_get());
+            call.keys.txn.read_ahead(Space::Records, gets.flat_map(Command::keys).map(|key| &key[..]))?;
+        }
+        let mut is_alone = false;
+        for (index, command) in commands.iter().enumerate() {
+            // The quota judges a transaction as a whole, so a write that might not fit must be alone in one.
+            is_alone = is_alone || command.may_write() && !call.keys.txn.has_room_for(command.bytes() as u64);
+            if is_alone && index > 0 {
+                break;
+            }
+            ran.add(command.run(call)?, call, || command.may_write());
+            if call.room.taken_bytes() >= STEP_REPLY_BYTES
+                || call.keys.txn.work() >= STEP_WORK
+                || call.keys.is_flushing()
+            {
+                break;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Ran {
+    fn add(&mut self, reply: Reply, call: &mut Call, may_write: impl FnOnce() -> bool) {
+        self.presumed
+            .extend(call.keys.presumed_until.take().map(|until| (until, self.replies.len(), may_write())));
+        self.replies.push(reply);
+    }
+}
+
+fn watch_all(keyspace: &mut Keyspace, command: &Command) -> Result<Vec<Watched>> {
+    keyspace.margin_millis = Some(READ_MARGIN_MILLIS);
+    let watch = |key| {
+        keyspace.txn.spend(KEY_WORK)?;
+        keyspace.watch(key)
+    };
+    command.keys().map(watch).collect()
+}

@@ -1,0 +1,449 @@
+//! The owner's side of one connection: it runs the batches that it is given, in order, and answers each request once.
+//!
+//! A batch's commands go many to a transaction. The next one runs without waiting for the last one's anchor, for as long
+//! as the answers that have not been taken have room. It knows nothing of RESP's requests, of `MULTI` or of the client.
+
+mod gate;
+mod job;
+mod task;
+
+use std::{
+    collections::VecDeque,
+    sync::Arc,
+    task::{Context, Poll},
+};
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use keelbox_enclave::{Arrived, Charge, Error, Exhausted, FREE_BYTES, LedgerTime, Pending, Session, Shed};
+use tokio::time::Instant;
+use tokio_util::sync::{ReusableBoxFuture, WaitForCancellationFutureOwned};
+
+use self::{
+    gate::{Gate, lateness},
+    job::{Job, Progress, Ran, Step},
+    task::{Outcome, Task},
+};
+use crate::{
+    Server,
+    batch::{Answer, Kind, Order, Watches},
+    clock::Clock,
+    commands::Command,
+    keyspace::{AwaitsStart, Wait, Watched},
+    reply::Reply,
+};
+
+/// The most that one connection's answers hold before they are taken. At 30 ms to the ledger it allows about 500 MB/s.
+const MAX_BACKLOG_BYTES: usize = 16 << 20;
+/// What is taken behind the batch that is running, and what is taken to share one question to the ledger.
+const QUEUE_BYTES: usize = 32 << 10;
+const SHARED_WAIT_BYTES: usize = 2 << 20;
+/// Reading this many keys takes long enough to ask the ledger first.
+const LEAST_EARLY_KEYS: usize = 16;
+/// What the region keeps for a watched key, besides a copy of it.
+const WATCH_BYTES: usize = 128;
+
+/// The memory that an owner keeps for a `WATCH`.
+pub fn watch_bytes(command: &Command) -> usize {
+    2 * command.bytes() + (command.keys().count() + 1) * WATCH_BYTES
+}
+
+pub struct Runner {
+    job: Arc<Job>,
+    /// One future, which resolves when the session ends. This container polls it only when it has been woken.
+    closed: FuturesUnordered<WaitForCancellationFutureOwned>,
+    queue: VecDeque<Queued>,
+    queued_bytes: usize,
+    /// Its allocation serves every task.
+    task: ReusableBoxFuture<'static, Outcome>,
+    state: State,
+    head: Head,
+    gate: Gate,
+    watching: Watching,
+    /// The last pause of this host after which it has made sure of the tenant.
+    checked_pause: Option<Instant>,
+    must_check: bool,
+}
+
+struct Queued {
+    order: Order,
+    /// What the ledger has been asked since the batch came.
+    arrived: Option<Arrived>,
+    now: Option<LedgerTime>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum State {
+    Idle,
+    /// It is about to ask the time, and takes batches until none has come since it had so many.
+    Gathering {
+        requests: usize,
+        batches: usize,
+    },
+    /// A task is under way for so many of the next requests. It began when so many batches had come.
+    Working {
+        requests: usize,
+        batches: usize,
+    },
+    /// It runs no more.
+    Leaving,
+}
+
+/// What is known of the next request.
+#[derive(Default)]
+struct Head {
+    /// The most that its transaction takes, after one that failed as a whole. Each command of the batch then gets its own
+    /// verdict, so that a read is not refused for a neighbour's quota.
+    limit: Option<usize>,
+    waiting_since: Option<Instant>,
+    awaits_start: Option<AwaitsStart>,
+    has_asked_early: bool,
+}
+
+#[derive(Default)]
+struct Watching {
+    watches: Watches,
+    keys: Option<Arc<Vec<Watched>>>,
+    bytes: usize,
+    shed: Shed,
+}
+
+/// What a runner is told at each turn.
+pub struct Means<'a> {
+    pub clock: &'a mut Clock,
+    /// The connection's, which takes over the charges for replies.
+    pub charge: &'a mut Charge,
+    /// The answers that have been taken, and have yet to leave this host.
+    pub unsent_bytes: usize,
+    /// The client's host has been paused or cut off, so only that knows whether the client still waits for its writes.
+    pub is_out_of_touch: bool,
+}
+
+impl Runner {
+    pub fn new(server: &Arc<Server>, session: Session) -> Box<Self> {
+        Box::new(Self {
+            closed: [session.ending().cancelled_owned()].into_iter().collect(),
+            job: Job::new(server, session),
+            queue: VecDeque::new(),
+            queued_bytes: 0,
+            task: ReusableBoxFuture::new(std::future::pending()),
+            state: State::Idle,
+            head: Head::default(),
+            gate: Gate::default(),
+            watching: Watching::default(),
+            checked_pause: None,
+            must_check: false,
+        })
+    }
+
+    pub fn session(&self) -> &Session {
+        &self.job.session
+    }
+
+    pub fn takes_orders(&self) -> bool {
+        let behind_bytes = self.queued_bytes - self.queue.front().map_or(0, |first| first.order.bytes);
+        match self.state {
+            State::Gathering { .. } => behind_bytes < SHARED_WAIT_BYTES,
+            _ => behind_bytes < QUEUE_BYTES,
+        }
+    }
+
+    pub fn push(&mut self, order: Order) {
+        // This host may have lost the tenant meanwhile, and a write that has run here cannot follow it.
+        if let Some(pause) = self.job.server.enclave.env().pulse().recent_pause() {
+            self.must_check |= self.checked_pause.replace(pause) != Some(pause);
+        }
+        self.queued_bytes += order.bytes;
+        let is_urgent = order.terms.is_urgent;
+        self.queue.push_back(Queued { order, arrived: None, now: None });
+        // What it has no room for may hold a write.
+        self.gate.is_urgent = is_urgent || !self.takes_orders();
+    }
+
+    /// Answers a batch that has not been kept. It must have [run all](Self::has_run_all) before that.
+    pub fn refuse(&mut self, answer: Answer<'static>) {
+        assert!(self.has_run_all(), "answers go in order");
+        self.gate.push(answer, false);
+    }
+
+    pub fn has_run_all(&self) -> bool {
+        self.queue.is_empty()
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.queue.is_empty() && self.gate.bytes == 0
+    }
+
+    /// The memory of the batches that have not run.
+    pub fn queued_bytes(&self) -> usize {
+        self.queued_bytes
+    }
+
+    /// The rest of its memory.
+    pub fn held_bytes(&self) -> usize {
+        self.gate.bytes + self.watching.bytes
+    }
+
+    /// Its answers have been waiting for the client, which therefore is not waiting for them.
+    pub fn excuse_stall(&mut self, now: Instant) {
+        self.gate.renewed = Some(now);
+    }
+
+    pub fn next_answer(&mut self) -> Option<Answer<'static>> {
+        if self.gate.is_fenced() {
+            match self.state {
+                State::Working { .. } => return None,
+                _ => self.state = State::Leaving,
+            }
+        }
+        self.gate.pop(self.state == State::Leaving)
+    }
+
+    /// Takes a step, and says whether anything has happened.
+    pub fn poll(&mut self, context: &mut Context, mut means: Means) -> bool {
+        let mut has_moved = match self.state {
+            State::Idle if self.closed.poll_next_unpin(context).is_ready() => self.leave(),
+            State::Idle => self.begin(&mut means),
+            State::Gathering { requests, batches } => {
+                self.state = State::Gathering { requests, batches: self.queue.len() };
+                if batches == self.queue.len() {
+                    self.start(Task::AskTime, requests);
+                }
+                true
+            }
+            State::Working { .. } | State::Leaving => false,
+        };
+        if let State::Working { requests, batches } = self.state {
+            has_moved |= self.work(context, requests, batches, &mut means);
+        }
+        // The next `EXEC` then finds its watches missing.
+        if self.watching.bytes > FREE_BYTES
+            && self.watching.shed.poll(context, means.charge.share()).is_ready()
+        {
+            (self.watching, has_moved) = (Watching::default(), true);
+        }
+        self.gate.clear(context, means.clock, &self.job.shared) | has_moved
+    }
+
+    fn leave(&mut self) -> bool {
+        self.state = State::Leaving;
+        true
+    }
+
+    /// Whether the tenant has left this host, or has another secret.
+    fn has_ended(&self) -> bool {
+        self.session().has_left() || self.session().is_closed()
+    }
+
+    fn start(&mut self, task: Task, requests: usize) {
+        self.task.set(task.perform(self.job.clone()));
+        self.state = State::Working { requests, batches: self.queue.len() };
+    }
+
+    /// Answers the next requests, or starts a task for them. Says whether it has.
+    fn begin(&mut self, means: &mut Means) -> bool {
+        let Some(Queued { order, .. }) = self.queue.front() else { return false };
+        let backlog_bytes = self.gate.bytes + means.unsent_bytes;
+        if backlog_bytes >= FREE_BYTES / 2
+            && (self.gate.bytes >= MAX_BACKLOG_BYTES || !means.charge.is_within_share())
+        {
+            return false;
+        }
+        let Order { batch, done, terms, deadline, .. } = order;
+        let mut requests = self.head.limit.unwrap_or(usize::MAX).min(batch.requests() - done);
+        if !terms.may_write || means.clock.now >= *deadline || means.is_out_of_touch {
+            requests = (*done..done + requests).take_while(|at| !batch.may_write(*at..at + 1)).count();
+        }
+        match batch.kind {
+            // Only the conversation can give the write more time.
+            _ if requests == 0 && terms.may_write && means.clock.now < self.gate.due(order) => {
+                _ = self.leave()
+            }
+            _ if requests == 0 => self.fail(
+                1,
+                Error::try_again("it has waited too long, behind an earlier request or for a paused host"),
+            ),
+            Kind::Volumes | Kind::Unwatch => self.answer(1, Answer::one(Reply::OK)),
+            _ if std::mem::take(&mut self.must_check) => self.start(Task::Check, requests),
+            Kind::Receipt => self.start(Task::Receipt, 1),
+            // Nobody has watched their keys since an earlier owner did, so they count as changed.
+            Kind::Exec(watches) if watches.count > 0 && watches != self.watching.watches => {
+                self.answer(1, Answer::one(Reply::Aborted))
+            }
+            Kind::Watch(_) if !self.make_room_to_watch(watch_bytes(&batch.commands[0]), means.charge) => {
+                self.fail(1, Exhausted.into())
+            }
+            _ => self.submit(requests, FREE_BYTES.saturating_sub(backlog_bytes)),
+        }
+        true
+    }
+
+    fn make_room_to_watch(&self, bytes: usize, charge: &Charge) -> bool {
+        self.watching.bytes + bytes < FREE_BYTES / 2 || charge.share().try_charge(bytes).is_ok()
+    }
+
+    fn submit(&mut self, requests: usize, free_bytes: usize) {
+        let Queued { order: Order { batch, done, .. }, arrived, now } = &self.queue[0];
+        let range = *done..done + requests;
+        if arrived.is_none()
+            && batch.kind == Kind::Commands
+            && !batch.may_write(range.clone())
+            && batch.commands[range.clone()]
+                .iter()
+                .flat_map(Command::keys)
+                .nth(LEAST_EARLY_KEYS - 1)
+                .is_some()
+            && !std::mem::replace(&mut self.head.has_asked_early, true)
+        {
+            return self.start(Task::Arrive, requests);
+        }
+        let watched =
+            self.watching.keys.clone().filter(|_| matches!(batch.kind, Kind::Exec(it) if it.count > 0));
+        // Until a later command has run, reads can be run again in their place. Their watches would not last. Amid a
+        // pipeline, each such wait would cost the commands behind it a whole commit.
+        let may_run_again = watched.is_none()
+            && !matches!(batch.kind, Kind::Watch(_))
+            && (self.queue.len() == 1 || !self.gate.is_waiting());
+        let step =
+            Step { batch: batch.clone(), range, watched, moment: self.job.begin_step(*now), free_bytes };
+        self.start(Task::Submit { step, arrived: arrived.clone(), may_run_again }, requests);
+    }
+
+    /// Says whether the task has ended.
+    fn work(&mut self, context: &mut Context, requests: usize, batches: usize, means: &mut Means) -> bool {
+        let order = &self.queue[0].order;
+        let is_overdue = self.gate.is_urgent && means.clock.is_past(self.gate.due(order));
+        let is_too_late = order.batch.may_write(order.done..order.done + requests)
+            && (means.is_out_of_touch || means.clock.is_past(order.deadline));
+        // Before the task, which would otherwise go on to write.
+        if is_overdue || is_too_late {
+            self.give_up(requests, is_overdue);
+            return true;
+        }
+        let Poll::Ready(outcome) = self.task.poll(context) else { return false };
+        self.state = State::Idle;
+        match outcome {
+            Outcome::Again => {}
+            Outcome::Asked(arrived, now) => {
+                for queued in self.queue.range_mut(..batches) {
+                    (queued.arrived, queued.now) = (arrived.clone(), now.or(queued.now));
+                }
+            }
+            Outcome::Submitted(pending) => self.follow(pending, requests, means),
+            Outcome::Reply(reply) => self.answer(1, Answer::one(reply)),
+            Outcome::Failed(_) if self.has_ended() => _ = self.leave(),
+            // They had no effect, whatever became of the ledger's answer.
+            Outcome::Failed(Error::Unknown(why)) => self.fail(requests, Error::TryAgain(why)),
+            Outcome::Failed(error) => self.fail(requests, error),
+        }
+        drop(self.job.end_step());
+        true
+    }
+
+    /// Drops the task. A transaction's body may be running on another thread, and undoes itself unless it has got to its end.
+    fn give_up(&mut self, requests: usize, is_overdue: bool) {
+        self.task.set(std::future::pending());
+        self.state = State::Idle;
+        match self.job.end_step() {
+            Some(Progress::Ran { requests, agenda, .. }) => {
+                self.job.schedule(agenda);
+                self.fail(requests, Error::Unknown(lateness()));
+            }
+            _ if is_overdue => self.fail(requests, Error::TryAgain(lateness())),
+            _ => {}
+        }
+    }
+
+    /// Acts on how far a transaction's body has got.
+    fn follow(&mut self, pending: Pending<Ran>, requests: usize, means: &mut Means) {
+        match self.job.end_step().filter(|_| !pending.is_failed()) {
+            None if pending.is_failed() && self.has_ended() => _ = self.leave(),
+            None if pending.is_failed() && requests > 1 => self.head.limit = Some(1),
+            None => {
+                self.gate.push_pending(pending, &self.queue[0].order, requests, None, 0);
+                self.advance(requests);
+            }
+            Some(Progress::Ran { requests, reply_bytes, agenda, ticket, charge }) => {
+                self.job.schedule(agenda);
+                let order = &self.queue[0].order;
+                if order.batch.may_write(order.done..order.done + requests) {
+                    self.job.shared.sweeper.note_write();
+                }
+                self.gate.push_pending(
+                    pending,
+                    order,
+                    requests,
+                    agenda.unstarted.map(|_| ticket),
+                    reply_bytes,
+                );
+                means.charge.merge(charge);
+                self.advance(requests);
+            }
+            // Its `OK` says nothing about the records, so it need not pass the gate: `EXEC` does.
+            Some(Progress::Watched(keys)) => self.keep_watching(keys),
+            Some(Progress::Waits { at: at @ 1.., wait: Wait::Room(_) | Wait::Store }) => {
+                self.head.limit = Some(at)
+            }
+            Some(Progress::Waits { wait: Wait::Time, .. }) => match self.queue[0].now {
+                Some(now) => self.start(Task::AwaitTime(now), requests),
+                // One answer serves all the requests that are here by then, and confirms their reads too.
+                None => self.state = State::Gathering { requests, batches: self.queue.len() },
+            },
+            Some(Progress::Waits { wait, .. }) => {
+                if wait == Wait::Start {
+                    self.head.awaits_start = Some(self.job.shared.timeline.await_start());
+                }
+                let waited = means.clock.now - *self.head.waiting_since.get_or_insert(means.clock.now);
+                let requests = if matches!(wait, Wait::Room(_) | Wait::Store) { 1 } else { requests };
+                self.start(Task::Wait(wait, waited), requests);
+            }
+        }
+    }
+
+    fn keep_watching(&mut self, keys: Vec<Watched>) {
+        let batch = &self.queue[0].order.batch;
+        let Kind::Watch(number) = batch.kind else { unreachable!("only a WATCH watches") };
+        if self.watching.watches.number != number {
+            self.watching = Watching { watches: Watches { number, count: 0 }, ..Watching::default() };
+        }
+        self.watching.watches.count += 1;
+        self.watching.bytes += watch_bytes(&batch.commands[0]);
+        Arc::get_mut(self.watching.keys.get_or_insert_default())
+            .expect("only their EXEC shares them")
+            .extend(keys);
+        self.answer(1, Answer::one(Reply::OK));
+    }
+
+    fn fail(&mut self, requests: usize, error: Error) {
+        self.answer(requests, Answer::Failed { error, requests });
+    }
+
+    fn answer(&mut self, requests: usize, answer: Answer<'static>) {
+        let Order { batch, done, .. } = &self.queue[0].order;
+        self.gate.push(answer, batch.may_write(*done..done + requests));
+        self.advance(requests);
+    }
+
+    /// Passes over requests whose answers are at the gate.
+    fn advance(&mut self, requests: usize) {
+        self.head = Head { limit: self.head.limit, ..Head::default() };
+        self.queue[0].order.done += requests;
+        if let Some(Queued { order, .. }) =
+            self.queue.pop_front_if(|it| it.order.done == it.order.batch.requests())
+        {
+            (self.queued_bytes, self.head.limit) = (self.queued_bytes - order.bytes, None);
+            if matches!(order.batch.kind, Kind::Exec(_) | Kind::Unwatch) {
+                self.watching = Watching::default();
+            }
+        }
+        if self.queue.is_empty() {
+            self.queue.shrink_to(4);
+        }
+    }
+}
+
+/// A connection can be dropped in the middle of a step, whose body must then undo itself.
+impl Drop for Runner {
+    fn drop(&mut self) {
+        drop(self.job.end_step());
+    }
+}

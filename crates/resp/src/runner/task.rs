@@ -1,0 +1,95 @@
+//! All that a runner waits for, one thing at a time. A task may be dropped at any moment.
+
+use std::{sync::Arc, time::Duration};
+
+use keelbox_enclave::{Arrived, COMMIT_WINDOW, Error, Exhausted, LedgerTime, Pending};
+use tokio::time::sleep;
+
+use super::job::{Job, Ran, Step};
+use crate::{clock::ROOM_PATIENCE, keyspace::Wait, prefetch, reply::Reply};
+
+/// How long a command waits for the end of a `FLUSHDB`.
+const FLUSH_PATIENCE: Duration = Duration::from_secs(60);
+const FLUSH_POLL: Duration = Duration::from_millis(20);
+/// A lifetime starts within its commit's window, unless an earlier release wrote it.
+const STORE_PATIENCE: Duration = COMMIT_WINDOW.saturating_mul(2);
+const STORE_POLL: Duration = Duration::from_millis(100);
+
+pub enum Task {
+    Submit {
+        step: Step,
+        arrived: Option<Arrived>,
+        may_run_again: bool,
+    },
+    /// Has the ledger's confirmation travel while the reads run.
+    Arrive,
+    /// Makes sure of the tenant. If that fails, the next request finds out why.
+    Check,
+    AskTime,
+    AwaitTime(LedgerTime),
+    /// With how long the request has waited so far.
+    Wait(Wait, Duration),
+    Receipt,
+}
+
+pub enum Outcome {
+    /// The requests are to be tried again.
+    Again,
+    /// The same, and this holds for all the batches that had come when the task began.
+    Asked(Option<Arrived>, Option<LedgerTime>),
+    Submitted(Pending<Ran>),
+    Reply(Reply),
+    Failed(Error),
+}
+
+impl Task {
+    pub async fn perform(self, job: Arc<Job>) -> Outcome {
+        let Self::Submit { step, arrived, may_run_again } = self else {
+            // Boxed, so that the common case stays a small future.
+            return Box::pin(self.perform_other(&job)).await.unwrap_or_else(Outcome::Failed);
+        };
+        let (batch, range, owned) = (step.batch.clone(), step.range.clone(), job.clone());
+        let parts = || prefetch::parts(batch.commands_of(range).iter(), job.shared.timeline.has_had_meta());
+        let pending =
+            job.session.submit_many(move |txn| owned.run(txn, &step), arrived.as_ref(), parts).await;
+        let is_leaving = pending.is_failed() && job.session.is_closed();
+        if may_run_again && !is_leaving && pending.saw_undone_write().await {
+            return Outcome::Again;
+        }
+        Outcome::Submitted(pending)
+    }
+
+    async fn perform_other(self, Job { session, shared, .. }: &Job) -> Result<Outcome, Error> {
+        match self {
+            Self::Submit { .. } | Self::Wait(Wait::Nothing | Wait::Time, _) => {}
+            Self::Arrive => return Ok(Outcome::Asked(session.arrived().await, None)),
+            Self::Check => _ = session.check().await,
+            Self::AskTime => {
+                let arrived = session.arrived().await;
+                return Ok(Outcome::Asked(arrived, Some(shared.timeline.now(session).await?)));
+            }
+            Self::AwaitTime(now) => session.await_time(now).await?,
+            Self::Receipt => {
+                return Ok(Outcome::Reply(Reply::string(hex::encode(session.receipt().await?.last.bytes()))));
+            }
+            Self::Wait(Wait::Start, _) => _ = shared.timeline.now(session).await?,
+            Self::Wait(Wait::InheritedTime, _) => shared.timeline.inherit(session).await?,
+            Self::Wait(Wait::Flush, waited) if waited > FLUSH_PATIENCE => {
+                return Err(Error::try_again("a FLUSHDB is under way"));
+            }
+            Self::Wait(Wait::Flush, _) => sleep(FLUSH_POLL).await,
+            Self::Wait(Wait::Store, waited) if waited > STORE_PATIENCE => {
+                return Err(Error::try_again(
+                    "writes are turned away, so the end of a lifetime cannot be stored",
+                ));
+            }
+            Self::Wait(Wait::Store, _) => {
+                sleep(STORE_POLL).await;
+                session.check().await?;
+            }
+            Self::Wait(Wait::Room(_), waited) if waited > ROOM_PATIENCE => return Err(Exhausted.into()),
+            Self::Wait(Wait::Room(bytes), _) => drop(session.share().charge(bytes).await?),
+        }
+        Ok(Outcome::Again)
+    }
+}

@@ -1,0 +1,67 @@
+//! Finding a tenant's owner, and logging a client in there.
+
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+
+use keelbox_chain::{Owner, TenantName};
+use keelbox_enclave::{Error, Protocol};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::{
+    Server,
+    conversation::Credentials,
+    parser::Limits,
+    route::Route,
+    runner::Runner,
+    tunnel::{Link, Ticket},
+};
+
+/// Longer than the owner takes to give up on the ledger, so that its own answer comes first.
+const OWNER_ANSWER_LIMIT: Duration = Duration::from_secs(20);
+/// For how long one owner after another is tried, while they turn out to be gone.
+pub const SEARCH_LIMIT: Duration = Duration::from_millis(2500);
+const SEARCH_PAUSE: Duration = Duration::from_millis(5);
+
+pub fn tenant_name(name: &[u8]) -> Result<TenantName, Error> {
+    str::from_utf8(name).ok().and_then(|name| name.parse().ok()).ok_or(Error::NoSuchTenant)
+}
+
+/// Finds the tenant, past an owner that is `stale`. An error may be its owner's own.
+/// Without the number of a `client`, it only checks the secret, and the route is of no use.
+pub async fn search(
+    server: &Arc<Server>,
+    client: Option<u64>,
+    (name, mut secret): Credentials,
+    mut stale: Option<Owner>,
+) -> Result<Route, Error> {
+    let (began, name) = (Instant::now(), tenant_name(&name)?);
+    // It is as wrong as it was.
+    secret.truncate(Limits::BEFORE_AUTH.argument_bytes);
+    loop {
+        let error = match server.enclave.route_past(&name, Protocol::Records, stale.as_ref()).await? {
+            keelbox_enclave::Route::Local(tenant) => match tenant.login(&secret).await {
+                // An idle owner may learn only from this login that it has been replaced.
+                Err(error @ Error::Fenced(_)) if !tenant.is_dead_end() => error,
+                session => return Ok(Route::Here(Runner::new(server, session?))),
+            },
+            keelbox_enclave::Route::Relay(stream, owner, clock) => {
+                stale = Some(owner.clone());
+                let number = server.tunnels_opened.fetch_add(1, Relaxed);
+                let ticket =
+                    client.map(|client| Ticket { client: (server.enclave.me().run, client), number });
+                let login = Link::log_in((stream, owner, clock), ticket, name.clone(), secret.clone());
+                match timeout(OWNER_ANSWER_LIMIT, login).await.unwrap_or_else(|late| Err(late.into())) {
+                    Ok(Err(error @ Error::Fenced(_))) => error,
+                    Ok(link) => return link.map(Route::Away),
+                    Err(error) => Error::TryAgain(format!("the tenant's owner did not answer: {error}")),
+                }
+            }
+        };
+        if began.elapsed() > SEARCH_LIMIT {
+            return Err(error);
+        }
+        sleep(SEARCH_PAUSE + began.elapsed() / 8).await;
+    }
+}

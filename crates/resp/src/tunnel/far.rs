@@ -1,0 +1,324 @@
+//! The end of a tunnel at the tenant's owner.
+
+use std::{
+    future::poll_fn,
+    io,
+    sync::Arc,
+    task::{Context, Poll},
+    vec,
+};
+
+use bytes::Buf;
+use keelbox_enclave::{Charge, Client, Error, Exhausted, FREE_BYTES, Relayer, Session, Traffic, pause};
+use keelbox_machine::Stream;
+use tokio::{io::AsyncWriteExt, time::Instant};
+
+use super::{Admission, BUFFER_BYTES, Login, ToOwner, ToRelay, Wire, gathering::Gathering};
+use crate::{
+    Server,
+    batch::{Answer, Batch, Kind, Order},
+    clock::{Alarm, Clock},
+    conversation::discarded,
+    reply::{Dialect, Encoder, Output, Reply},
+    room,
+    runner::{Means, Runner},
+    stall::Stall,
+};
+
+struct Far {
+    wire: Wire,
+    relayer: Relayer,
+    runner: Box<Runner>,
+    gathering: Gathering,
+    /// What is left of the answer that is being sent, and its memory.
+    replies: vec::IntoIter<Reply>,
+    encoder: Encoder,
+    is_within_reply: bool,
+    encoding_bytes: usize,
+    /// It changes only when every request has been answered.
+    dialect: Dialect,
+    /// So many of the next requests may have been billed by an earlier owner.
+    billed_requests: usize,
+    /// The sum of the relay's bills.
+    bills: Traffic,
+    /// A frame has come since one last went.
+    owes_word: bool,
+    stage: Stage,
+    stall: Stall,
+    /// When the limit on a stall last passed.
+    was_relay_unheard: bool,
+    charge: Charge,
+    alarm: Alarm,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    Open,
+    /// What comes next is for volumes.
+    Switching,
+    Left,
+}
+
+/// Serves another host's tunnel until it ends.
+pub async fn serve(server: Arc<Server>, stream: Stream, client: Client, relayer: Relayer) -> io::Result<()> {
+    let mut wire = Wire::new(stream);
+    let Login { ticket, name, secret } = wire.receive().await?;
+    let log_in = async {
+        let session = server.enclave.tenant(&name).await?.login(&secret).await?;
+        client.admit(session.share())?;
+        Ok::<Session, Error>(session)
+    };
+    let served = async {
+        let session = Box::pin(log_in).await;
+        let admission: Admission = session.clone().map(drop);
+        wire.put(&admission);
+        wire.send_all().await?;
+        let (Ok(session), Some(_)) = (session, ticket) else { return Ok(()) };
+        // A host that is stopping waits for its last replies to leave.
+        let claim = server.enclave.env().relayed_clients.token();
+        let mut far = Far::new(wire, relayer, Runner::new(&server, session));
+        // The requests that follow take the tenant's time.
+        tokio::task::yield_now().await;
+        while !poll_fn(|context| far.turn(context)).await? {
+            pause().await;
+        }
+        drop(claim);
+        far.finish().await
+    };
+    let served = Box::pin(served);
+    let Some(ticket) = ticket else { return served.await };
+    server.seats.in_turn(ticket, served).await.unwrap_or(Ok(()))
+}
+
+impl Far {
+    fn new(wire: Wire, relayer: Relayer, runner: Box<Runner>) -> Box<Self> {
+        Box::new(Self {
+            charge: runner.session().share().empty_charge(),
+            wire,
+            relayer,
+            runner,
+            gathering: Gathering::default(),
+            replies: Default::default(),
+            encoder: Encoder::default(),
+            is_within_reply: false,
+            encoding_bytes: 0,
+            dialect: Dialect::Resp2,
+            billed_requests: 0,
+            bills: Traffic::default(),
+            owes_word: false,
+            stage: Stage::Open,
+            stall: Stall::default(),
+            was_relay_unheard: false,
+            alarm: Alarm::default(),
+        })
+    }
+
+    async fn finish(self: Box<Self>) -> io::Result<()> {
+        let volumes = (self.stage == Stage::Switching)
+            .then(|| (self.runner.session().clone(), self.wire.input.to_vec()));
+        let mut stream = { self }.wire.stream;
+        if let Some((session, unread)) = volumes {
+            crate::serve_volumes(session, &mut stream, unread).await;
+        }
+        stream.shutdown().await
+    }
+
+    /// Does a little of all that can be done. Ready with whether the tunnel is over.
+    fn turn(&mut self, context: &mut Context) -> Poll<io::Result<bool>> {
+        let mut clock = Clock::at(Instant::now());
+        if self.stall.is_on() {
+            self.runner.excuse_stall(clock.now);
+        }
+        let mut has_moved = self.receive(context)? | self.judge_gathering(context, &mut clock);
+        let means = Means {
+            clock: &mut clock,
+            charge: &mut self.charge,
+            unsent_bytes: self.encoding_bytes + self.wire.output.len(),
+            is_out_of_touch: !self.runner.has_run_all() && !self.relayer.has_stayed(),
+        };
+        has_moved |= self.runner.poll(context, means);
+        self.encode();
+        has_moved |= self.send(context, &mut clock)?;
+        let requests_bytes = self.gathering.bytes + self.runner.queued_bytes();
+        let held_bytes =
+            self.wire.held_bytes() + requests_bytes + self.runner.held_bytes() + self.encoding_bytes;
+        room::charge_connection(&mut self.charge, held_bytes);
+
+        let is_over = self.has_answered() && self.encoding_bytes == 0 && self.wire.output.is_empty();
+        if has_moved || is_over {
+            return Poll::Ready(Ok(is_over));
+        }
+        self.alarm.set(clock.next, context);
+        Poll::Pending
+    }
+
+    /// Whether the runner has given the last answer that this tunnel will carry.
+    fn has_answered(&self) -> bool {
+        self.stage == Stage::Left || self.stage == Stage::Switching && self.runner.is_idle()
+    }
+
+    fn is_starving(&self) -> bool {
+        self.gathering.is_long() && !self.charge.is_within_share()
+    }
+
+    fn takes_frames(&self) -> bool {
+        self.stage == Stage::Open
+            && self.runner.takes_orders()
+            && (self.runner.has_run_all() || !self.gathering.is_dropped && self.charge.is_within_share())
+    }
+
+    /// Reads once, takes the frames that it can, and says whether anything has happened.
+    fn receive(&mut self, context: &mut Context) -> io::Result<bool> {
+        if self.take_frames()? {
+            return Ok(true);
+        }
+        let has_read = self.takes_frames() && !self.is_starving() && self.wire.poll_fill(context)?.is_ready();
+        self.owes_word |= has_read;
+        Ok(has_read && (self.take_frames()? | true))
+    }
+
+    fn take_frames(&mut self) -> io::Result<bool> {
+        let before = self.wire.input.len();
+        while !self.wire.input.is_empty()
+            && self.takes_frames()
+            && self.gathering.end_word(&mut self.wire.input)
+            && let Some((frame, len)) = self.wire.peek()?
+        {
+            self.wire.input.advance(len);
+            self.take(frame)?;
+        }
+        Ok(self.wire.input.len() < before)
+    }
+
+    fn take(&mut self, frame: ToOwner) -> io::Result<()> {
+        match frame {
+            ToOwner::Word(len) => self.gathering.begin_word(len)?,
+            ToOwner::Command => self.gathering.end_command()?,
+            ToOwner::Answered { is_error } => self.gathering.end_answered(is_error)?,
+            ToOwner::Forget => self.gathering = Gathering::default(),
+            ToOwner::Bill(traffic) => {
+                self.runner.session().count(traffic);
+                self.bills += traffic;
+            }
+            ToOwner::Run { kind, dialect, requests, deadline, terms } => {
+                let Gathering { commands, bytes, is_dropped, .. } = std::mem::take(&mut self.gathering);
+                let batch = Batch { number: 0, kind, dialect, commands };
+                self.dialect = dialect;
+                self.billed_requests += if terms.is_billed { requests } else { 0 };
+                match kind {
+                    Kind::Exec(_) if is_dropped => self.runner.refuse(Answer::one(discarded())),
+                    _ if is_dropped => {
+                        self.runner.refuse(Answer::Failed { error: Exhausted.into(), requests })
+                    }
+                    _ if batch.requests() != requests => return Err(io::ErrorKind::InvalidData.into()),
+                    _ => {
+                        let (bytes, deadline) =
+                            (bytes + size_of::<(Batch, Order)>(), self.relayer.moment(deadline));
+                        self.runner.push(Order { batch: Arc::new(batch), done: 0, bytes, deadline, terms });
+                        self.stage = if kind == Kind::Volumes { Stage::Switching } else { Stage::Open };
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Drops a long batch that has no room, or whose room a smaller tenant needs. Says whether it has.
+    fn judge_gathering(&mut self, context: &mut Context, clock: &mut Clock) -> bool {
+        let has_starved = if self.is_starving() {
+            let is_room_coming = self.charge.claim(self.charge.bytes()) || !self.runner.is_idle();
+            clock.has_starved(&mut self.gathering.starved, is_room_coming)
+        } else {
+            self.gathering.starved = None;
+            false
+        };
+        let Gathering { bytes, shed, .. } = &mut self.gathering;
+        let must_go =
+            has_starved || *bytes > FREE_BYTES && shed.poll(context, self.charge.share()).is_ready();
+        if must_go {
+            self.gathering.drop_all();
+        }
+        must_go
+    }
+
+    /// Says whether anything went.
+    fn send(&mut self, context: &mut Context, clock: &mut Clock) -> io::Result<bool> {
+        let has_sent = self.wire.send(context)?;
+        if has_sent {
+            self.stall.note_taken(usize::MAX);
+        } else if !self.wire.output.is_empty() && clock.is_past(self.stall.note_full(clock.now)) {
+            // A relay takes replies in bursts, and only it can tell whether its client is reading.
+            // It may have paused just now, so it must be unheard twice in a row.
+            let is_unheard = !self.relayer.is_waiting();
+            if std::mem::replace(&mut self.was_relay_unheard, is_unheard) && is_unheard {
+                return Err(io::ErrorKind::TimedOut.into());
+            }
+            self.stall.note_taken(0);
+            clock.is_past(self.stall.note_full(clock.now));
+        }
+        Ok(has_sent)
+    }
+
+    fn encode(&mut self) {
+        while self.wire.output.len() < BUFFER_BYTES {
+            if self.encoding_bytes > 0 {
+                self.encode_replies();
+                continue;
+            }
+            if self.has_answered() {
+                break;
+            }
+            match self.runner.next_answer() {
+                Some(Answer::Replies(replies)) => {
+                    self.encoding_bytes = replies.iter().map(Reply::bytes).sum();
+                    self.replies = replies.into_iter();
+                }
+                Some(Answer::Failed { error, requests }) => {
+                    self.billed_requests = self.billed_requests.saturating_sub(requests);
+                    self.wire.put(&ToRelay::Failed { error, requests });
+                }
+                Some(Answer::Left) => {
+                    self.wire.put(&ToRelay::Left(self.bills));
+                    self.stage = Stage::Left;
+                }
+                Some(Answer::Encoded { .. }) => unreachable!("only a tunnel encodes"),
+                None => break,
+            }
+        }
+        if self.owes_word && self.wire.output.is_empty() && self.runner.is_idle() && self.stage == Stage::Open
+        {
+            self.wire.put(&ToRelay::Noted);
+        }
+        self.owes_word &= self.wire.output.is_empty();
+    }
+
+    /// Makes one frame of the answer that is being sent.
+    fn encode_replies(&mut self) {
+        let frame_at = self.wire.output.len();
+        self.wire.put(&ToRelay::Replies(Default::default()));
+        let start = self.wire.output.len();
+        let (limit, mut end, mut requests) = (start + BUFFER_BYTES / 2, start, 0);
+        let out = &mut Output { bytes: &mut self.wire.output, dialect: self.dialect };
+        while out.bytes.len() < limit {
+            self.is_within_reply = !match self.is_within_reply {
+                true => self.encoder.write(out, limit),
+                false if let Some(reply) = self.replies.next() => self.encoder.write_one(reply, out, limit),
+                false => break,
+            };
+            if !self.is_within_reply {
+                (end, requests) = (out.bytes.len(), requests + 1);
+            }
+        }
+        if !self.is_within_reply && self.replies.len() == 0 {
+            (self.replies, self.encoding_bytes) = Default::default();
+        }
+        let frame = ToRelay::Replies(
+            [end - start, out.bytes.len() - end, requests].map(|it| (it as u32).to_le_bytes()),
+        );
+        postcard::to_slice(&frame, &mut out.bytes[frame_at..start]).expect("its length is fixed");
+        let billed_requests = self.billed_requests.min(requests);
+        self.billed_requests -= billed_requests;
+        let (requests, sent_bytes) = ((requests - billed_requests) as u64, (out.bytes.len() - start) as u64);
+        self.runner.session().count(Traffic { requests, received_bytes: 0, sent_bytes });
+    }
+}

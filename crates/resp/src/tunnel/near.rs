@@ -1,0 +1,247 @@
+//! The end of a tunnel at the client's host.
+
+use std::{
+    io,
+    task::{Context, Poll, ready},
+};
+
+use bytes::{Buf, Bytes, BytesMut};
+use keelbox_chain::{Owner, TenantName};
+use keelbox_enclave::{Error, OwnersClock, Traffic};
+use keelbox_machine::Stream;
+use tokio::io::AsyncWriteExt;
+
+use super::{Admission, BUFFER_BYTES, Login, Ticket, ToOwner, ToRelay, Wire};
+use crate::{
+    batch::{Answer, Draft, Kind, Order},
+    commands::Command,
+    reply::{Dialect, Reply},
+};
+
+/// A tunnel on which an owner has accepted the client.
+pub struct Link {
+    pub owner: Owner,
+    wire: Wire,
+    clock: OwnersClock,
+    /// The batch that is being sent.
+    order: Option<Order>,
+    /// How much the owner has been sent of that, or of a draft.
+    position: Position,
+    /// What is left of the word that is being sent, and the frame that follows it.
+    rest: (Bytes, Option<ToOwner>),
+    /// The draft has words that have not been sent.
+    is_lagging: bool,
+    /// It has lagged ever since this owner was found.
+    is_catching_up: bool,
+    /// The next bytes will be those of volumes.
+    is_finished: bool,
+    /// The bills that are to be sent, and the sum of those that have been.
+    unsent: Traffic,
+    sent: Traffic,
+}
+
+#[derive(Default)]
+struct Position {
+    number: Option<u64>,
+    commands: usize,
+    words: usize,
+}
+
+impl Link {
+    /// The inner error is the owner's own.
+    pub async fn log_in(
+        (stream, owner, clock): (Stream, Owner, OwnersClock),
+        ticket: Option<Ticket>,
+        name: TenantName,
+        secret: Bytes,
+    ) -> io::Result<Result<Box<Self>, Error>> {
+        let mut wire = Wire::new(stream);
+        wire.put(&Login { ticket, name, secret });
+        wire.send_all().await?;
+        Ok(wire.receive::<Admission>().await?.map(|()| {
+            Box::new(Self {
+                owner,
+                wire,
+                clock,
+                order: None,
+                position: Position::default(),
+                rest: Default::default(),
+                is_lagging: false,
+                is_catching_up: true,
+                is_finished: false,
+                unsent: Traffic::default(),
+                sent: Traffic::default(),
+            })
+        }))
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        self.wire.held_bytes()
+    }
+
+    pub fn bill(&mut self, traffic: Traffic) {
+        self.unsent += traffic;
+    }
+
+    /// What the owner is known not to have billed.
+    pub fn unbilled(&self) -> Traffic {
+        self.unsent
+    }
+
+    pub fn takes_orders(&mut self) -> bool {
+        self.encode_order() && self.has_room()
+    }
+
+    pub fn push(&mut self, order: Order) {
+        (self.order, self.is_lagging) = (Some(order), false);
+    }
+
+    /// Sends what it has room for of a long batch that is still coming.
+    pub fn send_ahead(&mut self, Draft { number, commands, words }: Draft, dialect: Dialect) {
+        let is_sent = self.takes_orders() && self.encode(number, commands, words, dialect);
+        self.is_lagging = number.is_some() && !is_sent;
+        self.is_catching_up &= !is_sent;
+    }
+
+    /// Whether the client should be made to wait. It would time out if it had to while a new owner caught up.
+    pub fn is_backed_up(&self) -> bool {
+        self.is_lagging && !self.is_catching_up
+    }
+
+    /// Goes on with the word that is being sent, and says whether another frame may follow.
+    fn has_room(&mut self) -> bool {
+        let (rest, then) = &mut self.rest;
+        if !rest.is_empty() {
+            let count = rest.len().min(BUFFER_BYTES.saturating_sub(self.wire.output.len()));
+            self.wire.output.extend_from_slice(&rest.split_to(count));
+        }
+        if let Some(frame) = then.take_if(|_| rest.is_empty()) {
+            self.wire.put(&frame);
+        }
+        rest.is_empty() && self.wire.output.len() < BUFFER_BYTES && !self.is_finished
+    }
+
+    fn put_word(&mut self, word: &Bytes) {
+        self.wire.put(&ToOwner::Word(word.len()));
+        if word.len() < BUFFER_BYTES / 2 {
+            self.wire.output.extend_from_slice(word);
+        } else {
+            self.rest.0 = word.clone();
+        }
+    }
+
+    /// Says whether nothing is left of the order.
+    fn encode_order(&mut self) -> bool {
+        if self.unsent != Traffic::default() && self.has_room() {
+            self.sent += self.unsent;
+            self.wire.put(&ToOwner::Bill(std::mem::take(&mut self.unsent)));
+        }
+        let Some(order) = self.order.take() else { return true };
+        let Order { batch, done, deadline, terms, .. } = &order;
+        let (kind, dialect, range) = (batch.kind, batch.dialect, *done..batch.requests());
+        if !self.encode(Some(batch.number), batch.commands_of(range.clone()), &[], dialect) {
+            self.order = Some(order);
+            return false;
+        }
+        let deadline = self.clock.at(*deadline);
+        self.wire.put(&ToOwner::Run { kind, dialect, requests: range.len(), deadline, terms: *terms });
+        (self.position, self.is_finished) = (Position::default(), kind == Kind::Volumes);
+        true
+    }
+
+    /// Goes on with the commands of the batch with this `number`, and then with the `words` of its next. Says whether it has
+    /// got to their end, with room for another frame.
+    fn encode(
+        &mut self,
+        number: Option<u64>,
+        commands: &[Command],
+        words: &[Bytes],
+        dialect: Dialect,
+    ) -> bool {
+        while self.has_room() {
+            if self.position.number != number {
+                if self.position.number.is_some() {
+                    self.wire.put(&ToOwner::Forget);
+                }
+                self.position = Position { number, ..Position::default() };
+            }
+            let command = commands.get(self.position.commands);
+            let words = match command {
+                Some(Command::Keys(_, words)) => words,
+                Some(Command::Answered(_)) => &[][..],
+                None => words,
+            };
+            match (words.get(self.position.words), command) {
+                (Some(word), _) => {
+                    self.put_word(word);
+                    self.position.words += 1;
+                    continue;
+                }
+                (None, None) => return true,
+                (None, Some(Command::Keys(..))) => self.wire.put(&ToOwner::Command),
+                (None, Some(Command::Answered(reply))) => {
+                    let error =
+                        if let Reply::Error(text) = reply { Some(text.to_string().into()) } else { None };
+                    self.rest.1 = Some(ToOwner::Answered { is_error: error.is_some() });
+                    self.put_word(&error.unwrap_or_else(|| reply.clone().encode(dialect)));
+                }
+            }
+            (self.position.commands, self.position.words) = (self.position.commands + 1, 0);
+        }
+        false
+    }
+
+    /// Says whether anything went. What the owner has sent before a failure is still to be read, and says how it ended.
+    pub fn send(&mut self, context: &mut Context) -> bool {
+        self.encode_order();
+        self.wire.send(context).unwrap_or(false)
+    }
+
+    /// Passes the next answer to `take`.
+    pub fn poll_answer<T>(
+        &mut self,
+        context: &mut Context,
+        take: impl FnOnce(Answer) -> T,
+    ) -> Poll<io::Result<T>> {
+        loop {
+            let (answer, len) = match self.wire.peek()? {
+                Some((ToRelay::Noted, len)) => {
+                    self.wire.input.advance(len);
+                    continue;
+                }
+                Some((ToRelay::Failed { error, requests }, len)) => (Answer::Failed { error, requests }, len),
+                Some((ToRelay::Left(billed), len)) => {
+                    self.unsent += std::mem::take(&mut self.sent) - billed;
+                    (Answer::Left, len)
+                }
+                Some((ToRelay::Replies(numbers), len))
+                    if let [ends, part, requests] = numbers.map(|it| u32::from_le_bytes(it) as usize)
+                        && let Some(bytes) = self.wire.input.get(len..len + ends + part) =>
+                {
+                    let (ends, part) = bytes.split_at(ends);
+                    (Answer::Encoded { ends, requests, part }, len + bytes.len())
+                }
+                _ => {
+                    ready!(self.wire.poll_fill(context))?;
+                    continue;
+                }
+            };
+            let taken = take(answer);
+            self.wire.input.advance(len);
+            return Poll::Ready(Ok(taken));
+        }
+    }
+
+    /// Returns once the owner has had the last bill.
+    pub async fn close(mut self: Box<Self>) -> io::Result<u64> {
+        self.encode_order();
+        self.wire.send_all().await?;
+        self.wire.stream.shutdown().await?;
+        tokio::io::copy(&mut self.wire.stream, &mut tokio::io::sink()).await
+    }
+
+    /// With what has been read from it behind the last answer.
+    pub fn into_stream(self) -> (Stream, BytesMut) {
+        (self.wire.stream, self.wire.input)
+    }
+}
