@@ -61,6 +61,11 @@ pub fn header(bytes: &[u8]) -> Option<(Kind, usize)> {
     (len <= MAX_FRAME_BYTES).then_some((kind, len))
 }
 
+fn header_for(kind: Kind, body_bytes: usize) -> [u8; HEADER_BYTES] {
+    let [low, middle, high, _] = (body_bytes as u32).to_le_bytes();
+    [FORMAT_VERSION << 4 | kind as u8, low, middle, high]
+}
+
 /// One segment's key.
 pub struct Cipher(LessSafeKey);
 
@@ -72,8 +77,7 @@ impl Cipher {
     /// Appends to `out` the frame for `offset`.
     pub fn seal(&self, kind: Kind, offset: u64, body: &[u8], out: &mut Vec<u8>) {
         assert!(body.len() <= MAX_BODY_BYTES);
-        let [low, middle, high, _] = (body.len() as u32).to_le_bytes();
-        let header = [FORMAT_VERSION << 4 | kind as u8, low, middle, high];
+        let header = header_for(kind, body.len());
         out.reserve(body.len() + OVERHEAD_BYTES);
         out.extend_from_slice(&header);
         let start = out.len();
@@ -92,6 +96,24 @@ impl Cipher {
     pub fn open(&self, offset: u64, mut frame: Vec<u8>) -> Option<Bytes> {
         let len = self.open_in_place(offset, &mut frame)?.len();
         Some(Bytes::from(frame).slice(HEADER_BYTES..HEADER_BYTES + len))
+    }
+
+    /// Turns the authentic frames that `bytes` begin with into frames for the same offsets in `other`'s segment, and
+    /// returns their length. The rest is spoilt. A commit becomes a mere value, so that it cannot pass for one there.
+    pub fn reseal(&self, other: &Self, offset: u64, bytes: &mut [u8]) -> usize {
+        let mut done = 0;
+        while let Some((kind, len)) = header(&bytes[done..])
+            && let Some(frame) = bytes.get_mut(done..done + len)
+            && self.open_in_place(offset + done as u64, frame).is_some()
+        {
+            let new = header_for(if kind == Kind::Node { kind } else { Kind::Value }, len - OVERHEAD_BYTES);
+            frame[..HEADER_BYTES].copy_from_slice(&new);
+            let (body, mac) = frame[HEADER_BYTES..].split_at_mut(len - OVERHEAD_BYTES);
+            let tag = other.0.seal_in_place_separate_tag(nonce(offset + done as u64), Aad::from(new), body);
+            mac.copy_from_slice(tag.expect("the body is short enough").as_ref());
+            done += len;
+        }
+        done
     }
 
     /// How many of `bytes`, found at `offset`, are whole authentic frames.

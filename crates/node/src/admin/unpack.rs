@@ -3,14 +3,14 @@
 //! They are unpacked in a scratch folder, opened against their signed version, and copied into fresh segments, here and
 //! on one mirror.
 
-use std::{io, path::Path, time::Duration};
+use std::{io, path::Path, sync::Arc, time::Duration};
 
-use futures::{TryStreamExt, stream};
+use futures::{TryStreamExt, future::join_all, stream};
 use keelbox_chain::{Descriptor, Extent, Head, Version};
 use keelbox_enclave::{Env, Error, admin::RestoreOrder, files::restored_date};
 use keelbox_machine::Disk;
 use keelbox_placement::Placer;
-use keelbox_region::{Error as RegionError, Folder, Opened, Store};
+use keelbox_region::{Copying, Error as RegionError, Folder, Opened, Store};
 use keelbox_seal::TenantKey;
 use keelbox_wire::Receiver;
 use tokio::time::{Instant, timeout};
@@ -19,7 +19,8 @@ use super::link_failed;
 
 const STALLED_SENDER: Duration = Duration::from_secs(60);
 const SCRATCH_CACHE_BYTES: u64 = 4 << 20;
-const CHUNKS_AT_ONCE: usize = 2;
+/// The threads that check chunks, and then those that copy segments. They spend part of their time waiting for the disk.
+const THREADS: usize = 8;
 
 /// Takes chunks of `source`'s tenant up to the order to commit, and opens `version` in them.
 pub(super) async fn unpack(
@@ -39,7 +40,7 @@ pub(super) async fn unpack(
         let unpacked = unpacked.clone();
         env.machine.blocking(move || unpacked.put(&chunk).map_err(|error| unusable(error.into())))
     };
-    chunks.try_for_each_concurrent(CHUNKS_AT_ONCE, put).await?;
+    chunks.try_for_each_concurrent(THREADS, put).await?;
     env.machine.blocking(move || unpacked.open_with_gaps(&version)).await.map_err(unusable)
 }
 
@@ -69,8 +70,11 @@ impl Placed {
         let (target, time) = (folder.clone(), env.latest_date(name));
         let heard = env.ledger.heard_time(env.ledger.group_of(name)).get().since_epoch();
         let dated = Instant::now() + restored_date(Duration::from_millis(time)).saturating_sub(heard);
+        let copying = Arc::new(opened.copy_into(&target, generation));
+        let work = |copying: Arc<Copying>| env.machine.blocking(move || copying.work());
+        join_all(std::iter::repeat_n(&copying, copying.segments().min(THREADS)).cloned().map(work)).await;
         let copy = move || {
-            let version = opened.copy_into(&target, generation, after, time)?;
+            let version = Arc::into_inner(copying).expect("the work has ended").finish(after, time)?;
             Ok((version, target.open(&version)?.needs()))
         };
         let (version, needs) = env.machine.blocking(copy).await.map_err(unusable)?;

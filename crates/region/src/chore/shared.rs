@@ -95,10 +95,6 @@ impl Survey {
         }
     }
 
-    pub fn has_shared_values(&self, segment: u32) -> bool {
-        self.0.get(&segment).is_some_and(Sample::is_shared)
-    }
-
     /// Each segment that has shared values, with about what emptying it would free.
     pub fn dead_bytes(&self) -> impl Iterator<Item = (u32, u64)> {
         self.0.iter().filter(|(_, sample)| sample.is_shared()).map(|(&segment, sample)| {

@@ -11,20 +11,7 @@ impl Folder {
     /// Blocking. The offset of every frame in `segment` that is read to open `version` and to
     /// [copy](Opened::copy_into) it.
     pub fn live_frames(&self, version: &Version, segment: SegmentId) -> Result<BTreeSet<u64>, Error> {
-        let opened = Opened::read(self, *version).map_err(|error| self.widen(error, &[]))?;
-        let number = opened.table.all().find(|it| it.id == segment).map(|it| it.number);
-        let offset = |place: &Place| (Some(place.segment) == number).then_some(u64::from(place.offset));
-        let mut frames = BTreeSet::from_iter(opened.log.iter().filter(|it| it.0 == segment).map(|it| it.1));
-        let mut nodes = BTreeSet::new();
-        let walked = opened.walk_live(
-            |node| nodes.extend(offset(node)),
-            |entry| {
-                frames.extend(entry.pointer().as_ref().and_then(offset));
-                Ok(())
-            },
-        );
-        walked.map_err(|error| opened.widen(error))?;
-        Ok(&frames | &nodes)
+        Opened::read(self, *version).map_err(|error| self.widen(error, &[]))?.live_frames(segment)
     }
 
     /// Blocking. [`open`](Self::open), for a scratch folder that may have been given only the live frames. Segments that
@@ -41,5 +28,23 @@ impl Folder {
             }
         }
         self.open(version)
+    }
+}
+
+impl Opened {
+    pub(super) fn live_frames(&self, segment: SegmentId) -> Result<BTreeSet<u64>, Error> {
+        let number = self.table.all().find(|it| it.id == segment).map(|it| it.number);
+        let offset = |place: &Place| (Some(place.segment) == number).then_some(u64::from(place.offset));
+        let mut frames = BTreeSet::from_iter(self.log.iter().filter(|it| it.0 == segment).map(|it| it.1));
+        let mut nodes = BTreeSet::new();
+        let walked = self.walk_live(
+            |node| nodes.extend(offset(node)),
+            |entry| {
+                frames.extend(entry.pointer().as_ref().and_then(offset));
+                Ok(())
+            },
+        );
+        walked.map_err(|error| self.widen(error))?;
+        Ok(&frames | &nodes)
     }
 }

@@ -3,36 +3,30 @@
 //! It reads the version's commit, the commits back to the newest tree, and its levels' roots, and checks that
 //! every listed segment is there and long enough. Whatever lies past the version is ignored.
 
+mod copy;
 mod diagnose;
 mod gaps;
 mod log;
 
-use std::{
-    collections::{
-        BTreeMap,
-        btree_map::Entry::{Occupied, Vacant},
-    },
-    sync::Arc,
-};
+use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use keelbox_chain::{SegmentId, Version};
 use keelbox_machine::planted::{self, Bug};
 use parking_lot::Mutex;
 
+pub use self::copy::Copying;
 use self::log::LogReader;
 use crate::{
-    Blob, Error, Extent, Folder, Pins, Region, Space,
-    chore::shared::{Survey, least_shared_bytes},
+    Error, Extent, Folder, Region,
     format::{
         commit::{Checkpoint, Commit, Link, Summary},
-        entry::{Entry, Payload},
+        entry::Entry,
         frame::Place,
     },
     region::{self, state::State, table::Table, tail::Tail},
     segment::Segment,
     tree::Tree,
-    txn::RESTORED_AT,
 };
 
 /// A version that a folder was found to hold.
@@ -158,95 +152,11 @@ impl Opened {
         self.tail.newest_entries().filter(|entry| entry.size().is_some()).try_for_each(visit)
     }
 
-    fn survey(&self) -> Result<Survey, Error> {
-        let (mut survey, least_bytes) = (Survey::default(), least_shared_bytes(&self.folder.store().config));
-        self.for_each_live(|entry| {
-            if let Some(place) = entry.pointer() {
-                survey.note(&place, self.table.segments.get(&place)?.written(), least_bytes);
-            }
-            Ok(())
-        })?;
-        Ok(survey)
-    }
-
-    /// Blocking. For a restore: copies the contents, durably, into fresh segments of `generation` in `target`.
-    /// The new version's number is above `after`, and it has `time` as its [`crate::Txn::restored_at`]. A failure leaves nothing.
-    pub fn copy_into(
-        &self,
-        target: &Folder,
-        generation: u64,
-        after: u64,
-        time: u64,
-    ) -> Result<Version, Error> {
-        let copy =
-            Self::empty(target, Version { number: after, ..Version::EMPTY }).begin(generation, u64::MAX);
-        copy.0.state.lock().table.is_restoring = true;
-        self.fill(&copy, time).inspect_err(|_| {
-            let made = Vec::from_iter(copy.0.state.lock().table.all().map(|segment| segment.id));
-            let _ = target.remove(&made);
-        })
-    }
-
-    fn fill(&self, copy: &Region, time: u64) -> Result<Version, Error> {
-        // An empty checkpoint, so that nobody looks for commits before the first.
-        copy.0.state.lock().checkpoint = Some(Vec::new());
-        let put = |space, key: &[u8], value: Blob| {
-            let put = |txn: &mut crate::Txn<'_>| txn.put_blob(space, key, value.clone());
-            // A put looks at the tree only when the disk is full.
-            copy.transact(&Pins::default(), &put)
-                .map_err(|it| if it == Error::Cold { Error::DiskFull } else { it })
-        };
-        let (survey, mut shared) = (self.survey()?, BTreeMap::new());
-        let read = |place| self.table.segments.get(&place)?.read(&place);
-        let may_be_shared = |place: &Place| {
-            place.len >= least_shared_bytes(copy.config()) && survey.has_shared_values(place.segment)
-        };
-        self.for_each_live(|entry| {
-            let value = match entry.payload() {
-                Payload::Pointer(place) if may_be_shared(&place) => {
-                    match shared.entry((place.segment, place.offset)) {
-                        Occupied(staged) => Blob::clone(staged.get()),
-                        Vacant(slot) => slot.insert(copy.stage(read(place)?)?.0).clone(),
-                    }
-                }
-                Payload::Pointer(place) => read(place)?.into(),
-                Payload::Inline(value) => Bytes::copy_from_slice(value).into(),
-                Payload::Deleted => return Ok(()),
-            };
-            let space = Space::ALL.iter().copied().find(|&space| space as u8 == entry.key[0]);
-            let space = space.ok_or_else(|| Error::Io("the region was written by a later release".into()))?;
-            if space == Space::Holders {
-                return Ok(());
-            }
-            put(space, &entry.key[1..], value)?;
-            if copy.0.state.lock().open.bytes >= copy.config().sync_bytes {
-                settle(copy, false)
-            } else {
-                Ok(())
-            }
-        })?;
-        put(Space::System, RESTORED_AT, Bytes::copy_from_slice(&time.to_le_bytes()).into())?;
-        drop(shared);
-        settle(copy, true)?;
-        Ok(copy.0.state.lock().head)
-    }
-
     /// No I/O: segments are created by the first write. Call it only after this generation's fence.
     pub fn begin(self, generation: u64, quota_bytes: u64) -> Region {
         let Self { folder, version, tree, table, tail, .. } = self;
 
         let state = Mutex::new(State::new(folder.store().clone(), version, tree, table, tail));
         Region(Arc::new(region::Shared { faults: folder.faults(), folder, generation, quota_bytes, state }))
-    }
-}
-
-/// Persists, and runs the chores that are due, in a region that no anchor names yet.
-fn settle(region: &Region, idle: bool) -> Result<(), Error> {
-    loop {
-        region.persist(region.seal().as_slice())?;
-        region.folder().remove(&region.published(u64::MAX))?;
-        let Some(mut chore) = region.chore(idle) else { return Ok(()) };
-        while !chore.step()?.done {}
-        region.finish(chore);
     }
 }

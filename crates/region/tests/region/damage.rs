@@ -290,7 +290,7 @@ fn the_live_frames_are_just_what_a_restore_needs() {
         let restore = |scratch: Folder| {
             let disk = MemoryDisk::new(0);
             let target = rig::folder(&rig::store(&disk, &rig.config));
-            let restored = scratch.open_with_gaps(&version)?.copy_into(&target, 9, 0, 0)?;
+            let restored = scratch.open_with_gaps(&version)?.copy_into(&target, 9).finish(0, 0)?;
             rig::read_back(&disk, &rig.config, &restored)
         };
         padded += usize::from(unpack(None).open(&version).is_err());

@@ -184,7 +184,7 @@ fn a_copy_for_a_restore_shares_no_segment_with_its_source() {
     for source in [used_rig(2), Rig::new(Config::tiny())] {
         let disk = MemoryDisk::new(0);
         let opened = source.region.folder().open(&source.anchored).unwrap();
-        let version = opened.copy_into(&restart(&disk), 9, 1000, 77).unwrap();
+        let version = opened.copy_into(&restart(&disk), 9).finish(1000, 77).unwrap();
         disk.power_cut(Loss::All);
         assert!(version.number > 1000);
         let mut expected = source.expected.clone();

@@ -47,7 +47,7 @@ fn a_restore_keeps_copies_shared() {
     rig.commit();
     let target = Rig::new(small_disk_config());
     let backup = rig::folder(&rig::store(&rig.disk, &rig.config)).open(&rig.anchored).unwrap();
-    let version = backup.copy_into(target.region.folder(), 2, 0, 0).unwrap();
+    let version = backup.copy_into(target.region.folder(), 2).finish(0, 0).unwrap();
     let mut restored = rig::read_back(&target.disk, &target.config, &version).unwrap();
     restored.retain(|(space, _), _| *space != Space::System);
     assert!(restored == rig.expected);
