@@ -1,4 +1,4 @@
-"""Times a mass expiry, and copies of large hashes."""
+"""Times a mass expiry, a flush, and copies of large hashes."""
 
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -29,6 +29,24 @@ def expiry(options: Options, keys: int = 3_000_000) -> Figures:
         return {"freed in s": time.time() - first, "processor s": server.cpu_seconds() - before}
 
 
+def flush(options: Options, keys: int = 10_000_000) -> Figures:
+    """A client keeps writing while the flushed keys are deleted."""
+    with fresh_keelbox(options) as server:
+        client = server.connect()
+        for start in range(0, keys, BATCH):
+            pairs = b"".join(b"$12\r\nkey%09d\r\n$1\r\nv\r\n" % n for n in range(start, start + BATCH))
+            exchange(client, b"*%d\r\n$4\r\nMSET\r\n%s" % (2 * BATCH + 1, pairs), [OK])
+        began, answered = time.monotonic(), exchange(client, encode("FLUSHDB"), [OK])
+        waits = [exchange(client, encode("SET", "a", 1), [OK])]
+        while b"used_memory:2\r\n" not in client.call("INFO", "memory"):
+            waits += (exchange(client, encode("SET", "a", 1), [OK]) for _ in range(100))
+        return {
+            "answered in ms": answered,
+            "longest write ms": max(waits),
+            "freed in s": time.monotonic() - began,
+        }
+
+
 def copies(options: Options, fields: int = 1_000_000) -> Figures:
     """Three tenants each copy a hash and scan it, beside a neighbour."""
     with fresh(options, shape(1, 1, 4, rtt_ms=0)) as fleet:
@@ -51,4 +69,4 @@ def copies(options: Options, fields: int = 1_000_000) -> Figures:
         return {"a neighbour's longest wait, ms": worst, "MiB": keelbox(fleet).peak_mib()}
 
 
-CASES: dict[str, Case] = {"mass-expiry": expiry, "hash-copies": copies}
+CASES: dict[str, Case] = {"mass-expiry": expiry, "flush": flush, "hash-copies": copies}

@@ -15,6 +15,7 @@ from fleet import Fleet, Tenant
 from raw import Raw, Word
 from test_expiry import eventually, used_bytes
 
+DATABASES = ["0", "1", "15"]
 KEYS = [b"", b"a", b"b", b"n", b"\x00\xff\r\n", b"k" * 1024]
 HASHES = [b"h", b"g\r\n", b"h" * 1024]
 # These may hold either type, so any command on them can fail.
@@ -144,7 +145,10 @@ def doubtful_command(rng: random.Random) -> Command:
         ("SCAN", 0, "COUNT", 5000, "TYPE", rng.choice(["string", "hash", "set"])),
         ("CLIENT", *rng.choice([["GETNAME"], ["SETNAME", rng.choice(["", "a", "a b"])]])),
         ("CLIENT", "SETINFO", rng.choice(["lib-name", "x"]), rng.choice(["a", "a b"])),
-        ("SELECT", rng.choice(["0", "99", "x"])),
+        ("SELECT", rng.choice([*DATABASES, "99", "-1", "x"])),
+        ("MOVE", rng.choice([key, hash_key]), rng.choice([*DATABASES, "16", "x"])),
+        ("COPY", hash_key, hash_key, "DB", rng.choice(DATABASES), *rng.choice([[], ["REPLACE"]])),
+        ("SWAPDB", *rng.choices([*DATABASES, "16", "x"], k=2)),
         ("HELLO", *rng.choice(["4", "x", "2 nosuch"]).split()),
         ("FLUSHDB", "x"),
     ]
@@ -188,10 +192,15 @@ def test_replies_match(fleet: Fleet, tenant: Tenant, valkey: list[Raw], protocol
                 commands.append(("WATCH", *rng.choices(KEYS + HASHES + MIXED, k=2)))
             else:
                 commands.append(sound_command(rng) if kind < 0.7 else doubtful_command(rng))
-                # Valkey carries on in database 0 after a refused SELECT, and Keelbox does not.
+                # Valkey carries on in its database after a refused SELECT, and Keelbox does not.
                 if commands[-1][0] == "SELECT":
-                    commands.append(("SELECT", 0))
+                    commands.append(("SELECT", rng.choice(DATABASES)))
+                # In Valkey it spares a watched key that is in neither database.
+                if commands[-1][0] == "SWAPDB":
+                    commands.append(("UNWATCH",))
         side = rng.randrange(2)
+        if any(command[0] == "SWAPDB" for command in commands):
+            assert keelbox[1 - side].call("UNWATCH") == valkey[1 - side].call("UNWATCH")
         expected = list(zip(commands, valkey[side].pipeline(*commands), strict=True))
         for found, (command, reply) in zip(keelbox[side].pipeline(*commands), expected, strict=True):
             assert is_same(command, found, reply), (command, found, reply)

@@ -54,12 +54,12 @@ def test_a_large_flush_is_one_instant_to_every_client(fleet: Fleet, tenant: Tena
     fill(client, "hash")
     client.mset({f"key{number}": number for number in range(FIELDS)})
     raw = Raw.logged_in(fleet, tenant)
-    refused = raw.pipeline(("MULTI",), ("FLUSHDB",), ("SET", "a", 1), ("EXEC",))[-1]
-    assert refused.startswith(b"-EXECABORT") and b"must come last" in refused
+    refused = raw.pipeline(("MULTI",), ("FLUSHDB",), ("SET", "a", "x"), ("INCR", "a"), ("EXEC",))[-1]
+    assert refused.startswith(b"-EXECABORT") and b"command 3 failed" in refused
     assert client.dbsize() == FIELDS + 1
     replies = raw.pipeline(("FLUSHALL",), ("SET", "z", 1), ("EXISTS", "key9999", "hash"), ("KEYS", "*"))
     assert replies == [b"+OK\r\n", b"+OK\r\n", b":0\r\n", b"*1\r\n$1\r\nz\r\n"]
-    assert used_bytes(client) == 2
+    eventually(lambda: used_bytes(client) == 2)
 
 
 def test_replacing_a_field_counts_as_a_change_to_a_watched_hash(fleet: Fleet, tenant: Tenant) -> None:

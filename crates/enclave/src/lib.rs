@@ -57,7 +57,9 @@ pub use enclave::Enclave;
 pub use env::{Env, Event, checked, ledger_out_of_reach};
 pub use error::Error;
 pub use keelbox_ledger_client::{LedgerTime, MAX_DOUBT, Reading};
-pub use keelbox_region::{Blob, COMMIT_WINDOW, Error as TxnError, KEY_WORK, Space, Txn, Watch, records};
+pub use keelbox_region::{
+    Blob, COMMIT_WINDOW, DATABASES, Error as TxnError, KEY_WORK, Space, Txn, Watch, records,
+};
 pub use keelbox_shares::{
     Charge, Client, Exhausted, FREE_BYTES, Panicked, Share, Shed, abort_on_uncontained_panic, pause,
 };

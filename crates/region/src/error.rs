@@ -20,9 +20,6 @@ pub enum Error {
         "the Rust API reads only plain records, and this key is a list, a set, a stream or a hash or has an expiry"
     )]
     NotPlain { saw: u64 },
-    /// The request had no effect: try again.
-    #[error("a FLUSHDB is still deleting the tenant's records")]
-    Flushing,
     /// The write had no effect, and the region carries on.
     #[error("the host's disk is full")]
     DiskFull,

@@ -33,7 +33,7 @@ pub use chore::{Chore, Step, Unsynced};
 pub use config::{Config, MAX_KEY_BYTES, MAX_VALUE_BYTES};
 pub use error::Error;
 pub use folder::Folder;
-pub use format::{records, space::Space};
+pub use format::{records, shelf::DATABASES, space::Space};
 pub use keelbox_store::{
     Chunk, Extent, Lag, MAX_CHUNK_BYTES, Mismatch, MismatchKind, Promised, ScrubCursor, Scrubbed, Want,
 };

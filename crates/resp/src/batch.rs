@@ -20,6 +20,7 @@ pub struct Batch {
     pub number: u64,
     pub kind: Kind,
     pub dialect: Dialect,
+    pub database: u8,
     pub commands: Vec<Command>,
 }
 

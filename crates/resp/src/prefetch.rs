@@ -33,6 +33,7 @@ enum Read {
 
 pub fn parts<'a>(
     commands: impl Iterator<Item = &'a Command>,
+    database: u8,
     has_meta: bool,
 ) -> Vec<impl Fn(&mut Txn) -> Result<(), TxnError> + Send + 'static> {
     let mut reads = Vec::new();
@@ -43,7 +44,7 @@ pub fn parts<'a>(
         reads.clear();
     }
     let parts = reads.chunks(reads.len().div_ceil(MAX_PARTS).max(LEAST_KEYS_PER_PART));
-    parts.map(<[_]>::to_vec).map(|part| move |txn: &mut Txn| fetch(txn, &part, has_meta)).collect()
+    parts.map(<[_]>::to_vec).map(|part| move |txn: &mut Txn| fetch(txn, database, &part, has_meta)).collect()
 }
 
 fn list_reads(command: &Command, has_meta: bool, reads: &mut Vec<(Bytes, Read)>) {
@@ -65,8 +66,9 @@ fn list_reads(command: &Command, has_meta: bool, reads: &mut Vec<(Bytes, Read)>)
     reads.extend(command.keys().take(room).map(|key| (key.clone(), read.clone())));
 }
 
-fn fetch(txn: &mut Txn, reads: &[(Bytes, Read)], has_meta: bool) -> Result<(), TxnError> {
+fn fetch(txn: &mut Txn, database: u8, reads: &[(Bytes, Read)], has_meta: bool) -> Result<(), TxnError> {
     txn.keep_to_plain_records(false);
+    txn.select(database);
     for (key, read) in reads {
         if has_meta {
             txn.size(KeyMeta, key)?;

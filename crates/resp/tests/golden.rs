@@ -220,10 +220,13 @@ async fn a_lifetime_that_had_not_begun_is_read_in_both_its_forms() {
 async fn an_unfinished_flush_takes_no_rust_write_with_it() {
     let folder = tempfile::tempdir().unwrap();
     let fleet = support::start(folder.path()).await.unwrap();
-    let put = || fleet.session.transact(|txn| txn.put(Space::Records, b"key", "new".into()));
-    fleet.session.transact(|txn| txn.put(Space::Flush, b"", vec![0].into())).await.unwrap();
-    assert!(matches!(put().await, Err(Error::TryAgain(_))));
-    assert_eq!(converse(&fleet, "DBSIZE\n").await, "+OK :0 +OK ");
-    put().await.unwrap();
+    let fill = |txn: &mut Txn| {
+        (0..50_000_u32).try_for_each(|it| txn.put(Space::Records, &it.to_be_bytes(), "old".into()))
+    };
+    fleet.session.transact(fill).await.unwrap();
+    assert_eq!(converse(&fleet, "FLUSHDB\nDBSIZE\n").await, "+OK +OK :0 +OK ");
+    let put = |txn: &mut Txn| txn.put(Space::Records, b"key", "new".into()).and(txn.count(Space::Records));
+    assert_eq!(fleet.session.transact(put).await, Ok(1));
+    while fleet.session.transact(|txn| txn.count(Space::Flush)).await.unwrap() > 0 {}
     assert_eq!(converse(&fleet, "GET key\n").await, "+OK $3 new +OK ");
 }

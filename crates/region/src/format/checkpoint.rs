@@ -1,13 +1,18 @@
 //! Checkpoints: the roots of a version's trees, and the segments that it needs.
 //!
-//! Format 1 has one tree and 8 spaces. Format 2 has sorted runs above the tree, and 16 spaces. Both are read, and
-//! only format 2 is written.
+//! Format 1 has one tree and 8 spaces. Format 2 has sorted runs above the tree, and 16 spaces. Format 3 adds
+//! the counts of the later shelves, and is written only if those have keys. Format 1 is never written.
 
 use std::borrow::Cow;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::{commit::Link, entry::Totals, frame::Place};
+use super::{
+    commit::Link,
+    entry::Totals,
+    frame::Place,
+    shelf::{COUNTED, SHELVES},
+};
 
 /// The base tree and the runs above it.
 pub const MAX_LEVELS: usize = 8;
@@ -62,6 +67,7 @@ enum Stored<'a> {
     Absent,
     Format1(Box<Format1>),
     Format2(Box<Cow<'a, Checkpoint>>),
+    Format3(Box<(Cow<'a, Checkpoint>, [[i64; COUNTED]; SHELVES - 1])>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -86,8 +92,11 @@ impl From<Format1> for Checkpoint {
 }
 
 pub fn serialize<S: Serializer>(checkpoint: &Option<Checkpoint>, serializer: S) -> Result<S::Ok, S::Error> {
-    let stored =
-        checkpoint.as_ref().map_or(Stored::Absent, |it| Stored::Format2(Box::new(Cow::Borrowed(it))));
+    let stored = match checkpoint.as_ref().map(|it| (Cow::Borrowed(it), it.tree.totals.shelved)) {
+        None => Stored::Absent,
+        Some((it, shelved)) if shelved == Totals::default().shelved => Stored::Format2(Box::new(it)),
+        Some(both) => Stored::Format3(Box::new(both)),
+    };
     stored.serialize(serializer)
 }
 
@@ -96,5 +105,10 @@ pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<
         Stored::Absent => None,
         Stored::Format1(checkpoint) => Some((*checkpoint).into()),
         Stored::Format2(checkpoint) => Some(checkpoint.into_owned()),
+        Stored::Format3(both) => {
+            let mut checkpoint = both.0.into_owned();
+            checkpoint.tree.totals.shelved = both.1;
+            Some(checkpoint)
+        }
     })
 }

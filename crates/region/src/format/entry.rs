@@ -4,7 +4,11 @@
 use serde::{Deserialize, Serialize};
 
 pub use super::space::{Key, is_metadata};
-use super::{frame::Place, space::SPACES};
+use super::{
+    frame::Place,
+    shelf::{self, COUNTED, SHELVES},
+    space::{SPACES, Space},
+};
 use crate::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
 
 const HEADER_BYTES: usize = 4;
@@ -136,7 +140,7 @@ pub fn entries(run: &[u8]) -> impl Iterator<Item = (u32, Entry<'_>)> {
 
 impl Entry<'_> {
     pub fn is_valid(&self) -> bool {
-        self.key.first().is_some_and(|&space| usize::from(space) < SPACES)
+        self.key.first().is_some_and(|&space| usize::from(space) < shelf::END)
             && self.key.len() <= MAX_KEY_BYTES + 1
             && match self.tag {
                 DELETED => true,
@@ -161,23 +165,44 @@ pub type Size = Option<u32>;
 pub struct Totals {
     pub counts: [i64; SPACES],
     pub bytes: i64,
+    /// The counts of the shelves after the first.
+    #[serde(skip)]
+    pub shelved: [[i64; COUNTED]; SHELVES - 1],
 }
 
 impl Totals {
     pub fn keys(&self) -> i64 {
-        self.counts.iter().sum()
+        self.counts.iter().chain(self.shelved.as_flattened()).sum()
+    }
+
+    /// Of the keys that begin with this byte.
+    pub fn count(&self, first: u8) -> i64 {
+        match shelf::split(first) {
+            Some((shelf, index @ ..COUNTED)) => self.shelved[shelf][index],
+            _ => self.counts[shelf::space_of(first)],
+        }
     }
 
     pub fn replace(&mut self, key: &[u8], old: Size, new: Size) {
         let bytes = |size: Size| size.map_or(0, |size| key.len() as i64 - 1 + i64::from(size));
-        self.counts[usize::from(key[0])] += i64::from(new.is_some()) - i64::from(old.is_some());
-        self.bytes += bytes(new) - bytes(old);
+        let count = match shelf::split(key[0]) {
+            Some((shelf, index @ ..COUNTED)) => &mut self.shelved[shelf][index],
+            _ => &mut self.counts[shelf::space_of(key[0])],
+        };
+        *count += i64::from(new.is_some()) - i64::from(old.is_some());
+        // No client can delete that one entry.
+        if key[0] != Space::Shelves as u8 {
+            self.bytes += bytes(new) - bytes(old);
+        }
     }
 }
 
 impl std::ops::AddAssign for Totals {
     fn add_assign(&mut self, other: Self) {
-        self.counts.iter_mut().zip(other.counts).for_each(|(count, more)| *count += more);
+        let add =
+            |counts: &mut [i64], more: &[i64]| counts.iter_mut().zip(more).for_each(|(it, more)| *it += more);
+        add(&mut self.counts, &other.counts);
+        add(self.shelved.as_flattened_mut(), other.shelved.as_flattened());
         self.bytes += other.bytes;
     }
 }

@@ -6,6 +6,7 @@ pub mod entry;
 pub mod filter;
 pub mod node;
 pub mod records;
+pub mod shelf;
 pub mod space;
 
 pub use keelbox_store::frame;

@@ -23,13 +23,15 @@ pub enum Space {
     Fields = 7,
     /// Background work on Redis keys, in the order in which it falls due.
     Due = 8,
-    /// Empty, unless all Redis keys are being deleted.
+    /// The spare databases that are being emptied.
     Flush = 9,
     Volumes = 10,
     /// Which session holds each volume. A restore leaves this space out, and so ends them all.
     Holders = 11,
     /// The trees that keep sorted sets in order.
     Ranks = 12,
+    /// Which [shelf](super::shelf) each database is on, once two have been swapped.
+    Shelves = 14,
 }
 
 impl Space {
@@ -47,21 +49,22 @@ impl Space {
         Self::Volumes,
         Self::Holders,
         Self::Ranks,
+        Self::Shelves,
     ];
 
     /// Spaces of bulk values, which stay where they were written unless they are very short. The others hold
     /// metadata, which listings read with the key, so their values of up to 1 KiB stay in the leaves.
     const BULK: &[Self] = &[Self::Records, Self::Extents, Self::Fields];
+}
 
-    pub(crate) fn key(self, key: &[u8]) -> Key {
-        let mut whole = Key::with_capacity(key.len() + 1);
-        whole.push(self as u8);
-        whole.extend_from_slice(key);
-        whole
-    }
+pub fn key(first: u8, key: &[u8]) -> Key {
+    let mut whole = Key::with_capacity(key.len() + 1);
+    whole.push(first);
+    whole.extend_from_slice(key);
+    whole
 }
 
 /// Whether the key's space holds metadata.
 pub fn is_metadata(key: &[u8]) -> bool {
-    !Space::BULK.iter().any(|&space| space as u8 == key[0])
+    !Space::BULK.iter().any(|&space| space as usize == super::shelf::space_of(key[0]))
 }

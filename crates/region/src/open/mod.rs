@@ -18,15 +18,16 @@ use parking_lot::Mutex;
 pub use self::copy::Copying;
 use self::log::LogReader;
 use crate::{
-    Error, Extent, Folder, Region,
+    DATABASES, Error, Extent, Folder, Pins, Region, Space,
     format::{
         commit::{Checkpoint, Commit, Link, Summary},
         entry::Entry,
         frame::Place,
+        shelf::Shelves,
     },
     region::{self, state::State, table::Table, tail::Tail},
     segment::Segment,
-    tree::Tree,
+    tree::{Source, Tree},
 };
 
 /// A version that a folder was found to hold.
@@ -36,6 +37,7 @@ pub struct Opened {
     tree: Summary,
     table: Table,
     tail: Tail,
+    shelves: Shelves,
     /// Where the frames lie that the commits were read from.
     log: Vec<(SegmentId, u64)>,
 }
@@ -61,7 +63,15 @@ impl Opened {
     fn empty(folder: &Folder, version: Version) -> Self {
         let tree = Summary { folded: version.number, ..Summary::default() };
         let tail = Tail::new(folder.store().hasher.clone());
-        Self { folder: folder.clone(), version, tree, table: Table::default(), tail, log: Vec::new() }
+        Self {
+            folder: folder.clone(),
+            version,
+            tree,
+            table: Table::default(),
+            tail,
+            shelves: Shelves::default(),
+            log: Vec::new(),
+        }
     }
 
     pub(crate) fn read(folder: &Folder, version: Version) -> Result<Self, Error> {
@@ -99,7 +109,31 @@ impl Opened {
             opened.table.segments.get(&root)?.read_node(&root)?;
         }
         runs.into_iter().rev().for_each(|run| opened.tail.push(0, run, std::iter::repeat((None, 0))));
+        opened.shelves = opened.read_shelves()?;
         Ok(opened)
+    }
+
+    fn read_shelves(&self) -> Result<Shelves, Error> {
+        let (tree, pins) = (Tree::new(&self.tree, self.table.segments.clone()), &mut Pins::default());
+        let mut source = Source::Disk { pins, limit_bytes: u64::MAX };
+        let mut get = |space: Space| {
+            let blob = match self.tail.get(&[space as u8]) {
+                Some((_, entry)) => self.table.segments.blob(entry)?,
+                None if self.tree.totals.count(space as u8) > 0 => tree.get(&mut source, &[space as u8])?,
+                None => None,
+            };
+            blob.map(|blob| source.value(&blob)).transpose()
+        };
+        if let Some(stored) = get(Space::Shelves)? {
+            return Shelves::decode(&stored)
+                .ok_or_else(|| Error::Io("the region was written by a later release".into()));
+        }
+        let mut shelves = Shelves::default();
+        // Releases up to 0.5.0 flushed their one database in place, under this key.
+        if get(Space::Flush)?.is_some() {
+            shelves.0.swap(0, DATABASES.into());
+        }
+        Ok(shelves)
     }
 
     pub fn needs(&self) -> Vec<Extent> {
@@ -154,9 +188,17 @@ impl Opened {
 
     /// No I/O: segments are created by the first write. Call it only after this generation's fence.
     pub fn begin(self, generation: u64, quota_bytes: u64) -> Region {
-        let Self { folder, version, tree, table, tail, .. } = self;
-
-        let state = Mutex::new(State::new(folder.store().clone(), version, tree, table, tail));
-        Region(Arc::new(region::Shared { faults: folder.faults(), folder, generation, quota_bytes, state }))
+        let Self { folder, version, tree, table, tail, shelves, .. } = self;
+        let mut state = State::new(folder.store().clone(), version, tree, table, tail);
+        state.shelves = shelves;
+        let (state, is_reshelved) = (Mutex::new(state), (shelves != Shelves::default()).into());
+        Region(Arc::new(region::Shared {
+            faults: folder.faults(),
+            folder,
+            generation,
+            quota_bytes,
+            is_reshelved,
+            state,
+        }))
     }
 }

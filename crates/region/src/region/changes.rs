@@ -14,6 +14,7 @@ use crate::{
     blob::Location,
     format::{
         entry::{Key, Size, Totals},
+        shelf::space_of,
         space::SPACES,
     },
     segment::Segment,
@@ -122,7 +123,7 @@ impl Changes {
             None => {}
         }
         let added_bytes = self.bytes - before;
-        let newest = &mut self.bases[usize::from(key[0])];
+        let newest = &mut self.bases[space_of(key[0])];
         *newest = change.basis.max(*newest);
         match self.map.entry(key) {
             Entry::Occupied(mut earlier) => {

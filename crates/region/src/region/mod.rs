@@ -7,7 +7,7 @@ pub mod table;
 pub mod tail;
 pub mod uploads;
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::AtomicBool};
 
 use keelbox_chain::{SegmentId, Version};
 use keelbox_machine::planted::{self, Bug};
@@ -38,6 +38,8 @@ pub(crate) struct Shared {
     /// The folder's, when the generation began.
     pub faults: Faults,
     pub quota_bytes: u64,
+    /// Some database may be on another shelf than that of its number. It is set under the lock, and for good.
+    pub is_reshelved: AtomicBool,
     pub state: Mutex<State>,
 }
 

@@ -23,7 +23,7 @@ use super::{changes::Changes, table::Table, tail::Tail, uploads::Uploads};
 use crate::{
     Blob, Error, Extent,
     chore::{Upkeep, policy},
-    format::{commit::Summary, entry::Totals, space::SPACES},
+    format::{commit::Summary, entry::Totals, shelf::Shelves, space::SPACES},
     segment::Appender,
     store,
     tree::Tree,
@@ -36,6 +36,8 @@ pub struct State {
     pub writes: u64,
     /// The newest basis of what this generation has written in each space.
     pub bases: [u64; SPACES],
+    /// As the newest applied transaction has left them.
+    pub shelves: Shelves,
     pub open: Changes,
     pub sealing: Option<Arc<Changes>>,
     pub tail: Tail,
@@ -93,6 +95,7 @@ impl State {
             store,
             writes: 0,
             bases: [0; SPACES],
+            shelves: Shelves::default(),
             sealing: None,
             tail,
             folding: None,
@@ -192,10 +195,14 @@ impl State {
         totals
     }
 
-    /// The bytes of [`State::totals_bound`], which every write needs.
+    /// One figure of [`State::totals_bound`].
+    pub fn bound(&self, figure: impl Fn(&Totals) -> i64) -> i64 {
+        let growth = self.changes().map(|it| &it.growth).chain(self.tails().map(|it| &it.growth));
+        growth.chain([&self.tree.totals]).map(figure).sum()
+    }
+
     pub fn used_bytes_bound(&self) -> i64 {
-        let growth = self.changes().map(|it| it.growth.bytes).chain(self.tails().map(|it| it.growth.bytes));
-        self.tree.totals.bytes + growth.sum::<i64>()
+        self.bound(|totals| totals.bytes)
     }
 
     pub fn unwritten_bytes(&self) -> u64 {

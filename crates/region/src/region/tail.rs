@@ -16,6 +16,7 @@ use crate::{
     Error,
     format::{
         entry::{self, Entry, Size, Totals},
+        shelf::space_of,
         space::SPACES,
     },
     tree::{Rows, Segments},
@@ -162,7 +163,7 @@ impl Tail {
             self.freed_bytes += u64::from(replaced.unwrap_or(0));
             self.disk_bytes += entry.pointer().map_or(0, |place| place.frame_bytes());
             self.memory_bytes += ENTRY_OVERHEAD_BYTES;
-            self.unordered[usize::from(entry.key[0])].own_entries += 1;
+            self.unordered[space_of(entry.key[0])].own_entries += 1;
             self.entries += 1;
         }
     }
@@ -227,11 +228,11 @@ impl Tail {
     /// Puts the keys of about `limit` more entries of a space in order, and returns about how many are left. Another
     /// space's entries, which are only passed over, count for a fraction.
     pub fn order(&mut self, space: u8, limit: usize) -> usize {
-        let (unordered, mut passes) = (&mut self.unordered[usize::from(space)], limit * PASSES_PER_INSERT);
+        let (unordered, mut passes) = (&mut self.unordered[space_of(space)], limit * PASSES_PER_INSERT);
         while unordered.own_entries > 0 && passes > 0 {
             let (Position { run, at }, entry) = (unordered.first, unordered.first.entry(&self.runs));
             let (bytes, at) = (&self.runs[run as usize], at + entry.raw.len() as u32);
-            if entry.key[0] == space {
+            if space_of(entry.key[0]) == space_of(space) {
                 if self.order.insert(bytes.slice_ref(entry.key), unordered.first).is_none() {
                     self.memory_bytes += 3 * size_of::<(Bytes, Position)>() as u64 / 2;
                 }

@@ -12,7 +12,7 @@ use std::sync::{
 use super::{KEY_WORK, Mode, Txn};
 use crate::{
     Blob, Error, Pins, Space,
-    format::entry::Key,
+    format::{entry::Key, space},
     region::state::{Lookup, Purpose},
     tree::Source,
 };
@@ -87,12 +87,13 @@ impl Txn<'_> {
         if permits.is_empty() || self.access.mode != Mode::Optimistic {
             return Ok(());
         }
+        let first = self.first_byte(space);
         let all = self.access.with(|state| {
             let read = |key: Key| {
                 let (lookup, basis) = state.lookup(&key, 0, purpose)?;
                 Ok(Read { key, lookup, basis, value: OnceLock::new() })
             };
-            keys.map(|key| space.key(key)).map(read).collect()
+            keys.map(|key| space::key(first, key)).map(read).collect()
         })?;
         self.access.let_go();
         let reads = Arc::new(Reads { all, purpose, shares_taken: AtomicUsize::new(0) });

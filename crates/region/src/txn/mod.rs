@@ -6,6 +6,7 @@
 mod access;
 mod ahead;
 mod basis;
+mod databases;
 mod expired;
 mod gaps;
 mod meter;
@@ -22,6 +23,7 @@ use bytes::Bytes;
 use self::{
     access::{Access, Mode},
     ahead::Ahead,
+    databases::Choice,
     meter::Meter,
 };
 pub use self::{
@@ -62,6 +64,7 @@ pub struct Txn<'a> {
     access: Access<'a>,
     source: Source<'a>,
     writes: Changes,
+    choice: Choice,
     /// The newest basis of what it has looked at.
     basis: u64,
     is_tidying: bool,
@@ -95,6 +98,7 @@ impl Region {
             let mut txn = Txn::new(self, mode, Source::memory(pins));
             let result = body(&mut txn);
             txn.check_promise();
+            txn.check_shelves();
             let result = result.and_then(|value| txn.apply(value));
             if !txn.access.is_overtaken {
                 return result;
@@ -134,6 +138,7 @@ impl<'a> Txn<'a> {
             access,
             source,
             writes,
+            choice: Choice::default(),
             basis: 0,
             is_tidying: false,
             is_held: false,
@@ -179,6 +184,7 @@ impl<'a> Txn<'a> {
             if state.open.bytes > MAX_OPEN_COMMIT_BYTES {
                 return Err(Error::TooLarge { what: "the open commit", limit_bytes: MAX_OPEN_COMMIT_BYTES });
             }
+            self.choice.apply(&self.region.0, state);
             state.watches.touch_all(&self.writes);
             state.expired.note_all(&self.writes);
             state.gaps.note_all(&self.writes);
@@ -195,19 +201,22 @@ impl<'a> Txn<'a> {
 
     pub fn get(&mut self, space: Space, key: &[u8]) -> Result<Option<Bytes>, Error> {
         self.require_plain(space, key)?;
-        self.find_ahead(&space.key(key), Purpose::Value)?.map(|blob| self.read(&blob)).transpose()
+        let key = self.key(space, key);
+        self.find_ahead(&key, Purpose::Value)?.map(|blob| self.read(&blob)).transpose()
     }
 
     /// The length of a value, which is not read.
     pub fn size(&mut self, space: Space, key: &[u8]) -> Result<Option<usize>, Error> {
         self.require_plain(space, key)?;
-        Ok(self.find_ahead(&space.key(key), Purpose::Size)?.map(|blob| blob.len()))
+        let key = self.key(space, key);
+        Ok(self.find_ahead(&key, Purpose::Size)?.map(|blob| blob.len()))
     }
 
     /// A handle on a value, which is not read.
     pub fn blob(&mut self, space: Space, key: &[u8]) -> Result<Option<Blob>, Error> {
         self.require_plain(space, key)?;
-        self.find(&space.key(key), Purpose::Value)
+        let key = self.key(space, key);
+        self.find(&key, Purpose::Value)
     }
 
     pub fn read(&mut self, blob: &Blob) -> Result<Bytes, Error> {
@@ -256,7 +265,8 @@ impl<'a> Txn<'a> {
         }
         self.access.keep();
         self.make_plain(space, key)?;
-        let bytes = self.write(space.key(key), Some(blob), replaced);
+        let key = self.key(space, key);
+        let bytes = self.write(key, Some(blob), replaced);
         self.spend(KEY_WORK + bytes)?;
         self.check_size()
     }
@@ -274,9 +284,9 @@ impl<'a> Txn<'a> {
     /// Whether the key was there, and had not expired.
     pub fn delete(&mut self, space: Space, key: &[u8]) -> Result<bool, Error> {
         self.access.keep();
-        let has_expired = self.is_guarded(space)? && self.has_expired(key)?;
+        let has_expired = self.is_guarded(space) && self.has_expired(key)?;
         self.make_plain(space, key)?;
-        let key = space.key(key);
+        let key = self.key(space, key);
         let size = changes::size(&self.find(&key, Purpose::Size)?);
         if size.is_some() {
             self.write(key, None, Some(size));
@@ -299,7 +309,8 @@ impl<'a> Txn<'a> {
         self.access.keep();
         self.make_plain(space, key)?;
         let replaced = Some(old_len.map(|len| len as u32));
-        let bytes = self.write(space.key(key), new.map(Blob::from), replaced);
+        let key = self.key(space, key);
+        let bytes = self.write(key, new.map(Blob::from), replaced);
         self.spend(KEY_WORK / 2 + bytes)?;
         self.check_size()
     }
@@ -313,9 +324,15 @@ impl<'a> Txn<'a> {
         !self.writes.map.is_empty()
     }
 
+    /// Whether its writes may add to what the quota limits.
+    pub fn may_grow(&self) -> bool {
+        self.writes.growth.bytes > 0
+    }
+
     /// Forgets this transaction's writes so far, and their deadline.
     pub fn rollback(&mut self) {
         self.writes.take();
+        self.choice.shelves = None;
         self.touched.clear();
         self.foreign.clear();
     }

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use super::{Shortage, Txn};
 use crate::{
     Error,
-    Space::{self, Due, Flush, KeyMeta, Records},
+    Space::{self, Due, KeyMeta, Records},
     records::{DUE_EXPIRY, DUE_START, Kind, Members, Meta, unpack},
     region::state::Purpose,
 };
@@ -23,21 +23,13 @@ impl Txn<'_> {
         self.is_plain = is_plain;
     }
 
-    /// Whether an access to this space has to look at `KeyMeta`. Needs no disk, unless there has been a `FLUSHDB`.
-    pub(super) fn is_guarded(&mut self, space: Space) -> Result<bool, Error> {
-        if space != Records || !self.is_plain {
-            return Ok(false);
-        }
-        let [metas, flushes] = self.count_bounds([KeyMeta, Flush]);
-        // What is left of the keys is deleted already, and the rest of the flush would take a new one with it.
-        if flushes > 0 && self.size(Flush, b"")?.is_some() {
-            return Err(Error::Flushing);
-        }
-        Ok(metas > 0)
+    /// Whether an access to this space has to look at `KeyMeta`. Needs no disk.
+    pub(super) fn is_guarded(&mut self, space: Space) -> bool {
+        space == Records && self.is_plain && self.count_bounds([KeyMeta]) != [0]
     }
 
     pub(super) fn require_plain(&mut self, space: Space, key: &[u8]) -> Result<(), Error> {
-        if self.is_guarded(space)? && self.size(KeyMeta, key)?.is_some() {
+        if self.is_guarded(space) && self.size(KeyMeta, key)?.is_some() {
             return Err(Error::NotPlain { saw: self.access.saw });
         }
         Ok(())
@@ -50,7 +42,7 @@ impl Txn<'_> {
         first: &[u8],
         last: &[u8],
     ) -> Result<(), Error> {
-        if self.is_guarded(space)?
+        if self.is_guarded(space)
             && !self.scan_range(KeyMeta, first, Some(&[last, &[0]].concat()), 1)?.is_empty()
         {
             return Err(Error::NotPlain { saw: self.access.saw });
@@ -88,7 +80,7 @@ impl Txn<'_> {
 
     /// Removes the expiry, kind and members of a key that is about to be replaced or deleted.
     pub(super) fn make_plain(&mut self, space: Space, key: &[u8]) -> Result<(), Error> {
-        let meta = if self.is_guarded(space)? { self.get(KeyMeta, key)? } else { None };
+        let meta = if self.is_guarded(space) { self.get(KeyMeta, key)? } else { None };
         let Some(meta) = meta else { return Ok(()) };
         let unknown = Error::NotPlain { saw: self.access.saw };
         let meta = Meta::decode(&meta).ok_or(unknown.clone())?;
@@ -96,7 +88,8 @@ impl Txn<'_> {
             self.delete(Due, &due)?;
         }
         if meta.is_collection() {
-            let header = self.find(&Records.key(key), Purpose::Value)?.ok_or(unknown.clone())?;
+            let header = self.key(Records, key);
+            let header = self.find(&header, Purpose::Value)?.ok_or(unknown.clone())?;
             let ([number], _) = unpack(&self.read(&header)?).ok_or(unknown)?;
             self.discard_members(meta.kind, number, DELETED_AT_ONCE)?;
         }

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use super::{KEY_WORK, Mode, Txn, gaps::after, meter::ROW_WORK};
 use crate::{
     Blob, Error, Space,
-    format::entry::Key,
+    format::{entry::Key, space},
     region::state::State,
     tree::{Rows, Skipped},
 };
@@ -67,8 +67,9 @@ impl Txn<'_> {
         to: Option<&[u8]>,
         limit: usize,
     ) -> Result<Vec<(Bytes, Blob)>, Error> {
-        let to = to.map_or_else(|| Key::from_slice(&[space as u8 + 1]), |to| space.key(to));
-        let (mut found, mut from, mut round_rows) = (Vec::new(), space.key(from), limit);
+        let first = self.first_byte(space);
+        let to = to.map_or_else(|| Key::from_slice(&[first + 1]), |to| space::key(first, to));
+        let (mut found, mut from, mut round_rows) = (Vec::new(), space::key(first, from), limit);
         // In a large region few of a page's rows are newer than the tree, and the rest would be fetched in vain.
         let mut recent_rows = limit.min(limit / 8 + FEW_ROWS);
         let (start, mut passed, mut first_own) = (from.clone(), None, None);
@@ -97,9 +98,10 @@ impl Txn<'_> {
                     }
                 } else if first_own.as_ref().is_none_or(|own: &Bytes| key < own) {
                     let from = || {
-                        found
-                            .last()
-                            .map_or_else(|| start.clone(), |(last, _): &(Bytes, _)| after(&space.key(last)))
+                        found.last().map_or_else(
+                            || start.clone(),
+                            |(last, _): &(Bytes, _)| after(&space::key(first, last)),
+                        )
                     };
                     let passed =
                         passed.get_or_insert_with(|| Passed { from: from(), keys: 0, last: Bytes::new() });
@@ -137,7 +139,8 @@ impl Txn<'_> {
         let rows = self.stored_range(space, from, Some(to), limit)?;
         for (key, blob) in &rows {
             self.make_plain(space, key)?;
-            self.write(space.key(key), None, Some(Some(blob.len() as u32)));
+            let key = self.key(space, key);
+            self.write(key, None, Some(Some(blob.len() as u32)));
         }
         self.check_size().map(|()| rows.len())
     }

@@ -6,7 +6,10 @@
 use super::{KEY_WORK, Mode, Txn};
 use crate::{
     Error, Pins, Space,
-    format::entry::{Key, Totals},
+    format::{
+        entry::{Key, Totals},
+        shelf::space_of,
+    },
     region::{changes, state::State},
     tree::Source,
 };
@@ -20,19 +23,20 @@ const EXACT_COMMITS: u32 = 16;
 impl Txn<'_> {
     /// How many keys a space has. A transaction that keeps to plain records does not count those that have expired.
     pub fn count(&mut self, space: Space) -> Result<u64, Error> {
-        let expired = if self.is_guarded(space)? { self.count_expired_records()? } else { 0 };
+        let expired = if self.is_guarded(space) { self.count_expired_records()? } else { 0 };
         self.rest_on_spaces(&[space]);
-        Ok((self.totals()?.counts[space as usize] as u64).saturating_sub(expired))
+        Ok((self.totals()?.count(self.first_byte(space)).max(0) as u64).saturating_sub(expired))
     }
 
     /// At least as many keys as each space had before this transaction. Needs no disk.
     ///
     /// A space that has just been emptied does not count as empty, so that the answer rests on no recent commit.
     pub fn count_bounds<const N: usize>(&mut self, spaces: [Space; N]) -> [u64; N] {
+        let firsts = spaces.map(|space| self.first_byte(space));
         let (bounds, folded) = self.access.peek(|state| {
-            let (counts, folded) = (state.totals_bound().counts, state.tree.folded);
-            let bound = |space: usize| counts[space].max(i64::from(state.bases[space] > folded)) as u64;
-            (spaces.map(|space| bound(space as usize)), folded)
+            let is_recent = |first| state.bases[space_of(first)] > state.tree.folded;
+            let bound = |first| state.bound(|totals| totals.count(first)).max(is_recent(first).into()) as u64;
+            (firsts.map(bound), state.tree.folded)
         });
         self.rest_on(folded);
         bounds
@@ -145,7 +149,7 @@ impl Txn<'_> {
             }
         }
         // A dry run's torn view can add up to anything.
-        totals.counts.iter_mut().chain([&mut totals.bytes]).for_each(|total| *total = 0.max(*total));
+        totals.bytes = totals.bytes.max(0);
         Ok(totals)
     }
 

@@ -11,7 +11,7 @@ use std::{
 use super::Txn;
 use crate::{
     Region, Space,
-    format::entry::Key,
+    format::{entry::Key, shelf},
     region::{
         changes::{Change, Changes, WRITTEN},
         state::State,
@@ -59,6 +59,11 @@ impl Watches {
         written.filter_map(|(_, flag)| flag.upgrade()).for_each(|flag| flag.store(true, Relaxed));
     }
 
+    pub fn touch_shelves(&mut self, is_chosen: impl Fn(u8) -> bool) {
+        let chosen = self.flags.keys().filter(|key| shelf::of_records(key[0]).is_some_and(&is_chosen));
+        Vec::from_iter(chosen.cloned()).iter().for_each(|key| self.touch(key));
+    }
+
     pub fn touch(&mut self, key: &[u8]) {
         if let Some(flag) = self.flags.remove(key).and_then(|flag| flag.upgrade()) {
             flag.store(true, Relaxed);
@@ -76,15 +81,17 @@ impl Region {
 
 impl Txn<'_> {
     pub fn watch(&mut self, space: Space, key: &[u8]) -> Watch {
+        let key = self.key(space, key);
         self.access.peek(|State { watches, .. }| Watch {
             lineage: watches.lineage.clone(),
-            written: watches.flag(space.key(key)),
+            written: watches.flag(key),
         })
     }
 
     /// Makes the key count as written, if this transaction writes anything.
     pub fn touch(&mut self, space: Space, key: &[u8]) {
-        self.touched.push(space.key(key));
+        let key = self.key(space, key);
+        self.touched.push(key);
     }
 
     /// Whether an applied transaction has written the key since the watch began, or the tenant has booted.

@@ -46,7 +46,15 @@ fn golden_files_open_whole() {
         let opened = folder.open(&version).unwrap();
         opened.verify_all().unwrap();
         assert_eq!(holdings, opened.needs());
-        assert!(rig::contents(&opened.begin(3, u64::MAX)).unwrap() == expected());
+        let region = opened.begin(3, u64::MAX);
+        let shelved = transact(&region, |txn| {
+            txn.select(15);
+            let found = (txn.count(Space::Records)?, txn.get(Space::Records, b"key")?);
+            txn.delete(Space::Records, b"key").and(txn.delete(Space::Shelves, b"")).map(|_| found)
+        });
+        let has_shelves = !golden.ends_with("v1") && !golden.ends_with("v2");
+        assert_eq!(shelved.unwrap().value, (has_shelves.into(), has_shelves.then(|| "shelved".into())));
+        assert!(rig::contents(&region).unwrap() == expected());
         formats += 1;
     }
     assert!(formats > 0);
@@ -56,6 +64,12 @@ fn golden_files_open_whole() {
 #[ignore = "writes new golden files"]
 fn write_golden_files() {
     let mut rig = Rig::new(Config { min_segment_bytes: 8192, ..Config::tiny() });
+    transact(&rig.region, |txn| {
+        txn.select(3);
+        txn.put(Space::Records, b"key", "shelved".into())?;
+        txn.swap(3, 15)
+    })
+    .unwrap();
     for (index, (space, key, value)) in records().enumerate() {
         let blob = if index % 4 == 0 { rig.region.stage(value).unwrap().0 } else { value.into() };
         transact(&rig.region, |txn| txn.put_blob(space, &key, blob.clone())).unwrap();

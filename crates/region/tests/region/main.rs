@@ -4,6 +4,7 @@ mod any_workload;
 mod bad_blocks;
 mod basis;
 mod damage;
+mod databases;
 mod full_disk;
 mod gaps;
 mod golden;

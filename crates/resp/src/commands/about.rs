@@ -7,7 +7,7 @@ use keelbox_chain::TenantName;
 use tokio::time::Instant;
 
 use super::{
-    number,
+    keys::database,
     table::{self, Keys, MAX_KEY_BYTES, Spec, is, wrong_arity},
 };
 use crate::{
@@ -22,7 +22,7 @@ pub const VALKEY_VERSION: &str = "8.1.0";
 const SETTINGS: [(&str, &str); 5] = [
     ("appendfsync", "always"),
     ("appendonly", "yes"),
-    ("databases", "1"),
+    ("databases", "16"),
     ("maxmemory-policy", "noeviction"),
     ("save", ""),
 ];
@@ -37,6 +37,7 @@ pub struct Profile {
     /// Its library's name and version.
     pub library: [Option<Bytes>; 2],
     pub logs_in_like_go_redis: bool,
+    pub database: u8,
     pub astray: Astray,
     began: Instant,
 }
@@ -48,6 +49,7 @@ impl Profile {
             name: None,
             library: Default::default(),
             logs_in_like_go_redis: false,
+            database: 0,
             astray: Astray::default(),
             began,
         }
@@ -65,8 +67,10 @@ impl Profile {
         Ok(match (name, arguments) {
             ("ping", []) => Reply::Status("PONG"),
             ("ping" | "echo", [text]) => Reply::string(text.clone()),
-            ("select", [index]) if number(index)? == 0 => Reply::OK,
-            ("select", _) => Reply::error("ERR DB index is out of range"),
+            ("select", [index]) => {
+                self.database = database(index)?;
+                Reply::OK
+            }
             ("readonly", _) => Reply::OK,
             ("client", [verb]) if is(verb, "id") => Reply::Integer(self.id),
             ("client", [verb]) if is(verb, "getname") => Reply::String(self.name.clone()),
@@ -99,10 +103,11 @@ impl Profile {
         let [name, library, version] = [&self.name, &self.library[0], &self.library[1]]
             .map(|text| String::from_utf8_lossy(text.as_deref().unwrap_or_default()));
         Reply::Text(format!(
-            "id={} name={name} age={} idle=0 flags=N db=0 sub=0 psub=0 ssub=0 multi=-1 cmd=client|info \
+            "id={} name={name} age={} idle=0 flags=N db={} sub=0 psub=0 ssub=0 multi=-1 cmd=client|info \
              user={tenant} redir=-1 resp={} lib-name={library} lib-ver={version}\n",
             self.id,
             (now - self.began).as_secs(),
+            self.database,
             dialect as u8
         ))
     }

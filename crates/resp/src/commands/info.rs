@@ -1,6 +1,7 @@
 //! `INFO`: this host's uptime and this tenant's figures, and nothing of its neighbours'.
 
 use bytes::Bytes;
+use keelbox_enclave::Space;
 
 use super::{
     Call,
@@ -47,9 +48,15 @@ fn lines(call: &mut Call, section: &str) -> Result<Vec<String>> {
         "Persistence" => vec!["loading:0".into()],
         "Replication" => vec!["role:master".into()],
         "Cluster" => vec!["cluster_enabled:0".into()],
-        _ => match call.keys.count()? {
-            (0, _) => Vec::new(),
-            (keys, expiring) => vec![format!("db0:keys={keys},expires={expiring},avg_ttl=0")],
-        },
+        _ => {
+            let mut lines = Vec::new();
+            for database in call.keys.txn.databases_with(Space::Records) {
+                let (keys, expiring) = call.keys.within(database, |keys| keys.count())?;
+                lines.extend(
+                    (keys > 0).then(|| format!("db{database}:keys={keys},expires={expiring},avg_ttl=0")),
+                );
+            }
+            lines
+        }
     })
 }

@@ -1,12 +1,16 @@
 //! Commands on keys of any type.
 
 use bytes::Bytes;
+use keelbox_enclave::DATABASES;
 
 use super::{
     Call, count, error, number,
     table::{is, syntax_error},
 };
-use crate::{keyspace::Result, reply::Reply};
+use crate::{
+    keyspace::{Meta, Result},
+    reply::Reply,
+};
 
 const SAME_KEY: &str = "ERR source and destination objects are the same";
 
@@ -34,25 +38,50 @@ pub fn rename(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
 }
 
 pub fn copy(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
-    let (from, to, mut options, mut may_replace) = (&words[1], &words[2], &words[3..], false);
+    let (mut options, mut may_replace, mut target) = (&words[3..], false, call.keys.txn.database());
     while let Some(option) = options.split_off_first() {
         if is(option, "replace") {
             may_replace = true;
-        } else if number(options.split_off_first().filter(|_| is(option, "db")).ok_or_else(syntax_error)?)?
-            != 0
-        {
-            return error("ERR DB index is out of range");
+        } else {
+            target =
+                database(options.split_off_first().filter(|_| is(option, "db")).ok_or_else(syntax_error)?)?;
         }
     }
-    if from == to {
+    Ok(Reply::truth(copy_to(call, &words[1], (target, &words[2]), may_replace)?.is_some()))
+}
+
+pub fn move_key(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
+    let copied = copy_to(call, &words[1], (database(&words[2])?, &words[1]), false)?;
+    Ok(Reply::truth(copied.map(|meta| call.keys.remove(&words[1], meta)).transpose()?.is_some()))
+}
+
+/// Gives the meta of `from`, if it has been copied.
+fn copy_to(
+    call: &mut Call,
+    from: &[u8],
+    (target, to): (u8, &[u8]),
+    may_replace: bool,
+) -> Result<Option<Meta>> {
+    if (call.keys.txn.database(), from) == (target, to) {
         return error(SAME_KEY);
     }
-    let Some(meta) = call.keys.find(from)? else { return Ok(Reply::truth(false)) };
-    let copies = may_replace || call.keys.find(to)?.is_none();
-    if copies {
-        call.keys.copy(from, meta, to)?;
+    let Some(meta) = call.keys.find(from)? else { return Ok(None) };
+    let copies = may_replace || call.keys.within(target, |keys| keys.find(to))?.is_none();
+    copies.then(|| call.keys.copy(from, meta, target, to).map(|()| meta)).transpose()
+}
+
+pub fn database(text: &[u8]) -> Result<u8, Reply> {
+    let index = u8::try_from(number(text)?).ok().filter(|index| *index < DATABASES);
+    index.ok_or_else(|| Reply::error("ERR DB index is out of range"))
+}
+
+pub fn swapdb(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
+    if let Some((which, _)) =
+        ["first", "second"].iter().zip(&words[1..]).find(|(_, text)| number(text).is_err())
+    {
+        return error(format_args!("ERR invalid {which} DB index"));
     }
-    Ok(Reply::truth(copies))
+    call.keys.swap(database(&words[1])?, database(&words[2])?).map(|()| Reply::OK)
 }
 
 pub fn dbsize(call: &mut Call, _: &[Bytes]) -> Result<Reply> {
@@ -66,5 +95,6 @@ pub fn flush(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
         [mode] if is(mode, "sync") || is(mode, "async") => {}
         _ => return Err(syntax_error().into()),
     }
-    call.keys.flush().map(|()| Reply::OK)
+    let own = call.keys.txn.database();
+    call.keys.flush(if is(&words[0], "flushall") { 0..DATABASES } else { own..own + 1 }).map(|()| Reply::OK)
 }

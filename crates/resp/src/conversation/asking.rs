@@ -77,6 +77,7 @@ impl Conversation {
     pub(super) fn ask_command(&mut self, command: Command, arrival: Arrival) {
         let has_room = |newest: &Asked| {
             (newest.batch.kind, newest.arrival) == (Kind::Commands, arrival)
+                && newest.batch.database == self.profile.database
                 && newest.then.is_empty()
                 && !newest.is_billed
                 && newest.batch.commands.len() < MAX_COMMANDS
@@ -98,7 +99,8 @@ impl Conversation {
         // A transaction began with its `MULTI`.
         let number =
             self.requests - if matches!(kind, Kind::Exec(_)) { commands.len() as u64 + 1 } else { 0 };
-        let mut new = Batch { number, kind, dialect: self.outbox.dialect, commands };
+        let mut new =
+            Batch { number, kind, dialect: self.outbox.dialect, database: self.profile.database, commands };
         let batch = match self.spare.take() {
             Some(mut batch) => {
                 let old = Arc::get_mut(&mut batch).expect("no owner has it");

@@ -20,8 +20,14 @@ pub struct Astray {
 
 impl Astray {
     /// Follows any request, whatever becomes of it.
-    pub fn note_request(&mut self, words: &[Bytes], bound_to: Option<&TenantName>, is_queued: bool) {
-        self.database |= is(&words[0], "select") && words[1..] != ["0"];
+    pub fn note_request(
+        &mut self,
+        words: &[Bytes],
+        database: u8,
+        bound_to: Option<&TenantName>,
+        is_queued: bool,
+    ) {
+        self.database |= is(&words[0], "select") && words[1..] != [itoa::Buffer::new().format(database)];
         // In a transaction every login is refused, and takes the transaction with it.
         self.tenant |=
             !is_queued && bound_to.zip(named_tenant(words)).is_some_and(|(own, named)| own.as_str() != named);
@@ -36,7 +42,7 @@ impl Astray {
     pub fn check(self, spec: &'static Spec) -> Result<&'static Spec, Reply> {
         let (refused, remedy) = match self {
             Self { tenant: true, .. } => ("a login for another tenant", "log in again as this one"),
-            Self { database: true, .. } => ("a SELECT", "send SELECT 0"),
+            Self { database: true, .. } => ("a SELECT", "SELECT a database from 0 to 15"),
             _ => return Ok(spec),
         };
         if !spec.touches_keys {

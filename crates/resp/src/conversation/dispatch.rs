@@ -14,7 +14,7 @@ use crate::{
         Command,
         table::{self, Effect, Role, Spec},
     },
-    parser::{Excess, Limits, ProtocolError},
+    parser::{Excess, Limits, ProtocolError, integer},
     reply::Reply,
     runner::watch_bytes,
 };
@@ -69,6 +69,7 @@ impl Conversation {
         self.outbox.first.note_request(|| self.habits.of_request(&words));
         self.profile.astray.note_request(
             &words,
+            self.profile.database,
             self.tenant.as_ref().map(|(name, _)| name),
             self.multi.is_open(),
         );
@@ -127,6 +128,11 @@ impl Conversation {
             }
             (Role::Volumes, false) => {
                 self.say(Reply::error("ERR unsupported version of the volume protocol"))
+            }
+            // The requests behind an `EXEC` are sent on before anybody knows whether it has run.
+            (Role::Select, true) if integer(&words[1]) != Some(self.profile.database.into()) => {
+                let error = Reply::error("ERR a transaction cannot change its database: SELECT before MULTI");
+                self.refuse(Role::Select, error, arrival);
             }
             (Role::About | Role::Select, _) => self.answer_here(spec, &words, arrival),
         }

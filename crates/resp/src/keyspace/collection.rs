@@ -193,18 +193,20 @@ impl Keyspace<'_, '_> {
         self.discard(Header { entries, len, own: [], kind, stored: None })
     }
 
-    /// Makes a collection like the one at `key`, and returns its header. The values are shared.
-    pub(super) fn copy_members(&mut self, key: &[u8], kind: Kind) -> Result<Bytes> {
+    /// Makes a collection in `database` like the one at `key`, and returns its header. The values are shared.
+    pub(super) fn copy_members(&mut self, key: &[u8], kind: Kind, database: u8) -> Result<Bytes> {
         let ((original, len, rest), mut copy) = (self.header(key)?, Entries::NONE);
-        copy.claim_number(self.txn)?;
+        self.within(database, |keys| copy.claim_number(keys.txn))?;
         for &space in kind.spaces() {
             let mut next = Some(Bytes::new());
             while let Some(from) = next {
                 let rows = original.in_space(space).scan(self.txn, &from, None, ROUND_MEMBERS as usize)?;
                 next = rows.last().map(|(last, _)| after(last));
-                for (name, value) in rows {
-                    copy.in_space(space).put(self.txn, &name, None, value)?;
-                }
+                self.within(database, |keys| {
+                    let put =
+                        |(name, value): (Bytes, _)| copy.in_space(space).put(keys.txn, &name, None, value);
+                    rows.into_iter().try_for_each(put)
+                })?;
             }
         }
         Ok([&numbers(&[copy.0.number, len]), &rest[..]].concat().into())

@@ -6,10 +6,9 @@
 //! Fields    a collection's number, a name -> a member, or what its kind keeps of one
 //! Ranks     a sorted set's number, a node's -> a node of its tree
 //! Due       what is left to do in the background, in the order in which it falls due
-//! Flush     how far a FLUSHDB has got, while one is under way
 //! ```
 //!
-//! It guarantees that
+//! Each [database](databases) has all of these. It guarantees that
 //!
 //! - a key is found expired only after a time that the ledger has reached, and is then deleted, or hidden from every later
 //!   transaction. So what has been reported as expired stays so, whatever happens to the host;
@@ -21,6 +20,7 @@
 //! - a tenant that has only plain strings reads and writes nothing but `Records`.
 
 mod collection;
+mod databases;
 mod groups;
 mod hash;
 mod list;
@@ -35,7 +35,7 @@ use bytes::Bytes;
 pub use keelbox_enclave::records::{Expiry, Kind, Meta};
 use keelbox_enclave::{
     Blob, COMMIT_WINDOW,
-    Space::{Due, Flush, KeyMeta, Records},
+    Space::{Due, KeyMeta, Records},
     Txn, TxnError, Watch,
 };
 use keelbox_machine::planted::{self, Bug};
@@ -77,7 +77,7 @@ pub enum Wait {
     Start,
     /// The time by which the lifetimes that earlier generations left unstarted had begun.
     InheritedTime,
-    /// The end of a `FLUSHDB`.
+    /// The room, or a spare database, that an earlier `FLUSHDB` is still freeing.
     Flush,
     /// A way to store that a key has expired, or else the time after which no crash can bring it back.
     Store,
@@ -126,13 +126,12 @@ enum HasMeta {
     PresumedNot,
     No,
     Yes,
-    /// This transaction has left a `FLUSHDB` unfinished.
-    Flushing,
 }
 
 /// A key that a client watches.
 pub struct Watched {
     watch: Watch,
+    database: u8,
     /// The key, if it was alive and had an expiry.
     expiring: Option<Bytes>,
 }
@@ -184,6 +183,9 @@ impl<'a, 'txn> Keyspace<'a, 'txn> {
         if self.txn.wrote() && !self.txn.has_effect() && self.told_gone.is_empty() {
             self.rollback()?;
         }
+        if !self.agenda.has_garbage {
+            self.await_flushed_room()?;
+        }
         if self.has_meta == HasMeta::PresumedNot { self.has_meta().map(drop) } else { Ok(()) }
     }
 
@@ -197,20 +199,12 @@ impl<'a, 'txn> Keyspace<'a, 'txn> {
     /// Whether any key may be more than a plain string. Every access to a key begins here.
     fn has_meta(&mut self) -> Result<bool> {
         if matches!(self.has_meta, HasMeta::Unknown | HasMeta::PresumedNot) {
-            let [metas, flushes] = self.txn.count_bounds([KeyMeta, Flush]);
-            if flushes > 0 && self.txn.size(Flush, b"")?.is_some() {
-                return Err(Wait::Flush.into());
-            }
-            self.timeline.hint_meta(metas > 0);
+            let [metas] = self.txn.count_bounds([KeyMeta]);
+            self.timeline.hint_meta(self.txn.database(), metas > 0);
             if metas > 0 && self.has_meta == HasMeta::PresumedNot {
                 return Err(Wait::Nothing.into());
             }
             self.has_meta = if metas > 0 { HasMeta::Yes } else { HasMeta::No };
-        }
-        if self.has_meta == HasMeta::Flushing {
-            return Err(
-                Reply::error("ERR in a transaction, a FLUSHDB of this many keys must come last").into()
-            );
         }
         Ok(self.has_meta == HasMeta::Yes)
     }
@@ -267,18 +261,20 @@ impl<'a, 'txn> Keyspace<'a, 'txn> {
             Err(Stop::Reply(_)) => false,
             Err(stop) => return Err(stop),
         };
-        Ok(Watched { watch: self.txn.watch(Records, key), expiring: may_expire.then(|| key.clone()) })
+        Ok(Watched {
+            watch: self.txn.watch(Records, key),
+            database: self.txn.database(),
+            expiring: may_expire.then(|| key.clone()),
+        })
     }
 
     /// Whether the key has been written or has expired since it was watched.
-    pub fn has_changed(&mut self, Watched { watch, expiring }: &Watched) -> Result<bool> {
+    pub fn has_changed(&mut self, Watched { watch, database, expiring }: &Watched) -> Result<bool> {
         if self.txn.changed(watch) {
             return Ok(true);
         }
-        // A flush that goes on in the background has yet to reach some of the keys that it has deleted.
-        self.has_meta()?;
         let Some(key) = expiring else { return Ok(false) };
-        Ok(self.meta(key)?.expiry == Expiry::Never)
+        Ok(self.within(*database, |keys| keys.meta(key))?.expiry == Expiry::Never)
     }
 
     /// [`Keyspace::meta`], or `None` if the key is missing.
@@ -314,7 +310,7 @@ impl<'a, 'txn> Keyspace<'a, 'txn> {
     pub fn set(&mut self, key: &[u8], value: Bytes, expiry: Expiry) -> Result<()> {
         let is_unasked = matches!(self.has_meta, HasMeta::Unknown | HasMeta::PresumedNot);
         // Asking takes the region's lock, which a blind write otherwise needs only for a moment at its end.
-        if is_unasked && expiry == Expiry::Never && !self.timeline.has_had_meta() {
+        if is_unasked && expiry == Expiry::Never && !self.timeline.has_had_meta(self.txn.database()) {
             self.has_meta = HasMeta::PresumedNot;
             return Ok(self.txn.put_blob(Records, key, Blob::prepare(value))?);
         }
@@ -364,14 +360,14 @@ impl<'a, 'txn> Keyspace<'a, 'txn> {
         self.change_meta(key, meta, Meta::PLAIN)
     }
 
-    /// Gives `to` the value and expiry of `from`, which has been found with `meta`. No value is read.
-    pub fn copy(&mut self, from: &[u8], meta: Meta, to: &[u8]) -> Result<()> {
+    /// Gives `to`, in `database`, the value and expiry of `from`, which has been found with `meta`. No value is read.
+    pub fn copy(&mut self, from: &[u8], meta: Meta, database: u8, to: &[u8]) -> Result<()> {
         let value = if meta.is_collection() {
-            self.copy_members(from, meta.kind)?.into()
+            self.copy_members(from, meta.kind, database)?.into()
         } else {
             self.stored(from)?
         };
-        self.replace(to, value, meta)
+        self.within(database, |keys| keys.replace(to, value, meta))
     }
 
     /// [`Keyspace::copy`], and deletes `from`. A collection's members stay where they are.

@@ -45,7 +45,7 @@ impl Moment {
 pub struct Timeline {
     tickets: AtomicU64,
     known: Mutex<Known>,
-    has_had_meta: AtomicBool,
+    has_had_meta: [AtomicBool; 2 * keelbox_enclave::DATABASES as usize],
     awaited: AwaitsStart,
 }
 
@@ -130,14 +130,14 @@ impl Timeline {
         Ok(Some(by_the_log.unwrap_or(time.latest).as_millis()))
     }
 
-    /// Whether the tenant had more than plain strings when somebody last looked. It is only a hint.
-    pub fn has_had_meta(&self) -> bool {
-        self.has_had_meta.load(SeqCst)
+    /// Whether a database had more than plain strings when somebody last looked. It is only a hint.
+    pub fn has_had_meta(&self, database: u8) -> bool {
+        self.has_had_meta[usize::from(database)].load(SeqCst)
     }
 
-    pub(super) fn hint_meta(&self, has_meta: bool) {
-        if self.has_had_meta() != has_meta {
-            self.has_had_meta.store(has_meta, SeqCst);
+    pub(super) fn hint_meta(&self, database: u8, has_meta: bool) {
+        if self.has_had_meta(database) != has_meta {
+            self.has_had_meta[usize::from(database)].store(has_meta, SeqCst);
         }
     }
 }

@@ -4,22 +4,19 @@
 //! All of it is listed in the region, so it survives a crash. An [`Agenda`] only says where to look, which saves
 //! passing over what has just been deleted.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use keelbox_enclave::{
     Blob, COMMIT_WINDOW,
-    Space::{self, Due, Fields, Flush, KeyMeta, Ranks, Records},
+    Space::{self, Due, KeyMeta, Records},
     records::{DUE_EXPIRY, DUE_MEMBERS, DUE_START, Members, pack},
 };
 
 use super::{
-    Deadline, Expiry, HasMeta, Keyspace, Meta, Result, Wait,
+    Deadline, Expiry, Keyspace, Meta, Result, Wait,
     collection::{unpack, unreadable},
 };
-
-/// What a `FLUSHDB` empties, in this order.
-const FLUSHED: [Space; 5] = [Due, KeyMeta, Fields, Records, Ranks];
-/// The entries that `FLUSHDB` deletes by itself. Any more go in the background, while other commands wait.
-const FLUSHED_AT_ONCE: usize = 20_000;
 
 /// The earliest work of each kind that may be left.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -35,6 +32,13 @@ pub struct Agenda {
 /// would otherwise pass over all those that are done.
 #[derive(Clone, Default)]
 pub struct Bookmarks {
+    by_database: BTreeMap<u8, Bookmark>,
+    /// They hold only until two databases are swapped.
+    shelves: Option<Bytes>,
+}
+
+#[derive(Clone, Default)]
+struct Bookmark {
     unstarted: Option<Bytes>,
     expired: Option<Bytes>,
 }
@@ -74,11 +78,23 @@ impl Keyspace<'_, '_> {
     /// Does up to `limit` items of each kind of work, and says whether more is due already. What is left goes into
     /// [`Keyspace::agenda`].
     pub fn tidy(&mut self, agenda: Agenda, bookmarks: &mut Bookmarks, limit: usize) -> Result<bool> {
-        if let Some(progress) = self.txn.get(Flush, b"")? {
-            let (space, from) = progress.split_first().ok_or_else(unreadable)?;
-            self.agenda = Agenda::EVERYTHING;
-            return self.flush_from(usize::from(*space), from, 4 * limit).map(|_| true);
+        let shelves = self.txn.get(Space::Shelves, b"")?;
+        if bookmarks.shelves != shelves {
+            *bookmarks = Bookmarks { shelves, ..Bookmarks::default() };
         }
+        let (databases, mut left, mut has_more) = (self.txn.databases_with(Due), Agenda::default(), false);
+        for &database in &databases {
+            let (bookmark, share) =
+                (bookmarks.by_database.entry(database).or_default(), limit.div_ceil(databases.len()));
+            has_more |= self.within(database, |keys| keys.tidy_one(agenda, bookmark, share))?;
+            left.merge(std::mem::take(&mut self.agenda));
+        }
+        left.has_garbage |= self.delete_flushed(4 * limit)?;
+        self.agenda = left;
+        Ok(has_more || left.has_garbage)
+    }
+
+    fn tidy_one(&mut self, agenda: Agenda, bookmarks: &mut Bookmark, limit: usize) -> Result<bool> {
         let mut has_more = false;
         if let Some((generation, ticket)) = agenda.unstarted {
             has_more |= self.start_lifetimes(generation, ticket, &mut bookmarks.unstarted, limit)?;
@@ -186,7 +202,7 @@ impl Keyspace<'_, '_> {
     }
 
     /// Deletes entries of a range until `limit` is used up, and returns the first that is left.
-    fn delete_some(
+    pub(super) fn delete_some(
         &mut self,
         space: Space,
         from: &[u8],
@@ -199,33 +215,6 @@ impl Keyspace<'_, '_> {
             *limit -= self.txn.delete_range(space, first, &super::after(last), rows.len())?;
         }
         Ok(next)
-    }
-
-    /// Deletes every key. If that is left unfinished, nothing more can be done in this transaction.
-    pub fn flush(&mut self) -> Result<()> {
-        self.has_meta()?;
-        if !self.flush_from(0, b"", FLUSHED_AT_ONCE)? {
-            self.agenda.has_garbage = true;
-            self.has_meta = HasMeta::Flushing;
-        }
-        Ok(())
-    }
-
-    /// Whether this transaction has left a `FLUSHDB` unfinished.
-    pub fn is_flushing(&self) -> bool {
-        self.has_meta == HasMeta::Flushing
-    }
-
-    /// Says whether it has finished.
-    fn flush_from(&mut self, first_space: usize, mut from: &[u8], mut limit: usize) -> Result<bool> {
-        for (index, space) in FLUSHED.into_iter().enumerate().skip(first_space) {
-            if let Some(next) = self.delete_some(space, std::mem::take(&mut from), None, &mut limit)? {
-                self.txn.put(Flush, b"", pack(index as u8, &[], &next).into())?;
-                return Ok(false);
-            }
-        }
-        self.txn.delete(Flush, b"")?;
-        Ok(true)
     }
 
     /// How many keys have not expired, and how many of those will.

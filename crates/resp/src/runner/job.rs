@@ -89,6 +89,7 @@ impl Job {
         // An earlier run's replies are gone, and their charge must go too.
         self.report(step, None);
         loop {
+            txn.select(step.batch.database);
             let call = Call {
                 keys: Keyspace::new(txn, &self.shared.timeline, step.moment),
                 room: Room::new(self.session.share(), step.free_bytes),
@@ -159,10 +160,7 @@ impl Step {
                 break;
             }
             ran.add(command.run(call)?, call, || command.may_write());
-            if call.room.taken_bytes() >= STEP_REPLY_BYTES
-                || call.keys.txn.work() >= STEP_WORK
-                || call.keys.is_flushing()
-            {
+            if call.room.taken_bytes() >= STEP_REPLY_BYTES || call.keys.txn.work() >= STEP_WORK {
                 break;
             }
         }

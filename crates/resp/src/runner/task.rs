@@ -49,7 +49,13 @@ impl Task {
             return Box::pin(self.perform_other(&job)).await.unwrap_or_else(Outcome::Failed);
         };
         let (batch, range, owned) = (step.batch.clone(), step.range.clone(), job.clone());
-        let parts = || prefetch::parts(batch.commands_of(range).iter(), job.shared.timeline.has_had_meta());
+        let parts = || {
+            prefetch::parts(
+                batch.commands_of(range).iter(),
+                batch.database,
+                job.shared.timeline.has_had_meta(batch.database),
+            )
+        };
         let pending =
             job.session.submit_many(move |txn| owned.run(txn, &step), arrived.as_ref(), parts).await;
         let is_leaving = pending.is_failed() && job.session.is_closed();

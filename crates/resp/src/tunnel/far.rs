@@ -200,9 +200,9 @@ impl Far {
                 self.runner.session().count(traffic);
                 self.bills += traffic;
             }
-            ToOwner::Run { kind, dialect, requests, deadline, terms } => {
+            ToOwner::Run { kind, dialect, database, requests, deadline, terms } => {
                 let Gathering { commands, bytes, is_dropped, .. } = std::mem::take(&mut self.gathering);
-                let batch = Batch { number: 0, kind, dialect, commands };
+                let batch = Batch { number: 0, kind, dialect, database, commands };
                 self.dialect = dialect;
                 self.billed_requests += if terms.is_billed { requests } else { 0 };
                 match kind {

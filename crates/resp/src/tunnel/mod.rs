@@ -61,7 +61,7 @@ enum ToOwner {
     /// The words and commands since the last batch will not run.
     Forget,
     /// The commands since the last batch are one, of so many requests. Its deadline is on the owner's clock.
-    Run { kind: Kind, dialect: Dialect, requests: usize, deadline: Duration, terms: Terms },
+    Run { kind: Kind, dialect: Dialect, database: u8, requests: usize, deadline: Duration, terms: Terms },
     /// The traffic of which the owner sees nothing.
     Bill(Traffic),
 }

@@ -144,7 +144,14 @@ impl Link {
             return false;
         }
         let deadline = self.clock.at(*deadline);
-        self.wire.put(&ToOwner::Run { kind, dialect, requests: range.len(), deadline, terms: *terms });
+        self.wire.put(&ToOwner::Run {
+            kind,
+            dialect,
+            database: batch.database,
+            requests: range.len(),
+            deadline,
+            terms: *terms,
+        });
         (self.position, self.is_finished) = (Position::default(), kind == Kind::Volumes);
         true
     }
