@@ -6,6 +6,7 @@ mod dev;
 mod init;
 mod operate;
 mod output;
+mod records;
 mod replica;
 
 use std::process::ExitCode;
@@ -43,6 +44,9 @@ enum Command {
     /// List or delete a tenant's volumes
     #[command(subcommand)]
     Volume(keelbox_run::VolumeCommand),
+    /// Copy a tenant's keys from or to a running Redis or Valkey
+    #[command(subcommand)]
+    Records(records::Command),
     /// Put a fleet under load, check every answer, and report the waits
     Bench(Box<keelbox_bench::Args>),
     /// Attack a fleet under load as a hostile host would, and check every promise
@@ -87,6 +91,7 @@ fn run(cli: Cli) -> Result<ExitCode> {
         Command::Hostile(args) => return keelbox_hostile::run(args),
         Command::Run(_) => unreachable!("it starts before the process is set up"),
         Command::Volume(command) => command.run()?.iter().for_each(|line| output::say!("{line}")),
+        Command::Records(command) => records::run(&command)?,
         Command::Demo => keelbox_hostile::demo::run()?,
         Command::Operate(command) => return operate::run(&cli.fleet, command),
         Command::Dev(args) => dev::run(&args)?,

@@ -15,6 +15,7 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use rustix::fs::{OFlags, fcntl_getfl};
 use serde::Serialize;
 
+const SHOWN_FAILURES: usize = 10;
 const UNPRINTED: &str = "cannot print the result";
 
 /// The first failure of [`say!`].
@@ -112,4 +113,12 @@ pub fn progress(doing: impl Into<String>, counts: Progress) -> ProgressBar {
     bar.set_message(doing.into());
     bar.enable_steady_tick(Duration::from_millis(120));
     bar
+}
+
+/// Shows the first few, and how many others there are.
+pub fn complain(failures: &[anyhow::Error]) {
+    failures.iter().take(SHOWN_FAILURES).for_each(|failure| eprintln!("{failure:#}"));
+    if failures.len() > SHOWN_FAILURES {
+        eprintln!("... and {} more", failures.len() - SHOWN_FAILURES);
+    }
 }

@@ -12,7 +12,7 @@ mod sys;
 mod terminal;
 pub mod volume;
 
-pub use cli::Args;
+pub use cli::{Args, LoginArgs};
 pub use manage::VolumeCommand;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};

@@ -17,13 +17,12 @@ use super::{
     Fleet, MOST_PATIENCE, moment, recover_all, size,
     tenant::{Format, waiting},
 };
-use crate::output::{self, Progress, progress, say};
+use crate::output::{self, Progress, complain, progress, say};
 
 /// A new archive has a shard for this many hosts, and at least that many, since fleets grow.
 const SHARDS: (usize, u32) = (4, 16);
 pub const SHARDS_AT_ONCE: usize = 8;
 const USUAL_KEEP: Duration = Duration::from_secs(30 * 86_400);
-const SHOWN_FAILURES: usize = 10;
 
 #[derive(clap::Subcommand)]
 #[command(after_help = "\
@@ -186,13 +185,6 @@ async fn archive(fleet: &Fleet, args: &Run) -> Result<()> {
     tokio::select! {
         () = archiver.run(report) => Ok(()),
         () = stop => Ok(()),
-    }
-}
-
-pub fn complain(failures: &[anyhow::Error]) {
-    failures.iter().take(SHOWN_FAILURES).for_each(|failure| eprintln!("{failure:#}"));
-    if failures.len() > SHOWN_FAILURES {
-        eprintln!("... and {} more", failures.len() - SHOWN_FAILURES);
     }
 }
 

@@ -16,7 +16,7 @@ use keelbox_seal::Secret;
 use serde::{Deserialize, Serialize};
 
 use super::{archive, bulk, moment, recover::choose};
-use crate::output::{Progress, progress, say};
+use crate::output::{Progress, complain, progress, say};
 
 /// Recoveries under way for each host, and in all. Each may have read 48 MiB ahead.
 const AT_ONCE: (usize, usize) = (12, 64);
@@ -161,7 +161,7 @@ pub async fn run(admin: &Admin, access: &Access, args: &Args) -> Result<()> {
     files::write(&args.out, &serde_json::to_vec_pretty(&secrets)?)?;
     let count = secrets.tenants.len();
     say!("Recovered {} tenants. {} has the secrets of {count}.", count - earlier, args.out.display());
-    archive::complain(&failures);
+    complain(&failures);
     ensure!(
         failures.is_empty(),
         "{} tenants were not recovered; it is safe to run the command again",

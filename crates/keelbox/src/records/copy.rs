@@ -1,0 +1,233 @@
+//! Copying some keys of one database.
+//!
+//! A key appears in the target whole and with its lifetime, or not at all, so any step can be repeated. A small one is
+//! written in a transaction. A large one is built under another name, and then renamed.
+
+use std::{
+    collections::BTreeSet,
+    hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
+    sync::Mutex,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Result, bail};
+use redis::{Pipeline, cmd};
+
+use super::{
+    kind::{FIRST_PAGE_MEMBERS, Kind, PAGE_BYTES, Page, Pager, bytes_of},
+    lock,
+    server::{Database, Link, Server, Trouble, Word, patiently},
+    stream,
+};
+
+const DRAFT_PREFIX: &str = "keelbox-partial-copy:";
+
+#[derive(Default)]
+pub struct Tally {
+    pub copied: usize,
+    pub failures: Vec<anyhow::Error>,
+}
+
+impl Tally {
+    pub fn add(&mut self, other: Self) {
+        self.copied += other.copied;
+        self.failures.extend(other.failures);
+    }
+
+    /// `outcome` says whether the key was still there.
+    fn note(&mut self, key: &[u8], outcome: Result<bool>) -> Result<()> {
+        match outcome {
+            Ok(is_copied) => self.copied += usize::from(is_copied),
+            Err(error) if matches!(error.downcast_ref(), Some(Trouble::OfKey(_))) => {
+                self.failures
+                    .push(error.context(format!("cannot copy \"{:.200}\"", key.escape_ascii().to_string())));
+            }
+            Err(error) => return Err(error),
+        }
+        Ok(())
+    }
+}
+
+struct Key<'a> {
+    name: &'a [u8],
+    /// As `TYPE` gives it.
+    kind: String,
+    ends: Option<Instant>,
+}
+
+impl Key<'_> {
+    fn millis_left(&self) -> Option<u64> {
+        self.ends.map(|end| end.saturating_duration_since(Instant::now()).as_millis() as u64 + 1)
+    }
+
+    /// Adds the commands of `write`, and the lifetime, as one transaction.
+    fn at_once(&self, commands: &mut Pipeline, write: impl FnOnce(&mut Pipeline)) {
+        write(commands.cmd("MULTI"));
+        if let Some(millis) = self.millis_left() {
+            commands.cmd("PEXPIRE").arg((self.name, millis));
+        }
+        commands.cmd("EXEC");
+    }
+}
+
+/// Small keys that are to be written together.
+#[derive(Default)]
+struct Writes<'a> {
+    commands: Pipeline,
+    /// Each with the number of its commands.
+    keys: Vec<(&'a [u8], usize)>,
+    bytes: usize,
+}
+
+impl<'a> Writes<'a> {
+    fn add(&mut self, key: &Key<'a>, kind: Kind, words: &[Word]) {
+        let before = self.commands.len();
+        if kind == Kind::String {
+            kind.write(key.name, words, &mut self.commands);
+            self.commands.arg(key.millis_left().map(|millis| ("PX", millis)));
+        } else {
+            key.at_once(&mut self.commands, |it| kind.write(key.name, words, it.cmd("DEL").arg(key.name)));
+        }
+        self.keys.push((key.name, self.commands.len() - before));
+        self.bytes += bytes_of(words);
+    }
+
+    fn send(self, target: &mut Link, tally: &mut Tally) -> Result<()> {
+        target.send(&self.commands)?;
+        self.keys
+            .into_iter()
+            .try_for_each(|(key, commands)| tally.note(key, target.confirm(commands).map(|()| true)))
+    }
+}
+
+pub struct Copier<'a> {
+    source: Link<'a>,
+    target: Link<'a>,
+    has_expiring_fields: bool,
+    /// The large keys that any worker has begun. A scan can give a key twice, and two must not share its draft.
+    begun: &'a Mutex<BTreeSet<Word>>,
+}
+
+impl<'a> Copier<'a> {
+    pub fn new(
+        source: &'a Server,
+        target: &'a Server,
+        Database { number, has_expiring_fields, .. }: Database,
+        begun: &'a Mutex<BTreeSet<Word>>,
+    ) -> Self {
+        Self { source: source.link(number), target: target.link(number), has_expiring_fields, begun }
+    }
+
+    pub fn copy(&mut self, names: &[Word]) -> Result<Tally> {
+        let keys = patiently(|| self.describe(names))?;
+        let (mut tally, large) = patiently(|| self.copy_small(&keys))?;
+        for key in large {
+            if !lock(self.begun).insert(key.name.to_vec()) {
+                continue;
+            }
+            let hash = BuildHasherDefault::<DefaultHasher>::new().hash_one(key.name);
+            let draft = format!("{DRAFT_PREFIX}{hash:016x}");
+            let outcome = patiently(|| self.copy_large(key, draft.as_bytes()));
+            if outcome.is_err() {
+                let _ = self.target.ask::<()>(cmd("DEL").arg(draft));
+            }
+            tally.note(key.name, outcome)?;
+        }
+        Ok(tally)
+    }
+
+    /// Leaves out those that have gone.
+    fn describe<'k>(&mut self, names: &'k [Word]) -> Result<Vec<Key<'k>>> {
+        let (mut questions, mut keys) = (Pipeline::new(), Vec::new());
+        names.iter().for_each(|name| _ = questions.cmd("TYPE").arg(name).cmd("PTTL").arg(name));
+        self.source.send(&questions)?;
+        for name in names {
+            let (kind, millis): (String, i64) = (self.source.receive()?, self.source.receive()?);
+            let ends =
+                u64::try_from(millis).ok().map(|millis| Instant::now() + Duration::from_millis(millis));
+            keys.extend((kind != "none" && millis >= -1).then_some(Key { name, kind, ends }));
+        }
+        Ok(keys)
+    }
+
+    /// Copies the keys that fit in one page, and returns the others.
+    fn copy_small<'k>(&mut self, keys: &'k [Key<'k>]) -> Result<(Tally, Vec<&'k Key<'k>>)> {
+        let (mut requests, mut asked, mut large) = (Pipeline::new(), Vec::new(), Vec::new());
+        for key in keys {
+            match Kind::named(&key.kind).filter(|kind| !self.may_have_expiring_fields(*kind)) {
+                Some(kind) => {
+                    requests.add_command(kind.request(key.name, 0, FIRST_PAGE_MEMBERS));
+                    asked.push((key, kind));
+                }
+                None => large.push(key),
+            }
+        }
+        self.source.send(&requests)?;
+        let (mut writes, mut tally) = (Writes::default(), Tally::default());
+        for (key, kind) in asked {
+            match kind.receive(&mut self.source, 0, FIRST_PAGE_MEMBERS) {
+                Ok(Page { words, next: None }) if words.is_empty() => {}
+                Ok(Page { words, next: None }) if bytes_of(&words) <= PAGE_BYTES => {
+                    writes.add(key, kind, &words)
+                }
+                Err(error) if !matches!(error.downcast_ref(), Some(Trouble::OfKey(_))) => return Err(error),
+                _ => large.push(key),
+            }
+            if writes.bytes >= PAGE_BYTES / 4 {
+                std::mem::take(&mut writes).send(&mut self.target, &mut tally)?;
+            }
+        }
+        writes.send(&mut self.target, &mut tally).map(|()| (tally, large))
+    }
+
+    fn copy_large(&mut self, key: &Key, draft: &[u8]) -> Result<bool> {
+        self.target.ask::<()>(cmd("DEL").arg(draft))?;
+        match Kind::named(&key.kind) {
+            Some(kind) if !self.copy_members(key.name, kind, draft)? => return Ok(false),
+            Some(_) => {}
+            None if key.kind == "stream" => {
+                stream::copy(&mut self.source, key.name, &mut self.target, draft)?
+            }
+            None => bail!(Trouble::OfKey(format!("Keelbox has no type like {:?}", key.kind))),
+        }
+        let mut commands = Pipeline::new();
+        key.at_once(&mut commands, |it| _ = it.cmd("RENAME").arg((draft, key.name)));
+        self.target.run(&commands).map(|()| true)
+    }
+
+    /// Says whether there were any.
+    fn copy_members(&mut self, key: &[u8], kind: Kind, draft: &[u8]) -> Result<bool> {
+        let (mut next, mut pager, mut words) = (Some(0), Pager::FIRST, 0);
+        while let Some(from) = next {
+            let page = pager.next(|members| {
+                self.source.send(Pipeline::new().add_command(kind.request(key, from, members)))?;
+                let page = kind.receive(&mut self.source, from, members)?;
+                let bytes = bytes_of(&page.words);
+                Ok((page, bytes))
+            })?;
+            if self.may_have_expiring_fields(kind) && !page.words.is_empty() {
+                let fields = Vec::from_iter(page.words.iter().step_by(2));
+                let left: Vec<i64> =
+                    self.source.ask(cmd("HPTTL").arg((key, "FIELDS", fields.len(), fields)))?;
+                if left.iter().any(|millis| *millis != -1) {
+                    bail!(Trouble::OfKey(
+                        "its fields have lifetimes of their own, which Keelbox lacks".into()
+                    ));
+                }
+            }
+            let mut commands = Pipeline::new();
+            kind.write(draft, &page.words, &mut commands);
+            self.target.run(&commands)?;
+            (next, words) = (page.next, words + page.words.len());
+        }
+        // Only in a list would it show if an earlier try's command had arrived late.
+        if kind == Kind::List && self.target.ask::<usize>(cmd("LLEN").arg(draft))? != words {
+            bail!(Trouble::TryAgain("something else is writing the same copy".into()));
+        }
+        Ok(words > 0)
+    }
+
+    fn may_have_expiring_fields(&self, kind: Kind) -> bool {
+        kind == Kind::Hash && self.has_expiring_fields
+    }
+}

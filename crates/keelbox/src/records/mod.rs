@@ -1,0 +1,155 @@
+//! `keelbox records import` and `export`. Both ends speak Redis, so the two differ only in their direction.
+
+mod copy;
+mod kind;
+mod server;
+mod stream;
+
+use std::{
+    sync::{Mutex, MutexGuard},
+    thread,
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use keelbox_enclave::DATABASES;
+use keelbox_run::LoginArgs;
+use redis::cmd;
+
+use self::{
+    copy::{Copier, Tally},
+    server::{Database, Link, Server, Word, patiently},
+};
+use crate::output::{Progress, complain, progress, say};
+
+/// Each waits for the ledger on a connection of its own.
+const WORKERS: usize = 16;
+const KEYS_PER_SCAN: usize = 8192;
+const KEYS_PER_TURN: usize = 256;
+
+#[derive(clap::Subcommand)]
+#[command(after_help = "\
+Examples:
+  export KEELBOX_SECRET=...
+  keelbox records import --from redis://old.example.com:6379 --address host-0.example.com:6379 --ca ca.pem --tenant acme
+  keelbox records export --to rediss://new.example.com:6380/1 --address host-0.example.com:6379 --ca ca.pem --tenant acme
+
+All databases are copied, unless the URL ends in the number of one. A password goes in the URL, or in REDISCLI_AUTH.
+Keys are copied one by one, so stop the source's writers first.")]
+pub enum Command {
+    /// Copy the keys of a running Redis or Valkey into a tenant
+    Import {
+        /// The server, as redis://[USER:PASSWORD@]HOST[:PORT][/DATABASE], or rediss:// for TLS
+        #[arg(long, value_name = "URL")]
+        from: String,
+        #[command(flatten)]
+        flags: Flags,
+    },
+    /// Copy a tenant's keys into a running Redis or Valkey
+    Export {
+        /// The server, as redis://[USER:PASSWORD@]HOST[:PORT][/DATABASE], or rediss:// for TLS
+        #[arg(long, value_name = "URL")]
+        to: String,
+        #[command(flatten)]
+        flags: Flags,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct Flags {
+    #[command(flatten)]
+    login: LoginArgs,
+    /// Copy into databases that have keys, and overwrite those of the same names
+    #[arg(long)]
+    replace: bool,
+}
+
+pub fn run(command: &Command) -> Result<()> {
+    let (Command::Import { from: url, flags } | Command::Export { to: url, flags }) = command;
+    let ((other, only), tenant) = (Server::at(url)?, Server::of_tenant(&flags.login)?);
+    let (source, target) =
+        if matches!(command, Command::Import { .. }) { (other, tenant) } else { (tenant, other) };
+    let (mut databases, taken) = (source.databases()?, target.databases()?);
+    databases.retain(|it| only.is_none_or(|only| it.number == only));
+    for &Database { number, .. } in &databases {
+        ensure!(
+            number < DATABASES.into(),
+            "{source} has keys in database {number}, and a tenant has only {DATABASES}; nothing was copied"
+        );
+        if let Some(Database { keys, .. }) = taken.iter().find(|it| it.number == number && !flags.replace) {
+            bail!(
+                "{target} has {keys} keys in database {number}; add --replace to overwrite those of the same names"
+            );
+        }
+    }
+    let bar = progress("copying keys", Progress::Items(databases.iter().map(|it| it.keys).sum()));
+    let mut tally = Tally::default();
+    for &database in &databases {
+        let keys = Mutex::new(Keys {
+            link: source.link(database.number),
+            cursor: Some(0),
+            found: Vec::new(),
+            last: None,
+            repeats_until: None,
+        });
+        let large = Mutex::default();
+        let work = || {
+            let (mut copier, mut tally) = (Copier::new(&source, &target, database, &large), Tally::default());
+            let next = || lock(&keys).next();
+            while let Some(turn) = next()? {
+                tally.add(copier.copy(&turn).inspect_err(|_| lock(&keys).end())?);
+                bar.inc(turn.len() as u64);
+            }
+            anyhow::Ok(tally)
+        };
+        thread::scope(|scope| {
+            let workers = Vec::from_iter((0..WORKERS.min(database.keys)).map(|_| scope.spawn(work)));
+            workers
+                .into_iter()
+                .try_for_each(|it| it.join().expect("it does not panic").map(|it| tally.add(it)))
+        })
+        .context("only a part was copied; it is safe to run the command again with --replace")?;
+    }
+    drop(bar);
+    say!("Copied {} keys in {} databases from {source} to {target}.", tally.copied, databases.len());
+    complain(&tally.failures);
+    ensure!(tally.failures.is_empty(), "{} keys were left out", tally.failures.len());
+    Ok(())
+}
+
+/// The keys of a database that no worker has taken.
+struct Keys<'a> {
+    link: Link<'a>,
+    cursor: Option<u64>,
+    found: Vec<Word>,
+    last: Option<Word>,
+    /// A tenant's cursors end when it moves. Its keys come in order, so the next scan can pass over those up to here.
+    repeats_until: Option<Word>,
+}
+
+impl Keys<'_> {
+    fn next(&mut self) -> Result<Option<Vec<Word>>> {
+        while let Some(cursor) = self.cursor.take_if(|_| self.found.is_empty()) {
+            let scan = || self.link.ask::<(u64, _)>(cmd("SCAN").arg(cursor).arg("COUNT").arg(KEYS_PER_SCAN));
+            (self.cursor, self.found) = match patiently(scan) {
+                Ok((next, keys)) => (Some(next).filter(|next| *next != 0), keys),
+                Err(error) if cursor != 0 && error.to_string().contains("invalid cursor") => {
+                    self.repeats_until = self.last.clone();
+                    (Some(0), Vec::new())
+                }
+                Err(error) => return Err(error),
+            };
+            self.found.retain(|key| Some(key) > self.repeats_until.as_ref());
+            self.last = self.found.last().cloned().or(self.last.take());
+        }
+        let count = self.found.len().div_ceil(WORKERS / 4).min(KEYS_PER_TURN);
+        Ok((count > 0).then(|| self.found.drain(..count).collect()))
+    }
+
+    fn end(&mut self) {
+        (self.cursor, self.found) = (None, Vec::new());
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("no worker panics")
+}

@@ -1,0 +1,210 @@
+//! Either end of a copy: its connections, and what to do about each of its errors.
+
+use std::{
+    fmt, thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, anyhow};
+use keelbox_run::LoginArgs;
+use redis::{
+    Client, Cmd, Connection, FromRedisValue, IntoConnectionInfo, Pipeline, ProtocolVersion, RedisError,
+    TlsCertificates, Value, cmd,
+};
+
+/// For how long a copy outlasts an outage, and waits for one reply.
+const PATIENCE: Duration = Duration::from_secs(60);
+const DIALLING: Duration = Duration::from_secs(5);
+const PAUSE: Duration = Duration::from_millis(250);
+
+pub type Word = Vec<u8>;
+
+/// Any other error ends the command.
+#[derive(Debug, thiserror::Error)]
+pub enum Trouble {
+    #[error("{0}")]
+    TryAgain(String),
+    /// It concerns one key, which is left out.
+    #[error("{0}")]
+    OfKey(String),
+}
+
+/// `attempt` must be safe to repeat.
+pub fn patiently<T>(mut attempt: impl FnMut() -> Result<T>) -> Result<T> {
+    let mut since = None;
+    loop {
+        match attempt() {
+            Err(error)
+                if matches!(error.downcast_ref(), Some(Trouble::TryAgain(_)))
+                    && since.get_or_insert_with(Instant::now).elapsed() < PATIENCE =>
+            {
+                thread::sleep(PAUSE)
+            }
+            outcome => return outcome,
+        }
+    }
+}
+
+pub struct Server {
+    /// It never has a password.
+    name: String,
+    /// Any of them will do.
+    clients: Vec<Client>,
+    login: Option<Cmd>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Database {
+    pub number: i64,
+    pub keys: usize,
+    pub has_expiring_fields: bool,
+}
+
+impl fmt::Display for Server {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(&self.name)
+    }
+}
+
+impl Server {
+    /// With the database that the URL names, if it does.
+    pub fn at(url: &str) -> Result<(Self, Option<i64>)> {
+        const FORM: &str = "a server's URL is like redis://HOST:6379, or rediss://USER:PASSWORD@HOST:6380/1";
+        let url = redis::parse_redis_url(url.trim()).context(FORM)?;
+        let names_one =
+            url.has_host() && url.path().len() > 1 || url.query_pairs().any(|(name, _)| name == "db");
+        let user = Some(url.username().to_owned()).filter(|user| !user.is_empty());
+        let info = url.into_connection_info().context(FORM)?;
+        let (name, given) = (info.addr().to_string(), info.redis_settings().clone());
+        let password = given.password().map(str::to_owned).or(std::env::var("REDISCLI_AUTH").ok());
+        let login = password.map(|it| cmd("AUTH").arg(given.username().or(user.as_deref())).arg(it).clone());
+        let plain = redis::RedisConnectionInfo::default().set_protocol(ProtocolVersion::RESP2);
+        let clients = vec![Client::open(info.set_redis_settings(plain))?];
+        Ok((Self { name, clients, login }, names_one.then_some(given.db())))
+    }
+
+    pub fn of_tenant(login: &LoginArgs) -> Result<Self> {
+        let login = login.read()?;
+        let client = |address| {
+            let certificates = TlsCertificates { client_tls: None, root_cert: Some(login.ca.clone()) };
+            Client::build_with_tls(format!("rediss://{address}"), certificates)
+        };
+        Ok(Self {
+            name: format!("the tenant {}", login.tenant),
+            clients: login.addresses.iter().map(client).collect::<Result<_, _>>()?,
+            login: Some(cmd("AUTH").arg(&login.tenant).arg(&login.secret).clone()),
+        })
+    }
+
+    /// It connects when it is first used, and again after a failure.
+    pub fn link(&self, database: i64) -> Link<'_> {
+        Link { server: self, database, connection: None, owed: 0 }
+    }
+
+    /// Those that have keys.
+    pub fn databases(&self) -> Result<Vec<Database>> {
+        let info: String = self.link(0).ask(&cmd("INFO"))?;
+        if info.contains("cluster_enabled:1") {
+            eprintln!("{self} is one node of a cluster, and has only a part of its keys.");
+        }
+        let parse = |line: &str| {
+            let (number, figures) = line.strip_prefix("db")?.split_once(':')?;
+            let figure = |name: &str| figures.split(',').find_map(|it| it.strip_prefix(name)?.parse().ok());
+            let has_expiring_fields = figure("subexpiry=").or(figure("keys_with_volatile_items=")) > Some(0);
+            Some(Database { number: number.parse().ok()?, keys: figure("keys=")?, has_expiring_fields })
+        };
+        Ok(info.lines().filter_map(parse).collect())
+    }
+
+    fn judge(&self, reply: Value) -> Result<Value> {
+        let Some(error) = find_error(&reply) else { return Ok(reply) };
+        let said = format!("{self} says: {} {}", error.code(), error.details().unwrap_or_default());
+        Err(match error.code() {
+            "TRYAGAIN" | "LOADING" | "FENCED" | "UNKNOWN" | "BUSY" => Trouble::TryAgain(said).into(),
+            "ERR" | "EXECABORT" | "WRONGTYPE" | "NOGROUP" => Trouble::OfKey(said).into(),
+            _ => anyhow!(said),
+        })
+    }
+}
+
+fn find_error(reply: &Value) -> Option<&redis::ServerError> {
+    match reply {
+        Value::ServerError(error) => Some(error),
+        Value::Array(replies) => replies.iter().find_map(find_error),
+        _ => None,
+    }
+}
+
+pub struct Link<'a> {
+    server: &'a Server,
+    database: i64,
+    connection: Option<Connection>,
+    /// Replies that have yet to be read.
+    owed: usize,
+}
+
+impl Link<'_> {
+    pub fn ask<T: FromRedisValue>(&mut self, command: &Cmd) -> Result<T> {
+        self.send(redis::pipe().add_command(command.clone()))?;
+        self.receive()
+    }
+
+    /// Fails with the first error among the replies.
+    pub fn run(&mut self, commands: &Pipeline) -> Result<()> {
+        self.send(commands)?;
+        self.confirm(commands.len())
+    }
+
+    pub fn send(&mut self, commands: &Pipeline) -> Result<()> {
+        if commands.is_empty() {
+            return Ok(());
+        }
+        if self.owed > 0 || self.connection.is_none() {
+            self.connect().inspect_err(|_| self.connection = None)?;
+        }
+        self.owed = commands.len();
+        self.with(|it| it.send_packed_command(&commands.get_packed_pipeline()))
+    }
+
+    pub fn receive<T: FromRedisValue>(&mut self) -> Result<T> {
+        let reply = self.with(Connection::recv_response)?;
+        self.owed -= 1;
+        let reply = self.server.judge(reply).inspect_err(|error| {
+            self.connection.take_if(|_| matches!(error.downcast_ref(), Some(Trouble::TryAgain(_))));
+        })?;
+        T::from_redis_value(reply).map_err(|_| anyhow!("{} gave a reply of the wrong shape", self.server))
+    }
+
+    /// Reads so many replies, and fails with the first error among them.
+    pub fn confirm(&mut self, replies: usize) -> Result<()> {
+        Vec::from_iter((0..replies).map(|_| self.receive::<()>())).into_iter().collect()
+    }
+
+    fn with<T>(&mut self, call: impl FnOnce(&mut Connection) -> Result<T, RedisError>) -> Result<T> {
+        let outcome = self
+            .connection
+            .as_mut()
+            .map_or(Err("it has hung up".into()), |it| call(it).map_err(|it| it.to_string()));
+        self.connection.take_if(|_| outcome.is_err());
+        Ok(outcome.map_err(|why| Trouble::TryAgain(format!("lost {}: {why}", self.server)))?)
+    }
+
+    fn connect(&mut self) -> Result<()> {
+        let (server, mut why) = (self.server, String::new());
+        let dial = |it: &Client| {
+            it.get_connection_with_timeout(DIALLING).map_err(|error| why = error.to_string()).ok()
+        };
+        let connection = server.clients.iter().find_map(dial);
+        let connection =
+            connection.ok_or_else(|| Trouble::TryAgain(format!("cannot reach {server}: {why}")))?;
+        connection.set_read_timeout(Some(PATIENCE))?;
+        connection.set_write_timeout(Some(PATIENCE))?;
+        (self.connection, self.owed) = (Some(connection), 0);
+        let select = (self.database != 0).then(|| cmd("SELECT").arg(self.database).clone());
+        let greeted = server.login.iter().chain(&select).try_for_each(|command| self.ask::<()>(command));
+        greeted.map_err(|error| match error.downcast_ref() {
+            Some(Trouble::OfKey(said)) => anyhow!("{said}"),
+            _ => error,
+        })
+    }
+}

@@ -1,0 +1,145 @@
+"""`keelbox records import` and `export`, from and to a real Valkey."""
+
+import shutil
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from typing import Any
+
+import pytest
+import redis
+from lab import Lab, Labs
+from programs import free_port
+from waiting import eventually, within
+
+pytestmark = pytest.mark.needs("valkey-server")
+MIB = 1 << 20
+
+
+class Valkey:
+    def __init__(self, lab: Lab) -> None:
+        self.port = free_port()
+        self.url = f"redis://:p%40ss@127.0.0.1:{self.port}"
+        flags = f"--bind 127.0.0.1 --port {self.port} --requirepass p@ss --databases 20".split()
+        lab.spawn(str(shutil.which("valkey-server")), *flags, "--save", "", stdout=subprocess.DEVNULL)
+        eventually("it listens", self.is_ready)
+
+    def is_ready(self) -> bool:
+        with suppress(redis.ConnectionError):
+            return bool(self.database(0).ping())
+        return False
+
+    def database(self, number: int) -> Any:
+        return redis.Redis("127.0.0.1", self.port, db=number, password="p@ss")
+
+
+def copy(lab: Lab, verb: str, url: str, *flags: str, status: int = 0) -> str:
+    tenant, direction = lab.tenants[0], "--from" if verb == "import" else "--to"
+    login = [f"--address={host['listen']['records']}" for host in lab.hosts.values()]
+    login += [f"--ca={lab.ca}", f"--tenant={tenant.name}"]
+    ran = lab.operate("records", verb, direction, url, *login, *flags, env={"KEELBOX_SECRET": tenant.secret})
+    assert ran.returncode == status and "p@ss" not in ran.stderr, ran.stdout + ran.stderr
+    return ran.stdout + ran.stderr
+
+
+def stream_of(client: Any, key: bytes) -> object:
+    info, groups = client.xinfo_stream(key), client.xinfo_groups(key)
+    for group in groups:
+        pending = client.xpending_range(key, group["name"], "-", "+", 9999)
+        group["pending"] = [(it["message_id"], it["consumer"], it["times_delivered"]) for it in pending]
+        group["hours idle"] = [it["time_since_delivered"] // 3_600_000 for it in pending]
+        group["consumers"] = [it["name"] for it in client.xinfo_consumers(key, group["name"])]
+    counters = [info[it] for it in ("last-generated-id", "entries-added", "max-deleted-entry-id")]
+    return client.xrange(key), counters, groups
+
+
+def contents(client: Any) -> dict[bytes, object]:
+    readers = {
+        b"hash": client.hgetall,
+        b"list": lambda key: client.lrange(key, 0, -1),
+        b"set": client.smembers,
+        b"zset": lambda key: client.zrange(key, 0, -1, withscores=True),
+        b"stream": lambda key: stream_of(client, key),
+        b"string": client.get,
+    }
+    plain = client.keys("plain*")
+    found: dict[bytes, object] = dict(zip(plain, client.mget(plain), strict=True))
+    for key in set(client.keys()) - set(plain):
+        found[key] = readers[client.type(key)](key), round(client.ttl(key), -3)
+    return found
+
+
+def fill(client: Any, size: int) -> None:
+    numbers = range(1, size + 1)
+    client.mset({f"plain{it}": it for it in numbers})
+    client.set(b"\xff\r\n\0", bytes(range(256)), ex=5000)
+    client.set("", "")
+    client.hset("hash", mapping={it: b"\xfe" * (it % 3) for it in numbers})
+    client.rpush("list", *numbers, *numbers)
+    client.sadd("set", *numbers)
+    client.zadd("zset", {str(it): it / 7 for it in numbers} | {"top": "inf"})
+    with client.pipeline() as adding:
+        for number in numbers:
+            adding.xadd("stream", {"f": number, "g": ""}, id=f"{number}-{number}")
+        adding.execute()
+    for group in "idle", "busy":
+        client.xgroup_create("stream", group, 0)
+    client.xreadgroup("busy", "first", {"stream": ">"}, count=size - 1)
+    client.xclaim("stream", "busy", "second", 0, ["3-3"], idle=7_300_000)
+    client.xgroup_createconsumer("stream", "idle", "waiting")
+    client.xack("stream", "busy", "1-1")
+    client.xdel("stream", "2-2", f"{size}-{size}")
+    client.xgroup_create("empty stream", "group", "$", mkstream=True)
+    for key in "list", "stream":
+        client.expire(key, 9000)
+
+
+def test_every_type_goes_in_and_comes_out_the_same(labs: Labs) -> None:
+    lab = labs.start(hosts=1)
+    first, second, sizes = Valkey(lab), Valkey(lab), {0: 5, 1: 512, 15: 3000}
+    for number, size in sizes.items():
+        fill(first.database(number), size)
+    first.database(0).rpush("over a reply's limit", *[bytes(MIB)] * 66)
+    assert "Copied 3542 keys in 3 databases" in copy(lab, "import", first.url)
+    assert "in 1 databases" in copy(lab, "export", f"{second.url}/1")
+    assert "add --replace" in copy(lab, "export", second.url, status=1)
+    assert second.database(0).dbsize() == 0
+    copy(lab, "export", second.url, "--replace")
+    for number in sizes:
+        expected = contents(first.database(number))
+        assert contents(second.database(number)) == expected
+        assert not number or contents(lab.redis(lab.tenants[0], db=number)) == expected
+
+
+def test_what_cannot_be_copied_is_named_and_leaves_nothing(labs: Labs) -> None:
+    lab = labs.start(hosts=1)
+    source = (valkey := Valkey(lab)).database(0)
+    source.mset({"kept": 1, "long value": bytes(MIB + 1), "k" * 2000: 1})
+    source.rpush("long element", *range(2000), bytes(MIB + 1))
+    source.sadd("long member", "a", bytes(MIB + 1))
+    source.execute_command("HSETEX", "expiring field", "EX", 999, "FIELDS", 1, "f", "v")
+    said = copy(lab, "import", valkey.url, status=1)
+    assert all(
+        it in said for it in ['"long value"', '"long element"', '"expiring field"', "5 keys were left"]
+    )
+    assert lab.ask(lab.tenants[0], "KEYS", "*") == [b"kept"]
+    valkey.database(17).set("key", 1)
+    assert "database 17" in copy(lab, "import", valkey.url, "--replace", status=1)
+    assert "NOAUTH" in copy(lab, "import", f"redis://127.0.0.1:{valkey.port}", status=1)
+    assert "cannot reach" in copy(lab, "export", f"redis://127.0.0.1:{free_port()}", status=1)
+    assert "redis://HOST" in copy(lab, "import", f"127.0.0.1:{valkey.port}", status=1)
+
+
+def test_an_import_outlasts_the_death_of_the_owner(labs: Labs) -> None:
+    tenant = (lab := labs.start(rtt="30ms")).tenants[0]
+    source = (valkey := Valkey(lab)).database(0)
+    for number in range(200):
+        source.rpush(f"list{number}", *range(600))
+    with ThreadPoolExecutor() as pool:
+        copied = pool.submit(copy, lab, "import", valkey.url)
+        assert within(60, lambda: lab.ask(tenant, "DBSIZE") != 0, pause=0.001)
+        lab.kill(tenant.host)
+        assert not copied.done() and "Copied 200 keys" in copied.result()
+    lab.start(tenant.host)
+    copy(lab, "export", (other := Valkey(lab)).url)
+    assert contents(other.database(0)) == contents(source)
