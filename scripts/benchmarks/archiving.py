@@ -7,6 +7,7 @@ import subprocess
 import time
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from statistics import mean
 
@@ -109,13 +110,13 @@ def stored_bytes(options: Options) -> Figures:
     return {"stored over appended": stored / appended}
 
 
-def one_large(options: Options) -> Figures:
-    """One tenant, until two hosts have it. restic, if it is installed, restores one copy of its segments."""
+def one_large(copies: int, options: Options) -> Figures:
+    """One tenant. restic, if it is installed, restores the archive's files, and makes only one copy."""
     figures = {}
-    with fresh(options, shape(3, 3, tenants=1)) as fleet:
+    with fresh(options, shape(copies, copies, tenants=1)) as fleet:
         keys = preload(fleet, options.recovered_size, "--connections", "8")
         print(f"archived in {timed(lambda: catch_up(fleet)):.1f} s")
-        if shutil.which("restic"):
+        if copies == 1 and shutil.which("restic"):
             figures["restic s"] = restic(fleet.folder, fleet.folder / "archive")
         command = ["tenant", "recover", fleet.tenants[0].name, f"--from={fleet.folder}/archive"]
         os.sync()
@@ -165,6 +166,7 @@ CASES: dict[str, Case] = {
     "archive-p99": added_wait,
     "archive-lag": lag,
     "archive-bytes": stored_bytes,
-    "recover": one_large,
+    "recover": partial(one_large, 1),
+    "recover-mirrored": partial(one_large, 3),
     "recover-many": many_small,
 }

@@ -12,7 +12,9 @@ use crate::{
 };
 
 const PUT_DEADLINE: Duration = Duration::from_secs(10);
-const SEGMENTS_AT_ONCE: usize = 4;
+/// Somebody waits for these, so they are not paced. The pieces that arrive together share a sync of their file.
+const SEGMENTS_AT_ONCE: usize = 2;
+const PIECES_AT_ONCE: usize = 8;
 
 /// A host that cannot be reached finds them among its leftovers.
 pub(crate) async fn unseed(host: &Host, on: &HostName, head: &Head, needs: &[Extent]) {
@@ -27,21 +29,30 @@ pub(crate) async fn seed(
     folder: &Folder,
     needs: Vec<Extent>,
 ) -> io::Result<()> {
-    let send = |Extent { segment, len }| async move {
-        let mut offset = 0;
-        while offset < len {
-            let (folder, bytes) = (folder.clone(), (len - offset).min(PIECE_BYTES));
-            host.outgoing.take(bytes).await;
-            let read = host.machine.blocking(move || folder.read(segment, offset, bytes as usize));
-            let chunk = read.await.map_err(io::Error::other)?;
-            offset = chunk.end();
-            match host.directory.call(to, Request::Seed { head: head.clone(), chunk }, PUT_DEADLINE).await {
-                Some(Response::Synced) => {}
-                Some(_) => return Err(io::Error::other("it could not store a chunk")),
-                None => return Err(io::Error::other("it did not answer")),
-            }
+    let put = move |chunk| async move {
+        match host.directory.call(to, Request::Seed { head: head.clone(), chunk }, PUT_DEADLINE).await {
+            Some(Response::Synced) => Ok(()),
+            Some(_) => Err(io::Error::other("it could not store a chunk")),
+            None => Err(io::Error::other("it did not answer")),
         }
-        Ok(())
+    };
+    let send = |Extent { segment, len }| async move {
+        let read = move |offset: u64| {
+            let (folder, bytes) = (folder.clone(), (len - offset).min(PIECE_BYTES));
+            host.machine
+                .blocking(move || folder.read(segment, offset, bytes as usize).map_err(io::Error::other))
+        };
+        let next = move |offset| async move {
+            if offset < len {
+                read(offset).await.map(|chunk| Some((chunk.clone(), chunk.end())))
+            } else {
+                Ok(None)
+            }
+        };
+        // The other host takes note of a segment at its first piece.
+        let Some((first, offset)) = next(0).await? else { return Ok(()) };
+        put(first).await?;
+        stream::try_unfold(offset, next).try_for_each_concurrent(PIECES_AT_ONCE, put).await
     };
     stream::iter(needs).map(Ok).try_for_each_concurrent(SEGMENTS_AT_ONCE, send).await
 }
