@@ -29,6 +29,13 @@ def now() -> str:
 def fill(lab: Lab, tenant: Tenant, word: str) -> None:
     lab.redis(tenant).mset({"word": word, word: word * 500})
     lab.redis(tenant).set("lease", word, ex=3600)
+    other: Any = lab.redis(tenant, db=9)
+    other.rpush("list", word)
+    other.sadd("set", word)
+    other.zadd("zset", {word: -len(word)})
+    other.xadd("stream", {"word": word})
+    other.xgroup_create("stream", word, 0)
+    other.xreadgroup(word, "reader", {"stream": ">"})
     Store(lab, tenant).put("file", random.Random(word).randbytes(11 * MIB))
     Runner(lab, tenant).output(shell(f"echo {word} > file"))
 
@@ -37,6 +44,9 @@ def assert_holds(lab: Lab, tenant: Tenant, *words: str) -> None:
     records, word = lab.redis(tenant), words[-1]
     assert {key.decode() for key in records.scan_iter()} == {"word", "lease", *words}
     assert records.mget("word", "lease") == [word.encode()] * 2 and 3000 < records.ttl("lease") < 3610
+    other: Any = lab.redis(tenant, db=9, decode_responses=True)
+    assert other.lrange("list", 0, -1) == other.zrange("zset", 0, -1) == list(words)
+    assert other.smembers("set") == set(words) and other.xpending("stream", word)["pending"] == len(words)
     assert Store(lab, tenant).get("file") == random.Random(word).randbytes(11 * MIB)
     assert Runner(lab, tenant).output(["cat", "file"]) == f"{word}\n"
 
