@@ -73,6 +73,7 @@ what is true now, and [the architecture page](../docs/architecture.md#the-rules)
 
 | Page | Decision |
 |---|---|
+| [databases](databases.md) | Each database has its own key spaces, and a large flush swaps them for spare ones |
 | [redis-semantics](redis-semantics.md) | Where Keelbox differs from Valkey: a failing `EXEC`, cursors, and clients that do not read |
 | [one-conversation](one-conversation.md) | One machine holds a Redis client, and its owner only runs typed batches |
 | [clients-that-retry](clients-that-retry.md) | No answer leads a stock client to apply a write twice |
@@ -108,6 +109,7 @@ what is true now, and [the architecture page](../docs/architecture.md#the-rules)
 | Page | Decision |
 |---|---|
 | [operator-commands](operator-commands.md) | A command names the generation that it was asked against, so it is safe to repeat |
+| [archive](archive.md) | Segments are archived as they are, and a recovery seals each frame again under a new key |
 | [restore-and-backup](restore-and-backup.md) | A backup is the region's ciphertext, and a restore needs the tenant's consent and two copies |
 | [wrong-ports-and-old-bundles](wrong-ports-and-old-bundles.md) | What stops a host that swaps its ports, keeps an old bundle, or returns after it is revoked |
 | [names-and-units](names-and-units.md) | Credentials and counts are bound to what they are for, and a quantity may mean only one thing |
