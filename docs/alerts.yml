@@ -114,6 +114,13 @@ groups:
         annotations:
           summary: "The drive of {{ $labels.instance }} has blocks that it cannot read"
           runbook: A drive is failing
+      - alert: KeelboxScrubBehind
+        expr: keelbox_scrub_age_seconds > 3 * 86400
+        for: 30m
+        labels: { severity: ticket }
+        annotations:
+          summary: "A copy on {{ $labels.instance }} was last read through {{ $value | humanizeDuration }} ago"
+          runbook: The scrub is behind
       - alert: KeelboxHostLogFailing
         expr: increase(keelbox_log_failures_total[15m]) > 0
         labels: { severity: ticket }

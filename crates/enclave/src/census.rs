@@ -89,6 +89,11 @@ impl Collector for Census {
             ("unfolded_bytes", "Commits that no checkpoint has folded.", store.unfolded_bytes as f64),
             ("cache_bytes", "The size of the block cache.", store.cache_bytes as f64),
             ("disk_free_bytes", "Free space on the host's disk.", store.free_bytes as f64),
+            (
+                "scrub_age_seconds",
+                "The longest that a copy on this host has gone without a whole pass of the scrub.",
+                log.store().scrub_age().as_secs_f64(),
+            ),
             ("bad_block_reads", "Reads that met a bad block.", keelbox_store::bad_block_reads() as f64),
         ];
         for (name, help, value) in gauges {

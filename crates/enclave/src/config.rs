@@ -115,8 +115,10 @@ pub struct Limits {
     pub idle: Duration,
     /// How often a served region is checked for files that were removed or replaced.
     pub presence_interval: Duration,
-    /// How long the scrub takes over a whole region, at most.
+    /// How long the scrub takes over a whole region, if its share allows.
     pub scrub_period: Duration,
+    /// The most of the disk's time that the scrub takes: above 0, and at most 1.
+    pub scrub_share: f64,
 }
 
 impl Default for Limits {
@@ -135,6 +137,7 @@ impl Default for Limits {
             idle: Duration::from_secs(10),
             presence_interval: Duration::from_secs(10),
             scrub_period: Duration::from_secs(45 * 60),
+            scrub_share: keelbox_store::Scrub::DEFAULT_SHARE,
         }
     }
 }

@@ -80,6 +80,7 @@ impl Enclave {
         check_space(&machine, &store).await;
         tokio::spawn(watch_space(machine.clone(), store.clone()));
         tokio::spawn(store.files().check_up());
+        tokio::spawn(store.files().resume_scrub(limits.scrub_share).await);
         let log = Log::new(store.files(), keys.clone(), me.run);
         tokio::spawn(log.clone().run());
         let mirrors = Mirrors::new(

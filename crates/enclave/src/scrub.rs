@@ -3,12 +3,10 @@
 use std::sync::Arc;
 
 use keelbox_region::Error as RegionError;
-use keelbox_store::{ScrubCursor, ScrubPace};
+use keelbox_store::{Scrub, ScrubCursor};
 use tokio::time::{Instant, sleep};
 
 use crate::{Error, chores::contained, phase::Entry, serving::Serving};
-
-const STEP_BYTES: u64 = 1 << 20;
 
 pub(crate) async fn run(entry: Arc<Entry>, serving: Arc<Serving>) {
     tokio::join!(check_presence(&serving), scrub(&entry, &serving));
@@ -32,14 +30,14 @@ async fn check_presence(serving: &Arc<Serving>) {
 async fn scrub(entry: &Entry, serving: &Arc<Serving>) {
     let env = &serving.env;
     let (period, longest_gap) = (env.limits.scrub_period, env.limits.presence_interval);
+    let mut scrub = Scrub::new(&serving.folder, longest_gap);
     let is_under_way = serving.folder.scrubbed_to() != ScrubCursor::default();
     sleep(env.machine.jitter(if is_under_way { longest_gap / 10 } else { longest_gap * 2 })).await;
-    let mut pace = ScrubPace::new(&serving.folder, longest_gap);
     loop {
         let (region, began) = (serving.region.clone(), Instant::now());
-        let step = move || region.folder().scrub_on(|cursor| contained(|| region.scrub(cursor, STEP_BYTES)));
-        let gap = match env.machine.blocking(step).await {
-            Ok(scrubbed) => pace.gap(began, scrubbed, serving.region.stats().disk_bytes, period),
+        let step = move |cursor: &mut _| contained(|| region.scrub(cursor, Scrub::STEP_BYTES));
+        let gap = match scrub.step(step).await {
+            Ok(scrubbed) => scrub.gap(began, scrubbed, serving.region.stats().disk_bytes, period),
             Err(error @ RegionError::Mismatch(_)) => match Box::pin(serving.recover(error)).await {
                 Ok(()) => longest_gap / 100,
                 Err(_) => longest_gap,

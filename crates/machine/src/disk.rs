@@ -28,8 +28,10 @@ pub fn is_foreign_dir(error: &io::Error) -> bool {
 /// How to open a file. No way truncates.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Open {
-    /// The one way that gives no writing, and so works on a filesystem that has gone read-only.
+    /// It gives no writing, and so works on a filesystem that has gone read-only.
     ToRead,
+    /// As `ToRead`, for paced reading in the background. It goes past the page cache, where the filesystem allows.
+    PastCache,
     Existing,
     OrCreate,
     /// Fails with `AlreadyExists` if the name is taken.

@@ -19,7 +19,10 @@ use rustix::{
     io::Errno,
 };
 
-use crate::{Disk, File, Machine, Open, Os, Space, file::WITHOUT_TIMES};
+use crate::{
+    Disk, File, Machine, Open, Os, Space,
+    file::{Uncached, WITHOUT_TIMES},
+};
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 
@@ -183,7 +186,7 @@ impl<T: Base> Disk for T {
     fn open(&self, path: &Path, how: Open) -> io::Result<Arc<dyn File>> {
         let access = match how {
             // Or else a pipe that was put in the file's place would block the open forever.
-            Open::ToRead => OFlags::RDONLY | OFlags::NONBLOCK,
+            Open::ToRead | Open::PastCache => OFlags::RDONLY | OFlags::NONBLOCK,
             Open::Existing => OFlags::RDWR,
             Open::OrCreate => OFlags::RDWR | OFlags::CREATE,
             Open::New => OFlags::RDWR | OFlags::CREATE | OFlags::EXCL,
@@ -193,10 +196,10 @@ impl<T: Base> Disk for T {
             Ok(rustix::io::retry_on_intr(|| openat(base, path, flags, mode))?)
         };
         let file = fs::File::from(self.at(path, open)?);
-        if how == Open::ToRead {
+        if matches!(how, Open::ToRead | Open::PastCache) {
             crate::reaper::spare(&file);
         }
-        Ok(Arc::new(file))
+        Ok(if how == Open::PastCache { Arc::new(Uncached(file)) } else { Arc::new(file) })
     }
 
     fn size(&self, path: &Path) -> io::Result<u64> {

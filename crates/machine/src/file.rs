@@ -77,6 +77,37 @@ impl File for fs::File {
     }
 }
 
+/// A file that is open for reading past the cache.
+pub(crate) struct Uncached(pub fs::File);
+
+impl File for Uncached {
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        match read_past_cache(&self.0, buffer, offset) {
+            // Some filesystems have no such reads.
+            Err(error) if !is_bad_block(&error) => self.0.read_exact_at(buffer, offset),
+            outcome => outcome,
+        }
+    }
+
+    fn write_at(&self, _: &[u8], _: u64) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    fn size(&self) -> io::Result<u64> {
+        self.0.size()
+    }
+
+    fn truncate(&self, _: u64) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    fn reserve(&self, _: u64, _: u64) {}
+}
+
 fn read_past_cache(file: &fs::File, buffer: &mut [u8], offset: u64) -> io::Result<()> {
     // The flag would change the file's own descriptor for all the threads that share it.
     let (path, flags) = (format!("/proc/self/fd/{}", file.as_raw_fd()), OFlags::DIRECT | OFlags::CLOEXEC);

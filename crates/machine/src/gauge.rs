@@ -40,7 +40,8 @@ pub struct Call {
     pub lost_races: u32,
 }
 
-/// The bytes that reads and syncs have asked the disk to move since the process started.
+/// The bytes that reads and syncs have asked the disk to move since the process started. Paced reads
+/// [past the cache](Open::PastCache) are left out: they never stop, and would excuse any slowness.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Load {
     begun_bytes: u64,
@@ -95,18 +96,27 @@ impl Gauge {
         bytes: u64,
         call: impl FnOnce() -> io::Result<T>,
     ) -> io::Result<T> {
-        let path = path.into();
+        self.call_with_load(path.into(), bytes, bytes, call)
+    }
+
+    fn call_with_load<T>(
+        &self,
+        path: Arc<Path>,
+        bytes: u64,
+        load_bytes: u64,
+        call: impl FnOnce() -> io::Result<T>,
+    ) -> io::Result<T> {
         let number = {
             let state = &mut *self.0.lock();
             state.begun += 1;
-            state.load.begun_bytes += bytes;
+            state.load.begun_bytes += load_bytes;
             state.under_way.insert(state.begun, Call { path, bytes, lost_races: 0 });
             state.begun
         };
         let outcome = call();
         let state = &mut *self.0.lock();
         state.under_way.remove(&number);
-        state.load.ended_bytes += bytes;
+        state.load.ended_bytes += load_bytes;
         state.has_failed |= outcome.as_ref().is_err_and(is_fault);
         outcome
     }
@@ -132,6 +142,7 @@ impl Disk for WatchedDisk {
             file,
             path: path.into(),
             gauge: self.gauge.clone(),
+            is_paced: how == Open::PastCache,
             unsynced_bytes: 0.into(),
         }))
     }
@@ -173,13 +184,16 @@ struct WatchedFile {
     file: Arc<dyn File>,
     path: Arc<Path>,
     gauge: Arc<Gauge>,
+    is_paced: bool,
     /// Written through this descriptor since its last sync.
     unsynced_bytes: AtomicU64,
 }
 
 impl File for WatchedFile {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        self.gauge.call(self.path.clone(), buffer.len() as u64, || self.file.read_at(buffer, offset))
+        let bytes = buffer.len() as u64;
+        let load_bytes = if self.is_paced { 0 } else { bytes };
+        self.gauge.call_with_load(self.path.clone(), bytes, load_bytes, || self.file.read_at(buffer, offset))
     }
 
     fn read_without_waiting(&self, buffer: &mut [u8], offset: u64) -> bool {

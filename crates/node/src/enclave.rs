@@ -8,7 +8,7 @@ use keelbox_enclave::{Config, Enclave};
 use keelbox_placement::Placer;
 use keelbox_seal::Role;
 
-use crate::{Common, listen_if_given, monitor, parse_size, process, registry};
+use crate::{Common, listen_if_given, monitor, parse_size, process, quantity::parse_share, registry};
 
 /// How long the last replies get to reach their sockets.
 const LAST_REPLIES: Duration = Duration::from_millis(100);
@@ -53,6 +53,9 @@ pub struct Args {
     /// The most memory that the enclave uses, the cache included [default: 768MiB more than --cache]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     memory: Option<u64>,
+    /// The most of the disk's time that goes on reading everything through to find damage [default: 10%]
+    #[arg(long, value_name = "PERCENT", value_parser = parse_share)]
+    scrub_share: Option<f64>,
 }
 
 impl Args {
@@ -94,6 +97,7 @@ async fn serve(args: &Args, program: impl AsyncFnOnce(Enclave) -> Result<()>) ->
     config.zone = args.zone.as_ref().map(|zone| zone.trim().to_lowercase()).filter(|zone| !zone.is_empty());
     config.verify_full = args.verify == Verify::Full;
     config.region.cache_bytes = args.cache.unwrap_or(config.region.cache_bytes);
+    config.limits.scrub_share = args.scrub_share.unwrap_or(config.limits.scrub_share);
     config.limit_memory(args.memory).map_err(anyhow::Error::msg).context("--memory is too small")?;
     let (enclave, placer) = crate::start(drive.machine(), config, &mut registry).await?;
     if let Some(listener) = records {

@@ -28,9 +28,24 @@ pub fn parse_time(text: &str) -> Result<Duration> {
     Ok(humantime::parse_duration(text)?)
 }
 
+/// A percentage, as a fraction. A bare number is refused, since 0.5 could be either.
+pub fn parse_share(text: &str) -> Result<f64> {
+    let percent = text.trim().strip_suffix('%').and_then(|number| number.trim().parse::<f64>().ok());
+    let percent = percent.filter(|percent| (0.1..=100.0).contains(percent));
+    Ok(percent.ok_or_else(|| anyhow!("expected a percentage from 0.1% to 100%, with its sign"))? / 100.0)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_share_is_a_percentage_with_its_sign() {
+        assert_eq!(["25%", " 0.5 % ", "100%"].map(|text| parse_share(text).unwrap()), [0.25, 0.005, 1.0]);
+        for text in ["", "%", "10", "0.1", "0%", "-5%", "101%", "nan%", "inf%", "50MB"] {
+            assert!(parse_share(text).unwrap_err().to_string().contains("percentage"), "{text}");
+        }
+    }
 
     /// Whatever the case and the spaces, a quantity is refused or means what its unit's letters say.
     #[test]

@@ -55,9 +55,9 @@ impl Store {
         self.0.ailments.subscribe()
     }
 
-    /// Keeps the [`ailments`](Self::ailments) up to date, and the scrub's place saved, for as long as the process runs.
+    /// Keeps the [`ailments`](Self::ailments) up to date, for as long as the process runs.
     pub async fn check_up(self) {
-        tokio::join!(self.try_when_in_doubt(), self.prod_when_idle(), self.clone().keep_bookmarks());
+        tokio::join!(self.try_when_in_doubt(), self.prod_when_idle());
     }
 
     async fn try_when_in_doubt(&self) {

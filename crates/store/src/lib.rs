@@ -9,7 +9,6 @@
 //! and belong in `Machine::blocking`.
 
 mod blocks;
-mod bookmarks;
 mod cargo;
 mod checkup;
 mod config;
@@ -21,6 +20,7 @@ mod kept;
 mod log;
 mod persister;
 mod quota;
+mod scrub;
 mod store;
 
 pub use blocks::{bad_block_reads, read_exact};
@@ -28,9 +28,10 @@ pub use cargo::{pack_cargo, unpack_cargo};
 pub use checkup::Ailments;
 pub use config::{Config, MAX_BODY_BYTES, MAX_CHUNK_BYTES};
 pub use error::{Error, Mismatch, MismatchKind, Want};
-pub use folder::{Buffered, Chunk, Faults, Folder, ScrubCursor, ScrubPace, Scrubbed, SetAside};
+pub use folder::{Buffered, Chunk, Faults, Folder, ScrubCursor, Scrubbed, SetAside};
 pub use headroom::{Booking, Bookings, Headroom, Promised, Room};
 pub use keelbox_chain::Extent;
 pub use log::{Lag, Log, LogStats};
 pub use persister::Persister;
+pub use scrub::Scrub;
 pub use store::Store;

@@ -18,8 +18,8 @@ use tokio::sync::watch;
 
 use crate::{
     Ailments, Config, Error, Folder, Headroom,
-    bookmarks::Bookmarks,
     folder::{self, names},
+    scrub::{Bookmarks, Turns},
 };
 
 /// One process's view of the host's disk. Cheap to clone.
@@ -32,6 +32,7 @@ pub(crate) struct Shared {
     pub gauge: Arc<Gauge>,
     pub ailments: watch::Sender<Ailments>,
     pub bookmarks: Bookmarks,
+    pub scrub_turns: Turns,
     pub config: Config,
     pub tenants_dir: PathBuf,
     pub headroom: Arc<Headroom>,
@@ -53,6 +54,7 @@ impl Store {
         Self(Arc::new(Shared {
             gauge,
             bookmarks: Bookmarks::default(),
+            scrub_turns: Turns::default(),
             ailments: watch::Sender::default(),
             tenants_dir: disk.join("tenants"),
             headroom: Arc::new(Headroom::new(machine.disk.clone(), disk, &config)),

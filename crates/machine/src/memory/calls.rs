@@ -83,7 +83,7 @@ impl MemoryDisk {
 impl Disk for MemoryDisk {
     fn open(&self, path: &Path, how: Open) -> io::Result<Arc<dyn File>> {
         let node = match how {
-            Open::ToRead | Open::Existing => self.running()?.root.find(path)?,
+            Open::ToRead | Open::PastCache | Open::Existing => self.running()?.root.find(path)?,
             Open::New if self.running()?.root.find(path).is_ok() => {
                 return Err(ErrorKind::AlreadyExists.into());
             }
@@ -215,6 +215,7 @@ impl File for Handle {
         let mut state = self.alive(self.disk.running()?)?;
         let chance = state.faults.read;
         state.roll(chance)?;
+        state.counts.reads += 1;
         state.counts.read_bytes += buffer.len() as u64;
         let contents = self.contents.lock();
         if contents.bad_within(offset..offset.saturating_add(buffer.len() as u64)).next().is_some() {

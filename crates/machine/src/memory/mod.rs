@@ -52,6 +52,7 @@ pub struct Counts {
     /// Calls that change or sync something.
     pub steps: u64,
     pub syncs: u64,
+    pub reads: u64,
     pub read_bytes: u64,
     pub written_bytes: u64,
 }

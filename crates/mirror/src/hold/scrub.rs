@@ -1,14 +1,16 @@
 //! A mirror's checks on its own disk, which the host may change at any time.
 //!
 //! A cheap look at the files' lengths notices a rewound or emptied disk in seconds, and a paced read of every
-//! byte notices the rest within the hour. Either ends the owner's claim, so the copy stops counting until it
+//! byte notices the rest. Either ends the owner's claim, so the copy stops counting until it
 //! has been compared again.
 
 use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
 use keelbox_chain::TenantId;
-use keelbox_store::{Error, ScrubPace, Scrubbed};
+use keelbox_store::{Error, Scrub, Scrubbed};
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
+use tokio_util::task::AbortOnDropHandle;
 
 use super::{Holder, copy::Copy};
 use crate::heal::Healer;
@@ -18,10 +20,9 @@ pub(super) const FAILING: &str = "the disk is failing";
 const PRESENCE_EVERY: Duration = Duration::from_secs(4);
 /// The scrub waits this long after a start, and starts no more often than this.
 const SCRUB_REST: Duration = Duration::from_secs(20);
-/// A pass is paced to take at most this long, and may take less at the lowest rate.
+/// A pass is paced to take this long if the scrub's share of the disk allows, and may take less at the lowest rate.
 const SCRUB_PASS: Duration = Duration::from_secs(45 * 60);
 const LOWEST_BYTES_PER_SECOND: u64 = 1 << 20;
-const STEP_BYTES: u64 = 256 << 10;
 /// What opening a folder costs, so that a pass over many small ones is paced too.
 const FOLDER_COST_BYTES: u64 = 64 << 10;
 /// As an owner's, for each MiB.
@@ -29,12 +30,15 @@ const LONGEST_GAP: Duration = Duration::from_secs(10);
 /// How often the scrub looks which copies there are, and how large.
 const REVIEW_EVERY: Duration = Duration::from_secs(4);
 
-/// A copy's place in the scrub.
-struct Turn {
+/// The task that scrubs one copy.
+struct Scrubbing {
     copy: Arc<Copy>,
-    bytes: u64,
-    pace: ScrubPace,
+    pace: Arc<Mutex<Pace>>,
+    task: AbortOnDropHandle<()>,
 }
+
+/// A copy's bytes, and the time over which to spread them.
+type Pace = (u64, Duration);
 
 impl Holder {
     pub(super) async fn check_presence(self: Arc<Self>) {
@@ -66,76 +70,83 @@ impl Holder {
         }
     }
 
-    /// Takes one step at a time, of whichever copy's is due first.
     pub(super) async fn scrub(self: Arc<Self>, healer: Arc<Healer>) {
         sleep(self.host.machine.jitter(SCRUB_REST)).await;
-        let mut turns = BTreeMap::new();
+        let mut scrubs = BTreeMap::new();
         loop {
-            let (period, review_at) = (self.review(&mut turns), Instant::now() + REVIEW_EVERY);
-            while let Some(first) = turns.first_entry().filter(|first| first.key().0 < review_at)
-                && Instant::now() < review_at
-            {
-                let ((due, tenant), mut turn) = first.remove_entry();
-                if Instant::now() < due {
-                    sleep_until(due).await;
-                }
-                let mut ailments = self.host.log.store().ailments();
-                let step = tokio::select! {
-                    biased;
-                    _ = ailments.wait_for(|it| it.affect(&turn.copy.name)) => None,
-                    step = self.scrub_step(&turn.copy, &healer) => step,
-                };
-                if let Some(step) = step {
-                    let next = due + turn.pace.gap(due, step, turn.bytes, period);
-                    turns.insert((next, tenant), turn);
-                }
-            }
-            sleep_until(review_at).await;
+            self.review(&mut scrubs, &healer);
+            sleep(REVIEW_EVERY).await;
         }
     }
 
-    /// Gives a turn to each copy that another host counts on, and to no other. Returns how long their passes take.
-    fn review(&self, turns: &mut BTreeMap<(Instant, TenantId), Turn>) -> Duration {
+    /// Has each copy scrubbed that another host counts on, and no other.
+    fn review(self: &Arc<Self>, scrubs: &mut BTreeMap<TenantId, Scrubbing>, healer: &Arc<Healer>) {
         let bytes_of = |copy: &Copy| Some(copy.promised()?.iter().map(|extent| extent.len).sum::<u64>());
         let copies =
             Vec::from_iter(self.kept().into_iter().filter_map(|copy| Some((bytes_of(&copy)?, copy))));
         let time_for = |bytes: u64| Duration::from_secs_f64(bytes as f64 / LOWEST_BYTES_PER_SECOND as f64);
         let opening = time_for(FOLDER_COST_BYTES * copies.len() as u64);
         let reading = time_for(copies.iter().map(|(bytes, _)| bytes).sum());
-        let (period, now) = ((opening + reading).clamp(SCRUB_REST, SCRUB_PASS), Instant::now());
-        let mut earlier: BTreeMap<_, _> =
-            mem::take(turns).into_iter().map(|((due, tenant), turn)| (tenant, (due, turn.pace))).collect();
+        let period = (opening + reading).clamp(SCRUB_REST, SCRUB_PASS);
+        let mut earlier = mem::take(scrubs);
         for (bytes, copy) in copies {
-            let (due, pace) = earlier.remove(&copy.tenant).unwrap_or_else(|| {
+            let goes_on = |it: &Scrubbing| Arc::ptr_eq(&it.copy, &copy) && !it.task.is_finished();
+            let scrubbing = earlier.remove(&copy.tenant).filter(goes_on).unwrap_or_else(|| {
                 let wait =
                     self.host.machine.jitter(opening.min(period)).saturating_sub(opening.min(period) / 2);
-                (now + wait, ScrubPace::new(&copy.folder, LONGEST_GAP))
+                let pace = Arc::new(Mutex::new((bytes, period)));
+                let task = self.clone().scrub_copy(copy.clone(), wait, pace.clone(), healer.clone());
+                Scrubbing { copy: copy.clone(), pace, task: AbortOnDropHandle::new(tokio::spawn(task)) }
             });
-            // Time that has been lost is not made up in a burst.
-            let due = due.clamp(now.checked_sub(REVIEW_EVERY).unwrap_or(now), now + period);
-            turns.insert((due, copy.tenant), Turn { copy, bytes, pace });
+            *scrubbing.pace.lock() = (bytes, period);
+            scrubs.insert(copy.tenant, scrubbing);
         }
-        period
+    }
+
+    /// Ends when the copy no longer counts.
+    async fn scrub_copy(
+        self: Arc<Self>,
+        copy: Arc<Copy>,
+        wait: Duration,
+        pace: Arc<Mutex<Pace>>,
+        healer: Arc<Healer>,
+    ) {
+        let mut scrub = Scrub::new(&copy.folder, LONGEST_GAP);
+        let (mut due, mut ailments) = (Instant::now() + wait, self.host.log.store().ailments());
+        loop {
+            sleep_until(due).await;
+            let began = Instant::now();
+            let step = tokio::select! {
+                biased;
+                _ = ailments.wait_for(|it| it.affect(&copy.name)) => None,
+                // What is boxed takes no room between steps.
+                step = Box::pin(self.scrub_step(&copy, &scrub, &healer)) => step,
+            };
+            let Some(step) = step else { return };
+            let (bytes, period) = *pace.lock();
+            due = began + scrub.gap(began, step, bytes, period);
+        }
     }
 
     /// `None` if the copy no longer counts.
-    async fn scrub_step(&self, copy: &Copy, healer: &Healer) -> Option<Scrubbed> {
-        let (head, folder) = (copy.claimed_head()?, copy.folder.clone());
-        let step = move || folder.scrub_on(|cursor| folder.scrub(cursor, STEP_BYTES));
-        let error = match self.host.machine.blocking(step).await {
+    async fn scrub_step(&self, copy: &Copy, scrub: &Scrub, healer: &Healer) -> Option<Scrubbed> {
+        let (earlier_head, folder) = (copy.claimed_head()?, copy.folder.clone());
+        let error = match scrub.step(move |cursor| folder.scrub(cursor, Scrub::STEP_BYTES)).await {
             Ok(step) => {
                 self.host.metrics.scrubbed_bytes.inc_by(step.bytes);
                 return Some(step);
             }
             Err(error) => error,
         };
+        // The turn may have been long in coming.
+        let head = copy.claimed_head().unwrap_or(earlier_head);
         if let Error::Io(_) = error {
             *copy.unreadable_at.lock() = Some(copy.folder.scrubbed_to());
         }
         copy.fault(&error);
         // Fetching the bad bytes alone spares the owner from sending the rest of their segment.
         if let Error::Mismatch(mismatch) = &error {
-            let repaired = healer.repair(&head, &copy.folder, &mismatch.wants).await;
+            let repaired = Box::pin(healer.repair(&head, &copy.folder, &mismatch.wants)).await;
             tracing::warn!(tenant = %copy.name, %error, ?repaired, "the scrub found a bad copy");
         }
         None
@@ -146,7 +157,7 @@ impl Copy {
     /// Blocking. Fails while the disk will not read the place at which the scrub has stopped. A comparison reads nothing.
     pub(super) fn check_readable(&self) -> Result<(), Error> {
         let Some(mut cursor) = self.unreadable_at.lock().clone() else { return Ok(()) };
-        self.folder.scrub(&mut cursor, STEP_BYTES)?;
+        self.folder.scrub(&mut cursor, Scrub::STEP_BYTES)?;
         *self.unreadable_at.lock() = None;
         Ok(())
     }

@@ -18,11 +18,11 @@ use std::{
 
 use bytes::Bytes;
 use keelbox_chain::SegmentId;
-use keelbox_machine::File;
+use keelbox_machine::{File, Open};
 use tokio::time::Instant;
 
 use super::{Chunk, Folder};
-use crate::{Error, kept::Kept};
+use crate::{Error, kept::Kept, store::unless_absent};
 
 /// A shorter chunk is copied onto the one before, so that many commits take one write.
 const JOINED_BYTES: usize = 32 << 10;
@@ -408,9 +408,13 @@ impl Folder {
 
     /// Blocking. A segment for reading: its file, with what the buffer holds of it now.
     pub fn view(&self, segment: SegmentId) -> io::Result<Option<Arc<dyn File>>> {
+        self.view_as(Open::ToRead, segment)
+    }
+
+    pub(super) fn view_as(&self, how: Open, segment: SegmentId) -> io::Result<Option<Arc<dyn File>>> {
         let chunks: Vec<_> =
             self.0.buffer.lock().close().iter().filter(|chunk| chunk.segment == segment).cloned().collect();
-        let file = self.readable(segment)?;
+        let file = unless_absent(self.store().disk().open(&self.path(segment), how))?;
         Ok(if chunks.is_empty() { file } else { Some(Arc::new(View { file, chunks })) })
     }
 }

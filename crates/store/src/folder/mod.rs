@@ -25,7 +25,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::{
     aside::SetAside,
-    scrub::{ScrubCursor, ScrubPace, Scrubbed},
+    scrub::{ScrubCursor, Scrubbed},
 };
 use self::{buffer::Buffer, holdings::Holdings};
 pub use self::{
@@ -154,7 +154,11 @@ impl Folder {
     /// Authentic frames from `offset`: at least one, and more while they fit in `max_bytes`. A `Mismatch` if
     /// there is none.
     pub fn read(&self, segment: SegmentId, offset: u64, max_bytes: usize) -> Result<Chunk, Error> {
-        match self.view(segment)? {
+        self.read_as(Open::ToRead, segment, offset, max_bytes)
+    }
+
+    fn read_as(&self, how: Open, segment: SegmentId, offset: u64, max_bytes: usize) -> Result<Chunk, Error> {
+        match self.view_as(how, segment)? {
             Some(file) => self.read_from(&*file, segment, offset, max_bytes),
             None => Err(unreadable(MismatchKind::Missing, segment, offset, max_bytes).into()),
         }
