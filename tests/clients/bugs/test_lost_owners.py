@@ -216,7 +216,7 @@ def test_a_write_that_a_relay_has_given_up_is_not_run_after_a_wait_at_the_owner(
     assert lab.insist(tenant, "SET", "k", "first", "EX", 1000) == "OK"
     lab.insist(tenant, "TTL", "k")
     link.flowing.clear()
-    client.send(encode("SET", "k", "late", "XX"))
+    client.send(encode("EXPIRE", "k", 5000, "GT"))
     time.sleep(0.8)
     with lab.paused(*lab.replicas):
         time.sleep(0.4)
@@ -225,7 +225,7 @@ def test_a_write_that_a_relay_has_given_up_is_not_run_after_a_wait_at_the_owner(
         link.flowing.clear()
         assert isinstance(client.value(), Error)
     time.sleep(1)
-    assert lab.insist(tenant, "GET", "k") == b"first"
+    assert 0 < lab.insist(tenant, "TTL", "k") <= 1000
 
 
 @pytest.mark.bug("B112")
