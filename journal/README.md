@@ -79,6 +79,7 @@ what is true now, and [the architecture page](../docs/architecture.md#the-rules)
 | [clients-that-retry](clients-that-retry.md) | No answer leads a stock client to apply a write twice |
 | [redis-speed](redis-speed.md) | A pipeline's commands share one transaction, and little is done under the tenant's lock |
 | [collections](collections.md) | Lists, sets, sorted sets and streams: one header, members apart, and no scan behind a pop |
+| [scripts](scripts.md) | Lua runs in a few shared sandboxes, waiting for one counts as work, and random programs showed that its library miscompiled |
 | [expiry](expiry.md) | Keys expire by a clock that the host can delay, mostly with no extra round trip |
 | [file-layout](file-layout.md) | Large extents for streams, with small writes as patches over them |
 | [s3-front-end](s3-front-end.md) | Every S3 answer waits at the gate, and options are allowed by name. Partly replaced by the next |

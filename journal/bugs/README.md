@@ -227,6 +227,7 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B280](B280-a-tenant-erases-its-bill.md) | A tenant erased its bill | fixed |
 | [B286](B286-loading-repeats-a-pipeline.md) | redis-py applied one increment 11 times | fixed |
 | [B287](B287-database-one-lands-on-zero.md) | Commands for database 1 landed on database 0 | fixed |
+| [B288](B288-the-lua-library-miscompiles.md) | The Lua library compiled some scripts wrongly | fixed |
 | [B292](B292-half-closed-client.md) | An S3 client that shut its sending side got no answer | fixed |
 | [B296](B296-state-outside-the-volume-went-back.md) | State outside the volume went back at each run | fixed |
 | [B297](B297-simulated-barriers-stuck-after-a-write.md) | In the simulator, a barrier after a write never passed | fixed |

@@ -1,13 +1,14 @@
-"""Times expiry and collections on Keelbox, or on a peer."""
+"""Times expiry, collections and scripts on Keelbox, or on a peer."""
 
 import csv
+import hashlib
 import os
 import random
 import statistics
 import subprocess
 from collections.abc import Callable
 
-from local_fleet import LEDGER_RTT_MS, Figures, Options
+from local_fleet import LEDGER_RTT_MS, ROOT, Figures, Options
 from raw import Raw, Word, encode
 from records import (
     OK,
@@ -26,6 +27,18 @@ KEYS = 100_000
 ONE, ZERO = b":1\r\n", b":0\r\n"
 VALUE = os.urandom(100).hex().encode()
 LARGE = os.urandom(1 << 20)
+# A job's way through a queue. It uses half of its replies.
+TEN_CALLS = """
+    local id = redis.call('incr', 'ids')
+    local job = KEYS[1] .. id
+    if redis.call('exists', job) == 1 or redis.call('hexists', 'settings', 'paused') == 1 then return 0 end
+    redis.call('hset', job, 'data', ARGV[1])
+    redis.call('lpush', 'waiting', id)
+    redis.call('hincrby', job, 'attempts', 1)
+    redis.call('set', 'last', id)
+    redis.call('incr', 'done')
+    return #redis.call('hget', KEYS[1] .. redis.call('rpop', 'waiting'), 'data')"""
+ONE_CALL = "return redis.call('set', KEYS[1], ARGV[1])"
 
 
 def call(reply: bytes, *words: Word) -> Exchange:
@@ -61,6 +74,7 @@ SMALL: dict[str, tuple[Callable[[int], Exchange], int]] = {
     "SADD": (lambda n: call(ONE, "SADD", "set", key(n)), 200),
     "ZADD": (lambda n: call(ONE, "ZADD", "zset", n, key(n)), 200),
     "XADD": (lambda n: call(string(b"1-%d" % n), "XADD", "stream", "1-*", "f", VALUE), 200),
+    "EVAL of ten calls": (lambda _: call(b":%d\r\n" % len(VALUE), "EVAL", TEN_CALLS, 1, "job", VALUE), 200),
     "HGETALL of 10 fields": (lambda n: in_order(f"small{n}", range(10)), 200),
 }
 BULK: dict[str, tuple[Callable[[int], Exchange], int]] = {
@@ -153,4 +167,32 @@ def collection_sizes(options: Options) -> Figures:
             for name, command in SIZED_RATES.items():
                 figures[f"{name} in {size:,}/s"] = rate(server, command, requests, size)
             assert client.pipeline(("LLEN", "list"), ("ZCARD", "zset")) == [b":%d\r\n" % size] * 2
+    return figures
+
+
+def script_rates(options: Options) -> Figures:
+    requests, figures = options.seconds * REQUESTS_PER_SECOND // 20, dict[str, float]()
+    with fresh_server(options) as server:
+        client = server.connect()
+        for name, script in {"one call": ONE_CALL, "ten calls": TEN_CALLS}.items():
+            sha = hashlib.sha1(script.encode()).hexdigest()
+            assert client.call("SCRIPT", "LOAD", script) == string(sha.encode())
+            figures[f"EVALSHA of {name}/s"] = rate(server, f"EVALSHA {sha} 1 k:__rand_int__: VALUE", requests)
+        assert int(client.call("INCRBY", "done", 0)[1:]) >= requests
+    return figures
+
+
+def bullmq(options: Options) -> Figures:
+    def jobs(server: Server, per_second: int) -> float:
+        url = f"rediss://{server.user}:{server.secret}@localhost:{server.port}"
+        modules = str(ROOT / ".tools/node_modules")
+        settings = os.environ | {"REDIS_URL": url, "NODE_EXTRA_CA_CERTS": server.ca, "NODE_PATH": modules}
+        command = ["node", str(ROOT / "scripts/benchmarks/bullmq.js"), str(per_second * options.seconds)]
+        return float(subprocess.check_output(command, env=settings))
+
+    with fresh_server(options) as server:
+        figures = {"jobs/s": jobs(server, 4000)}
+    if not options.peer:
+        with fresh_keelbox(options, rtt_ms=LEDGER_RTT_MS) as server:
+            figures["far, jobs/s"] = jobs(server, 1000)
     return figures

@@ -23,7 +23,7 @@ import records
 import roofline
 import upkeep
 import volumes
-from commands import collection_sizes, command_rates, command_waits
+from commands import bullmq, collection_sizes, command_rates, command_waits, script_rates
 from local_fleet import ROOT, Case, Figures, Options
 
 TOLERANCE = 0.05
@@ -38,6 +38,8 @@ RECORD_CASES: dict[str, Case] = {
     "commands": command_waits,
     "command-rates": command_rates,
     "collection-sizes": collection_sizes,
+    "script-rates": script_rates,
+    "bullmq": bullmq,
 }
 CASES: dict[str, Case] = {
     "roofline": roofline.roofline,

@@ -1,4 +1,4 @@
-"""The libraries that applications keep their caches and sessions with, given nothing but a URL."""
+"""Libraries for caches, sessions, locks, limits and jobs, given nothing but a URL."""
 
 import os
 import subprocess
@@ -14,6 +14,8 @@ from fleet import ROOT, Fleet, Tenant
     [
         "with_django.py",
         "with_flask_session.py",
+        "with_locks_and_limits.py",
+        pytest.param("with_redlock_and_limiter.js", marks=pytest.mark.needs("node")),
         pytest.param("with_express_and_keyv.js", marks=pytest.mark.needs("node")),
     ],
 )

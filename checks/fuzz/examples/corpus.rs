@@ -2,7 +2,9 @@
 
 use std::{fs, io, path::Path};
 
-use keelbox_fuzz::{anchors, archives, blocks, heads, log, records, relays, requests, s3, segments, volumes};
+use keelbox_fuzz::{
+    anchors, archives, blocks, heads, log, records, relays, requests, s3, scripts, segments, volumes,
+};
 
 fn main() -> io::Result<()> {
     for (target, examples) in [
@@ -15,6 +17,7 @@ fn main() -> io::Result<()> {
         ("relays", relays::examples()),
         ("requests", requests::examples()),
         ("s3", s3::examples()),
+        ("scripts", scripts::examples()),
         ("segments", segments::examples()),
         ("volumes", volumes::examples()),
     ] {

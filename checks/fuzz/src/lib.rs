@@ -13,5 +13,6 @@ pub mod records;
 pub mod relays;
 pub mod requests;
 pub mod s3;
+pub mod scripts;
 pub mod segments;
 pub mod volumes;

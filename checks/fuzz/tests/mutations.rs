@@ -1,6 +1,8 @@
 //! A short run of each target, on seeded mutations of its examples.
 
-use keelbox_fuzz::{anchors, archives, blocks, heads, log, records, relays, requests, segments, volumes};
+use keelbox_fuzz::{
+    anchors, archives, blocks, heads, log, records, relays, requests, scripts, segments, volumes,
+};
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 
 fn mutate(input: &mut Vec<u8>, other: &[u8], rng: &mut SmallRng) {
@@ -41,6 +43,11 @@ fn conversations() {
 #[test]
 fn redis_requests() {
     fuzz(&requests::examples(), requests::check, 200_000);
+}
+
+#[test]
+fn what_scripts_parse() {
+    fuzz(&scripts::examples(), scripts::check, 30_000);
 }
 
 #[test]

@@ -77,6 +77,7 @@ Examples:
 }
 
 fn main() {
+    keelbox_node::process::enable_scripts();
     let cli = Cli::parse();
     if let Command::Run(args) = &cli.command {
         let run = keelbox_run::prepare(args);

@@ -17,5 +17,6 @@ struct Cli {
 }
 
 fn main() {
+    process::enable_scripts();
     process::main(|| enclave::run(Cli::parse().args).map(|()| ExitCode::SUCCESS))
 }

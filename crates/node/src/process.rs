@@ -11,6 +11,7 @@ use std::{
 
 use anyhow::Result;
 use keelbox_machine::{LIFELINE, runtime_with_crew};
+pub use keelbox_script::enable_scripts;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::{
     io::AsyncReadExt,

@@ -3,7 +3,7 @@
 use std::process::Command;
 
 /// All the crates of this workspace that run inside an enclave.
-const TRUSTED: &str = "chain commit enclave ledger-client machine mirror node placement region resp s3 seal shares store volume wire";
+const TRUSTED: &str = "chain commit enclave ledger-client machine mirror node placement region resp s3 script seal shares store volume wire";
 /// The Raft server, the certificate issuer, and the features that tests use.
 const UNWANTED: [&str; 4] = ["openraft", "rcgen", "issuer", "planted-bugs"];
 

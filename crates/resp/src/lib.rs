@@ -55,7 +55,7 @@ impl Server {
     /// Starts the background work, such as deleting expired keys.
     pub fn start(enclave: Enclave) -> Arc<Self> {
         let server = Arc::new(Self {
-            tenants: Tenants::new(enclave.env().limits.client_memory_bytes),
+            tenants: Tenants::new(enclave.env()),
             enclave,
             began: Instant::now(),
             seats: Seats::default(),

@@ -4,6 +4,7 @@ use std::{fmt::Display, vec};
 
 use bytes::{BufMut, Bytes, BytesMut};
 use keelbox_enclave::Error;
+pub use keelbox_script::decimal;
 use serde::{Deserialize, Serialize};
 
 use crate::cursors::Cursors;
@@ -130,19 +131,6 @@ pub fn quote(text: &[u8]) -> impl Display {
     String::from_utf8_lossy(&text[..text.len().min(MAX_QUOTED_BYTES)])
 }
 
-/// The shortest digits that give the number back, with an exponent where Valkey uses one.
-pub fn decimal(number: f64) -> String {
-    if !number.is_finite() || number.fract() == 0.0 && number.abs() <= (i64::MAX / 2) as f64 {
-        return format!("{number:.0}");
-    }
-    let scientific = format!("{number:e}");
-    let (digits, exponent) = scientific.split_once('e').expect("it has an exponent");
-    let exponent: i32 = exponent.parse().expect("that is a number");
-    let last_place = exponent + 1 - digits.bytes().filter(u8::is_ascii_digit).count() as i32;
-    let is_plain = (-6..=7).contains(&last_place) || last_place < 0 && exponent.abs() < 4;
-    if is_plain { number.to_string() } else { format!("{digits}e{exponent:+}") }
-}
-
 /// Turns replies into bytes a piece at a time, so that a large one is neither copied whole nor holds the thread.
 #[derive(Default)]
 pub struct Encoder {
@@ -198,6 +186,9 @@ impl Encoder {
         match (reply, out.dialect) {
             (Reply::Status(status), _) => out.line(b"+", status.as_bytes()),
             (Reply::Error(message), _) => out.line(b"-", message.as_bytes()),
+            (Reply::Encoded(bytes), _) if bytes.len() > room.max(2) && bytes.ends_with(b"\r\n") => {
+                self.rest = bytes.slice(..bytes.len() - 2)
+            }
             (Reply::Encoded(bytes), _) => out.bytes.put_slice(&bytes),
             (Reply::Notice(bytes), _) => out.bytes.put_slice(bytes),
             (Reply::Integer(number), _) => out.number(b":", number),

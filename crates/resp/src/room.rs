@@ -26,6 +26,9 @@ pub struct Room {
     reply_strings: usize,
 }
 
+/// How far a reply had got when an inner one began.
+pub struct Outer([usize; 3]);
+
 impl Room {
     pub fn new(share: &Share, free_bytes: usize) -> Self {
         Self { charge: share.empty_charge(), free_bytes, taken_bytes: 0, reply_bytes: 0, reply_strings: 0 }
@@ -41,6 +44,17 @@ impl Room {
 
     pub fn begin_reply(&mut self) {
         (self.reply_bytes, self.reply_strings) = (0, 0);
+    }
+
+    /// Begins a reply that is dropped before the running command's goes on. Its charge stays, for the next.
+    pub fn begin_inner_reply(&mut self) -> Outer {
+        let outer = Outer([self.taken_bytes, self.reply_bytes, self.reply_strings]);
+        self.begin_reply();
+        outer
+    }
+
+    pub fn end_inner_reply(&mut self, Outer(outer): Outer) {
+        [self.taken_bytes, self.reply_bytes, self.reply_strings] = outer;
     }
 
     /// Fails if the running command's reply cannot have so many more strings.

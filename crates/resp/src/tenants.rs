@@ -3,7 +3,8 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use keelbox_chain::{Digest, TenantName};
-use keelbox_enclave::Session;
+use keelbox_enclave::{Env, Session};
+use keelbox_script::Pool;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
@@ -22,10 +23,12 @@ pub struct Shared {
     pub cursors: Cursors,
     pub timeline: Timeline,
     pub sweeper: Sweeper,
+    pub sandboxes: keelbox_script::Tenant,
 }
 
 pub struct Tenants {
     cursors: AllCursors,
+    sandboxes: Arc<Pool>,
     /// By name and a digest of the secret, so that a new tenant with an old name inherits nothing.
     shared: Mutex<BTreeMap<Identity, Entry>>,
 }
@@ -40,8 +43,11 @@ struct Entry {
 }
 
 impl Tenants {
-    pub fn new(client_memory_bytes: usize) -> Self {
-        Self { cursors: AllCursors::new(client_memory_bytes), shared: Mutex::default() }
+    pub fn new(env: &Env) -> Self {
+        let memory_bytes = env.limits.client_memory_bytes;
+        // No tenant has an empty name.
+        let sandboxes = Pool::new(env.shares.of(""), memory_bytes);
+        Self { cursors: AllCursors::new(memory_bytes), sandboxes, shared: Mutex::default() }
     }
 
     pub fn shared(&self, session: &Session) -> Arc<Shared> {
@@ -50,6 +56,7 @@ impl Tenants {
             cursors: self.cursors.add(session.machine().clone(), session.share().empty_charge()),
             timeline: Timeline::default(),
             sweeper: Sweeper::default(),
+            sandboxes: self.sandboxes.tenant(session.share().clone()),
         };
         let mut all = self.shared.lock();
         let new = || Entry { shared: Arc::new(new()), used: Instant::now(), ending: session.ending() };
@@ -66,7 +73,9 @@ impl Tenants {
         loop {
             sleep(POLL).await;
             let now = Instant::now();
+            self.sandboxes.end_idle_sandboxes();
             self.shared.lock().retain(|_, entry| {
+                entry.shared.sandboxes.end_idle_sandbox();
                 if entry.ending.is_cancelled() {
                     entry.shared.cursors.clear();
                 }

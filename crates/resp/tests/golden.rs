@@ -96,6 +96,14 @@ async fn the_golden_collections_are_read() {
 }
 
 #[tokio::test]
+async fn the_golden_scripts_are_read() {
+    let [loaded, evaluated] = ["return 1", "return 2"].map(|text| keelbox_script::Sha::of(text.as_bytes()));
+    let reads = format!("SCRIPT LOAD 'return 2'\nSCRIPT SHOW {loaded}\nSCRIPT SHOW {evaluated}\n");
+    let expected = format!("+OK $40 {evaluated} $8 return 1 $8 return 2 +OK ");
+    assert_eq!(replies_from(include_str!("golden/scripts-1.txt"), &reads).await, expected);
+}
+
+#[tokio::test]
 async fn the_golden_entries_are_read() {
     let reads =
         "MGET plain timed hash\nHGETALL hash\nHGET both c\nTTL plain\nPEXPIRETIME timed\nPEXPIRETIME both\n";

@@ -30,6 +30,8 @@ pub enum Space {
     Holders = 11,
     /// The trees that keep sorted sets in order.
     Ranks = 12,
+    /// The Lua scripts that Redis clients have loaded.
+    Scripts = 13,
     /// Which [shelf](super::shelf) each database is on, once two have been swapped.
     Shelves = 14,
 }
@@ -49,6 +51,7 @@ impl Space {
         Self::Volumes,
         Self::Holders,
         Self::Ranks,
+        Self::Scripts,
         Self::Shelves,
     ];
 

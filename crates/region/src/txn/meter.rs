@@ -78,6 +78,20 @@ impl Txn<'_> {
         self.meter.work
     }
 
+    pub fn work_left(&self) -> u64 {
+        self.meter.allowance.work.saturating_sub(self.meter.work)
+    }
+
+    /// See [`Allowance::is_alone`].
+    pub fn is_alone(&self) -> bool {
+        self.meter.allowance.is_alone
+    }
+
+    /// Stops a transaction that knows that its allowance of work will not do.
+    pub fn lack_work(&mut self) -> Error {
+        self.lack(Shortage::Work)
+    }
+
     /// The memory that its writes take until they are durable: once as they are, and once sealed.
     pub fn commit_bytes(&self) -> u64 {
         2 * self.writes.bytes + self.writes.table_bytes() + self.writes.order_bytes

@@ -4,6 +4,7 @@ use std::fmt::Display;
 
 use bytes::Bytes;
 use keelbox_chain::TenantName;
+pub use keelbox_script::{REDIS_VERSION, VALKEY_VERSION};
 use tokio::time::Instant;
 
 use super::{
@@ -16,9 +17,6 @@ use crate::{
     reply::{Dialect, Reply, quote},
 };
 
-/// Clients choose their features by these, so they name the releases whose replies are matched.
-pub const REDIS_VERSION: &str = "7.2.4";
-pub const VALKEY_VERSION: &str = "8.1.0";
 const SETTINGS: [(&str, &str); 5] = [
     ("appendfsync", "always"),
     ("appendonly", "yes"),
@@ -159,11 +157,10 @@ fn config(patterns: &[Bytes]) -> Result<Reply, Reply> {
 
 fn describe(spec: &Spec) -> Reply {
     let (first, last, step) = match spec.keys {
-        Keys::None | Keys::Counted | Keys::Streams => (0, 0, 0),
+        Keys::None | Keys::Counted | Keys::CountedSecond | Keys::Streams => (0, 0, 0),
         Keys::First | Keys::FirstAndCounted => (1, 1, 1),
         Keys::FirstTwo => (1, 2, 1),
         Keys::Second => (2, 2, 1),
-        Keys::Third => (3, 3, 1),
         Keys::All => (1, -1, 1),
         Keys::EveryOther => (1, -1, 2),
     };

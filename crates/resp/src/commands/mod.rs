@@ -1,6 +1,7 @@
 //! The commands: what each does inside a transaction, with Valkey's replies.
 //!
-//! A command checks all that it can before it writes, so one that answers with an error has changed nothing.
+//! A command checks all that it can before it writes, so one that answers with an error has changed nothing. A script
+//! cannot, so one that fails is undone.
 
 pub mod about;
 mod arguments;
@@ -29,7 +30,7 @@ use tokio::time::Instant;
 use self::table::{Effect, Fetch, Spec};
 use crate::{
     cursors::Cursors,
-    keyspace::{Keyspace, READ_MARGIN_MILLIS, Result, Stop, WRITE_MARGIN_MILLIS, Watched},
+    keyspace::{Keyspace, READ_MARGIN_MILLIS, Result, Stop, WRITE_MARGIN_MILLIS, Wait, Watched},
     parser::{ARGUMENT_OVERHEAD_BYTES, Limits, integer},
     reply::{Dialect, Reply},
     room::{MAX_REPLY_BYTES, Room},
@@ -52,6 +53,9 @@ pub struct Call<'a, 'txn> {
     pub cursors: &'a Cursors,
     pub dialect: Dialect,
     pub server_began: Instant,
+    pub sandboxes: &'a keelbox_script::Tenant,
+    /// The running command is a script that an error has ended, so what it wrote must be undone.
+    pub has_raised: bool,
 }
 
 impl Command {
@@ -93,7 +97,13 @@ impl Command {
             _ => Some(READ_MARGIN_MILLIS),
         };
         call.keys.is_reading = !self.may_write();
-        self.run_with(call, margin_millis)
+        let had_written = call.keys.txn.wrote();
+        let reply = self.run_with(call, margin_millis)?;
+        match std::mem::take(&mut call.has_raised) {
+            true if had_written => Err(Wait::Alone.into()),
+            true => call.keys.rollback().map(|()| reply),
+            false => Ok(reply),
+        }
     }
 
     fn run_with(&self, call: &mut Call, margin_millis: Option<u64>) -> Result<Reply> {

@@ -1,47 +1,111 @@
-//! `EVAL`, for the two scripts by which django-redis counts. There is no Lua: each is known by its text.
-//!
-//! That library takes any error for an overflow, and then reads and writes the counter in two steps, which loses
-//! increments.
+//! `EVAL`, `EVALSHA` and `SCRIPT`.
+
+mod calls;
+mod running;
 
 use bytes::Bytes;
+use keelbox_script::{End, Sha};
 
-use super::{Call, number, strings};
-use crate::{keyspace::Result, reply::Reply};
+use self::running::{Text, run};
+use super::{
+    Call, error, number,
+    table::{Keys, Spec, is, reads, writes, wrong_arity},
+};
+use crate::{
+    keyspace::{Origin, Result, SCRIPT_BYTES, Script},
+    reply::{Reply, quote},
+};
 
-#[derive(Clone, Copy, PartialEq)]
-pub enum Script {
-    Increment,
-    IncrementIfPresent,
-}
-
-const TEXTS: [(Script, &str); 2] = [
-    (Script::Increment, "return redis.call('INCRBY', KEYS[1], ARGV[1])"),
-    (
-        Script::IncrementIfPresent,
-        "local exists = redis.call('EXISTS', KEYS[1]) if (exists == 1) then \
-         return redis.call('INCRBY', KEYS[1], ARGV[1]) else return false end",
-    ),
+#[rustfmt::skip]
+pub static COMMANDS: &[Spec] = &[
+    writes("evalsha", -3, Keys::CountedSecond, evalsha, "Runs a script that has been loaded, as one transaction."),
+    writes("eval", -3, Keys::CountedSecond, eval, "Runs a Lua script as one transaction."),
+    reads("evalsha_ro", -3, Keys::CountedSecond, evalsha, "Runs a script that has been loaded, and lets it only read."),
+    reads("eval_ro", -3, Keys::CountedSecond, eval, "Runs a Lua script, and lets it only read."),
+    writes("script", -2, Keys::None, script, "Loads, finds, shows or forgets scripts."),
 ];
-/// More than either text takes with its indentation.
-const MAX_TEXT_BYTES: usize = 1 << 10;
 
-impl Script {
-    /// The script that an `EVAL` has, if it is a known one with its key and its amount.
-    pub fn of(words: &[Bytes]) -> Option<Self> {
-        let [_, text, key_count, _key, _amount] = words else { return None };
-        if text.len() > MAX_TEXT_BYTES || key_count != "1" {
-            return None;
+/// Hashing a byte takes about as long as reading so many.
+const HASH_WORK: u64 = 2;
+
+fn eval(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
+    let (text, keys) = (&words[1], key_count(words)?);
+    let sha = hash(call, text)?;
+    let (end, reply) = run(call, sha, Text::Given(text), Some((keys, words)))?;
+    // A script that only reads or deletes must not fail for want of room for itself.
+    if end != End::Uncompiled
+        && call.keys.script(sha)?.is_none()
+        && !call.keys.txn.is_held()
+        && call.keys.txn.has_room_for(text.len() as u64 + SCRIPT_BYTES)
+    {
+        call.keys.keep_script(Script { origin: Origin::Evaluated, sha, text: text.clone() })?;
+    }
+    Ok(reply)
+}
+
+fn evalsha(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
+    let sha = Sha::from_hex(&words[1]).ok_or_else(no_script)?;
+    let keys = key_count(words)?;
+    let (_, text) = call.keys.script(sha)?.ok_or_else(no_script)?;
+    Ok(run(call, sha, Text::Stored(&text), Some((keys, words)))?.1)
+}
+
+fn script(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
+    let verb = ["load", "exists", "show", "flush", "kill"].into_iter().find(|verb| is(&words[1], verb));
+    let mut find = |sha: &Bytes| Sha::from_hex(sha).map_or(Ok(None), |sha| call.keys.script(sha));
+    match (verb, &words[2..]) {
+        (Some("load"), [text]) => load(call, text),
+        (Some("exists"), shas @ [_, ..]) => {
+            let found =
+                shas.iter().map(|sha| Ok(Reply::truth(find(sha)?.is_some()))).collect::<Result<_>>()?;
+            call.room.take(Reply::Array(found))
         }
-        let text = str::from_utf8(text).ok()?;
-        let is_it = |known: &str| text.split_ascii_whitespace().eq(known.split(' '));
-        TEXTS.iter().find(|(_, known)| is_it(known)).map(|(script, _)| *script)
+        (Some("show"), [sha]) => {
+            let (_, text) = find(sha)?.ok_or_else(no_script)?;
+            call.read(Some(&text))
+        }
+        (Some("flush"), how @ ([] | [_])) if how.iter().all(|how| is(how, "sync") || is(how, "async")) => {
+            call.keys.forget_scripts().map(|()| Reply::OK)
+        }
+        (Some("flush"), _) => error("ERR SCRIPT FLUSH only support SYNC|ASYNC option"),
+        (Some("kill"), []) => error("NOTBUSY No scripts in execution right now."),
+        (Some(verb), _) => Err(wrong_arity(&format!("script|{verb}")).into()),
+        (None, _) => error(format_args!(
+            "ERR unknown subcommand '{}'. Try LOAD, EXISTS, SHOW, FLUSH or KILL.",
+            quote(&words[1])
+        )),
     }
 }
 
-pub fn eval(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
-    let key = &words[3];
-    if Script::of(words) == Some(Script::IncrementIfPresent) && call.keys.find(key)?.is_none() {
-        return Ok(Reply::NIL);
+fn load(call: &mut Call, text: &Bytes) -> Result<Reply> {
+    let sha = hash(call, text)?;
+    let origin = call.keys.script(sha)?.map(|(origin, _)| origin);
+    if origin.is_none()
+        && let (_, error @ Reply::Error(_)) = run(call, sha, Text::Given(text), None)?
+    {
+        return Err(error.into());
     }
-    strings::increment(call, key, number(&words[4])?)
+    if origin != Some(Origin::Loaded) {
+        call.keys.keep_script(Script { origin: Origin::Loaded, sha, text: text.clone() })?;
+    }
+    call.string(sha.to_string())
+}
+
+fn hash(call: &mut Call, text: &[u8]) -> Result<Sha> {
+    call.keys.txn.spend(text.len() as u64 * HASH_WORK)?;
+    Ok(Sha::of(text))
+}
+
+fn key_count(words: &[Bytes]) -> Result<usize> {
+    match usize::try_from(number(&words[2])?) {
+        Err(_) => error("ERR Number of keys can't be negative"),
+        Ok(count) if count > words.len() - 3 => {
+            error("ERR Number of keys can't be greater than number of args")
+        }
+        Ok(count) => Ok(count),
+    }
+}
+
+fn no_script() -> Reply {
+    Reply::error("NOSCRIPT No matching script.")
 }

@@ -23,12 +23,13 @@ pub enum Keys {
     First,
     FirstTwo,
     Second,
-    Third,
     All,
     EveryOther,
     /// A count, and so many keys.
     Counted,
     FirstAndCounted,
+    /// One other word, a count, and so many keys.
+    CountedSecond,
     /// The first half of what follows `STREAMS`.
     Streams,
 }
@@ -44,10 +45,10 @@ impl Keys {
             Self::First => (1, 1, 1),
             Self::FirstTwo => (1, 2, 1),
             Self::Second => (2, 1, 1),
-            Self::Third => (3, 1, 1),
             Self::All => (1, usize::MAX, 1),
             Self::EveryOther => (1, usize::MAX, 2),
             Self::Counted => counted_at(1),
+            Self::CountedSecond => counted_at(2),
             // The count is short, and passes for one more key.
             Self::FirstAndCounted => (1, counted_at(2).1 + 2, 1),
             Self::Streams => {
@@ -167,6 +168,7 @@ pub fn all() -> impl Iterator<Item = &'static Spec> {
         sorted::ranges::COMMANDS,
         combining::COMMANDS,
         sort::COMMANDS,
+        scripts::COMMANDS,
         streams::COMMANDS,
         streams::reading::COMMANDS,
         streams::groups::COMMANDS,
@@ -212,7 +214,6 @@ static COMMANDS: &[Spec] = &[
     in_place("decr", 2, Keys::First, strings::decr, "Takes one from a number."),
     in_place("decrby", 3, Keys::First, strings::decr, "Subtracts from a number."),
     in_place("incrbyfloat", 3, Keys::First, strings::incrbyfloat, "Adds to a decimal number."),
-    in_place("eval", 5, Keys::Third, scripts::eval, "Runs one of django-redis's two increment scripts, and no other."),
     in_place("hmset", -4, Keys::First, hashes::hset, "Stores fields of a hash."),
     in_place("hsetnx", 4, Keys::First, hashes::hsetnx, "Stores a field that a hash does not have."),
     reads("hmget", -3, Keys::First, hashes::hmget, "Reads several fields of a hash.").fetching_members(1, Bytes::clone),
@@ -272,7 +273,7 @@ const ELSEWHERE: [(&str, &str); 3] = [
         "pub/sub",
         "psubscribe publish pubsub punsubscribe spublish ssubscribe subscribe sunsubscribe unsubscribe",
     ),
-    ("Lua", "eval eval_ro evalsha evalsha_ro fcall fcall_ro function script"),
+    ("functions", "fcall fcall_ro function"),
 ];
 
 pub fn named(name: &[u8]) -> Option<&'static Spec> {
@@ -288,8 +289,7 @@ pub fn named(name: &[u8]) -> Option<&'static Spec> {
 
 /// Finds the request's command, and checks its number of arguments and the length of its keys.
 pub fn find(words: &[Bytes]) -> Result<&'static Spec, Reply> {
-    let is_known = |spec: &&Spec| spec.name != "eval" || scripts::Script::of(words).is_some();
-    let spec = named(&words[0]).filter(is_known).ok_or_else(|| unknown(words))?;
+    let spec = named(&words[0]).ok_or_else(|| unknown(words))?;
     if !fits_arity(spec.arity, words) {
         return Err(wrong_arity(spec.name));
     }

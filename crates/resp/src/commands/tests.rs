@@ -60,6 +60,8 @@ impl Rig {
                 cursors: &self.cursors,
                 dialect: Dialect::Resp3,
                 server_began: Instant::now(),
+                sandboxes: &keelbox_script::Pool::new(self.share.clone(), 0).tenant(self.share.clone()),
+                has_raised: false,
             };
             match command.run(call) {
                 Ok(reply) => Ok((reply, txn.work(), txn.commit_bytes())),
@@ -201,4 +203,29 @@ async fn a_sorted_set_keeps_its_order_and_no_removal_adds_a_byte() {
             rig.settle();
         }
     }
+}
+
+/// A script's error can tell that the key had gone, and a successor could start its lifetime later.
+#[tokio::test]
+async fn a_rollback_keeps_the_deletion_of_a_key_that_expired_in_another_database() {
+    let rig = Rig::new(Config::default()).await;
+    let wrote = |heard, body: fn(&mut Keyspace) -> Result<(), Stop>| {
+        let moment = Moment { now: None, doubt_millis: 0, ticket: rig.timeline.ticket() };
+        let applied = rig.region.transact(&Pins::default(), &|txn: &mut Txn| {
+            txn.set_time(keelbox_region::Time { heard, now: None });
+            Ok(body(&mut Keyspace::new(txn, &rig.timeline, moment)).is_ok())
+        });
+        rig.timeline.note(moment.ticket, heard);
+        applied.is_ok_and(|applied| applied.value && applied.wrote)
+    };
+    assert!(wrote(1000, |keys| keys.within(1, |keys| keys.lifetime(10).and_then(|expiry| keys.set(
+        b"key",
+        "v".into(),
+        expiry
+    )))));
+    assert!(wrote(1100, |keys| {
+        keys.swap(1, 2)?;
+        assert!(keys.within(2, |keys| keys.find(b"key"))?.is_none());
+        keys.rollback()
+    }));
 }

@@ -52,7 +52,17 @@ impl Keyspace<'_, '_> {
 
     pub fn swap(&mut self, first: u8, second: u8) -> Result<()> {
         self.forget_meta()?;
+        self.swaps.push([first, second]);
         Ok(self.txn.swap(first, second)?)
+    }
+
+    /// Where a rollback would leave the keys that are in view.
+    pub(super) fn database_before_swaps(&mut self) -> Result<u8> {
+        self.txn.spend(self.swaps.len() as u64)?;
+        let undo = |database, pair: &[u8; 2]| {
+            pair.iter().position(|it| *it == database).map_or(database, |at| pair[1 - at])
+        };
+        Ok(self.swaps.iter().rfold(self.txn.database(), undo))
     }
 
     /// Deletes every key of these databases.

@@ -25,6 +25,7 @@ mod groups;
 mod hash;
 mod list;
 mod ranks;
+mod scripts;
 mod set;
 mod sorted;
 mod stream;
@@ -46,6 +47,7 @@ pub use self::{
     groups::{Consumer, Delivery, Group},
     hash::Hash,
     list::List,
+    scripts::{Origin, SCRIPT_BYTES, Script},
     set::Set,
     sorted::SortedSet,
     stream::{Id, Stream, Walk, pack_fields, packed_bytes, unpack_fields},
@@ -83,6 +85,10 @@ pub enum Wait {
     Store,
     /// This much memory for the replies.
     Room(usize),
+    /// A transaction in which no earlier request has written.
+    Alone,
+    /// A process for its script, which has failed to start.
+    Sandbox,
     /// Nothing: it knows better now, as when it took the tenant for one that has only plain strings.
     Nothing,
 }
@@ -152,7 +158,10 @@ pub struct Keyspace<'a, 'txn> {
     /// What the transaction has left for the background.
     pub agenda: Agenda,
     /// The keys that it has found expired and a successor could find alive, so that their deletion must be stored.
-    told_gone: Vec<Bytes>,
+    /// Each is with its database as that was before the `swaps`.
+    told_gone: Vec<(u8, Bytes)>,
+    swaps: Vec<[u8; 2]>,
+    kept_scripts: Vec<Script>,
     draws: u64,
 }
 
@@ -173,6 +182,8 @@ impl<'a, 'txn> Keyspace<'a, 'txn> {
             presumed_until: None,
             agenda: Agenda::default(),
             told_gone: Vec::new(),
+            swaps: Vec::new(),
+            kept_scripts: Vec::new(),
             draws: 0,
         }
     }
@@ -189,11 +200,16 @@ impl<'a, 'txn> Keyspace<'a, 'txn> {
         if self.has_meta == HasMeta::PresumedNot { self.has_meta().map(drop) } else { Ok(()) }
     }
 
-    /// Forgets the transaction's writes, but for the deletions without which its reply might not stay true.
+    /// Forgets the transaction's writes, but for the deletions without which its reply might not stay true, and for
+    /// the scripts that it has loaded.
     pub fn rollback(&mut self) -> Result<()> {
         self.txn.rollback();
+        self.swaps.clear();
         (self.has_meta, self.agenda) = (HasMeta::Unknown, Agenda::default());
-        std::mem::take(&mut self.told_gone).iter().try_for_each(|key| self.meta(key).map(drop))
+        std::mem::take(&mut self.kept_scripts).into_iter().try_for_each(|script| self.keep_script(script))?;
+        std::mem::take(&mut self.told_gone)
+            .iter()
+            .try_for_each(|(database, key)| self.within(*database, |keys| keys.meta(key).map(drop)))
     }
 
     /// Whether any key may be more than a plain string. Every access to a key begins here.
@@ -234,7 +250,8 @@ impl<'a, 'txn> Keyspace<'a, 'txn> {
             if self.is_reading && self.txn.is_held() {
                 return Err(Wait::Store.into());
             }
-            self.told_gone.push(Bytes::copy_from_slice(key));
+            let database = self.database_before_swaps()?;
+            self.told_gone.push((database, Bytes::copy_from_slice(key)));
             self.txn.see_everything();
         }
         self.tidily(|keys| keys.remove(key, meta).map(drop))

@@ -96,6 +96,8 @@ impl Job {
                 cursors: &self.shared.cursors,
                 dialect: step.batch.dialect,
                 server_began: self.server.began,
+                sandboxes: &self.shared.sandboxes,
+                has_raised: false,
             };
             let mut ran = Ran { replies: Vec::with_capacity(step.range.len()), presumed: Vec::new() };
             let progress = match step.run(call, &mut ran) {

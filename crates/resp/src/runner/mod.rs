@@ -380,9 +380,10 @@ impl Runner {
             }
             // Its `OK` says nothing about the records, so it need not pass the gate: `EXEC` does.
             Some(Progress::Watched(keys)) => self.keep_watching(keys),
-            Some(Progress::Waits { at: at @ 1.., wait: Wait::Room(_) | Wait::Store }) => {
-                self.head.limit = Some(at)
-            }
+            Some(Progress::Waits {
+                at: at @ 1..,
+                wait: Wait::Room(_) | Wait::Store | Wait::Alone | Wait::Sandbox,
+            }) => self.head.limit = Some(at),
             Some(Progress::Waits { wait: Wait::Time, .. }) => match self.queue[0].now {
                 Some(now) => self.start(Task::AwaitTime(now), requests),
                 // One answer serves all the requests that are here by then, and confirms their reads too.
@@ -393,7 +394,8 @@ impl Runner {
                     self.head.awaits_start = Some(self.job.shared.timeline.await_start());
                 }
                 let waited = means.clock.now - *self.head.waiting_since.get_or_insert(means.clock.now);
-                let requests = if matches!(wait, Wait::Room(_) | Wait::Store) { 1 } else { requests };
+                let requests =
+                    if matches!(wait, Wait::Room(_) | Wait::Store | Wait::Sandbox) { 1 } else { requests };
                 self.start(Task::Wait(wait, waited), requests);
             }
         }

@@ -67,7 +67,7 @@ impl Task {
 
     async fn perform_other(self, Job { session, shared, .. }: &Job) -> Result<Outcome, Error> {
         match self {
-            Self::Submit { .. } | Self::Wait(Wait::Nothing | Wait::Time, _) => {}
+            Self::Submit { .. } | Self::Wait(Wait::Nothing | Wait::Alone | Wait::Time, _) => {}
             Self::Arrive => return Ok(Outcome::Asked(session.arrived().await, None)),
             Self::Check => _ = session.check().await,
             Self::AskTime => {
@@ -92,6 +92,9 @@ impl Task {
             Self::Wait(Wait::Store, _) => {
                 sleep(STORE_POLL).await;
                 session.check().await?;
+            }
+            Self::Wait(Wait::Sandbox, _) => {
+                return Err(Error::try_again("the host cannot start a process for scripts"));
             }
             Self::Wait(Wait::Room(_), waited) if waited > ROOM_PATIENCE => return Err(Exhausted.into()),
             Self::Wait(Wait::Room(bytes), _) => drop(session.share().charge(bytes).await?),

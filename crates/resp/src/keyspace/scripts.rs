@@ -1,0 +1,78 @@
+//! The scripts that a tenant has loaded. They are stored, since a connection outlasts its owner, and libraries take a script for
+//! loaded for as long as their connection lasts.
+//!
+//! ```text
+//! an origin, a SHA-1  the text
+//! an origin, a slot   the SHA-1 of the script that has it
+//! an origin           the next slot, whose script gives way
+//! ```
+
+use bytes::Bytes;
+use keelbox_enclave::{Blob, Space::Scripts};
+use keelbox_script::Sha;
+
+use super::{Keyspace, Result};
+
+/// What a script takes of the quota besides its text.
+pub const SCRIPT_BYTES: u64 = 64;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Origin {
+    Loaded = 0,
+    /// Some programs build a new text for every `EVAL`.
+    Evaluated = 1,
+}
+
+#[derive(Clone)]
+pub struct Script {
+    pub origin: Origin,
+    pub sha: Sha,
+    pub text: Bytes,
+}
+
+impl Origin {
+    fn slots(self) -> u32 {
+        if self == Self::Loaded { 100_000 } else { 500 }
+    }
+
+    fn key(self, name: &[u8]) -> Vec<u8> {
+        [&[self as u8], name].concat()
+    }
+}
+
+impl Keyspace<'_, '_> {
+    pub fn script(&mut self, sha: Sha) -> Result<Option<(Origin, Blob)>> {
+        for origin in [Origin::Loaded, Origin::Evaluated] {
+            if let Some(text) = self.txn.blob(Scripts, &origin.key(&sha.0))? {
+                return Ok(Some((origin, text)));
+            }
+        }
+        Ok(None)
+    }
+
+    /// It must not be stored with this origin yet. A [rollback](Self::rollback) leaves it there, as clients expect of a script that failed.
+    pub fn keep_script(&mut self, script: Script) -> Result<()> {
+        let Script { origin, sha, text } = script.clone();
+        let slot = self
+            .txn
+            .get(Scripts, &origin.key(b""))?
+            .and_then(|slot| slot.first_chunk().copied())
+            .unwrap_or_default();
+        if let Some(oldest) = self.txn.get(Scripts, &origin.key(&slot))? {
+            self.txn.delete(Scripts, &origin.key(&oldest))?;
+        }
+        let next = (u32::from_be_bytes(slot).wrapping_add(1) % origin.slots()).to_be_bytes();
+        self.txn.put(Scripts, &origin.key(b""), Bytes::copy_from_slice(&next))?;
+        self.txn.put(Scripts, &origin.key(&slot), Bytes::copy_from_slice(&sha.0))?;
+        self.txn.put(Scripts, &origin.key(&sha.0), text)?;
+        self.kept_scripts.push(script);
+        Ok(())
+    }
+
+    pub fn forget_scripts(&mut self) -> Result<()> {
+        for (key, _) in self.txn.scan(Scripts, b"", usize::MAX)? {
+            self.txn.delete(Scripts, &key)?;
+        }
+        Ok(())
+    }
+}

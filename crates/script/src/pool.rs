@@ -1,0 +1,231 @@
+//! Which sandbox runs a tenant's script, and who pays for its memory.
+//!
+//! A process for each tenant would take more memory than a host has. So tenants take turns in a few that the host pays for,
+//! and a tenant pays for one only while it keeps it: for long work, after a script that would not stop, or when it is kept apart.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+        mpsc,
+    },
+    time::{Duration, Instant},
+};
+
+use keelbox_shares::{Charge, Share};
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use crate::{
+    Halt, Sha, child,
+    process::{Process, on_keeper},
+};
+
+const SMALL_BYTES: usize = 16 << 20;
+/// For a script that has outgrown a small sandbox.
+const LARGE_BYTES: usize = 128 << 20;
+const IDLE_LIMIT: Duration = Duration::from_secs(30);
+/// How long a tenant is kept out of the host's sandboxes after it has lost one.
+const APART: Duration = Duration::from_secs(600);
+/// A transaction, and a dry run that waits for the disk. Long work comes on top.
+const MAX_LENT: usize = 2;
+
+/// One host's sandboxes. It starts none until a script needs one.
+pub struct Pool {
+    /// The last is used first, since it has the most scripts compiled.
+    idle: Mutex<Vec<Sandbox>>,
+    /// One for each that the host may pay for.
+    places: Arc<Semaphore>,
+    share: Share,
+    large_bytes: usize,
+    is_starting_spare: AtomicBool,
+    tenants: AtomicU64,
+}
+
+pub struct Sandbox {
+    pub process: Process,
+    payment: Payment,
+    used: Instant,
+}
+
+struct Payment {
+    _charge: Charge,
+    /// If it is the host's.
+    place: Option<OwnedSemaphorePermit>,
+}
+
+/// One tenant's use of a [`Pool`].
+pub struct Tenant {
+    pool: Arc<Pool>,
+    share: Share,
+    pub(crate) number: u64,
+    standing: Mutex<Standing>,
+}
+
+#[derive(Default)]
+struct Standing {
+    own: Option<Box<Sandbox>>,
+    lent: usize,
+    lost_one_at: Option<Instant>,
+    /// The script that was running then, until it has had its try in a large sandbox.
+    suspect: Option<Sha>,
+}
+
+impl Standing {
+    fn is_apart(&self) -> bool {
+        self.lost_one_at.is_some_and(|at| at.elapsed() < APART)
+    }
+}
+
+impl Sandbox {
+    fn start(memory_bytes: usize, payment: Payment) -> Option<Self> {
+        let process = Process::start(memory_bytes)
+            .inspect_err(|error| tracing::warn!("cannot start a process for scripts: {error}"));
+        Some(Self { process: process.ok()?, payment, used: Instant::now() })
+    }
+
+    pub fn is_large(&self) -> bool {
+        self.process.memory_bytes > SMALL_BYTES
+    }
+}
+
+impl Pool {
+    /// `share` is no tenant's. The host pays through it, with up to a quarter of the `memory_bytes` that it has for clients.
+    pub fn new(share: Share, memory_bytes: usize) -> Arc<Self> {
+        Arc::new(Self {
+            idle: Mutex::default(),
+            places: Arc::new(Semaphore::new((memory_bytes / 4 / SMALL_BYTES).max(1))),
+            share,
+            large_bytes: (memory_bytes / 3).clamp(2 * SMALL_BYTES, LARGE_BYTES),
+            is_starting_spare: AtomicBool::new(false),
+            tenants: AtomicU64::new(0),
+        })
+    }
+
+    pub fn tenant(self: &Arc<Self>, share: Share) -> Tenant {
+        Tenant {
+            pool: self.clone(),
+            share,
+            number: self.tenants.fetch_add(1, Relaxed),
+            standing: Mutex::default(),
+        }
+    }
+
+    /// Call this every few seconds.
+    pub fn end_idle_sandboxes(&self) {
+        self.idle.lock().retain(|sandbox| sandbox.used.elapsed() < IDLE_LIMIT);
+    }
+
+    fn pay(&self) -> Option<Payment> {
+        let (place, mut charge) = (self.places.clone().try_acquire_owned().ok()?, self.share.empty_charge());
+        charge.force(SMALL_BYTES);
+        Some(Payment { _charge: charge, place: Some(place) })
+    }
+
+    /// Keeps one to spare, so that the next tenant need not wait for whatever this one does.
+    fn take(self: &Arc<Self>) -> Option<Sandbox> {
+        let idle = &mut *self.idle.lock();
+        if idle.len() <= 1
+            && !self.is_starting_spare.load(Relaxed)
+            && let Some(payment) = self.pay()
+        {
+            self.is_starting_spare.store(true, Relaxed);
+            let pool = self.clone();
+            on_keeper(move || {
+                let spare = Sandbox::start(SMALL_BYTES, payment);
+                pool.idle.lock().splice(..0, spare);
+                pool.is_starting_spare.store(false, Relaxed);
+            });
+        }
+        idle.pop()
+    }
+}
+
+impl Tenant {
+    /// Call this every few seconds.
+    pub fn end_idle_sandbox(&self) {
+        let standing = &mut *self.standing.lock();
+        if standing.own.take_if(|own| own.used.elapsed() > IDLE_LIMIT).is_some_and(|own| own.process.is_busy)
+        {
+            standing.lost_one_at = Some(Instant::now());
+        }
+    }
+
+    fn pay(&self, bytes: usize) -> Option<Payment> {
+        self.share.try_charge(bytes).ok().map(|charge| Payment { _charge: charge, place: None })
+    }
+
+    /// The sandbox may be busy still. Only long work may block until one has started.
+    pub(crate) fn borrow(&self, sha: Sha, is_long: bool) -> Result<Sandbox, Halt> {
+        if !child::is_enabled() {
+            return Err(Halt::Disabled);
+        }
+        let mut standing = self.standing.lock();
+        let (is_suspect, is_apart) = (standing.suspect == Some(sha), standing.is_apart());
+        let found = match () {
+            () if is_suspect || standing.lent >= MAX_LENT && !is_long => None,
+            () if is_apart || standing.own.is_some() => standing.own.take().map(|own| *own),
+            () => self.pool.take(),
+        };
+        let mut sandbox = match found {
+            Some(sandbox) => sandbox,
+            None if !is_long => return Err(Halt::Late),
+            None => parking_lot::MutexGuard::unlocked(&mut standing, || {
+                let bytes = if is_suspect { self.pool.large_bytes } else { SMALL_BYTES };
+                let by_host = || if is_suspect || is_apart { None } else { self.pool.pay() };
+                let payment = self.pay(bytes).or_else(by_host).ok_or(Halt::NoRoom(bytes))?;
+                let (started, sandbox) = mpsc::sync_channel(1);
+                on_keeper(move || _ = started.send(Sandbox::start(bytes, payment)));
+                sandbox.recv().ok().flatten().ok_or(Halt::NoProcess)
+            })?,
+        };
+        if is_long {
+            self.take_over(&mut sandbox);
+        }
+        standing.lent += 1;
+        Ok(sandbox)
+    }
+
+    /// Frees the host's place for another sandbox.
+    fn take_over(&self, sandbox: &mut Sandbox) {
+        if sandbox.payment.place.is_some()
+            && let Some(payment) = self.pay(SMALL_BYTES)
+        {
+            sandbox.payment = payment;
+        }
+    }
+
+    pub(crate) fn give_back(&self, mut sandbox: Sandbox) {
+        let standing = &mut *self.standing.lock();
+        standing.lent -= 1;
+        sandbox.used = Instant::now();
+        if sandbox.is_large() {
+            return;
+        }
+        if !sandbox.process.is_busy && !standing.is_apart() {
+            if sandbox.payment.place.is_none()
+                && let Some(payment) = self.pool.pay()
+            {
+                sandbox.payment = payment;
+            }
+            if sandbox.payment.place.is_some() {
+                return self.pool.idle.lock().push(sandbox);
+            }
+        }
+        self.take_over(&mut sandbox);
+        if standing.own.replace(Box::new(sandbox)).is_some_and(|other| other.process.is_busy) {
+            standing.lost_one_at = Some(Instant::now());
+        }
+    }
+
+    /// A borrowed sandbox has died or must, perhaps for want of memory for this script.
+    pub(crate) fn lose(&self, _: Sandbox, suspect: Option<Sha>) {
+        let standing = &mut *self.standing.lock();
+        standing.lent -= 1;
+        (standing.lost_one_at, standing.suspect) = (Some(Instant::now()), suspect.or(standing.suspect));
+    }
+
+    pub(crate) fn acquit(&self, sha: Sha) {
+        self.standing.lock().suspect.take_if(|suspect| *suspect == sha);
+    }
+}
