@@ -254,6 +254,12 @@ impl Record {
         }
     }
 
+    /// Whether this record holds its slot in a chain that has reached it, and whose last fence up to there is `fence`.
+    /// One enclave makes all of a generation's anchors, so the newest stands for those before it.
+    pub fn stands_under(&self, fence: &Record) -> bool {
+        self.generation() == fence.generation()
+    }
+
     /// A fence's era. An anchor's is that of its fence.
     pub(crate) fn era(&self) -> Era {
         self.0.body.ancestry().map_or(Era(0), |ancestry| ancestry.era)

@@ -236,10 +236,9 @@ impl Client {
 
     /// The verdict on a record whose slot was taken long ago.
     pub(crate) async fn look_up(&self, group: usize, record: Record, head: Head) -> Verdict {
-        let (tenant, slot, generation) = (record.tenant(), record.slot(), record.generation());
-        let inquiry = Inquiry::Holder { tenant, slot, generation };
+        let inquiry = Inquiry::Holder { tenant: record.tenant(), slot: record.slot() };
         match self.0.around.inquirer.ask_any(group, inquiry).await {
-            Finding::Holder(holder) if holder == record => Verdict::Published,
+            Finding::Holder(fence) if record.stands_under(&fence) => Verdict::Published,
             Finding::Holder(_) => Verdict::Rejected { head: Some(head), why: Rejection::SlotTaken },
             _ => Verdict::Unknown { head },
         }

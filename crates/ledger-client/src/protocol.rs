@@ -37,7 +37,7 @@ pub const FIRST_GROUP: usize = 0;
 /// What became of a record.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Verdict {
-    /// This very record holds its slot, now or since an earlier send.
+    /// This record holds its slot, now or since an earlier send. An anchor does once its generation has reached that slot.
     Published,
     /// The record does not hold its slot. It never will if `head` has reached that slot or left its
     /// generation behind, or if `why` is `Barred`, `Deleted` or `Late`. `head` is that of the record's chain, or for
@@ -46,7 +46,7 @@ pub enum Verdict {
     /// The ledger is out of disk, and did not take this anchor now. A later send may land, and so may this one:
     /// a witness may hold the anchor, and the leader's sweep then appends it.
     Full,
-    /// The record's slot is taken, but its holder has expired or is lost, so it may have been this record.
+    /// The record's slot is taken, but the fence before it has expired or is lost, so it may have been this record.
     Unknown { head: Head },
     /// Only an enclave may append.
     Forbidden,
@@ -426,12 +426,10 @@ pub enum Inquiry {
         cursor: Option<Cursor>,
         until: Slot,
     },
-    /// The record that holds a slot which is known to be taken, or a fence which shows that it is not of
-    /// `generation`.
+    /// The last fence up to a slot that the chain is known to have reached.
     Holder {
         tenant: TenantId,
         slot: Slot,
-        generation: Generation,
     },
     /// The log's time and this replica's `latest`, when it applied the last anchor before the fence of `generation`.
     InheritedTime {

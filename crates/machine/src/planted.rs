@@ -10,6 +10,8 @@ pub enum Bug {
     StartForgetsCloses,
     StartTakesNoAnchors,
     ClosedWitnessAnswersResend,
+    /// Raft takes the collected anchors of a generation that is barred.
+    BarTakesRows,
     FenceNeedsNoClose,
     HeadReadCollectsNothing,
     WitnessAnswersBeforeSync,

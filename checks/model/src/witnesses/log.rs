@@ -194,6 +194,7 @@ impl Logs {
             writes: vec![write],
             time: LedgerTime::default(),
             has_witnesses: true,
+            skips_slots: true,
             author: None,
         }
     }

@@ -78,8 +78,8 @@ async fn answer(group: &Group, peer: &Peer, inquiry: Inquiry) -> Option<Finding>
         Inquiry::History { tenant, tier, cursor, until } => {
             search(group, peer, tenant, move |store| store.history(tenant, tier, cursor, until)).await
         }
-        Inquiry::Holder { tenant, slot, generation } => {
-            search(group, peer, tenant, move |store| store.holder(tenant, slot, generation)).await
+        Inquiry::Holder { tenant, slot } => {
+            search(group, peer, tenant, move |store| store.holder(tenant, slot)).await
         }
     }
 }

@@ -19,6 +19,13 @@ pub struct Chain {
     pub open: [Vec<Record>; 2],
 }
 
+/// What a command says of the anchors in it.
+#[derive(Clone, Copy)]
+pub struct Terms {
+    pub full: bool,
+    pub skips_slots: bool,
+}
+
 impl Chain {
     pub fn new(head: Head) -> Self {
         Self { head, barred: false, open: Default::default() }
@@ -29,7 +36,7 @@ impl Chain {
     }
 
     /// Whether `record` can be appended now, and if not, the answer to it.
-    pub fn admits(&self, record: &Record, full: bool) -> Result<(), Answer> {
+    pub fn admits(&self, record: &Record, Terms { full, skips_slots }: Terms) -> Result<(), Answer> {
         let is_anchor = record.fence().is_none();
         let rejected = |why| Answer::Verdict(Verdict::Rejected { head: Some(self.head.clone()), why });
         match self.head.admits(record) {
@@ -38,11 +45,14 @@ impl Chain {
                 Some(false) => rejected(why),
                 None => Answer::Behind(self.head.clone()),
             }),
-            // An anchor that is ahead was sent behind one that has just been turned away for the same reason.
             Ok(()) | Err(Rejection::SlotAhead)
                 if is_anchor && (self.barred || full) && record.generation() == self.head.generation() =>
             {
                 Err(if self.barred { rejected(Rejection::Barred) } else { Answer::Verdict(Verdict::Full) })
+            }
+            Err(Rejection::SlotAhead) if is_anchor && skips_slots => {
+                let is_current = record.generation() == self.head.generation();
+                if is_current { Ok(()) } else { Err(rejected(Rejection::SlotAhead)) }
             }
             Err(why) => Err(rejected(why)),
             Ok(()) => Ok(()),
@@ -57,10 +67,11 @@ impl Chain {
 
     /// Whether `record` is what holds its slot, which is taken, if memory can tell.
     pub fn holds(&self, record: &Record) -> Option<bool> {
-        if record.slot() > self.head.fence.slot() && record.generation() != self.head.generation() {
-            return Some(false);
+        if let Some(holder) = self.hash_at(record.slot()) {
+            return Some(holder == record.hash());
         }
-        self.hash_at(record.slot()).map(|holder| holder == record.hash())
+        let mut fences = self.open(Tier::Fences).iter().chain([&self.head.fence]);
+        fences.rfind(|fence| fence.slot() <= record.slot()).map(|fence| record.stands_under(fence))
     }
 
     fn hash_at(&self, slot: Slot) -> Option<Digest> {

@@ -1,13 +1,12 @@
 //! The state that a group replicates. No I/O, and no clock but the one in the commands.
 //!
-//! A record is appended only if its chain's head admits it, nothing replaces it, and it leaves the history
+//! A record is appended only if it follows its chain's head, or is a later anchor of the head's generation. Nothing replaces it, and it leaves the history
 //! only when its retention has run out on the ledger's time. Heads never leave.
 
 mod catalogue;
 mod chain;
 mod changes;
 mod closure;
-mod recent;
 #[cfg(test)]
 mod tests;
 
@@ -20,6 +19,7 @@ use std::{
 
 pub(crate) use catalogue::Catalogue;
 pub use chain::Chain;
+use chain::Terms;
 pub use changes::{Change, Table};
 pub use closure::Closure;
 use foldhash::fast::FixedState;
@@ -31,7 +31,6 @@ use keelbox_machine::{
     prefetch,
 };
 use keelbox_seal::Revocation;
-use recent::Recent;
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::{
@@ -67,6 +66,9 @@ pub struct Command {
     /// The leader's start, which tells this entry from one of another history with the same term and index.
     #[serde(deserialize_with = "absent_in_old_formats")]
     pub author: Option<StartId>,
+    /// An anchor may pass over slots of its generation. Before format 6 it was rejected, and a replay must do the same.
+    #[serde(deserialize_with = "absent_in_old_formats")]
+    pub skips_slots: bool,
 }
 
 /// Reads one of the last fields, which an earlier format lacks.
@@ -135,7 +137,6 @@ pub struct State {
     by_host: BTreeMap<HostName, BTreeSet<TenantName>>,
     /// What the last command has changed.
     changes: Vec<Change>,
-    recent: Recent,
 }
 
 impl From<Stored> for State {
@@ -236,11 +237,9 @@ impl State {
         self.changes.clear();
         self.stored.age += command.elapsed.min(MAX_TIME_STEP);
         self.stored.time = self.stored.time.max(command.time);
-        let mut answers: Vec<_> = command.writes.iter().map(|write| self.write(write, command)).collect();
-        vouch_for_predecessors(&command.writes, &mut answers);
+        let answers = command.writes.iter().map(|write| self.write(write, command)).collect();
         let Command { retention, volume_bytes, .. } = *command;
         let anchors = self.age(Tier::Anchors, retention.anchors, volume_bytes);
-        self.recent.age(self.stored.age, anchors.is_some());
         let fences = self.age(Tier::Fences, retention.fences, volume_bytes / FENCE_VOLUME_DIVISOR);
         (answers, anchors.into_iter().chain(fences).collect())
     }
@@ -255,22 +254,25 @@ impl State {
         if command.has_witnesses && self.lacks_its_close(write) {
             return Answer::NotClosed;
         }
-        let full = command.full;
+        let terms = Terms { full: command.full, skips_slots: command.skips_slots };
+        let with_room = Terms { full: false, ..terms };
         match write {
             Write::Close(tenants) => {
                 let id = self.stored.closure.close(tenants);
                 self.changes.push(Change::Closure(self.stored.closure.clone()));
                 Answer::Closed(id)
             }
-            Write::Collected(close, anchors) => Answer::Flag(self.take_collected(*close, anchors)),
+            Write::Collected(close, anchors) => Answer::Flag(self.take_collected(*close, anchors, with_room)),
             Write::Reopen => {
                 self.stored.closure.reopen();
                 self.changes.push(Change::Closure(self.stored.closure.clone()));
                 Answer::Flag(true)
             }
-            Write::Append(record) => self.append(record, full).err().unwrap_or(PUBLISHED),
-            Write::AppendBy(record, deadline) if self.stored.time > *deadline => self.turn_away_late(record),
-            Write::AppendBy(record, _) => self.append(record, full).err().unwrap_or(PUBLISHED),
+            Write::Append(record) => self.append(record, terms).err().unwrap_or(PUBLISHED),
+            Write::AppendBy(record, deadline) if self.stored.time > *deadline => {
+                self.turn_away_late(record, with_room)
+            }
+            Write::AppendBy(record, _) => self.append(record, terms).err().unwrap_or(PUBLISHED),
             Write::Create(record, after) => {
                 let last = record.fence().and_then(|fence| self.head(&fence.descriptor.name));
                 let is_barred = after.and_then(|it| self.chain(it)).is_some_and(|it| it.barred);
@@ -278,7 +280,7 @@ impl State {
                     let (head, why) = (last.cloned(), Rejection::NameTaken);
                     return Answer::Verdict(Verdict::Rejected { head, why });
                 }
-                self.append(record, full).err().unwrap_or(PUBLISHED)
+                self.append(record, terms).err().unwrap_or(PUBLISHED)
             }
             Write::Unbar(tenant) => {
                 let chain = self.by_id.get(tenant).map(|&place| &mut self.stored.chains[place]);
@@ -324,14 +326,19 @@ impl State {
             && !planted::is_on(Bug::FenceNeedsNoClose)
     }
 
-    /// Appends anchors that may have been acknowledged, so a full disk does not turn them away. The witnesses
-    /// keep them few. Returns whether the heads have reached them all.
-    fn take_collected(&mut self, close: Option<CloseId>, anchors: &[Record]) -> bool {
+    /// Appends anchors that may have been acknowledged, so a full disk does not turn them away. Each tenant
+    /// has at most one. Returns whether the heads have reached them all.
+    fn take_collected(&mut self, close: Option<CloseId>, anchors: &[Record], terms: Terms) -> bool {
         let mut has_reached = true;
         for anchors in anchors.chunks(PREFETCHED) {
             self.prefetch(anchors);
             for anchor in anchors {
-                has_reached &= self.append(anchor, false).is_ok() || self.has_settled(anchor);
+                if planted::is_on(Bug::BarTakesRows)
+                    && let Some(&place) = self.by_id.get(&anchor.tenant())
+                {
+                    self.stored.chains[place].barred = false;
+                }
+                has_reached &= self.append(anchor, terms).is_ok() || self.has_settled(anchor);
             }
         }
         if let Some(close) = close.filter(|_| has_reached) {
@@ -341,9 +348,9 @@ impl State {
     }
 
     /// `Late` is not final, since a witness may have kept the anchor in time.
-    fn turn_away_late(&self, record: &Record) -> Answer {
+    fn turn_away_late(&self, record: &Record, terms: Terms) -> Answer {
         let chain = self.chain(record.tenant());
-        if let Some(Err(answer)) = chain.map(|chain| chain.admits(record, false)) {
+        if let Some(Err(answer)) = chain.map(|chain| chain.admits(record, terms)) {
             return answer;
         }
         Answer::Verdict(Verdict::Rejected {
@@ -352,9 +359,9 @@ impl State {
         })
     }
 
-    fn append(&mut self, record: &Record, full: bool) -> Result<(), Answer> {
+    fn append(&mut self, record: &Record, terms: Terms) -> Result<(), Answer> {
         let place = match self.by_id.get(&record.tenant()) {
-            Some(&place) => self.extend(place, record, full).map(|()| place)?,
+            Some(&place) => self.extend(place, record, terms).map(|()| place)?,
             None => self.create(record)?,
         };
         let now = Reading { earliest: self.stored.time, latest: self.now };
@@ -372,14 +379,10 @@ impl State {
         Ok(())
     }
 
-    fn extend(&mut self, place: usize, record: &Record, full: bool) -> Result<(), Answer> {
+    fn extend(&mut self, place: usize, record: &Record, terms: Terms) -> Result<(), Answer> {
         let chain = &mut self.stored.chains[place];
-        chain.admits(record, full).map_err(|answer| match answer {
-            Answer::Behind(_) if self.recent.has(record.hash()) => PUBLISHED,
-            answer => answer,
-        })?;
+        chain.admits(record, terms)?;
         if record.fence().is_none() {
-            self.recent.add(record.hash());
             chain.head.advance(record.clone());
             return Ok(());
         }
@@ -429,22 +432,6 @@ impl State {
             if let Some(names) = self.by_host.get_mut(host) {
                 names.remove(&head.descriptor().name);
             }
-        }
-    }
-}
-
-/// A published record proves that the one it names is published too. A client resends all of a chain's
-/// unanswered records together, so this settles nearly every old one without the disk, even after expiry.
-fn vouch_for_predecessors(writes: &[Write], answers: &mut [Answer]) {
-    let Some(first) = answers.iter().position(|answer| matches!(answer, Answer::Behind(_))) else { return };
-    let mut named = BTreeSet::new();
-    for (write, answer) in writes[first..].iter().zip(&mut answers[first..]).rev() {
-        let Some(record) = write.record() else { continue };
-        if named.contains(&record.hash()) && matches!(answer, Answer::Behind(_)) {
-            *answer = PUBLISHED;
-        }
-        if *answer == PUBLISHED {
-            named.insert(record.previous());
         }
     }
 }

@@ -9,6 +9,7 @@ fn command(records: impl IntoIterator<Item = Record>) -> Command {
         elapsed: Duration::ZERO,
         has_witnesses: false,
         author: None,
+        skips_slots: true,
         retention: Retention { anchors: Duration::from_secs(80), fences: Duration::from_secs(800) },
         volume_bytes: 1 << 20,
         full: false,
@@ -56,7 +57,7 @@ fn an_anchor_is_taken_until_its_deadline_and_never_after_but_its_resend_is_still
     for millis in [101, 99] {
         let answers = send(millis, &[&timely, &late, &behind]);
         assert_eq!(answers[0], PUBLISHED);
-        assert_eq!([why(&answers[1]), why(&answers[2])], [Rejection::Late, Rejection::SlotAhead].map(Some));
+        assert_eq!([why(&answers[1]), why(&answers[2])], [Some(Rejection::Late); 2]);
     }
     assert_eq!(state.chain(timely.tenant()).unwrap().head.last, timely);
 }
@@ -108,15 +109,17 @@ fn the_hosts_index_follows_fences_and_survives_a_snapshot() {
 }
 
 #[test]
-fn a_resent_run_vouches_for_itself_without_the_disk() {
+fn an_anchor_skips_slots_of_its_own_generation_but_a_fence_never_does() {
     let mut state = State::default();
     let mut writer = created(&mut state, "a", "h");
-    let fork = writer.clone().anchor();
-    let anchors: Vec<_> = (0..9).map(|_| writer.anchor()).collect();
-    state.apply(&Command { volume_bytes: 1, ..command(anchors.iter().cloned().chain([writer.boot()])) });
-    let answers = append(&mut state, [fork].into_iter().chain(anchors));
-    assert_eq!(answers[0], Answer::Behind(writer.head));
-    assert_eq!(answers[1..], [PUBLISHED; 9]);
+    let mut rival = writer.clone();
+    let [_, newest] = [(); 2].map(|()| writer.anchor());
+    let strays = [writer.clone().boot(), (rival.boot(), rival.anchor()).1];
+    assert!(append(&mut state, strays).iter().all(|it| why(it) == Some(Rejection::SlotAhead)));
+    let of_format_5 = Command { skips_slots: false, ..command([newest.clone()]) };
+    assert_eq!(why(&state.apply(&of_format_5).0[0]), Some(Rejection::SlotAhead));
+    assert_eq!(append(&mut state, [newest]), [PUBLISHED]);
+    assert_eq!(state.head(writer.name()), Some(&writer.head));
 }
 
 #[test]
@@ -154,15 +157,19 @@ fn retention_only_lengthens_and_no_jump_of_a_clock_cuts_it_short() {
 }
 
 #[test]
-fn a_resend_from_the_volume_that_has_just_closed_needs_no_disk() {
+fn a_resend_is_published_if_the_fences_show_that_its_generation_reached_its_slot() {
     let mut state = State::default();
     let mut writer = created(&mut state, "a", "h");
-    let rival = writer.clone().anchor();
-    let anchors = [(); 5].map(|()| writer.anchor());
-    assert_eq!(state.apply(&Command { volume_bytes: 1, ..command(anchors.clone()) }).1.len(), 2);
-    let behind = [Answer::Behind(writer.head.clone())];
-    assert_eq!(append(&mut state, [anchors[0].clone()]), [PUBLISHED]);
-    assert_eq!(append(&mut state, [rival]), behind);
-    pass(&mut state, 6, Retention::default());
-    assert_eq!(append(&mut state, [anchors[0].clone()]), behind);
+    let [skipped, _, _, last] = [(); 4].map(|()| writer.anchor());
+    let mut deposed = writer.clone();
+    let [_, _, overtaken] = [(); 3].map(|()| deposed.anchor());
+    let (fence, [current, .., newest]) = (writer.boot(), [(); 9].map(|()| writer.anchor()));
+    append(&mut state, [last, fence, newest]);
+    let resends = [current, skipped, overtaken];
+    let answers = state.apply(&Command { volume_bytes: 1, ..command(resends.clone()) }).0;
+    assert_eq!((&answers[..2], why(&answers[2])), (&[PUBLISHED; 2][..], Some(Rejection::SlotTaken)));
+    // Only the disk has the first fence now.
+    let answers = append(&mut state, resends);
+    assert_eq!(answers[..2], [PUBLISHED, Answer::Behind(writer.head)]);
+    assert_eq!(why(&answers[2]), Some(Rejection::SlotTaken));
 }

@@ -12,7 +12,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use keelbox_chain::{Generation, Record, Slot, TenantId};
+use keelbox_chain::{Record, Slot, TenantId};
 use keelbox_machine::{Open, is_bad_block};
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -189,23 +189,9 @@ impl Store {
         Finding::History { records, next: None }
     }
 
-    /// The record in `slot`, or a fence which shows that it is not of `generation`. Blocks.
-    pub fn holder(&self, tenant: TenantId, slot: Slot, generation: Generation) -> Finding {
-        let fence = self.last_up_to(tenant, Tier::Fences, slot);
-        if matches!(&fence, Finding::Holder(fence) if fence.slot() == slot || fence.generation() != generation)
-        {
-            return fence;
-        }
-        match (self.last_up_to(tenant, Tier::Anchors, slot), fence) {
-            (Finding::Holder(anchor), _) if anchor.slot() == slot => Finding::Holder(anchor),
-            (unsure @ (Finding::Missing | Finding::NotYet), _)
-            | (_, unsure @ (Finding::Missing | Finding::NotYet)) => unsure,
-            _ => Finding::Expired,
-        }
-    }
-
-    fn last_up_to(&self, tenant: TenantId, tier: Tier, slot: Slot) -> Finding {
-        let wanted = Wanted::Last(slot);
+    /// The last fence up to `slot`. Blocks.
+    pub fn holder(&self, tenant: TenantId, slot: Slot) -> Finding {
+        let (tier, wanted) = (Tier::Fences, Wanted::Last(slot));
         let Some((closed, mut found)) = self.view(tenant, slot, tier, &wanted) else {
             return Finding::NotYet;
         };

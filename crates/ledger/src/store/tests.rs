@@ -369,6 +369,7 @@ async fn write_the_golden_files() {
             time,
             has_witnesses: true,
             author: AUTHOR,
+            skips_slots: true,
         };
         append(&store, entry(TERM, index, postcard::to_stdvec(&command).unwrap())).await.unwrap();
         if index <= 6 {
