@@ -7,6 +7,7 @@
 //! A ledger that has gone back lets a chain fork. A [`Lineage`] proves which records a head descends from, and an
 //! operator ends the dispute with a fence of a new [`Era`].
 
+mod anchor;
 mod descriptor;
 mod head;
 mod id;
@@ -16,6 +17,7 @@ mod name;
 mod point;
 mod record;
 
+pub use anchor::{Anchor, MAX_ANCHOR_BYTES};
 pub use descriptor::{Descriptor, Fence, FenceKind, Owner, Placement};
 pub use head::{Head, Rejection};
 pub use id::{BootId, Digest, Era, Extent, Generation, RunId, SegmentId, Slot, TenantId, Version};

@@ -13,7 +13,7 @@ use crate::{
     TenantId, Version, key::SIGNATURE_BYTES,
 };
 
-const PLAIN: u8 = 1;
+pub(crate) const PLAIN: u8 = 1;
 const WITH_ANCESTRY: u8 = 2;
 const WITH_UNDOING: u8 = 3;
 pub const MAX_RECORD_BYTES: usize = 16 << 10;
@@ -68,7 +68,7 @@ impl Body {
         }
     }
 
-    fn parse(format: u8, bytes: &[u8]) -> Option<Self> {
+    pub(crate) fn parse(format: u8, bytes: &[u8]) -> Option<Self> {
         let (mut body, rest) = postcard::take_from_bytes::<Self>(bytes).ok()?;
         match (format, &mut body.kind) {
             (PLAIN, Kind::Fence(fence, _)) if matches!(fence.kind, FenceKind::Reinstate { .. }) => None,
@@ -112,6 +112,13 @@ pub struct Sequel {
     signature: [[u8; SIGNATURE_BYTES / 2]; 2],
 }
 
+impl Sequel {
+    pub(crate) fn of(Version { number, offset, len, digest, .. }: Version, anchor: &[u8]) -> Self {
+        let signature = *anchor.as_rchunks().1.last_chunk().expect("a record ends in its signature");
+        Self { number, offset, len, digest, signature }
+    }
+}
+
 impl Record {
     /// The fence in slot 0, which creates a tenant.
     pub fn create(tenant: TenantId, descriptor: Descriptor, boot_id: BootId, key: &SigningKey) -> Self {
@@ -129,15 +136,6 @@ impl Record {
         let kind = Kind::Fence(Box::new(Fence { kind: FenceKind::Create, boot_id, descriptor }), None);
         let (previous, generation) = (Digest::ZERO, version.segment.generation.max(1));
         Self::sign(Body { tenant, slot: Slot(0), generation, previous, version, kind }, key)
-    }
-
-    /// This anchor in short, if [`followed_by`](Self::followed_by) would give its very bytes back.
-    pub fn as_sequel_to(&self, before: &Record) -> Option<Sequel> {
-        let Version { number, offset, len, digest, .. } = self.version();
-        let (message, signature) = self.bytes().split_last_chunk::<SIGNATURE_BYTES>()?;
-        let signature = signature.as_chunks().0.try_into().ok()?;
-        let sequel = Sequel { number, offset, len, digest, signature };
-        (message == Self::message(&before.body_after(&sequel))).then_some(sequel)
     }
 
     /// The anchor after this record. Its signature is not checked.

@@ -50,7 +50,13 @@ impl LastAnchors {
 
     fn shorten_anchor(&mut self, anchor: &Record, deadline: Option<LedgerTime>) -> Claim {
         let (place, sequel) = match self.places.get(&anchor.tenant()) {
-            Some(&place) => (place, anchor.as_sequel_to(&self.anchors[place])),
+            Some(&place) => (
+                place,
+                anchor
+                    .as_anchor()
+                    .zip(self.anchors[place].as_anchor())
+                    .and_then(|(it, last)| it.as_sequel_to(&last)),
+            ),
             None => {
                 let place = self.newcomers % MAX_TENANTS;
                 self.newcomers += 1;

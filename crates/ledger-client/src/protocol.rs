@@ -321,7 +321,7 @@ pub enum Write {
     AppendBy(Record, LedgerTime),
     /// Stops the witnessing of these tenants, in place of the close before. This and the next two are a leader's own.
     Close(BTreeSet<TenantId>),
-    /// A majority's unapplied anchors, and the close under which they were asked for.
+    /// The witnesses' newest anchors of some tenants, and the close under which they were asked for.
     Collected(Option<CloseId>, Vec<Record>),
     Reopen,
     /// Appends a creation, if this tenant, or none, is still the last to have had its name, and is not barred.
@@ -426,12 +426,20 @@ pub enum Inquiry {
         cursor: Option<Cursor>,
         until: Slot,
     },
+    /// The anchors of a chain that this replica has vouched for as a witness, up to slot `until`, from `cursor` or else
+    /// the oldest. They are only roughly in order, may repeat, and need not have been published.
+    Trail {
+        tenant: TenantId,
+        cursor: Option<Cursor>,
+        until: Slot,
+    },
     /// The last fence up to a slot that the chain is known to have reached.
     Holder {
         tenant: TenantId,
         slot: Slot,
     },
     /// The log's time and this replica's `latest`, when it applied the last anchor before the fence of `generation`.
+    /// If it witnessed that anchor, the `latest` is from then.
     InheritedTime {
         tenant: TenantId,
         generation: Generation,
@@ -452,6 +460,12 @@ pub enum Finding {
     History {
         records: Vec<Record>,
         next: Option<Cursor>,
+    },
+    Trail {
+        anchors: Vec<Record>,
+        next: Option<Cursor>,
+        /// The files that this page had to pass over.
+        unreadable: u32,
     },
     Holder(Record),
     Time(Reading),

@@ -6,7 +6,6 @@ use bytes::Bytes;
 use openraft::{EmptyNode, Membership, StoredMembership, alias, impls};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
 
 use crate::{
     protocol::{Answer, Term},
@@ -34,21 +33,9 @@ type LeaderId = impls::leader_id_adv::LeaderId<u64, u8>;
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Encoded {
     pub bytes: Bytes,
-    /// Until it is applied, on a replica that has made it or made it whole: the command itself, parsed and hashed.
+    /// Until it is applied, on the leader that has made it: the command itself, parsed and hashed.
     #[serde(skip)]
     parsed: Arc<Mutex<Option<Arc<Command>>>>,
-    /// On the leader that made it.
-    #[serde(skip)]
-    pub abridged: Option<ShortForm>,
-}
-
-/// A command for the followers that have witnessed its anchors.
-#[derive(Clone)]
-pub(crate) struct ShortForm {
-    pub bytes: Bytes,
-    pub made: Instant,
-    /// Its anchors piled up while there was no leader.
-    pub is_backlog: bool,
 }
 
 /// Allocates once, and exactly, since the bytes are large and are kept.
@@ -59,13 +46,13 @@ pub(crate) fn encode(value: &impl Serialize) -> Bytes {
 
 impl From<Bytes> for Encoded {
     fn from(bytes: Bytes) -> Self {
-        Self { bytes, parsed: Arc::default(), abridged: None }
+        Self { bytes, parsed: Arc::default() }
     }
 }
 
 impl Encoded {
     pub fn of(command: &Arc<Command>) -> Self {
-        Self { bytes: encode(command), parsed: Arc::new(Mutex::new(Some(command.clone()))), abridged: None }
+        Self { bytes: encode(command), parsed: Arc::new(Mutex::new(Some(command.clone()))) }
     }
 
     pub fn command(&self) -> postcard::Result<Arc<Command>> {

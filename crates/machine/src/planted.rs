@@ -12,6 +12,10 @@ pub enum Bug {
     ClosedWitnessAnswersResend,
     /// Raft takes the collected anchors of a generation that is barred.
     BarTakesRows,
+    /// A witness's row takes the anchor that it heard last, and not the newest.
+    ResendLowersRow,
+    /// A start keeps a tenant's anchor with the highest slot, whatever its generation.
+    NewestBySlot,
     FenceNeedsNoClose,
     HeadReadCollectsNothing,
     WitnessAnswersBeforeSync,

@@ -1,13 +1,14 @@
 //! What a leader does before it ends a generation or reports a head: it gets a majority's witnessed anchors into the log.
 //!
-//! Three jobs run side by side, and none waits for another:
+//! Four jobs run side by side, and none waits for another:
 //!
 //! - Writes go in cycles, each for all the calls that are waiting. A cycle commits a close if any of them would end a
 //!   generation, asks the witnesses, and then proposes their anchors, the calls, and the end of the close, in that order.
 //! - Reads of heads need no close, so several collections for them are under way at once.
+//! - The leader's own rows go into the log about once a second. No reply waits for that.
 //! - The sweep collects the anchors that only other witnesses have heard, as when their owner does not reach the leader.
 
-use std::{collections::BTreeSet, pin::pin, sync::atomic::Ordering::Relaxed, time::Duration};
+use std::{cmp::Reverse, collections::BTreeSet, pin::pin, time::Duration};
 
 use futures::{
     StreamExt,
@@ -18,23 +19,25 @@ use keelbox_ledger_client::{Starts, is_majority};
 use keelbox_machine::planted::{self, Bug};
 use tokio::{
     sync::{mpsc, oneshot},
-    time::sleep,
+    time::{MissedTickBehavior, interval, sleep},
 };
 
 use super::{
-    gathered::MAX_ENTRY_ANCHORS,
     incarnation::Incarnation,
-    leader::{Leader, Submission, Written},
+    leader::{Leader, ROUND_BYTES, Submission, Written},
     messages::{Reply, Request},
     rounds::ASK_AGAIN,
 };
 use crate::{
-    Collection, Witness,
+    Anchors, Collection, Witness,
     protocol::{Answer, CloseId, Write},
 };
 
 /// How often the witnesses are asked what they keep. An anchor that the leader still lacks the next time is collected.
 const SWEEP: Duration = Duration::from_millis(500);
+/// Each row that has changed is logged this often. The table goes in so many parts, so that no turn of the loop is long.
+const ROW_INTERVAL: Duration = Duration::from_secs(1);
+const TABLE_PARTS: usize = 10;
 /// The most batches in one cycle.
 const MAX_ERRANDS: usize = 1024;
 /// Collections for reads that are under way at once. More reads wait, and share the next.
@@ -43,8 +46,8 @@ const MAX_READINGS: usize = 4;
 /// One batch of the general lane.
 pub(super) struct Errand {
     pub submission: Submission,
-    /// The tenants whose heads it reads. `None` for any.
-    pub heads: Option<Vec<TenantName>>,
+    /// The tenants whose heads it reads.
+    pub heads: Vec<TenantName>,
 }
 
 /// Where a leader hands in its errands.
@@ -77,28 +80,29 @@ impl Collector {
     pub async fn run(self, incarnation: &Incarnation, leader: &Leader) {
         // An earlier tenure may have left a close behind.
         leader.submit(vec![Write::Reopen]);
-        if leader.has_backlog.load(Relaxed) && await_backlog(incarnation, leader).await.is_none() {
-            return;
-        }
         tokio::select! {
             biased;
             _ = serve_writes(incarnation, leader, self.writes) => {}
             () = serve_reads(incarnation, leader, self.reads) => {}
+            () = log_own_rows(incarnation, leader) => {}
             () = sweep(incarnation, leader) => {}
         }
     }
 }
 
-/// Waits until the log has the anchors that the leader keeps by now. A collection would fetch them from every peer,
-/// and log them a second time.
-async fn await_backlog(incarnation: &Incarnation, leader: &Leader) -> Option<()> {
-    let mut backlog = incarnation.witness.read(Witness::chained).await;
-    while !backlog.is_empty() {
-        leader.submit(Vec::new()).await.ok()?;
-        incarnation.store.state.lock().drop_settled(&mut backlog);
+/// Waits for each entry, so a log that is behind is given fewer and newer anchors.
+async fn log_own_rows(incarnation: &Incarnation, leader: &Leader) {
+    let mut turns = interval(ROW_INTERVAL / TABLE_PARTS as u32);
+    turns.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    for part in (0..TABLE_PARTS).cycle() {
+        turns.tick().await;
+        if incarnation.witness.kept() > 0 {
+            let anchors = incarnation.witness.read(move |it| it.unlogged_in(part, TABLE_PARTS)).await;
+            if let Some(applied) = propose(incarnation, leader, None, anchors.records()).await {
+                drop(applied.await);
+            }
+        }
     }
-    leader.has_backlog.store(false, Relaxed);
-    Some(())
 }
 
 async fn serve_writes(
@@ -160,8 +164,7 @@ async fn sweep(incarnation: &Incarnation, leader: &Leader) {
         };
         let tenants: BTreeSet<_> = incarnation.witness.read(lacked).await;
         if !tenants.is_empty()
-            && let Some(applied) =
-                log_anchors(incarnation, leader, Collection { close: None, tenants: Some(tenants) }).await
+            && let Some(applied) = log_anchors(incarnation, leader, Collection { close: None, tenants }).await
         {
             drop(applied.await);
         }
@@ -176,7 +179,7 @@ async fn collect_and_propose(
     errands: Vec<Errand>,
 ) {
     let tenants = tenants_read(incarnation, &errands);
-    if close.is_some() || tenants.as_ref().is_none_or(|tenants| !tenants.is_empty()) {
+    if close.is_some() || !tenants.is_empty() {
         log_anchors(incarnation, leader, Collection { close, tenants }).await;
     }
     errands.into_iter().for_each(|errand| leader.propose(errand.submission));
@@ -188,34 +191,48 @@ async fn log_anchors(
     leader: &Leader,
     collection: Collection,
 ) -> Option<oneshot::Receiver<Written>> {
-    let mut anchors = collect(incarnation, &collection).await;
-    // The last entry must name all that the log still lacks, since Raft may drop the others. Much of a backlog is on its
-    // way there already.
-    while anchors.len() > MAX_ENTRY_ANCHORS {
-        let some = Write::Collected(None, anchors[..MAX_ENTRY_ANCHORS].to_vec());
+    let anchors = collect(incarnation, &collection).await;
+    propose(incarnation, leader, collection.close.map(|(id, _)| id), anchors).await
+}
+
+async fn propose(
+    incarnation: &Incarnation,
+    leader: &Leader,
+    close: Option<CloseId>,
+    mut anchors: Vec<Record>,
+) -> Option<oneshot::Receiver<Written>> {
+    let first_too_many = |anchors: &[Record]| {
+        let mut bytes = 0;
+        anchors.iter().position(|anchor| {
+            bytes += anchor.bytes().len();
+            bytes > ROUND_BYTES
+        })
+    };
+    // The last entry must name all that the log still lacks, since Raft may drop the others.
+    while let Some(fitting) = first_too_many(&anchors) {
+        let some = Write::Collected(None, anchors[..fitting].to_vec());
         if leader.submit(vec![some]).await.ok() != Some(vec![Answer::Flag(true)]) {
             break;
         }
         incarnation.store.state.lock().drop_settled(&mut anchors);
     }
-    let close = collection.close.map(|(id, _)| id);
     (close.is_some() || !anchors.is_empty()).then(|| leader.submit(vec![Write::Collected(close, anchors)]))
 }
 
-fn tenants_read(incarnation: &Incarnation, errands: &[Errand]) -> Option<BTreeSet<TenantId>> {
+fn tenants_read(incarnation: &Incarnation, errands: &[Errand]) -> BTreeSet<TenantId> {
     let mut tenants = BTreeSet::new();
     if planted::is_on(Bug::HeadReadCollectsNothing) {
-        return Some(tenants);
+        return tenants;
     }
     let state = incarnation.store.state.lock();
     for errand in errands {
-        tenants.extend(errand.heads.as_ref()?.iter().filter_map(|name| Some(state.head(name)?.tenant())));
+        tenants.extend(errand.heads.iter().filter_map(|name| Some(state.head(name)?.tenant())));
     }
-    Some(tenants)
+    tenants
 }
 
-/// Asks every member, again and again, until a majority's answers count together. Returns the anchors that the log
-/// lacks, each chain's in order.
+/// Asks every member, again and again, until a majority's answers count together. Returns each generation's
+/// newest anchor, where the log lacks it.
 async fn collect(incarnation: &Incarnation, collection: &Collection) -> Vec<Record> {
     let members = incarnation.group.members().len();
     let keep_asking = |member| {
@@ -232,24 +249,20 @@ async fn collect(incarnation: &Incarnation, collection: &Collection) -> Vec<Reco
     while let Some((member, answer)) = answers.next().await {
         let Some((starts, more)) = answer else { continue };
         named[member] = Some(starts);
-        anchors.extend(more);
+        anchors.extend(more.records());
         let answered =
             named.iter().enumerate().filter_map(|(member, starts)| Some((member, starts.as_ref()?)));
         if is_majority(members, answered) || planted::is_on(Bug::OneWitnessCloses) {
             break;
         }
     }
-    anchors.sort_unstable_by_key(|anchor| (anchor.tenant(), anchor.generation().number, anchor.slot()));
-    anchors.dedup();
+    anchors.sort_unstable_by_key(|anchor| (anchor.tenant(), anchor.generation(), Reverse(anchor.slot())));
+    anchors.dedup_by_key(|anchor| (anchor.tenant(), anchor.generation()));
     incarnation.store.state.lock().drop_settled(&mut anchors);
     anchors
 }
 
-async fn ask(
-    incarnation: &Incarnation,
-    member: usize,
-    collection: &Collection,
-) -> Option<(Starts, Vec<Record>)> {
+async fn ask(incarnation: &Incarnation, member: usize, collection: &Collection) -> Option<(Starts, Anchors)> {
     if member == incarnation.group.me {
         return incarnation.give_anchors(collection).await;
     }

@@ -73,11 +73,11 @@ pub(super) async fn measure_disk(incarnation: &Incarnation) -> io::Result<()> {
 }
 
 /// The room that this process's groups will need even if they take nothing more. An open record goes into a volume, and
-/// perhaps into a snapshot before that.
+/// perhaps into a snapshot before that. The trail's are counted likewise.
 fn owed_bytes(incarnation: &Incarnation) -> u64 {
     let own = Tier::BOTH.map(|tier| incarnation.store.state.lock().catalogue(tier).open_bytes());
     let mut open_bytes = incarnation.group.process.open_bytes.lock();
-    open_bytes.insert(incarnation.group.number, own.iter().sum());
+    open_bytes.insert(incarnation.group.number, own.iter().sum::<u64>() + incarnation.store.trail.bytes().1);
     2 * open_bytes.values().sum::<u64>()
 }
 

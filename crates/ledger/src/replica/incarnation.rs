@@ -33,7 +33,7 @@ use super::{
     reach::{self, Reach, Words},
     rounds::ASK_AGAIN,
     time::Surveys,
-    volumes, witness_loop,
+    trail, volumes, witness_loop,
 };
 use crate::{
     Recovery,
@@ -75,8 +75,6 @@ pub(super) struct Incarnation {
     pub elections: Elections,
     /// When it last led or heard a leader.
     pub led_at: Mutex<Option<Instant>>,
-    /// When it last lacked most of the anchors of an entry.
-    pub lacked_anchors_at: Mutex<Option<Instant>>,
     pub words: Mutex<Words>,
     /// Retained volumes that it lacks, and that every peer has said it lacks too.
     pub lost_volumes: Mutex<BTreeSet<VolumeId>>,
@@ -95,8 +93,6 @@ pub(super) struct Incarnation {
 pub(super) struct PeerView {
     /// Its answer to the last poll.
     pub health: Option<Health>,
-    /// When it last had to ask for most anchors of a large entry.
-    pub fetched_much_at: Option<Instant>,
 }
 
 impl Incarnation {
@@ -119,7 +115,6 @@ impl Incarnation {
             admitted: Admitted::default(),
             elections: Elections::default(),
             led_at: Mutex::default(),
-            lacked_anchors_at: Mutex::default(),
             words: Mutex::default(),
             lost_volumes: Mutex::default(),
             free_bytes: 0.into(),
@@ -161,6 +156,7 @@ impl Incarnation {
             Err(error) = self.become_witness(raft), if self.has_witnesses() => Err(error),
             Err(error) = self.recover_disk(), if self.store.lost.is_set() => Err(error),
             ended = volumes::run(self) => ended,
+            ended = trail::run(self, raft), if self.has_witnesses() => ended,
             ended = leader => ended?,
         }
     }

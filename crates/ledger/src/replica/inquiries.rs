@@ -46,7 +46,7 @@ pub(super) async fn serve(group: Arc<Group>, peer: Peer, link: Link) -> io::Resu
     let peer = Arc::new(peer);
     // The charge also keeps one tenant from queueing thousands of readings ahead of everybody else's.
     let reply_bytes = |inquiry: &Inquiry| match inquiry {
-        Inquiry::History { .. } | Inquiry::Holder { .. } => READING_BYTES,
+        Inquiry::History { .. } | Inquiry::Trail { .. } | Inquiry::Holder { .. } => READING_BYTES,
         Inquiry::Status | Inquiry::Addresses { .. } | Inquiry::InheritedTime { .. } => 0,
     };
     rpc::serve_large(link, reply_bytes, |inquiry| {
@@ -73,10 +73,19 @@ async fn answer(group: &Group, peer: &Peer, inquiry: Inquiry) -> Option<Finding>
         _ if peer.role == Role::Ledger => Some(Finding::Forbidden),
         Inquiry::InheritedTime { .. } if peer.role != Role::Enclave => Some(Finding::Forbidden),
         Inquiry::InheritedTime { tenant, generation } => {
-            judged(group)?.inherited_time(tenant, generation).map(Finding::Time)
+            let incarnation = judged(group)?;
+            let mut time = incarnation.inherited_time(tenant, generation)?;
+            // Raft takes an anchor up to a second after the witnesses.
+            time.latest = time
+                .latest
+                .min(incarnation.witness.read(move |it| it.inherited_by(tenant, generation)).await);
+            Some(Finding::Time(time))
         }
         Inquiry::History { tenant, tier, cursor, until } => {
             search(group, peer, tenant, move |store| store.history(tenant, tier, cursor, until)).await
+        }
+        Inquiry::Trail { tenant, cursor, until } => {
+            search(group, peer, tenant, move |store| store.trail.page(tenant, cursor, until)).await
         }
         Inquiry::Holder { tenant, slot } => {
             search(group, peer, tenant, move |store| store.holder(tenant, slot)).await

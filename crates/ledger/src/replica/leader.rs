@@ -5,15 +5,7 @@
 //! from the state once the round is over. Rounds end in order, and when one fails it is tried again with all
 //! those behind it, so no record is judged ahead of one that its client sent earlier.
 
-use std::{
-    collections::VecDeque,
-    io, mem,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use std::{collections::VecDeque, io, mem, sync::Arc, time::Duration};
 
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesOrdered};
 use keelbox_chain::{Record, TenantName};
@@ -27,17 +19,15 @@ use tokio::{
 };
 
 use super::{
-    abridged::abridge,
     collector::{self, Errand, Errands},
-    gathered::{Gathered, MAX_ENTRY_ANCHORS},
     incarnation::Incarnation,
     presence::{MAX_GRACE, Presence},
 };
 use crate::{
     LedgerTime,
     protocol::{Answer, Tenure, Term, Write},
-    raft::{Encoded, Raft, ShortForm, term_of},
-    state::{Command, MAX_TIME_STEP, State},
+    raft::{Encoded, Raft, term_of},
+    state::{Command, MAX_TIME_STEP},
 };
 
 /// Rounds under way at once. More batches wait, and so make the next round larger.
@@ -45,8 +35,9 @@ const USUAL_ROUNDS: usize = 4;
 /// The same for a round that is full, or that comes this long after the last, as on a slow disk.
 const MAX_ROUNDS: usize = 8;
 const ROUND_GAP: Duration = Duration::from_micros(400);
-/// A round closes once it has this many writes, with each collected anchor counted as one.
+/// A round closes once it has this many writes, or this many bytes of records. A follower has only seconds to receive it.
 const ROUND_WRITES: usize = 1024;
+pub(super) const ROUND_BYTES: usize = 512 << 10;
 const TICK: Duration = Duration::from_millis(50);
 /// An idle leader writes an empty entry this often, so that the history ages and the horizon moves.
 const IDLE_ENTRY: Duration = MAX_TIME_STEP.checked_div(2).unwrap();
@@ -59,8 +50,6 @@ pub(super) struct Leader {
     pub tenure: Tenure,
     pub presence: Mutex<Presence>,
     pub began: Instant,
-    /// It began with more anchors than an entry holds, and those are still on their way into the log.
-    pub has_backlog: AtomicBool,
     /// When the oldest round under way began.
     oldest_round: Mutex<Option<Instant>>,
     /// Each link has only so many batches under way.
@@ -85,13 +74,9 @@ impl Leader {
         answers
     }
 
-    /// [`submit`](Self::submit) for writes that may end generations, and for reads of these `heads`, or of any if `None`.
-    pub fn submit_collected(
-        &self,
-        writes: Vec<Write>,
-        heads: Option<Vec<TenantName>>,
-    ) -> oneshot::Receiver<Written> {
-        let needs_nothing = writes.is_empty() && heads.as_ref().is_some_and(Vec::is_empty);
+    /// [`submit`](Self::submit) for writes that may end generations, and for reads of these `heads`.
+    pub fn submit_collected(&self, writes: Vec<Write>, heads: Vec<TenantName>) -> oneshot::Receiver<Written> {
+        let needs_nothing = writes.is_empty() && heads.is_empty();
         let Some(errands) = self.errands.as_ref().filter(|_| !needs_nothing) else {
             return self.submit(writes);
         };
@@ -146,7 +131,6 @@ async fn lead(incarnation: &Incarnation, raft: &Raft, term: Term) -> io::Result<
     for stretch in u64::from(u32::from_le_bytes(incarnation.group.process.machine.random())).. {
         await_quorum(raft).await;
         tracing::info!(group = incarnation.group.number, term = term.number, "leading");
-        let gathered = incarnation.witness.lead().await;
         let (submissions, queue) = mpsc::unbounded_channel();
         let (errands, collector) = collector::new();
         let outage = incarnation.led_at.lock().map_or(MAX_GRACE, |at| at.elapsed());
@@ -155,7 +139,6 @@ async fn lead(incarnation: &Incarnation, raft: &Raft, term: Term) -> io::Result<
             tenure,
             presence,
             began: Instant::now(),
-            has_backlog: (incarnation.witness.kept() > MAX_ENTRY_ANCHORS).into(),
             oldest_round: Mutex::default(),
             submissions,
             errands: incarnation.has_witnesses().then_some(errands),
@@ -168,7 +151,7 @@ async fn lead(incarnation: &Incarnation, raft: &Raft, term: Term) -> io::Result<
         tokio::select! {
             biased;
             () = collector.run(incarnation, &leader), if incarnation.has_witnesses() => {}
-            ended = proposer.run(queue, gathered) => ended?,
+            ended = proposer.run(queue) => ended?,
         }
         tracing::warn!(
             group = incarnation.group.number,
@@ -199,11 +182,8 @@ fn term_led(metrics: &openraft::metrics::RaftServerMetrics<crate::raft::Types>) 
 struct Round {
     /// Its writes, until they have moved into `command`.
     writes: Vec<Write>,
-    collected: usize,
+    bytes: usize,
     command: Option<Arc<Command>>,
-    /// The first writes are the leader's own, and the followers should have the anchors of the very first.
-    own: usize,
-    is_abridged: bool,
     /// Each submission's number of writes, and where its answers go.
     waiting: Vec<(usize, oneshot::Sender<Written>)>,
     began: Instant,
@@ -211,60 +191,23 @@ struct Round {
 
 impl Round {
     fn new() -> Self {
-        Self {
-            writes: Vec::new(),
-            collected: 0,
-            command: None,
-            own: 0,
-            is_abridged: false,
-            waiting: Vec::new(),
-            began: Instant::now(),
-        }
+        Self { writes: Vec::new(), bytes: 0, command: None, waiting: Vec::new(), began: Instant::now() }
     }
 
     fn is_full(&self) -> bool {
-        self.writes.len() + self.collected >= ROUND_WRITES
+        self.writes.len() >= ROUND_WRITES || self.bytes >= ROUND_BYTES
     }
 
     fn add(&mut self, Submission { writes, done }: Submission) {
-        let collected =
-            |write: &Write| if let Write::Collected(_, anchors) = write { anchors.len() } else { 0 };
-        self.collected += writes.iter().map(collected).sum::<usize>();
+        let bytes = |record: &Record| record.bytes().len();
+        for write in &writes {
+            self.bytes += match write {
+                Write::Collected(_, anchors) => anchors.iter().map(bytes).sum(),
+                write => write.record().map_or(0, bytes),
+            };
+        }
         self.waiting.push((writes.len(), done));
         self.writes.extend(writes);
-    }
-
-    /// Takes the next round out of this one, which has gathered the clients' writes. The leader's own anchors go in
-    /// front, if they are due or if a client's may follow on from them. A backlog of those goes first, by itself.
-    fn take(&mut self, gathered: &mut Gathered, are_due: bool, state: &Mutex<State>) -> Self {
-        let has_anchors = self.writes.iter().filter_map(Write::record).any(|it| it.fence().is_none());
-        let backlog = (are_due || has_anchors).then(|| gathered.take_backlog()).flatten();
-        let mut round =
-            if backlog.is_some() && has_anchors { Self::new() } else { mem::replace(self, Self::new()) };
-        round.began = Instant::now();
-        let (ripe, fresh) = match backlog {
-            Some(oldest) => (oldest, Vec::new()),
-            None if has_anchors => (gathered.take_ripe(), gathered.take_all()),
-            None if are_due => (gathered.take_ripe(), Vec::new()),
-            None => Default::default(),
-        };
-        round.lead_with(ripe, fresh, state);
-        round
-    }
-
-    fn lead_with(&mut self, mut ripe: Vec<Record>, fresh: Vec<Record>, state: &Mutex<State>) {
-        if !ripe.is_empty() {
-            // An owner that turned to the leader has had its anchor applied, and the followers no longer keep it.
-            state.lock().drop_settled(&mut ripe);
-        }
-        self.is_abridged = !ripe.is_empty();
-        let own: Vec<_> = [ripe, fresh]
-            .into_iter()
-            .filter(|it| !it.is_empty())
-            .map(|it| Write::Collected(None, it))
-            .collect();
-        self.own = own.len();
-        self.writes.splice(..0, own);
     }
 }
 
@@ -282,16 +225,11 @@ struct Proposer<'a> {
 
 impl Proposer<'_> {
     /// Returns when the quorum is lost.
-    async fn run(
-        mut self,
-        mut queue: mpsc::UnboundedReceiver<Submission>,
-        mut gathered: Gathered,
-    ) -> io::Result<()> {
+    async fn run(mut self, mut queue: mpsc::UnboundedReceiver<Submission>) -> io::Result<()> {
         let (mut rounds, mut attempts) = (VecDeque::new(), FuturesOrdered::<Attempt>::new());
         let mut ticks = tokio::time::interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (mut next, mut is_time_due) = (Round::new(), false);
-        let mut are_anchors_due = false;
         loop {
             tokio::select! {
                 biased;
@@ -321,7 +259,6 @@ impl Proposer<'_> {
                     self.leader.presence.lock().tick(TICK);
                     is_time_due = self.is_time_due();
                 }
-                () = gathered.due(), if !are_anchors_due => are_anchors_due = true,
                 Some(first) = queue.recv(), if !next.is_full() => next.add(first),
             }
             while !next.is_full()
@@ -331,11 +268,8 @@ impl Proposer<'_> {
             }
             let is_spaced = rounds.back().is_some_and(|newest| newest.began.elapsed() >= ROUND_GAP);
             let most = if next.is_full() || is_spaced { MAX_ROUNDS } else { USUAL_ROUNDS };
-            if (mem::take(&mut is_time_due) || are_anchors_due || !next.waiting.is_empty())
-                && rounds.len() < most
-            {
-                let mut round =
-                    next.take(&mut gathered, mem::take(&mut are_anchors_due), &self.incarnation.store.state);
+            if (mem::take(&mut is_time_due) || !next.waiting.is_empty()) && rounds.len() < most {
+                let mut round = Round { began: Instant::now(), ..mem::replace(&mut next, Round::new()) };
                 attempts.push_back(self.attempt(&mut round).await?);
                 rounds.push_back(round);
             }
@@ -374,13 +308,10 @@ impl Proposer<'_> {
             full: self.incarnation.group_is_full(),
             has_witnesses: self.incarnation.has_witnesses(),
             author: Some(self.incarnation.start),
+            skips_slots: true,
             writes: mem::take(&mut round.writes),
         };
-        let command = round.command.insert(Arc::new(command));
-        let mut encoded = Encoded::of(command);
-        let short = round.is_abridged.then(|| abridge(command, &encoded.bytes)).flatten();
-        let is_backlog = self.leader.has_backlog.load(Relaxed);
-        encoded.abridged = short.map(|bytes| ShortForm { bytes, made: now, is_backlog });
+        let encoded = Encoded::of(round.command.insert(Arc::new(command)));
         let (responder, response) = OneshotResponder::new_pair();
         self.raft.client_write_ff(encoded, Some(responder)).await.map_err(io::Error::other)?;
         Ok(async move { Some(response.await.ok()?.ok()?.data) }.boxed())
@@ -394,7 +325,7 @@ impl Proposer<'_> {
             // Every link looks at its notice again.
             self.incarnation.leader.send_modify(|_| ());
         }
-        let mut answers = answers.into_iter().skip(round.own);
+        let mut answers = answers.into_iter();
         for (writes, done) in round.waiting {
             drop(done.send(answers.by_ref().take(writes).collect()));
         }

@@ -3,7 +3,7 @@
 use std::io;
 
 use bytes::Bytes;
-use keelbox_chain::{Record, TenantId};
+use keelbox_chain::{Generation, TenantId};
 use keelbox_ledger_client::{StartId, Starts};
 use openraft::raft::{
     AppendEntriesRequest, AppendError, AppendResult, ConflictHint, TransferLeaderRequest,
@@ -11,9 +11,9 @@ use openraft::raft::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{abridged::Entries, clock::Clocks, reach::Reach};
+use super::{clock::Clocks, reach::Reach};
 use crate::{
-    Collection, Probe, Report,
+    Anchors, Collection, Probe, Report,
     directory::Caller,
     raft::{LogId, Position, Types, Vote},
     state::VolumeId,
@@ -50,8 +50,6 @@ pub(super) enum Refusal {
     Loyal,
     #[error("it lacks that volume")]
     NoVolume,
-    #[error("it lacks that entry")]
-    NoEntry,
     #[error("it does not lead")]
     NotLeading,
 }
@@ -70,14 +68,12 @@ pub(super) enum Request {
     PreVote(VoteRequest<Types>),
     Vote(VoteRequest<Types>),
     Transfer(TransferLeaderRequest<Types>),
-    /// A page of the anchors that it keeps as a witness, after this one.
-    Kept(Option<Record>),
+    /// A page of the anchors that it keeps as a witness, after that of this generation.
+    Kept(Option<(TenantId, Generation)>),
     ReadIndex,
     Collect(Collection),
-    /// The anchors that it has for the log to take next.
+    /// The anchors that it has for the log to take.
     Waiting,
-    /// Those at these positions among the anchors that an entry of its log begins with.
-    Logged(Position, Vec<usize>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -95,11 +91,10 @@ pub(super) enum Reply {
     Appended(Appended),
     Voted(VoteResponse<Types>),
     Transferred(TransferLeaderResponse<Types>),
-    Kept(Vec<Record>),
+    Kept(Anchors),
     ReadIndex(u64),
-    Collected(Starts, Vec<Record>),
+    Collected(Starts, Anchors),
     Waiting(Vec<(TenantId, Place)>),
-    Logged(Vec<Record>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -107,8 +102,6 @@ pub(super) struct Health {
     /// It could lead.
     pub fit: bool,
     pub full: bool,
-    /// It is likely to have witnessed the anchors of the next entries.
-    pub has_anchors: bool,
     pub applied: u64,
     pub reach: Reach,
 }
@@ -117,7 +110,7 @@ pub(super) struct Health {
 #[derive(Serialize, Deserialize)]
 pub(super) enum Streamed {
     Open(Envelope<()>),
-    Append(Entries),
+    Append(AppendEntriesRequest<Types>),
     SnapshotPiece(Bytes),
     SnapshotEnd(Vote, Position),
 }

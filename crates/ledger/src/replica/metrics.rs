@@ -65,6 +65,7 @@ metrics! {
     log_entries: Gauge, Gauges = Family::default(), "Log entries that are kept in memory";
     chains: Gauge, Gauges = Family::default(), "Chains, those of deleted tenants included";
     history_bytes: Gauge, Gauges = Family::default(), "The size of the locked history";
+    trail_bytes: Gauge, Gauges = Family::default(), "The size of the files with every anchor that it has vouched for";
     missing_volumes: Gauge, Gauges = Family::default(), "Files of history that have yet to be fetched";
     lost_volumes: Gauge, Gauges = Family::default(), "Files of history that no replica has";
     members: Gauge, Gauges = Family::default(), "The size of the group";
@@ -79,13 +80,12 @@ metrics! {
     refused_when_full: Counter, Counters = Family::default(), "Anchors that were turned away for lack of disk";
     batches: Counter, Counters = Family::default(), "Messages that this leader took from clients, other than heartbeats";
     witnessing: Gauge, Gauges = Family::default(), "1 once this start answers as a witness";
-    unapplied_anchors: Gauge, Gauges = Family::default(), "Anchors that it keeps as a witness, and has yet to apply";
+    unapplied_anchors: Gauge, Gauges = Family::default(), "Tenants whose newest anchor it has as a witness, and has yet to apply";
     witness_messages: Counter, Counters = Family::default(), "Messages that it took from hosts as a witness";
     witness_turns: Counter, Counters = Family::default(), "Turns in which its witness loop read messages";
     witness_gap_microseconds: Gauge, Gauges = Family::default(), "The gap that it asks busy hosts to leave between messages";
     witnessed: Counter, Counters = Family::default(), "Anchors and confirmations that it vouched for";
     unwitnessed: Counter, Counters = Family::default(), "Anchors and confirmations that it left to the leader";
-    fetched_anchors: Counter, Counters = Family::default(), "Anchors of entries that it had not witnessed, and fetched";
     entry_writes: Histogram, Histograms = sizes(), "Writes in one log entry";
     round_seconds: Histogram, Histograms = seconds(), "The time to commit an entry or confirm a read";
     sync_seconds: Histogram, Histograms = seconds(), "The time to write and sync the log";

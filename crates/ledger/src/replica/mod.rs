@@ -1,6 +1,5 @@
 //! One process of the ledger: a replica of each group that names it.
 
-mod abridged;
 mod admitted;
 mod campaign;
 mod clients;
@@ -9,7 +8,6 @@ mod collector;
 mod config;
 mod duties;
 mod election;
-mod gathered;
 mod group;
 mod incarnation;
 mod inquiries;
@@ -24,6 +22,7 @@ mod reads;
 mod rounds;
 mod stream;
 mod time;
+mod trail;
 mod volumes;
 mod watchman;
 pub(crate) mod witness_loop;

@@ -14,7 +14,7 @@ use futures::{
 use keelbox_ledger_client::StartId;
 use keelbox_wire::{Receiver, Sender};
 use openraft::{
-    EmptyNode, RaftNetworkFactory, RaftNetworkV2,
+    EmptyNode, EntryPayload, RaftNetworkFactory, RaftNetworkV2,
     errors::{RPCError, ReplicationClosed, StreamingError, Unreachable},
     network::{RPCOption, stream_append_sequential},
     raft::{
@@ -25,14 +25,13 @@ use openraft::{
 use tokio::{sync::mpsc, time::timeout};
 
 use super::{
-    abridged::{Entries, whole_bytes},
     incarnation::Incarnation,
     messages::{
         Acknowledgement, Appended, Reply, Request, STREAM_SERVICE, Streamed, other_start, unexpected,
     },
     stream::{STREAM_PATIENCE, forward},
 };
-use crate::raft::{Snapshot, Types, Vote};
+use crate::raft::{Entry, Snapshot, Types, Vote};
 
 const SNAPSHOT_PIECE_BYTES: usize = 1 << 20;
 /// The time that a follower has to make a snapshot durable.
@@ -66,6 +65,12 @@ impl RaftNetworkFactory<Types> for Network {
 /// How long a follower may take over a message of this size.
 fn patience_for(bytes: usize) -> Duration {
     STREAM_PATIENCE + Duration::from_secs(bytes as u64) / SLOWEST_LINK
+}
+
+fn bytes_in(request: &AppendEntriesRequest<Types>) -> usize {
+    let bytes =
+        |entry: &Entry| if let EntryPayload::Normal(it) = &entry.payload { it.bytes.len() } else { 0 };
+    request.entries.iter().map(bytes).sum()
 }
 
 fn unreachable(error: io::Error) -> RPCError<Types> {
@@ -108,8 +113,8 @@ impl Connection {
                 return Err(other_start());
             }
             let urgent = mem::take(&mut first) || !request.entries.is_empty();
-            sent.send(whole_bytes(&request)).map_err(io::Error::other)?;
-            Ok((Streamed::Append(Entries::of(request, &leader, follower)), urgent))
+            sent.send(bytes_in(&request)).map_err(io::Error::other)?;
+            Ok((Streamed::Append(request), urgent))
         });
         let results =
             stream::try_unfold((unanswered, receiver), move |(mut unanswered, mut receiver)| async move {

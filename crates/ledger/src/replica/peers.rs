@@ -20,7 +20,7 @@ use openraft::raft::{AppendError, AppendResult, VoteRequest};
 use tokio::time::Instant;
 
 use super::{
-    abridged, campaign,
+    campaign,
     clock::Clocks,
     group::Group,
     incarnation::Incarnation,
@@ -147,7 +147,7 @@ impl Incarnation {
         self.running().and_then(|raft| if allowed { Ok(raft) } else { Err(Refusal::BelowFloor) })
     }
 
-    async fn answer(&self, peer: usize, request: Request) -> Result<Reply, Refusal> {
+    async fn answer(&self, request: Request) -> Result<Reply, Refusal> {
         Ok(match request {
             Request::Probe(Probe { nonce, .. }) => {
                 let (starts, report) = self.report_unless_forgotten()?;
@@ -160,7 +160,6 @@ impl Incarnation {
                 Reply::Health(Health {
                     fit: self.is_fit(),
                     full: self.full.load(Relaxed),
-                    has_anchors: abridged::has_anchors(self),
                     applied,
                     reach: self.reach(),
                 })
@@ -176,9 +175,6 @@ impl Incarnation {
             }
             Request::Kept(after) => Reply::Kept(self.kept_anchors(after).await),
             Request::Waiting => Reply::Waiting(self.witness.read(Witness::waiting).await),
-            Request::Logged(at, positions) => {
-                Reply::Logged(abridged::logged(self, peer, at, &positions).ok_or(Refusal::NoEntry)?)
-            }
             Request::ReadIndex => Reply::ReadIndex(self.read_index().await.ok_or(Refusal::NotLeading)?),
             Request::Collect(collection) => {
                 let (starts, anchors) = self.give_anchors(&collection).await.ok_or(Refusal::Starting)?;
@@ -235,7 +231,7 @@ pub(super) fn admit<T>(
 
 pub(super) async fn serve(group: Arc<Group>, from: Peer, link: Link) -> io::Result<()> {
     let reply_bytes = |envelope: &Envelope<Request>| match envelope.body {
-        Request::Fetch { .. } | Request::Kept(_) | Request::Logged(..) => LARGE_REPLY_BYTES,
+        Request::Fetch { .. } | Request::Kept(_) => LARGE_REPLY_BYTES,
         _ => 0,
     };
     rpc::serve_large(link, reply_bytes, |envelope: Envelope<Request>| {
@@ -243,7 +239,7 @@ pub(super) async fn serve(group: Arc<Group>, from: Peer, link: Link) -> io::Resu
         let admitted = admit(&group, &from, &envelope, probe);
         async move {
             let (incarnation, peer) = admitted?;
-            let reply = (incarnation.answer(peer, envelope.body).await?, incarnation.clocks());
+            let reply = (incarnation.answer(envelope.body).await?, incarnation.clocks());
             // What this replica has told a later start may not include what it has just done for this one.
             if probe.is_none() {
                 incarnation.check_sender(peer, envelope.start)?;

@@ -101,7 +101,7 @@ impl Incarnation {
     async fn expire_as_peers_have(&self, retained: Vec<(usize, FirstRetained)>, admission: &Admission) {
         for (_, first) in retained.into_iter().filter(|(peer, _)| !admission.outvoted.contains(*peer)) {
             let store = self.store.clone();
-            let expire = move |tier: Tier| store.archive.expire(tier, first[tier as usize]);
+            let expire = move |tier: Tier| store.expire(tier, first[tier as usize]);
             drop(self.store.folder.blocking(move || Tier::BOTH.into_iter().try_for_each(expire)).await);
         }
     }

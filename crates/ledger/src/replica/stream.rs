@@ -13,7 +13,6 @@ use tokio::{
 };
 
 use super::{
-    abridged::Entries,
     group::Group,
     incarnation::Incarnation,
     messages::{Acknowledgement, Streamed, unexpected},
@@ -26,8 +25,6 @@ pub(super) const STREAM_PATIENCE: Duration = Duration::from_secs(5);
 
 const LINGER: Duration = Duration::from_millis(10);
 const MAX_FLUSH_MESSAGES: usize = 8;
-/// Messages whose missing anchors are fetched at once.
-const MAX_RESTORING: usize = 16;
 
 /// Sends what `messages` yields, until it ends. A message that is not urgent waits a little for one that is:
 /// half of a stream only passes the commit index on, and sending that alone would wake both ends for nothing.
@@ -79,7 +76,7 @@ pub(super) async fn serve(group: Arc<Group>, from: Peer, link: Link) -> io::Resu
         match next(&mut receiver).await? {
             Streamed::Append(first) => {
                 let (feed, welcome) = (feed.clone(), current.clone());
-                let requests = restore(&incarnation, peer, first, receiver).take_while(move |request| {
+                let requests = requests(first, receiver).take_while(move |request| {
                     let _until_raft_drops_the_stream = &feeding;
                     feed.admit(request.entries.last().map(|entry| entry.log_id.into()));
                     std::future::ready(welcome())
@@ -102,27 +99,16 @@ async fn next(receiver: &mut Receiver<Streamed>) -> io::Result<Streamed> {
     receiver.recv_while_arriving(STREAM_PATIENCE).await
 }
 
-/// The leader's requests, each made whole, until one cannot be.
-fn restore(
-    incarnation: &Arc<Incarnation>,
-    leader: usize,
-    first: Entries,
+/// The leader's requests, until its link fails.
+fn requests(
+    first: AppendEntriesRequest<Types>,
     receiver: Receiver<Streamed>,
-) -> impl Stream<Item = AppendEntriesRequest<Types>> + use<> {
+) -> impl Stream<Item = AppendEntriesRequest<Types>> {
     let rest = stream::unfold(receiver, |mut receiver| async {
         let Ok(Streamed::Append(request)) = next(&mut receiver).await else { return None };
         Some((request, receiver))
     });
-    let this = incarnation.clone();
-    let restore = move |entries: Entries| {
-        let this = this.clone();
-        async move { entries.restore(&this, leader).await }
-    };
-    let restored = stream::iter([first]).chain(rest).map(restore).buffered(MAX_RESTORING);
-    restored.scan((), move |(), request| {
-        let request = request.inspect_err(|error| tracing::debug!(%error, "cannot restore an entry"));
-        std::future::ready(request.ok())
-    })
+    stream::iter([first]).chain(rest)
 }
 
 async fn follow(

@@ -30,7 +30,7 @@ pub(super) async fn run(incarnation: &Incarnation) -> io::Result<()> {
         // Fences come first: there are few, and they are locked for longest.
         for tier in [Tier::Fences, Tier::Anchors] {
             let retained = incarnation.store.state.lock().catalogue(tier).retained();
-            blocking(incarnation, move |store| store.archive.expire(tier, retained.start)).await?;
+            blocking(incarnation, move |store| store.expire(tier, retained.start)).await?;
             incarnation.lost_volumes.lock().retain(|&(of, number)| of != tier || number >= retained.start);
             if scrubbing && !retained.is_empty() {
                 let number = &mut scrubbed[tier as usize];
@@ -56,7 +56,7 @@ pub(super) async fn run(incarnation: &Incarnation) -> io::Result<()> {
     }
 }
 
-async fn blocking(
+pub(super) async fn blocking(
     incarnation: &Incarnation,
     job: impl FnOnce(&Store) -> io::Result<()> + Send + 'static,
 ) -> io::Result<()> {

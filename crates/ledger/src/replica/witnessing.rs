@@ -6,7 +6,7 @@
 use std::{io, sync::Arc};
 
 use futures::future::{select_all, try_join_all};
-use keelbox_chain::Record;
+use keelbox_chain::{Generation, TenantId};
 use keelbox_ledger_client::Starts;
 use keelbox_machine::planted::{self, Bug};
 use keelbox_seal::Peer;
@@ -20,7 +20,7 @@ use super::{
     messages::{Reply, Request},
     rounds::ASK_AGAIN,
 };
-use crate::{Collection, raft::Raft};
+use crate::{Anchors, Collection, raft::Raft};
 
 /// The most anchors in one answer to a peer that is starting.
 const PAGE_ANCHORS: usize = 8192;
@@ -63,14 +63,13 @@ impl Incarnation {
     async fn take_over_anchors_of(&self, peer: usize) -> io::Result<()> {
         let mut after = None;
         loop {
-            let Ok(Reply::Kept(anchors)) =
-                self.call(&self.anchor_calls, peer, Request::Kept(after.clone())).await
+            let Ok(Reply::Kept(anchors)) = self.call(&self.anchor_calls, peer, Request::Kept(after)).await
             else {
                 sleep(ASK_AGAIN).await;
                 continue;
             };
-            let is_last_page = anchors.len() < PAGE_ANCHORS;
-            after = anchors.last().cloned();
+            let is_last_page = anchors.iter().count() < PAGE_ANCHORS;
+            after = anchors.iter().last().map(|last| (last.tenant(), last.generation()));
             self.witness.inherit(anchors).await?;
             if is_last_page {
                 return Ok(());
@@ -79,21 +78,30 @@ impl Incarnation {
     }
 
     /// A page of all the anchors that this replica keeps. It is given while starting too, from the disk.
-    pub async fn kept_anchors(&self, after: Option<Record>) -> Vec<Record> {
-        self.witness.read(move |it| it.kept_after(after.as_ref()).take(PAGE_ANCHORS).cloned().collect()).await
+    pub async fn kept_anchors(&self, after: Option<(TenantId, Generation)>) -> Anchors {
+        self.witness.read(move |it| it.kept_after(after, PAGE_ANCHORS)).await
     }
 
     /// The second step, once Raft runs.
     pub async fn become_witness(&self, raft: &Raft) -> io::Result<()> {
         if !planted::is_on(Bug::StartForgetsCloses) {
-            let members = 0..self.group.members().len();
-            let (index, ..) = select_all(members.map(|member| Box::pin(self.await_read_index(member)))).await;
-            raft.wait(None).applied_index_at_least(Some(index), "witness").await.map_err(io::Error::other)?;
+            self.apply_all_committed(raft).await?;
         }
         self.witness.begin_witnessing().await;
         self.witnessing.set(()).map_err(io::Error::other)?;
         self.keep_time();
         Ok(())
+    }
+
+    /// Returns once this replica has applied all that was committed before the call.
+    pub async fn apply_all_committed(&self, raft: &Raft) -> io::Result<()> {
+        let members = 0..self.group.members().len();
+        let (index, ..) = select_all(members.map(|member| Box::pin(self.await_read_index(member)))).await;
+        raft.wait(None)
+            .applied_index_at_least(Some(index), "witness")
+            .await
+            .map(drop)
+            .map_err(io::Error::other)
     }
 
     async fn await_read_index(&self, member: usize) -> u64 {
@@ -122,7 +130,7 @@ impl Incarnation {
     }
 
     /// Answers a leader's collection as soon as this start is a witness. `None` if too many are waiting for that.
-    pub async fn give_anchors(&self, collection: &Collection) -> Option<(Starts, Vec<Record>)> {
+    pub async fn give_anchors(&self, collection: &Collection) -> Option<(Starts, Anchors)> {
         if !self.is_witness() {
             let _place = self.waiting_collections.try_acquire().ok()?;
             self.ended.run_until_cancelled(self.witnessing.wait()).await?;

@@ -5,7 +5,6 @@ use std::collections::BTreeSet;
 use keelbox_chain::{HostName, Record, TenantId};
 
 use super::{Closure, State};
-use crate::witness::Mark;
 
 /// What one write has changed. A table that has taken only the first few of an entry's is that of a shorter entry.
 #[derive(Clone, Debug)]
@@ -19,7 +18,8 @@ pub enum Change {
 
 /// All that a witness needs of the state.
 pub struct Table {
-    pub(crate) heads: Vec<(TenantId, Mark)>,
+    /// Each chain's last record, and whether its generation is barred or its tenant deleted.
+    pub(crate) heads: Vec<(Record, bool)>,
     pub(crate) closure: Closure,
     pub(crate) revoked: BTreeSet<HostName>,
 }
@@ -31,8 +31,12 @@ impl State {
     }
 
     pub fn table(&self) -> Table {
-        let heads =
-            self.stored.chains.iter().map(|it| (it.head.tenant(), Mark::of(&it.head, it.barred))).collect();
+        let heads = self
+            .stored
+            .chains
+            .iter()
+            .map(|it| (it.head.last.clone(), it.barred || it.head.is_deleted()))
+            .collect();
         Table { heads, closure: self.stored.closure.clone(), revoked: self.stored.revoked.clone() }
     }
 }

@@ -30,7 +30,7 @@ use crate::{
 /// The size of the pieces in which a volume is copied to another replica.
 pub(crate) const FETCH_BYTES: u64 = 1 << 20;
 /// The most records in one page of history, and the most volumes that are searched for it.
-const PAGE: (usize, u64) = (2048, 64);
+pub(super) const PAGE: (usize, u64) = (2048, 64);
 /// How long a disk's read errors are taken to be passing. It covers the reset of a device.
 const DISK_PATIENCE: Duration = Duration::from_secs(60);
 
@@ -86,7 +86,7 @@ impl Archive {
     }
 
     /// Removes the volumes before `first`, which the group has let expire.
-    pub fn expire(&self, tier: Tier, first: u64) -> io::Result<()> {
+    fn expire(&self, tier: Tier, first: u64) -> io::Result<()> {
         let expired: Vec<_> = self.held.lock().range((tier, 0)..(tier, first)).map(|(&id, _)| id).collect();
         for id in expired {
             self.folder.remove(&volume::name(id))?;
@@ -142,6 +142,12 @@ impl Archive {
 }
 
 impl Store {
+    /// Removes the volumes before `first`, which the group has let expire, and the trail that goes with them. Blocks.
+    pub fn expire(&self, tier: Tier, first: u64) -> io::Result<()> {
+        self.archive.expire(tier, first)?;
+        if tier == Tier::Anchors { self.trail.expire(first) } else { Ok(()) }
+    }
+
     /// The closed volumes, and what the open one holds, if this replica has the chain as far as `slot`.
     fn view(
         &self,

@@ -187,10 +187,18 @@ impl Folder {
                 file.write_at(piece, (number * PIECE_BYTES) as u64)?;
                 file.sync()?;
             }
-            self.0.machine.disk.rename(&self.0.path.join(&unfinished), &self.0.path.join(name))?;
+            self.rename(&unfinished, name)?;
             self.sync()
         };
         write().inspect_err(|_| drop(self.remove(&unfinished)))
+    }
+
+    pub fn size(&self, name: &str) -> io::Result<u64> {
+        self.0.machine.disk.size(&self.0.path.join(name))
+    }
+
+    pub fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.0.machine.disk.rename(&self.0.path.join(from), &self.0.path.join(to))
     }
 
     pub fn remove(&self, name: &str) -> io::Result<()> {

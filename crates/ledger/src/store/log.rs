@@ -290,12 +290,6 @@ impl Log {
         self.0.memory.lock().purged
     }
 
-    pub fn command_at(&self, at: Position) -> Option<Encoded> {
-        let memory = self.0.memory.lock();
-        let entry = memory.entries.get(memory.before(at.index)).filter(|entry| at == entry.log_id.into())?;
-        command_of(entry).cloned()
-    }
-
     pub fn entries_in_memory(&self) -> usize {
         self.0.memory.lock().entries.len()
     }

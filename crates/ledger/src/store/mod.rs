@@ -1,4 +1,4 @@
-//! One group's files on one replica: the log, the snapshot, the witnessed anchors and the volumes of locked history.
+//! One group's files on one replica: the log, the snapshot, the witnessed anchors, their trail and the volumes of locked history.
 //!
 //! Whatever is missing or damaged is treated as never written. That makes the disk an old one, which a replica
 //! expects at every start, and it is [marked](lost) first. Files of another ledger or a later release are refused, and so is any damage to the log or
@@ -8,6 +8,7 @@ mod archive;
 mod extent;
 mod folder;
 mod frames;
+mod indexed;
 mod log;
 mod lost;
 mod segments;
@@ -15,6 +16,7 @@ mod snapshot;
 mod state_machine;
 #[cfg(test)]
 mod tests;
+mod trail;
 mod volume;
 mod witnessed;
 
@@ -31,7 +33,7 @@ use prometheus_client::metrics::histogram::Histogram;
 pub(crate) use state_machine::StateMachine;
 pub(crate) use witnessed::Witnessed;
 
-use self::{lost::LostMark, snapshot::Saved, witnessed::Found};
+use self::{lost::LostMark, snapshot::Saved, trail::Trail, witnessed::Found};
 use crate::{
     Report, Witness,
     dial::Dial,
@@ -40,14 +42,13 @@ use crate::{
 
 /// Segments of the log are this many times smaller than volumes.
 const SEGMENT_DIVISOR: u64 = 4;
-/// Likewise for the files of witnessed anchors.
-const LAP_DIVISOR: u64 = 8;
 
 pub(crate) struct Store {
     pub folder: Folder,
     pub log: Log,
     pub lost: LostMark,
     pub archive: Archive,
+    pub trail: Arc<Trail>,
     pub state: Mutex<State>,
     /// Until the witness loop takes them.
     witness: Mutex<Option<(Witness, Witnessed)>>,
@@ -87,14 +88,16 @@ impl Store {
         let names = folder.prepare()?;
         let (saved, stored) = Saved::read(&folder, members == 1)?.unzip();
         let base = saved.as_ref().map(|saved| saved.applied);
-        let mut log = Log::read(&folder, &names, base, members == 1, volume_bytes / SEGMENT_DIVISOR)?;
-        let mut anchors = std::mem::take(&mut log.anchors);
+        let log = Log::read(&folder, &names, base, members == 1, volume_bytes / SEGMENT_DIVISOR)?;
+        let (state, mut witness) = (State::from(stored.unwrap_or_default()), Witness::default());
+        witness.install(state.table());
+        let trail = Arc::new(Trail::open(&folder, &names));
         let (mut witnessed, found) =
-            Witnessed::open(&folder, &names, volume_bytes / LAP_DIVISOR, &mut anchors)?;
+            Witnessed::open(&folder, &names, volume_bytes, &log.anchors, &mut witness, trail.clone())?;
         // A start writes to its log before it takes any anchor, and to its witness's files before it takes any entry.
         let is_damaged = match found {
             Found::Nothing => log.has_noted_a_commit(),
-            Found::Whole => log.has_no_file() && !anchors.is_empty(),
+            Found::Whole => log.has_no_file() && witness.kept().next().is_some(),
             Found::Damage => true,
         };
         let (lost, mut marked) = (LostMark::read(&folder, &names), Ok(()));
@@ -105,11 +108,6 @@ impl Store {
             marked = lost.set().inspect_err(|_| witnessed.forbid_writes());
         }
         let log = log.repair(marked, syncs);
-        let (state, mut witness) = (State::from(stored.unwrap_or_default()), Witness::default());
-        witness.install(state.table());
-        for anchor in &anchors {
-            witness.inherit(anchor);
-        }
         let archive = Archive::open(folder.clone(), &names);
         let (state, saved) = (Mutex::new(state), Mutex::new(saved));
         Ok(Arc::new(Self {
@@ -118,6 +116,7 @@ impl Store {
             log,
             lost,
             archive,
+            trail,
             state,
             witness: Mutex::new(Some((witness, witnessed))),
             saved,

@@ -268,8 +268,10 @@ async fn check_golden(files: &str, millis: [u64; 2]) {
     let has_witnesses = [GOLDEN_V3, GOLDEN_V4, GOLDEN_V5, GOLDEN].contains(&files);
     let has_authors = [GOLDEN_V5, GOLDEN].contains(&files);
     assert_eq!(store.state.lock().closure().is_in_force(), has_witnesses);
-    let witnessed: Vec<_> = store.take_witness().0.kept().map(Record::slot).collect();
-    assert_eq!(witnessed, if has_witnesses { vec![Slot(34), Slot(35)] } else { vec![] });
+    let witnessed: Vec<_> = store.take_witness().0.kept().map(|row| row.to_record()).collect();
+    let slots = |records: &[Record]| Vec::from_iter(records.iter().map(|record| record.slot().0));
+    assert_eq!(slots(&witnessed), if has_witnesses { vec![35] } else { vec![] });
+    witnessed.iter().for_each(|row| assert_eq!(slots(&witnessed::trail_of(&store, row).0), [34, 35]));
     assert_eq!(store.log.vote(), TERM);
     assert_eq!(
         positions(&store).await,
@@ -382,10 +384,9 @@ async fn write_the_golden_files() {
     store.log.note_committed(Position { term: TERM, index: 8 });
     append(&store, entry(TERM, 10, Bytes::new())).await.unwrap();
     store.log.clone().truncate_after(Some(Position { term: TERM, index: 9 }.into())).await.unwrap();
-    let mut keeper = witnessed::Keeper::of(&store);
-    keeper.keep(&[a.anchor()]).await.unwrap();
+    witnessed::Keeper::of(&store).keep(&[a.anchor()]).await.unwrap();
     store.log.release(6).await.unwrap();
-    keeper.keep(&[a.anchor()]).await.unwrap();
+    witnessed::Keeper::of(&open(&disk).unwrap()).keep(&[a.anchor()]).await.unwrap();
     fs::create_dir(GOLDEN).unwrap();
     for name in store.folder.prepare().unwrap() {
         fs::write(Path::new(GOLDEN).join(&name), store.folder.read(&name).unwrap()).unwrap();

@@ -3,9 +3,9 @@
 //! They have files of their own, so that their syncs wait for none of Raft's. Two files are written over in turn, each
 //! for one **lap**, so a sync changes no metadata and does not wait for the filesystem's journal either.
 //!
-//! The files hold a set of anchors, in no order. One that is settled does no harm, and nor do the
-//! remains of an earlier lap. A file is written over only when all of its anchors that are still kept are durable in the
-//! other. A start writes all that it has read into a new file, and then removes the old ones.
+//! The files hold a set of anchors, in no order. One that is settled or outdone does no harm, and nor do the remains of an
+//! earlier lap. A file is written over only when each row that still needs it is durable in the other, and its anchors are
+//! in the [`Trail`]. A start writes the trail, then its rows into a new file, and then removes the old ones.
 //!
 //! Each frame is numbered, and names those that were durable and still needed when it was written. If one that the newest
 //! frame names is gone, that is damage and no power cut.
@@ -17,9 +17,10 @@ use std::{
     pin::Pin,
     sync::Arc,
     task::{Context, Poll, ready},
+    time::Duration,
 };
 
-use keelbox_chain::Record;
+use keelbox_chain::{Anchor, Record};
 use keelbox_machine::{Append, Open, Overlap};
 use parking_lot::Mutex;
 use prometheus_client::metrics::histogram::Histogram;
@@ -30,17 +31,28 @@ use super::{
     folder::{Folder, is_lost, number_in, numbered},
     frames::Frames,
     segments::AHEAD_BYTES,
+    trail::Trail,
 };
-use crate::{Witness, witness::place};
+use crate::{Anchors, Witness};
 
 const KIND: &str = "witnessed";
+/// A lap may end at this fraction of its size once it has lasted [`SETTLED`], so a quiet group's files soon stop growing.
+const SHORT_LAP_DIVISOR: u64 = 8;
+/// By then Raft has taken nearly every row of the lap before, which need not be written again.
+const SETTLED: Duration = Duration::from_secs(2);
+/// The most that waits for the disk, and by which a lap runs over while it waits for the trail.
+const MAX_BEHIND_BYTES: u64 = 64 << 20;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 struct Frame {
     /// Numbers go on from one start to the next.
     number: u64,
     needs: Range<u64>,
-    anchors: Vec<Record>,
+    /// The trail has the anchors of the frames before this one.
+    untrailed: u64,
+    /// Those that it has taken over, or carries from the other file.
+    rows: Anchors,
+    vouched: Arc<Anchors>,
 }
 
 /// What a start makes of the files.
@@ -54,28 +66,28 @@ pub(super) enum Found {
 pub(crate) struct Witnessed {
     folder: Folder,
     files: Arc<Mutex<Files>>,
+    trail: Arc<Trail>,
     overlap: Overlap,
-    unwritten: Vec<Record>,
+    /// For the next frame.
+    rows: Anchors,
+    vouched: Anchors,
     under_way: VecDeque<oneshot::Receiver<io::Result<()>>>,
     durable: u64,
-    lap: Lap,
     /// A frame's number is this and its append's.
     numbered_from: u64,
-    /// The first append of this lap, and the first that is still needed.
-    lap_began: u64,
-    first_needed: u64,
-    /// The anchors of this lap so far, and of a whole one.
-    bytes: u64,
+    lap: Lap,
     lap_bytes: u64,
 }
 
-enum Lap {
-    /// Nothing that was read back counts as durable yet.
-    NotBegun,
-    /// With what was kept as it began. Nearly all of that is applied by half-way, and need not be written again.
-    FirstHalf(Vec<Record>),
-    /// The other file is needless once the append with this number is durable.
-    SecondHalf(u64),
+struct Lap {
+    began: Instant,
+    /// Its first append, and that of the lap before.
+    first: u64,
+    first_before: u64,
+    /// The append with which it has every row, if that has begun.
+    has_all_from: Option<u64>,
+    /// Of the anchors that it has vouched for.
+    bytes: u64,
 }
 
 /// Only the one append that is writing uses these.
@@ -84,8 +96,9 @@ struct Files {
     pair: [LapFile; 2],
     offset: u64,
     ahead_bytes: u64,
-    /// Those of earlier starts.
+    /// Those of earlier starts, and the trail that must have their anchors first.
     old: Vec<String>,
+    trail: Option<Arc<Trail>>,
     may_write: bool,
 }
 
@@ -96,53 +109,59 @@ struct LapFile {
 }
 
 impl Witnessed {
-    /// Adds the anchors in the folder's files to `anchors`. Changes nothing. Blocks.
+    /// Gives the witness and the trail what the folder's files have, and the anchors `in_log`. Changes no file. Blocks.
     pub(super) fn open(
         folder: &Folder,
         names: &[String],
         lap_bytes: u64,
-        anchors: &mut Vec<Record>,
+        in_log: &[Record],
+        witness: &mut Witness,
+        trail: Arc<Trail>,
     ) -> io::Result<(Self, Found)> {
         let numbers = names.iter().filter_map(|name| number_in(name, KIND));
         let old: Vec<_> = numbers.clone().map(|number| numbered(KIND, number)).collect();
-        let (mut needs, mut are_readable) = (BTreeMap::new(), true);
+        let (mut frames, mut unnumbered, mut are_readable) = (BTreeMap::new(), in_log.to_vec(), true);
         for name in &old {
             let (bytes, is_readable) = folder.read_good_part(name)?;
             are_readable &= is_readable;
-            match read(&folder.frames(name), &bytes, anchors, &mut needs) {
+            match read(&folder.frames(name), &bytes, &mut frames, &mut unnumbered) {
                 Err(error) if !is_lost(&error) => return Err(error),
                 _ => {}
             }
         }
-        let (numbered_from, mut needed) =
-            needs.last_key_value().map(|(&it, needs)| (it, needs.clone())).unwrap_or_default();
-        let found = match are_readable && needed.all(|number| needs.contains_key(&number)) {
+        let newest = frames.values().next_back().map(|it| (it.number, it.needs.clone(), it.untrailed));
+        let (numbered_from, mut needed, untrailed) = newest.unwrap_or_default();
+        let found = match are_readable && needed.all(|number| frames.contains_key(&number)) {
             true if old.is_empty() => Found::Nothing,
             true => Found::Whole,
             false => Found::Damage,
         };
+        let unnumbered = Frame { vouched: Arc::new(unnumbered[..].into()), ..Frame::default() };
+        for Frame { number, rows, vouched, .. } in frames.into_values().rev().chain([unnumbered]) {
+            rows.iter().chain(vouched.iter()).for_each(|anchor| _ = witness.inherit(&anchor));
+            if number >= untrailed {
+                trail.add(vouched);
+            }
+        }
+        trail.close();
+        witness.begin_lap();
         let first = numbers.max().map_or(0, |last| last + 1);
         let file = |name: String| LapFile { frames: folder.frames(&name), name, size: 0 };
         let pair = [first, first + 1].map(|number| file(numbered(KIND, number)));
+        let ahead_bytes = AHEAD_BYTES.min(lap_bytes / SHORT_LAP_DIVISOR);
+        let files = Files { pair, offset: 0, ahead_bytes, old, trail: Some(trail.clone()), may_write: true };
         let witnessed = Self {
             folder: folder.clone(),
-            files: Arc::new(Mutex::new(Files {
-                pair,
-                offset: 0,
-                ahead_bytes: AHEAD_BYTES.min(lap_bytes),
-                old,
-                may_write: true,
-            })),
+            files: Arc::new(Mutex::new(files)),
+            trail,
             overlap: Overlap::allowed(),
-            unwritten: Vec::new(),
+            rows: Anchors::default(),
+            vouched: Anchors::default(),
             under_way: VecDeque::new(),
             durable: 0,
-            lap: Lap::NotBegun,
-            bytes: 0,
-            lap_bytes,
             numbered_from,
-            lap_began: 1,
-            first_needed: 1,
+            lap: Lap { began: Instant::now(), first: 1, first_before: 1, has_all_from: None, bytes: 0 },
+            lap_bytes,
         };
         Ok((witnessed, found))
     }
@@ -152,12 +171,24 @@ impl Witnessed {
         self.files.lock().may_write = false;
     }
 
-    pub fn push(&mut self, anchor: Record) {
-        self.unwritten.push(anchor);
+    /// Adds an anchor that the witness will vouch for.
+    pub fn push(&mut self, anchor: &Anchor) {
+        self.vouched.push(anchor);
     }
 
-    pub fn unwritten(&self) -> usize {
-        self.unwritten.len()
+    /// Adds one that it has taken over from a peer, and that stays out of the trail.
+    pub fn push_inherited(&mut self, anchor: &Anchor) {
+        self.rows.push(anchor);
+    }
+
+    pub fn has_unwritten(&self) -> bool {
+        !self.vouched.is_empty() || !self.rows.is_empty()
+    }
+
+    /// Whether the disk is too far behind for any more to be kept in memory.
+    pub fn is_overrun(&self) -> bool {
+        self.vouched.bytes() as u64 >= MAX_BEHIND_BYTES
+            || (self.lap.bytes >= self.lap_bytes + MAX_BEHIND_BYTES && !self.trail.is_written())
     }
 
     /// The number of the append after which all that the witness keeps by now is durable.
@@ -173,40 +204,56 @@ impl Witnessed {
         self.durable + self.under_way.len() as u64
     }
 
+    /// Nothing that was read back counts as durable before the first append.
     fn has_more(&self) -> bool {
-        !self.unwritten.is_empty() || matches!(self.lap, Lap::NotBegun)
+        self.has_unwritten() || self.begun() == 0
     }
 
     /// Whether anchors wait for a disk that has nothing to do.
     pub fn is_due(&self) -> bool {
-        !self.unwritten.is_empty() && self.under_way.is_empty()
+        self.has_unwritten() && self.under_way.is_empty()
+    }
+
+    /// The frame of the next append, and whether it begins a lap.
+    fn next_frame(&mut self, witness: &mut Witness) -> (Frame, bool) {
+        let (number, is_trailed) = (self.begun() + 1, self.trail.is_written());
+        let lap = &mut self.lap;
+        let is_long = lap.bytes >= self.lap_bytes
+            || (lap.bytes >= self.lap_bytes / SHORT_LAP_DIVISOR && lap.began.elapsed() >= SETTLED);
+        let begins_lap = is_long && is_trailed && lap.has_all_from.is_some_and(|it| it <= self.durable);
+        if begins_lap {
+            *lap = Lap {
+                began: Instant::now(),
+                first: number,
+                first_before: lap.first,
+                has_all_from: None,
+                bytes: 0,
+            };
+            witness.begin_lap();
+            self.trail.close();
+        } else if lap.has_all_from.is_none() && (is_long || number == 1) {
+            witness.kept_from_earlier_laps().for_each(|anchor| self.rows.push(&anchor));
+            lap.has_all_from = Some(number);
+        }
+        // The trail keeps the copy, which has no spare room.
+        let vouched = Arc::new(self.vouched.clone());
+        self.vouched.clear();
+        lap.bytes += vouched.bytes() as u64;
+        self.trail.add(vouched.clone());
+        let first = |is_done_before| if is_done_before { lap.first } else { lap.first_before };
+        let [number, needed, end, untrailed] =
+            [number, first(lap.has_all_from.is_some()), self.durable + 1, first(is_trailed && !begins_lap)]
+                .map(|it| self.numbered_from + it);
+        (
+            Frame { number, needs: needed..end, untrailed, rows: mem::take(&mut self.rows), vouched },
+            begins_lap,
+        )
     }
 
     /// Begins to write and sync all that waits, unless it had better wait for the append under way.
-    pub fn begin(&mut self, witness: &Witness, syncs: &Histogram) {
+    pub fn begin(&mut self, witness: &mut Witness, syncs: &Histogram) {
         let Some(append) = self.has_more().then(|| self.overlap.begin().ok()).flatten() else { return };
-        let (mut anchors, number, mut begins_lap) = (mem::take(&mut self.unwritten), self.begun() + 1, false);
-        self.unwritten.reserve(anchors.len());
-        self.bytes += anchors.iter().map(|anchor| anchor.bytes().len() as u64).sum::<u64>();
-        match &mut self.lap {
-            Lap::NotBegun => {
-                anchors = witness.kept().cloned().collect();
-                self.lap = Lap::SecondHalf(number);
-            }
-            Lap::FirstHalf(older) if self.bytes >= self.lap_bytes / 2 => {
-                anchors.extend(older.drain(..).filter(|it| witness.find(it.tenant(), place(it)).is_some()));
-                (self.lap, self.first_needed) = (Lap::SecondHalf(number), self.lap_began);
-            }
-            Lap::SecondHalf(last) if self.bytes >= self.lap_bytes && self.durable >= *last => {
-                (self.lap, self.bytes, begins_lap) =
-                    (Lap::FirstHalf(witness.kept().cloned().collect()), 0, true);
-                self.lap_began = number;
-            }
-            _ => {}
-        }
-        let [number, first, end] =
-            [number, self.first_needed, self.durable + 1].map(|it| self.numbered_from + it);
-        let frame = Frame { number, needs: first..end, anchors };
+        let (frame, begins_lap) = self.next_frame(witness);
         let (folder, files, syncs) = (self.folder.clone(), self.files.clone(), syncs.clone());
         let (done, result) = oneshot::channel();
         self.under_way.push_back(result);
@@ -232,12 +279,12 @@ impl Witnessed {
     }
 }
 
-/// Adds a file's anchors to `anchors`, and what each frame needs to `needs`. It may end with the error for damage.
+/// Adds a file's frames to `numbered`, or before format 6 its anchors to `anchors`. It may end with the error for damage.
 fn read(
     frames: &Frames,
     bytes: &[u8],
+    numbered: &mut BTreeMap<u64, Frame>,
     anchors: &mut Vec<Record>,
-    needs: &mut BTreeMap<u64, Range<u64>>,
 ) -> io::Result<()> {
     match frames.read_header(bytes) {
         Ok((..=5, mut offset)) => loop {
@@ -248,10 +295,7 @@ fn read(
         Err(error) if !is_lost(&error) => return Err(error),
         _ => {}
     }
-    for frame in frames.salvage::<Frame>(bytes, frames.header().len()) {
-        needs.insert(frame.number, frame.needs);
-        anchors.extend(frame.anchors);
-    }
+    numbered.extend(frames.salvage(bytes, frames.header().len()).map(|frame: Frame| (frame.number, frame)));
     Ok(())
 }
 
@@ -277,6 +321,10 @@ impl Files {
         if !self.may_write {
             return Err(io::Error::other("the disk could not be marked as lost"));
         }
+        if let Some(trail) = &self.trail {
+            trail.write()?;
+            self.trail = None;
+        }
         if begins_lap {
             self.pair.reverse();
             self.offset = 0;
@@ -284,7 +332,7 @@ impl Files {
         let LapFile { name, frames, size } = &mut self.pair[0];
         let is_new = *size == 0;
         let mut bytes = if self.offset == 0 { frames.header() } else { Vec::new() };
-        bytes.reserve(frame.anchors.iter().map(|anchor| anchor.bytes().len()).sum::<usize>() / 16 * 17 + 64);
+        bytes.reserve(frame.rows.bytes() + frame.vouched.bytes() + 128);
         frames.push(&mut bytes, self.offset, frame);
         let (start, end) = (self.offset, self.offset + bytes.len() as u64);
         if end > *size {

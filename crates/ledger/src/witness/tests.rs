@@ -3,6 +3,8 @@ use keelbox_machine::Machine;
 use super::*;
 use crate::Writer;
 
+const WRITTEN: Heard = Heard { is_new: true, is_witnessed: true };
+
 fn tenant() -> (Witness, Writer) {
     let writer = Writer::create(&Machine::os(), "a".parse().unwrap(), "host".parse().unwrap(), vec![]);
     let mut witness = Witness::default();
@@ -10,76 +12,101 @@ fn tenant() -> (Witness, Writer) {
     (witness, writer)
 }
 
-#[test]
-fn a_leader_is_given_each_anchor_once_and_as_soon_as_the_log_could_take_it() {
-    let (mut witness, mut writer) = tenant();
-    let [first, second, missed, early] = [(); 4].map(|()| writer.anchor());
-    witness.hear(&first);
-    witness.lead();
-    for anchor in [&second, &second, &early] {
-        witness.hear(anchor);
-    }
-    assert_eq!(witness.take_proposals(), [first.clone(), second.clone()]);
-    for anchor in [first, second] {
-        witness.apply(Change::Appended(anchor));
-        assert!(!witness.has_proposals());
-    }
-    witness.apply(Change::Appended(missed));
-    assert_eq!((witness.take_proposals(), witness.count()), (vec![early], 1));
+fn hear(witness: &mut Witness, anchor: &Record) -> Heard {
+    witness.hear(&anchor.as_anchor().unwrap(), LedgerTime::from_millis(anchor.slot().0))
+}
+
+fn inherit(witness: &mut Witness, anchor: &Record) -> bool {
+    witness.inherit(&anchor.as_anchor().unwrap())
+}
+
+fn rows(witness: &Witness) -> Vec<Record> {
+    let rows = witness.unlogged_in(0, 1).records();
+    assert_eq!(rows.len(), witness.count());
+    rows
 }
 
 #[test]
-fn an_anchor_that_raft_has_overtaken_is_witnessed_but_its_rival_is_not() {
+fn a_row_keeps_the_newest_anchor_in_any_order_until_the_log_has_reached_it() {
     let (mut witness, mut writer) = tenant();
-    let rival = writer.clone().anchor();
-    let anchors = [(); 4].map(|()| writer.anchor());
-    anchors.iter().for_each(|anchor| witness.apply(Change::Appended(anchor.clone())));
-    assert!(anchors.iter().all(|it| witness.hear(it) == Heard { is_new: false, is_witnessed: true }));
-    assert_eq!(witness.hear(&rival), Heard::default());
+    let [first, second, third] = [(); 3].map(|()| writer.anchor());
+    let (rival, newest) = (writer.clone().anchor(), writer.anchor());
+    assert!([&second, &newest, &first].iter().all(|it| hear(&mut witness, it) == WRITTEN));
+    assert_eq!(hear(&mut witness, &newest), Heard { is_new: false, is_witnessed: true });
+    assert_eq!(hear(&mut witness, &rival), Heard::default());
+    witness.apply(Change::Appended(third));
+    assert_eq!(rows(&witness), std::slice::from_ref(&newest));
+    witness.apply(Change::Appended(newest));
+    assert_eq!((hear(&mut witness, &first), rows(&witness)), (WRITTEN, vec![]));
     witness.apply(Change::Appended(writer.boot()));
-    assert_eq!(witness.hear(&anchors[0]), Heard::default());
+    assert_eq!(hear(&mut witness, &first), Heard::default());
 }
 
 #[test]
-fn an_anchor_that_comes_before_its_fence_is_witnessed_only_after_it() {
+fn nothing_is_kept_of_a_generation_that_is_unknown_closed_or_barred() {
     let (mut witness, mut writer) = tenant();
-    let (stale, fence, anchor) = (writer.clone().anchor(), writer.boot(), writer.anchor());
-    witness.hear(&stale);
-    assert_eq!(witness.hear(&anchor), Heard { is_new: true, is_witnessed: false });
+    let (stale, fence, [first, second]) =
+        (writer.clone().anchor(), writer.boot(), [(); 2].map(|()| writer.anchor()));
+    assert_eq!((hear(&mut witness, &stale), hear(&mut witness, &second)), (WRITTEN, Heard::default()));
     witness.apply(Change::Appended(fence));
-    assert_eq!(witness.hear(&anchor), Heard { is_new: false, is_witnessed: true });
-    assert_eq!((witness.count(), witness.collect(&Collection::default())), (1, vec![anchor]));
+    assert_eq!((rows(&witness), hear(&mut witness, &first)), (vec![], WRITTEN));
+    let close = Collection { close: Some((CloseId(1), [first.tenant()].into())), ..Collection::default() };
+    for _ in 0..2 {
+        assert_eq!(witness.collect(&close).records(), std::slice::from_ref(&first));
+        assert_eq!([&first, &second].map(|it| hear(&mut witness, it)), [Heard::default(); 2]);
+    }
+    witness.apply(Change::Barred(first.tenant()));
+    assert_eq!((inherit(&mut witness, &second), rows(&witness)), (false, vec![]));
 }
 
-/// A witness, the fence that its ledger takes next, and anchors of that generation. Then those in the same places of a
-/// generation that the ledger lost by going back.
-fn rivals() -> (Witness, Record, [Record; 2], [Record; 2]) {
+#[test]
+fn a_successor_learns_when_the_last_anchor_was_heard_unless_this_witness_missed_it() {
+    for is_heard in [true, false] {
+        let (mut witness, mut writer) = tenant();
+        let [first, last] = [(); 2].map(|()| writer.anchor());
+        hear(&mut witness, if is_heard { &last } else { &first });
+        let records = [last, writer.boot(), writer.boot(), writer.anchor()];
+        let inherited_by = |it: &Witness| it.inherited_by(first.tenant(), writer.head.generation());
+        assert_eq!(inherited_by(&witness), LedgerTime::MAX, "it has yet to apply the fence");
+        records.into_iter().for_each(|record| witness.apply(Change::Appended(record)));
+        assert_eq!(
+            inherited_by(&witness),
+            if is_heard { LedgerTime::from_millis(2) } else { LedgerTime::MAX }
+        );
+    }
+}
+
+/// A witness, the fence that its ledger takes next, and anchors of that generation. Then those of a generation with the
+/// same number, which the ledger lost by going back.
+fn rivals() -> (Witness, Record, [Record; 2], [Record; 3]) {
     let (witness, mut writer) = tenant();
     let mut lost = writer.clone();
     lost.boot();
-    (witness, writer.boot(), [(); 2].map(|()| writer.anchor()), [(); 2].map(|()| lost.anchor()))
+    (witness, writer.boot(), [(); 2].map(|()| writer.anchor()), [(); 3].map(|()| lost.anchor()))
 }
 
 #[test]
 fn a_start_takes_over_witnessed_anchors_whichever_strays_come_first() {
     for has_fence in [false, true] {
-        let (mut start, fence, witnessed, strays) = rivals();
+        let (mut start, fence, [first, second], strays) = rivals();
         let mut fence = Some(Change::Appended(fence));
         if has_fence {
             start.apply(fence.take().unwrap());
         }
-        for anchor in [&strays[0], &witnessed[0], &witnessed[1], &strays[1]] {
-            start.inherit(anchor);
+        for anchor in [&strays[0], &second, &first, &strays[2]] {
+            inherit(&mut start, anchor);
         }
-        start.apply_all(fence.into_iter().collect());
-        assert_eq!((start.collect(&Collection::default()), start.count()), (witnessed.to_vec(), 2));
+        fence.into_iter().for_each(|fence| start.apply(fence));
+        assert_eq!((rows(&start), start.kept().count()), (vec![second], 1));
     }
 }
 
 #[test]
 fn no_page_of_a_take_over_skips_a_rival() {
     let (mut giver, _, witnessed, strays) = rivals();
-    assert!(strays.iter().chain(&witnessed).all(|anchor| giver.inherit(anchor)));
-    let pages = std::iter::successors(giver.kept_after(None).next(), |&it| giver.kept_after(Some(it)).next());
-    assert_eq!(pages.count(), 4);
+    assert!(strays.iter().chain(&witnessed).all(|anchor| inherit(&mut giver, anchor)));
+    let after = |last| giver.kept_after(last, 1).records().pop();
+    let pages =
+        Vec::from_iter(std::iter::successors(after(None), |it| after(Some((it.tenant(), it.generation())))));
+    assert!(pages.len() == 2 && pages.contains(&witnessed[1]) && pages.contains(&strays[2]));
 }

@@ -13,7 +13,7 @@ use tokio::sync::mpsc;
 use super::{Arrival, Connection, Pending, Step};
 use crate::{
     State, Verdict,
-    protocol::{Answer, Batch, Lane, Op, Read, Write},
+    protocol::{Answer, Batch, Lane, MAX_PAGE_HEADS, Op, Read, Write},
 };
 
 impl Connection<'_> {
@@ -115,18 +115,23 @@ impl Connection<'_> {
     }
 }
 
-/// The tenants whose heads a batch reads, or `None` if it lists them all. A tenant that comes to a host later
+/// The tenants whose heads a batch reads. A tenant that is created or comes to a host later
 /// has had a fence since the read began, so none of its anchors was acknowledged before.
-fn heads_read(state: &State, steps: &[Step]) -> Option<Vec<TenantName>> {
+fn heads_read(state: &State, steps: &[Step]) -> Vec<TenantName> {
     let mut names = Vec::new();
     for step in steps {
         match step {
             Step::Read(Read::Head(name)) => names.push(name.clone()),
-            Step::Read(Read::Heads { host, .. }) => names.extend(state.names_on(host.as_ref()?).cloned()),
+            Step::Read(Read::Heads { host: Some(host), .. }) => names.extend(state.names_on(host).cloned()),
+            // No name is ever dropped, so only a new tenant can come onto this page.
+            Step::Read(Read::Heads { host: None, after, limit }) => {
+                let page = state.heads(None, after.as_ref(), MAX_PAGE_HEADS.min(*limit));
+                names.extend(page.iter().map(|head| head.descriptor().name.clone()));
+            }
             _ => {}
         }
     }
-    Some(names)
+    names
 }
 
 fn is_live_traffic(op: &Op) -> bool {

@@ -9,7 +9,6 @@ use std::{
     },
 };
 
-use keelbox_chain::Record;
 use keelbox_ledger_client::Starts;
 use keelbox_wire::Link;
 use tokio::{
@@ -20,8 +19,8 @@ use tokio_util::sync::CancellationToken;
 
 use super::{Links, Loop, Owed, Pace, unconstrained};
 use crate::{
-    Collection, Witness,
-    replica::{gathered::Gathered, group::Group},
+    Anchors, Collection, Witness,
+    replica::group::Group,
     state::{Change, Table},
     store::Store,
 };
@@ -71,7 +70,6 @@ impl Handle {
                 taken: Vec::new(),
                 owed: VecDeque::new(),
                 starts,
-                leader: None,
                 is_witness: false,
                 shared,
                 ended,
@@ -105,7 +103,7 @@ impl Handle {
     pub async fn apply(&self, mut changes: Vec<Change>) {
         while !changes.is_empty() {
             let rest = changes.split_off(changes.len().min(ORDER_CHANGES));
-            self.order(|it| it.witness.apply_all(changes)).await;
+            self.order(|it| changes.into_iter().for_each(|change| it.witness.apply(change))).await;
             changes = rest;
         }
     }
@@ -115,14 +113,14 @@ impl Handle {
     }
 
     /// Takes a peer's anchors over, and returns once all that the witness keeps is durable.
-    pub async fn inherit(&self, anchors: Vec<Record>) -> io::Result<()> {
+    pub async fn inherit(&self, anchors: Anchors) -> io::Result<()> {
         let (done, synced) = oneshot::channel();
-        let inherit = |it: &mut Loop| {
+        let inherit = move |it: &mut Loop| {
             if !it.has_failed() {
                 anchors
-                    .into_iter()
+                    .iter()
                     .filter(|anchor| it.witness.inherit(anchor))
-                    .for_each(|new| it.disk.push(new));
+                    .for_each(|new| it.disk.push_inherited(&new));
                 it.owed.push_back((it.disk.needed(), Owed::Done(done)));
             }
         };
@@ -139,25 +137,13 @@ impl Handle {
     }
 
     /// The wanted anchors, and the starts as of after it has given them.
-    pub async fn collect(&self, collection: Collection) -> (Starts, Vec<Record>) {
+    pub async fn collect(&self, collection: Collection) -> (Starts, Anchors) {
         let collect = move |it: &mut Loop| {
             assert!(it.is_witness, "a start that is incomplete answers no collection");
             let anchors = it.witness.collect(&collection);
             (it.starts.borrow().clone(), anchors)
         };
         self.ask(collect).await
-    }
-
-    /// The anchors for this replica to propose, beginning with all that it has by now.
-    pub(in crate::replica) async fn lead(&self) -> Gathered {
-        let (leader, gathered) = Gathered::new();
-        let lead = |it: &mut Loop| {
-            it.witness.lead();
-            it.leader = Some(leader);
-            it.give_proposals(Instant::now());
-        };
-        self.ask(lead).await;
-        gathered
     }
 
     /// Answers an enclave's questions until its link closes.
@@ -177,7 +163,7 @@ impl Handle {
         self.shared.has_room.store(has_room, Relaxed);
     }
 
-    /// How many anchors it kept at the end of its last turn.
+    /// How many of its rows were ahead of the log at the end of its last turn.
     pub fn kept(&self) -> usize {
         self.shared.kept.load(Relaxed)
     }

@@ -20,12 +20,10 @@ use std::{
     io,
     sync::{Arc, atomic::Ordering::Relaxed},
     task::{Context, Poll},
-    time::Duration,
 };
 
 pub(crate) use handle::Handle;
 use handle::{Order, Shared};
-use keelbox_chain::Record;
 use keelbox_ledger_client::{Starts, witness_protocol::Testified};
 use keelbox_machine::{
     doze,
@@ -40,13 +38,12 @@ use tokio::{
 };
 use tokio_util::sync::CancellationToken;
 
-use super::{gathered::Batch, metrics::GroupMetrics};
+use super::metrics::GroupMetrics;
 use crate::{
     Witness,
     dial::Dial,
     protocol::{Op, Read, Testimony, Write},
     store::Witnessed,
-    witness::MAX_UNAPPLIED_ANCHORS,
 };
 
 /// The most orders in one turn. That is Raft's share, which no crowd of hosts can take.
@@ -67,8 +64,6 @@ struct Loop {
     owed: VecDeque<(u64, Owed)>,
     /// A change of these is seen before any order that was given after it.
     starts: watch::Receiver<Starts>,
-    /// Where the anchors go that this replica is to propose.
-    leader: Option<mpsc::Sender<Batch>>,
     is_witness: bool,
     shared: Arc<Shared>,
     ended: CancellationToken,
@@ -108,7 +103,6 @@ impl Loop {
             self.links.flush();
             // No host waits for these, so they take the time in which the disk is at work.
             self.obey();
-            self.give_proposals(began);
             self.metrics.unapplied_anchors.set(self.witness.count() as i64);
             self.shared.kept.store(self.witness.count(), Relaxed);
             self.pace.end_turn(began, Instant::now(), self.links.take_time(), || self.links.take_busy());
@@ -162,8 +156,8 @@ impl Loop {
     }
 
     fn begin_sync(&mut self) {
-        if !self.has_failed() && (self.disk.unwritten() > 0 || !self.owed.is_empty()) {
-            self.disk.begin(&self.witness, &self.metrics.witness_sync_seconds);
+        if !self.has_failed() && (self.disk.has_unwritten() || !self.owed.is_empty()) {
+            self.disk.begin(&mut self.witness, &self.metrics.witness_sync_seconds);
         }
     }
 
@@ -195,7 +189,7 @@ impl Loop {
             self.pace.has_read(began, questions, self.links.has_more());
             self.metrics.witness_messages.inc_by(questions.into());
             self.metrics.witness_turns.inc();
-            self.metrics.witness_gap_microseconds.set(self.gap().as_micros() as i64);
+            self.metrics.witness_gap_microseconds.set(self.pace.gap().as_micros() as i64);
             // A resend may need no more than what is durable already.
             self.pay_what_is_owed(began);
         }
@@ -203,9 +197,7 @@ impl Loop {
 
     /// The positions of the operations that it does not vouch for, and whether the others need a sync.
     fn judge(&mut self, link: LinkId, ops: &[Op]) -> Option<(Vec<u16>, bool)> {
-        let is_overrun = self.witness.is_full()
-            || self.disk.unwritten() >= MAX_UNAPPLIED_ANCHORS
-            || self.owed.len() >= MAX_OWED;
+        let is_overrun = self.disk.is_overrun() || self.owed.len() >= MAX_OWED;
         if !self.is_witness
             || self.has_failed()
             || is_overrun
@@ -215,18 +207,19 @@ impl Loop {
         }
         // Raft takes witnessed anchors even on a full disk, so none may be witnessed then.
         let has_room = self.shared.has_room.load(Relaxed);
-        self.witness.prefetch(ops.iter().filter_map(|op| match op {
-            Op::Read(Read::Confirm(tenant, _)) => Some(*tenant),
-            op => op.record().map(Record::tenant),
-        }));
+        let now = self.dial.read().latest;
         let (mut refused, mut needs_sync) = (Vec::new(), false);
         for (position, op) in ops.iter().enumerate() {
             let is_vouched_for = match op {
                 Op::Write(Write::AppendBy(_, deadline)) if !self.dial.is_in_time(*deadline) => false,
                 Op::Write(Write::Append(anchor) | Write::AppendBy(anchor, _)) if has_room => {
-                    let heard = self.witness.hear(anchor);
+                    let Some(anchor) = anchor.as_anchor() else {
+                        refused.push(position as u16);
+                        continue;
+                    };
+                    let heard = self.witness.hear(&anchor, now);
                     if heard.is_new {
-                        self.disk.push(anchor.clone());
+                        self.disk.push(&anchor);
                     }
                     needs_sync |= heard.is_witnessed;
                     heard.is_witnessed
@@ -261,22 +254,6 @@ impl Loop {
             time: self.dial.read(),
         });
         self.metrics.witness_held_seconds.observe((now - read_at).as_secs_f64());
-        self.links.answer(link, &Testified { id, testimony, held: now - read_at, gap: self.gap() });
-    }
-
-    fn gap(&self) -> Duration {
-        // A start has all that its disk and its peers had, and no backlog of its own making.
-        let kept = if self.is_witness { self.witness.count() } else { 0 };
-        self.pace.gap_when(kept as f64 / MAX_UNAPPLIED_ANCHORS as f64)
-    }
-
-    /// A leader that is behind leaves them with the witness, and gets them later in one batch.
-    fn give_proposals(&mut self, now: Instant) {
-        let Some(leader) = self.leader.as_ref().filter(|_| self.witness.has_proposals()) else { return };
-        match leader.try_reserve() {
-            Ok(place) => place.send((now, self.witness.take_proposals())),
-            Err(mpsc::error::TrySendError::Full(())) => {}
-            Err(mpsc::error::TrySendError::Closed(())) => self.witness.follow(),
-        }
+        self.links.answer(link, &Testified { id, testimony, held: now - read_at, gap: self.pace.gap() });
     }
 }

@@ -49,10 +49,8 @@ impl Pace {
         Self { gap, next_read: now, period_began: now, load: Load::default(), measures }
     }
 
-    /// The gap to ask for when the witness is this `full`, from 0 to 1. A log that is far behind needs the machine, and
-    /// fewer anchors from the busiest tenants. And once the witness is full, the leader gets the messages.
-    pub fn gap_when(&self, full: f64) -> Duration {
-        self.gap.max(MAX_GAP.mul_f64((2.0 * full - 1.0).clamp(0.0, 1.0)))
+    pub fn gap(&self) -> Duration {
+        self.gap
     }
 
     pub fn is_read_due(&self, now: Instant) -> bool {
@@ -172,12 +170,6 @@ mod tests {
         let gaps =
             [1200.0, 4800.0, 9600.0, 1200.0].map(|rate| crowd.run(25, 72, rate, (10 * MICRO, 2 * MICRO)));
         assert!(gaps[0] < gaps[1] && gaps[2] == MAX_GAP.as_micros() && gaps[3] == gaps[0], "{gaps:?}");
-    }
-
-    #[test]
-    fn a_backlog_lengthens_the_gap_once_it_has_half_filled_the_witness() {
-        let gaps = [0.5, 0.75, 1.0, 2.0].map(|full| Crowd::new().pace.gap_when(full));
-        assert_eq!(gaps, [Duration::ZERO, MAX_GAP / 2, MAX_GAP, MAX_GAP]);
     }
 
     #[test]

@@ -9,21 +9,24 @@ use crate::Change;
 pub struct Keeper {
     witness: Witness,
     disk: Witnessed,
+    /// `None` for a trail that is never written.
+    trail: Option<Arc<Trail>>,
 }
 
 impl Keeper {
     pub fn of(store: &Store) -> Self {
         let (witness, disk) = store.take_witness();
-        Self { witness, disk }
+        Self { witness, disk, trail: Some(store.trail.clone()) }
     }
 
     pub async fn keep(&mut self, anchors: &[Record]) -> io::Result<()> {
-        anchors.iter().filter(|it| self.witness.inherit(it)).for_each(|new| self.disk.push(new.clone()));
-        self.disk.begin(&self.witness, &Histogram::new([]));
+        let anchors = anchors.iter().filter_map(Record::as_anchor);
+        anchors.filter(|it| self.witness.inherit(it)).for_each(|new| self.disk.push(&new));
+        self.disk.begin(&mut self.witness, &Histogram::new([]));
         while self.disk.durable() < self.disk.needed() {
             poll_fn(|context| self.disk.poll_durable(context)).await?;
         }
-        Ok(())
+        self.trail.as_ref().map_or(Ok(()), |trail| trail.write())
     }
 }
 
@@ -35,6 +38,20 @@ fn found(disk: &MemoryDisk) -> Vec<Record> {
     open(disk).unwrap().take_witness().0.kept().cloned().collect()
 }
 
+/// The anchors of this record's tenant on the trail, and the files that cannot be read.
+pub fn trail_of(store: &Store, record: &Record) -> (Vec<Record>, u32) {
+    let (mut all, mut passed_over, mut cursor) = (Vec::new(), 0, None);
+    loop {
+        let page = store.trail.page(record.tenant(), cursor, Slot(u64::MAX));
+        let Finding::Trail { anchors, next, unreadable } = page else { panic!("{page:?}") };
+        all.extend(anchors);
+        (passed_over, cursor) = (passed_over + unreadable, next);
+        if cursor.is_none() {
+            return (all, passed_over);
+        }
+    }
+}
+
 fn files(disk: &MemoryDisk) -> Vec<u64> {
     let paths = disk.files(Path::new("/disk"));
     let mine = paths.iter().filter(|path| path.to_string_lossy().contains("witnessed"));
@@ -42,11 +59,11 @@ fn files(disk: &MemoryDisk) -> Vec<u64> {
 }
 
 /// Through several laps and starts, with one anchor that is never applied, and the others applied a little later.
-/// Returns those that were synced and are still kept.
+/// Returns those that were synced.
 async fn go_round(disk: &MemoryDisk, creation: &Record, stuck: &Record, anchors: &[Record]) -> Vec<Record> {
     let (mut synced, mut unapplied, mut applied) = (Vec::new(), VecDeque::new(), vec![creation.clone()]);
     for (start, anchors) in anchors.chunks(15).enumerate() {
-        let Ok(store) = Store::open(folder(disk), 3, 4 * VOLUME_BYTES, Histogram::new([])) else { break };
+        let Ok(store) = Store::open(folder(disk), 3, VOLUME_BYTES / 2, Histogram::new([])) else { break };
         if store.log.adopt(TERM).await.is_err() {
             break;
         }
@@ -62,7 +79,6 @@ async fn go_round(disk: &MemoryDisk, creation: &Record, stuck: &Record, anchors:
                 let oldest = unapplied.pop_front().unwrap();
                 keeper.witness.apply(Change::Appended(oldest.clone()));
                 applied.push(oldest.clone());
-                synced.retain(|it| it != oldest);
             }
         }
     }
@@ -70,7 +86,7 @@ async fn go_round(disk: &MemoryDisk, creation: &Record, stuck: &Record, anchors:
 }
 
 #[tokio::test]
-async fn a_power_cut_at_any_step_keeps_every_synced_anchor_that_is_not_applied() {
+async fn a_power_cut_at_any_step_keeps_every_row_and_has_every_synced_anchor_on_the_trail() {
     let mut busy = writer("a");
     let (creation, stuck) = (busy.head.fence.clone(), writer("b").anchor());
     let anchors: Vec<_> = (0..45).map(|_| busy.anchor()).collect();
@@ -85,15 +101,20 @@ async fn a_power_cut_at_any_step_keeps_every_synced_anchor_that_is_not_applied()
                 "a power cut after {steps} steps passes for damage"
             );
             let found = found(&after);
-            assert!(kept.iter().all(|it| found.contains(it)), "{found:?} after {steps} steps");
+            let is_reached =
+                |it: &Record| found.iter().any(|row| row.tenant() == it.tenant() && row.slot() >= it.slot());
+            assert!(kept.iter().all(is_reached), "{found:?} after {steps} steps");
+            let store = open(&after).unwrap();
+            let trailed = [&stuck, &creation].map(|it| trail_of(&store, it).0).concat();
+            assert!(kept.iter().all(|it| trailed.contains(it)), "{trailed:?} after {steps} steps");
         }
         if !disk.has_stopped() {
+            assert_eq!(kept.len(), 46);
+            let disk = disk.copy();
             assert!(
-                kept.len() == 5 && !found(&disk.copy()).contains(&anchors[30]),
+                files(&disk).len() == 2 && files(&disk).iter().all(|&size| size < VOLUME_BYTES),
                 "the files are written over"
             );
-            let disk = disk.copy();
-            assert!(files(&disk).len() == 2 && files(&disk).iter().all(|&size| size < 4 * VOLUME_BYTES));
             return;
         }
     }
@@ -109,7 +130,7 @@ async fn an_anchor_that_is_read_back_after_a_failed_sync_is_made_durable() {
     keeper.keep(&anchors[1..]).await.unwrap_err();
     disk.set_faults(Faults::default());
     Keeper::of(&open(&disk).unwrap()).keep(&anchors).await.unwrap();
-    assert_eq!(found(&disk.copy_after_power_cut(Loss::All)), anchors);
+    assert_eq!(found(&disk.copy_after_power_cut(Loss::All)), anchors[1..]);
 }
 
 #[tokio::test]
@@ -123,5 +144,48 @@ async fn the_anchors_in_a_log_of_format_3_outlast_it_and_the_folder_is_then_of_t
     assert!(store.folder.read(newest).unwrap().starts_with(&store.folder.frames(newest).header()));
     Keeper::of(&store).keep(&[]).await.unwrap();
     logs.iter().for_each(|name| store.folder.remove(name).unwrap());
-    assert_eq!((before.len(), found(&disk.copy_after_power_cut(Loss::All))), (2, before));
+    assert_eq!((before.len(), found(&disk.copy_after_power_cut(Loss::All))), (1, before));
+}
+
+#[tokio::test]
+async fn no_file_is_written_over_while_the_trail_is_behind() {
+    let (disk, mut writer) = (formatted(0), writer("a"));
+    let mut keeper = Keeper { trail: None, ..Keeper::of(&open(&disk).unwrap()) };
+    let anchors: Vec<_> = (0..100).map(|_| writer.anchor()).collect();
+    for anchor in anchors.chunks(1) {
+        keeper.keep(anchor).await.unwrap();
+    }
+    assert_eq!(trail_of(&open(&disk.copy_after_power_cut(Loss::All)).unwrap(), &anchors[0]), (anchors, 0));
+}
+
+#[tokio::test]
+async fn a_trail_gives_the_very_bytes_back_in_pages_reports_damage_and_expires_only_once_dated() {
+    let (disk, mut writers) = (formatted(0), ["a", "b"].map(writer));
+    let open = || Store::open(folder(&disk), 3, 1 << 20, Histogram::new([])).unwrap();
+    let (store, mut chains) = (open(), [Vec::new(), Vec::new()]);
+    let mut keeper = Keeper::of(&store);
+    for _ in 0..60 {
+        for (writer, chain) in writers.iter_mut().zip(&mut chains) {
+            // It never hears the first of each hundred.
+            let some = Vec::from_iter((0..100).map(|_| writer.anchor())).split_off(1);
+            keeper.keep(&some).await.unwrap();
+            chain.extend(some);
+        }
+    }
+    assert!(chains.iter().all(|chain| trail_of(&store, &chain[0]) == (chain.clone(), 0)));
+    let store = open();
+    Keeper::of(&store).keep(&[]).await.unwrap();
+    assert!(chains.iter().all(|chain| trail_of(&store, &chain[0]) == (chain.clone(), 0)));
+    assert!(store.trail.bytes().0 < 110 * 2 * 60 * 99, "{:?}", store.trail.bytes());
+
+    assert_eq!(store.trail.undated(), [0, 1, 2]);
+    store.trail.date(0, 7).unwrap();
+    let (store, first) = (open(), &chains[0][0]);
+    for (retained, is_there) in [(7, true), (8, false)] {
+        store.expire(Tier::Anchors, retained).unwrap();
+        assert_eq!(trail_of(&store, first).0.contains(first), is_there);
+    }
+    disk.tamper("/disk/group-0/trail-0000000001".as_ref(), |bytes| bytes.truncate(999)).unwrap();
+    let (left, unreadable) = trail_of(&store, first);
+    assert!(unreadable == 1 && !left.is_empty() && chains[0].ends_with(&left));
 }
