@@ -35,7 +35,7 @@ pub fn writer(name: &str) -> Writer {
 }
 
 fn found(disk: &MemoryDisk) -> Vec<Record> {
-    open(disk).unwrap().take_witness().0.kept().cloned().collect()
+    open(disk).unwrap().take_witness().0.kept().map(|row| row.to_record()).collect()
 }
 
 /// The anchors of this record's tenant on the trail, and the files that cannot be read.
