@@ -1,10 +1,7 @@
-//! The short form of anchors: any claims are restored or refused cleanly, and what is shortened comes back the same.
+//! A tick's claims: any are read or refused cleanly, and an anchor that a trail shortens comes back the same.
 
-use keelbox_chain::{Head, Record, SigningKey, TenantId, Version};
-use keelbox_ledger_client::{
-    Claim, LastAnchors,
-    protocol::{Op, Read, Write},
-};
+use keelbox_chain::{Anchor, Head, MAX_ANCHOR_BYTES, Record, SigningKey, TenantId, Version};
+use keelbox_ledger_client::{Claim, Claims, witness_protocol::MAX_CLAIMS};
 
 use crate::records::{HEADS, descriptor};
 
@@ -26,36 +23,32 @@ pub fn examples() -> Vec<Vec<u8>> {
 }
 
 fn claims_for(records: &[Record]) -> Vec<u8> {
-    let (mut sender, mut bytes) = (LastAnchors::default(), Vec::new());
-    for record in records {
-        let confirm = Op::Read(Read::Confirm(record.tenant(), record.generation()));
-        for op in [Op::Write(Write::Append(record.clone())), confirm] {
-            bytes.extend(postcard::to_stdvec(&sender.shorten(&op)).expect("a claim serialises"));
-        }
-    }
-    bytes
+    let claims = records
+        .iter()
+        .flat_map(|it| [Claim::Anchor(it.bytes(), None), Claim::Confirm(it.tenant(), it.generation())]);
+    postcard::to_stdvec(&Claims::from_iter(claims)).expect("claims serialise")
 }
 
-/// The input is a link's claims. Whatever is restored from them then crosses an honest link.
-pub fn check(mut input: &[u8]) {
-    let [mut witness, mut sender, mut receiver] = <[LastAnchors; 3]>::default();
-    while let Ok((claim, rest)) = postcard::take_from_bytes::<Claim>(input) {
-        input = rest;
-        let Ok(op) = witness.restore(claim) else { continue };
-        let whole = postcard::to_stdvec(&op).expect("an operation serialises");
-        if let Some(record) = op.record() {
-            // The signature covers the bytes, and the ledger acts on the fields.
-            let parsed = Record::parse(record.bytes().clone()).expect("a restored record parses");
-            assert_eq!(fields(&parsed), fields(record));
+pub fn check(input: &[u8]) {
+    let Ok(claims) = postcard::from_bytes::<Claims>(input) else { return };
+    let read: Vec<_> = claims.iter().take(MAX_CLAIMS).flatten().collect();
+    assert!(Claims::from_iter(read.iter().copied()).iter().eq(read.iter().copied().map(Some)));
+    let mut earlier: Vec<Anchor> = Vec::new();
+    for claim in read {
+        let Claim::Anchor(bytes, _) = claim else { continue };
+        // A witness acts on the one, and Raft on the other.
+        let record = Record::parse(bytes.to_vec().into()).ok().filter(|it| it.fence().is_none());
+        let anchor = Anchor::parse(bytes);
+        assert_eq!(
+            anchor.as_ref().map(|it| (it.tenant(), it.slot(), it.generation())),
+            record.map(|it| (it.tenant(), it.slot(), it.generation()))
+        );
+        let Some(anchor) = anchor else { continue };
+        assert!(bytes.len() <= MAX_ANCHOR_BYTES && Anchor::is_of(bytes, anchor.tenant()));
+        for before in &earlier {
+            let restored = anchor.as_sequel_to(before).map(|sequel| before.to_record().followed_by(&sequel));
+            assert!(restored.is_none_or(|it| it.bytes() == bytes));
         }
-        let short = postcard::to_stdvec(&sender.shorten(&op)).expect("a claim serialises");
-        let claim = postcard::from_bytes(&short).expect("an honest claim parses");
-        let restored = receiver.restore(claim).expect("an honest claim is restored");
-        assert_eq!(postcard::to_stdvec(&restored).expect("an operation serialises"), whole, "{op:?}");
+        earlier.push(anchor);
     }
-}
-
-fn fields(record: &Record) -> impl PartialEq + std::fmt::Debug {
-    let place = (record.tenant(), record.slot(), record.generation(), record.previous());
-    (place, record.version(), record.hash(), record.fence().is_some())
 }

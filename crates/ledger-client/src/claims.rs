@@ -1,116 +1,72 @@
-//! The short form in which anchors and confirmations travel to a witness. No I/O.
+//! A tick's anchors and confirmations as they travel to the witnesses: one run of bytes. No I/O.
 //!
-//! Every replica hears every anchor, so their bytes are most of its traffic. Half of an anchor repeats the one before it,
-//! and both ends of a link remember each tenant's last.
+//! A host encodes it once for all the replicas, and a witness judges each claim where it lies. A link remembers nothing.
 
-use std::{collections::HashMap, io};
+use std::iter;
 
-use keelbox_chain::{Record, Sequel, TenantId};
-use serde::{Deserialize, Serialize};
+use bytes::Bytes;
+use keelbox_chain::{Generation, MAX_ANCHOR_BYTES, TenantId};
+use serde::{Deserialize, Serialize, Serializer};
 
 use crate::{
     LedgerTime,
     protocol::{Op, Read, Write},
 };
 
-/// The tenants that a link remembers. Further ones take the places in turn.
-const MAX_TENANTS: usize = 4096;
-
-#[derive(Debug, Serialize, Deserialize)]
-pub enum Claim {
-    Whole(Op),
-    /// An anchor, which is remembered in this place, and its deadline if it is dated.
-    First(usize, Record, Option<LedgerTime>),
-    /// The anchor after the one in this place, which it replaces.
-    Next(usize, Sequel, Option<LedgerTime>),
-    /// A confirmation of the generation of the anchor in this place.
-    Confirm(usize),
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Claim<'a> {
+    /// An anchor's bytes, and its deadline if it is dated.
+    Anchor(#[serde(serialize_with = "in_one_piece")] &'a [u8], Option<LedgerTime>),
+    Confirm(TenantId, Generation),
 }
 
-/// The last anchor of each tenant that has gone over one link. One end shortens, and the other restores in the same order.
-#[derive(Default)]
-pub struct LastAnchors {
-    anchors: Vec<Record>,
-    places: HashMap<TenantId, usize>,
-    newcomers: usize,
+fn in_one_piece<S: Serializer>(bytes: &[u8], to: S) -> Result<S::Ok, S::Error> {
+    to.serialize_bytes(bytes)
 }
 
-impl LastAnchors {
-    pub fn shorten(&mut self, op: &Op) -> Claim {
+impl<'a> Claim<'a> {
+    pub(crate) fn of(op: &'a Op) -> Self {
         match op {
-            Op::Write(Write::Append(anchor)) => self.shorten_anchor(anchor, None),
-            Op::Write(Write::AppendBy(anchor, deadline)) => self.shorten_anchor(anchor, Some(*deadline)),
-            Op::Read(Read::Confirm(tenant, generation)) => match self.places.get(tenant) {
-                Some(&place) if self.anchors[place].generation() == *generation => Claim::Confirm(place),
-                _ => Claim::Whole(op.clone()),
-            },
-            _ => Claim::Whole(op.clone()),
+            Op::Write(Write::Append(anchor)) => Self::Anchor(anchor.bytes(), None),
+            Op::Write(Write::AppendBy(anchor, deadline)) => Self::Anchor(anchor.bytes(), Some(*deadline)),
+            Op::Read(Read::Confirm(tenant, generation)) => Self::Confirm(*tenant, *generation),
+            _ => unreachable!("only anchors and confirmations are put to witnesses"),
         }
     }
+}
 
-    fn shorten_anchor(&mut self, anchor: &Record, deadline: Option<LedgerTime>) -> Claim {
-        let (place, sequel) = match self.places.get(&anchor.tenant()) {
-            Some(&place) => (
-                place,
-                anchor
-                    .as_anchor()
-                    .zip(self.anchors[place].as_anchor())
-                    .and_then(|(it, last)| it.as_sequel_to(&last)),
-            ),
-            None => {
-                let place = self.newcomers % MAX_TENANTS;
-                self.newcomers += 1;
-                if let Some(displaced) = self.anchors.get(place) {
-                    self.places.remove(&displaced.tenant());
-                }
-                self.places.insert(anchor.tenant(), place);
-                (place, None)
-            }
+/// Each [`Claim`] in postcard, one after another.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Claims {
+    count: usize,
+    bytes: Bytes,
+}
+
+impl Claims {
+    /// As its sender says, so check it before going through them.
+    pub fn count(&self) -> usize {
+        self.count
+    }
+
+    /// `None` for one that is malformed, and for all after it.
+    pub fn iter(&self) -> impl Iterator<Item = Option<Claim<'_>>> {
+        let mut rest = &self.bytes[..];
+        let next = move || {
+            let claim;
+            (claim, rest) = postcard::take_from_bytes(rest).ok()?;
+            Some(claim)
         };
-        self.remember(place, anchor);
-        sequel.map_or_else(
-            || Claim::First(place, anchor.clone(), deadline),
-            |sequel| Claim::Next(place, sequel, deadline),
-        )
+        iter::repeat_with(next).take(self.count)
     }
+}
 
-    /// Fetches from memory, side by side, the anchors that restoring these will read.
-    pub fn prefetch(&self, claims: &[Claim]) {
-        keelbox_machine::prefetch(claims, |claim| match claim {
-            Claim::Next(place, ..) | Claim::Confirm(place) => {
-                self.anchors.get(*place).map_or(0, Record::sample)
-            }
-            Claim::Whole(_) | Claim::First(..) => 0,
-        });
-    }
-
-    pub fn restore(&mut self, claim: Claim) -> io::Result<Op> {
-        let unknown = || io::Error::other("a client names an anchor that its link does not remember");
-        let (place, anchor, deadline) = match claim {
-            Claim::Whole(op) => return Ok(op),
-            Claim::Confirm(place) => {
-                let last = self.anchors.get(place).ok_or_else(unknown)?;
-                return Ok(Op::Read(Read::Confirm(last.tenant(), last.generation())));
-            }
-            Claim::Next(place, sequel, deadline) => {
-                (place, self.anchors.get(place).ok_or_else(unknown)?.followed_by(&sequel), deadline)
-            }
-            Claim::First(place, anchor, deadline) if place <= self.anchors.len() && place < MAX_TENANTS => {
-                (place, anchor, deadline)
-            }
-            Claim::First(..) => return Err(unknown()),
-        };
-        self.remember(place, &anchor);
-        Ok(Op::Write(match deadline {
-            Some(deadline) => Write::AppendBy(anchor, deadline),
-            None => Write::Append(anchor),
-        }))
-    }
-
-    fn remember(&mut self, place: usize, anchor: &Record) {
-        match self.anchors.get_mut(place) {
-            Some(last) => *last = anchor.clone(),
-            None => self.anchors.push(anchor.clone()),
+impl<'a> FromIterator<Claim<'a>> for Claims {
+    fn from_iter<I: IntoIterator<Item = Claim<'a>>>(claims: I) -> Self {
+        let claims = claims.into_iter();
+        let (mut count, mut bytes) = (0, Vec::with_capacity(claims.size_hint().0 * MAX_ANCHOR_BYTES));
+        for claim in claims {
+            (count, bytes) = (count + 1, postcard::to_extend(&claim, bytes).expect("a claim serialises"));
         }
+        Self { count, bytes: bytes.into() }
     }
 }

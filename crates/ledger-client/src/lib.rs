@@ -24,7 +24,7 @@ mod witness_links;
 pub mod witness_protocol;
 mod witnesses;
 
-pub use claims::{Claim, LastAnchors};
+pub use claims::{Claim, Claims};
 pub use client::{Client, ClientConfig};
 pub use inquiry::HistoryError;
 pub use majority::is_majority;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Claim, protocol::Testimony};
+use crate::{Claims, protocol::Testimony};
 
 /// The service that carries questions to a witness.
 pub const WITNESS_SERVICE: &str = "ledger-witness";
@@ -23,7 +23,7 @@ pub const WITNESS_KEEPALIVE: Duration = Duration::from_secs(1);
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Question {
     pub id: u64,
-    pub claims: Vec<Claim>,
+    pub claims: Claims,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

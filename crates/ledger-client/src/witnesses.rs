@@ -15,7 +15,7 @@ use keelbox_wire::RoundTrip;
 use tokio::time::Instant;
 
 use crate::{
-    LastAnchors, Reading, is_majority,
+    Claim, Claims, Reading, is_majority,
     majority::majority,
     pacer::Pacer,
     protocol::{HEARTBEAT, Members, Op, Testimony},
@@ -57,7 +57,6 @@ pub(crate) struct Witnesses<Call> {
 struct Link {
     /// It has not said otherwise.
     is_witnessing: bool,
-    last_anchors: LastAnchors,
     /// The unanswered questions, oldest first, each with when it left.
     sent: VecDeque<(u64, Instant)>,
     sent_at: Instant,
@@ -118,9 +117,10 @@ impl<Call: Copy> Witnesses<Call> {
         assert!(calls.len() <= MAX_CLAIMS, "a question is within the protocol's limit");
         self.questions += 1;
         let (id, awaited) = (self.questions, self.members(Link::can_be_asked));
+        let claims: Claims = calls.iter().map(|(_, op)| Claim::of(op)).collect();
         for (member, link) in self.links.iter_mut().enumerate() {
             if let Some(link) = link.as_mut().filter(|_| awaited.contains(member)) {
-                let question = link.ask(id, calls.iter().map(|(_, op)| *op), now);
+                let question = link.ask(id, claims.clone(), now);
                 self.actions.push_back((member, Action::Send(question)));
             }
         }
@@ -135,7 +135,6 @@ impl<Call: Copy> Witnesses<Call> {
     pub fn opened(&mut self, member: usize, now: Instant) {
         self.links[member] = Some(Link {
             is_witnessing: true,
-            last_anchors: LastAnchors::default(),
             sent: VecDeque::new(),
             sent_at: now,
             missed: 0,
@@ -193,7 +192,7 @@ impl<Call: Copy> Witnesses<Call> {
                 self.actions.push_back((member, Action::HangUp));
             } else if needs_probe {
                 self.questions += 1;
-                let question = link.ask(self.questions, [].into_iter(), now);
+                let question = link.ask(self.questions, Claims::default(), now);
                 self.actions.push_back((member, Action::Send(question)));
             }
         }
@@ -244,10 +243,10 @@ impl Link {
         self.is_witnessing && self.sent.len() < MAX_QUESTIONS
     }
 
-    fn ask<'a>(&mut self, id: u64, ops: impl Iterator<Item = &'a Op>, now: Instant) -> Question {
+    fn ask(&mut self, id: u64, claims: Claims, now: Instant) -> Question {
         self.sent.push_back((id, now));
         self.sent_at = now;
-        Question { id, claims: ops.map(|op| self.last_anchors.shorten(op)).collect() }
+        Question { id, claims }
     }
 }
 

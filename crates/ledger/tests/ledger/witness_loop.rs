@@ -5,9 +5,8 @@ use std::io;
 use keelbox_chain::Record;
 use keelbox_ledger::Writer;
 use keelbox_ledger_client::{
-    Claim, Outcome, Verdict,
+    Claim, Claims, Outcome, Verdict,
     directory::service_of,
-    protocol::{Op, Read},
     witness_protocol::{MAX_CLAIMS, MAX_QUESTIONS, Question, Testified, WITNESS_SERVICE},
 };
 use keelbox_machine::memory::Faults;
@@ -38,7 +37,7 @@ impl Asker {
         Self::dial(cluster, member, Peer::new(Role::Enclave, host)).await.unwrap()
     }
 
-    async fn ask(&mut self, id: u64, claims: Vec<Claim>) {
+    async fn ask(&mut self, id: u64, claims: Claims) {
         self.sender.send(&Question { id, claims }).await.unwrap();
     }
 
@@ -53,17 +52,16 @@ impl Asker {
     }
 }
 
-fn anchor(anchor: Record) -> Vec<Claim> {
-    vec![Claim::First(0, anchor, None)]
+fn anchor(anchor: Record) -> Claims {
+    Claims::from_iter([Claim::Anchor(anchor.bytes(), None)])
 }
 
-fn confirmation(writer: &Writer) -> Vec<Claim> {
-    vec![Claim::Whole(Op::Read(Read::Confirm(writer.head.tenant(), writer.head.generation())))]
+fn confirmation(writer: &Writer) -> Claims {
+    confirmations(writer, 1)
 }
 
-/// Confirmations of the anchor that the link remembers first.
-fn confirmations(count: usize) -> Vec<Claim> {
-    (0..count).map(|_| Claim::Confirm(0)).collect()
+fn confirmations(writer: &Writer, count: usize) -> Claims {
+    (0..count).map(|_| Claim::Confirm(writer.head.tenant(), writer.head.generation())).collect()
 }
 
 async fn with_a_tenant() -> (Cluster, Writer) {
@@ -142,8 +140,9 @@ async fn a_host_and_its_clones_get_one_share_of_each_turn() {
     let mut quiet = Asker::new(&cluster, 0, "quiet").await;
     let before = cluster.metric(0, "witness_messages_total");
     for clone in &mut clones {
-        (1..=25)
-            .for_each(|id| clone.sender.feed(&Question { id, claims: confirmations(MAX_CLAIMS) }).unwrap());
+        (1..=25).for_each(|id| {
+            clone.sender.feed(&Question { id, claims: confirmations(&writer, MAX_CLAIMS) }).unwrap()
+        });
         clone.sender.flush().await.unwrap();
     }
     quiet.ask(7, confirmation(&writer)).await;
@@ -170,7 +169,7 @@ async fn a_host_that_reads_no_answers_loses_its_link_and_holds_nobody_up() {
     cluster.net.hold(&cluster.members[0].name, "deaf");
     let before = cluster.metric(0, "unwitnessed_total");
     for id in 1..4 * MAX_QUESTIONS as u64 {
-        let question = Question { id, claims: confirmations(MAX_CLAIMS) };
+        let question = Question { id, claims: confirmations(&writer, MAX_CLAIMS) };
         drop(timeout(millis(1), deaf.sender.send(&question)).await);
         other.ask(id, confirmation(&writer)).await;
         assert_eq!(other.answer().await, Some((id, true)));
@@ -188,12 +187,26 @@ async fn answers_that_a_full_socket_has_held_back_are_sent_when_it_drains() {
     writer.boot();
     asker.ask(0, anchor(writer.anchor())).await;
     for id in 1..MAX_QUESTIONS as u64 {
-        asker.ask(id, confirmations(MAX_CLAIMS)).await;
+        asker.ask(id, confirmations(&writer, MAX_CLAIMS)).await;
     }
     sleep(millis(100)).await;
     for id in 0..MAX_QUESTIONS as u64 {
         assert_eq!(asker.answer().await, Some((id, false)));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn bytes_that_are_no_anchor_are_declined_and_never_kept() {
+    let (cluster, writer) = with_a_tenant().await;
+    let (mut asker, next) =
+        (Asker::new(&cluster, cluster.leader(0).unwrap(), "host").await, writer.clone().anchor());
+    for bytes in
+        [&[][..], &next.bytes()[1..], &[next.bytes(), &[0][..]].concat(), writer.clone().boot().bytes()]
+    {
+        asker.ask(0, Claims::from_iter([Claim::Anchor(bytes, None)])).await;
+        assert_eq!(asker.answer().await, Some((0, false)));
+    }
+    assert_eq!(cluster.head(&writer).await, writer.head);
 }
 
 #[tokio::test(start_paused = true)]
@@ -204,11 +217,9 @@ async fn a_link_is_closed_at_each_limit() {
         assert_eq!(refused.kind(), io::ErrorKind::PermissionDenied);
     }
     let first = writer.anchor();
-    for (claims, is_closed) in [
-        (confirmations(MAX_CLAIMS), false),
-        (confirmations(MAX_CLAIMS + 1), true),
-        (vec![Claim::Confirm(1)], true),
-    ] {
+    for (claims, is_closed) in
+        [(confirmations(&writer, MAX_CLAIMS), false), (confirmations(&writer, MAX_CLAIMS + 1), true)]
+    {
         let mut asker = Asker::new(&cluster, 0, "host").await;
         asker.ask(0, anchor(first.clone())).await;
         asker.ask(1, claims).await;
@@ -218,12 +229,12 @@ async fn a_link_is_closed_at_each_limit() {
     let mut links = Vec::new();
     for _ in 0..17 {
         links.push(Asker::new(&cluster, 0, "host").await);
-        links[0].ask(0, Vec::new()).await;
+        links[0].ask(0, Claims::default()).await;
         assert_eq!(links[0].answer().await, Some((0, true)));
     }
     assert!(links[1].is_closed().await && !links[2].is_closed().await);
     for _ in 0..12 {
-        links[0].ask(0, Vec::new()).await;
+        links[0].ask(0, Claims::default()).await;
         sleep(seconds(1)).await;
     }
     assert!(links[2].is_closed().await && !links[0].is_closed().await);

@@ -18,7 +18,7 @@ use std::{
 
 use futures::task::AtomicWaker;
 use keelbox_ledger_client::{
-    LastAnchors,
+    Claims,
     witness_protocol::{MAX_CLAIMS, MAX_QUESTIONS, Question, Testified, WITNESS_KEEPALIVE},
 };
 use keelbox_wire::{Link, Receiver, Sender};
@@ -28,8 +28,6 @@ use tokio::{
     time::{Instant, Interval, MissedTickBehavior, interval},
 };
 
-use crate::protocol::Op;
-
 /// A turn reads no more once it has this many claims, and no more of one host once it has the second many.
 const TURN_CLAIMS: usize = 8 * MAX_CLAIMS;
 const HOST_CLAIMS: usize = MAX_CLAIMS;
@@ -37,7 +35,7 @@ const HOST_CLAIMS: usize = MAX_CLAIMS;
 const QUESTION_CLAIMS: usize = 16;
 /// One more link of a host closes the one that it has used least lately.
 const MAX_HOST_LINKS: usize = 16;
-/// Room for the most claims, each a whole anchor.
+/// Room for the most claims.
 const MAX_QUESTION_BYTES: usize = MAX_CLAIMS * 512;
 /// Room for the most answers, each refusing every claim.
 const MAX_UNSENT_BYTES: usize = MAX_QUESTIONS * (2 * MAX_CLAIMS + 256);
@@ -49,6 +47,7 @@ pub(super) type LinkId = u64;
 pub(super) struct Asked {
     pub link: LinkId,
     pub id: u64,
+    pub claims: Claims,
     pub read_at: Instant,
 }
 
@@ -80,7 +79,6 @@ struct Open {
     host: usize,
     sender: Sender<Testified>,
     receiver: Receiver<Question>,
-    last_anchors: LastAnchors,
     bell: Arc<Bell>,
     waker: Waker,
     unanswered: usize,
@@ -156,7 +154,6 @@ impl Links {
             host,
             sender,
             receiver,
-            last_anchors: LastAnchors::default(),
             waker: bell.clone().into(),
             bell,
             unanswered: 0,
@@ -197,8 +194,8 @@ impl Links {
         self.ready.extend(self.passed.drain(..).chain(self.board.rung.lock().drain(..)));
     }
 
-    /// Reads this turn's next question into `ops`.
-    pub fn next_question(&mut self, ops: &mut Vec<Op>) -> Option<Asked> {
+    /// This turn's next question.
+    pub fn next_question(&mut self) -> Option<Asked> {
         let began = Instant::now();
         while self.turn_claims < TURN_CLAIMS {
             let id = *self.ready.front()?;
@@ -214,12 +211,12 @@ impl Links {
                 self.passed.extend(self.ready.pop_front());
                 continue;
             }
-            match link.read(ops) {
+            match link.read() {
                 Ok(Some((question, read_at))) => {
-                    *claims += ops.len() + QUESTION_CLAIMS;
-                    self.turn_claims += ops.len() + QUESTION_CLAIMS;
+                    *claims += question.claims.count() + QUESTION_CLAIMS;
+                    self.turn_claims += question.claims.count() + QUESTION_CLAIMS;
                     (link.last_turn, self.took) = (self.turn, self.took + (read_at - began));
-                    return Some(Asked { link: id, id: question, read_at });
+                    return Some(Asked { link: id, id: question.id, claims: question.claims, read_at });
                 }
                 Ok(None) => drop(self.ready.pop_front()),
                 Err(error) => self.close(id, &error),
@@ -274,8 +271,8 @@ impl Links {
 }
 
 impl Open {
-    /// The next question's id, and when it was read. Without one, the bell will ring for it.
-    fn read(&mut self, ops: &mut Vec<Op>) -> io::Result<Option<(u64, Instant)>> {
+    /// The next question, and when it was read. Without one, the bell will ring for it.
+    fn read(&mut self) -> io::Result<Option<(Question, Instant)>> {
         self.bell.is_rung.store(false, Relaxed);
         let Poll::Ready(question) = pin!(self.receiver.recv()).poll(&mut Context::from_waker(&self.waker))
         else {
@@ -283,18 +280,13 @@ impl Open {
             return self.flush().map(|()| None);
         };
         self.bell.is_rung.store(true, Relaxed);
-        let (Question { id, claims }, read_at) = (question?, Instant::now());
+        let (question, read_at) = (question?, Instant::now());
         (self.unanswered, self.silent_reviews) = (self.unanswered + 1, 0);
-        if claims.len() > MAX_CLAIMS || self.unanswered > MAX_QUESTIONS {
+        if question.claims.count() > MAX_CLAIMS || self.unanswered > MAX_QUESTIONS {
             return Err(io::Error::other("an enclave asks too much at once"));
         }
-        self.is_busy |= !claims.is_empty();
-        ops.clear();
-        self.last_anchors.prefetch(&claims);
-        for claim in claims {
-            ops.push(self.last_anchors.restore(claim)?);
-        }
-        Ok(Some((id, read_at)))
+        self.is_busy |= question.claims.count() > 0;
+        Ok(Some((question, read_at)))
     }
 
     /// Writes what the socket takes. The bell will ring when it takes more.

@@ -24,7 +24,8 @@ use std::{
 
 pub(crate) use handle::Handle;
 use handle::{Order, Shared};
-use keelbox_ledger_client::{Starts, witness_protocol::Testified};
+use keelbox_chain::Anchor;
+use keelbox_ledger_client::{Claim, Claims, Starts, witness_protocol::Testified};
 use keelbox_machine::{
     doze,
     planted::{self, Bug},
@@ -39,12 +40,7 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use super::metrics::GroupMetrics;
-use crate::{
-    Witness,
-    dial::Dial,
-    protocol::{Op, Read, Testimony, Write},
-    store::Witnessed,
-};
+use crate::{Witness, dial::Dial, protocol::Testimony, store::Witnessed};
 
 /// The most orders in one turn. That is Raft's share, which no crowd of hosts can take.
 const TURN_ORDERS: usize = 8;
@@ -86,7 +82,6 @@ struct Answer {
 impl Loop {
     /// Runs until nobody can give it orders. One that has failed or ended still hands its anchors to starting peers.
     async fn run(mut self) {
-        let mut ops = Vec::new();
         while let Some(has_heard_sockets) = self.wait().await {
             let began = Instant::now();
             if self.ended.is_cancelled() {
@@ -97,7 +92,7 @@ impl Loop {
                 if !has_heard_sockets {
                     yield_now().await;
                 }
-                self.read(&mut ops);
+                self.read();
             }
             self.begin_sync();
             self.links.flush();
@@ -171,12 +166,12 @@ impl Loop {
         self.shared.failure.initialized()
     }
 
-    fn read(&mut self, ops: &mut Vec<Op>) {
+    fn read(&mut self) {
         let began = Instant::now();
         self.links.begin_turn();
         let mut questions = 0;
-        while let Some(Asked { link, id, read_at }) = self.links.next_question(ops) {
-            let (refused, needs_sync) = self.judge(link, ops).unzip();
+        while let Some(Asked { link, id, claims, read_at }) = self.links.next_question() {
+            let (refused, needs_sync) = self.judge(link, &claims).unzip();
             let answer = Answer { link, id, read_at, refused };
             if needs_sync == Some(true) && !planted::is_on(Bug::WitnessAnswersBeforeSync) {
                 self.owed.push_back((self.disk.needed(), Owed::Answer(answer)));
@@ -196,7 +191,7 @@ impl Loop {
     }
 
     /// The positions of the operations that it does not vouch for, and whether the others need a sync.
-    fn judge(&mut self, link: LinkId, ops: &[Op]) -> Option<(Vec<u16>, bool)> {
+    fn judge(&mut self, link: LinkId, claims: &Claims) -> Option<(Vec<u16>, bool)> {
         let is_overrun = self.disk.is_overrun() || self.owed.len() >= MAX_OWED;
         if !self.is_witness
             || self.has_failed()
@@ -209,29 +204,25 @@ impl Loop {
         let has_room = self.shared.has_room.load(Relaxed);
         let now = self.dial.read().latest;
         let (mut refused, mut needs_sync) = (Vec::new(), false);
-        for (position, op) in ops.iter().enumerate() {
-            let is_vouched_for = match op {
-                Op::Write(Write::AppendBy(_, deadline)) if !self.dial.is_in_time(*deadline) => false,
-                Op::Write(Write::Append(anchor) | Write::AppendBy(anchor, _)) if has_room => {
-                    let Some(anchor) = anchor.as_anchor() else {
-                        refused.push(position as u16);
-                        continue;
-                    };
+        for (position, claim) in claims.iter().enumerate() {
+            let is_vouched_for = match claim {
+                Some(Claim::Anchor(_, Some(deadline))) if !self.dial.is_in_time(deadline) => false,
+                Some(Claim::Anchor(bytes, _)) if has_room => Anchor::parse(bytes).is_some_and(|anchor| {
                     let heard = self.witness.hear(&anchor, now);
                     if heard.is_new {
                         self.disk.push(&anchor);
                     }
                     needs_sync |= heard.is_witnessed;
                     heard.is_witnessed
-                }
-                Op::Read(Read::Confirm(tenant, generation)) => self.witness.is_open(*tenant, *generation),
+                }),
+                Some(Claim::Confirm(tenant, generation)) => self.witness.is_open(tenant, generation),
                 _ => false,
             };
             if !is_vouched_for {
                 refused.push(position as u16);
             }
         }
-        self.metrics.witnessed.inc_by((ops.len() - refused.len()) as u64);
+        self.metrics.witnessed.inc_by((claims.count() - refused.len()) as u64);
         self.metrics.unwitnessed.inc_by(refused.len() as u64);
         Some((refused, needs_sync))
     }
