@@ -18,13 +18,13 @@ pub mod survey;
 mod tenants;
 pub mod usage;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, pin::pin, time::Duration};
 
 use anyhow::{Context, Result, anyhow, ensure};
 pub use archiving::ArchiveLink;
-use futures::{StreamExt, TryStreamExt, future::try_join_all};
+use futures::{Stream, StreamExt, TryStreamExt, future::try_join_all, stream};
 pub use hosts::Remaining;
-use keelbox_chain::{Head, HostName, Owner, Record, TenantName};
+use keelbox_chain::{Head, HostName, Owner, PublicKey, Record, TenantName};
 use keelbox_enclave::{
     Error,
     admin::{HostReport, ORDERS_SERVICE, Order, Outcome},
@@ -308,20 +308,43 @@ impl Admin {
         progress: impl Fn(u64),
     ) -> Result<Findings> {
         let head = self.last_head(name).await?;
-        let key = head.descriptor().public_key;
-        let records = self.ledger.history(&head).map_ok(|page| futures::stream::iter(page).map(anyhow::Ok));
-        let jobs =
-            records.try_flatten().try_chunks(SIGNATURE_JOBS.0).map_err(|error| error.1).map_ok(|records| {
-                let checked = self.machine.blocking(move || Signed::check(records, &key));
-                async move { Ok(checked.await?) }
-            });
-        let mut signed = std::pin::pin!(jobs.try_buffered(SIGNATURE_JOBS.1));
-        let mut audit = Audit::new(head, receipt)?;
+        let (key, mut audit) = (head.descriptor().public_key, Audit::new(head.clone(), receipt)?);
+        let mut signed = pin!(self.check_signatures(self.ledger.history(&head).err_into(), key));
         while let Some(records) = self.of_ledger(signed.try_next()).await?? {
             audit.take(records)?;
             progress(audit.records_seen());
         }
+        let members = &self.ledger.layout().groups[self.ledger.group_of(name)];
+        for (member, replica) in members.iter().enumerate() {
+            let mut trail = pin!(self.ledger.trail(&head, member));
+            while let Some(page) = trail.next().await {
+                let Ok(mut anchors) = page else {
+                    audit.note_unread_trail(replica.clone());
+                    break;
+                };
+                anchors.retain(|anchor| !audit.has(anchor));
+                let mut signed = pin!(self.check_signatures(stream::iter([Ok(anchors)]), key));
+                while let Some(anchors) = signed.try_next().await? {
+                    audit.take_trail(member, members.len(), anchors)?;
+                    progress(audit.records_seen());
+                }
+            }
+        }
         Ok(audit.finish()?)
+    }
+
+    /// On many threads, and keeping the order.
+    fn check_signatures(
+        &self,
+        pages: impl Stream<Item = Result<Vec<Record>>>,
+        key: PublicKey,
+    ) -> impl Stream<Item = Result<Signed>> {
+        let records = pages.map_ok(|page| stream::iter(page).map(anyhow::Ok)).try_flatten();
+        let jobs = records.try_chunks(SIGNATURE_JOBS.0).map_err(|error| error.1).map_ok(move |records| {
+            let checked = self.machine.blocking(move || Signed::check(records, &key));
+            async move { Ok(checked.await?) }
+        });
+        jobs.try_buffered(SIGNATURE_JOBS.1)
     }
 }
 

@@ -64,8 +64,24 @@ impl Chain {
     }
 
     fn audit(&self, receipt: Option<&Record>) -> Result<Findings, Broken> {
-        let mut audit = Audit::new(self.head.clone(), receipt.cloned())?;
-        audit.take(Signed::check(self.records.clone(), &self.key.public_key())?)?;
+        self.audit_with(&[], receipt)
+    }
+
+    /// Leaves the log with only these slots.
+    fn logging(&self, slots: &[usize]) -> Self {
+        Self { records: self.pick(slots), ..self.clone() }
+    }
+
+    fn pick(&self, slots: &[usize]) -> Vec<Record> {
+        slots.iter().map(|&slot| self.records[slot].clone()).collect()
+    }
+
+    fn audit_with(&self, trails: &[Vec<Record>], receipt: Option<&Record>) -> Result<Findings, Broken> {
+        let (mut audit, key) = (Audit::new(self.head.clone(), receipt.cloned())?, self.key.public_key());
+        audit.take(Signed::check(self.records.clone(), &key)?)?;
+        for (member, trail) in trails.iter().enumerate() {
+            audit.take_trail(member, 3, Signed::check(trail.clone(), &key)?)?;
+        }
         audit.finish()
     }
 
@@ -84,6 +100,41 @@ fn a_whole_chain_descends_from_each_of_its_records() {
     let findings = chain.audit(None).unwrap();
     assert_eq!((findings.fences, findings.anchors, findings.expired), (4, 5, vec![]));
     assert!(chain.records.iter().all(|receipt| chain.standing(receipt) == Standing::Descends));
+}
+
+#[test]
+fn trails_fill_the_slots_that_the_log_skipped() {
+    let whole = Chain::new(1, "aaaafaaaa");
+    let chain = whole.logging(&[0, 2, 4, 5, 9]);
+    let found = chain.audit(None).unwrap();
+    assert_eq!((found.expired, found.skipped), (vec![slots(1, 1)], vec![slots(3, 3), slots(6, 8)]));
+    let found = chain.audit_with(&[whole.pick(&[7, 1, 2, 7]), whole.pick(&[3, 8, 7, 6, 9])], None).unwrap();
+    assert_eq!((found.anchors, found.expired, found.skipped), (8, vec![], vec![]));
+    assert!(whole.records.iter().all(|receipt| chain.standing(receipt) == Standing::Descends));
+}
+
+#[test]
+fn a_trail_shows_a_second_history_in_a_skipped_slot() {
+    let (whole, fork) = (Chain::new(1, "aaaaa"), Chain::new(1, "a").then(2, "aaaa"));
+    let chain = whole.logging(&[0, 5]);
+    for trails in
+        [[fork.pick(&[4]), vec![]], [whole.pick(&[2]), fork.pick(&[2])], [fork.pick(&[3]), whole.pick(&[2])]]
+    {
+        assert!(chain.audit_with(&trails, None).is_err(), "{trails:?}");
+    }
+    let found = chain.audit_with(&[whole.pick(&[3])], Some(&fork.records[2])).unwrap();
+    assert_eq!(found.receipt, Some(Standing::Contradicted { cause: "another record holds its slot" }));
+}
+
+#[test]
+fn an_anchor_that_a_fence_passed_is_lost_only_if_a_majority_witnessed_it() {
+    let old = Chain::new(1, "aa");
+    let (passed, fenced) = (old.clone().then(0, "a").pick(&[3, 3]), old.clone().then(1, "fa"));
+    let lost =
+        |chain: &Chain, witnesses| chain.audit_with(&vec![passed.clone(); witnesses], None).unwrap().lost;
+    assert_eq!([1, 2, 3].map(|witnesses| lost(&fenced, witnesses)), [vec![], vec![Slot(3)], vec![Slot(3)]]);
+    assert_eq!(lost(&old, 3), [], "it came after the head was read");
+    assert_eq!(lost(&old.clone().reinstate(&old, 2), 3), [], "an operator gave it up");
 }
 
 #[test]

@@ -12,7 +12,7 @@ use keelbox_machine::Machine;
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    Client, GroupStatus, LedgerTime, Reading, ReplicaState, Verdict,
+    Client, GroupStatus, LedgerTime, Reading, ReplicaState, ReplicaStatus, Verdict,
     directory::{Caller, Directory},
     group::Request,
     protocol::{Cursor, FIRST_GROUP, Finding, INQUIRY_SERVICE, Inquiry, Tier},
@@ -21,6 +21,8 @@ use crate::{
 const STATUS_DEADLINE: Duration = Duration::from_secs(1);
 /// The first and the longest wait for one replica's reading of its history.
 const HISTORY_DEADLINE: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(60));
+/// The silence after which a replica's trail is left unread.
+const TRAIL_SILENCE: Duration = Duration::from_secs(2);
 const RETRY: Duration = Duration::from_millis(50);
 
 /// Why a reading of history stopped.
@@ -180,6 +182,40 @@ impl Client {
             }
             let page = merge(&mut readings);
             Ok((!page.is_empty()).then_some((page, (client, head, readings))))
+        })
+    }
+
+    /// The anchors of `head`'s chain, up to its slot, that one member has witnessed and retains. They come in no order,
+    /// and some may never have been published. An error at the end means that the member may have more. Nothing is verified.
+    pub fn trail(
+        &self,
+        head: &Head,
+        member: usize,
+    ) -> impl Stream<Item = Result<Vec<Record>, HistoryError>> + Send + use<> {
+        let replica = (self.group_of(&head.descriptor().name), member);
+        let (tenant, until) = (head.tenant(), head.slot());
+        stream::try_unfold((self.clone(), Some(None), true), move |(client, cursor, is_whole)| async move {
+            let inquirer = &client.0.around.inquirer;
+            let Some(cursor) = cursor else {
+                return if is_whole { Ok(None) } else { Err(HistoryError::Missing) };
+            };
+            // A page may take long, so a replica that hangs is told by its status.
+            let falls_silent = async {
+                while let Some(Finding::Status(ReplicaStatus { disk_hung: false, .. })) =
+                    inquirer.ask(replica, Inquiry::Status, TRAIL_SILENCE).await
+                {
+                    sleep(STATUS_DEADLINE).await;
+                }
+            };
+            let page = tokio::select! {
+                biased;
+                page = inquirer.ask(replica, Inquiry::Trail { tenant, cursor, until }, HISTORY_DEADLINE.1) => page,
+                () = falls_silent => None,
+            };
+            let Some(Finding::Trail { anchors, next, unreadable }) = page else {
+                return Err(HistoryError::Missing);
+            };
+            Ok(Some((anchors, (client, next.map(Some), is_whole && unreadable == 0))))
         })
     }
 

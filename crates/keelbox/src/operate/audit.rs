@@ -78,6 +78,7 @@ pub async fn run(fleet: &Fleet, args: Args) -> Result<ExitCode> {
         false => describe(&findings),
     }
     Ok(match findings.receipt {
+        _ if !findings.lost.is_empty() => ExitCode::FAILURE,
         None | Some(Standing::Descends) => ExitCode::SUCCESS,
         Some(Standing::Unprovable) => UNPROVABLE.into(),
         Some(Standing::GivenUp { .. } | Standing::Contradicted { .. } | Standing::Foreign) => {
@@ -91,13 +92,25 @@ fn slots(Slots { first, last }: &Slots) -> String {
 }
 
 fn describe(findings: &Findings) {
-    let Findings { name, fences, anchors, generation, anchor, public_key, expired, .. } = findings;
-    say!("The chain of {name} is sound, up to slot {anchor} in generation {generation}.");
+    let Findings { name, fences, anchors, generation, anchor, public_key, expired, skipped, lost, .. } =
+        findings;
+    match lost.first() {
+        None => say!("The chain of {name} is sound, up to slot {anchor} in generation {generation}."),
+        Some(first) => say!(
+            "LOST: the chain of {name} lacks anchors that a majority of its replicas witnessed: {}, from slot {first} on.",
+            lost.len()
+        ),
+    }
     say!("Fences verified: {fences}. Anchors verified: {anchors}. Public key: {public_key}");
-    if !expired.is_empty() {
-        let shown: Vec<_> = expired.iter().take(SHOWN_GAPS).map(slots).collect();
-        let more = if expired.len() > SHOWN_GAPS { ", and more that --json lists" } else { "" };
-        say!("Expired, and so not checked: slots {}{more}.", shown.join(", "));
+    for (why, gaps) in [("Expired", expired), ("In no trail that was read", skipped)] {
+        if !gaps.is_empty() {
+            let shown: Vec<_> = gaps.iter().take(SHOWN_GAPS).map(slots).collect();
+            let more = if gaps.len() > SHOWN_GAPS { ", and more that --json lists" } else { "" };
+            say!("{why}, and so not checked: slots {}{more}.", shown.join(", "));
+        }
+    }
+    for replica in &findings.unread_trails {
+        say!("The trail of {replica} could not be read whole.");
     }
     for slot in &findings.restores {
         match findings.reinstatements.iter().any(|it| it.slot == *slot) {

@@ -3,9 +3,18 @@
 //! Anchors and fences expire apart, each oldest first, so a chain is read with gaps. Across a gap nothing is assumed: the audit
 //! checks what the two sides must still agree on, and reports the slots that it could not see. A receipt is judged by
 //! the fences, which prove descent with no anchor.
+//!
+//! The ledger's log skips slots too. Their anchors are in the trails of the replicas that witnessed them, among others
+//! that were never published, so the fences judge those as well.
 
+mod hashes;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hashes::Hashes;
 use keelbox_chain::{
-    Era, FenceKind, Generation, Head, Lineage, PublicKey, Record, Rejection, Slot, TenantId, TenantName,
+    Digest, Era, FenceKind, Generation, Head, Lineage, PublicKey, Record, Rejection, Slot, TenantId,
+    TenantName,
 };
 use serde::Serialize;
 
@@ -72,22 +81,31 @@ pub struct Findings {
     pub anchor: Slot,
     pub fences: u64,
     pub anchors: u64,
+    /// The slots that were not seen, up to the oldest anchor that the log retains.
     pub expired: Vec<Slots>,
+    /// The later ones: the log skipped them, and no trail that was read has them.
+    pub skipped: Vec<Slots>,
+    /// The replicas whose trails could not be read whole.
+    pub unread_trails: Vec<String>,
+    /// The slots of anchors that a majority witnessed, and that the chain neither holds nor has openly given up.
+    pub lost: Vec<Slot>,
     /// With each reinstatement that brought back a restore which the ledger had lost.
     pub restores: Vec<Slot>,
     pub reinstatements: Vec<Reinstatement>,
     pub receipt: Option<Standing>,
 }
 
-/// An audit under way. Give it the retained records in order.
+/// An audit under way. Give it the retained records in order, and then the trails.
 pub struct Audit {
     head: Head,
     receipt: Option<Record>,
     findings: Findings,
     fences: Vec<Record>,
     last: Option<Record>,
-    /// The receipt's generation has published another record in its slot.
-    is_displaced: bool,
+    hashes: Hashes,
+    oldest_anchor: Option<Slot>,
+    /// For each anchor that the chain contradicts, the replicas that witnessed it.
+    strays: BTreeMap<Digest, BTreeSet<usize>>,
 }
 
 /// Records whose signatures have been checked, which is the slow part and can be done on many threads.
@@ -113,11 +131,15 @@ impl Audit {
             fences: 0,
             anchors: 0,
             expired: Vec::new(),
+            skipped: Vec::new(),
+            unread_trails: Vec::new(),
+            lost: Vec::new(),
             restores: Vec::new(),
             reinstatements: Vec::new(),
             receipt: None,
         };
-        Ok(Self { head, receipt, findings, fences: Vec::new(), last: None, is_displaced: false })
+        let (fences, last, hashes, oldest_anchor, strays) = Default::default();
+        Ok(Self { head, receipt, findings, fences, last, hashes, oldest_anchor, strays })
     }
 
     pub fn records_seen(&self) -> u64 {
@@ -134,10 +156,7 @@ impl Audit {
             self.step(self.head.fence.clone())?;
         }
         self.follows(&record).map_err(|why| broken(&record, why))?;
-        if record.slot() > self.next_slot() {
-            self.findings.expired.push(Slots { first: self.next_slot(), last: Slot(record.slot().0 - 1) });
-        }
-        self.compare_with_receipt(&record);
+        self.hashes.add(&record);
         match record.fence() {
             Some(fence) => {
                 match fence.kind {
@@ -155,7 +174,10 @@ impl Audit {
                 self.findings.fences += 1;
                 self.fences.push(record.clone());
             }
-            None => self.findings.anchors += 1,
+            None => {
+                self.findings.anchors += 1;
+                self.oldest_anchor.get_or_insert(record.slot());
+            }
         }
         self.last = Some(record);
         Ok(())
@@ -195,18 +217,6 @@ impl Audit {
             None => record.generation() == last.generation(),
         };
         require(in_order, Rejection::WrongGeneration)
-    }
-
-    fn compare_with_receipt(&mut self, record: &Record) {
-        let Some(receipt) = &self.receipt else { return };
-        let is_same_generation = |other: &Record| other.generation() == receipt.generation();
-        let follows_that_generation =
-            is_same_generation(record) || self.fences.last().is_some_and(is_same_generation);
-        self.is_displaced |=
-            (record.slot() == receipt.slot() && is_same_generation(record) && record != receipt)
-                || (record.slot() == receipt.slot().next()
-                    && follows_that_generation
-                    && record.previous() != receipt.hash());
     }
 
     /// Whether `fence`, which is the next record, descends from a restore that no record before it does.
@@ -252,13 +262,59 @@ impl Audit {
         }
     }
 
-    pub fn finish(mut self) -> Result<Findings, Broken> {
+    fn reach_head(&mut self) -> Result<(), Broken> {
         if self.next_slot() <= self.head.slot() {
             self.step(self.head.last.clone())?;
         }
         if self.last.as_ref() != Some(&self.head.last) || self.fences.last() != Some(&self.head.fence) {
             return Err(broken(&self.head.last, "the history does not end in the head"));
         }
+        Ok(())
+    }
+
+    /// Whether this very record has been checked already.
+    pub fn has(&self, record: &Record) -> bool {
+        self.hashes.has(record)
+    }
+
+    /// Takes anchors from the trail of one of the group's `members`, in any order.
+    pub fn take_trail(&mut self, member: usize, members: usize, anchors: Signed) -> Result<(), Broken> {
+        self.reach_head()?;
+        for anchor in anchors.0 {
+            if self.is_in_its_generation(&anchor) {
+                if !self.hashes.allows(&anchor) {
+                    return Err(broken(&anchor, "its generation has signed two histories"));
+                }
+                self.findings.anchors += u64::from(!self.has(&anchor));
+                self.hashes.add(&anchor);
+            } else if anchor.slot() <= self.head.slot()
+                && matches!(self.standing(&anchor), Standing::Contradicted { .. })
+            {
+                let witnesses = self.strays.entry(anchor.hash()).or_default();
+                if witnesses.insert(member) && witnesses.len() == members / 2 + 1 {
+                    self.findings.lost.push(anchor.slot());
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub fn note_unread_trail(&mut self, replica: String) {
+        self.findings.unread_trails.push(replica);
+    }
+
+    /// Whether the ledger gave the record's slot to the record's generation.
+    fn is_in_its_generation(&self, record: &Record) -> bool {
+        let begun = &self.fences[..self.fences.partition_point(|fence| fence.slot() <= record.slot())];
+        record.slot() <= self.head.slot()
+            && begun.last().is_some_and(|it| it.generation() == record.generation())
+    }
+
+    pub fn finish(mut self) -> Result<Findings, Broken> {
+        self.reach_head()?;
+        (self.findings.expired, self.findings.skipped) =
+            self.hashes.unseen().partition(|gap| self.oldest_anchor.is_none_or(|oldest| gap.last < oldest));
+        self.findings.lost.sort_unstable();
         self.findings.receipt = self.receipt.as_ref().map(|receipt| self.standing(receipt));
         Ok(self.findings)
     }
@@ -268,7 +324,7 @@ impl Audit {
         if receipt.tenant() != findings.id || receipt.verify(&findings.public_key).is_err() {
             return Standing::Foreign;
         }
-        if self.is_displaced {
+        if self.is_in_its_generation(receipt) && !self.hashes.allows(receipt) {
             return Standing::Contradicted { cause: "another record holds its slot" };
         }
         let (lineage, generation) = (Lineage::read(&self.fences, &self.head), receipt.generation());
