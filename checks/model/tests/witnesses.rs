@@ -9,10 +9,13 @@ use keelbox_model::{
 const WRITES: &str = "an acknowledged anchor is in the chain before its generation ends";
 const CONFIRMATIONS: &str = "a confirmation asked after a fence fails";
 const HEAD_READS: &str = "a head read covers what was acknowledged before it";
+const DEADLINES: &str = "a commit that is held past its deadline is never published";
 
 const WRITE: Bounds = Bounds::WRITE;
 const CONFIRM: Bounds = Bounds::CONFIRM;
 const READ: Bounds = Bounds::READ;
+const HELD_BACK: Bounds =
+    Bounds { anchors: 4, dated: Some(2), is_held_back: true, reads_head: false, ..READ };
 
 fn assert_sound(all: &[Bounds]) {
     for &bounds in all {
@@ -42,6 +45,7 @@ fn an_anchor_may_have_a_deadline_and_the_disk_may_be_full() {
     assert_sound(&[
         Bounds { anchors: 2, dated: Some(0), ..WRITE },
         Bounds { anchors: 3, dated: Some(1), ..READ },
+        HELD_BACK.with(1, &[Fault::PowerCut]),
         Bounds { anchors: 2, is_full: true, endings: &[Ending::Boot, Ending::Bar], ..WRITE },
     ]);
 }
@@ -84,6 +88,12 @@ fn each_planted_bug_is_found() {
         (Bug::StartForgetsCloses, CONFIRM.with(1, &[Fault::PowerCut]), CONFIRMATIONS),
         (Bug::StartTakesNoAnchors, READ.with(1, &[Fault::EmptyDisk]), HEAD_READS),
         (Bug::ClosedWitnessAnswersResend, WRITE, WRITES),
+        (Bug::ResendLowersRow, Bounds { anchors: 2, ..WRITE }, WRITES),
+        (
+            Bug::BarTakesRows,
+            Bounds { is_full: true, endings: &[Ending::Bar], ..WRITE },
+            "a barred head stays",
+        ),
         (Bug::FenceNeedsNoClose, WRITE, WRITES),
         (Bug::HeadReadCollectsNothing, READ, HEAD_READS),
         (Bug::WitnessAnswersBeforeSync, READ.with(2, &[Fault::PowerCut]), HEAD_READS),
@@ -101,13 +111,11 @@ fn each_shortcut_is_found() {
         (Flaw::StaysOpenUntilApplied, WRITE, WRITES),
         (Flaw::ClosesPassHeads, CONFIRM, CONFIRMATIONS),
         (Flaw::AnyCloseCounts, Bounds { closes: 2, ..WRITE }, WRITES),
-        (
-            Flaw::ReadIndexBeforeTakeOver,
-            Bounds { anchors: 2, ..READ }.with(1, &[Fault::EmptyDisk]),
-            HEAD_READS,
-        ),
         (Flaw::ReadPassesItsEntry, READ, HEAD_READS),
         (Flaw::LateIsFinal, Bounds { dated: Some(0), ..READ }, "nothing from a late anchor on is published"),
+        (Flaw::OwnDeadlineOnly, HELD_BACK, DEADLINES),
+        (Flaw::ReplayTakesDeclined, HELD_BACK.with(1, &[Fault::PowerCut]), DEADLINES),
+        (Flaw::VerdictBySlot, WRITE, "an anchor is called published just if its generation reached its slot"),
         (Flaw::AnyDisksAreLost, READ.with(2, &[Fault::EmptyDisk]), HEAD_READS),
     ] {
         flawed(bounds, flaw).assert_breaks(property);

@@ -35,6 +35,19 @@ fn write(fleet: &mut Fleet, is_dated: bool) -> Task<Option<Result<Option<u64>, E
     with_session(fleet, async move |session| session.transact(body).await)
 }
 
+fn freeze_and_mend(fleet: &mut Fleet) {
+    fleet.world.pause(fleet.hosts[0]);
+    fleet.run_for(FREEZE);
+    fleet.world.resume(fleet.hosts[0], false);
+    fleet.world.net.mend_all();
+}
+
+fn size_later(fleet: &mut Fleet) -> Option<usize> {
+    fleet.run_for(3000);
+    let read = with_session(fleet, async |it| it.transact(|txn| txn.size(Records, b"k")).await);
+    fleet.wait(read).flatten().unwrap().unwrap()
+}
+
 #[test]
 fn a_frozen_host_cannot_land_a_dated_write_late_and_a_plain_one_has_no_deadline() {
     for is_dated in [true, false] {
@@ -43,18 +56,30 @@ fn a_frozen_host_cannot_land_a_dated_write_late_and_a_plain_one_has_no_deadline(
         fleet.replicas.iter().for_each(|replica| fleet.world.net.cut(host, *replica));
         let written = write(&mut fleet, is_dated);
         fleet.run_for(50);
-        fleet.world.pause(host);
-        fleet.run_for(FREEZE);
-        fleet.world.resume(host, false);
-        fleet.world.net.mend_all();
+        freeze_and_mend(&mut fleet);
         match fleet.wait(written).flatten().unwrap() {
             Err(Error::TryAgain(why)) => assert!(is_dated && why.contains("after it was dated"), "{why}"),
             other => assert_eq!(other, Ok(None)),
         }
-        fleet.run_for(3000);
-        let read = with_session(&mut fleet, async |it| it.transact(|txn| txn.size(Records, b"k")).await);
-        assert_eq!(fleet.wait(read).flatten(), Some(Ok((!is_dated).then_some(0))));
+        assert_eq!(size_later(&mut fleet), (!is_dated).then_some(0));
     }
+}
+
+#[test]
+fn nor_does_a_plain_write_behind_a_dated_one_land_it_late() {
+    let mut fleet = one_host();
+    let host = fleet.hosts[0];
+    fleet.replicas.iter().for_each(|replica| fleet.world.net.cut(host, *replica));
+    let writes = [true, false].map(|is_dated| {
+        let written = write(&mut fleet, is_dated);
+        fleet.run_for(50);
+        written
+    });
+    freeze_and_mend(&mut fleet);
+    for written in writes {
+        assert!(matches!(fleet.wait(written).flatten().unwrap(), Err(Error::TryAgain(_))));
+    }
+    assert_eq!(size_later(&mut fleet), None);
 }
 
 #[test]

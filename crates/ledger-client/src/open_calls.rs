@@ -5,7 +5,7 @@
 
 use std::collections::{HashMap, VecDeque, hash_map::Entry};
 
-use keelbox_chain::{Generation, Slot, TenantId};
+use keelbox_chain::{Generation, TenantId};
 
 use crate::{Outcome, Outcomes, Reading, protocol::Op};
 
@@ -28,10 +28,6 @@ pub(crate) struct Open<Tag> {
     pub group: usize,
     pub op: Op,
     pub is_with_leader: bool,
-    /// The witnesses have declined it.
-    pub is_declined: bool,
-    /// Where the chain's head stood when the leader last found a gap before this anchor.
-    pub gap_after: Option<Slot>,
     generation: Generation,
     tag: Tag,
     /// Known, and waiting for those before it.
@@ -63,8 +59,6 @@ impl<Tag> OpenCalls<Tag> {
             group,
             op,
             is_with_leader: false,
-            is_declined: false,
-            gap_after: None,
             generation,
             tag,
             outcome: None,
@@ -78,15 +72,18 @@ impl<Tag> OpenCalls<Tag> {
         position(line, call.number).map(|position| &line[position])
     }
 
-    pub fn get_mut(&mut self, call: CallId) -> Option<&mut Open<Tag>> {
-        let line = self.lines.get_mut(&(call.tenant, call.kind))?;
-        position(line, call.number).map(|position| &mut line[position])
-    }
-
     /// The tenant's undecided calls of this kind, up to and including `last`.
     pub fn up_to(&mut self, last: CallId) -> impl Iterator<Item = &mut Open<Tag>> {
         let line = self.lines.get_mut(&(last.tenant, last.kind)).into_iter().flatten();
         line.take_while(move |it| it.number <= last.number).filter(|it| it.outcome.is_none())
+    }
+
+    /// The oldest undecided call of this kind and generation, up to and including `last`, which is undecided.
+    pub fn oldest_up_to(&self, last: CallId) -> Option<CallId> {
+        let line = self.lines.get(&(last.tenant, last.kind))?;
+        let generation = line[position(line, last.number)?].generation;
+        let oldest = line.iter().find(|it| it.outcome.is_none() && it.generation == generation)?;
+        Some(CallId { number: oldest.number, ..last })
     }
 
     /// Takes an outcome, unless the call has had one or was cancelled. Returns whether it was with the leader.

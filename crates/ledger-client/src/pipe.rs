@@ -10,11 +10,7 @@ use std::{
     time::Duration,
 };
 
-use futures::{
-    FutureExt, StreamExt,
-    future::BoxFuture,
-    stream::{FuturesOrdered, FuturesUnordered},
-};
+use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use keelbox_chain::{Generation, Record, Rejection, TenantId};
 use keelbox_machine::planted::{self, Bug};
 use tokio::{
@@ -58,8 +54,6 @@ pub struct Pipe<Tag> {
     answers: mpsc::UnboundedReceiver<Mail>,
     /// Verdicts that are being looked up in the history, or made final.
     lookups: FuturesUnordered<BoxFuture<'static, (CallId, Verdict, Reading)>>,
-    /// Anchors to send again, once the leader has collected the witnessed ones before them.
-    resends: FuturesOrdered<BoxFuture<'static, CallId>>,
     reviews: Interval,
     /// Wakes the task that last received.
     waker: Waker,
@@ -91,7 +85,6 @@ impl Client {
             mailbox,
             answers,
             lookups: FuturesUnordered::new(),
-            resends: FuturesOrdered::new(),
             reviews,
             waker: Waker::noop().clone(),
         }
@@ -161,9 +154,7 @@ impl<Tag> Pipe<Tag> {
         if self.open.get(call).is_none() {
             return;
         }
-        // Witnesses vouch for no anchor before they have applied the one that they have not witnessed.
-        let follows_unwitnessed = call.kind == Kind::Anchor && self.open.up_to(call).any(|it| it.is_declined);
-        if follows_unwitnessed || !are_witnesses_prompt {
+        if !are_witnesses_prompt {
             self.turn_to_leader(call);
         }
         if self.routes[group].links.is_some() {
@@ -270,11 +261,13 @@ impl<Tag> Pipe<Tag> {
                     Kind::Anchor => Outcome::Verdict(Verdict::Published),
                     Kind::Confirmation => Outcome::Confirmed(true),
                 };
-                if self.open.decide(call, outcome, time, outcomes) {
-                    self.routes[group].overtaken.push(call.number);
+                // It stands for those before it, which may have been declined and be waiting for a leader.
+                while let Some(oldest) = self.open.oldest_up_to(call) {
+                    if self.open.decide(oldest, outcome.clone(), time, outcomes) {
+                        self.routes[group].overtaken.push(oldest.number);
+                    }
                 }
-            } else if let Some(open) = self.open.get_mut(call) {
-                open.is_declined |= word == Word::Declined;
+            } else if self.open.get(call).is_some() {
                 self.turn_to_leader(call);
             }
         }
@@ -288,12 +281,6 @@ impl<Tag> Pipe<Tag> {
         }
         while let Poll::Ready(Some((call, verdict, time))) = self.lookups.poll_next_unpin(context) {
             self.open.decide(call, Outcome::Verdict(verdict), time, outcomes);
-        }
-        while let Poll::Ready(Some(call)) = self.resends.poll_next_unpin(context) {
-            if let Some(open) = self.open.get_mut(call) {
-                open.is_with_leader = false;
-                self.turn_to_leader(call);
-            }
         }
     }
 
@@ -312,17 +299,8 @@ impl<Tag> Pipe<Tag> {
             }
             (Op::Write(Write::Append(anchor) | Write::AppendBy(anchor, _)), answer) => {
                 let call = CallId { tenant: anchor.tenant(), kind: Kind::Anchor, number };
-                let Some(open) = self.open.get_mut(call) else { return };
+                let Some(open) = self.open.get(call) else { return };
                 match answer {
-                    // The leader may lack an anchor that the other witnesses have published. A read of the head makes
-                    // it collect that one. The rejection stands if that does not move the head.
-                    Answer::Verdict(Verdict::Rejected { head: Some(head), why: Rejection::SlotAhead })
-                        if head.generation() == anchor.generation() && open.gap_after < Some(head.slot()) =>
-                    {
-                        open.gap_after = Some(head.slot());
-                        let collected = self.client.head(&head.descriptor().name);
-                        self.resends.push_back(collected.map(move |_| call).boxed());
-                    }
                     Answer::Verdict(Verdict::Rejected { why: Rejection::Late, .. })
                         if !planted::is_on(Bug::LateIsFinal) =>
                     {

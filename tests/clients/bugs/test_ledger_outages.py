@@ -5,6 +5,7 @@ import re
 import shutil
 import subprocess
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 import pytest
@@ -33,6 +34,32 @@ def load(lab: Lab, file: Path, rate: int, tenants: int) -> "subprocess.Popen[byt
     shape = [f"--total-rate={rate}", f"--first-tenants={tenants}", "--tenant-skew=0", "--burst=1"]
     flags = [*shape, "--value-size=16B", "--new-keys=0.01", "--duration=200s"]
     return lab.spawn(KEELBOX, "bench", "--cluster", file, *flags, stdout=subprocess.DEVNULL)
+
+
+def build_a_backlog(lab: Lab, once_created: Callable[[], None]) -> None:
+    """Stand-ins for the hosts write to so many tenants that two witnesses come to keep 45,000 rows."""
+    flags = ["--tenants=50000", "--tenant-skew=0", "--window=200", "--duration=200s", "--patience=200s"]
+    writers = lab.spawn(*stand_ins(lab), *flags, stderr=subprocess.PIPE)
+    assert writers.stderr and writers.stderr.readline().startswith(b"measuring")
+    eventually(
+        "all have them", lambda: all(lab.metric(it, "keelbox_ledger_chains") > 50_000 for it in lab.replicas)
+    )
+    once_created()
+    eventually("there is a backlog", lambda: rows(lab)[1] >= 45_000, 150)
+    writers.kill()
+
+
+def stand_ins(lab: Lab) -> list[str | Path]:
+    return [KEELBOX, "bench", "--stand-ins", lab.folder / "fleet", "--warmup=0s"]
+
+
+def rows(lab: Lab) -> list[float]:
+    """What each witness keeps beyond the log, least first."""
+    return sorted(lab.metric(name, "keelbox_ledger_unapplied_anchors") for name in lab.replicas)
+
+
+def assert_the_ledger_works(lab: Lab) -> None:
+    subprocess.run([*stand_ins(lab), "--tenants=6", "--rate=50", "--duration=1s"], check=True)
 
 
 def leader(lab: Lab) -> str:
@@ -140,24 +167,17 @@ def test_status_names_a_replica_whose_disk_is_full_to_the_last_byte(labs: Labs) 
 @pytest.mark.flood
 def test_a_backlog_of_anchors_crosses_slow_links(labs: Labs) -> None:
     lab = install(labs, tenants=0, top=ONE_GROUP)
-    links, file = Links(lab), create_many(lab, 200)
-    links.slow_down("10mbit")
+    links = Links(lab)
+    lab.kill(*lab.hosts)
 
-    def backlog() -> float:
-        return sorted(lab.metric(name, "keelbox_ledger_unapplied_anchors") for name in lab.replicas)[1]
-
-    # It shows in about three tries of five.
-    for _ in range(3):
-        writers = load(lab, file, rate=3000, tenants=196)
-        time.sleep(10)
+    def cut() -> None:
+        links.slow_down("10mbit")
         links.cut()
-        eventually("the witnesses are full", lambda: backlog() >= 50_000, 120)
-        time.sleep(1)
-        writers.kill()
-        links.mend()
-        time.sleep(2)
-        for tenant in lab.tenants[-4:]:
-            lab.insist(tenant, "INCR", "n")
+
+    build_a_backlog(lab, cut)
+    links.mend()
+    eventually("the backlog is in the log", lambda: rows(lab)[1] < 1000, 90)
+    assert_the_ledger_works(lab)
 
 
 @pytest.mark.bug("B84")
@@ -235,26 +255,27 @@ def test_a_tenant_that_was_written_on_an_old_ledger_waits_for_the_operator(labs:
 @pytest.mark.bug("B83")
 @pytest.mark.needs("nft")
 @pytest.mark.flood
-def test_no_replica_is_sent_a_backlog_that_it_keeps_already(labs: Labs) -> None:
+def test_a_long_outage_of_raft_leaves_one_row_for_each_tenant(labs: Labs) -> None:
     lab = install(labs, tenants=0, top=ONE_GROUP)
     links, file = Links(lab), create_many(lab, 200)
     links.slow_down("10mbit")
     writers = load(lab, file, rate=3000, tenants=196)
 
-    def kept() -> list[float]:
-        return [lab.metric(name, "keelbox_ledger_unapplied_anchors") for name in lab.replicas]
+    def witnessed() -> float:
+        return min(lab.metric(name, "keelbox_ledger_witnessed_total") for name in lab.replicas)
 
-    eventually("the load runs", lambda: lab.metric(leader(lab), "keelbox_ledger_anchors_total") > 5000)
+    eventually("the load runs", lambda: witnessed() > 5000)
     links.cut()
-    eventually("the witnesses are full", lambda: sorted(kept())[1] >= 50_000, 150)
-    eventually("tenants must boot again", lambda: isinstance(lab.ask(lab.tenants[0], "INCR", "n"), Error))
+    writes, at_the_cut = lab.probe(lab.tenants[0], "INCR", "n"), witnessed()
+    eventually("witnesses go on", lambda: witnessed() - at_the_cut > 60_000, 150)
+    assert not writes.seen().errors and max(rows(lab)) <= 200
     writers.kill()
     before = links.bytes_sent()
     links.mend()
-    eventually("the backlog is in the log", lambda: max(kept()) < 1000)
+    eventually("the rows are in the log", lambda: max(rows(lab)) <= 1)
     lab.settle()
-    # The anchors are 10 MB, and would go to two followers.
-    assert links.bytes_sent() - before < 10e6
+    # The anchors are 12 MB.
+    assert links.bytes_sent() - before < 2e6
 
 
 @pytest.mark.bug("B175")
@@ -262,16 +283,17 @@ def test_no_replica_is_sent_a_backlog_that_it_keeps_already(labs: Labs) -> None:
 @pytest.mark.flood
 def test_a_follower_that_has_missed_a_backlog_gets_it_over_slow_links(labs: Labs) -> None:
     lab = install(labs, tenants=0, top=ONE_GROUP)
-    links, file = Links(lab), create_many(lab, 200)
-    links.slow_down("10mbit")
-    links.slow_replies_down()
-    writers, first = load(lab, file, rate=3000, tenants=196), leader(lab)
-    second, deaf = (name for name in lab.replicas if name != first)
-    eventually("the load runs", lambda: lab.metric(first, "keelbox_ledger_anchors_total") > 5000)
-    links.cut(deaf)
-    eventually("it is full", lambda: lab.metric(first, "keelbox_ledger_unapplied_anchors") >= 45_000, 150)
-    writers.kill()
+    links = Links(lab)
+    lab.kill(*lab.hosts)
+    first, second, deaf = lab.replicas
+
+    def cut() -> None:
+        links.slow_down("10mbit")
+        links.slow_replies_down()
+        links.cut(deaf)
+
+    build_a_backlog(lab, cut)
     lab.kill(second)
     links.mend()
     eventually("the log has it", lambda: lab.metric(first, "keelbox_ledger_unapplied_anchors") < 1000, 90)
-    lab.insist(lab.tenants[0], "INCR", "n")
+    assert_the_ledger_works(lab)

@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use keelbox_chain::{Digest, FenceKind, Head, Record, Rejection, SigningKey, TenantId, Version};
+use keelbox_chain::{Anchor, Digest, FenceKind, Head, Record, Rejection, SigningKey, TenantId, Version};
 use keelbox_ledger::{Change, Command, Retention, State};
 use keelbox_ledger_client::{
     LedgerTime, Verdict,
@@ -18,7 +18,7 @@ use keelbox_ledger_client::{
 };
 use parking_lot::RwLock;
 
-use super::Bounds;
+use super::{Bounds, Flaw};
 use crate::{Set, members, new_chain};
 
 const DEADLINE_MILLIS: u64 = 100;
@@ -56,6 +56,10 @@ pub(super) struct Log {
     pub begun: Set,
     pub chained: Set,
     pub ended: Set,
+    /// Those that the log has taken itself.
+    pub logged: Set,
+    /// The last entry was an anchor, whose verdict was untrue.
+    pub has_misjudged: bool,
     /// The anchors that the log has turned away as late. A witness may have kept them in time.
     pub late: Set,
     /// What all its entries have changed. A witness's table has taken some of these, in order.
@@ -63,6 +67,11 @@ pub(super) struct Log {
 }
 
 impl Log {
+    /// Whether the last entry has added an anchor of a generation that had ended.
+    pub fn has_moved_since_its_bar(&self) -> bool {
+        self.prefixes.last().is_some_and(|before| self.chained & !before.chained & before.ended != 0)
+    }
+
     /// The creation of the tenant is change zero.
     pub fn last_change(&self) -> usize {
         self.changes.len() - 1
@@ -94,16 +103,19 @@ type Successors = HashMap<(usize, Entry), Option<Arc<Log>>>;
 /// One tenant's records, and all the logs that a search has made of them.
 pub(super) struct Logs {
     bounds: Bounds,
+    flaw: Option<Flaw>,
     key: SigningKey,
     pub creation: Head,
     /// The first generation's anchors in order. If there is a second, its one anchor follows for each slot that its
     /// fence may take.
     pub anchors: Vec<Record>,
+    /// Those that carry the deadline.
+    pub dated: Set,
     known: RwLock<Successors>,
 }
 
 impl Logs {
-    pub fn new(bounds: Bounds) -> Self {
+    pub fn new(bounds: Bounds, flaw: Option<Flaw>) -> Self {
         let key = SigningKey::from_seed(&[1; 32]);
         let creation = new_chain(&key);
         let next_anchor =
@@ -119,7 +131,27 @@ impl Logs {
         if bounds.has_successor {
             anchors.extend(successors);
         }
-        Self { bounds, key, creation, anchors, known: RwLock::default() }
+        let end = |dated| if flaw == Some(Flaw::OwnDeadlineOnly) { dated + 1 } else { bounds.anchors };
+        let dated = bounds.dated.map_or(0, |dated| (1 << end(dated)) - (1 << dated));
+        Self { bounds, flaw, key, creation, anchors, dated, known: RwLock::default() }
+    }
+
+    /// The anchors that every witness declines, and that the leader finds late.
+    pub fn held_back(&self) -> Set {
+        if self.bounds.is_held_back { self.dated } else { 0 }
+    }
+
+    /// These anchors, and all that they stand for.
+    pub fn up_to(&self, newest: Set) -> Set {
+        let is_reached = |anchor: &&Record| {
+            let mut newest = members(newest).map(|number| &self.anchors[number]);
+            newest.any(|it| it.generation() == anchor.generation() && it.slot() >= anchor.slot())
+        };
+        self.set_of(self.anchors.iter().filter(is_reached))
+    }
+
+    pub fn anchor(&self, number: usize) -> Anchor<'_> {
+        self.anchors[number].as_anchor().expect("it is no fence")
     }
 
     pub fn tenant(&self) -> TenantId {
@@ -151,7 +183,8 @@ impl Logs {
             let longer = self.replay(id, prefixes, self.command_for(entry, self.head(log)));
             let is_same = longer.state.chain(self.tenant()) == log.state.chain(self.tenant())
                 && longer.state.closure() == log.state.closure()
-                && longer.late == log.late;
+                && longer.late == log.late
+                && !longer.has_misjudged;
             (!is_same).then(|| Arc::new(longer))
         };
         known.entry((log.id, entry)).or_insert_with(make).clone()
@@ -161,7 +194,7 @@ impl Logs {
         let anchor = |number: usize| self.anchors[number].clone();
         let dated = |number| Write::AppendBy(anchor(number), LedgerTime::from_millis(DEADLINE_MILLIS));
         let write = match entry {
-            Entry::Anchor(number) if self.bounds.dated == Some(number) => dated(number),
+            Entry::Anchor(number) if self.dated & 1 << number != 0 => dated(number),
             Entry::Anchor(number) => Write::Append(anchor(number)),
             Entry::Overdue(number) => {
                 return Command {
@@ -205,8 +238,8 @@ impl Logs {
             state.apply(&prefix.command);
         }
         let mut late = prefixes.last().map_or(0, |before| before.late);
-        if let [Answer::Verdict(Verdict::Rejected { why: Rejection::Late, .. })] = state.apply(&command).0[..]
-        {
+        let answer = state.apply(&command).0.remove(0);
+        if let Answer::Verdict(Verdict::Rejected { why: Rejection::Late, .. }) = answer {
             late |= self.set_of(command.writes[0].record());
         }
         let mut changes = prefixes.last().map_or(Vec::new(), |before| before.changes.clone());
@@ -217,8 +250,22 @@ impl Logs {
         let has_ended = |anchor: &&Record| chain.barred || anchor.generation() != chain.head.generation();
         let begun = self.set_of(self.anchors.iter().filter(has_begun));
         let ended = begun & self.set_of(self.anchors.iter().filter(has_ended));
-        let chained = self.set_of(anchors);
-        Log { id, prefixes, command, state, begun, chained, ended, late, changes }
+        let logged = self.set_of(anchors);
+        let chained = self.up_to(logged);
+        let sent = command.writes[0].record().filter(|record| record.fence().is_none());
+        let has_misjudged = sent.is_some_and(|anchor| {
+            let is_called_published = match answer {
+                _ if self.flaw == Some(Flaw::VerdictBySlot) => anchor.slot() <= chain.head.slot(),
+                // The client then asks for the last fence that is not past the slot.
+                Answer::Behind(_) => {
+                    let holder = fences.iter().rfind(|fence| fence.slot() <= anchor.slot());
+                    holder.is_some_and(|fence| fence.generation() == anchor.generation())
+                }
+                _ => answer == Answer::Verdict(Verdict::Published),
+            };
+            is_called_published != (self.set_of([anchor]) & chained != 0)
+        });
+        Log { id, prefixes, command, state, begun, chained, ended, logged, has_misjudged, late, changes }
     }
 }
 

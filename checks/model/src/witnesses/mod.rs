@@ -7,6 +7,9 @@
 //! A close, a fence, a bar, a reopening or an anchor may be committed at any moment, and so may a majority's
 //! anchors once they are gathered, any number of times. That covers every change of leader, and every entry that Raft
 //! drops or takes twice. Hosts likewise send any anchor to any replica at any moment, and count answers of any age.
+//!
+//! Witnesses and Raft keep only a generation's newest anchor. So an anchor is **in the chain** once its generation has
+//! reached its slot there, whether or not the log ever held it.
 
 mod answers;
 mod log;
@@ -38,23 +41,29 @@ pub enum Flaw {
     ClosesPassHeads,
     /// Answers to an earlier close count for the one in force.
     AnyCloseCounts,
-    /// A start applies what was committed before it took over its peers' anchors, and no more.
-    ReadIndexBeforeTakeOver,
     /// A head read waits for the witnesses, and not for the entry with their anchors.
     ReadPassesItsEntry,
     /// An owner takes the log's "late" as final, and does not wait for its generation to end without the anchor.
     LateIsFinal,
     /// More than a minority of the disks may be lost at once.
     AnyDisksAreLost,
+    /// An anchor carries only the deadlines of its own commits.
+    OwnDeadlineOnly,
+    /// A file does not say what was declined, so a restart takes an anchor that came late.
+    ReplayTakesDeclined,
+    /// A resent anchor is called published if the head has reached its slot, in whatever generation.
+    VerdictBySlot,
 }
 
 /// What a search includes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Bounds {
     pub members: usize,
-    /// Those of the first generation, and the one among them that has a deadline.
+    /// Those of the first generation, and the one among them whose commit has a deadline.
     pub anchors: usize,
     pub dated: Option<usize>,
+    /// That deadline passes before any anchor arrives anywhere.
+    pub is_held_back: bool,
     /// The second generation has an anchor, and may end too.
     pub has_successor: bool,
     pub endings: &'static [Ending],
@@ -74,6 +83,7 @@ impl Bounds {
         members: 3,
         anchors: 1,
         dated: None,
+        is_held_back: false,
         has_successor: false,
         endings: &[Ending::Boot],
         closes: 1,
@@ -173,7 +183,7 @@ pub enum Step {
 
 impl Witnesses {
     pub fn new(bounds: Bounds, flaw: Option<Flaw>) -> Self {
-        Self { bounds, flaw, logs: Logs::new(bounds) }
+        Self { bounds, flaw, logs: Logs::new(bounds, flaw) }
     }
 
     fn has(&self, flaw: Flaw) -> bool {
@@ -190,8 +200,8 @@ impl Witnesses {
 
     fn entries(&self, state: &State) -> Vec<Entry> {
         let (bounds, log) = (&self.bounds, &state.log);
-        let mut entries: Vec<_> = members(log.begun & !log.chained).map(Entry::Anchor).collect();
-        entries.extend(bounds.dated.map(Entry::Overdue));
+        let mut entries: Vec<_> = members(log.begun & !self.logs.held_back()).map(Entry::Anchor).collect();
+        entries.extend(members(self.logs.dated).map(Entry::Overdue));
         entries.push(Entry::Reopen);
         // A leader proposes what it has heard by itself. Only on a full disk is that more than the anchors one by one.
         for process in state.processes.iter().filter(|_| bounds.is_full) {
@@ -214,7 +224,9 @@ impl Witnesses {
     fn steps(&self, state: &State, me: usize) -> Vec<Step> {
         let (bounds, process, mut steps) = (&self.bounds, &state.processes[me], Vec::new());
         if process.is_witness() {
-            steps.extend(members(state.log.begun).map(|anchor| Step::Hear { anchor }));
+            steps.extend(
+                members(state.log.begun & !self.logs.held_back()).map(|anchor| Step::Hear { anchor }),
+            );
             steps.extend((process.owed != 0).then_some(Step::Sync));
             steps.extend((bounds.confirms && self.is_fenced(state)).then_some(Step::Confirm));
             let asking = (0..state.collections.len()).filter(|&it| !state.collections[it].has_majority);

@@ -34,7 +34,7 @@ impl Process {
         let mut witness = Witness::default();
         witness.apply(Change::Appended(logs.creation.fence.clone()));
         for anchor in members(synced) {
-            witness.inherit(&logs.anchors[anchor]);
+            witness.inherit(&logs.anchor(anchor));
         }
         let to_take_over = ((1 << group) - 1) & !(1 << member);
         Self {
@@ -82,7 +82,7 @@ impl Process {
     }
 
     pub fn kept(&self, logs: &Logs) -> Set {
-        logs.set_of(self.witness.kept())
+        logs.set_of(&Vec::from_iter(self.witness.kept().map(|it| it.to_record())))
     }
 
     /// What it forgets leaves its disk at once, which is the earliest that the product could rewrite its anchors.
@@ -97,6 +97,6 @@ impl Process {
             }
         }
         self.applied = last;
-        self.synced &= self.kept(logs);
+        self.synced &= logs.up_to(self.kept(logs));
     }
 }

@@ -21,8 +21,16 @@ pub(super) fn of(bounds: &Bounds) -> Vec<Property<Witnesses>> {
                 if model.has(Flaw::LateIsFinal) { Set::MAX } else { state.log.ended & !state.log.chained };
             let denied = state.log.late & is_final;
             let published = state.acknowledged | state.log.chained;
-            denied == 0 || published < denied
+            denied == 0 || published < 1 << denied.trailing_zeros()
         }),
+        always("a commit that is held past its deadline is never published", |model, state| {
+            let held = model.bounds.dated.filter(|_| model.bounds.is_held_back);
+            held.is_none_or(|anchor| (state.acknowledged | state.log.chained) & 1 << anchor == 0)
+        }),
+        always("an anchor is called published just if its generation reached its slot", |_, state| {
+            !state.log.has_misjudged
+        }),
+        always("a barred head stays", |_, state| !state.log.has_moved_since_its_bar()),
         always("the chain can take all that a majority returns", can_take_collected),
     ];
     let mut reaches = |applies: bool, name, condition| {
@@ -47,10 +55,8 @@ pub(super) fn of(bounds: &Bounds) -> Vec<Property<Witnesses>> {
         let has_found = |it: &Collection| it.anchors & state.acknowledged != 0;
         matches!(gathered(state).map(has_found).collect::<Vec<_>>()[..], [false, true, ..])
     });
-    reaches(bounds.anchors > 1, "a witness keeps an anchor behind a gap", |model, state| {
-        let has_gap =
-            |kept: Set| crate::members(kept).any(|anchor| anchor > 0 && kept & 1 << (anchor - 1) == 0);
-        state.processes.iter().any(|it| it.applied == 0 && has_gap(it.kept(&model.logs)))
+    reaches(bounds.anchors > 1, "an anchor is in the chain that the log never held", |_, state| {
+        state.log.chained != state.log.logged
     });
     reaches(
         bounds.anchors > 1 && !bounds.is_full,

@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeSet, mem, sync::Arc};
 
+use keelbox_ledger_client::LedgerTime;
 use keelbox_ledger_client::protocol::CloseId;
 use keelbox_machine::planted::Bug;
 
@@ -96,11 +97,7 @@ impl Witnesses {
             Step::Collect { collection } => self.collect(state, me, collection),
             Step::Probe { peer } => {
                 let [asker, peer] = state.processes.get_disjoint_mut([me, peer]).ok()?.map(Arc::make_mut);
-                asker.probe(peer)?;
-                if asker.has_agreed() && self.has(Flaw::ReadIndexBeforeTakeOver) {
-                    asker.apply_through(state.log.last_change(), &state.log, &self.logs, false);
-                }
-                Some(())
+                asker.probe(peer)
             }
             Step::HandOver { to } => self.hand_over(state, me, to),
             Step::Fail(fault) => self.fail(state, me, fault),
@@ -110,7 +107,7 @@ impl Witnesses {
     fn hear(&self, state: &mut State, me: usize, anchor: usize) -> Option<()> {
         let undecided = !(state.acknowledged | state.log.chained);
         let process = state.process(me);
-        let heard = process.witness.hear(&self.logs.anchors[anchor]);
+        let heard = process.witness.hear(&self.logs.anchor(anchor), LedgerTime::ZERO);
         let owed = u8::from(heard.is_witnessed) << anchor & undecided;
         require(heard.is_new || owed != 0)?;
         process.owed |= owed;
@@ -139,7 +136,7 @@ impl Witnesses {
         let (owed, answer) = (mem::take(&mut process.owed), process.answer());
         for anchor in members(owed & !(state.acknowledged | state.log.chained)) {
             if state.testimonies[anchor].add(answer, self.bounds.members) {
-                state.acknowledged |= 1 << anchor;
+                state.acknowledged |= self.logs.up_to(1 << anchor) & !state.log.chained;
             }
         }
     }
@@ -158,12 +155,12 @@ impl Witnesses {
         let close = collection.close.filter(|_| !self.has(Flaw::StaysOpenUntilApplied));
         let request = match close {
             Some(close) => {
-                keelbox_ledger::Collection { close: Some((close, tenants)), tenants: Some(BTreeSet::new()) }
+                keelbox_ledger::Collection { close: Some((close, tenants)), tenants: BTreeSet::new() }
             }
-            None => keelbox_ledger::Collection { close: None, tenants: Some(tenants) },
+            None => keelbox_ledger::Collection { close: None, tenants },
         };
         let anchors = process.witness.collect(&request);
-        collection.anchors |= self.logs.set_of(&anchors) & !state.log.chained;
+        collection.anchors |= self.logs.set_of(&anchors.records()) & !state.log.chained;
         collection.has_majority = collection.answers.add(process.answer(), self.bounds.members)
             || self.has_bug(Bug::OneWitnessCloses);
         Some(())
@@ -176,12 +173,12 @@ impl Witnesses {
         require(giver.knows(taker) && taker.knows(&giver))?;
         if !self.has_bug(Bug::StartTakesNoAnchors) {
             for anchor in giver.witness.kept() {
-                taker.witness.inherit(anchor);
+                taker.witness.inherit(&anchor);
             }
         }
         taker.to_take_over &= !(1 << giver.member);
         if taker.is_witness() {
-            if !self.has_bug(Bug::StartForgetsCloses) && !self.has(Flaw::ReadIndexBeforeTakeOver) {
+            if !self.has_bug(Bug::StartForgetsCloses) {
                 taker.apply_through(log.last_change(), &log, &self.logs, false);
             }
             taker.is_suspect = false;
@@ -193,6 +190,7 @@ impl Witnesses {
     fn fail(&self, state: &mut State, me: usize, fault: Fault) -> Option<()> {
         let (old, size) = (&state.processes[me], self.bounds.members);
         let synced = match fault {
+            Fault::PowerCut if self.has(Flaw::ReplayTakesDeclined) => old.synced | self.logs.held_back(),
             Fault::PowerCut => old.synced,
             Fault::OldDisk => 1,
             Fault::EmptyDisk | Fault::Twin => 0,

@@ -284,6 +284,17 @@ impl Cluster {
     }
 }
 
+/// A chain's history together with the trails of the replicas that answer, in the order of slots.
+pub async fn with_trails(client: &Client, head: &Head) -> Vec<Record> {
+    let mut records = soon(client.history(head).try_concat()).await.unwrap();
+    for member in 0..client.layout().groups[0].len() {
+        records.extend(soon(client.trail(head, member).try_concat()).await.unwrap_or_default());
+    }
+    records.sort_by_key(|record| (record.slot(), record.hash()));
+    records.dedup();
+    records
+}
+
 fn connect(
     net: &Network,
     authority: &Authority,

@@ -38,7 +38,8 @@ async fn an_ancient_resend_gets_a_true_verdict_before_and_after_expiry() {
     let cluster = Cluster::with(3, 1, |config| config.retention.anchors = seconds(20)).await;
     let mut writer = cluster.create("a").await;
     let own = cluster.write(&mut writer, 2).await.remove(0);
-    let (twin, lost_fence) = (writer.clone().anchor(), writer.clone().boot());
+    let mut loser = writer.clone();
+    let (lost_fence, twin) = (loser.boot(), loser.anchor());
     cluster.write(&mut writer, 300).await;
     let (mut sleeper, own_fence) = (writer.clone(), writer.boot());
     let overtaken = [sleeper.anchor(), sleeper.anchor(), sleeper.anchor()];
@@ -48,10 +49,12 @@ async fn an_ancient_resend_gets_a_true_verdict_before_and_after_expiry() {
         let fence = writer.boot();
         cluster.publish(&writer, [fence]).await;
     }
-    let (taken, unknown) =
-        (rejected(&writer, Rejection::SlotTaken), Verdict::Unknown { head: writer.head.clone() });
-    for (of_own, of_twin) in [(Verdict::Published, taken.clone()), (unknown.clone(), unknown)] {
-        assert_eq!(cluster.send(&writer, [own.clone(), twin.clone()]).await, [of_own, of_twin]);
+    let taken = rejected(&writer, Rejection::SlotTaken);
+    for _before_and_after_expiry in 0..2 {
+        assert_eq!(
+            cluster.send(&writer, [own.clone(), twin.clone()]).await,
+            [Verdict::Published, taken.clone()]
+        );
         assert_eq!(
             cluster.send(&writer, [own_fence.clone(), lost_fence.clone()]).await,
             [Verdict::Published, taken.clone()]

@@ -1,6 +1,6 @@
 //! Many tenants' operations from one task.
 
-use keelbox_ledger_client::{Outcome, Verdict};
+use keelbox_ledger_client::{LedgerTime, Outcome, Verdict};
 use tokio::time::sleep;
 
 use crate::{
@@ -64,7 +64,6 @@ async fn a_verdict_from_the_history_holds_back_only_its_own_tenant() {
     let (mut old, mut other) = (cluster.create("a").await, cluster.create("b").await);
     let mut pipe = Tended::new(&cluster.client);
     sleep(seconds(1)).await;
-    // The witnesses hear these and forget them, so that only the history knows who holds an old slot.
     let anchors: Vec<_> = (0..1000).map(|_| old.anchor()).collect();
     for some in anchors.chunks(20) {
         some.iter().for_each(|anchor| pipe.lock().append(0, anchor.clone(), "old"));
@@ -72,11 +71,35 @@ async fn a_verdict_from_the_history_holds_back_only_its_own_tenant() {
         outcomes(&mut pipe, some.len()).await;
         sleep(millis(30)).await;
     }
+    // Their generation's fence leaves memory, so that only the history knows who holds an old slot.
+    let fences: Vec<_> = (0..40).map(|_| old.boot()).collect();
+    cluster.publish(&old, fences).await;
+    sleep(seconds(1)).await;
     pipe.lock().append(0, anchors[5].clone(), "looked up");
     pipe.lock().append(0, old.anchor(), "behind it");
     pipe.lock().append(0, other.anchor(), "other");
     pipe.lock().flush();
     assert_eq!(outcomes(&mut pipe, 3).await, ["other", "looked up", "behind it"].map(|tag| (tag, PUBLISHED)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_witnessed_anchor_publishes_a_lost_one_before_it_with_no_leader() {
+    let cluster = Cluster::new().await;
+    let (mut writer, mut pipe) = (cluster.create("a").await, Tended::new(&cluster.client));
+    pipe.lock().append(0, writer.anchor(), "first");
+    pipe.lock().flush();
+    outcomes(&mut pipe, 1).await;
+    sleep(seconds(1)).await;
+    (0..3).for_each(|member| cluster.isolate(member));
+    // An owner would give the later one this deadline too. Here it only makes the witnesses decline.
+    pipe.lock().append_by(0, writer.anchor(), LedgerTime::default(), "declined");
+    pipe.lock().flush();
+    never(pipe.recv(&mut Vec::new())).await;
+    pipe.lock().append(0, writer.anchor(), "later");
+    pipe.lock().flush();
+    assert_eq!(outcomes(&mut pipe, 2).await, ["declined", "later"].map(|tag| (tag, PUBLISHED)));
+    cluster.net.heal();
+    assert_eq!(cluster.head(&writer).await, writer.head);
 }
 
 #[tokio::test(start_paused = true)]

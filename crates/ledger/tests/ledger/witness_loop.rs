@@ -15,7 +15,7 @@ use keelbox_wire::{Receiver, Sender};
 use tokio::time::{sleep, timeout};
 
 use crate::{
-    cluster::{Cluster, millis, seconds, soon, until},
+    cluster::{Cluster, millis, seconds, soon, until, with_trails},
     tended::Tended,
 };
 
@@ -64,6 +64,11 @@ fn confirmations(writer: &Writer, count: usize) -> Claims {
     (0..count).map(|_| Claim::Confirm(writer.head.tenant(), writer.head.generation())).collect()
 }
 
+/// The most claims in the fewest bytes, so that no socket holds them back. Each is malformed, and is listed in the answer.
+fn crowd() -> Claims {
+    postcard::from_bytes(&postcard::to_stdvec(&(MAX_CLAIMS, "")).unwrap()).unwrap()
+}
+
 async fn with_a_tenant() -> (Cluster, Writer) {
     let cluster = Cluster::new().await;
     let writer = cluster.create("a").await;
@@ -85,11 +90,12 @@ async fn the_leader_logs_witnessed_anchors_in_few_entries_without_being_sent_the
         sleep(millis(1)).await;
     }
     assert_eq!(outcomes, vec![((), Outcome::Verdict(Verdict::Published)); 300]);
-    sleep(millis(50)).await;
+    sleep(millis(1050)).await;
     assert_eq!([0, 1, 2].map(|member| cluster.metric(member, "unapplied_anchors")), [0.0; 3]);
     sleep(millis(100)).await;
     let [batches, entries, anchors] = [0, 1, 2].map(|it| counts()[it] - before[it]);
-    assert!(batches == 0.0 && entries < 30.0 && anchors == 300.0, "{batches} {entries} {anchors}");
+    assert!(batches == 0.0 && entries < 10.0 && anchors <= 2.0, "{batches} {entries} {anchors}");
+    assert_eq!(with_trails(&cluster.client, &writer.head).await.len(), 301);
 }
 
 #[tokio::test(start_paused = true)]
@@ -140,9 +146,7 @@ async fn a_host_and_its_clones_get_one_share_of_each_turn() {
     let mut quiet = Asker::new(&cluster, 0, "quiet").await;
     let before = cluster.metric(0, "witness_messages_total");
     for clone in &mut clones {
-        (1..=25).for_each(|id| {
-            clone.sender.feed(&Question { id, claims: confirmations(&writer, MAX_CLAIMS) }).unwrap()
-        });
+        (1..=25).for_each(|id| clone.sender.feed(&Question { id, claims: crowd() }).unwrap());
         clone.sender.flush().await.unwrap();
     }
     quiet.ask(7, confirmation(&writer)).await;
@@ -151,7 +155,7 @@ async fn a_host_and_its_clones_get_one_share_of_each_turn() {
     assert!(read() < 8.0, "{} questions were read before the quiet host's answer", read());
     // Nor does one clone starve the others.
     for clone in &mut clones {
-        assert_eq!(clone.answer().await, Some((1, true)));
+        assert_eq!(clone.answer().await, Some((1, false)));
     }
     assert!(read() < 25.0, "{} questions were read before each clone had an answer", read());
     until(|| read() == 301.0).await;
@@ -162,14 +166,10 @@ async fn a_host_that_reads_no_answers_loses_its_link_and_holds_nobody_up() {
     let (cluster, writer) = with_a_tenant().await;
     let (mut deaf, mut other) =
         (Asker::new(&cluster, 0, "deaf").await, Asker::new(&cluster, 0, "other").await);
-    // Its generation has not begun, so each answer lists every position.
-    let mut ahead = writer.clone();
-    ahead.boot();
-    deaf.ask(0, anchor(ahead.anchor())).await;
     cluster.net.hold(&cluster.members[0].name, "deaf");
     let before = cluster.metric(0, "unwitnessed_total");
     for id in 1..4 * MAX_QUESTIONS as u64 {
-        let question = Question { id, claims: confirmations(&writer, MAX_CLAIMS) };
+        let question = Question { id, claims: crowd() };
         drop(timeout(millis(1), deaf.sender.send(&question)).await);
         other.ask(id, confirmation(&writer)).await;
         assert_eq!(other.answer().await, Some((id, true)));
@@ -264,6 +264,8 @@ async fn a_log_that_is_behind_is_given_no_anchor_twice() {
     }
     cluster.members.iter().for_each(|member| *member.threads.delay.lock() = millis(0));
     sleep(seconds(5)).await;
-    assert_eq!(cluster.metric(leader, "entry_writes_sum") - before, 100.0);
+    let proposed = cluster.metric(leader, "entry_writes_sum") - before;
+    assert!(proposed <= 4.0, "{proposed} anchors in three seconds");
+    assert_eq!(cluster.history(&writer).await.len(), 1 + proposed as usize);
     assert_eq!(cluster.head(&writer).await, writer.head);
 }

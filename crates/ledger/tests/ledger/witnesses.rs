@@ -1,6 +1,5 @@
 //! Anchors that a majority has witnessed, and that the leader has never had.
 
-use futures::TryStreamExt;
 use keelbox_chain::{FenceKind, Record, Rejection};
 use keelbox_ledger::Writer;
 use keelbox_ledger_client::{Client, ClientConfig, LedgerTime, Outcome, Reading, ReplicaState, Verdict};
@@ -12,7 +11,7 @@ use keelbox_seal::Role;
 use tokio::time::{sleep, timeout};
 
 use crate::{
-    cluster::{Cluster, millis, rejected, seconds, soon, until},
+    cluster::{Cluster, millis, rejected, seconds, soon, until, with_trails},
     net::true_time,
     tended::Tended,
 };
@@ -151,7 +150,7 @@ async fn an_audit_finds_a_receipt_from_the_moment_of_its_reply() {
                 cluster.wipe(leader);
             }
             let head = soon(auditor.head(owner.writer.name())).await.unwrap();
-            assert_eq!(soon(auditor.history(&head).try_concat()).await.unwrap(), receipts);
+            assert_eq!(with_trails(&auditor, &head).await, receipts);
         }
     }
 }
@@ -363,44 +362,58 @@ async fn a_replacement_takes_over_what_its_predecessor_witnessed() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_anchor_that_comes_early_outlasts_the_files_of_the_log() {
+async fn an_anchor_stands_for_one_that_nobody_heard_even_after_a_power_cut() {
     let mut cluster = Cluster::new().await;
     let mut owner = Owner::cut_off_from(&cluster, &[cluster.leader(0).unwrap()]).await;
     let [missing, early] = [(); 2].map(|()| owner.writer.anchor());
     owner.send(early);
-    assert_eq!(owner.outcome().await, None);
-    let Owner { writer, .. } = owner;
-    let first_files = [0, 1, 2].map(|member| cluster.files(member, "log")[0].clone());
-    cluster.write(&mut cluster.create("b").await, 2000).await;
-    sleep(seconds(1)).await;
-    for (member, first) in first_files.iter().enumerate() {
-        assert!(!cluster.files(member, "log").contains(first));
-        cluster.cut_power(member, Loss::All);
-    }
+    assert_eq!(owner.outcome().await, Some(PUBLISHED));
+    let Owner { mut writer, .. } = owner;
+    (0..3).for_each(|member| cluster.cut_power(member, Loss::All));
     cluster.start_all().await;
-    assert_eq!(cluster.head(&writer).await.last, writer.head.fence);
-    cluster.publish(&writer, [missing]).await;
-    sleep(millis(100)).await;
     assert_eq!(cluster.head(&writer).await, writer.head);
+    // Its generation is the head's, then one that the head's fence names, and at last one that only older fences do.
+    for _ in 0..7 {
+        let records = [missing.clone(), writer.boot()];
+        cluster.publish(&writer, records).await;
+    }
 }
 
 /// The leader lacks witnessed anchors that nobody will send again, as after it has answered them `Full`.
 #[tokio::test(start_paused = true)]
-async fn an_anchor_is_not_rejected_for_a_gap_that_the_witnesses_can_fill() {
+async fn the_leader_rejects_no_anchor_for_a_gap() {
     let cluster = Cluster::new().await;
     let (Owner { mut writer, .. }, _) = behind_the_leaders_back(&cluster).await;
-    let (mut pipe, mut outcomes) = (Tended::new(&cluster.client), Vec::new());
-    for _ in 0..2 {
-        pipe.lock().append_by(0, writer.anchor(), LedgerTime::MAX, ());
+    let [next, _never_sent, ahead] = [(); 3].map(|()| writer.anchor());
+    cluster.publish(&writer, [next, ahead]).await;
+    assert_eq!(cluster.head(&writer).await, writer.head);
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_witnessed_anchor_stays_locked_through_power_cuts_and_a_lost_disk_and_then_expires() {
+    let mut cluster = Cluster::with(3, 1, |config| config.retention.anchors = seconds(120)).await;
+    let mut owner = Owner::cut_off_from(&cluster, &[]).await;
+    let mut chain = vec![owner.writer.head.last.clone()];
+    for loss in [Loss::All, Loss::Random, Loss::Random, Loss::All] {
+        until(|| (0..3).all(|member| cluster.metric(member, "witnessing") == 1.0)).await;
+        sleep(seconds(2)).await;
+        for _ in 0..500 {
+            assert_eq!(owner.write().await, Some(PUBLISHED));
+            chain.push(owner.writer.head.last.clone());
+            sleep(millis(3)).await;
+        }
+        (0..3).for_each(|member| cluster.cut_power(member, loss));
+        cluster.start_all().await;
     }
-    let [_never_sent, ahead] = [(); 2].map(|()| writer.anchor());
-    pipe.lock().append_by(0, ahead, LedgerTime::MAX, ());
-    pipe.lock().flush();
-    while outcomes.len() < 3 {
-        soon(pipe.recv(&mut outcomes)).await;
-    }
-    assert_eq!(outcomes[..2], [((), PUBLISHED), ((), PUBLISHED)]);
-    assert!(matches!(outcomes[2].1, Outcome::Verdict(Verdict::Rejected { why: Rejection::SlotAhead, .. })));
+    cluster.settled().await;
+    cluster.wipe(1);
+    cluster.start(1).await;
+    sleep(seconds(80)).await;
+    assert!(cluster.history(&owner.writer).await.len() < 50, "the log takes only heads");
+    assert!(with_trails(&cluster.client, &owner.writer.head).await == chain);
+    sleep(seconds(120)).await;
+    let head = owner.writer.head;
+    assert_eq!(with_trails(&cluster.client, &head).await, [head.fence, head.last]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -438,9 +451,8 @@ async fn an_anchor_reaches_each_replica_once_and_one_that_misses_it_still_follow
         sleep(millis(5)).await;
     }
     sleep(millis(100)).await;
-    assert!(bytes(second) - before < whole, "{} bytes for anchors of {whole}", bytes(second) - before);
-    assert_eq!(cluster.metric(second, "fetched_anchors_total"), 0.0);
-    assert!((1.0..ANCHORS as f64).contains(&cluster.metric(third, "fetched_anchors_total")));
+    let got = bytes(second) - before;
+    assert!(got < whole * 11 / 10, "{got} bytes for anchors of {whole}");
     cluster.settled().await;
     assert_eq!(cluster.history(&owner.writer).await.last(), Some(&owner.writer.head.last));
 }

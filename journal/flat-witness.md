@@ -1,0 +1,38 @@
+# The flat witness
+
+## The problem
+
+In 0.5.0 a replica handled each anchor four times. It restored the anchor from its short form and hashed it, synced it as a witness, wrote it to the Raft log, and wrote it to a volume.
+Under 72 stand-in hosts and 90,000 anchors a second that took 1.21 cores: 0.26 for sockets and TLS, 0.40 to decode, judge and take Raft's changes, 0.32 for Raft and history, and 0.23 for files and wake-ups.
+An anchor of about 200 B put 685 B on the disk. The loop asked hosts for gaps of 4 to 6 ms, and every write waits half a gap.
+
+A trial of riding on 72 hosts showed that the replica could not bear the commits on top of that: the p99 was 93 ms with riding alone, and 59 to 67 with a witness that only appended bytes.
+That witness gained nothing by itself (123 ms in one run). It is the ground for riding, and no speed-up of a write.
+
+## The decision
+
+One enclave makes all of a generation's anchors, in order. So the newest stands for all before it, and only the newest has to reach Raft.
+
+| Step | What it removes |
+|---|---|
+| An anchor may skip slots, and a resend is judged by the fences | The table of recent hashes, and reading old anchors from the history to answer a resend |
+| A witness keeps one row for each tenant, and Raft takes the changed rows once a second | The backlog and its limit of 50,000 anchors, abridged entries and their fetches, and filling gaps at the leader |
+| A tick is one run of bytes, encoded once for all replicas | A hash, an allocation and a table on each link for every anchor |
+
+## What it costs
+
+- **Bytes on the wire.** The short form was about half an anchor. Restoring it needs the hash of the one before, which was the largest cost of an anchor in the loop.
+- **A trail.** The trial kept no history. Every anchor has to stay locked for its hour, and the model showed that the witnesses' files and Raft's heads do not hold every one. So each witness sorts a
+  lap's anchors into a file of its own, off the loop's thread, and shortens them there to about 105 B each.
+- **A deadline must be carried forward.** If an anchor had only its own, a later one would publish a commit that came late. The model finds that as `OwnDeadlineOnly`.
+- **Two anchors of one generation in one old slot** are both called published. Only a copy of a running enclave's memory could make them, which the witnesses never covered.
+
+## Tests that had to change
+
+| Test | Assumed | Now |
+|---|---|---|
+| The backlog over slow links (B83, B175) | 50,000 anchors of 200 tenants pile up | 45,000 rows of 50,000 tenants do, which is as many bytes |
+| A long outage of Raft (B83) | Witnesses fill up, and tenants boot again | 60,000 anchors pass with no error, and leave 200 rows |
+| An ancient resend | Its verdict is unknown once its anchor has expired | It is still published, by the fences. Its rival is now of a generation that lost |
+| A host's share of a turn, and a deaf host | 1,024 confirmations take 2 KB | They take 50 KB, more than the test's sockets hold, so the tests send empty claims |
+| The model's `ReadIndexBeforeTakeOver` | A start that applies too little has a gap before its peers' anchors | A row has no gaps, so the search finds nothing in its 57,949 states, and the flaw is gone |
