@@ -58,6 +58,7 @@ what is true now, and [the architecture page](../docs/architecture.md#the-rules)
 | [witness-model](witness-model.md) | What a model of witnesses covers, and why the code may differ from the first design |
 | [witness-loop](witness-loop.md) | A witness has a thread, a table and files of its own, and asks for a gap by what it measures |
 | [flat-witness](flat-witness.md) | A witness keeps one row for each tenant and a trail, and Raft takes only heads |
+| [cargo-in-the-ledger](cargo-in-the-ledger.md) | A row is an anchor and its parcels, whose number is the word. The pipe does the resends |
 | [majority-time](majority-time.md) | The time is what a majority says, so lifetimes need no leader |
 | [eras](eras.md) | Only the operator ends a dispute with the ledger, by raising the tenant's era |
 | [rewound-ledger](rewound-ledger.md) | Hosts remember published heads, which proves that a ledger has gone back |

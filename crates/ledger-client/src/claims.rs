@@ -1,38 +1,29 @@
-//! A tick's anchors and confirmations as they travel to the witnesses: one run of bytes. No I/O.
+//! A tick's anchors, words and confirmations as they travel to the witnesses: one run of bytes. No I/O.
 //!
 //! A host encodes it once for all the replicas, and a witness judges each claim where it lies. A link remembers nothing.
 
 use std::iter;
 
 use bytes::Bytes;
-use keelbox_chain::{Generation, MAX_ANCHOR_BYTES, TenantId};
+use keelbox_chain::{Generation, MAX_ANCHOR_BYTES, Slot, TenantId};
 use serde::{Deserialize, Serialize, Serializer};
 
 use crate::{
-    LedgerTime,
-    protocol::{Op, Read, Write},
+    LedgerTime, Load, MAX_TENANT_CARGO,
+    witness_protocol::{MAX_CLAIMS, MAX_QUESTION_BYTES},
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Claim<'a> {
-    /// An anchor's bytes, and its deadline if it is dated.
-    Anchor(#[serde(serialize_with = "in_one_piece")] &'a [u8], Option<LedgerTime>),
+    /// An anchor's bytes, its deadline if it is dated, and what rides with it.
+    Anchor(#[serde(serialize_with = "in_one_piece")] &'a [u8], Option<LedgerTime>, #[serde(borrow)] Load<'a>),
     Confirm(TenantId, Generation),
+    /// The generation's anchor in this slot is durable.
+    Word(TenantId, Generation, Slot),
 }
 
 fn in_one_piece<S: Serializer>(bytes: &[u8], to: S) -> Result<S::Ok, S::Error> {
     to.serialize_bytes(bytes)
-}
-
-impl<'a> Claim<'a> {
-    pub(crate) fn of(op: &'a Op) -> Self {
-        match op {
-            Op::Write(Write::Append(anchor)) => Self::Anchor(anchor.bytes(), None),
-            Op::Write(Write::AppendBy(anchor, deadline)) => Self::Anchor(anchor.bytes(), Some(*deadline)),
-            Op::Read(Read::Confirm(tenant, generation)) => Self::Confirm(*tenant, *generation),
-            _ => unreachable!("only anchors and confirmations are put to witnesses"),
-        }
-    }
 }
 
 /// Each [`Claim`] in postcard, one after another.
@@ -48,6 +39,10 @@ impl Claims {
         self.count
     }
 
+    pub fn size(&self) -> usize {
+        self.bytes.len()
+    }
+
     /// `None` for one that is malformed, and for all after it.
     pub fn iter(&self) -> impl Iterator<Item = Option<Claim<'_>>> {
         let mut rest = &self.bytes[..];
@@ -60,13 +55,36 @@ impl Claims {
     }
 }
 
+/// [`Claims`] that are being written.
+pub(crate) struct Draft {
+    count: usize,
+    bytes: Vec<u8>,
+}
+
+impl Draft {
+    pub fn for_about(claims: usize) -> Self {
+        Self { count: 0, bytes: Vec::with_capacity(claims.min(MAX_CLAIMS) * MAX_ANCHOR_BYTES) }
+    }
+
+    /// Whether any claim would still fit in the question.
+    pub fn has_room(&self) -> bool {
+        self.count < MAX_CLAIMS && self.bytes.len() < MAX_QUESTION_BYTES - 2 * MAX_TENANT_CARGO
+    }
+
+    pub fn push(&mut self, claim: &Claim) {
+        postcard::to_io(claim, &mut self.bytes).expect("a claim serialises");
+        self.count += 1;
+    }
+
+    pub fn finish(self) -> Claims {
+        Claims { count: self.count, bytes: self.bytes.into() }
+    }
+}
+
 impl<'a> FromIterator<Claim<'a>> for Claims {
     fn from_iter<I: IntoIterator<Item = Claim<'a>>>(claims: I) -> Self {
-        let claims = claims.into_iter();
-        let (mut count, mut bytes) = (0, Vec::with_capacity(claims.size_hint().0 * MAX_ANCHOR_BYTES));
-        for claim in claims {
-            (count, bytes) = (count + 1, postcard::to_extend(&claim, bytes).expect("a claim serialises"));
-        }
-        Self { count, bytes: bytes.into() }
+        let mut draft = Draft::for_about(0);
+        claims.into_iter().for_each(|claim| draft.push(&claim));
+        draft.finish()
     }
 }

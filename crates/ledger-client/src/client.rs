@@ -5,6 +5,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use bytes::Bytes;
 use keelbox_chain::{Generation, Head, HostName, Owner, Record, TenantId, TenantName};
 use keelbox_machine::Machine;
 use keelbox_seal::LedgerLayout;
@@ -63,7 +64,7 @@ impl Client {
     }
 
     /// Appends `record` to its chain. Records reach the ledger in the order of the calls, so a caller may
-    /// send an anchor while the one before it is still under way.
+    /// send an anchor while the one before it is still under way. An anchor goes bare, so its version must be durable.
     pub fn append(&self, group: usize, record: Record) -> impl Future<Output = Verdict> + Send + use<> {
         let answer = self.0.groups[group].submit(Op::Write(Write::Append(record.clone())));
         let client = self.clone();
@@ -110,6 +111,19 @@ impl Client {
     pub fn head(&self, name: &TenantName) -> impl Future<Output = Option<Head>> + Send + use<> {
         self.read(self.group_of(name), Read::Head(name.clone()), |answer| match answer {
             Answer::Head(head) => Ok(head),
+            other => Err(other),
+        })
+    }
+
+    /// [`head`](Self::head) with its parcels, oldest first, for an enclave. An anchor has those of its last slots. A fence
+    /// has inherited its own, which after a restore or a reinstatement need not belong to its version. None is verified.
+    pub fn head_with_cargo(
+        &self,
+        name: &TenantName,
+    ) -> impl Future<Output = Option<(Head, Vec<Bytes>)>> + Send + use<> {
+        self.read(self.group_of(name), Read::HeadWithCargo(name.clone()), |answer| match answer {
+            Answer::HeadWithCargo(found) => Ok(found
+                .map(|(head, cargo)| (head, cargo.parcels().iter().map(Bytes::copy_from_slice).collect()))),
             other => Err(other),
         })
     }

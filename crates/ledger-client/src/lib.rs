@@ -3,11 +3,13 @@
 //! The ledger keeps one chain of records for each tenant, in the Raft group that the tenant's name picks. A
 //! [`Client`] is one process's way in. Nothing of the replica is in this crate, so an enclave does not link it.
 
+mod cargo;
 mod claims;
 mod client;
 pub mod directory;
 mod exchange;
 mod group;
+mod holds;
 mod hosts;
 mod inquiry;
 mod link;
@@ -24,11 +26,12 @@ mod witness_links;
 pub mod witness_protocol;
 mod witnesses;
 
+pub use cargo::{Cargo, Load, MAX_HOST_CARGO, MAX_RIDING_SLOTS, MAX_TENANT_CARGO, Parcels};
 pub use claims::{Claim, Claims};
 pub use client::{Client, ClientConfig};
 pub use inquiry::HistoryError;
 pub use majority::is_majority;
-pub use pipe::{Outcome, Outcomes, Pipe};
+pub use pipe::{Outcome, Outcomes, Pipe, Rider};
 pub use protocol::{Forbidden, GroupStatus, HostInfo, ReplicaState, ReplicaStatus, RunState, Ties, Verdict};
 pub use reading::{MAX_DOUBT, Reading, majority_reaches};
 pub use starts::{StartId, Starts};

@@ -5,6 +5,7 @@
 
 use std::collections::{HashMap, VecDeque, hash_map::Entry};
 
+use foldhash::fast::FixedState;
 use keelbox_chain::{Generation, TenantId};
 
 use crate::{Outcome, Outcomes, Reading, protocol::Op};
@@ -28,7 +29,14 @@ pub(crate) struct Open<Tag> {
     pub group: usize,
     pub op: Op,
     pub is_with_leader: bool,
-    generation: Generation,
+    /// An anchor that is not durable yet. The leader would take it for its own word, so it is only asked for its fate.
+    pub rides: bool,
+    /// It rode when it was last put to the witnesses.
+    pub has_ridden: bool,
+    /// It rides, and would otherwise be with the leader.
+    pub awaits_word: bool,
+    pub is_fate_asked: bool,
+    pub generation: Generation,
     tag: Tag,
     /// Known, and waiting for those before it.
     outcome: Option<(Outcome, Reading)>,
@@ -36,13 +44,13 @@ pub(crate) struct Open<Tag> {
 
 pub(crate) struct OpenCalls<Tag> {
     /// Oldest first.
-    lines: HashMap<(TenantId, Kind), VecDeque<Open<Tag>>>,
+    lines: HashMap<(TenantId, Kind), VecDeque<Open<Tag>>, FixedState>,
     calls: u64,
 }
 
 impl<Tag> OpenCalls<Tag> {
     pub fn new() -> Self {
-        Self { lines: HashMap::new(), calls: 0 }
+        Self { lines: HashMap::default(), calls: 0 }
     }
 
     pub fn open(
@@ -51,6 +59,7 @@ impl<Tag> OpenCalls<Tag> {
         (tenant, kind): (TenantId, Kind),
         generation: Generation,
         op: Op,
+        rides: bool,
         tag: Tag,
     ) -> CallId {
         self.calls += 1;
@@ -59,6 +68,10 @@ impl<Tag> OpenCalls<Tag> {
             group,
             op,
             is_with_leader: false,
+            rides,
+            has_ridden: false,
+            awaits_word: false,
+            is_fate_asked: false,
             generation,
             tag,
             outcome: None,
@@ -70,6 +83,11 @@ impl<Tag> OpenCalls<Tag> {
     pub fn get(&self, call: CallId) -> Option<&Open<Tag>> {
         let line = self.lines.get(&(call.tenant, call.kind))?;
         position(line, call.number).map(|position| &line[position])
+    }
+
+    pub fn get_mut(&mut self, call: CallId) -> Option<&mut Open<Tag>> {
+        let line = self.lines.get_mut(&(call.tenant, call.kind))?;
+        position(line, call.number).map(|position| &mut line[position])
     }
 
     /// The tenant's undecided calls of this kind, up to and including `last`.
@@ -98,7 +116,8 @@ impl<Tag> OpenCalls<Tag> {
         let mut was_with_leader = false;
         if let Some(position) = position(line.get(), call.number) {
             let open = &mut line.get_mut()[position];
-            (open.outcome, was_with_leader) = (Some((outcome, time)), open.is_with_leader);
+            (open.outcome, was_with_leader) =
+                (Some((outcome, time)), open.is_with_leader || open.is_fate_asked);
         }
         while let Some(Open { tag, outcome: Some((outcome, time)), .. }) =
             line.get_mut().pop_front_if(|oldest| oldest.outcome.is_some())

@@ -14,7 +14,7 @@ use keelbox_chain::{
 use keelbox_seal::Revocation;
 use serde::{Deserialize, Serialize};
 
-use crate::{LedgerTime, Reading, Starts};
+use crate::{Cargo, LedgerTime, Reading, Starts};
 
 /// The service that carries batches.
 pub const BATCH_SERVICE: &str = "ledger";
@@ -319,9 +319,9 @@ pub enum Write {
     RevokeUnsigned(HostName),
     /// An append that a witness keeps, and the log takes, only until this time. A resend must repeat it.
     AppendBy(Record, LedgerTime),
-    /// Stops the witnessing of these tenants, in place of the close before. This and the next two are a leader's own.
+    /// Stops the witnessing of these tenants, in place of the close before. This, `Reopen` and `Rows` are a leader's own.
     Close(BTreeSet<TenantId>),
-    /// The witnesses' newest anchors of some tenants, and the close under which they were asked for.
+    /// `Rows` with no cargo. Only the logs of releases before 0.6.0 have this.
     Collected(Option<CloseId>, Vec<Record>),
     Reopen,
     /// Appends a creation, if this tenant, or none, is still the last to have had its name, and is not barred.
@@ -330,6 +330,29 @@ pub enum Write {
     Unbar(TenantId),
     /// Shuts a host out. If a set is given, it does so only while no host outside that set is revoked.
     Revoke(Revocation, Option<BTreeSet<HostName>>),
+    /// The witnesses' rows of some tenants, and the close under which they were asked for.
+    Rows(Option<CloseId>, Vec<Laden>),
+}
+
+/// A generation's newest anchor, with all its cargo.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Laden {
+    pub anchor: Record,
+    pub cargo: Cargo,
+}
+
+impl Laden {
+    pub fn bare(anchor: Record) -> Self {
+        Self { anchor, cargo: Cargo::default() }
+    }
+
+    pub fn word(&self) -> Slot {
+        self.cargo.word(self.anchor.slot())
+    }
+
+    pub fn size(&self) -> usize {
+        self.anchor.bytes().len() + self.cargo.size()
+    }
 }
 
 /// Counts a group's closes.
@@ -354,14 +377,17 @@ impl Write {
     }
 
     pub fn is_leaders_own(&self) -> bool {
-        matches!(self, Self::Close(_) | Self::Collected(..) | Self::Reopen)
+        matches!(self, Self::Close(_) | Self::Collected(..) | Self::Rows(..) | Self::Reopen)
     }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Read {
     Confirm(TenantId, Generation),
+    /// The answer that a resend of this anchor would get if it has landed or never can, and otherwise `Flag(false)`.
+    Fate(Record),
     Head(TenantName),
+    HeadWithCargo(TenantName),
     /// A page of heads in the order of their names: all, or those that `host` keeps a copy of.
     Heads {
         host: Option<HostName>,
@@ -384,6 +410,7 @@ pub enum Answer {
     Behind(Head),
     Flag(bool),
     Head(Option<Head>),
+    HeadWithCargo(Option<(Head, Cargo)>),
     Heads(Vec<Head>),
     Silence(Vec<Duration>),
     Runs(Vec<RunState>),

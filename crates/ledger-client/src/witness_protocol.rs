@@ -12,14 +12,15 @@ use crate::{Claims, protocol::Testimony};
 /// The service that carries questions to a witness.
 pub const WITNESS_SERVICE: &str = "ledger-witness";
 
-/// The most claims in one question.
+/// The most claims in one question, and the most bytes.
 pub const MAX_CLAIMS: usize = 1024;
+pub const MAX_QUESTION_BYTES: usize = 1 << 20;
 /// The most questions that one link may have unanswered.
 pub const MAX_QUESTIONS: usize = 256;
 /// An enclave asks something at least this often, and a witness closes a link that is silent ten times as long.
 pub const WITNESS_KEEPALIVE: Duration = Duration::from_secs(1);
 
-/// Anchors to be synced, and generations to be confirmed.
+/// Anchors to be synced, words, and generations to be confirmed.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Question {
     pub id: u64,
@@ -35,4 +36,6 @@ pub struct Testified {
     pub held: Duration,
     /// The least that it asks a busy enclave to leave between questions.
     pub gap: Duration,
+    /// Otherwise it asks for bare anchors, since it may soon decline others.
+    pub has_room_for_cargo: bool,
 }

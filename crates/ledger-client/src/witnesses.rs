@@ -1,6 +1,6 @@
 //! The anchors and confirmations that an enclave has put to one group's witnesses, and what those have said. No I/O.
 //!
-//! A majority's word decides a call. Nothing else does: a call that the witnesses decline, or are late for, is only
+//! A majority's ruling decides a call. Nothing else does: a call that the witnesses decline, or are late for, is only
 //! handed back, so that the leader can be asked.
 //!
 //! Silence is counted in reviews that really ran, so a pause of this process hangs up on nobody.
@@ -15,10 +15,10 @@ use keelbox_wire::RoundTrip;
 use tokio::time::Instant;
 
 use crate::{
-    Claim, Claims, Reading, is_majority,
+    Claims, Reading, is_majority,
     majority::majority,
     pacer::Pacer,
-    protocol::{HEARTBEAT, Members, Op, Testimony},
+    protocol::{HEARTBEAT, Members, Testimony},
     witness_protocol::{MAX_CLAIMS, MAX_QUESTIONS, Question, Testified, WITNESS_KEEPALIVE},
 };
 
@@ -27,7 +27,7 @@ const REVIEWS_TO_HANG_UP: u32 = 30;
 
 /// What the witnesses make of one call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Word {
+pub(crate) enum Ruling {
     /// A majority has synced the anchor, or has found the generation open. With the time that it gave.
     Vouched(Reading),
     /// Too few of those that answer are left to vouch for it.
@@ -46,10 +46,12 @@ pub(crate) struct Witnesses<Call> {
     links: Vec<Option<Link>>,
     ballots: BTreeMap<u64, Ballot<Call>>,
     questions: u64,
+    /// The members that could last be asked, and how often they or their links have changed.
+    audience: (Members, u64),
     /// The time that a majority takes to answer.
     round_trip: RoundTrip,
     pub actions: VecDeque<(usize, Action)>,
-    pub words: Vec<(Call, Word)>,
+    pub rulings: Vec<(Call, Ruling)>,
     /// The time that each majority has given, and when it was asked.
     pub times: Vec<(Reading, Instant)>,
 }
@@ -57,6 +59,7 @@ pub(crate) struct Witnesses<Call> {
 struct Link {
     /// It has not said otherwise.
     is_witnessing: bool,
+    has_room_for_cargo: bool,
     /// The unanswered questions, oldest first, each with when it left.
     sent: VecDeque<(u64, Instant)>,
     sent_at: Instant,
@@ -81,9 +84,10 @@ impl<Call: Copy> Witnesses<Call> {
             links: (0..members).map(|_| None).collect(),
             ballots: BTreeMap::new(),
             questions: 0,
+            audience: Default::default(),
             round_trip: RoundTrip::default(),
             actions: VecDeque::new(),
-            words: Vec::new(),
+            rulings: Vec::new(),
             times: Vec::new(),
         }
     }
@@ -99,7 +103,19 @@ impl<Call: Copy> Witnesses<Call> {
 
     /// Whether a majority can be asked, and is answering.
     pub fn are_prompt(&self) -> bool {
-        self.members(|link| link.can_be_asked() && link.missed == 0).count() > self.links.len() / 2
+        self.members(Link::is_prompt).count() > self.links.len() / 2
+    }
+
+    /// Whether such a majority has room for cargo too.
+    pub fn take_cargo(&self) -> bool {
+        self.members(|link| link.is_prompt() && link.has_room_for_cargo).count() > self.links.len() / 2
+    }
+
+    /// Two questions that are asked under one such number go on the same links.
+    pub fn audience(&mut self) -> u64 {
+        let members = self.members(Link::can_be_asked);
+        self.audience = (members, self.audience.1 + u64::from(members != self.audience.0));
+        self.audience.1
     }
 
     /// The gap between questions that the quickest majority can take. Witnesses that are too far behind to be asked
@@ -113,18 +129,17 @@ impl<Call: Copy> Witnesses<Call> {
     }
 
     /// Puts one question to every member that can be asked.
-    pub fn ask(&mut self, calls: &[(Call, &Op)], now: Instant) {
+    pub fn ask(&mut self, calls: &[Call], claims: Claims, now: Instant) {
         assert!(calls.len() <= MAX_CLAIMS, "a question is within the protocol's limit");
         self.questions += 1;
         let (id, awaited) = (self.questions, self.members(Link::can_be_asked));
-        let claims: Claims = calls.iter().map(|(_, op)| Claim::of(op)).collect();
         for (member, link) in self.links.iter_mut().enumerate() {
             if let Some(link) = link.as_mut().filter(|_| awaited.contains(member)) {
                 let question = link.ask(id, claims.clone(), now);
                 self.actions.push_back((member, Action::Send(question)));
             }
         }
-        let calls = calls.iter().map(|(call, _)| Some((*call, false))).collect();
+        let calls = calls.iter().map(|call| Some((*call, false))).collect();
         self.ballots
             .insert(id, Ballot { asked: now, awaited, is_late: false, calls, testimonies: Vec::new() });
         if awaited.count() <= self.links.len() / 2 {
@@ -133,8 +148,10 @@ impl<Call: Copy> Witnesses<Call> {
     }
 
     pub fn opened(&mut self, member: usize, now: Instant) {
+        self.audience.1 += 1;
         self.links[member] = Some(Link {
             is_witnessing: true,
+            has_room_for_cargo: true,
             sent: VecDeque::new(),
             sent_at: now,
             missed: 0,
@@ -153,13 +170,14 @@ impl<Call: Copy> Witnesses<Call> {
     pub fn answered(
         &mut self,
         member: usize,
-        Testified { id, testimony, held, gap }: Testified,
+        Testified { id, testimony, held, gap, has_room_for_cargo }: Testified,
         now: Instant,
     ) {
         let Some(link) = &mut self.links[member] else { return };
         let Ok(position) = link.sent.binary_search_by_key(&id, |sent| sent.0) else { return };
         let (_, sent) = link.sent.remove(position).expect("it was found");
         (link.is_witnessing, link.missed) = (testimony.is_some(), 0);
+        link.has_room_for_cargo = has_room_for_cargo;
         link.pacer.ask_for(gap);
         link.pacer.note((now - sent).saturating_sub(held), now);
         self.note(member, id, testimony, now);
@@ -175,7 +193,7 @@ impl<Call: Copy> Witnesses<Call> {
         for id in newly_late.collect::<Vec<_>>() {
             self.count(id, now);
             if let Some(ballot) = self.ballots.get_mut(&id) {
-                ballot.hand_back(|_| true, Word::Late, &mut self.words);
+                ballot.hand_back(|_| true, Ruling::Late, &mut self.rulings);
             }
         }
         for member in 0..self.links.len() {
@@ -205,7 +223,7 @@ impl<Call: Copy> Witnesses<Call> {
         self.count(id, now);
     }
 
-    /// Gives the words that one question's answers allow by now.
+    /// Gives the rulings that one question's answers allow by now.
     fn count(&mut self, id: u64, now: Instant) {
         let (members, answering) = (self.links.len(), self.members(|link| link.missed == 0));
         let ballot = self.ballots.get_mut(&id).expect("only an open question is counted");
@@ -215,17 +233,17 @@ impl<Call: Copy> Witnesses<Call> {
         let is_final = |time: &Reading| time.is_close(now - ballot.asked) || to_come == 0 || ballot.is_late;
         if let Some(time) = ballot.time(members).filter(is_final) {
             self.times.push((time, ballot.asked));
-            ballot.decide(members, time, &mut self.words);
+            ballot.decide(members, time, &mut self.rulings);
         }
         if ballot.calls.iter().all(Option::is_none) {
             self.round_trip.note(now - ballot.asked);
         } else if ballot.awaited.count() == 0 {
-            ballot.hand_back(|_| true, Word::Declined, &mut self.words);
+            ballot.hand_back(|_| true, Ruling::Declined, &mut self.rulings);
         } else {
             let testimonies = mem::take(&mut ballot.testimonies);
             let agreeing = |position| testimonies.iter().filter(|(_, it)| !it.refuses(position)).count();
             let is_hopeless = |position| agreeing(position) + to_come <= members / 2;
-            ballot.hand_back(is_hopeless, Word::Declined, &mut self.words);
+            ballot.hand_back(is_hopeless, Ruling::Declined, &mut self.rulings);
             ballot.testimonies = testimonies;
             return;
         }
@@ -241,6 +259,10 @@ impl Link {
     /// A replica that is no witness has a log to catch up with, so it gets only probes.
     fn can_be_asked(&self) -> bool {
         self.is_witnessing && self.sent.len() < MAX_QUESTIONS
+    }
+
+    fn is_prompt(&self) -> bool {
+        self.can_be_asked() && self.missed == 0
     }
 
     fn ask(&mut self, id: u64, claims: Claims, now: Instant) -> Question {
@@ -259,7 +281,7 @@ impl<Call: Copy> Ballot<Call> {
     }
 
     /// A majority has answered.
-    fn decide(&mut self, members: usize, time: Reading, words: &mut Vec<(Call, Word)>) {
+    fn decide(&mut self, members: usize, time: Reading, rulings: &mut Vec<(Call, Ruling)>) {
         let testimonies = self.testimonies.iter();
         let is_unanimous = testimonies.clone().all(|(_, it)| it.refused.is_empty());
         for (position, asked) in self.calls.iter_mut().enumerate() {
@@ -267,18 +289,18 @@ impl<Call: Copy> Ballot<Call> {
             if (is_unanimous || is_majority(members, agreeing.map(|(member, it)| (*member, &it.starts))))
                 && let Some((call, _)) = asked.take()
             {
-                words.push((call, Word::Vouched(time)));
+                rulings.push((call, Ruling::Vouched(time)));
             }
         }
     }
 
-    fn hand_back(&mut self, at: impl Fn(usize) -> bool, word: Word, words: &mut Vec<(Call, Word)>) {
+    fn hand_back(&mut self, at: impl Fn(usize) -> bool, ruling: Ruling, rulings: &mut Vec<(Call, Ruling)>) {
         for (position, asked) in self.calls.iter_mut().enumerate() {
             if let Some((call, is_handed_back @ false)) = asked
                 && at(position)
             {
                 *is_handed_back = true;
-                words.push((*call, word));
+                rulings.push((*call, ruling));
             }
         }
     }

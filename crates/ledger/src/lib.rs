@@ -17,7 +17,9 @@ mod writer;
 
 pub use judgement::{Admission, Judgement, Report};
 pub use keelbox_ledger_client::StartId;
-use keelbox_ledger_client::{LedgerTime, ReplicaState, ReplicaStatus, Verdict, directory, protocol};
+use keelbox_ledger_client::{
+    Cargo, LedgerTime, Load, ReplicaState, ReplicaStatus, Verdict, directory, protocol,
+};
 pub use raft::Position;
 pub use recovery::{Probe, Recovery, Replaced};
 pub use replica::{Replica, ReplicaConfig, Retention};

@@ -16,6 +16,19 @@ pub enum Bug {
     ResendLowersRow,
     /// A start keeps a tenant's anchor with the highest slot, whatever its generation.
     NewestBySlot,
+    /// A witness takes a rider though it lacks earlier cargo.
+    RiderSkipsCargo,
+    /// A bare anchor drops the cargo of later slots too.
+    BareDropsLaterCargo,
+    FenceDropsCargo,
+    /// A start takes its peers' anchors over as bare ones.
+    StartDropsCargo,
+    /// A tenant's first rider in a witness's file has only its own parcel.
+    FileNeedsEarlierFile,
+    WordIgnoresGeneration,
+    /// A rider goes bare to the leader before it is durable.
+    LeaderGetsItEarly,
+    FirstAnchorRides,
     FenceNeedsNoClose,
     HeadReadCollectsNothing,
     WitnessAnswersBeforeSync,

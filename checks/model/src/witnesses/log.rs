@@ -14,7 +14,7 @@ use keelbox_chain::{Anchor, Digest, FenceKind, Head, Record, Rejection, SigningK
 use keelbox_ledger::{Change, Command, Retention, State};
 use keelbox_ledger_client::{
     LedgerTime, Verdict,
-    protocol::{Answer, CloseId, Write},
+    protocol::{Answer, CloseId, Laden, Write},
 };
 use parking_lot::RwLock;
 
@@ -204,7 +204,7 @@ impl Logs {
             }
             Entry::Close => Write::Close([self.tenant()].into()),
             Entry::Collected(close, anchors) => {
-                Write::Collected(close, members(anchors).map(anchor).collect())
+                Write::Rows(close, members(anchors).map(anchor).map(Laden::bare).collect())
             }
             Entry::End(Ending::Bar) => Write::Bar(self.tenant(), head.generation()),
             Entry::End(Ending::Boot) => Write::Append(fence(head, FenceKind::Boot, &self.key)),

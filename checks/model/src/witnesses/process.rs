@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use keelbox_ledger::{Change, Recovery, Report, Witness};
+use keelbox_ledger_client::{Cargo, Load};
 
 use super::{
     answers::{Answer, start_id},
@@ -32,9 +33,9 @@ impl Process {
         let mut recovery = Recovery::new(member, group, start_id(number));
         recovery.ask(0, Report::default());
         let mut witness = Witness::default();
-        witness.apply(Change::Appended(logs.creation.fence.clone()));
+        witness.apply(Change::Appended(logs.creation.fence.clone(), Cargo::default()));
         for anchor in members(synced) {
-            witness.inherit(&logs.anchor(anchor));
+            witness.inherit(&logs.anchor(anchor), Load::default());
         }
         let to_take_over = ((1 << group) - 1) & !(1 << member);
         Self {
@@ -82,7 +83,7 @@ impl Process {
     }
 
     pub fn kept(&self, logs: &Logs) -> Set {
-        logs.set_of(&Vec::from_iter(self.witness.kept().map(|it| it.to_record())))
+        logs.set_of(&Vec::from_iter(self.witness.kept().map(|it| it.0.to_record())))
     }
 
     /// What it forgets leaves its disk at once, which is the earliest that the product could rewrite its anchors.

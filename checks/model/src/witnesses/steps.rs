@@ -2,8 +2,7 @@
 
 use std::{collections::BTreeSet, mem, sync::Arc};
 
-use keelbox_ledger_client::LedgerTime;
-use keelbox_ledger_client::protocol::CloseId;
+use keelbox_ledger_client::{LedgerTime, Load, protocol::CloseId};
 use keelbox_machine::planted::Bug;
 
 use super::{Action, Answers, Collection, Entry, Fault, Flaw, Process, Read, State, Step, Witnesses};
@@ -107,7 +106,7 @@ impl Witnesses {
     fn hear(&self, state: &mut State, me: usize, anchor: usize) -> Option<()> {
         let undecided = !(state.acknowledged | state.log.chained);
         let process = state.process(me);
-        let heard = process.witness.hear(&self.logs.anchor(anchor), LedgerTime::ZERO);
+        let heard = process.witness.hear(&self.logs.anchor(anchor), Load::default(), LedgerTime::ZERO);
         let owed = u8::from(heard.is_witnessed) << anchor & undecided;
         require(heard.is_new || owed != 0)?;
         process.owed |= owed;
@@ -172,8 +171,8 @@ impl Witnesses {
         let taker = state.process(to);
         require(giver.knows(taker) && taker.knows(&giver))?;
         if !self.has_bug(Bug::StartTakesNoAnchors) {
-            for anchor in giver.witness.kept() {
-                taker.witness.inherit(&anchor);
+            for (anchor, load) in giver.witness.kept() {
+                taker.witness.inherit(&anchor, load);
             }
         }
         taker.to_take_over &= !(1 << giver.member);

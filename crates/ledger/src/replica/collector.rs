@@ -14,7 +14,7 @@ use futures::{
     StreamExt,
     stream::{self, FuturesUnordered},
 };
-use keelbox_chain::{Record, TenantId, TenantName};
+use keelbox_chain::{TenantId, TenantName};
 use keelbox_ledger_client::{Starts, is_majority};
 use keelbox_machine::planted::{self, Bug};
 use tokio::{
@@ -30,7 +30,7 @@ use super::{
 };
 use crate::{
     Anchors, Collection, Witness,
-    protocol::{Answer, CloseId, Write},
+    protocol::{Answer, CloseId, Laden, Write},
 };
 
 /// How often the witnesses are asked what they keep. An anchor that the leader still lacks the next time is collected.
@@ -98,7 +98,7 @@ async fn log_own_rows(incarnation: &Incarnation, leader: &Leader) {
         turns.tick().await;
         if incarnation.witness.kept() > 0 {
             let anchors = incarnation.witness.read(move |it| it.unlogged_in(part, TABLE_PARTS)).await;
-            if let Some(applied) = propose(incarnation, leader, None, anchors.records()).await {
+            if let Some(applied) = propose(incarnation, leader, None, anchors.laden().collect()).await {
                 drop(applied.await);
             }
         }
@@ -199,24 +199,20 @@ async fn propose(
     incarnation: &Incarnation,
     leader: &Leader,
     close: Option<CloseId>,
-    mut anchors: Vec<Record>,
+    rows: Vec<Laden>,
 ) -> Option<oneshot::Receiver<Written>> {
-    let first_too_many = |anchors: &[Record]| {
-        let mut bytes = 0;
-        anchors.iter().position(|anchor| {
-            bytes += anchor.bytes().len();
-            bytes > ROUND_BYTES
-        })
-    };
-    // The last entry must name all that the log still lacks, since Raft may drop the others.
-    while let Some(fitting) = first_too_many(&anchors) {
-        let some = Write::Collected(None, anchors[..fitting].to_vec());
-        if leader.submit(vec![some]).await.ok() != Some(vec![Answer::Flag(true)]) {
-            break;
+    let (mut entry, mut bytes) = (Vec::new(), 0);
+    for row in rows {
+        if bytes + row.size() > ROUND_BYTES {
+            // The last entry must not succeed while the log lacks any row, and Raft may drop the others.
+            drop(leader.submit(vec![Write::Rows(None, entry.clone())]).await);
+            incarnation.store.state.lock().drop_settled(&mut entry);
+            bytes = 0;
         }
-        incarnation.store.state.lock().drop_settled(&mut anchors);
+        bytes += row.size();
+        entry.push(row);
     }
-    (close.is_some() || !anchors.is_empty()).then(|| leader.submit(vec![Write::Collected(close, anchors)]))
+    (close.is_some() || !entry.is_empty()).then(|| leader.submit(vec![Write::Rows(close, entry)]))
 }
 
 fn tenants_read(incarnation: &Incarnation, errands: &[Errand]) -> BTreeSet<TenantId> {
@@ -232,8 +228,8 @@ fn tenants_read(incarnation: &Incarnation, errands: &[Errand]) -> BTreeSet<Tenan
 }
 
 /// Asks every member, again and again, until a majority's answers count together. Returns each generation's
-/// newest anchor, where the log lacks it.
-async fn collect(incarnation: &Incarnation, collection: &Collection) -> Vec<Record> {
+/// row, where the log lacks it.
+async fn collect(incarnation: &Incarnation, collection: &Collection) -> Vec<Laden> {
     let members = incarnation.group.members().len();
     let keep_asking = |member| {
         let ask = move |is_repeat| async move {
@@ -245,21 +241,28 @@ async fn collect(incarnation: &Incarnation, collection: &Collection) -> Vec<Reco
         Box::pin(stream::unfold(false, ask))
     };
     let mut answers = pin!(stream::select_all((0..members).map(keep_asking)));
-    let (mut named, mut anchors) = (vec![None; members], Vec::new());
+    let (mut named, mut rows) = (vec![None; members], Vec::new());
     while let Some((member, answer)) = answers.next().await {
         let Some((starts, more)) = answer else { continue };
         named[member] = Some(starts);
-        anchors.extend(more.records());
+        rows.extend(more.laden());
         let answered =
             named.iter().enumerate().filter_map(|(member, starts)| Some((member, starts.as_ref()?)));
         if is_majority(members, answered) || planted::is_on(Bug::OneWitnessCloses) {
             break;
         }
     }
-    anchors.sort_unstable_by_key(|anchor| (anchor.tenant(), anchor.generation(), Reverse(anchor.slot())));
-    anchors.dedup_by_key(|anchor| (anchor.tenant(), anchor.generation()));
-    incarnation.store.state.lock().drop_settled(&mut anchors);
-    anchors
+    let generation = |row: &Laden| (row.anchor.tenant(), row.anchor.generation());
+    rows.sort_unstable_by_key(|row| (generation(row), Reverse(row.anchor.slot())));
+    rows.dedup_by(|older, newest| {
+        let is_outdone = generation(older) == generation(newest);
+        if is_outdone {
+            newest.cargo.release(newest.anchor.slot(), older.word());
+        }
+        is_outdone
+    });
+    incarnation.store.state.lock().drop_settled(&mut rows);
+    rows
 }
 
 async fn ask(incarnation: &Incarnation, member: usize, collection: &Collection) -> Option<(Starts, Anchors)> {

@@ -8,7 +8,7 @@
 use std::{collections::VecDeque, io, mem, sync::Arc, time::Duration};
 
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesOrdered};
-use keelbox_chain::{Record, TenantName};
+use keelbox_chain::TenantName;
 use openraft::{
     LinearizerOption, ReadPolicy, ServerState, async_runtime::WatchReceiver, impls::OneshotResponder,
 };
@@ -25,7 +25,7 @@ use super::{
 };
 use crate::{
     LedgerTime,
-    protocol::{Answer, Tenure, Term, Write},
+    protocol::{Answer, Laden, Tenure, Term, Write},
     raft::{Encoded, Raft, term_of},
     state::{Command, MAX_TIME_STEP},
 };
@@ -199,11 +199,10 @@ impl Round {
     }
 
     fn add(&mut self, Submission { writes, done }: Submission) {
-        let bytes = |record: &Record| record.bytes().len();
         for write in &writes {
             self.bytes += match write {
-                Write::Collected(_, anchors) => anchors.iter().map(bytes).sum(),
-                write => write.record().map_or(0, bytes),
+                Write::Rows(_, rows) => rows.iter().map(Laden::size).sum(),
+                write => write.record().map_or(0, |record| record.bytes().len()),
             };
         }
         self.waiting.push((writes.len(), done));

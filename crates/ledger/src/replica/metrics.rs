@@ -81,11 +81,14 @@ metrics! {
     batches: Counter, Counters = Family::default(), "Messages that this leader took from clients, other than heartbeats";
     witnessing: Gauge, Gauges = Family::default(), "1 once this start answers as a witness";
     unapplied_anchors: Gauge, Gauges = Family::default(), "Tenants whose newest anchor it has as a witness, and has yet to apply";
+    cargo_bytes: Gauge, Gauges = Family::default(), "The ciphertext that it keeps with anchors that are not known to be durable";
     witness_messages: Counter, Counters = Family::default(), "Messages that it took from hosts as a witness";
     witness_turns: Counter, Counters = Family::default(), "Turns in which its witness loop read messages";
     witness_gap_microseconds: Gauge, Gauges = Family::default(), "The gap that it asks busy hosts to leave between messages";
     witnessed: Counter, Counters = Family::default(), "Anchors and confirmations that it vouched for";
     unwitnessed: Counter, Counters = Family::default(), "Anchors and confirmations that it left to the leader";
+    cargo_declined: Counter, Counters = Family::default(), "Riding anchors that it did not vouch for";
+    cargo_resent: Counter, Counters = Family::default(), "Riding anchors that came with earlier slots' cargo too";
     entry_writes: Histogram, Histograms = sizes(), "Writes in one log entry";
     round_seconds: Histogram, Histograms = seconds(), "The time to commit an entry or confirm a read";
     sync_seconds: Histogram, Histograms = seconds(), "The time to write and sync the log";
@@ -112,13 +115,13 @@ impl GroupMetrics {
     /// Counts a round that has ended.
     pub fn count(&self, writes: &[Write], answers: &[Answer], took: Duration) {
         self.round_seconds.observe(took.as_secs_f64());
-        let size = |write: &Write| if let Write::Collected(_, anchors) = write { anchors.len() } else { 1 };
+        let size = |write: &Write| if let Write::Rows(_, rows) = write { rows.len() } else { 1 };
         if !writes.is_empty() {
             self.entry_writes.observe(writes.iter().map(size).sum::<usize>() as f64);
         }
         for (write, answer) in writes.iter().zip(answers) {
-            if let Write::Collected(_, anchors) = write {
-                self.anchors.inc_by(anchors.len() as u64);
+            if let Write::Rows(_, rows) = write {
+                self.anchors.inc_by(rows.len() as u64);
             }
             let (Some(record), Answer::Verdict(verdict)) = (write.record(), answer) else { continue };
             match verdict {

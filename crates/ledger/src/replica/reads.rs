@@ -12,6 +12,10 @@ pub(super) fn answer(state: &State, leader: &Leader, read: Read) -> Answer {
             Answer::Flag(state.chain(tenant).is_some_and(|chain| chain.head.generation() == generation))
         }
         Read::Head(name) => Answer::Head(state.head(&name).cloned()),
+        Read::HeadWithCargo(name) => {
+            Answer::HeadWithCargo(state.head(&name).map(|head| (head.clone(), state.cargo(head.tenant()))))
+        }
+        Read::Fate(anchor) => state.fate(&anchor).unwrap_or(Answer::Flag(false)),
         Read::Heads { host, after, limit } => {
             Answer::Heads(state.heads(host.as_ref(), after.as_ref(), limit.min(MAX_PAGE_HEADS)))
         }

@@ -6,7 +6,6 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Verdict,
     protocol::{Answer, Tier},
-    witness::place,
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -61,6 +60,7 @@ impl Chain {
 
     /// Whether `anchor` holds its slot already, or never can.
     pub fn has_settled(&self, anchor: &Record) -> bool {
+        let place = |record: &Record| (record.generation().number, record.slot());
         let is_passed = place(anchor) <= place(&self.head.last);
         is_passed || (self.barred && anchor.generation() == self.head.generation())
     }

@@ -5,11 +5,13 @@ use std::collections::BTreeSet;
 use keelbox_chain::{HostName, Record, TenantId};
 
 use super::{Closure, State};
+use crate::Cargo;
 
 /// What one write has changed. A table that has taken only the first few of an entry's is that of a shorter entry.
 #[derive(Clone, Debug)]
 pub enum Change {
-    Appended(Record),
+    /// A head's last record and its cargo, of which either has changed.
+    Appended(Record, Cargo),
     /// The tenant's newest generation.
     Barred(TenantId),
     Closure(Closure),
@@ -18,8 +20,8 @@ pub enum Change {
 
 /// All that a witness needs of the state.
 pub struct Table {
-    /// Each chain's last record, and whether its generation is barred or its tenant deleted.
-    pub(crate) heads: Vec<(Record, bool)>,
+    /// Each chain's last record, its cargo, and whether its generation is barred or its tenant deleted.
+    pub(crate) heads: Vec<(Record, Cargo, bool)>,
     pub(crate) closure: Closure,
     pub(crate) revoked: BTreeSet<HostName>,
 }
@@ -35,7 +37,7 @@ impl State {
             .stored
             .chains
             .iter()
-            .map(|it| (it.head.last.clone(), it.barred || it.head.is_deleted()))
+            .map(|it| (it.head.last.clone(), self.cargo(it.head.tenant()), it.barred || it.head.is_deleted()))
             .collect();
         Table { heads, closure: self.stored.closure.clone(), revoked: self.stored.revoked.clone() }
     }

@@ -7,6 +7,7 @@ mod catalogue;
 mod chain;
 mod changes;
 mod closure;
+mod rows;
 #[cfg(test)]
 mod tests;
 
@@ -25,17 +26,13 @@ pub use closure::Closure;
 use foldhash::fast::FixedState;
 use keelbox_chain::{FenceKind, Generation, Head, HostName, Record, Rejection, TenantId, TenantName};
 use keelbox_ledger_client::Reading;
-use keelbox_machine::{
-    PREFETCHED,
-    planted::{self, Bug},
-    prefetch,
-};
+use keelbox_machine::planted::{self, Bug};
 use keelbox_seal::Revocation;
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::{
-    LedgerTime, Retention, StartId, Timeline, Verdict,
-    protocol::{Answer, CloseId, Tier, Write},
+    Cargo, LedgerTime, Retention, StartId, Timeline, Verdict,
+    protocol::{Answer, Laden, Tier, Write},
     raft::Position,
 };
 
@@ -107,6 +104,9 @@ pub(crate) struct Stored {
     /// The orders for the revoked hosts, which other hosts keep in case the ledger goes back.
     #[serde(deserialize_with = "absent_in_old_formats")]
     pub revocations: BTreeMap<HostName, Revocation>,
+    /// Of the heads that have any.
+    #[serde(deserialize_with = "absent_in_old_formats")]
+    cargo: BTreeMap<TenantId, Cargo>,
 }
 
 impl Stored {
@@ -156,29 +156,12 @@ impl State {
         self.by_id.get(&tenant).map(|&place| &self.stored.chains[place])
     }
 
-    /// Whether `anchor` holds its slot already, or never can.
-    fn has_settled(&self, anchor: &Record) -> bool {
-        self.chain(anchor.tenant()).is_some_and(|chain| chain.has_settled(anchor))
-    }
-
-    /// Drops those of `anchors` that are settled.
-    pub fn drop_settled(&self, anchors: &mut Vec<Record>) {
-        let settled = anchors
-            .chunks(PREFETCHED)
-            .inspect(|it| self.prefetch(it))
-            .flatten()
-            .map(|it| self.has_settled(it));
-        let mut settled = settled.collect::<Vec<_>>().into_iter();
-        anchors.retain(|_| settled.next() == Some(false));
-    }
-
-    /// Each step needs what the one before has fetched.
-    fn prefetch(&self, anchors: &[Record]) {
-        prefetch(anchors, Record::sample);
-        let places: Vec<_> = anchors.iter().filter_map(|anchor| self.by_id.get(&anchor.tenant())).collect();
-        let chains = places.into_iter().map(|&place| &self.stored.chains[place]);
-        prefetch(chains.clone(), |chain| chain.open(Tier::Anchors).len() as u64 ^ u64::from(chain.barred));
-        prefetch(chains, |chain| chain.head.last.sample());
+    /// The answer to `anchor`, if appending it would not change the chain.
+    pub fn fate(&self, anchor: &Record) -> Option<Answer> {
+        let Some(chain) = self.chain(anchor.tenant()) else {
+            return Some(Answer::Verdict(Verdict::Rejected { head: None, why: Rejection::NoChain }));
+        };
+        chain.admits(anchor, Terms { full: false, skips_slots: true }).err()
     }
 
     pub fn inherited_time(&self, tenant: TenantId, generation: Generation) -> Option<Reading> {
@@ -262,7 +245,10 @@ impl State {
                 self.changes.push(Change::Closure(self.stored.closure.clone()));
                 Answer::Closed(id)
             }
-            Write::Collected(close, anchors) => Answer::Flag(self.take_collected(*close, anchors, with_room)),
+            Write::Rows(close, rows) => Answer::Flag(self.take_rows(*close, rows, with_room)),
+            Write::Collected(close, anchors) => {
+                self.write(&Write::Rows(*close, anchors.iter().cloned().map(Laden::bare).collect()), command)
+            }
             Write::Reopen => {
                 self.stored.closure.reopen();
                 self.changes.push(Change::Closure(self.stored.closure.clone()));
@@ -326,27 +312,6 @@ impl State {
             && !planted::is_on(Bug::FenceNeedsNoClose)
     }
 
-    /// Appends anchors that may have been acknowledged, so a full disk does not turn them away. Each tenant
-    /// has at most one. Returns whether the heads have reached them all.
-    fn take_collected(&mut self, close: Option<CloseId>, anchors: &[Record], terms: Terms) -> bool {
-        let mut has_reached = true;
-        for anchors in anchors.chunks(PREFETCHED) {
-            self.prefetch(anchors);
-            for anchor in anchors {
-                if planted::is_on(Bug::BarTakesRows)
-                    && let Some(&place) = self.by_id.get(&anchor.tenant())
-                {
-                    self.stored.chains[place].barred = false;
-                }
-                has_reached &= self.append(anchor, terms).is_ok() || self.has_settled(anchor);
-            }
-        }
-        if let Some(close) = close.filter(|_| has_reached) {
-            self.stored.closure.collected(close);
-        }
-        has_reached
-    }
-
     /// `Late` is not final, since a witness may have kept the anchor in time.
     fn turn_away_late(&self, record: &Record, terms: Terms) -> Answer {
         let chain = self.chain(record.tenant());
@@ -360,9 +325,16 @@ impl State {
     }
 
     fn append(&mut self, record: &Record, terms: Terms) -> Result<(), Answer> {
-        let place = match self.by_id.get(&record.tenant()) {
-            Some(&place) => self.extend(place, record, terms).map(|()| place)?,
-            None => self.create(record)?,
+        self.append_with(record, &Cargo::default(), terms)
+    }
+
+    fn append_with(&mut self, record: &Record, cargo: &Cargo, terms: Terms) -> Result<(), Answer> {
+        let (before, place) = match self.by_id.get(&record.tenant()) {
+            Some(&place) => {
+                let before = self.stored.chains[place].head.last.clone();
+                self.extend(place, record, terms).map(|()| (Some(before), place))?
+            }
+            None => (None, self.create(record)?),
         };
         let now = Reading { earliest: self.stored.time, latest: self.now };
         let (last, inherited) = &mut self.anchored_by[place];
@@ -375,7 +347,7 @@ impl State {
         let tier = Tier::of(record) as usize;
         self.stored.chains[place].open[tier].push(record.clone());
         self.stored.catalogues[tier].add(self.stored.age, record.bytes().len());
-        self.changes.push(Change::Appended(record.clone()));
+        self.move_cargo(before, record, cargo);
         Ok(())
     }
 

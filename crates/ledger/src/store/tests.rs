@@ -22,7 +22,8 @@ use openraft::{
 
 use super::*;
 use crate::{
-    LedgerTime, Retention, StartId, Timeline, Writer,
+    Cargo, LedgerTime, Retention, StartId, Timeline, Writer,
+    protocol::Laden,
     protocol::{CloseId, Finding, Term, Tier, Write},
     raft::{Encoded, Entry, Position, Types},
     state::Command,
@@ -261,6 +262,10 @@ async fn the_golden_files_open_whole() {
     check_golden(GOLDEN, [GOLDEN_MILLIS + 6, GOLDEN_MILLIS + 9]).await;
 }
 
+fn golden_cargo(parcels: u64) -> Cargo {
+    (0..parcels).map(|_| "a parcel").collect()
+}
+
 /// `millis` is the ledger's time in the snapshot, and after the log.
 async fn check_golden(files: &str, millis: [u64; 2]) {
     let store = open(&disk_with(files)).unwrap();
@@ -268,7 +273,14 @@ async fn check_golden(files: &str, millis: [u64; 2]) {
     let has_witnesses = [GOLDEN_V3, GOLDEN_V4, GOLDEN_V5, GOLDEN].contains(&files);
     let has_authors = [GOLDEN_V5, GOLDEN].contains(&files);
     assert_eq!(store.state.lock().closure().is_in_force(), has_witnesses);
-    let witnessed: Vec<_> = store.take_witness().0.kept().map(|row| row.to_record()).collect();
+    let (witness, parcels) = (store.take_witness().0, u64::from(files == GOLDEN));
+    let witnessed: Vec<_> = witness.kept().map(|row| row.0.to_record()).collect();
+    assert!(witness.kept().all(|(_, load)| load == golden_cargo(parcels).load()));
+    let cargo_of_each = || {
+        let state = store.state.lock();
+        Vec::from_iter(state.heads(None, None, 2).iter().map(|head| state.cargo(head.tenant())))
+    };
+    assert_eq!(cargo_of_each(), [(); 2].map(|()| golden_cargo(parcels)));
     let slots = |records: &[Record]| Vec::from_iter(records.iter().map(|record| record.slot().0));
     assert_eq!(slots(&witnessed), if has_witnesses { vec![35] } else { vec![] });
     witnessed.iter().for_each(|row| assert_eq!(slots(&witnessed::trail_of(&store, row).0), [34, 35]));
@@ -339,11 +351,13 @@ async fn write_the_golden_files() {
         // The snapshot has the first close in force.
         if let Some(close) = [5, 9].iter().position(|&at| at == index) {
             let tenants = [a.head.tenant(), b.head.tenant()].into();
-            let collected = Write::Collected(Some(CloseId(close as u64 + 1)), vec![]);
+            let collected = Write::Rows(Some(CloseId(close as u64 + 1)), vec![]);
             writes.splice(..0, [Write::Close(tenants), collected]);
-        } else if index == 7 {
-            let anchors = writes.iter().filter_map(Write::record).cloned().collect();
-            writes = vec![Write::Reopen, Write::Collected(None, anchors)];
+        } else if index == 6 || index == 7 {
+            let anchors = writes.iter().filter_map(Write::record).cloned();
+            let rows = anchors.map(|anchor| Laden { anchor, cargo: golden_cargo(1) }).collect();
+            writes =
+                (index == 7).then_some(Write::Reopen).into_iter().chain([Write::Rows(None, rows)]).collect();
         }
         // If this one were taken, the next command's fence would lose its slot.
         let passed = LedgerTime::from_millis(GOLDEN_MILLIS);
@@ -386,7 +400,10 @@ async fn write_the_golden_files() {
     store.log.clone().truncate_after(Some(Position { term: TERM, index: 9 }.into())).await.unwrap();
     witnessed::Keeper::of(&store).keep(&[a.anchor()]).await.unwrap();
     store.log.release(6).await.unwrap();
-    witnessed::Keeper::of(&open(&disk).unwrap()).keep(&[a.anchor()]).await.unwrap();
+    witnessed::Keeper::of(&open(&disk).unwrap())
+        .keep_with(&[a.anchor()], golden_cargo(1).load())
+        .await
+        .unwrap();
     fs::create_dir(GOLDEN).unwrap();
     for name in store.folder.prepare().unwrap() {
         fs::write(Path::new(GOLDEN).join(&name), store.folder.read(&name).unwrap()).unwrap();

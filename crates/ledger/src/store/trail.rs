@@ -1,4 +1,4 @@
-//! The trail: every anchor that this replica has vouched for, locked for as long as those that Raft took.
+//! The trail: every anchor that this replica has vouched for, locked for as long as those that Raft took. It has no cargo.
 //!
 //! It decides nothing, and no two replicas' are alike. It has a **part** for each lap of the witness's files, which is in
 //! memory until the lap ends and then an [indexed](super::indexed) file. A lap's file is not written over before that.
@@ -19,7 +19,7 @@ use super::{
     indexed::{self, Builder},
 };
 use crate::{
-    Anchors,
+    Anchors, Load,
     protocol::{Cursor, Finding},
 };
 
@@ -251,7 +251,7 @@ impl Block {
             {
                 Some((sequel, run)) => run.push(sequel),
                 None => {
-                    block.firsts.push(anchor);
+                    block.firsts.push(anchor, Load::default());
                     block.sequels.push(Vec::new());
                 }
             }

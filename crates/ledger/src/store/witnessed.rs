@@ -3,7 +3,8 @@
 //! They have files of their own, so that their syncs wait for none of Raft's. Two files are written over in turn, each
 //! for one **lap**, so a sync changes no metadata and does not wait for the filesystem's journal either.
 //!
-//! The files hold a set of anchors, in no order. One that is settled or outdone does no harm, and nor do the remains of an
+//! An anchor shares its frame with its cargo. A tenant's first in a file has its whole row, and later ones only what they
+//! add, so each file can be read alone. One that is settled or outdone does no harm, and nor do the remains of an
 //! earlier lap. A file is written over only when each row that still needs it is durable in the other, and its anchors are
 //! in the [`Trail`]. A start writes the trail, then its rows into a new file, and then removes the old ones.
 //!
@@ -21,7 +22,10 @@ use std::{
 };
 
 use keelbox_chain::{Anchor, Record};
-use keelbox_machine::{Append, Open, Overlap};
+use keelbox_machine::{
+    Append, Open, Overlap,
+    planted::{self, Bug},
+};
 use parking_lot::Mutex;
 use prometheus_client::metrics::histogram::Histogram;
 use serde::{Deserialize, Serialize};
@@ -33,7 +37,7 @@ use super::{
     segments::AHEAD_BYTES,
     trail::Trail,
 };
-use crate::{Anchors, Witness};
+use crate::{Anchors, Load, Witness};
 
 const KIND: &str = "witnessed";
 /// A lap may end at this fraction of its size once it has lasted [`SETTLED`], so a quiet group's files soon stop growing.
@@ -52,7 +56,7 @@ struct Frame {
     untrailed: u64,
     /// Those that it has taken over, or carries from the other file.
     rows: Anchors,
-    vouched: Arc<Anchors>,
+    vouched: Anchors,
 }
 
 /// What a start makes of the files.
@@ -71,6 +75,8 @@ pub(crate) struct Witnessed {
     /// For the next frame.
     rows: Anchors,
     vouched: Anchors,
+    /// The same without their loads, for the trail.
+    trailed: Anchors,
     under_way: VecDeque<oneshot::Receiver<io::Result<()>>>,
     durable: u64,
     /// A frame's number is this and its append's.
@@ -86,7 +92,7 @@ struct Lap {
     first_before: u64,
     /// The append with which it has every row, if that has begun.
     has_all_from: Option<u64>,
-    /// Of the anchors that it has vouched for.
+    /// Of the anchors that it has vouched for, and their cargo.
     bytes: u64,
 }
 
@@ -136,11 +142,13 @@ impl Witnessed {
             true => Found::Whole,
             false => Found::Damage,
         };
-        let unnumbered = Frame { vouched: Arc::new(unnumbered[..].into()), ..Frame::default() };
-        for Frame { number, rows, vouched, .. } in frames.into_values().rev().chain([unnumbered]) {
-            rows.iter().chain(vouched.iter()).for_each(|anchor| _ = witness.inherit(&anchor));
+        let unnumbered = Frame { vouched: unnumbered[..].into(), ..Frame::default() };
+        for Frame { number, rows, vouched, .. } in [unnumbered].into_iter().chain(frames.into_values()) {
+            rows.loaded()
+                .chain(vouched.loaded())
+                .for_each(|(anchor, load)| _ = witness.inherit(&anchor, load));
             if number >= untrailed {
-                trail.add(vouched);
+                trail.add(Arc::new(vouched.iter().map(|anchor| (anchor, Load::default())).collect()));
             }
         }
         trail.close();
@@ -157,6 +165,7 @@ impl Witnessed {
             overlap: Overlap::allowed(),
             rows: Anchors::default(),
             vouched: Anchors::default(),
+            trailed: Anchors::default(),
             under_way: VecDeque::new(),
             durable: 0,
             numbered_from,
@@ -172,13 +181,14 @@ impl Witnessed {
     }
 
     /// Adds an anchor that the witness will vouch for.
-    pub fn push(&mut self, anchor: &Anchor) {
-        self.vouched.push(anchor);
+    pub fn push(&mut self, anchor: &Anchor, load: Load) {
+        self.vouched.push(anchor, load);
+        self.trailed.push(anchor, Load::default());
     }
 
     /// Adds one that it has taken over from a peer, and that stays out of the trail.
-    pub fn push_inherited(&mut self, anchor: &Anchor) {
-        self.rows.push(anchor);
+    pub fn push_inherited(&mut self, anchor: &Anchor, load: Load) {
+        self.rows.push(anchor, load);
     }
 
     pub fn has_unwritten(&self) -> bool {
@@ -229,17 +239,24 @@ impl Witnessed {
                 has_all_from: None,
                 bytes: 0,
             };
+            // These were heard as if they would go in the other file.
+            let riders = self
+                .vouched
+                .loaded()
+                .filter(|(_, load)| load.riding > 0 && !planted::is_on(Bug::FileNeedsEarlierFile));
+            let tenants = riders.map(|(anchor, _)| anchor.tenant()).collect();
+            witness.kept_of(&tenants).for_each(|(anchor, load)| self.rows.push(&anchor, load));
             witness.begin_lap();
             self.trail.close();
         } else if lap.has_all_from.is_none() && (is_long || number == 1) {
-            witness.kept_from_earlier_laps().for_each(|anchor| self.rows.push(&anchor));
+            witness.kept_from_earlier_laps().for_each(|(anchor, load)| self.rows.push(&anchor, load));
             lap.has_all_from = Some(number);
         }
-        // The trail keeps the copy, which has no spare room.
-        let vouched = Arc::new(self.vouched.clone());
-        self.vouched.clear();
+        let vouched = self.vouched.take();
         lap.bytes += vouched.bytes() as u64;
-        self.trail.add(vouched.clone());
+        // The trail keeps the copy, which has no spare room.
+        self.trail.add(Arc::new(self.trailed.clone()));
+        self.trailed.clear();
         let first = |is_done_before| if is_done_before { lap.first } else { lap.first_before };
         let [number, needed, end, untrailed] =
             [number, first(lap.has_all_from.is_some()), self.durable + 1, first(is_trailed && !begins_lap)]

@@ -6,6 +6,7 @@
 //!
 //! - A replica witnesses an anchor only if its row has reached it, and the generation is open here.
 //! - It keeps a row's anchor until it has a later one, or its table has that slot or the generation's end.
+//! - It keeps an anchor's cargo until the owner's word, and declines an anchor that would leave its row short of any.
 //! - It gives its rows to a leader that collects them, and from then on witnesses nothing that the leader has closed.
 //!
 //! The table takes the replicated state's [`Change`]s in order, and may lag that state by any amount.
@@ -31,10 +32,15 @@ use serde::{Deserialize, Serialize};
 pub use self::anchors::Anchors;
 use self::row::Row;
 use crate::{
-    LedgerTime,
-    protocol::CloseId,
+    Cargo, LedgerTime, Load,
+    protocol::{CloseId, Laden},
     state::{Change, Closure, Table},
 };
+
+/// The most cargo in the table and the log, which bounds snapshots, collections and take-overs too. Hosts are asked to send
+/// no more from the second size on.
+const MAX_CARGO_BYTES: usize = 32 << 20;
+const CROWDED_CARGO_BYTES: usize = MAX_CARGO_BYTES / 4 * 3;
 
 /// What a leader asks of the witnesses.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -47,9 +53,11 @@ pub struct Collection {
 
 /// What became of an anchor that a host sent.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Heard {
+pub struct Heard<'a> {
     /// It has to be written to the disk, for its row or only for the trail.
     pub is_new: bool,
+    /// What has to be written with it, for the file to be read alone.
+    pub load: Load<'a>,
     /// It is witnessed once all that has been heard so far is synced.
     pub is_witnessed: bool,
 }
@@ -57,11 +65,10 @@ pub struct Heard {
 #[derive(Clone, Debug, Default)]
 pub struct Witness {
     rows: IndexMap<TenantId, Row, FixedState>,
-    /// The rows that are ahead of the log.
-    unlogged: usize,
-    /// The newest anchors that a start has taken over of generations whose fences the table has yet to take. Two share a
+    totals: Totals,
+    /// The rows that a start has taken over of generations whose fences the table has yet to take. Two share a
     /// number once the ledger has gone back, and either may be the witnessed one.
-    early: BTreeMap<TenantId, BTreeMap<Generation, Record>>,
+    early: BTreeMap<TenantId, BTreeMap<Generation, Laden>>,
     closure: Closure,
     /// Tenants of closes that a leader has named, and that the table has yet to take. They need no disk, since a start
     /// takes all that is committed before it answers.
@@ -69,30 +76,45 @@ pub struct Witness {
     revoked: BTreeSet<HostName>,
 }
 
-/// A generation's number and a slot, which orders one tenant's records.
-pub type Place = (u64, Slot);
-
-pub fn place(anchor: &Record) -> Place {
-    (anchor.generation().number, anchor.slot())
+#[derive(Clone, Debug, Default)]
+struct Totals {
+    /// The rows that are ahead of the log.
+    unlogged: usize,
+    cargo_bytes: usize,
 }
+
+/// A generation's number, an anchor's slot and a word, which orders one tenant's rows.
+pub type Place = (u64, Slot, Slot);
 
 fn unlogged<'a>(rows: impl Iterator<Item = &'a Row>) -> Anchors {
     let mut anchors = Anchors::default();
-    rows.filter_map(Row::unlogged).for_each(|anchor| anchors.push_bytes(anchor));
+    rows.filter_map(Row::unlogged).for_each(|(anchor, load)| anchors.push_bytes(anchor, load));
     anchors
 }
 
-/// Changes a row, and keeps the `count` of those that are ahead of the log.
-fn change(row: &mut Row, count: &mut usize, how: impl FnOnce(&mut Row)) {
-    *count -= usize::from(row.unlogged().is_some());
-    how(row);
-    *count += usize::from(row.unlogged().is_some());
+impl Totals {
+    fn change<T>(&mut self, row: &mut Row, how: impl FnOnce(&mut Row) -> T) -> T {
+        self.unlogged -= usize::from(row.unlogged().is_some());
+        self.cargo_bytes -= row.cargo_bytes();
+        let result = how(row);
+        self.unlogged += usize::from(row.unlogged().is_some());
+        self.cargo_bytes += row.cargo_bytes();
+        result
+    }
 }
 
 impl Witness {
     /// The rows that are ahead of the log.
     pub fn count(&self) -> usize {
-        self.unlogged
+        self.totals.unlogged
+    }
+
+    pub fn cargo_bytes(&self) -> usize {
+        self.totals.cargo_bytes
+    }
+
+    pub fn has_room_for_cargo(&self) -> bool {
+        self.cargo_bytes() < CROWDED_CARGO_BYTES
     }
 
     pub fn has_revoked(&self, host: &str) -> bool {
@@ -109,60 +131,90 @@ impl Witness {
     }
 
     /// Takes an anchor from its owner. `now` is this replica's `latest`.
-    pub fn hear(&mut self, anchor: &Anchor, now: LedgerTime) -> Heard {
+    pub fn hear(&mut self, anchor: &Anchor, load: Load, now: LedgerTime) -> Heard<'_> {
         let is_closed = self.is_closed(anchor.tenant());
         let row = self.rows.get_mut(&anchor.tenant()).filter(|row| row.lives_in(anchor.generation()));
         let Some(row) = row else { return Heard::default() };
         if is_closed && !planted::is_on(Bug::ClosedWitnessAnswersResend) {
             return Heard::default();
         }
-        if anchor.slot() == row.newest {
-            return Heard { is_new: false, is_witnessed: anchor.bytes() == row.anchor };
+        let (slot, before, is_in_this_file) = (anchor.slot(), row.newest, row.is_of_this_lap);
+        let has_room = load.parcels.size() <= MAX_CARGO_BYTES.saturating_sub(self.totals.cargo_bytes);
+        let is_rival = slot == before && anchor.bytes() != row.anchor;
+        if is_rival || !has_room || !self.totals.change(row, |row| row.take(anchor, load, now)) {
+            return Heard::default();
         }
-        if anchor.slot() > row.newest || planted::is_on(Bug::ResendLowersRow) {
-            change(row, &mut self.unlogged, |row| row.take(anchor, now));
-        }
-        Heard { is_new: true, is_witnessed: true }
+        let load = if slot <= before {
+            Load { riding: slot.0.saturating_sub(row.word().0), ..Load::default() }
+        } else if is_in_this_file || planted::is_on(Bug::FileNeedsEarlierFile) {
+            row.cargo.load().with_last(slot.0 - before.0)
+        } else {
+            row.cargo.load()
+        };
+        Heard { is_new: slot != before, load, is_witnessed: true }
     }
 
-    /// Takes an anchor from this replica's disk or from a peer, at a start. Returns whether it is new.
-    pub fn inherit(&mut self, anchor: &Anchor) -> bool {
+    /// Takes an owner's word. It needs no disk: without it, a row only keeps more.
+    pub fn hear_word(&mut self, tenant: TenantId, generation: Generation, word: Slot) {
+        if let Some(row) = self.rows.get_mut(&tenant)
+            && (row.lives_in(generation) || planted::is_on(Bug::WordIgnoresGeneration))
+        {
+            self.totals.change(row, |row| row.release(word));
+        }
+    }
+
+    /// Takes an anchor from a peer or from this replica's disk, in the order of writing, at a start. Returns whether it is new.
+    pub fn inherit(&mut self, anchor: &Anchor, load: Load) -> bool {
         let (generation, is_by_slot) = (anchor.generation(), planted::is_on(Bug::NewestBySlot));
         let row = self.rows.get_mut(&anchor.tenant());
         if let Some(row) = row.filter(|row| row.generation.number >= generation.number || is_by_slot) {
-            let is_new = (row.lives_in(generation) || is_by_slot) && anchor.slot() > row.newest;
-            if is_new {
-                change(row, &mut self.unlogged, |row| row.take(anchor, LedgerTime::MAX));
-            }
-            return is_new;
+            let is_later = anchor.slot() > row.newest;
+            return (row.lives_in(generation) || is_by_slot)
+                && self.totals.change(row, |row| row.take(anchor, load, LedgerTime::MAX))
+                && is_later;
         }
         let early = self.early.entry(anchor.tenant()).or_default();
-        let is_new = early.get(&generation).is_none_or(|kept| kept.slot() < anchor.slot());
-        early.extend(is_new.then(|| (generation, anchor.to_record())));
+        let (kept, cargo) = early.remove(&generation).map(|it| (it.anchor, it.cargo)).unzip();
+        let (newest, mut cargo) = (kept.as_ref().map_or(Slot(0), Record::slot), cargo.unwrap_or_default());
+        let is_new = cargo.merge(newest, anchor.slot(), load) && anchor.slot() > newest;
+        let kept = if is_new { Some(anchor.to_record()) } else { kept };
+        early.extend(kept.map(|anchor| (generation, Laden { anchor, cargo })));
         is_new
     }
 
-    /// The newest anchor of each generation, where the log could yet take it.
-    pub fn kept(&self) -> impl Iterator<Item = Anchor<'_>> {
+    /// The row of each generation, where the log could yet take it.
+    pub fn kept(&self) -> impl Iterator<Item = (Anchor<'_>, Load<'_>)> {
         self.kept_in(self.rows.values())
     }
 
-    fn kept_in<'a>(&'a self, rows: impl Iterator<Item = &'a Row>) -> impl Iterator<Item = Anchor<'a>> {
-        let early = self.early.values().flat_map(BTreeMap::values).filter_map(Record::as_anchor);
-        rows.filter_map(Row::unlogged).filter_map(Anchor::parse).chain(early)
+    fn kept_in<'a>(
+        &'a self,
+        rows: impl Iterator<Item = &'a Row>,
+    ) -> impl Iterator<Item = (Anchor<'a>, Load<'a>)> {
+        let early = self.early.values().flat_map(BTreeMap::values);
+        let all =
+            rows.filter_map(Row::unlogged).chain(early.map(|it| (&it.anchor.bytes()[..], it.cargo.load())));
+        all.filter_map(|(anchor, load)| Some((Anchor::parse(anchor)?, load)))
     }
 
     /// The first `most` of those in the order of tenants and generations, from just after `last` if there is one.
     pub fn kept_after(&self, last: Option<(TenantId, Generation)>, most: usize) -> Anchors {
-        let key = |anchor: &Anchor| (anchor.tenant(), anchor.generation());
+        let key = |(anchor, _): &(Anchor, Load)| (anchor.tenant(), anchor.generation());
         let mut later: Vec<_> = self.kept().filter(|anchor| Some(key(anchor)) > last).collect();
         later.sort_by_cached_key(key);
         later.into_iter().take(most).collect()
     }
 
     /// Those that it took before the files' lap began, and so may be only in the other file.
-    pub fn kept_from_earlier_laps(&self) -> impl Iterator<Item = Anchor<'_>> {
+    pub fn kept_from_earlier_laps(&self) -> impl Iterator<Item = (Anchor<'_>, Load<'_>)> {
         self.kept_in(self.rows.values().filter(|row| !row.is_of_this_lap))
+    }
+
+    pub fn kept_of<'a>(
+        &'a self,
+        tenants: &'a BTreeSet<TenantId>,
+    ) -> impl Iterator<Item = (Anchor<'a>, Load<'a>)> {
+        self.kept_in(tenants.iter().filter_map(|id| self.rows.get(id)))
     }
 
     pub fn begin_lap(&mut self) {
@@ -206,12 +258,12 @@ impl Witness {
     /// Takes the next change into the table.
     pub fn apply(&mut self, next: Change) {
         match next {
-            Change::Appended(last) => {
+            Change::Appended(last, cargo) => {
                 let is_deleted =
                     last.fence().is_some() && Head { fence: last.clone(), last: last.clone() }.is_deleted();
-                self.advance(&last, is_deleted);
+                self.advance(&last, &cargo, is_deleted);
             }
-            Change::Barred(tenant) => change(&mut self.rows[&tenant], &mut self.unlogged, Row::bar),
+            Change::Barred(tenant) => self.totals.change(&mut self.rows[&tenant], Row::bar),
             Change::Closure(closure) => {
                 assert!(closure.id() >= self.closure.id(), "a witness's table never goes back");
                 self.closing.retain(|_, close| *close > closure.id());
@@ -221,24 +273,27 @@ impl Witness {
         }
     }
 
-    fn advance(&mut self, last: &Record, is_over: bool) {
-        let row = self.rows.entry(last.tenant()).or_insert_with(|| Row::new(last, is_over));
-        change(row, &mut self.unlogged, |row| row.advance(last, is_over));
-        for anchor in self.early.remove(&last.tenant()).iter().flat_map(BTreeMap::values) {
-            self.inherit(&anchor.as_anchor().expect("only anchors are kept"));
+    fn advance(&mut self, last: &Record, cargo: &Cargo, is_over: bool) {
+        let row = self.rows.entry(last.tenant()).or_insert_with(|| {
+            self.totals.cargo_bytes += cargo.size();
+            Row::new(last, cargo, is_over)
+        });
+        self.totals.change(row, |row| row.advance(last, cargo, is_over));
+        for Laden { anchor, cargo } in self.early.remove(&last.tenant()).iter().flat_map(BTreeMap::values) {
+            self.inherit(&anchor.as_anchor().expect("only anchors are kept"), cargo.load());
         }
     }
 
     /// Jumps to the table of a snapshot.
     pub fn install(&mut self, Table { heads, closure, revoked }: Table) {
-        heads.iter().for_each(|(last, is_over)| self.advance(last, *is_over));
+        heads.iter().for_each(|(last, cargo, is_over)| self.advance(last, cargo, *is_over));
         self.apply(Change::Closure(closure));
         self.revoked = revoked;
     }
 
     /// What tells two witnesses apart in a model, which has no laps and no time.
     fn essence(&self) -> impl Hash + Eq {
-        let Self { rows, unlogged: _, early, closure, closing, revoked } = self;
+        let Self { rows, totals: _, early, closure, closing, revoked } = self;
         (Vec::from_iter(rows.values().map(Row::essence)), early, closure, closing, revoked)
     }
 }

@@ -3,21 +3,29 @@ use keelbox_machine::Machine;
 use super::*;
 use crate::Writer;
 
-const WRITTEN: Heard = Heard { is_new: true, is_witnessed: true };
+/// Whether an anchor is new, and whether it is witnessed.
+const WRITTEN: (bool, bool) = (true, true);
+const DECLINED: (bool, bool) = (false, false);
+
+fn appended(record: Record) -> Change {
+    Change::Appended(record, Cargo::default())
+}
 
 fn tenant() -> (Witness, Writer) {
     let writer = Writer::create(&Machine::os(), "a".parse().unwrap(), "host".parse().unwrap(), vec![]);
     let mut witness = Witness::default();
-    witness.apply(Change::Appended(writer.head.fence.clone()));
+    witness.apply(appended(writer.head.fence.clone()));
     (witness, writer)
 }
 
-fn hear(witness: &mut Witness, anchor: &Record) -> Heard {
-    witness.hear(&anchor.as_anchor().unwrap(), LedgerTime::from_millis(anchor.slot().0))
+fn hear(witness: &mut Witness, anchor: &Record) -> (bool, bool) {
+    let heard =
+        witness.hear(&anchor.as_anchor().unwrap(), Load::default(), LedgerTime::from_millis(anchor.slot().0));
+    (heard.is_new, heard.is_witnessed)
 }
 
 fn inherit(witness: &mut Witness, anchor: &Record) -> bool {
-    witness.inherit(&anchor.as_anchor().unwrap())
+    witness.inherit(&anchor.as_anchor().unwrap(), Load::default())
 }
 
 fn rows(witness: &Witness) -> Vec<Record> {
@@ -32,14 +40,14 @@ fn a_row_keeps_the_newest_anchor_in_any_order_until_the_log_has_reached_it() {
     let [first, second, third] = [(); 3].map(|()| writer.anchor());
     let (rival, newest) = (writer.clone().anchor(), writer.anchor());
     assert!([&second, &newest, &first].iter().all(|it| hear(&mut witness, it) == WRITTEN));
-    assert_eq!(hear(&mut witness, &newest), Heard { is_new: false, is_witnessed: true });
-    assert_eq!(hear(&mut witness, &rival), Heard::default());
-    witness.apply(Change::Appended(third));
+    assert_eq!(hear(&mut witness, &newest), (false, true));
+    assert_eq!(hear(&mut witness, &rival), DECLINED);
+    witness.apply(appended(third));
     assert_eq!(rows(&witness), std::slice::from_ref(&newest));
-    witness.apply(Change::Appended(newest));
+    witness.apply(appended(newest));
     assert_eq!((hear(&mut witness, &first), rows(&witness)), (WRITTEN, vec![]));
-    witness.apply(Change::Appended(writer.boot()));
-    assert_eq!(hear(&mut witness, &first), Heard::default());
+    witness.apply(appended(writer.boot()));
+    assert_eq!(hear(&mut witness, &first), DECLINED);
 }
 
 #[test]
@@ -47,13 +55,13 @@ fn nothing_is_kept_of_a_generation_that_is_unknown_closed_or_barred() {
     let (mut witness, mut writer) = tenant();
     let (stale, fence, [first, second]) =
         (writer.clone().anchor(), writer.boot(), [(); 2].map(|()| writer.anchor()));
-    assert_eq!((hear(&mut witness, &stale), hear(&mut witness, &second)), (WRITTEN, Heard::default()));
-    witness.apply(Change::Appended(fence));
+    assert_eq!((hear(&mut witness, &stale), hear(&mut witness, &second)), (WRITTEN, DECLINED));
+    witness.apply(appended(fence));
     assert_eq!((rows(&witness), hear(&mut witness, &first)), (vec![], WRITTEN));
     let close = Collection { close: Some((CloseId(1), [first.tenant()].into())), ..Collection::default() };
     for _ in 0..2 {
         assert_eq!(witness.collect(&close).records(), std::slice::from_ref(&first));
-        assert_eq!([&first, &second].map(|it| hear(&mut witness, it)), [Heard::default(); 2]);
+        assert_eq!([&first, &second].map(|it| hear(&mut witness, it)), [DECLINED; 2]);
     }
     witness.apply(Change::Barred(first.tenant()));
     assert_eq!((inherit(&mut witness, &second), rows(&witness)), (false, vec![]));
@@ -68,7 +76,7 @@ fn a_successor_learns_when_the_last_anchor_was_heard_unless_this_witness_missed_
         let records = [last, writer.boot(), writer.boot(), writer.anchor()];
         let inherited_by = |it: &Witness| it.inherited_by(first.tenant(), writer.head.generation());
         assert_eq!(inherited_by(&witness), LedgerTime::MAX, "it has yet to apply the fence");
-        records.into_iter().for_each(|record| witness.apply(Change::Appended(record)));
+        records.into_iter().for_each(|record| witness.apply(appended(record)));
         assert_eq!(
             inherited_by(&witness),
             if is_heard { LedgerTime::from_millis(2) } else { LedgerTime::MAX }
@@ -89,7 +97,7 @@ fn rivals() -> (Witness, Record, [Record; 2], [Record; 3]) {
 fn a_start_takes_over_witnessed_anchors_whichever_strays_come_first() {
     for has_fence in [false, true] {
         let (mut start, fence, [first, second], strays) = rivals();
-        let mut fence = Some(Change::Appended(fence));
+        let mut fence = Some(appended(fence));
         if has_fence {
             start.apply(fence.take().unwrap());
         }
@@ -102,6 +110,13 @@ fn a_start_takes_over_witnessed_anchors_whichever_strays_come_first() {
 }
 
 #[test]
+#[should_panic = "left == right"]
+fn a_start_that_went_by_slots_would_keep_a_stray() {
+    planted::plant(Some(Bug::NewestBySlot));
+    a_start_takes_over_witnessed_anchors_whichever_strays_come_first();
+}
+
+#[test]
 fn no_page_of_a_take_over_skips_a_rival() {
     let (mut giver, _, witnessed, strays) = rivals();
     assert!(strays.iter().chain(&witnessed).all(|anchor| inherit(&mut giver, anchor)));
@@ -109,4 +124,24 @@ fn no_page_of_a_take_over_skips_a_rival() {
     let pages =
         Vec::from_iter(std::iter::successors(after(None), |it| after(Some((it.tenant(), it.generation())))));
     assert!(pages.len() == 2 && pages.contains(&witnessed[1]) && pages.contains(&strays[2]));
+}
+
+/// Whether a rider's cargo outlasts a resend of the bare anchor before it, and another generation's word.
+fn cargo_outlasts_what_is_not_its_word() -> bool {
+    let (mut witness, mut writer) = tenant();
+    let ([bare, rider], cargo) = ([(); 2].map(|()| writer.anchor()), Cargo::from_iter(["parcel"]));
+    assert!(witness.hear(&rider.as_anchor().unwrap(), cargo.load(), LedgerTime::ZERO).is_witnessed);
+    assert_eq!(hear(&mut witness, &bare), WRITTEN);
+    witness.hear_word(rider.tenant(), writer.boot().generation(), rider.slot());
+    witness.apply(appended(bare));
+    witness.unlogged_in(0, 1).laden().eq([Laden { anchor: rider, cargo }])
+}
+
+#[test]
+fn only_its_own_word_frees_cargo() {
+    assert!(cargo_outlasts_what_is_not_its_word());
+    for bug in [Bug::BareDropsLaterCargo, Bug::WordIgnoresGeneration] {
+        planted::plant(Some(bug));
+        assert!(!cargo_outlasts_what_is_not_its_word());
+    }
 }

@@ -5,7 +5,7 @@ use std::io;
 use keelbox_chain::Record;
 use keelbox_ledger::Writer;
 use keelbox_ledger_client::{
-    Claim, Claims, Outcome, Verdict,
+    Claim, Claims, Load, Outcome, Verdict,
     directory::service_of,
     witness_protocol::{MAX_CLAIMS, MAX_QUESTIONS, Question, Testified, WITNESS_SERVICE},
 };
@@ -53,7 +53,7 @@ impl Asker {
 }
 
 fn anchor(anchor: Record) -> Claims {
-    Claims::from_iter([Claim::Anchor(anchor.bytes(), None)])
+    Claims::from_iter([Claim::Anchor(anchor.bytes(), None, Load::default())])
 }
 
 fn confirmation(writer: &Writer) -> Claims {
@@ -203,7 +203,7 @@ async fn bytes_that_are_no_anchor_are_declined_and_never_kept() {
     for bytes in
         [&[][..], &next.bytes()[1..], &[next.bytes(), &[0][..]].concat(), writer.clone().boot().bytes()]
     {
-        asker.ask(0, Claims::from_iter([Claim::Anchor(bytes, None)])).await;
+        asker.ask(0, Claims::from_iter([Claim::Anchor(bytes, None, Load::default())])).await;
         assert_eq!(asker.answer().await, Some((0, false)));
     }
     assert_eq!(cluster.head(&writer).await, writer.head);

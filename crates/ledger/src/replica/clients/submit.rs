@@ -90,6 +90,7 @@ impl Connection<'_> {
                 order.is_authentic(&self.incarnation.group.process.config.bundle.identity)
             }
             (Role::Enclave, _) => true,
+            (_, Op::Read(Read::HeadWithCargo(_))) => false,
             (Role::Administrator, op) => op.record().is_none(),
             (Role::Auditor, Op::Read(Read::Head(name))) => self.peer.audits(name),
             (
@@ -121,7 +122,7 @@ fn heads_read(state: &State, steps: &[Step]) -> Vec<TenantName> {
     let mut names = Vec::new();
     for step in steps {
         match step {
-            Step::Read(Read::Head(name)) => names.push(name.clone()),
+            Step::Read(Read::Head(name) | Read::HeadWithCargo(name)) => names.push(name.clone()),
             Step::Read(Read::Heads { host: Some(host), .. }) => names.extend(state.names_on(host).cloned()),
             // No name is ever dropped, so only a new tenant can come onto this page.
             Step::Read(Read::Heads { host: None, after, limit }) => {
@@ -135,5 +136,6 @@ fn heads_read(state: &State, steps: &[Step]) -> Vec<TenantName> {
 }
 
 fn is_live_traffic(op: &Op) -> bool {
-    matches!(op, Op::Read(Read::Confirm(..))) || op.record().is_some_and(|record| record.fence().is_none())
+    matches!(op, Op::Read(Read::Confirm(..) | Read::Fate(_)))
+        || op.record().is_some_and(|record| record.fence().is_none())
 }

@@ -10,6 +10,7 @@ use std::{
 };
 
 use keelbox_ledger_client::Starts;
+use keelbox_machine::planted::{self, Bug};
 use keelbox_wire::Link;
 use tokio::{
     sync::{SetOnce, mpsc, oneshot, watch},
@@ -19,7 +20,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::{Links, Loop, Owed, Pace, unconstrained};
 use crate::{
-    Anchors, Collection, Witness,
+    Anchors, Collection, Load, Witness,
     replica::group::Group,
     state::{Change, Table},
     store::Store,
@@ -117,10 +118,12 @@ impl Handle {
         let (done, synced) = oneshot::channel();
         let inherit = move |it: &mut Loop| {
             if !it.has_failed() {
-                anchors
-                    .iter()
-                    .filter(|anchor| it.witness.inherit(anchor))
-                    .for_each(|new| it.disk.push_inherited(&new));
+                for (anchor, load) in anchors.loaded() {
+                    let load = if planted::is_on(Bug::StartDropsCargo) { Load::default() } else { load };
+                    if it.witness.inherit(&anchor, load) {
+                        it.disk.push_inherited(&anchor, load);
+                    }
+                }
                 it.owed.push_back((it.disk.needed(), Owed::Done(done)));
             }
         };

@@ -19,7 +19,9 @@ use std::{
 use futures::task::AtomicWaker;
 use keelbox_ledger_client::{
     Claims,
-    witness_protocol::{MAX_CLAIMS, MAX_QUESTIONS, Question, Testified, WITNESS_KEEPALIVE},
+    witness_protocol::{
+        MAX_CLAIMS, MAX_QUESTION_BYTES, MAX_QUESTIONS, Question, Testified, WITNESS_KEEPALIVE,
+    },
 };
 use keelbox_wire::{Link, Receiver, Sender};
 use parking_lot::Mutex;
@@ -31,12 +33,11 @@ use tokio::{
 /// A turn reads no more once it has this many claims, and no more of one host once it has the second many.
 const TURN_CLAIMS: usize = 8 * MAX_CLAIMS;
 const HOST_CLAIMS: usize = MAX_CLAIMS;
-/// A question counts as this many claims more, for what its packets cost.
+/// A question counts as this many claims more, for what its packets cost, and as one more for so many bytes.
 const QUESTION_CLAIMS: usize = 16;
+const CLAIM_BYTES: usize = 1024;
 /// One more link of a host closes the one that it has used least lately.
 const MAX_HOST_LINKS: usize = 16;
-/// Room for the most claims.
-const MAX_QUESTION_BYTES: usize = MAX_CLAIMS * 512;
 /// Room for the most answers, each refusing every claim.
 const MAX_UNSENT_BYTES: usize = MAX_QUESTIONS * (2 * MAX_CLAIMS + 256);
 /// A link is closed after this many reviews without a question.
@@ -213,8 +214,10 @@ impl Links {
             }
             match link.read() {
                 Ok(Some((question, read_at))) => {
-                    *claims += question.claims.count() + QUESTION_CLAIMS;
-                    self.turn_claims += question.claims.count() + QUESTION_CLAIMS;
+                    let weight =
+                        question.claims.count() + question.claims.size() / CLAIM_BYTES + QUESTION_CLAIMS;
+                    *claims += weight;
+                    self.turn_claims += weight;
                     (link.last_turn, self.took) = (self.turn, self.took + (read_at - began));
                     return Some(Asked { link: id, id: question.id, claims: question.claims, read_at });
                 }

@@ -40,7 +40,7 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use super::metrics::GroupMetrics;
-use crate::{Witness, dial::Dial, protocol::Testimony, store::Witnessed};
+use crate::{Load, Witness, dial::Dial, protocol::Testimony, store::Witnessed};
 
 /// The most orders in one turn. That is Raft's share, which no crowd of hosts can take.
 const TURN_ORDERS: usize = 8;
@@ -99,6 +99,7 @@ impl Loop {
             // No host waits for these, so they take the time in which the disk is at work.
             self.obey();
             self.metrics.unapplied_anchors.set(self.witness.count() as i64);
+            self.metrics.cargo_bytes.set(self.witness.cargo_bytes() as i64);
             self.shared.kept.store(self.witness.count(), Relaxed);
             self.pace.end_turn(began, Instant::now(), self.links.take_time(), || self.links.take_busy());
         }
@@ -203,26 +204,37 @@ impl Loop {
         // Raft takes witnessed anchors even on a full disk, so none may be witnessed then.
         let has_room = self.shared.has_room.load(Relaxed);
         let now = self.dial.read().latest;
-        let (mut refused, mut needs_sync) = (Vec::new(), false);
+        let (mut refused, mut needs_sync, mut words) = (Vec::new(), false, 0);
         for (position, claim) in claims.iter().enumerate() {
             let is_vouched_for = match claim {
-                Some(Claim::Anchor(_, Some(deadline))) if !self.dial.is_in_time(deadline) => false,
-                Some(Claim::Anchor(bytes, _)) if has_room => Anchor::parse(bytes).is_some_and(|anchor| {
-                    let heard = self.witness.hear(&anchor, now);
-                    if heard.is_new {
-                        self.disk.push(&anchor);
-                    }
-                    needs_sync |= heard.is_witnessed;
-                    heard.is_witnessed
-                }),
+                Some(Claim::Anchor(_, Some(deadline), _)) if !self.dial.is_in_time(deadline) => false,
+                Some(Claim::Anchor(bytes, _, load)) if has_room => {
+                    Anchor::parse(bytes).is_some_and(|anchor| {
+                        let heard = self.witness.hear(&anchor, load, now);
+                        if heard.is_new {
+                            self.disk.push(&anchor, heard.load);
+                        }
+                        needs_sync |= heard.is_witnessed;
+                        heard.is_witnessed
+                    })
+                }
                 Some(Claim::Confirm(tenant, generation)) => self.witness.is_open(tenant, generation),
+                Some(Claim::Word(tenant, generation, slot)) => {
+                    self.witness.hear_word(tenant, generation, slot);
+                    words += 1;
+                    true
+                }
                 _ => false,
             };
+            let load = if let Some(Claim::Anchor(.., load)) = claim { load } else { Load::default() };
             if !is_vouched_for {
                 refused.push(position as u16);
+                self.metrics.cargo_declined.inc_by(u64::from(load.riding > 0));
+            } else if load.parcels.count() > 1 {
+                self.metrics.cargo_resent.inc();
             }
         }
-        self.metrics.witnessed.inc_by((claims.count() - refused.len()) as u64);
+        self.metrics.witnessed.inc_by((claims.count() - words - refused.len()) as u64);
         self.metrics.unwitnessed.inc_by(refused.len() as u64);
         Some((refused, needs_sync))
     }
@@ -245,6 +257,8 @@ impl Loop {
             time: self.dial.read(),
         });
         self.metrics.witness_held_seconds.observe((now - read_at).as_secs_f64());
-        self.links.answer(link, &Testified { id, testimony, held: now - read_at, gap: self.pace.gap() });
+        let has_room_for_cargo = self.witness.has_room_for_cargo() && self.shared.has_room.load(Relaxed);
+        let (held, gap) = (now - read_at, self.pace.gap());
+        self.links.answer(link, &Testified { id, testimony, held, gap, has_room_for_cargo });
     }
 }

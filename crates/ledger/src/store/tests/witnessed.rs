@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, future::poll_fn};
 
 use super::*;
-use crate::Change;
+use crate::{Change, Load};
 
 /// Stands in for the witness loop.
 pub struct Keeper {
@@ -20,8 +20,12 @@ impl Keeper {
     }
 
     pub async fn keep(&mut self, anchors: &[Record]) -> io::Result<()> {
+        self.keep_with(anchors, Load::default()).await
+    }
+
+    pub async fn keep_with(&mut self, anchors: &[Record], load: Load<'_>) -> io::Result<()> {
         let anchors = anchors.iter().filter_map(Record::as_anchor);
-        anchors.filter(|it| self.witness.inherit(it)).for_each(|new| self.disk.push(&new));
+        anchors.filter(|it| self.witness.inherit(it, load)).for_each(|new| self.disk.push(&new, load));
         self.disk.begin(&mut self.witness, &Histogram::new([]));
         while self.disk.durable() < self.disk.needed() {
             poll_fn(|context| self.disk.poll_durable(context)).await?;
@@ -35,7 +39,7 @@ pub fn writer(name: &str) -> Writer {
 }
 
 fn found(disk: &MemoryDisk) -> Vec<Record> {
-    open(disk).unwrap().take_witness().0.kept().map(|row| row.to_record()).collect()
+    open(disk).unwrap().take_witness().0.kept().map(|row| row.0.to_record()).collect()
 }
 
 /// The anchors of this record's tenant on the trail, and the files that cannot be read.
@@ -68,7 +72,9 @@ async fn go_round(disk: &MemoryDisk, creation: &Record, stuck: &Record, anchors:
             break;
         }
         let mut keeper = Keeper::of(&store);
-        applied.iter().for_each(|record| keeper.witness.apply(Change::Appended(record.clone())));
+        applied
+            .iter()
+            .for_each(|record| keeper.witness.apply(Change::Appended(record.clone(), Cargo::default())));
         for anchor in (start == 0).then_some(stuck).into_iter().chain(anchors) {
             if keeper.keep(std::slice::from_ref(anchor)).await.is_err() {
                 return synced;
@@ -77,7 +83,7 @@ async fn go_round(disk: &MemoryDisk, creation: &Record, stuck: &Record, anchors:
             unapplied.extend((anchor != stuck).then_some(anchor));
             if unapplied.len() > 4 {
                 let oldest = unapplied.pop_front().unwrap();
-                keeper.witness.apply(Change::Appended(oldest.clone()));
+                keeper.witness.apply(Change::Appended(oldest.clone(), Cargo::default()));
                 applied.push(oldest.clone());
             }
         }

@@ -3,6 +3,8 @@
 //! Each goes to its group's witnesses, on links that the pipe itself reads and writes. It goes to the leader too only if
 //! they decline it, are late or are too few. Whichever answers first decides it.
 
+mod riding;
+
 use std::{
     future::poll_fn,
     mem,
@@ -11,22 +13,24 @@ use std::{
 };
 
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
-use keelbox_chain::{Generation, Record, Rejection, TenantId};
+use keelbox_chain::{Generation, Record, Rejection, Slot, TenantId};
 use keelbox_machine::planted::{self, Bug};
 use tokio::{
     sync::mpsc,
     time::{Instant, Interval, MissedTickBehavior, interval},
 };
 
+pub use self::riding::Rider;
 use crate::{
-    Client, LedgerTime, Reading, Verdict,
+    Claim, Client, LedgerTime, Load, Reading, Verdict,
+    claims::Draft,
     group::Request,
+    holds::Holds,
     open_calls::{CallId, Kind, Open, OpenCalls},
     outbox::{Call, Caller, Mail, Mailbox},
     protocol::{Answer, HEARTBEAT, Op, Read, Write},
     witness_links::WitnessLinks,
-    witness_protocol::MAX_CLAIMS,
-    witnesses::Word,
+    witnesses::Ruling,
 };
 
 /// The answer to one operation of a [`Pipe`].
@@ -48,6 +52,7 @@ pub type Outcomes<Tag> = Vec<(Tag, Outcome, Reading)>;
 pub struct Pipe<Tag> {
     client: Client,
     open: OpenCalls<Tag>,
+    holds: Holds,
     routes: Vec<Route>,
     /// Where the leaders' answers come.
     mailbox: Mailbox,
@@ -63,13 +68,28 @@ pub struct Pipe<Tag> {
 #[derive(Default)]
 struct Route {
     /// `None` for a group of one, and for one that is not attended.
-    links: Option<WitnessLinks<CallId>>,
+    links: Option<WitnessLinks<Asked>>,
     unflushed: Vec<CallId>,
     /// Flushed, and yet to be put to the witnesses. They stay here while no majority can be asked.
     unasked: Vec<CallId>,
     for_leader: Vec<Call>,
     /// The numbers of calls that the witnesses have decided ahead of the leader. With none, they would pile up for it.
     overtaken: Vec<u64>,
+    /// Riders that the witnesses have handed back, and get again at the next review.
+    handed_back: Vec<CallId>,
+    /// The tenants whose last riders have become durable. Each waits for a review, in case its next rider carries the word,
+    /// and is then due to go with the next question.
+    unsaid: Vec<TenantId>,
+    words_due: Vec<TenantId>,
+    /// No question has come for a whole review, so they go alone.
+    are_words_overdue: bool,
+}
+
+/// What a claim in a question stands for.
+#[derive(Clone, Copy)]
+enum Asked {
+    Call(CallId),
+    Word(TenantId, Slot),
 }
 
 impl Client {
@@ -81,6 +101,7 @@ impl Client {
         Pipe {
             client: self.clone(),
             open: OpenCalls::new(),
+            holds: Holds::default(),
             routes: (0..self.groups()).map(|_| Route::default()).collect(),
             mailbox,
             answers,
@@ -102,25 +123,45 @@ impl<Tag> Pipe<Tag> {
         }
     }
 
-    /// Appends an anchor to its chain, from the next [`flush`](Self::flush) on.
+    /// Appends a bare anchor to its chain, from the next [`flush`](Self::flush) on. Its version must be durable.
     pub fn append(&mut self, group: usize, anchor: Record, tag: Tag) {
-        let (key, generation) = ((anchor.tenant(), Kind::Anchor), anchor.generation());
-        let call = self.open.open(group, key, generation, Op::Write(Write::Append(anchor)), tag);
-        self.routes[group].unflushed.push(call);
+        self.append_bare(group, anchor, None, tag);
     }
 
     /// [`append`](Self::append) for an anchor that must reach the ledger by `deadline`. If it does not, its generation is
     /// barred. One that is published was in time unless its outcome's `latest` is past the deadline.
     pub fn append_by(&mut self, group: usize, anchor: Record, deadline: LedgerTime, tag: Tag) {
+        self.append_bare(group, anchor, Some(deadline), tag);
+    }
+
+    fn append_bare(&mut self, group: usize, anchor: Record, deadline: Option<LedgerTime>, tag: Tag) {
+        // It is its own word.
+        self.holds.forget(anchor.tenant(), anchor.generation());
+        self.durable(anchor.tenant(), anchor.generation(), anchor.slot());
+        self.open_anchor(group, anchor, deadline, false, tag);
+    }
+
+    fn open_anchor(
+        &mut self,
+        group: usize,
+        anchor: Record,
+        deadline: Option<LedgerTime>,
+        rides: bool,
+        tag: Tag,
+    ) {
         let (key, generation) = ((anchor.tenant(), Kind::Anchor), anchor.generation());
-        let call = self.open.open(group, key, generation, Op::Write(Write::AppendBy(anchor, deadline)), tag);
+        let write = match deadline {
+            Some(deadline) => Write::AppendBy(anchor, deadline),
+            None => Write::Append(anchor),
+        };
+        let call = self.open.open(group, key, generation, Op::Write(write), rides, tag);
         self.routes[group].unflushed.push(call);
     }
 
     /// As [`Client::confirm`], from the next [`flush`](Self::flush) on.
     pub fn confirm(&mut self, group: usize, tenant: TenantId, generation: Generation, tag: Tag) {
         let op = Op::Read(Read::Confirm(tenant, generation));
-        let call = self.open.open(group, (tenant, Kind::Confirmation), generation, op, tag);
+        let call = self.open.open(group, (tenant, Kind::Confirmation), generation, op, false, tag);
         self.routes[group].unflushed.push(call);
     }
 
@@ -165,21 +206,29 @@ impl<Tag> Pipe<Tag> {
     /// Queues a call for the leader, behind those of its tenant that are still undecided.
     fn turn_to_leader(&mut self, last: CallId) {
         for open in self.open.up_to(last).filter(|it| !it.is_with_leader) {
-            open.is_with_leader = true;
+            let op = match open.op.record() {
+                Some(anchor) if open.rides && !planted::is_on(Bug::LeaderGetsItEarly) => {
+                    open.awaits_word = true;
+                    if mem::replace(&mut open.is_fate_asked, true) {
+                        continue;
+                    }
+                    Op::Read(Read::Fate(anchor.clone()))
+                }
+                _ => {
+                    open.is_with_leader = true;
+                    open.op.clone()
+                }
+            };
             let caller = Caller::Pipe(self.mailbox.clone(), open.number);
-            self.routes[open.group].for_leader.push(Call { op: open.op.clone(), caller });
+            self.routes[open.group].for_leader.push(Call { op, caller });
         }
     }
 
     /// Sends all that is ready for one group's witnesses and leader.
     fn send(&mut self, group: usize, context: &mut Context, now: Instant) {
-        let Route { links, unasked, for_leader, .. } = &mut self.routes[group];
+        while self.ask(group, now) {}
+        let Route { links, for_leader, .. } = &mut self.routes[group];
         if let Some(links) = links {
-            while !unasked.is_empty() && links.witnesses.can_ask() {
-                let calls = unasked.drain(..unasked.len().min(MAX_CLAIMS));
-                let calls: Vec<_> = calls.filter_map(|it| Some((it, &self.open.get(it)?.op))).collect();
-                links.witnesses.ask(&calls, now);
-            }
             links.transmit(context);
         }
         if !for_leader.is_empty() {
@@ -187,9 +236,41 @@ impl<Tag> Pipe<Tag> {
         }
     }
 
+    /// Puts one question to a group's witnesses, if there is cause and they can be asked.
+    fn ask(&mut self, group: usize, now: Instant) -> bool {
+        let Route { links: Some(links), unasked, words_due, are_words_overdue, .. } = &mut self.routes[group]
+        else {
+            return false;
+        };
+        if (unasked.is_empty() && !*are_words_overdue) || !links.witnesses.can_ask() {
+            return false;
+        }
+        let (audience, about) = (links.witnesses.audience(), unasked.len() + words_due.len());
+        let (mut draft, mut asked, mut taken) = (Draft::for_about(about), Vec::with_capacity(about), 0);
+        while let Some(&call) = unasked.get(taken).filter(|_| draft.has_room()) {
+            taken += 1;
+            let Some(open) = self.open.get_mut(call) else { continue };
+            open.has_ridden = open.rides;
+            draft.push(&claim(open, &mut self.holds, audience));
+            asked.push(Asked::Call(call));
+        }
+        unasked.drain(..taken);
+        while let Some(tenant) = words_due.pop_if(|_| draft.has_room()) {
+            let Some((slot, claim)) = self.holds.word(tenant) else { continue };
+            draft.push(&claim);
+            asked.push(Asked::Word(tenant, slot));
+        }
+        *are_words_overdue &= !words_due.is_empty();
+        if !asked.is_empty() {
+            links.witnesses.ask(&asked, draft.finish(), now);
+        }
+        true
+    }
+
     /// Gives up on one generation's operations that have had no outcome. They get none and are not sent again. One
-    /// that has been flushed may have left, and may still take effect.
+    /// that has been flushed may have left, and may still take effect. The generation's cargo is forgotten too.
     pub fn cancel(&mut self, tenant: TenantId, generation: Generation) {
+        self.abandon_cargo(tenant, generation);
         for kind in [Kind::Anchor, Kind::Confirmation] {
             let cancelled = self.open.cancel((tenant, kind), generation);
             if let Some(&Open { group, .. }) = cancelled.front() {
@@ -227,14 +308,17 @@ impl<Tag> Pipe<Tag> {
     }
 
     fn review(&mut self, now: Instant) {
-        for (group, Route { links, unasked, overtaken, .. }) in self.routes.iter_mut().enumerate() {
+        for (group, route) in self.routes.iter_mut().enumerate() {
+            route.review_riding();
+            let Route { links, unasked, overtaken, words_due, .. } = route;
             if !overtaken.is_empty() {
                 overtaken.sort_unstable();
                 self.client.0.groups[group]
                     .request(Request::Cancel(self.mailbox.clone(), mem::take(overtaken)));
             }
             unasked.retain(|&call| self.open.get(call).is_some());
-            links.take_if(|it| it.witnesses.is_idle() && unasked.is_empty() && !self.client.attends(group));
+            let has_nothing = unasked.is_empty() && words_due.is_empty();
+            links.take_if(|it| it.witnesses.is_idle() && has_nothing && !self.client.attends(group));
             if let Some(links) = links {
                 links.witnesses.review(now);
             }
@@ -252,8 +336,17 @@ impl<Tag> Pipe<Tag> {
                 heard.note(time, Some(asked));
             }
         }
-        for (call, word) in mem::take(&mut links.witnesses.words) {
-            if let Word::Vouched(mut time) = word {
+        for (asked, ruling) in mem::take(&mut links.witnesses.rulings) {
+            let call = match asked {
+                Asked::Call(call) => call,
+                Asked::Word(tenant, slot) => {
+                    if !(matches!(ruling, Ruling::Vouched(_)) && self.holds.said(tenant, slot)) {
+                        self.routes[group].unsaid.push(tenant);
+                    }
+                    continue;
+                }
+            };
+            if let Ruling::Vouched(mut time) = ruling {
                 if planted::is_on(Bug::WitnessesTellNoTime) {
                     time.latest = self.client.heard_time(group).get();
                 }
@@ -267,7 +360,13 @@ impl<Tag> Pipe<Tag> {
                         self.routes[group].overtaken.push(oldest.number);
                     }
                 }
-            } else if self.open.get(call).is_some() {
+            } else if let Some(open) = self.open.get(call) {
+                // They may have lacked only cargo, or room for it.
+                match (open.has_ridden, open.rides) {
+                    (true, true) => self.routes[group].handed_back.push(call),
+                    (true, false) if ruling == Ruling::Declined => self.routes[group].unasked.push(call),
+                    _ => {}
+                }
                 self.turn_to_leader(call);
             }
         }
@@ -297,10 +396,14 @@ impl<Tag> Pipe<Tag> {
                 let call = CallId { tenant, kind: Kind::Confirmation, number };
                 self.open.decide(call, Outcome::Confirmed(is_newest), time, outcomes);
             }
-            (Op::Write(Write::Append(anchor) | Write::AppendBy(anchor, _)), answer) => {
+            (
+                Op::Write(Write::Append(anchor) | Write::AppendBy(anchor, _)) | Op::Read(Read::Fate(anchor)),
+                answer,
+            ) => {
                 let call = CallId { tenant: anchor.tenant(), kind: Kind::Anchor, number };
-                let Some(open) = self.open.get(call) else { return };
+                let Some(open) = self.open.get_mut(call) else { return };
                 match answer {
+                    Answer::Flag(_) => open.is_fate_asked = false,
                     Answer::Verdict(Verdict::Rejected { why: Rejection::Late, .. })
                         if !planted::is_on(Bug::LateIsFinal) =>
                     {
@@ -319,6 +422,16 @@ impl<Tag> Pipe<Tag> {
             (_, other) => tracing::error!(?other, "the ledger does not answer this call"),
         }
     }
+}
+
+fn claim<'a, Tag>(open: &'a Open<Tag>, holds: &'a mut Holds, audience: u64) -> Claim<'a> {
+    let (anchor, deadline) = match &open.op {
+        Op::Write(Write::Append(anchor)) => (anchor, None),
+        Op::Write(Write::AppendBy(anchor, deadline)) => (anchor, Some(*deadline)),
+        Op::Read(Read::Confirm(tenant, generation)) => return Claim::Confirm(*tenant, *generation),
+        _ => unreachable!("only anchors and confirmations are put to witnesses"),
+    };
+    Claim::Anchor(anchor.bytes(), deadline, if open.rides { holds.load(anchor, audience) } else { Load::default() })
 }
 
 /// A witness may have kept an anchor that reached the leader late, and Raft would take it from there. Only a bar makes
