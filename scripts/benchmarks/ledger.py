@@ -16,6 +16,7 @@ HOSTS, REPLICAS, REPLICA_CORES = 72, 3, 2
 PEAK_RATE = 1250
 # Anchors that each stand-in keeps under way when it goes flat out.
 WINDOW = 512
+CARGO_BYTES = 1000
 
 
 def on_cores(cores: list[int]) -> list[str]:
@@ -60,7 +61,7 @@ def counters(pid: int) -> Figures:
     return {"cpu": cpu_seconds(pid), "time": time.monotonic(), **written}
 
 
-def measure(options: Options, flag: str) -> Figures:
+def measure(options: Options, *flags: str) -> Figures:
     cores = sorted(os.sched_getaffinity(0))
     spare = cores[REPLICAS * REPLICA_CORES :]
     if not spare:
@@ -70,7 +71,7 @@ def measure(options: Options, flag: str) -> Figures:
         replicas(options, Path(folder), cores) as pids,
     ):
         # Links refuse other releases, so each build makes its own load.
-        command = [options.keelbox, "bench", "--json", f"--stand-ins={folder}/keys", flag]
+        command = [options.keelbox, "bench", "--json", f"--stand-ins={folder}/keys", *flags]
         command += [f"--duration={options.seconds}s", f"--warmup={WARMUP_SECONDS}s"]
         load = Load([*on_cores(spare or cores), *command])
         load.wait_for_start()
@@ -78,7 +79,8 @@ def measure(options: Options, flag: str) -> Figures:
         before = {pid: counters(pid) for pid in pids}
         time.sleep(options.seconds)
         used = [since(before[pid], counters(pid)) for pid in pids]
-        anchors = load.report()["anchors"]
+        report = load.report()
+        anchors = report["anchors"]
         most = {name: max(it[name] / it["time"] for it in used) for name in used[0]}
         return {
             "anchors/s": anchors["rate"],
@@ -88,15 +90,21 @@ def measure(options: Options, flag: str) -> Figures:
             "a replica's disk bytes an anchor": most["write_bytes"] / anchors["rate"],
             "a replica's written bytes an anchor, sockets too": most["wchar"] / anchors["rate"],
             "a replica's peak MiB": max(proc_field(pid, "status", "VmHWM") for pid in pids) / 1024,
-        }
+        } | (
+            {"anchors/s that could not ride": report["bare"] / options.seconds} if report.get("bare") else {}
+        )
 
 
-def at_rates(options: Options) -> Figures:
+def at_rates(options: Options, *flags: str) -> Figures:
     return {
         f"{rate}/s a host, {name}": value
         for rate in options.rates or [PEAK_RATE]
-        for name, value in measure(options, f"--rate={rate}").items()
+        for name, value in measure(options, f"--rate={rate}", *flags).items()
     }
+
+
+def with_cargo(options: Options) -> Figures:
+    return at_rates(options, f"--cargo={CARGO_BYTES}")
 
 
 def flat_out(options: Options) -> Figures:
@@ -106,4 +114,4 @@ def flat_out(options: Options) -> Figures:
     return {"anchors/s": figures["anchors/s"]}
 
 
-CASES: dict[str, Case] = {"ledger": at_rates, "ledger-rate": flat_out}
+CASES: dict[str, Case] = {"ledger": at_rates, "ledger-cargo": with_cargo, "ledger-rate": flat_out}

@@ -7,6 +7,7 @@ import subprocess
 from pathlib import Path
 from typing import Any
 
+import pytest
 from fleet import KEELBOX, ROOT, Fleet
 from s3 import Store
 
@@ -84,11 +85,12 @@ def test_a_missing_or_changed_value_fails_the_run(fleet: Fleet) -> None:
     assert (status, report["wrong"], report["read_back"]["keys"]) == (1, 2, len(keys))
 
 
-def test_the_ledgers_own_case_runs_and_checks_its_heads(tmp_path: Path) -> None:
-    flags = f"ledger --stand-ins=2 --rates=200 --seconds=1 --dir={tmp_path}"
+@pytest.mark.parametrize("case", ["ledger", "ledger-cargo"])
+def test_the_ledgers_own_case_runs_and_checks_its_heads(tmp_path: Path, case: str) -> None:
+    flags = f"{case} --stand-ins=2 --rates=200 --seconds=1 --dir={tmp_path}"
     environment = {**os.environ, "KEELBOX_BIN": str(KEELBOX)}
     said = subprocess.check_output([ROOT / "scripts/bench", *flags.split()], env=environment, text=True)
     figures = dict(
-        line.split(", ", 1)[1].split("  ") for line in said.splitlines() if line.startswith("ledger:")
+        line.split(", ", 1)[1].split("  ") for line in said.splitlines() if line.startswith(f"{case}:")
     )
     assert 0 < float(figures["anchors/s"]) < 550

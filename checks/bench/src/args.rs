@@ -146,6 +146,9 @@ pub struct Args {
     /// Each stand-in keeps this many anchors under way, instead of --rate
     #[arg(long, value_name = "N", requires = "stand_ins", help_heading = "The ledger alone")]
     pub window: Option<usize>,
+    /// Anchors ride with a commit of this many bytes, which is durable 12 ms later
+    #[arg(long, value_name = "N", requires = "stand_ins", help_heading = "The ledger alone")]
+    pub cargo: Option<u16>,
 
     /// Print the report as JSON, with every host, second and outage
     #[arg(long, help_heading = "Report")]

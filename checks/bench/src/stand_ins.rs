@@ -3,19 +3,25 @@
 //! Every anchor must be published, and at the end the ledger must have each tenant's last one as its head.
 
 use std::{
+    collections::VecDeque,
     fmt,
     path::Path,
-    sync::{Arc, mpsc},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+        mpsc,
+    },
     thread,
     time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
-use keelbox_chain::{HostName, Owner, RunId};
+use keelbox_chain::{HostName, Owner, RunId, Slot};
 use keelbox_fleet::FleetFolder;
 use keelbox_ledger::Writer;
-use keelbox_ledger_client::{Client, ClientConfig, Outcome, Verdict};
+use keelbox_ledger_client::{Client, ClientConfig, Outcome, Rider, Verdict};
 use keelbox_machine::Machine;
 use keelbox_seal::Bundle;
 use keelbox_wire::Node;
@@ -31,10 +37,14 @@ use crate::{Args, measure::Waits, report::Figures};
 const TENANTS_PER_HOST: usize = 133;
 /// About the time that a real host's batch takes to become durable.
 const LEAST_PERIOD: Duration = Duration::from_millis(1);
+/// The same for an unhurried batch.
+const RIDE: Duration = Duration::from_millis(12);
 
 #[derive(Serialize)]
 pub struct Report {
     anchors: Figures,
+    /// Those that were to ride, and had to go bare.
+    bare: u64,
 }
 
 impl fmt::Display for Report {
@@ -57,6 +67,7 @@ pub fn run(folder: &Path, args: &Args) -> Result<Report> {
         rate: args.total_rate.map_or(args.rate, |total| total / hosts as f64),
         tenants: args.tenants.map_or(TENANTS_PER_HOST, |all| all.div_ceil(hosts)),
         together: Barrier::new(hosts),
+        bare: AtomicU64::new(0),
         args: args.clone(),
     });
     ensure!(load.rate > 0.0 && load.tenants > 0, "the rate and the number of tenants must be above 0");
@@ -77,7 +88,7 @@ pub fn run(folder: &Path, args: &Args) -> Result<Report> {
     for result in results {
         result?.iter().for_each(|host| waits.add(host));
     }
-    Ok(Report { anchors: Figures::new(&waits, args.duration.as_secs_f64()) })
+    Ok(Report { anchors: Figures::new(&waits, args.duration.as_secs_f64()), bare: load.bare.load(Relaxed) })
 }
 
 struct Load {
@@ -86,6 +97,7 @@ struct Load {
     rate: f64,
     tenants: usize,
     together: Barrier,
+    bare: AtomicU64,
 }
 
 impl Load {
@@ -132,14 +144,37 @@ impl Load {
         let began = Instant::now();
         let measured = began + self.args.warmup..began + self.args.warmup + self.args.duration;
         let (mut due, mut tick, mut under_way) = (began, began, 0);
+        let parcel = self.args.cargo.map(|bytes| Bytes::from_iter((0..bytes).map(|_| rand::random::<u8>())));
+        // Each tenant's newest durable anchor, and the riders that are not durable yet.
+        let (mut words, mut riding) =
+            (vec![None::<Slot>; tenants.len()], VecDeque::<(Instant, usize, Slot)>::new());
         while tick < measured.end || under_way > 0 {
             ensure!(tick < measured.end + self.args.patience, "{under_way} anchors got no verdict");
             tokio::select! {
                 () = sleep_until(tick) => {
                     let now = Instant::now();
+                    while let Some((_, tenant, slot)) = riding.pop_front_if(|it| it.0 + RIDE <= now) {
+                        let head = &tenants[tenant].1.head;
+                        pipe.durable(head.tenant(), head.generation(), slot);
+                        words[tenant] = words[tenant].max(Some(slot));
+                    }
                     while now < measured.end && self.args.window.map_or(due <= now, |most| under_way < most) {
-                        let (group, writer) = &mut tenants[choice.sample(&mut rand::rng()) as usize - 1];
-                        pipe.append(*group, writer.anchor(), self.args.window.map_or(due, |_| now));
+                        let tenant = choice.sample(&mut rand::rng()) as usize - 1;
+                        let (group, writer) = &mut tenants[tenant];
+                        let (anchor, tag) = (writer.anchor(), self.args.window.map_or(due, |_| now));
+                        match parcel.clone().zip(words[tenant]) {
+                            Some((parcel, word)) if pipe.may_ride(*group, anchor.tenant(), parcel.len()) => {
+                                riding.push_back((now, tenant, anchor.slot()));
+                                pipe.ride(*group, Rider { anchor, parcel, word, deadline: None }, tag);
+                            }
+                            _ => {
+                                words[tenant] = Some(anchor.slot());
+                                if parcel.is_some() && measured.contains(&tag) {
+                                    self.bare.fetch_add(1, Relaxed);
+                                }
+                                pipe.append(*group, anchor, tag);
+                            }
+                        }
                         due += Duration::from_secs_f64(pauses.sample(&mut rand::rng()));
                         under_way += 1;
                     }
