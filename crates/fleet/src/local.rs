@@ -9,6 +9,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
+use keelbox_seal::LedgerLayout;
 
 use crate::{
     Delay, FleetFolder, Kind, Node, Plan, Ports, files,
@@ -18,7 +19,6 @@ use crate::{
 const DEFAULT_HOSTS: usize = 3;
 const DEFAULT_REPLICAS: usize = 3;
 const DEFAULT_TENANTS_PER_HOST: usize = 2;
-const HOSTS_PER_LEDGER_GROUP: usize = 50;
 /// How long a process that is already stopping may take to let go of a folder.
 const LOCK_PATIENCE: Duration = Duration::from_secs(5);
 
@@ -139,8 +139,9 @@ fn grow(dir: &Path, before: Option<Plan>, shape: Shape) -> Result<Plan> {
             let replicas = shape.ledger_replicas.unwrap_or(DEFAULT_REPLICAS);
             let size = if replicas <= 5 { replicas } else { DEFAULT_REPLICAS };
             let least_groups = replicas.div_ceil(size);
-            let groups =
-                shape.ledger_groups.unwrap_or(hosts.div_ceil(HOSTS_PER_LEDGER_GROUP).max(least_groups));
+            let groups = shape
+                .ledger_groups
+                .unwrap_or(hosts.div_ceil(LedgerLayout::HOSTS_PER_GROUP).max(least_groups));
             ensure!(
                 (least_groups..=MAX_GROUPS).contains(&groups),
                 "with {replicas} replicas, --ledger-groups must be from {least_groups} to {MAX_GROUPS}"

@@ -132,9 +132,10 @@ pub type Objection = fn(Kind, &Settings) -> Option<String>;
 
 impl Plan {
     /// Reads a fleet file. An error names the file, the line and the cause.
-    pub fn read(path: &Path, objection: Objection) -> Result<Self> {
+    /// A fleet that exists keeps its number of `groups`, unless the file names one.
+    pub fn read(path: &Path, groups: Option<usize>, objection: Objection) -> Result<Self> {
         let source = Source::read(path)?;
-        source.parse::<Written>()?.check(objection).map_err(|(span, cause)| source.error(span, cause))
+        source.parse::<Written>()?.check(groups, objection).map_err(|(span, cause)| source.error(span, cause))
     }
 
     pub fn nodes(&self) -> impl Iterator<Item = (Kind, &Node)> {
@@ -238,7 +239,7 @@ struct WrittenNode {
 }
 
 impl Written {
-    fn check(self, objection: Objection) -> Checked<Plan> {
+    fn check(self, groups: Option<usize>, objection: Objection) -> Checked<Plan> {
         let takings: Vec<_> = self.replica.iter().filter_map(|node| node.takes.clone()).collect();
         let members = self.replica.len() - takings.len();
         if let (Some(takes), 0) = (takings.first(), members) {
@@ -273,7 +274,11 @@ impl Written {
         )?;
         let groups_span = self.ledger_groups.as_ref().map(Spanned::span).unwrap_or_default();
         let least_groups = members.div_ceil(size);
-        let default_groups = DEFAULT_GROUPS.max(members);
+        let default_groups = groups.unwrap_or(match hosts.len().div_ceil(LedgerLayout::HOSTS_PER_GROUP) {
+            // Each replica then has as many.
+            needed if needed > DEFAULT_GROUPS => needed.next_multiple_of(members),
+            _ => DEFAULT_GROUPS.max(members),
+        });
         let groups = count(self.ledger_groups, "ledger_groups", default_groups, MAX_GROUPS)?;
         if groups < least_groups {
             return Err((

@@ -176,6 +176,8 @@ pub struct ReplicaStatus {
     pub full: bool,
     /// Its disk has not answered for seconds, so it can neither vote nor witness.
     pub disk_hung: bool,
+    /// It hears more hosts than a group is meant for, and asks them for long gaps.
+    pub crowded: bool,
     /// The members that their peers reach and most of the group's hosts do not.
     pub cut_off: Vec<String>,
     /// The members whose disks are empty or damaged, if they are a majority. The group then waits for the operator.

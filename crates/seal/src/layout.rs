@@ -20,6 +20,9 @@ pub struct LedgerLayout {
 }
 
 impl LedgerLayout {
+    /// Every replica hears each of its group's hosts. With this many it asks them for a gap of about 2 ms.
+    pub const HOSTS_PER_GROUP: usize = 36;
+
     /// Makes `groups` groups of `group_size` replicas each. Each group's list starts further on, so
     /// that both members and first members are spread evenly. With enough replicas, no two groups share one.
     pub fn spread(replicas: Vec<ReplicaAddress>, groups: usize, group_size: usize) -> Self {

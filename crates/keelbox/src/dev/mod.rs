@@ -49,7 +49,7 @@ pub struct Args {
     /// Ledger processes [default: 3]
     #[arg(long, value_name = "N")]
     ledger_replicas: Option<NonZeroUsize>,
-    /// Raft groups that share the tenants [default: 1 per 50 hosts]
+    /// Raft groups that share the tenants [default: 1 per 36 hosts]
     #[arg(long, value_name = "N")]
     ledger_groups: Option<NonZeroUsize>,
     /// Delay every round trip between an enclave and the ledger by this much

@@ -259,6 +259,7 @@ fn replica_troubles(groups: &[GroupStatus]) -> BTreeMap<&'static str, Vec<&str>>
             Some(status) if status.lost_volumes > 0 => "locked history lost on every replica",
             Some(_) if cut_off.contains(name) => "out of reach of the hosts",
             Some(status) if status.missing_volumes > 0 => "refilling history",
+            Some(status) if status.crowded => "hearing too many hosts",
             Some(_) => continue,
         };
         let replicas = troubles.entry(trouble).or_default();

@@ -18,6 +18,25 @@ address = \"host-0.example.com\"
 ";
 
 #[test]
+fn a_new_fleet_gets_a_group_for_each_36_hosts_and_keeps_its_groups_as_it_grows() {
+    let dir = tempfile::tempdir().unwrap();
+    let init = |hosts: usize, flags: &str| {
+        let more = (1..hosts).map(|it| format!("[[host]]\nname = 'h{it}'\naddress = 'h{it}.example.com'\n"));
+        fs::write(dir.path().join("f.toml"), SMALLEST.to_owned() + &more.collect::<String>()).unwrap();
+        Ran::of(&mut keelbox(dir.path(), &format!("init f.toml {flags}")))
+    };
+    for (hosts, groups) in [(1, 4), (144, 4), (145, 5), (300, 9)] {
+        assert_eq!(init(hosts, "--check").json()["ledger_groups"], groups);
+    }
+    for hosts in [1, 145] {
+        init(hosts, "--out out").ok();
+        assert!(
+            fs::read_to_string(dir.path().join("out/authority.toml")).unwrap().contains("ledger_groups = 4")
+        );
+    }
+}
+
+#[test]
 fn a_mistake_in_a_file_is_named_with_its_line() {
     let dir = tempfile::tempdir().unwrap();
     let check = |text: &[u8], line: &str| {

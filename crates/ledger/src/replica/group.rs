@@ -167,6 +167,7 @@ impl Group {
             version: env!("CARGO_PKG_VERSION").to_owned(),
             disk_free_bytes: incarnation.free_bytes.load(Relaxed),
             full: incarnation.full.load(Relaxed),
+            crowded: incarnation.witness.is_crowded(),
             disk_hung: super::watchman::is_disk_hung(&incarnation),
         }
     }

@@ -37,6 +37,7 @@ pub(super) type Order = Box<dyn FnOnce(&mut Loop) + Send>;
 #[derive(Default)]
 pub(super) struct Shared {
     pub has_room: AtomicBool,
+    pub is_crowded: AtomicBool,
     pub kept: AtomicUsize,
     pub failure: SetOnce<(io::ErrorKind, String)>,
 }
@@ -164,6 +165,10 @@ impl Handle {
 
     pub fn set_has_room(&self, has_room: bool) {
         self.shared.has_room.store(has_room, Relaxed);
+    }
+
+    pub fn is_crowded(&self) -> bool {
+        self.shared.is_crowded.load(Relaxed)
     }
 
     /// How many of its rows were ahead of the log at the end of its last turn.

@@ -102,6 +102,7 @@ impl Loop {
             self.metrics.cargo_bytes.set(self.witness.cargo_bytes() as i64);
             self.shared.kept.store(self.witness.count(), Relaxed);
             self.pace.end_turn(began, Instant::now(), self.links.take_time(), || self.links.take_busy());
+            self.shared.is_crowded.store(self.pace.is_crowded(), Relaxed);
         }
     }
 

@@ -8,6 +8,7 @@
 
 use std::{mem, time::Duration};
 
+use keelbox_seal::LedgerLayout;
 use tokio::time::Instant;
 
 /// The burst that there is room for.
@@ -16,6 +17,8 @@ const BURST: f64 = 3.0;
 const FULL_SHARE: f64 = 0.5;
 /// Hosts send their heartbeats with their questions, and those bear no longer a gap.
 const MAX_GAP: Duration = Duration::from_millis(25);
+/// From this gap on, the 99th percentile of a write suffers.
+const LONG_GAP: Duration = Duration::from_millis(3);
 /// The load is measured over this long, and the gap follows the median of so many measures, which one stall does not move.
 const PERIOD: Duration = Duration::from_millis(40);
 const MEASURES: usize = 5;
@@ -30,6 +33,8 @@ pub(super) struct Pace {
     next_read: Instant,
     period_began: Instant,
     load: Load,
+    /// In the last period.
+    busy_links: u32,
     /// The gaps that the last periods called for, newest first.
     measures: [Duration; MEASURES],
 }
@@ -46,11 +51,16 @@ struct Load {
 impl Pace {
     pub fn new(now: Instant) -> Self {
         let (gap, measures) = (Duration::ZERO, [Duration::ZERO; MEASURES]);
-        Self { gap, next_read: now, period_began: now, load: Load::default(), measures }
+        Self { gap, next_read: now, period_began: now, load: Load::default(), busy_links: 0, measures }
     }
 
     pub fn gap(&self) -> Duration {
         self.gap
+    }
+
+    /// Whether it hears more hosts than a group is meant for, and writes wait for that.
+    pub fn is_crowded(&self) -> bool {
+        self.busy_links as usize > LedgerLayout::HOSTS_PER_GROUP && self.gap >= LONG_GAP
     }
 
     pub fn is_read_due(&self, now: Instant) -> bool {
@@ -85,7 +95,8 @@ impl Pace {
         if period < PERIOD {
             return;
         }
-        let called_for = mem::take(&mut self.load).gap(period, busy_links(), self.gap);
+        self.busy_links = busy_links();
+        let called_for = mem::take(&mut self.load).gap(period, self.busy_links, self.gap);
         // A loop that was quiet for several periods has measured them all, but one that stalled has not.
         let quiet = period.saturating_sub(now - began).div_duration_f64(PERIOD) as usize;
         let periods = if called_for < self.gap { quiet.clamp(1, MEASURES) } else { 1 };
@@ -162,6 +173,15 @@ mod tests {
         assert!((2_300..2_400).contains(&gap(72, 1200.0, 15)));
         assert!((4_700..4_800).contains(&gap(72, 1200.0, 30)));
         assert!(gap(3, 1200.0, 20) < 200 && gap(72, 100.0, 40) < 500);
+    }
+
+    #[test]
+    fn a_group_is_crowded_only_with_many_hosts_and_a_long_gap() {
+        for (hosts, message, is_crowded) in [(72, 30, true), (72, 15, false), (36, 60, false)] {
+            let mut crowd = Crowd::new();
+            crowd.run(25, hosts, 1200.0, (MICRO * message, MICRO));
+            assert_eq!(crowd.pace.is_crowded(), is_crowded);
+        }
     }
 
     #[test]
