@@ -36,3 +36,4 @@ One enclave makes all of a generation's anchors, in order. So the newest stands 
 | An ancient resend | Its verdict is unknown once its anchor has expired | It is still published, by the fences. Its rival is now of a generation that lost |
 | A host's share of a turn, and a deaf host | 1,024 confirmations take 2 KB | They take 50 KB, more than the test's sockets hold, so the tests send empty claims |
 | The model's `ReadIndexBeforeTakeOver` | A start that applies too little has a gap before its peers' anchors | A row has no gaps, so the search finds nothing in its 57,949 states, and the flaw is gone |
+| Two stories of a ledger that goes back under load | Lost anchors leave a gap, so the tenants are refused | A running owner's next anchor repairs that. The stories now lose a fence too, and a third checks the repair |

@@ -473,6 +473,31 @@ fn power_cuts_under_load_never_look_like_an_old_ledger() {
     });
 }
 
+/// Gives every tenant a new generation. A running owner would repair a ledger that had lost only anchors.
+fn fence_all(fleet: &mut Fleet) {
+    let generations = |fleet: &mut Fleet| {
+        Vec::from_iter((0..fleet.names.len()).map(|it| fleet.head(it).unwrap().generation()))
+    };
+    let before = generations(fleet);
+    fleet.hosts.clone().into_iter().for_each(|host| fleet.restart(host));
+    fleet.run_for(3000);
+    assert!(generations(fleet).iter().zip(&before).all(|(now, before)| now > before));
+}
+
+#[test]
+fn owners_under_load_repair_a_ledger_that_has_lost_only_anchors() {
+    play(Shape { tenants: 3, ..mirrored() }, |fleet, host| {
+        fleet.start_load();
+        fleet.run_for(1500);
+        let old = copy_ledger(fleet);
+        fleet.run_for(1500);
+        let reached = fleet.head(0).unwrap().slot();
+        put_back_after(fleet, &old, 0);
+        fleet.run_for(SAVED);
+        assert!(!has_noticed(fleet, host) && fleet.head(0).unwrap().slot() > reached);
+    });
+}
+
 #[test]
 fn no_client_under_load_is_given_an_old_answer() {
     for restarts in [false, true] {
@@ -480,6 +505,9 @@ fn no_client_under_load_is_given_an_old_answer() {
             fleet.start_load();
             fleet.run_for(1500);
             let old = copy_ledger(fleet);
+            if !restarts {
+                fence_all(fleet);
+            }
             fleet.run_for(1500);
             let right = put_back(fleet, &old);
             if restarts {
@@ -499,6 +527,7 @@ fn a_reinstatement_under_load_loses_no_acknowledged_write() {
         fleet.start_load();
         fleet.run_for(1500);
         let old = copy_ledger(fleet);
+        fence_all(fleet);
         fleet.run_for(1500);
         put_back_after(fleet, &old, 0);
         fleet.run_for(2000);

@@ -431,7 +431,11 @@ fn claim<'a, Tag>(open: &'a Open<Tag>, holds: &'a mut Holds, audience: u64) -> C
         Op::Read(Read::Confirm(tenant, generation)) => return Claim::Confirm(*tenant, *generation),
         _ => unreachable!("only anchors and confirmations are put to witnesses"),
     };
-    Claim::Anchor(anchor.bytes(), deadline, if open.rides { holds.load(anchor, audience) } else { Load::default() })
+    Claim::Anchor(
+        anchor.bytes(),
+        deadline,
+        if open.rides { holds.load(anchor, audience) } else { Load::default() },
+    )
 }
 
 /// A witness may have kept an anchor that reached the leader late, and Raft would take it from there. Only a bar makes
