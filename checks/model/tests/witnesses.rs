@@ -16,6 +16,8 @@ const CONFIRM: Bounds = Bounds::CONFIRM;
 const READ: Bounds = Bounds::READ;
 const HELD_BACK: Bounds =
     Bounds { anchors: 4, dated: Some(2), is_held_back: true, reads_head: false, ..READ };
+/// Only with a full disk does the model's leader log a witness's row by itself.
+const HELD_AND_SWEPT: Bounds = Bounds { anchors: 2, dated: Some(1), is_full: true, ..HELD_BACK };
 
 fn assert_sound(all: &[Bounds]) {
     for &bounds in all {
@@ -46,6 +48,7 @@ fn an_anchor_may_have_a_deadline_and_the_disk_may_be_full() {
         Bounds { anchors: 2, dated: Some(0), ..WRITE },
         Bounds { anchors: 3, dated: Some(1), ..READ },
         HELD_BACK.with(1, &[Fault::PowerCut]),
+        HELD_AND_SWEPT.with(1, &[Fault::PowerCut]),
         Bounds { anchors: 2, is_full: true, endings: &[Ending::Boot, Ending::Bar], ..WRITE },
     ]);
 }
@@ -114,7 +117,7 @@ fn each_shortcut_is_found() {
         (Flaw::ReadPassesItsEntry, READ, HEAD_READS),
         (Flaw::LateIsFinal, Bounds { dated: Some(0), ..READ }, "nothing from a late anchor on is published"),
         (Flaw::OwnDeadlineOnly, HELD_BACK, DEADLINES),
-        (Flaw::ReplayTakesDeclined, HELD_BACK.with(1, &[Fault::PowerCut]), DEADLINES),
+        (Flaw::ReplayTakesDeclined, HELD_AND_SWEPT.with(1, &[Fault::PowerCut]), DEADLINES),
         (Flaw::VerdictBySlot, WRITE, "an anchor is called published just if its generation reached its slot"),
         (Flaw::AnyDisksAreLost, READ.with(2, &[Fault::EmptyDisk]), HEAD_READS),
     ] {
