@@ -7,6 +7,7 @@ pub mod chain;
 pub mod eras;
 pub mod mirrors;
 pub mod replicas;
+pub mod riding;
 pub mod starts;
 pub mod time;
 pub mod volumes;

@@ -8,6 +8,7 @@ use keelbox_model::{
     eras::{self, Eras},
     mirrors::{self, Mirrors},
     replicas::{self, Replicas},
+    riding::{self, Riding, Setting},
     search,
     starts::{Grain, Starts},
     time::{self, Clocks},
@@ -16,7 +17,8 @@ use keelbox_model::{
     witnesses::{Bounds, Fault, Witnesses},
 };
 
-const MODELS: [&str; 8] = ["chain", "eras", "mirrors", "replicas", "starts", "time", "volumes", "witnesses"];
+const MODELS: [&str; 9] =
+    ["chain", "eras", "mirrors", "replicas", "riding", "starts", "time", "volumes", "witnesses"];
 
 fn main() -> ExitCode {
     let threads = thread::available_parallelism().map_or(1, usize::from);
@@ -78,6 +80,12 @@ fn main() -> ExitCode {
                     report(format!("replicas {budget:?}"), search(Replicas { budget, flaw: None }, threads));
                 }
             }
+            "riding" => {
+                for setting in riding_settings() {
+                    let model = Riding::new(setting, riding::Flaw::Flawless);
+                    report(format!("riding {setting:?}"), search(model, threads));
+                }
+            }
             "starts" => {
                 let (begins_replaced, grain, bug) = (false, Grain::Probe, None);
                 let three = Starts { members: 3, twins: 1, restarts: 3, begins_replaced, grain, bug };
@@ -123,6 +131,18 @@ fn main() -> ExitCode {
         }
     }
     if sound { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn riding_settings() -> [Setting; 7] {
+    [
+        Setting { dated: Some((0, 2)), ..Setting::new(2, &[3, 0]) },
+        Setting { checkpoint: Some((0, 3)), ..Setting::new(2, &[3, 0]) },
+        Setting { checkpoint: Some((0, 2)), ..Setting::new(2, &[3, 0]) },
+        Setting { checkpoint: Some((1, 1)), ..Setting::new(2, &[2, 2]) },
+        Setting::new(2, &[2, 0, 1]),
+        Setting::new(3, &[3, 1]),
+        Setting::new(1, &[3, 2]),
+    ]
 }
 
 fn witnesses_bounds() -> [Bounds; 10] {
