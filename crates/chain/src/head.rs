@@ -121,6 +121,11 @@ impl Head {
         Span::of(&self.fence, self.slot())
     }
 
+    /// The head as it was when its generation began.
+    pub fn at_fence(&self) -> Self {
+        Self { fence: self.fence.clone(), last: self.fence.clone() }
+    }
+
     pub fn slot(&self) -> Slot {
         self.last.slot()
     }

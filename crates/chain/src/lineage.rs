@@ -69,6 +69,11 @@ impl Lineage {
         &self.head
     }
 
+    /// The same without the anchors of the head's own generation.
+    pub fn at_fence(&self) -> Self {
+        Self { head: self.head.at_fence(), earlier: self.earlier.clone() }
+    }
+
     /// Oldest first, ending with the head's own.
     pub fn spans(&self) -> impl DoubleEndedIterator<Item = Span> {
         self.earlier.iter().copied().chain([self.head.span()])

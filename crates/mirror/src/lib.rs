@@ -259,9 +259,14 @@ impl Mirrors {
         self.healer.better_elsewhere()
     }
 
-    /// Shows `host` some published heads, and returns the ones seen there that they lack. `None` if it is out of reach.
+    /// Shows `host` some heads that were seen, and returns the ones seen there that they lack. `None` if it is out of reach.
     pub async fn compare_heads(&self, host: &HostName, heads: Vec<Head>) -> Option<Vec<Head>> {
         self.shipping.compare_heads(host, heads).await
+    }
+
+    /// The heads seen on `host` that `head`, which the ledger gave, lacks. `None` if it is out of reach.
+    pub async fn heads_beyond(&self, host: &HostName, head: &Head) -> Option<Vec<Head>> {
+        self.shipping.heads_beyond(host, head).await
     }
 
     /// Sends a heartbeat to every host that has a link to this one. On a busy link it goes with the next commits.

@@ -34,9 +34,7 @@ impl Env {
         let others: Vec<_> = head.descriptor().holders().filter(|host| **host != self.me.host).collect();
         let began = Instant::now();
         loop {
-            let answers =
-                join_all(others.iter().map(|host| self.mirrors.compare_heads(host, vec![head.clone()])))
-                    .await;
+            let answers = join_all(others.iter().map(|host| self.mirrors.heads_beyond(host, head))).await;
             let shown: Vec<_> = answers.iter().flatten().flatten().cloned().collect();
             if !shown.is_empty() {
                 shown.iter().for_each(|head| self.mirrors.seen().note(head));

@@ -63,7 +63,7 @@ impl Holder {
         self.host.directory.hint(&head.descriptor().owner);
         let seen = &self.host.heads.seen;
         if self.host.keeps(head) || seen.knows(&head.descriptor().name) {
-            seen.note(head);
+            seen.note_read(head);
         }
         if seen.disputes_fence(head) {
             return self.copy(head.tenant());

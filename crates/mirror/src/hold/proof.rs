@@ -29,8 +29,7 @@ impl Leftovers {
     /// that does not answer is left out, or a dead one would keep a full disk from making room.
     async fn heads_beyond(self: &Arc<Self>, head: &Head) -> Vec<Head> {
         let others = head.descriptor().holders().filter(|holder| **holder != self.host.me.host);
-        let shown =
-            join_all(others.map(|holder| self.shipping.compare_heads(holder, vec![head.clone()]))).await;
+        let shown = join_all(others.map(|holder| self.shipping.heads_beyond(holder, head))).await;
         shown.into_iter().flatten().flatten().chain(self.host.heads.seen.beyond_in_any_era(head)).collect()
     }
 

@@ -69,8 +69,8 @@ impl Seen {
     /// Takes the ledger's word that `end` has dealt with `seen`.
     fn settle(&self, seen: &Head, end: &Lineage) {
         let mut table = self.table.lock();
-        if seen != end.head() {
-            table.merge(end.clone());
+        if seen.generation() != end.head().generation() {
+            table.merge(end.at_fence());
             table.drop_branch(seen);
             self.changed.notify_one();
         }

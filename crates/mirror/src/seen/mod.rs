@@ -3,6 +3,9 @@
 //! Only a head that the ledger has given out is noted, never a commit, a segment or a record on its way there. So no
 //! crash leaves anything here that an honest ledger lacks. A head leaves only for one that is proved to descend from it,
 //! or on the word of a fresh read. The table reaches the disk behind the writes, and nothing waits for it.
+//!
+//! An anchor is noted only on its owner's word that it is durable too. Until then its commits may be only in the ledger,
+//! and would be lost with it, so that nobody could go on from that head.
 
 mod check;
 mod file;
@@ -15,6 +18,7 @@ use std::{
 };
 
 use keelbox_chain::{Head, Lineage, TenantId, TenantName};
+use keelbox_machine::planted::{self, Bug};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
@@ -128,7 +132,12 @@ impl Table {
 }
 
 impl Seen {
-    /// Notes a published head. If it is on another branch than one that is known, both are checked against the ledger.
+    /// Notes the fence of a head that the ledger gave.
+    pub fn note_read(&self, head: &Head) {
+        self.note(&if planted::is_on(Bug::SeenFromHeadRead) { head.clone() } else { head.at_fence() });
+    }
+
+    /// Notes a fence, or a published anchor that is durable. If it is on another branch than one that is known, both are checked against the ledger.
     pub fn note(&self, head: &Head) {
         let mut table = self.table.lock();
         if table.note(head) {

@@ -201,6 +201,13 @@ impl Shipping {
         timeout(COMPARISON_DEADLINE, async { peer.link().await?.show(heads).await }).await.ok()?
     }
 
+    /// It shows only the fence, since the other host notes what it is shown.
+    pub async fn heads_beyond(self: &Arc<Self>, host: &HostName, head: &Head) -> Option<Vec<Head>> {
+        let mut shown = self.compare_heads(host, vec![head.at_fence()]).await?;
+        shown.retain(|it| it.generation() != head.generation() || it.slot() > head.slot());
+        Some(shown)
+    }
+
     fn peer(self: &Arc<Self>, name: &HostName) -> Used {
         self.peers.lock().entry(name.clone()).or_insert_with(|| Peer::start(self, name)).used()
     }
