@@ -1,4 +1,4 @@
-//! Starting a generation: open exactly the anchored version, healing it if need be, and only then fence.
+//! Starting a generation: open exactly the anchored version, with its cargo and healing if need be, and only then fence.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -6,8 +6,10 @@ use std::{
     time::Duration,
 };
 
+use futures::future::{OptionFuture, join};
 use keelbox_chain::{Head, Record, TenantId};
 use keelbox_ledger_client::Verdict;
+use keelbox_machine::planted::{self, Bug};
 use keelbox_mirror::HealError;
 use keelbox_region::{Error as RegionError, Extent, Folder, Mismatch, MismatchKind, Opened, Want};
 use keelbox_seal::TenantKey;
@@ -20,6 +22,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     Error,
+    cargo::Cargo,
     chores::{contained, in_turn},
     phase::{Entry, Phase},
     replies::Replies,
@@ -56,6 +59,19 @@ impl BootError {
     }
 }
 
+impl From<Error> for BootError {
+    fn from(error: Error) -> Self {
+        Self::Failed(error)
+    }
+}
+
+/// What a folder lacks of a version.
+struct Lack {
+    mismatch: Mismatch,
+    /// The version, if it opens but this host cannot vouch for all the bytes that it has been sent.
+    with_gaps: Option<Opened>,
+}
+
 /// One try at a generation.
 pub(crate) struct Boot<'a> {
     entry: &'a Entry,
@@ -63,6 +79,8 @@ pub(crate) struct Boot<'a> {
     pub folder: Folder,
     /// Nobody has ordered this boot, so it does not heal to displace a clone that answers.
     pub yields: bool,
+    /// This process has itself made the version durable, so the ledger has none of it that the holders lack.
+    pub is_durable: bool,
 }
 
 impl<'a> Boot<'a> {
@@ -70,30 +88,55 @@ impl<'a> Boot<'a> {
         let key =
             entry.env.keys.unseal_key(head.tenant(), &head.descriptor().sealed_key).map_err(unsealable)?;
         let folder = entry.env.store.folder(&entry.name, head.tenant(), &key);
-        Ok(Self { entry, key, folder, yields: false })
+        Ok(Self { entry, key, folder, yields: false, is_durable: false })
     }
 
     /// Opens the version that `head` names. With `fully`, it reads every live block too.
     pub async fn verify(&self, head: &Head, fully: bool) -> Result<Opened, BootError> {
-        let mut healed = None;
-        let mut rounds = 0;
+        let env = &self.entry.env;
+        // An earlier process of this host may have left the cargo's bytes unsynced. On another host, opening syncs them.
+        let is_suspect = !self.is_durable
+            && head.descriptor().owner.host == env.me.host
+            && !planted::is_on(Bug::BootLeavesCargoUnsynced);
+        let (look, cargo) =
+            join(self.open(head, fully, false), OptionFuture::from(is_suspect.then(|| env.cargo(head))))
+                .await;
+        let lack = match look? {
+            Ok(opened) => {
+                env.stow(&cargo.transpose()?.unwrap_or_default(), &self.folder).await?;
+                return Ok(opened);
+            }
+            Err(lack) => lack,
+        };
+        if self.yields && env.has_working_owner(head).await {
+            return Err(BootError::CloneAtWork);
+        }
+        let cargo = match cargo {
+            Some(cargo) => cargo?,
+            None => env.cargo(head).await?,
+        };
+        self.heal(head, fully, &cargo, lack).await
+    }
+
+    async fn heal(&self, head: &Head, fully: bool, cargo: &Cargo, lack: Lack) -> Result<Opened, BootError> {
+        let (mut known, mut healed, mut rounds) = (cargo.is_empty().then_some(lack), None, 0);
         loop {
-            let (mismatch, with_gaps) = match self.open(head, fully, healed.is_some()).await {
-                Ok((opened, None)) => return Ok(opened),
-                Ok((opened, Some(gaps))) => (gaps, Some(opened)),
-                Err(RegionError::Mismatch(mismatch)) => (mismatch, None),
-                Err(error) => {
-                    return Err(BootError::Failed(self.entry.env.disk_error(&self.entry.name, error)));
-                }
+            // In each round, since what was fetched may have closed the gap before it.
+            self.entry.env.stow(cargo, &self.folder).await?;
+            let look = match known.take() {
+                Some(lack) => Err(lack),
+                None => self.open(head, fully, healed.is_some()).await?,
             };
-            if rounds == 0 && self.yields && self.entry.env.has_working_owner(head).await {
-                return Err(BootError::CloneAtWork);
-            }
+            let Lack { mismatch, with_gaps } = match look {
+                Ok(opened) => return Ok(opened),
+                Err(lack) => lack,
+            };
             rounds += 1;
-            if rounds > MAX_HEALING_ROUNDS || healed.as_ref() == Some(&mismatch) {
+            let is_stuck = rounds > MAX_HEALING_ROUNDS || healed.as_ref() == Some(&mismatch);
+            let Some(wanted) = cargo.leaves(&mismatch).filter(|_| !is_stuck) else {
                 return Err(BootError::Failed(Error::TryAgain(format!("healing does not take: {mismatch}"))));
-            }
-            let mut healing = std::pin::pin!(self.entry.env.mirrors.heal(head, &self.folder, &mismatch));
+            };
+            let mut healing = std::pin::pin!(self.entry.env.mirrors.heal(head, &self.folder, &wanted));
             // Clients wait out a short repair, as they do a boot.
             let outcome = match timeout(BOOT_TURN, &mut healing).await {
                 Ok(outcome) => outcome,
@@ -126,13 +169,7 @@ impl<'a> Boot<'a> {
         self.entry.env.machine.blocking(|| contained(verify)).await.ok()
     }
 
-    /// Also returns what this host cannot vouch for, of bytes that it has been sent.
-    async fn open(
-        &self,
-        head: &Head,
-        fully: bool,
-        healed: bool,
-    ) -> Result<(Opened, Option<Mismatch>), RegionError> {
+    async fn open(&self, head: &Head, fully: bool, healed: bool) -> Result<Result<Opened, Lack>, Error> {
         let env = &self.entry.env;
         env.log.first_replay().await;
         let turn = tokio::select! {
@@ -150,7 +187,12 @@ impl<'a> Boot<'a> {
             }
             Ok((opened, gaps))
         };
-        in_turn(turn, BOOT_TURN, env.machine.blocking(|| contained(open))).await
+        match in_turn(turn, BOOT_TURN, env.machine.blocking(|| contained(open))).await {
+            Ok((opened, None)) => Ok(Ok(opened)),
+            Ok((opened, Some(mismatch))) => Ok(Err(Lack { mismatch, with_gaps: Some(opened) })),
+            Err(RegionError::Mismatch(mismatch)) => Ok(Err(Lack { mismatch, with_gaps: None })),
+            Err(error) => Err(env.disk_error(&self.entry.name, error)),
+        }
     }
 
     /// Appends a fence. It waits for the verdict however long that takes, since the fence may land at any time.

@@ -19,6 +19,7 @@
 pub mod admin;
 mod admission;
 mod boot;
+mod cargo;
 mod census;
 mod chores;
 mod clients;

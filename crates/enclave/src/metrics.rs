@@ -19,6 +19,7 @@ const STAGES: [(&str, &str); 3] = [
 pub(crate) struct Metrics {
     pub fences: Counter,
     pub refusals: Counter,
+    pub cargo_bytes: Counter,
     stages: [Histogram; 3],
     commit_bytes: Histogram,
     commit_writes: Histogram,
@@ -29,12 +30,15 @@ impl Metrics {
         let metrics = Self {
             fences: Counter::default(),
             refusals: Counter::default(),
+            cargo_bytes: Counter::default(),
             stages: STAGES.map(|_| Histogram::new(exponential_buckets(0.000_125, 2.0, 16))),
             commit_bytes: Histogram::new(exponential_buckets(256.0, 4.0, 10)),
             commit_writes: Histogram::new(exponential_buckets(1.0, 2.0, 14)),
         };
         registry.register("fences", "Fences that this enclave has published", metrics.fences.clone());
         registry.register("refusals", "Times that a tenant has become refused", metrics.refusals.clone());
+        let help = "Bytes of commits that this disk lacked, and that the ledger gave back";
+        registry.register("stowed_cargo_bytes", help, metrics.cargo_bytes.clone());
         for ((stage, span), histogram) in STAGES.iter().zip(&metrics.stages) {
             registry.register(format!("wait_{stage}_seconds"), format!("The wait {span}"), histogram.clone());
         }

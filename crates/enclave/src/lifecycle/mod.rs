@@ -252,6 +252,7 @@ impl Lifecycle {
         let entry = self.entry.clone();
         let mut boot = Boot::new(&entry, head)?;
         boot.yields = warrant == Warrant::Named && head.descriptor().holders().nth(1).is_some();
+        boot.is_durable = self.drained.as_ref().is_some_and(|it| *it.head.lock() == *head);
         let fully = self.damaged || (self.env.verify_full && self.served.is_none());
         self.require_unrewound(head).await?;
         let opened = match kind {

@@ -110,7 +110,8 @@ impl Lifecycle {
         let entry = self.entry.clone();
         self.announce_boot();
         let published = async {
-            let boot = Boot::new(&entry, &head)?;
+            let mut boot = Boot::new(&entry, &head)?;
+            boot.is_durable = true;
             let opened = boot.verify(&head, true).await?;
             boot.fence(&head.fence, after).await?;
             self.begin(boot, head.clone(), opened)

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use keelbox_chain::{Descriptor, FenceKind, Generation, Head, HostName, TenantName};
+use keelbox_chain::{Descriptor, FenceKind, Generation, Head, HostName, TenantName, Version};
 use keelbox_ledger_client::Verdict;
-use keelbox_region::{Error as RegionError, Mismatch, MismatchKind};
+use keelbox_region::{Error as RegionError, Folder, Mismatch, MismatchKind};
 use keelbox_seal::Secret;
 use tokio::time::timeout;
 
@@ -174,8 +174,20 @@ async fn inspect(env: &Env, head: Head, fully: bool) -> Result<CopyState, Error>
     let descriptor = head.descriptor();
     let key = env.keys.unseal_key(head.tenant(), &descriptor.sealed_key).map_err(unsealable)?;
     let folder = env.store.folder(&descriptor.name, head.tenant(), &key);
+    let state = look_at(env, folder.clone(), head.version(), fully).await;
+    if !matches!(state, CopyState::Differs(_)) {
+        return Ok(state);
+    }
+    // The newest commits reach the ledger before they reach a holder.
+    if env.stow(&env.cargo(&head).await?, &folder).await.is_err() {
+        return Ok(state);
+    }
+    Ok(look_at(env, folder, head.version(), fully).await)
+}
+
+async fn look_at(env: &Env, folder: Folder, version: Version, fully: bool) -> CopyState {
     let look = move || {
-        let (mut needs, files) = (folder.open(&head.version())?.needs(), folder.files());
+        let (mut needs, files) = (folder.open(&version)?.needs(), folder.files());
         if fully {
             needs.sort_by_key(|it| it.segment);
             // A segment that has gone since the version opened has been cleaned away.
@@ -187,9 +199,9 @@ async fn inspect(env: &Env, head: Head, fully: bool) -> Result<CopyState, Error>
         }
         Ok(())
     };
-    Ok(match env.machine.blocking(look).await {
+    match env.machine.blocking(look).await {
         Ok(()) => CopyState::Whole,
         Err(RegionError::Mismatch(mismatch)) => CopyState::Differs(mismatch),
         Err(error) => CopyState::Unreadable(error.to_string()),
-    })
+    }
 }

@@ -167,6 +167,10 @@ impl Folder {
         self.0.buffer.lock().has_other_copies = has_other_copies;
     }
 
+    pub(super) fn has_other_copies(&self) -> bool {
+        self.0.buffer.lock().has_other_copies
+    }
+
     pub fn buffered_bytes(&self) -> u64 {
         self.0.buffer.lock().bytes
     }

@@ -141,6 +141,28 @@ impl Folder {
         self.insist(chunk, || self.write(chunk, false, true)).map_err(|error| headroom.explain(error))
     }
 
+    /// Writes and syncs commits that are published already, and so may have ballast. It passes over a chunk that is
+    /// forged or would leave a hole, so an old folder still looks old. Returns how many bytes were new.
+    pub fn extend(&self, chunks: &[Chunk]) -> Result<u64, Error> {
+        let (headroom, failed_syncs, mut added) = (&self.store().headroom, self.failed_syncs(), 0);
+        let has_other_copies = self.has_other_copies();
+        for chunk in chunks {
+            let size = self.size(chunk.segment)?.unwrap_or(0);
+            if chunk.offset <= size && self.authenticate(chunk).is_ok() {
+                let new_bytes = chunk.end().saturating_sub(size);
+                headroom.claim_with_ballast(new_bytes)?;
+                self.insist(chunk, || self.write(chunk, false, has_other_copies))
+                    .map_err(|it| headroom.explain(it))?;
+                added += new_bytes;
+            }
+        }
+        self.sync_written()?;
+        if self.failed_syncs() != failed_syncs {
+            return Err(Error::Io("another sync of the folder has failed meanwhile".into()));
+        }
+        Ok(added)
+    }
+
     /// Makes a `write` of the chunk that may have ballast, as often as something else takes the room first.
     pub fn insist(&self, chunk: &Chunk, write: impl Fn() -> io::Result<()>) -> io::Result<()> {
         let reserve = |len| {
