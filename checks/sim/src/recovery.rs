@@ -96,7 +96,9 @@ impl Fleet {
         report
     }
 
-    fn verdict(self) -> Run {
+    fn verdict(mut self) -> Run {
+        // Each process leaves its counters as it ends.
+        self.sites().into_iter().for_each(|site| self.world.kill(site));
         let queues = self.check_queues();
         let expiry = self.check_expiry(Some(keelbox_enclave::COMMIT_WINDOW.as_millis() as Millis));
         let mut log = self.log.lock();

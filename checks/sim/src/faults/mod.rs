@@ -7,6 +7,7 @@
 mod accidents;
 mod attacks;
 mod orders;
+mod riders;
 mod tamper;
 mod twins;
 mod witnesses;
@@ -36,6 +37,7 @@ enum Fault {
     Attack(Attack),
     Order(Order),
     Trap(Trap),
+    OutrunTheHolders,
 }
 
 type Undo = Box<dyn FnOnce(&mut Fleet)>;
@@ -70,6 +72,9 @@ pub fn inject(fleet: &mut Fleet) {
     }
     if fleet.shape.replicas > 1 && rng.random() {
         kinds.extend(Trap::ALL.choose_multiple(rng, count.div_ceil(2)).copied().map(Fault::Trap));
+    }
+    if fleet.shape.copies > 1 && fleet.shape.replicas > 1 && rng.random() {
+        kinds.extend(vec![Fault::OutrunTheHolders; count.div_ceil(2)]);
     }
     let gap = pick(rng, &[200, 500, 1000]);
     let victim = pick(rng, &fleet.hosts);
@@ -111,6 +116,7 @@ impl Storm<'_> {
             Fault::Attack(attack) => (format!("{attack:?}"), self.attack(attack)),
             Fault::Order(order) => (format!("{order:?}"), Some(self.order(order))),
             Fault::Trap(trap) => (format!("{trap:?}"), self.set(trap)),
+            Fault::OutrunTheHolders => (format!("{fault:?}"), Some(self.outrun_the_holders())),
         };
         if let Some(detail) = detail {
             let mut log = self.fleet.log.lock();

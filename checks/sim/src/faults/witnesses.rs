@@ -81,11 +81,11 @@ impl Storm<'_> {
         Some(detail)
     }
 
-    fn tell(&mut self, what: &str, site: Site) {
+    pub(super) fn tell(&mut self, what: &str, site: Site) {
         self.fleet.log.lock().tell(format!("  {what} {}", self.fleet.world.name(site)));
     }
 
-    fn cut_for(&mut self, lasts: Millis, from: Site, to: Site) {
+    pub(super) fn cut_for(&mut self, lasts: Millis, from: Site, to: Site) {
         self.tell(&format!("for {lasts} ms, nothing from {} reaches", self.fleet.world.name(from)), to);
         self.fleet.world.net.cut(from, to);
         let mend = move |fleet: &mut Fleet| fleet.world.net.mend(from, to);
@@ -93,7 +93,7 @@ impl Storm<'_> {
     }
 
     /// Has a clone or the host's next start take its tenants.
-    fn succeed(&mut self, host: Site) {
+    pub(super) fn succeed(&mut self, host: Site) {
         let fleet = &mut *self.fleet;
         if !fleet.hosts.contains(&host) {
             return;

@@ -1,5 +1,6 @@
 //! A Keelbox fleet in a [`World`].
 
+mod counters;
 mod replicas;
 mod requests;
 
@@ -20,9 +21,9 @@ use keelbox_machine::{
     memory::{Loss, MemoryDisk},
 };
 use keelbox_seal::{Authority, Bundle, LedgerLayout, Peer, ReplicaAddress, Role};
-use prometheus_client::registry::Registry;
 use tokio::sync::mpsc;
 
+use self::counters::Counters;
 use crate::{
     Shape,
     log::Log,
@@ -201,7 +202,7 @@ impl Fleet {
         let machine = self.world.boot(site);
         let (bundle, listen) = (self.nodes[&site].bundle.clone(), address(self.world.name(site)));
         let (jobs, mut inbox) = mpsc::unbounded_channel::<Job>();
-        let running = Arc::new(OnceLock::new());
+        let (running, counters) = (Arc::new(OnceLock::new()), Counters::new(&self.log));
         let main = if self.replicas.contains(&site) {
             let Shape { retention, volume_bytes, .. } = self.shape;
             let config = ReplicaConfig {
@@ -213,7 +214,8 @@ impl Fleet {
             };
             let running = running.clone();
             self.world.spawn(site, async move {
-                let error = match Replica::start(machine, config, &mut Registry::default()).await {
+                let mut counters = counters;
+                let error = match Replica::start(machine, config, &mut counters.registry).await {
                     Ok(replica) => {
                         let replica = Arc::new(replica);
                         running.get_or_init(|| Arc::downgrade(&replica));
@@ -232,7 +234,8 @@ impl Fleet {
                 ..keelbox_enclave::Config::new(bundle, DISK.into(), listen)
             };
             self.world.spawn(site, async move {
-                match keelbox_node::start(machine, config, &mut Registry::default()).await {
+                let mut counters = counters;
+                match keelbox_node::start(machine, config, &mut counters.registry).await {
                     Ok((enclave, placer)) => {
                         while let Some(job) = inbox.recv().await {
                             job(&enclave);
