@@ -1,6 +1,6 @@
 //! Disks that are rewound, damaged or emptied.
 
-use super::{Fault, stage::Episode};
+use super::{Fault, links::between, stage::Episode};
 use crate::host::disk::{self, Tampering};
 use crate::host::processes::Node;
 use crate::wait::{PATIENCE, persist};
@@ -97,6 +97,21 @@ pub async fn tamper(episode: &mut Episode<'_>) -> Result<()> {
         host.resume();
     }
     Ok(())
+}
+
+/// An owner's last commits reach the ledger and no mirror. It then loses its disk, so only their cargo is left.
+pub async fn outrun_mirrors(episode: &mut Episode<'_>) -> Result<()> {
+    let (stage, tenant) = (episode.stage, episode.any_tenant());
+    let host = stage.owner(tenant)?;
+    let links = between([host], &stage.fleet.hosts);
+    episode.strike(host.name()).await;
+    stage.fleet.network.change(&links, |rule| rule.hold = true);
+    episode.wait(30..300).await;
+    host.kill();
+    Tampering::begin(host.disk(), &stage.scratch)?.remove(disk::whole())?;
+    stage.fleet.network.mend(&links, true);
+    episode.outlast(host).await;
+    host.start()
 }
 
 /// Bytes that no anchor names are ignored, so this refuses nobody even with one copy.

@@ -72,6 +72,7 @@ pub enum Fault {
     HangWithClone,
     RollingRestart,
     CutSingleReplicas,
+    OutrunMirrors,
 }
 
 impl Fault {
@@ -84,7 +85,7 @@ impl Fault {
         copies > 1
             || !matches!(
                 self,
-                Fault::LoseHost | Fault::KeepOneCopy | Fault::StrandHost | Fault::HangWithClone
+                Fault::LoseHost | Fault::KeepOneCopy | Fault::StrandHost | Fault::HangWithClone | Fault::OutrunMirrors
             )
     }
 
@@ -93,7 +94,7 @@ impl Fault {
         use Fault::*;
         let processes =
             matches!(self, Kill | Pause | KillDuringBoot | CloneOnCopiedDisk | CloneOnSameDisk | CutOffHost);
-        let data = matches!(self, Rewind | Damage | EmptyDisk | Move | RotateSecret);
+        let data = matches!(self, Rewind | Damage | EmptyDisk | OutrunMirrors | Move | RotateSecret);
         let program = matches!(self, KillProgram | CloneProgram);
         let others = [
             ReplicaOutage,
@@ -123,6 +124,7 @@ impl Fault {
             Fault::Rewind | Fault::Damage | Fault::EmptyDisk | Fault::SwapRegions => {
                 disks::tamper(episode).await
             }
+            Fault::OutrunMirrors => disks::outrun_mirrors(episode).await,
             Fault::Litter => disks::litter(episode).await,
             Fault::HangRegion => disks::hang_region(episode).await,
             Fault::RewindEveryCopy => disks::rewind_every_copy(episode).await,
