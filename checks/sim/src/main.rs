@@ -6,9 +6,12 @@ use std::{
     io::{self, BufRead, BufReader},
     ops::Range,
     process::{Command, ExitCode, Stdio},
-    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    sync::{
+        atomic::{AtomicU64, Ordering::Relaxed},
+        mpsc,
+    },
     thread,
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use clap::Parser;
@@ -17,6 +20,8 @@ use tracing_subscriber::EnvFilter;
 
 /// Each batch runs in a process of its own, which bounds memory and contains an abort.
 const BATCH_SEEDS: u64 = 25;
+/// A seed takes about a second. A task that never yields stops the simulated clock, so only the real one can tell.
+const SEED_DEADLINE: Duration = Duration::from_secs(300);
 
 #[derive(Parser)]
 #[command(about, after_help = "With one seed, RUST_LOG=debug shows what each process does.")]
@@ -58,6 +63,7 @@ fn tell(seed: u64) -> bool {
 
 fn play(seeds: Range<u64>) -> bool {
     for seed in seeds {
+        let _watchdog = watch(seed);
         let failure = keelbox_sim::run(seed).map_or_else(Some, |run| {
             run.counts.iter().for_each(|(what, times)| println!("{times} {what}"));
             run.report
@@ -72,6 +78,18 @@ fn play(seeds: Range<u64>) -> bool {
         }
     }
     true
+}
+
+/// Ends the process unless the result is dropped in time.
+fn watch(seed: u64) -> mpsc::Sender<()> {
+    let (guard, dropped) = mpsc::channel();
+    thread::spawn(move || {
+        if dropped.recv_timeout(SEED_DEADLINE) == Err(mpsc::RecvTimeoutError::Timeout) {
+            eprintln!("seed {seed} fails: it does not end");
+            std::process::exit(1);
+        }
+    });
+    guard
 }
 
 fn campaign(seeds: Range<u64>, jobs: usize) -> io::Result<bool> {

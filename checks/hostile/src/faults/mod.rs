@@ -85,7 +85,11 @@ impl Fault {
         copies > 1
             || !matches!(
                 self,
-                Fault::LoseHost | Fault::KeepOneCopy | Fault::StrandHost | Fault::HangWithClone | Fault::OutrunMirrors
+                Fault::LoseHost
+                    | Fault::KeepOneCopy
+                    | Fault::StrandHost
+                    | Fault::HangWithClone
+                    | Fault::OutrunMirrors
             )
     }
 
