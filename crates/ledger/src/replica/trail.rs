@@ -25,12 +25,18 @@ async fn write(incarnation: &Incarnation) -> io::Result<()> {
 }
 
 async fn date(incarnation: &Incarnation, raft: &Raft) -> io::Result<()> {
+    let open_volume = || incarnation.store.state.lock().catalogue(Tier::Anchors).retained().end;
+    let mut last = open_volume();
     loop {
+        // A quiet group's volumes end by their age, and its parts must end with them.
+        if std::mem::replace(&mut last, open_volume()) != last {
+            incarnation.store.trail.hurry();
+        }
         incarnation.group.metrics.trail_bytes.set(incarnation.store.trail.bytes().0 as i64);
         let parts = incarnation.store.trail.undated();
         if !parts.is_empty() {
             incarnation.apply_all_committed(raft).await?;
-            let open = incarnation.store.state.lock().catalogue(Tier::Anchors).retained().end;
+            let open = open_volume();
             blocking(incarnation, move |store| parts.iter().try_for_each(|&it| store.trail.date(it, open)))
                 .await?;
         }

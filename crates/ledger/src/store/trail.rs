@@ -6,7 +6,14 @@
 //! A witness may lag the log by any amount, so it cannot tell the history's age as it writes a part. The part is **dated**
 //! afterwards, with the volume of anchors that the group has open by then, and expires with that volume.
 
-use std::{collections::BTreeMap, io, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
 
 use keelbox_chain::{Anchor, Record, Sequel, Slot, TenantId};
 use parking_lot::Mutex;
@@ -35,6 +42,7 @@ pub(crate) struct Trail {
     /// Held while a file and its part are changed.
     moving: Mutex<()>,
     closed: Notify,
+    is_overdue: AtomicBool,
 }
 
 #[derive(Clone, Default)]
@@ -87,6 +95,7 @@ impl Trail {
             parts: Mutex::new(parts),
             moving: Mutex::default(),
             closed: Notify::new(),
+            is_overdue: false.into(),
         }
     }
 
@@ -97,8 +106,18 @@ impl Trail {
         }
     }
 
+    /// Asks for the open part to end, however short it is. Its anchors cannot expire before that.
+    pub fn hurry(&self) {
+        self.is_overdue.store(true, Relaxed);
+    }
+
+    pub(super) fn is_overdue(&self) -> bool {
+        self.is_overdue.load(Relaxed)
+    }
+
     /// Ends the open part, unless it is empty.
     pub(super) fn close(&self) {
+        self.is_overdue.store(false, Relaxed);
         let mut parts = self.parts.lock();
         if let Some((&number, _)) = parts.last_key_value().filter(|(_, open)| open.bytes > 0) {
             parts.insert(number + 1, Part::default());

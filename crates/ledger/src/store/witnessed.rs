@@ -228,8 +228,8 @@ impl Witnessed {
     fn next_frame(&mut self, witness: &mut Witness) -> (Frame, bool) {
         let (number, is_trailed) = (self.begun() + 1, self.trail.is_written());
         let lap = &mut self.lap;
-        let is_long = lap.bytes >= self.lap_bytes
-            || (lap.bytes >= self.lap_bytes / SHORT_LAP_DIVISOR && lap.began.elapsed() >= SETTLED);
+        let may_end = lap.bytes >= self.lap_bytes / SHORT_LAP_DIVISOR || self.trail.is_overdue();
+        let is_long = lap.bytes >= self.lap_bytes || (may_end && lap.began.elapsed() >= SETTLED);
         let begins_lap = is_long && is_trailed && lap.has_all_from.is_some_and(|it| it <= self.durable);
         if begins_lap {
             *lap = Lap {
