@@ -78,6 +78,8 @@ fn an_old_ledger_is_refused_until_it_is_replaced_or_brought_forward() {
     let first = fleet.secret("t00000").to_owned();
     set(&fleet, "t00000", &first, "old");
     save_ledger(&mut fleet, "other");
+    // Its owner would repair a ledger that had lost only anchors.
+    fleet.run("tenant move t00000 --to host-0").ok();
     set(&fleet, "t00000", &first, "new");
     let late = create(&fleet, "late");
     set(&fleet, "late", &late, "new");
