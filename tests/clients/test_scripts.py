@@ -185,6 +185,23 @@ def test_a_script_may_outgrow_a_small_sandbox(fleet: Fleet, tenant: Tenant) -> N
     assert client("EVAL", CALL, 0, "LRANGE", "list", 0, -1) == values
 
 
+def test_many_tenants_share_few_sandboxes_and_nothing_in_them(labs: Labs) -> None:
+    lab = labs.start(hosts=1, tenants=120)
+    clients, host = [lab.connect(it) for it in lab.tenants], lab.owner(lab.tenants[0])
+    # Together they take more than a sandbox keeps.
+    script = (
+        "local _ = {"
+        + "function() end," * 300
+        + "} return redis.call('append', 'k', ARGV[1]) and redis.call('get', 'k')"
+    )
+    for number, client in enumerate(clients):
+        assert client("EVALSHA", sha(script), 0, number).startswith("NOSCRIPT")
+        assert client("EVAL", script, 0, number) == b"%d" % number
+    for number, client in enumerate(clients):
+        assert client("EVALSHA", sha(script), 0, "!") == b"%d!" % number
+    assert 1 <= len(sandboxes(lab, host)) <= 8
+
+
 @pytest.mark.flood
 def test_a_runaway_costs_only_its_own_request_an_error(labs: Labs) -> None:
     lab = labs.start(hosts=1, tenants=2)

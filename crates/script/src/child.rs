@@ -4,6 +4,7 @@ use std::{
     cell::RefCell,
     collections::BTreeMap,
     error::Error,
+    hint::black_box,
     io::{stdin, stdout},
     os::fd::{AsFd, AsRawFd},
     process::exit,
@@ -22,6 +23,8 @@ use crate::{
 pub const NAME: &str = "keelbox-script";
 /// What the states keep between scripts. The rest of a small sandbox is for the script that runs.
 const KEPT_BYTES: usize = 6 << 20;
+/// What each script must leave free for the next.
+const SPARE_BYTES: usize = 2 << 20;
 
 static IS_ENABLED: AtomicBool = AtomicBool::new(false);
 
@@ -78,7 +81,7 @@ fn serve(memory_bytes: u64) -> Result<(), Box<dyn Error>> {
     lua::set_host(enclave.clone());
     let mut states = States::default();
     loop {
-        let (vm, start) = {
+        let (tenant, vm, start) = {
             let enclave = &mut *enclave.borrow_mut();
             if std::mem::take(&mut enclave.has_cancelled) {
                 enclave.tell(Report::Ready, &mut std::iter::empty());
@@ -87,7 +90,7 @@ fn serve(memory_bytes: u64) -> Result<(), Box<dyn Error>> {
                 (Order::Start { tenant, start }, words) => {
                     let vm = states.of(tenant);
                     vm.set_arguments(start, words);
-                    (vm, start)
+                    (tenant, vm, start)
                 }
                 _ => {
                     enclave.has_cancelled = true;
@@ -96,10 +99,10 @@ fn serve(memory_bytes: u64) -> Result<(), Box<dyn Error>> {
             }
         };
         let (end, text) = vm.run(start);
-        enclave.borrow_mut().tell(Report::End(end), &mut [&text[..]].into_iter());
         if vm.has_been_weighed() {
-            states.trim();
+            states.trim(tenant, text.capacity())?;
         }
+        enclave.borrow_mut().tell(Report::End(end), &mut [&text[..]].into_iter());
     }
 }
 
@@ -119,11 +122,17 @@ impl States {
     }
 
     /// Drops those that have kept the most bytes idle for longest. One that takes half of all goes first.
-    fn trim(&mut self) {
+    ///
+    /// Weights are only estimates. So if the next script would still lack room, the state of the tenant that ran `last` goes too,
+    /// and then the sandbox, while it is still that tenant's to lose.
+    fn trim(&mut self, last: u64, reply_bytes: usize) -> Result<(), &'static str> {
         self.all.retain(|_, (_, vm)| vm.bytes() <= KEPT_BYTES / 2);
         while self.all.values().map(|(_, vm)| vm.bytes()).sum::<usize>() > KEPT_BYTES {
             let worst = self.all.iter().max_by_key(|(_, (used, vm))| (self.turn - used) * vm.bytes() as u64);
             self.all.remove(&worst.map_or(0, |(tenant, _)| *tenant));
         }
+        let has_room =
+            || black_box(&mut Vec::<u8>::new()).try_reserve(SPARE_BYTES.saturating_sub(reply_bytes)).is_ok();
+        (has_room() || self.all.remove(&last).is_some() && has_room()).then_some(()).ok_or("it is full")
     }
 }

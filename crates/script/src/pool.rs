@@ -44,12 +44,14 @@ pub struct Pool {
 
 pub struct Sandbox {
     pub process: Process,
+    /// It is for one run of a suspect, which alone can be to blame for its death.
+    pub is_trial: bool,
     payment: Payment,
     used: Instant,
 }
 
 struct Payment {
-    _charge: Charge,
+    charge: Charge,
     /// If it is the host's.
     place: Option<OwnedSemaphorePermit>,
 }
@@ -67,7 +69,7 @@ struct Standing {
     own: Option<Box<Sandbox>>,
     lent: usize,
     lost_one_at: Option<Instant>,
-    /// The script that was running then, until it has had its try in a large sandbox.
+    /// The script that was running then, until it has had its trial.
     suspect: Option<Sha>,
 }
 
@@ -78,14 +80,10 @@ impl Standing {
 }
 
 impl Sandbox {
-    fn start(memory_bytes: usize, payment: Payment) -> Option<Self> {
-        let process = Process::start(memory_bytes)
+    fn start(payment: Payment, is_trial: bool) -> Option<Self> {
+        let process = Process::start(payment.charge.bytes())
             .inspect_err(|error| tracing::warn!("cannot start a process for scripts: {error}"));
-        Some(Self { process: process.ok()?, payment, used: Instant::now() })
-    }
-
-    pub fn is_large(&self) -> bool {
-        self.process.memory_bytes > SMALL_BYTES
+        Some(Self { process: process.ok()?, is_trial, payment, used: Instant::now() })
     }
 }
 
@@ -119,7 +117,7 @@ impl Pool {
     fn pay(&self) -> Option<Payment> {
         let (place, mut charge) = (self.places.clone().try_acquire_owned().ok()?, self.share.empty_charge());
         charge.force(SMALL_BYTES);
-        Some(Payment { _charge: charge, place: Some(place) })
+        Some(Payment { charge, place: Some(place) })
     }
 
     /// Keeps one to spare, so that the next tenant need not wait for whatever this one does.
@@ -132,7 +130,7 @@ impl Pool {
             self.is_starting_spare.store(true, Relaxed);
             let pool = self.clone();
             on_keeper(move || {
-                let spare = Sandbox::start(SMALL_BYTES, payment);
+                let spare = Sandbox::start(payment, false);
                 pool.idle.lock().splice(..0, spare);
                 pool.is_starting_spare.store(false, Relaxed);
             });
@@ -152,7 +150,7 @@ impl Tenant {
     }
 
     fn pay(&self, bytes: usize) -> Option<Payment> {
-        self.share.try_charge(bytes).ok().map(|charge| Payment { _charge: charge, place: None })
+        self.share.try_charge(bytes).ok().map(|charge| Payment { charge, place: None })
     }
 
     /// The sandbox may be busy still. Only long work may block until one has started.
@@ -171,11 +169,15 @@ impl Tenant {
             Some(sandbox) => sandbox,
             None if !is_long => return Err(Halt::Late),
             None => parking_lot::MutexGuard::unlocked(&mut standing, || {
-                let bytes = if is_suspect { self.pool.large_bytes } else { SMALL_BYTES };
+                // A suspect may be innocent, so it does not wait for room that it may not need.
+                let wanted = if is_suspect { self.pool.large_bytes } else { SMALL_BYTES };
+                let by_tenant = [wanted, wanted / 2, wanted / 4, 0]
+                    .into_iter()
+                    .find_map(|bytes| self.pay(bytes.max(SMALL_BYTES)));
                 let by_host = || if is_suspect || is_apart { None } else { self.pool.pay() };
-                let payment = self.pay(bytes).or_else(by_host).ok_or(Halt::NoRoom(bytes))?;
+                let payment = by_tenant.or_else(by_host).ok_or(Halt::NoRoom(SMALL_BYTES))?;
                 let (started, sandbox) = mpsc::sync_channel(1);
-                on_keeper(move || _ = started.send(Sandbox::start(bytes, payment)));
+                on_keeper(move || _ = started.send(Sandbox::start(payment, is_suspect)));
                 sandbox.recv().ok().flatten().ok_or(Halt::NoProcess)
             })?,
         };
@@ -199,7 +201,7 @@ impl Tenant {
         let standing = &mut *self.standing.lock();
         standing.lent -= 1;
         sandbox.used = Instant::now();
-        if sandbox.is_large() {
+        if sandbox.is_trial {
             return;
         }
         if !sandbox.process.is_busy && !standing.is_apart() {
@@ -225,7 +227,13 @@ impl Tenant {
         (standing.lost_one_at, standing.suspect) = (Some(Instant::now()), suspect.or(standing.suspect));
     }
 
-    pub(crate) fn acquit(&self, sha: Sha) {
+    /// What becomes of a script whose trial has died with so much memory.
+    pub(crate) fn verdict(&self, memory_bytes: usize) -> Halt {
+        let most = self.pool.large_bytes;
+        if memory_bytes < most { Halt::NoRoom(most.min(2 * memory_bytes)) } else { Halt::TooLarge(most) }
+    }
+
+    pub(crate) fn end_trial(&self, sha: Sha) {
         self.standing.lock().suspect.take_if(|suspect| *suspect == sha);
     }
 }

@@ -88,10 +88,10 @@ impl<'a> Run<'a> {
     fn halt(&mut self, fault: Fault) -> Halt {
         match self.sandbox.take_if(|_| fault == Fault::Broken) {
             None => Halt::Late,
-            Some(sandbox) if sandbox.is_large() => {
-                let halt = Halt::TooLarge(sandbox.process.memory_bytes);
+            Some(sandbox) if sandbox.is_trial => {
+                let halt = self.tenant.verdict(sandbox.process.memory_bytes);
                 self.tenant.lose(sandbox, None);
-                self.tenant.acquit(self.sha);
+                self.tenant.end_trial(self.sha);
                 halt
             }
             Some(sandbox) => {
@@ -120,8 +120,8 @@ fn event(said: &[u8]) -> Option<Event> {
 impl Drop for Run<'_> {
     fn drop(&mut self) {
         let Some(mut sandbox) = self.sandbox.take() else { return };
-        match (self.has_ended, sandbox.is_large()) {
-            (true, true) => self.tenant.acquit(self.sha),
+        match (self.has_ended, sandbox.is_trial) {
+            (true, true) => self.tenant.end_trial(self.sha),
             (false, false) => {
                 sandbox.process.cancel();
                 if sandbox.process.settle(CANCEL_PATIENCE) == Err(Fault::Broken) {
