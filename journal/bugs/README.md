@@ -232,6 +232,7 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B296](B296-state-outside-the-volume-went-back.md) | State outside the volume went back at each run | fixed |
 | [B297](B297-simulated-barriers-stuck-after-a-write.md) | In the simulator, a barrier after a write never passed | fixed |
 | [B298](B298-memory-grew-with-the-files.md) | The memory of `keelbox run` grew with the files in the kernel's cache | fixed |
+| [B300](B300-expired-in-another-database.md) | A key that was found expired in another database could come back | fixed |
 | [B315](B315-reinstate-succeeds-with-no-host.md) | `reinstate --yes` exited 0 with no host answering | fixed |
 | [B320](B320-emptied-witness-files-pass-for-whole.md) | A witness's files that have lost their ends pass for whole | open |
 | [B321](B321-locks-pass-the-gate.md) | A program's locks on the machine's files show before the gate | open |

@@ -119,6 +119,28 @@ impl Rig {
     }
 }
 
+/// B300.
+#[tokio::test]
+async fn an_undone_transaction_still_deletes_what_it_found_expired_in_another_database() {
+    let rig = Rig::new(Config::default()).await;
+    let wrote = |heard, call: fn(&mut Keyspace) -> Result<(), Stop>| {
+        let body = |txn: &mut Txn| {
+            txn.set_time(keelbox_region::Time { heard, now: None });
+            let moment = Moment { now: None, doubt_millis: 0, ticket: 1 };
+            Ok(call(&mut Keyspace::new(txn, &rig.timeline, moment)).is_ok())
+        };
+        rig.region.transact(&Pins::default(), &body).is_ok_and(|applied| applied.value && applied.wrote)
+    };
+    assert!(wrote(0, |keys| keys.select(1).and(keys.lifetime(10)).and_then(|it| keys.set(
+        b"key",
+        "v".into(),
+        it
+    ))));
+    rig.timeline.note(rig.timeline.ticket(), 0);
+    assert!(wrote(100, |keys| keys.within(1, |keys| keys.find(b"key")).and_then(|_| keys.rollback())));
+    assert_eq!(rig.used_bytes(), 0);
+}
+
 /// Each is run 500 times with `#` counting up, and no chore clears deletions away meanwhile.
 const COSTED: &str = "HSCAN hash 0 COUNT 1; HDEL hash m#
 RPUSH list m#; LPOP list; LINDEX list 400; LRANGE list -10 -1
