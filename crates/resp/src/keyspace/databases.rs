@@ -92,7 +92,8 @@ impl Keyspace<'_, '_> {
         if self.txn.count_bounds([Flush]) == [0] {
             return Ok(false);
         }
-        let Some((key, reached)) = self.txn.scan(Flush, b"", 1)?.pop() else { return Ok(false) };
+        // The last one first, so that later and smaller flushes do not use up the spares behind a huge one.
+        let Some((key, reached)) = self.txn.scan(Flush, b"", SPARES.len())?.pop() else { return Ok(false) };
         let (spare, reached) = (spare_listed_at(&key), self.txn.read(&reached)?);
         match self.within(spare, |keys| keys.delete_from(&reached, &mut limit))? {
             Some(rest) => self.txn.put(Flush, &key, rest.into())?,
