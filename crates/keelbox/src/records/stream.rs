@@ -34,6 +34,7 @@ fn field<T: FromRedisValue>(info: &Info, name: &str) -> Option<T> {
 pub fn copy(source: &mut Link, key: &[u8], target: &mut Link, draft: &[u8]) -> Result<()> {
     let groups: Vec<Info> = source.ask(cmd("XINFO").arg(("GROUPS", key)))?;
     let name = |info| field::<Word>(info, "name").context("a group or a consumer has no name");
+    let has_counters = !target.ask::<String>(cmd("INFO").arg("server"))?.contains("redis_version:6.");
     let mut pending = BTreeSet::new();
     for group in &groups {
         each_pending(source, key, &name(group)?, |page| {
@@ -51,7 +52,8 @@ pub fn copy(source: &mut Link, key: &[u8], target: &mut Link, draft: &[u8]) -> R
     let stand_ins = copy_entries(source, key, target, draft, pending)?;
     for info in &groups {
         let (group, mut commands) = (&name(info)?, Pipeline::new());
-        let read = field::<u64>(info, "entries-read").map(|count| ("ENTRIESREAD", count));
+        let read =
+            field::<u64>(info, "entries-read").filter(|_| has_counters).map(|count| ("ENTRIESREAD", count));
         commands.cmd("XGROUP").arg((
             "CREATE",
             draft,
@@ -78,7 +80,11 @@ pub fn copy(source: &mut Link, key: &[u8], target: &mut Link, draft: &[u8]) -> R
     let info: Info = source.ask(cmd("XINFO").arg(("STREAM", key)))?;
     let added = field::<u64>(&info, "entries-added").map(|count| ("ENTRIESADDED", count));
     let deleted = field::<String>(&info, "max-deleted-entry-id").map(|id| ("MAXDELETEDID", id));
-    target.ask(cmd("XSETID").arg((draft, field::<String>(&info, "last-generated-id"), added, deleted)))
+    target.ask(cmd("XSETID").arg((
+        draft,
+        field::<String>(&info, "last-generated-id"),
+        has_counters.then_some((added, deleted)),
+    )))
 }
 
 /// An id can be made pending only while it has an entry. So each that has lost its own gets a stand-in, and is returned.
