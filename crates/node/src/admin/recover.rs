@@ -57,9 +57,8 @@ impl Recoverer {
         let (scratch, disk) =
             (self.scratch.join(TenantId(machine.random()).to_string()), machine.disk.clone());
         let outcome = self.recover(&order.0, &order.1, &scratch, &mut replies, &mut orders).await;
-        let _ = machine.blocking(move || clear(&*disk, &scratch)).await;
+        let _ = tokio::join!(machine.blocking(move || clear(&*disk, &scratch)), replies.send(&outcome));
         drop(turn);
-        let _ = replies.send(&outcome).await;
     }
 
     async fn recover(
