@@ -47,5 +47,5 @@ That gives up two things. The copy is no longer compacted, though it is no large
 Sending ran at exactly the pace of refills, 260 MB/s, so the pace looked like the cause. Without it sending was no faster: the mirror syncs its folder for each piece, and eight pieces in eight files
 are eight syncs in a row. Pieces of one file share a sync.
 
-The phases still run one after another. Sealing chunks as they arrive would save the unpacking and half of the disk space, and sending each segment as it is finished would hide most of the sending.
+With one copy and 2.2 GiB, one run of `scripts/bench recover` on those three cores took 12.3 s, and restic 10.1. The phases still run one after another. Sealing chunks as they arrive would save the unpacking and half of the disk space, and sending each segment as it is finished would hide most of the sending.
 Copying the ciphertext unchanged would be faster still, but the new tenant would then keep the old one's key.

@@ -29,4 +29,6 @@ old deleting loop then runs on the spare. An unfinished flush of 0.5.0 opens as 
   with many keys is now swapped at once, unless room is short, when only a write that deletes is taken.
 - A `SELECT` in a transaction takes effect only if `EXEC` runs, but the requests behind it are already on their way to the owner. Holding them back would cost every pipeline a rule, so it is refused.
 
-`scripts/bench flush` times it.
+## Figures
+
+On three cores of a busy machine, one run of `scripts/bench flush` answered a flush of ten million keys in 1.9 ms. Their space was back after 55 s, and the longest write meanwhile took 109 ms.

@@ -360,6 +360,24 @@ def test_a_disk_that_fills(tmp_path: Path) -> None:
         assert "disk full: host-0" in it.fleet.admin("status")
 
 
+def test_an_archiver_that_stops(tmp_path: Path) -> None:
+    """The lag that is allowed is quickened too."""
+    rules = RULES.replace("archive_lag_seconds > 600", f"archive_lag_seconds > 600 / {4 * SPEED}")
+    with Watched(tmp_path, "--hosts", "1", "--tenants", "1", rules=rules) as it:
+
+        def catch_up() -> None:
+            it.fleet.admin("archive", "run", "--once", f"--to={tmp_path}/archive")
+            eventually(lambda: not it.firing() & {"ArchiveBehind", "ArchiverGone"}, it.firing)
+
+        catch_up()
+        it.fleet.redis(it.fleet.tenants[0]).set("key", 1)
+        it.fires("ArchiveBehind")
+        it.kill(*it.hosts)
+        it.start(*it.hosts)
+        it.fires("ArchiverGone")
+        catch_up()
+
+
 def test_every_alert_has_a_story() -> None:
     stories = Path(__file__).read_text()
     assert [name for name in re.findall(r"alert: Keelbox(\w+)", RULES) if f'"{name}"' not in stories] == []
