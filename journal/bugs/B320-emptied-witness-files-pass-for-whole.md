@@ -16,8 +16,11 @@ A file with no frame at all counts as whole, though a missing file does not.
 
 ## Fix
 
-None yet. Files with no frame must count as missing, and the number of the newest durable frame must be kept outside them.
+Files with no frame count as missing. After each sync, the number of the newest durable frame is written to the file `synced`. The log had the same fault, so it now keeps its `extent` in a group too.
+
+Neither note is synced, and no answer waits for one. A note is true whenever it reaches the disk, so a late one only finds less. A first version synced them once a second, which put a second sync in the way of the log's.
+Noting the number in the log's frames was rejected, since a group with no leader writes none.
 
 ## Test
 
-`test_a_group_waits_if_most_of_its_witnesses_files_have_lost_their_ends`, in `tests/clients/bugs/test_ledger_disks.py`.
+`test_a_group_waits_if_most_of_its_witnesses_files_have_lost_their_ends`, in `tests/clients/bugs/test_ledger_disks.py`, and `files_that_have_lost_their_ends_mark_the_disk_until_it_is_repaired`, which cuts both kinds of file at every byte.

@@ -234,7 +234,7 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B298](B298-memory-grew-with-the-files.md) | The memory of `keelbox run` grew with the files in the kernel's cache | fixed |
 | [B300](B300-expired-in-another-database.md) | A key that was found expired in another database could come back | fixed |
 | [B315](B315-reinstate-succeeds-with-no-host.md) | `reinstate --yes` exited 0 with no host answering | fixed |
-| [B320](B320-emptied-witness-files-pass-for-whole.md) | A witness's files that have lost their ends pass for whole | open |
+| [B320](B320-emptied-witness-files-pass-for-whole.md) | A witness's files that have lost their ends pass for whole | fixed |
 | [B321](B321-locks-pass-the-gate.md) | A program's locks on the machine's files show before the gate | open |
 | [B322](B322-a-relay-bills-nothing-that-it-drops.md) | Bytes that a relay does not pass on are not billed | fixed |
 | [B323](B323-odd-logins-leave-a-client-astray.md) | After some refused logins for another tenant, writes land on the first | open |

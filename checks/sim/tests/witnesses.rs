@@ -189,6 +189,8 @@ fn a_start_on_a_disk_from_before_the_close(mut stage: Stage) -> Report {
     // A start has applied only its snapshot, so that must have the owner's generation.
     for _ in 0..150 {
         assert_eq!(stage.fleet.ask(owner, 0, Request::Put(0)), Ok(()));
+        // This puts the anchor in the log.
+        stage.fleet.head(0).unwrap();
     }
     stage.fleet.run_for(A_MOMENT);
     let past = stage.fleet.world.disk(rewound).snapshot();

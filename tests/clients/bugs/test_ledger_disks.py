@@ -128,7 +128,7 @@ def test_a_replica_recovers_from_a_file_that_is_a_terabyte_too_long(labs: Labs, 
     assert lab.operate("audit", tenant.name).returncode == 0
 
 
-@pytest.mark.bug("B320", open="the group goes on")
+@pytest.mark.bug("B320")
 @pytest.mark.parametrize("part_left", [0, 0.5])
 def test_a_group_waits_if_most_of_its_witnesses_files_have_lost_their_ends(
     labs: Labs, part_left: float

@@ -1,18 +1,21 @@
-//! How far the log of a replica that is alone in its group has been synced.
+//! Notes of how far the log and the witnessed anchors have been synced.
 //!
-//! A log's own bytes cannot tell damage to its last frames from a write that a power cut tore, and a lone replica has no
-//! peer to ask. So after each sync it notes the log's end in another file, and syncs that too before the frame counts. The
-//! note is never ahead of the log, nor behind what has been acknowledged: a log that ends before it is damaged.
+//! A file's own bytes cannot tell the loss of its last frames from a write that a power cut tore. So after each sync the end
+//! is noted in another file. A note is never ahead of what is durable: files that end before it are damaged.
+//!
+//! A lone replica has no peer to ask, so it syncs its note too before the frame counts. In a group a note only decides
+//! whether a disk counts as lost or as old, so no answer waits for it, and the kernel writes it back in its own time.
 
 use std::{io, sync::Arc};
 
-use keelbox_machine::Open;
+use keelbox_machine::{File, Open};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use super::folder::{Folder, is_lost};
-
-const NAME: &str = "extent";
+use super::{
+    folder::{Folder, is_lost},
+    frames::Frames,
+};
 
 /// A file of the log, and an offset in it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -21,32 +24,59 @@ pub(super) struct Extent {
     pub bytes: u64,
 }
 
-impl Extent {
-    pub fn read(folder: &Folder) -> io::Result<Self> {
-        match folder.read_value(NAME) {
-            Err(error) if is_lost(&error) => Ok(Self::default()),
+/// All its calls block.
+pub(super) struct Note<End> {
+    folder: Folder,
+    name: &'static str,
+    frames: Frames,
+    /// What this start has written. Syncs overlap, and end in any order.
+    written: Mutex<Option<(End, Arc<dyn File>)>>,
+}
+
+impl<End: Copy + Default + Ord + Serialize + DeserializeOwned> Note<End> {
+    pub fn new(folder: &Folder, name: &'static str) -> Arc<Self> {
+        Arc::new(Self {
+            folder: folder.clone(),
+            name,
+            frames: folder.frames(name),
+            written: Mutex::new(None),
+        })
+    }
+
+    pub fn read(&self) -> io::Result<End> {
+        match self.folder.read_value(self.name) {
+            Err(error) if is_lost(&error) => Ok(End::default()),
             read => read,
         }
     }
-}
 
-/// The file, and what this start has made durable in it. The log's syncs overlap, and end in any order.
-#[derive(Clone, Default)]
-pub(super) struct Note(Arc<Mutex<Option<Extent>>>);
+    /// Durably forgets an end that a repair has gone back from.
+    pub fn withdraw(&self) -> io::Result<()> {
+        self.folder
+            .open(self.name, Open::OrCreate)
+            .and_then(|file| file.truncate(0).and_then(|()| file.sync()))
+    }
 
-impl Note {
-    /// Blocking.
-    pub fn raise(&self, folder: &Folder, extent: Extent) -> io::Result<()> {
-        let mut noted = self.0.lock();
-        if *noted < Some(extent) {
-            let file = folder.open(NAME, Open::OrCreate)?;
-            file.write_at(&folder.frames(NAME).file_of(&extent), 0)?;
-            file.sync()?;
-            if noted.is_none() {
-                folder.sync()?;
-            }
-            *noted = Some(extent);
-        }
-        Ok(())
+    /// For a caller whose syncs do not overlap.
+    pub fn raise_durably(&self, end: End) -> io::Result<()> {
+        let is_first = self.written.lock().is_none();
+        self.write(end)?.sync()?;
+        if is_first { self.folder.sync() } else { Ok(()) }
+    }
+
+    /// A note that fails is only an older one, or none.
+    pub fn raise(&self, end: End) {
+        drop(self.write(end));
+    }
+
+    fn write(&self, end: End) -> io::Result<Arc<dyn File>> {
+        let mut written = self.written.lock();
+        let file = match &*written {
+            Some((noted, file)) if *noted >= end => return Ok(file.clone()),
+            Some((_, file)) => file.clone(),
+            None => self.folder.open(self.name, Open::OrCreate)?,
+        };
+        file.write_at(&self.frames.file_of(&end), 0)?;
+        Ok(written.insert((end, file)).1.clone())
     }
 }

@@ -360,9 +360,9 @@ impl Shared {
             (memory.frame(), memory.last(), memory.released, mem::take(&mut memory.waiting))
         };
         let began = Instant::now();
-        let (written, extent, needless) = {
+        let (written, extent, needless, note) = {
             let mut segments = self.segments.lock();
-            (segments.append(frame), segments.extent(), segments.release(released))
+            (segments.append(frame), segments.extent(), segments.release(released), segments.note.clone())
         };
         let synced = match written {
             Ok(sync) => append.sync(sync).await,
@@ -383,6 +383,10 @@ impl Shared {
         drop(memory);
         let result = || failure.clone().map_or(Ok(()), |(kind, cause)| Err(io::Error::new(kind, cause)));
         waiting.into_iter().for_each(|synced| synced(result()));
+        drop(append);
+        if failure.is_none() {
+            note.raise(extent);
+        }
     }
 }
 

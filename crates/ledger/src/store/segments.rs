@@ -7,7 +7,7 @@
 //! The last file is written ahead with zeros, so that the sync of a short frame changes no metadata. They never
 //! reach past the size at which a file is closed, so in any other file zeros are damage.
 
-use std::{collections::VecDeque, io};
+use std::{collections::VecDeque, io, sync::Arc};
 
 use keelbox_chain::Record;
 use keelbox_machine::{Open, Overlap};
@@ -68,8 +68,8 @@ impl Frame {
 
 pub(super) struct Segments {
     folder: Folder,
-    /// Only a replica that is alone in its group keeps one.
-    note: Option<Note>,
+    pub note: Arc<Note<Extent>>,
+    alone: bool,
     segment_bytes: u64,
     /// Each file's number, and the highest index in it. Each has at least one frame.
     files: VecDeque<(u64, u64)>,
@@ -110,7 +110,8 @@ impl Segments {
         let numbers: Vec<_> = names.iter().filter_map(|name| number_in(name, KIND)).collect();
         let mut segments = Self {
             folder: folder.clone(),
-            note: alone.then(Note::default),
+            note: Note::new(folder, "extent"),
+            alone,
             segment_bytes,
             files: VecDeque::new(),
             tail: None,
@@ -149,7 +150,8 @@ impl Segments {
                 break;
             }
         }
-        if alone && (damaged || segments.extent() < Extent::read(folder)?) {
+        let is_cut_short = segments.extent() < segments.note.read()?;
+        if alone && (damaged || is_cut_short) {
             return Err(folder.beyond_repair(KIND));
         }
         for file in unread.iter().map(|&number| segments.tail(number)).take(Overlap::MAX_APPENDS) {
@@ -159,6 +161,7 @@ impl Segments {
         }
         // Syncs overlap, so a power cut can leave a few frames beyond one that it tore.
         let is_damaged = has_bad_block
+            || is_cut_short
             || later.len() >= Overlap::MAX_APPENDS
             || later.into_iter().flatten().any(|synced| synced > segments.extent());
         let dropped = numbers[segments.files.len()..].to_vec();
@@ -166,7 +169,10 @@ impl Segments {
     }
 
     /// Removes what follows the intact log, and makes the rest durable.
-    pub fn repair(&self, Repair { dropped, mut unsure, .. }: Repair) -> io::Result<()> {
+    pub fn repair(&self, Repair { is_damaged, dropped, mut unsure }: Repair) -> io::Result<()> {
+        if is_damaged {
+            self.note.withdraw()?;
+        }
         for &number in dropped.iter().rev() {
             self.folder.remove(&numbered(KIND, number))?;
             self.folder.sync()?;
@@ -218,13 +224,14 @@ impl Segments {
         tail.size = end;
         let (_, last_index) = self.files.back_mut().expect("the tail is listed");
         *last_index = frame.last_index().max(*last_index);
-        let (folder, note, extent) = (self.folder.clone(), self.note.clone(), self.extent());
+        let (folder, note, extent) =
+            (self.folder.clone(), self.alone.then(|| self.note.clone()), self.extent());
         Ok(move || {
             file.sync()?;
             if is_new {
                 folder.sync()?;
             }
-            note.map_or(Ok(()), |note| note.raise(&folder, extent))
+            note.map_or(Ok(()), |note| note.raise_durably(extent))
         })
     }
 

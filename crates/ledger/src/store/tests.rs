@@ -55,6 +55,12 @@ fn formatted(seed: u64) -> MemoryDisk {
     disk
 }
 
+/// All but the notes of how far the others go.
+fn data_files(disk: &MemoryDisk) -> Vec<std::path::PathBuf> {
+    let files = disk.files(Path::new("/disk")).into_iter();
+    files.filter(|path| !path.ends_with("extent") && !path.ends_with("synced")).collect()
+}
+
 fn entry(term: Term, index: u64, command: impl Into<Bytes>) -> Entry {
     Entry {
         log_id: Position { term, index }.into(),
@@ -120,7 +126,7 @@ async fn a_power_cut_at_any_step_keeps_all_that_was_synced() {
             assert!(allowed.contains(&left), "{left:?} after {steps} steps");
         }
         if !disk.has_stopped() {
-            assert!(steps > 100 && disk.files(Path::new("/disk")).len() <= 7, "old segments are removed");
+            assert!(steps > 100 && data_files(&disk).len() <= 7, "old segments are removed");
             return;
         }
     }
@@ -150,7 +156,7 @@ async fn any_damaged_byte_or_missing_file_leaves_an_older_log() {
     }
     // Opening cuts the zeros off.
     let whole = positions(&open(&disk).unwrap()).await;
-    for path in disk.files(Path::new("/disk")) {
+    for path in data_files(&disk) {
         for byte in (0..disk.machine().disk.size(&path).unwrap() as usize).map(Some).chain([None]) {
             let damaged = disk.copy();
             match byte {
@@ -173,7 +179,7 @@ async fn damage_to_the_zeros_after_a_log_loses_nothing_even_for_a_lone_replica()
     let opened = disk.copy();
     open(&opened).unwrap();
     let mut cases = 0;
-    for path in disk.files(Path::new("/disk")) {
+    for path in data_files(&disk) {
         let [written, size] = [&opened, &disk].map(|disk| disk.machine().disk.size(&path).unwrap() as usize);
         for (at, cuts) in (written..size).flat_map(|at| [(at, false), (at, true)]) {
             let damaged = disk.copy();

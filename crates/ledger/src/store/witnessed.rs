@@ -9,14 +9,17 @@
 //! in the [`Trail`]. A start writes the trail, then its rows into a new file, and then removes the old ones.
 //!
 //! Each frame is numbered, and names those that were durable and still needed when it was written. If one that the newest
-//! frame names is gone, that is damage and no power cut.
+//! frame names is gone, that is damage and no power cut. So is the lack of the frame that the [`Note`] names.
 
 use std::{
     collections::{BTreeMap, VecDeque},
     io, mem,
     ops::Range,
     pin::Pin,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     task::{Context, Poll, ready},
     time::Duration,
 };
@@ -32,6 +35,7 @@ use serde::{Deserialize, Serialize};
 use tokio::{sync::oneshot, time::Instant};
 
 use super::{
+    extent::Note,
     folder::{Folder, is_lost, number_in, numbered},
     frames::Frames,
     segments::AHEAD_BYTES,
@@ -71,6 +75,9 @@ pub(crate) struct Witnessed {
     folder: Folder,
     files: Arc<Mutex<Files>>,
     trail: Arc<Trail>,
+    /// The number of the newest durable frame.
+    note: Arc<Note<u64>>,
+    has_failed: Arc<AtomicBool>,
     overlap: Overlap,
     /// For the next frame.
     rows: Anchors,
@@ -127,18 +134,23 @@ impl Witnessed {
         let numbers = names.iter().filter_map(|name| number_in(name, KIND));
         let old: Vec<_> = numbers.clone().map(|number| numbered(KIND, number)).collect();
         let (mut frames, mut unnumbered, mut are_readable) = (BTreeMap::new(), in_log.to_vec(), true);
+        let mut is_of_old_format = false;
         for name in &old {
             let (bytes, is_readable) = folder.read_good_part(name)?;
             are_readable &= is_readable;
+            is_of_old_format |= matches!(folder.frames(name).read_header(&bytes), Ok((..=5, _)));
             match read(&folder.frames(name), &bytes, &mut frames, &mut unnumbered) {
                 Err(error) if !is_lost(&error) => return Err(error),
                 _ => {}
             }
         }
         let newest = frames.values().next_back().map(|it| (it.number, it.needs.clone(), it.untrailed));
-        let (numbered_from, mut needed, untrailed) = newest.unwrap_or_default();
-        let found = match are_readable && needed.all(|number| frames.contains_key(&number)) {
-            true if old.is_empty() => Found::Nothing,
+        let (newest, mut needed, untrailed) = newest.unwrap_or_default();
+        let note = Note::new(folder, "synced");
+        let numbered_from = newest.max(note.read()?);
+        let has_all = newest == numbered_from && needed.all(|number| frames.contains_key(&number));
+        let found = match are_readable && has_all {
+            true if frames.is_empty() && !is_of_old_format => Found::Nothing,
             true => Found::Whole,
             false => Found::Damage,
         };
@@ -162,6 +174,8 @@ impl Witnessed {
             folder: folder.clone(),
             files: Arc::new(Mutex::new(files)),
             trail,
+            note,
+            has_failed: Arc::default(),
             overlap: Overlap::allowed(),
             rows: Anchors::default(),
             vouched: Anchors::default(),
@@ -272,17 +286,22 @@ impl Witnessed {
         let Some(append) = self.has_more().then(|| self.overlap.begin().ok()).flatten() else { return };
         let (frame, begins_lap) = self.next_frame(witness);
         let (folder, files, syncs) = (self.folder.clone(), self.files.clone(), syncs.clone());
+        let (note, has_failed) = (self.note.clone(), self.has_failed.clone());
         let (done, result) = oneshot::channel();
         self.under_way.push_back(result);
         self.folder.spawn_steps(async move {
             let began = Instant::now();
             let synced = write(&folder, &files, &append, &frame, begins_lap).await;
             syncs.observe(began.elapsed().as_secs_f64());
+            let are_all_durable = !has_failed.fetch_or(synced.is_err(), Relaxed) && synced.is_ok();
             drop(append);
             let failed = |error: io::Error| {
                 io::Error::new(error.kind(), format!("cannot write witnessed anchors in {folder}: {error}"))
             };
             drop(done.send(synced.map_err(failed)));
+            if are_all_durable {
+                note.raise(frame.number);
+            }
         });
     }
 

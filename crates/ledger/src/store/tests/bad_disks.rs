@@ -13,7 +13,7 @@ async fn a_bad_block_anywhere_leaves_an_older_log_that_goes_on() {
         append(&store, entry(TERM, index, vec![7; 1000])).await.unwrap();
     }
     let (whole, mut lengths) = (positions(&store).await, Vec::new());
-    for path in disk.files(Path::new("/disk")) {
+    for path in data_files(&disk) {
         for byte in (0..disk.machine().disk.size(&path).unwrap()).step_by(4096) {
             let damaged = disk.copy();
             damaged.spoil(&path, byte..byte + 1).unwrap();

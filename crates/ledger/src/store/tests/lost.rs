@@ -15,7 +15,8 @@ async fn used_disk() -> (MemoryDisk, MemoryDisk) {
     store.log.note_committed(Position { term: TERM, index: 30 });
     append(&store, entry(TERM, 31, vec![7; 20])).await.unwrap();
     keeper.keep(&[writer.anchor()]).await.unwrap();
-    (disk, before)
+    store.folder.close().await;
+    (disk.copy(), before)
 }
 
 fn is_lost(disk: &MemoryDisk) -> bool {
@@ -26,7 +27,8 @@ fn is_lost(disk: &MemoryDisk) -> bool {
 async fn any_damaged_byte_before_the_last_frame_marks_the_disk() {
     let (disk, before) = used_disk().await;
     assert!(!is_lost(&disk.copy()) && !is_lost(&formatted(0)) && is_lost(&MemoryDisk::new(0)));
-    for name in folder(&before).prepare().unwrap() {
+    // A note holds no data.
+    for name in folder(&before).prepare().unwrap().into_iter().filter(|it| it != "extent" && it != "synced") {
         let (bytes, path) = (folder(&before).read(&name).unwrap(), Path::new("/disk/group-0").join(&name));
         // Witnessed anchors are found without their file's header.
         let first =
@@ -48,6 +50,34 @@ async fn missing_files_mark_the_disk() {
         names.iter().filter(|it| it.starts_with(missing)).for_each(|it| folder(&damaged).remove(it).unwrap());
         assert!(is_lost(&damaged), "{missing}");
     }
+}
+
+#[tokio::test]
+async fn files_that_have_lost_their_ends_mark_the_disk_until_it_is_repaired() {
+    let (disk, _) = used_disk().await;
+    let logs = folder(&disk).prepare().unwrap().into_iter().filter(|it| it.starts_with("log"));
+    for name in [logs.max().unwrap(), "witnessed-0000000000".to_owned()] {
+        let (bytes, path) = (folder(&disk).read(&name).unwrap(), Path::new("/disk/group-0").join(&name));
+        for end in 0..=bytes.iter().rposition(|&byte| byte != 0).unwrap() {
+            let damaged = disk.copy();
+            let cut =
+                |bytes: &mut Vec<u8>| if end % 2 == 0 { bytes.truncate(end) } else { bytes[end..].fill(0) };
+            damaged.tamper(&path, cut).unwrap();
+            let store = open(&damaged).unwrap();
+            assert!(store.report().is_lost, "{name} from {end}");
+            Keeper::of(&store).keep(&[]).await.unwrap();
+            store.lost.clear().unwrap();
+            assert!(!is_lost(&damaged.copy_after_power_cut(Loss::All)), "{name} from {end}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn witnessed_files_with_no_frame_mark_the_disk_with_no_note() {
+    let (disk, _) = used_disk().await;
+    disk.tamper("/disk/group-0/witnessed-0000000000".as_ref(), |bytes| bytes.fill(0)).unwrap();
+    folder(&disk).remove("synced").unwrap();
+    assert!(is_lost(&disk));
 }
 
 #[tokio::test]
