@@ -78,6 +78,7 @@ what is true now, and [the architecture page](../docs/architecture.md#the-rules)
 | [databases](databases.md) | Each database has its own key spaces, and a large flush swaps them for spare ones |
 | [redis-semantics](redis-semantics.md) | Where Keelbox differs from Valkey: a failing `EXEC`, cursors, and clients that do not read |
 | [one-conversation](one-conversation.md) | One machine holds a Redis client, and its owner only runs typed batches |
+| [waiting-and-messages](waiting-and-messages.md) | A blocking command is a series of attempts, and a new owner keeps its first messages |
 | [clients-that-retry](clients-that-retry.md) | No answer leads a stock client to apply a write twice |
 | [redis-speed](redis-speed.md) | A pipeline's commands share one transaction, and little is done under the tenant's lock |
 | [collections](collections.md) | Lists, sets, sorted sets and streams: one header, members apart, and no scan behind a pop |

@@ -47,7 +47,7 @@ class Raw:
         kind = line[:1]
         if kind in (b"$", b"=") and int(line[1:]) >= 0:
             return line + self._input.read(int(line[1:]) + 2)
-        if kind in (b"*", b"%", b"~"):
+        if kind in (b"*", b"%", b"~", b">"):
             items = int(line[1:]) * (2 if kind == b"%" else 1)
             return line + b"".join(self.reply() for _ in range(items))
         return line
@@ -79,7 +79,7 @@ class Resp(Raw):
             return int(rest)
         if kind == b"_" or int(rest) < 0:
             return None
-        if kind in b"*%~":
+        if kind in b"*%~>":
             return [self.value() for _ in range(int(rest) * (2 if kind == b"%" else 1))]
         if len(string := self.read(int(rest) + 2)) < int(rest) + 2:
             raise ConnectionError("the server closed the connection amid a reply")

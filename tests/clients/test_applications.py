@@ -17,6 +17,11 @@ from fleet import ROOT, Fleet, Tenant
         "with_locks_and_limits.py",
         pytest.param("with_redlock_and_limiter.js", marks=pytest.mark.needs("node")),
         pytest.param("with_express_and_keyv.js", marks=pytest.mark.needs("node")),
+        "with_celery.py",
+        "with_channels.py",
+        "with_rq.py",
+        pytest.param("with_sidekiq.rb", marks=pytest.mark.needs("sidekiq")),
+        pytest.param("with_socket_io.js", marks=pytest.mark.needs("node")),
     ],
 )
 def test_it_runs_unchanged(fleet: Fleet, tenant: Tenant, program: str) -> None:
@@ -28,7 +33,7 @@ def test_it_runs_unchanged(fleet: Fleet, tenant: Tenant, program: str) -> None:
         "NODE_PATH": str(ROOT / ".tools/node_modules"),
     }
     command = [
-        "node" if program.endswith(".js") else sys.executable,
+        {".js": "node", ".py": sys.executable, ".rb": "ruby"}[Path(program).suffix],
         str(Path(__file__).parent / "programs" / program),
     ]
     done = subprocess.run(command, env=environment, capture_output=True, text=True)

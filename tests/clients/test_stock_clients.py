@@ -37,8 +37,7 @@ def test_redis_py(fleet: Fleet, tenant: Tenant, relayed: bool, options: dict[str
     assert client.info()["server_name"] == "keelbox"
     assert client.command()["mset"]["step_count"] == 2
     assert client.client_getname() in (options.get("client_name"), b"app")
-    with pytest.raises(redis.ResponseError, match="no pub/sub.*keelbox run"):
-        client.publish("a", 1)
+    assert client.publish("a", 1) == 0
     assert client.client_info()["user"] == tenant.name
     with pytest.raises(redis.ResponseError, match="over its limit of 1048576 bytes"):
         client.set("a", value + b"!")

@@ -60,6 +60,11 @@ pub fn run_with_queues(seed: u64) -> Result<Run, String> {
     play(seed, Shape { has_queues: true, ..Shape::draw(seed) })
 }
 
+/// The same with pops that wait.
+pub fn run_with_blocking_pops(seed: u64) -> Result<Run, String> {
+    play(seed, Shape { has_queues: true, pops_block: true, ..Shape::draw(seed) })
+}
+
 fn play(seed: u64, shape: Shape) -> Result<Run, String> {
     panic::catch_unwind(|| {
         if seed >= FIRST_PROGRAM_SEED {

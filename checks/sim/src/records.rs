@@ -19,13 +19,23 @@ pub(crate) struct Connection {
 }
 
 /// Makes random requests until its process dies: to queues, or else about keys that expire.
-pub(crate) async fn load(client: Client, server: Arc<Server>, seed: u64, think: Millis, has_queues: bool) {
+pub(crate) async fn load(
+    client: Client,
+    server: Arc<Server>,
+    seed: u64,
+    think: Millis,
+    has_queues: bool,
+    pops_block: bool,
+) {
     let rng = &mut SmallRng::seed_from_u64(seed);
     loop {
         if let Some(mut connection) = Connection::open(&client, &server).await {
             while !client.log.lock().is_quiet {
-                let outcome =
-                    if has_queues { connection.transfer(rng).await } else { connection.request(rng).await };
+                let outcome = if has_queues {
+                    connection.transfer(rng, pops_block).await
+                } else {
+                    connection.request(rng).await
+                };
                 if outcome != Outcome::Done {
                     break;
                 }

@@ -31,6 +31,8 @@ pub struct Shape {
     pub has_expiry: bool,
     /// The load is pushes and pops.
     pub has_queues: bool,
+    /// Those pops wait for a push, for a while.
+    pub pops_block: bool,
     /// Every host's disk is attacked, so tenants may be lost. They still must not be served stale.
     pub is_lawless: bool,
     pub quota_bytes: u64,
@@ -64,6 +66,7 @@ impl Default for Shape {
             has_second_storm: false,
             has_expiry: false,
             has_queues: false,
+            pops_block: false,
             is_lawless: false,
             quota_bytes: 1 << 30,
             records: 24,

@@ -3,11 +3,12 @@
 use bytes::Bytes;
 use keelbox_enclave::Error;
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 use tokio::time::Instant;
 
 use crate::{
     commands::Command,
+    message::Message,
     reply::{Dialect, Reply},
 };
 
@@ -33,9 +34,31 @@ pub enum Kind {
     /// Its one command names the keys, which join the watches with this number.
     Watch(u64),
     Unwatch,
+    /// Its one command may be answered with [`Answer::Blocked`]. Nothing is sent behind it.
+    Blocking(Attempt),
+    /// Their commands name the subscriptions that change, which they do whatever the answer is. Only the first is confirmed.
+    Subscribe,
+    Unsubscribe,
+    /// Those that the client had at an earlier owner.
+    Resubscribe,
     Receipt,
     /// Once it has been answered, the connection speaks the protocol of volumes.
     Volumes,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attempt {
+    /// Since the first one found nothing.
+    pub waited: Option<Duration>,
+    /// The time is up, so it replies even if it finds nothing.
+    pub is_last: bool,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Blocked {
+    pub timeout: Option<Duration>,
+    /// The ids that take the place of the command's last words from now on. An answer that has any has passed the gate.
+    pub starts: Vec<[u64; 2]>,
 }
 
 /// The `WATCH`es that guard one transaction.
@@ -95,7 +118,7 @@ pub struct Draft<'a> {
     pub words: &'a [Bytes],
 }
 
-/// The fate of the oldest requests that have had none. It never spans two batches.
+/// The fate of the oldest requests that have had none, which never spans two batches, or news.
 #[derive(Debug)]
 pub enum Answer<'a> {
     Replies(Vec<Reply>),
@@ -110,6 +133,13 @@ pub enum Answer<'a> {
         error: Error,
         requests: usize,
     },
+    /// An attempt has found nothing, and its client is in line. It need not have passed the gate, as no client hears of it.
+    Blocked(Blocked),
+    /// It is that client's turn to make another.
+    Woken,
+    Messages(Vec<Arc<Message>>),
+    /// The owner has no room for the client's messages or subscriptions, and has dropped them.
+    MessagesLost,
     /// The owner's last word: no request that is unanswered has had an effect, or will. They may be sent again.
     Left,
 }

@@ -7,7 +7,7 @@ use tokio::time::{Instant, Sleep, sleep_until};
 /// How long a request, or its reply, waits for memory before it is refused.
 pub const ROOM_PATIENCE: Duration = Duration::from_secs(2);
 /// Nothing says when another connection frees memory.
-const ROOM_POLL: Duration = Duration::from_millis(10);
+pub const ROOM_POLL: Duration = Duration::from_millis(10);
 
 /// The time of one turn.
 pub struct Clock {

@@ -30,6 +30,8 @@ pub enum Reply {
     Text(String),
     Array(Vec<Reply>),
     Set(Vec<Reply>),
+    /// A message, or what confirms a subscription.
+    Push(Vec<Reply>),
     Map(Vec<(&'static str, Reply)>),
     /// Names and values in turn.
     Pairs(Vec<Reply>),
@@ -118,7 +120,7 @@ impl Reply {
                 Self::Encoded(bytes) => bytes.len(),
                 Self::String(text) | Self::Cursor(text) => text.as_ref().map_or(0, Bytes::len),
                 Self::Text(text) => text.len(),
-                Self::Array(items) | Self::Set(items) | Self::Pairs(items) => {
+                Self::Array(items) | Self::Set(items) | Self::Push(items) | Self::Pairs(items) => {
                     items.iter().map(Self::bytes).sum()
                 }
                 Self::Map(entries) => entries.iter().map(|(name, value)| name.len() + value.bytes()).sum(),
@@ -211,7 +213,12 @@ impl Encoder {
                 out.number(b"~", items.len());
                 self.begin(items);
             }
-            (Reply::Array(items), _) | (Reply::Pairs(items) | Reply::Set(items), Dialect::Resp2) => {
+            (Reply::Push(items), Dialect::Resp3) => {
+                out.number(b">", items.len());
+                self.begin(items);
+            }
+            (Reply::Array(items), _)
+            | (Reply::Push(items) | Reply::Pairs(items) | Reply::Set(items), Dialect::Resp2) => {
                 out.number(b"*", items.len());
                 self.begin(items);
             }

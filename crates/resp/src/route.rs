@@ -73,7 +73,7 @@ impl Route {
             }
             // Answers first, since no batch should leave for an owner that is about to be given up.
             Self::Away(link) => {
-                has_moved = hear(link, context, conversation)?;
+                has_moved = hear(link, context, conversation, means)?;
                 while link.takes_orders()
                     && let Some(order) = conversation.next_order(|| pulse.woke())
                 {
@@ -91,10 +91,17 @@ impl Route {
     }
 }
 
-fn hear(link: &mut Link, context: &mut Context, conversation: &mut Conversation) -> Result<bool, Ending> {
+fn hear(
+    link: &mut Link,
+    context: &mut Context,
+    conversation: &mut Conversation,
+    means: Means,
+) -> Result<bool, Ending> {
     let (held_bytes, mut has_heard) = (conversation.held_bytes(), false);
     while conversation.takes_answers() && conversation.held_bytes() < held_bytes + TURN_BYTES {
-        match link.poll_answer(context, |answer| conversation.note_answer(answer)) {
+        match link
+            .poll_answer(context, (means.charge, means.clock), |answer| conversation.note_answer(answer))
+        {
             Poll::Ready(taken) => taken.unwrap_or(Err(Ending::Broken))?,
             Poll::Pending => return conversation.note_owners_silence().map(|()| has_heard),
         }

@@ -39,18 +39,19 @@ pub async fn search(
     let (began, name) = (Instant::now(), tenant_name(&name)?);
     // It is as wrong as it was.
     secret.truncate(Limits::BEFORE_AUTH.argument_bytes);
+    let run = server.enclave.me().run;
+    let client = client.map(|number| (run, number));
     loop {
         let error = match server.enclave.route_past(&name, Protocol::Records, stale.as_ref()).await? {
             keelbox_enclave::Route::Local(tenant) => match tenant.login(&secret).await {
                 // An idle owner may learn only from this login that it has been replaced.
                 Err(error @ Error::Fenced(_)) if !tenant.is_dead_end() => error,
-                session => return Ok(Route::Here(Runner::new(server, session?))),
+                session => return Ok(Route::Here(Runner::new(server, session?, client.unwrap_or((run, 0))))),
             },
             keelbox_enclave::Route::Relay(stream, owner, clock) => {
                 stale = Some(owner.clone());
                 let number = server.tunnels_opened.fetch_add(1, Relaxed);
-                let ticket =
-                    client.map(|client| Ticket { client: (server.enclave.me().run, client), number });
+                let ticket = client.map(|client| Ticket { client, number });
                 let login = Link::log_in((stream, owner, clock), ticket, name.clone(), secret.clone());
                 match timeout(OWNER_ANSWER_LIMIT, login).await.unwrap_or_else(|late| Err(late.into())) {
                     Ok(Err(error @ Error::Fenced(_))) => error,

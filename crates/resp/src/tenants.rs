@@ -12,6 +12,7 @@ use tokio_util::sync::CancellationToken;
 use crate::{
     cursors::{AllCursors, Cursors},
     keyspace::Timeline,
+    stay::Stay,
     sweeper::Sweeper,
 };
 
@@ -37,8 +38,9 @@ type Identity = (TenantName, Digest);
 
 struct Entry {
     shared: Arc<Shared>,
+    stay: Arc<Stay>,
     used: Instant,
-    /// The end of the sessions to which the cursors belong.
+    /// The end of the sessions to which the cursors and the stay belong.
     ending: CancellationToken,
 }
 
@@ -51,6 +53,10 @@ impl Tenants {
     }
 
     pub fn shared(&self, session: &Session) -> Arc<Shared> {
+        self.join(session).0
+    }
+
+    pub fn join(&self, session: &Session) -> (Arc<Shared>, Arc<Stay>) {
         let identity = (session.name().clone(), Digest::of(session.secret().as_str().as_bytes()));
         let new = || Shared {
             cursors: self.cursors.add(session.machine().clone(), session.share().empty_charge()),
@@ -59,14 +65,19 @@ impl Tenants {
             sandboxes: self.sandboxes.tenant(session.share().clone()),
         };
         let mut all = self.shared.lock();
-        let new = || Entry { shared: Arc::new(new()), used: Instant::now(), ending: session.ending() };
+        let new = || Entry {
+            shared: Arc::new(new()),
+            stay: Arc::default(),
+            used: Instant::now(),
+            ending: session.ending(),
+        };
         let entry = all.entry(identity).or_insert_with(new);
         if entry.ending.is_cancelled() {
             entry.shared.cursors.clear();
-            entry.ending = session.ending();
+            (entry.ending, entry.stay) = (session.ending(), Arc::default());
         }
         entry.used = Instant::now();
-        entry.shared.clone()
+        (entry.shared.clone(), entry.stay.clone())
     }
 
     pub async fn forget_idle_ones(&self) {
@@ -79,6 +90,7 @@ impl Tenants {
                 if entry.ending.is_cancelled() {
                     entry.shared.cursors.clear();
                 }
+                entry.stay.hub.end_opening_if_due(now);
                 if Arc::strong_count(&entry.shared) > 1 {
                     entry.used = now;
                 }

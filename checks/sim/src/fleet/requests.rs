@@ -42,15 +42,25 @@ impl Fleet {
 
     fn load_over_redis(&mut self, site: Site) {
         let (server, think) = (Arc::new(std::sync::OnceLock::new()), self.shape.think / 2);
-        let has_queues = self.shape.has_queues;
+        let (has_queues, pops_block) = (self.shape.has_queues, self.shape.pops_block);
         for tenant in (0..self.names.len()).cycle().take(self.names.len() * (self.shape.clients + 1)) {
             let (seed, server) = (self.world.rng.random(), server.clone());
             self.as_client(site, tenant, move |client| {
                 let server =
                     server.get_or_init(|| keelbox_resp::Server::start(client.enclave.clone())).clone();
-                crate::records::load(client, server, seed, think, has_queues)
+                crate::records::load(client, server, seed, think, has_queues, pops_block)
             });
         }
+    }
+
+    /// For each pair of requests, how long after the second was sent the first one's client has been given 7.
+    pub fn time_hand_overs(
+        &mut self,
+        site: Site,
+        pairs: &'static [[&str; 2]],
+    ) -> Option<Vec<std::time::Duration>> {
+        let timed = self.as_client(site, 0, move |client| crate::queues::time_hand_overs(client, pairs));
+        self.wait(timed)??
     }
 
     /// Runs `work` inside the enclave at `site`, once that has started.

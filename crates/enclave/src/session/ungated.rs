@@ -1,11 +1,23 @@
-//! The one kind of read that does not wait at the gate.
+//! What can be learned without waiting at the gate.
 
 use keelbox_region::{Error as RegionError, Txn};
+use tokio_util::sync::CancellationToken;
 
 use super::{Arrived, Session};
 use crate::Error;
 
 impl Session {
+    /// Cancelled once this generation takes no more requests. Any key may then change with no [`Watch`](keelbox_region::Watch) told.
+    pub fn retirement(&self, generation: u64) -> CancellationToken {
+        let token =
+            self.if_serving(|it| (it.generation.number == generation).then(|| it.retired.child_token()));
+        token.flatten().unwrap_or_else(|| {
+            let token = CancellationToken::new();
+            token.cancel();
+            token
+        })
+    }
+
     /// Reads one consistent state of the tenant at once, and drops any writes. That state may be stale, or may never
     /// be anchored.
     ///

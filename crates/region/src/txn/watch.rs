@@ -2,11 +2,10 @@
 
 use std::{
     collections::BTreeMap,
-    sync::{
-        Arc, Weak,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    sync::{Arc, Weak},
 };
+
+use tokio::sync::SetOnce;
 
 use super::Txn;
 use crate::{
@@ -21,20 +20,27 @@ use crate::{
 #[derive(Clone, Debug)]
 pub struct Watch {
     lineage: Arc<()>,
-    written: Arc<AtomicBool>,
+    written: Arc<SetOnce<()>>,
+}
+
+impl Watch {
+    /// Resolves when a transaction writes the key, which may be long before that is anchored.
+    pub async fn written(self) {
+        self.written.wait().await;
+    }
 }
 
 #[derive(Default)]
 pub struct Watches {
     /// Stands for the generations that have kept these flags.
     lineage: Arc<()>,
-    flags: BTreeMap<Key, Weak<AtomicBool>>,
+    flags: BTreeMap<Key, Weak<SetOnce<()>>>,
     /// Watches that were dropped are swept out when there are more than this.
     sweep_at: usize,
 }
 
 impl Watches {
-    fn flag(&mut self, key: Key) -> Arc<AtomicBool> {
+    fn flag(&mut self, key: Key) -> Arc<SetOnce<()>> {
         if self.flags.len() > self.sweep_at {
             self.flags.retain(|_, flag| flag.strong_count() > 0);
             self.sweep_at = 2 * self.flags.len() + 8;
@@ -56,7 +62,7 @@ impl Watches {
                 .for_each(|(key, _)| self.touch(key));
         }
         let written = self.flags.extract_if(.., |key, _| writes.map.get(key).is_some_and(counts));
-        written.filter_map(|(_, flag)| flag.upgrade()).for_each(|flag| flag.store(true, Relaxed));
+        written.filter_map(|(_, flag)| flag.upgrade()).for_each(|flag| _ = flag.set(()));
     }
 
     pub fn touch_shelves(&mut self, is_chosen: impl Fn(u8) -> bool) {
@@ -66,7 +72,7 @@ impl Watches {
 
     pub fn touch(&mut self, key: &[u8]) {
         if let Some(flag) = self.flags.remove(key).and_then(|flag| flag.upgrade()) {
-            flag.store(true, Relaxed);
+            _ = flag.set(());
         }
     }
 }
@@ -98,7 +104,7 @@ impl Txn<'_> {
     pub fn changed(&mut self, watch: &Watch) -> bool {
         // The flag counts only if no transaction has written since this one began.
         let is_kept = self.access.peek(|state| Arc::ptr_eq(&watch.lineage, &state.watches.lineage));
-        let is_written = watch.written.load(Relaxed);
+        let is_written = watch.written.initialized();
         if is_written {
             // The flag does not say by which commit, and that may never be anchored.
             self.see_everything();

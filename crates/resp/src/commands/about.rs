@@ -14,6 +14,7 @@ use super::{
 use crate::{
     conversation::astray::Astray,
     glob,
+    message::{Scope, Subscriptions},
     reply::{Dialect, Reply, quote},
 };
 
@@ -37,6 +38,7 @@ pub struct Profile {
     pub logs_in_like_go_redis: bool,
     pub database: u8,
     pub astray: Astray,
+    pub subscriptions: Subscriptions,
     began: Instant,
 }
 
@@ -49,6 +51,7 @@ impl Profile {
             logs_in_like_go_redis: false,
             database: 0,
             astray: Astray::default(),
+            subscriptions: Subscriptions::default(),
             began,
         }
     }
@@ -100,8 +103,9 @@ impl Profile {
     fn describe(&self, tenant: &TenantName, dialect: Dialect, now: Instant) -> Reply {
         let [name, library, version] = [&self.name, &self.library[0], &self.library[1]]
             .map(|text| String::from_utf8_lossy(text.as_deref().unwrap_or_default()));
+        let [sub, psub, ssub] = Scope::ALL.map(|scope| self.subscriptions.of(scope).len());
         Reply::Text(format!(
-            "id={} name={name} age={} idle=0 flags=N db={} sub=0 psub=0 ssub=0 multi=-1 cmd=client|info \
+            "id={} name={name} age={} idle=0 flags=N db={} sub={sub} psub={psub} ssub={ssub} multi=-1 cmd=client|info \
              user={tenant} redir=-1 resp={} lib-name={library} lib-ver={version}\n",
             self.id,
             (now - self.began).as_secs(),
@@ -162,6 +166,7 @@ fn describe(spec: &Spec) -> Reply {
         Keys::FirstTwo => (1, 2, 1),
         Keys::Second => (2, 2, 1),
         Keys::All => (1, -1, 1),
+        Keys::AllButLast => (1, -2, 1),
         Keys::EveryOther => (1, -1, 2),
     };
     let head = [Reply::string(spec.name), Reply::Integer(spec.arity.into()), Reply::Array(Vec::new())];

@@ -12,7 +12,7 @@ use super::{
 use crate::{
     keyspace::{
         End::{self, High, Low},
-        List, ROUND_MEMBERS, Result, rounds,
+        Kind, List, ROUND_MEMBERS, Result, rounds,
     },
     reply::Reply,
 };
@@ -27,7 +27,12 @@ pub static COMMANDS: &[Spec] = &[
     in_place("rpop", -2, Keys::First, |call, words| pop(call, words, High), "Takes elements from the right of a list."),
     writes("lmpop", -4, Keys::Counted, lmpop, "Takes elements from the first list that has any."),
     writes("lmove", 5, Keys::FirstTwo, lmove, "Moves an element from an end of one list to an end of another."),
-    writes("rpoplpush", 3, Keys::FirstTwo, |call, words| shift(call, words, High, Low), "Moves a list's last element to the left of another."),
+    writes("rpoplpush", 3, Keys::FirstTwo, |call, words| shift(call, words, [High, Low], None), "Moves a list's last element to the left of another."),
+    in_place("blpop", -3, Keys::AllButLast, |call, words| bpop(call, words, Low), "Waits for an element at the left of any of some lists.").blocking(),
+    in_place("brpop", -3, Keys::AllButLast, |call, words| bpop(call, words, High), "Waits for an element at the right of any of some lists.").blocking(),
+    in_place("blmpop", -5, Keys::CountedSecond, blmpop, "Waits for elements in any of some lists.").blocking(),
+    writes("blmove", 6, Keys::FirstTwo, lmove, "Waits for an element, and moves it to another list.").blocking(),
+    writes("brpoplpush", 4, Keys::FirstTwo, |call, words| shift(call, words, [High, Low], words.get(3)), "Waits for an element, and moves it to the left of another list.").blocking(),
     reads("llen", 2, Keys::First, llen, "Counts the elements of a list."),
     reads("lrange", 4, Keys::First, lrange, "Reads a run of a list's elements."),
     reads("lindex", 3, Keys::First, lindex, "Reads an element of a list."),
@@ -80,22 +85,46 @@ fn lmpop(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
     for key in keys {
         let list = List::open(&mut call.keys, key)?;
         if list.0.exists() {
-            return Ok(Reply::Array(vec![
-                call.string(key.clone())?,
-                Reply::Array(take(call, key, list, end, count)?),
-            ]));
+            return take_many(call, key, list, end, count);
         }
     }
     Ok(Reply::NIL_ARRAY)
 }
 
-fn lmove(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
-    shift(call, words, arguments::end(&words[3], ENDS)?, arguments::end(&words[4], ENDS)?)
+fn take_many(call: &mut Call, key: &Bytes, list: List, end: End, count: u64) -> Result<Reply> {
+    Ok(Reply::Array(vec![call.string(key.clone())?, Reply::Array(take(call, key, list, end, count)?)]))
 }
 
-fn shift(call: &mut Call, words: &[Bytes], from: End, to: End) -> Result<Reply> {
+/// The first list that has an element for a client that may wait for so many `seconds`.
+fn first_ready<'k>(call: &mut Call, keys: &'k [Bytes], seconds: &[u8]) -> Result<Option<(&'k Bytes, List)>> {
+    call.wait_seconds(seconds, keys)?;
+    let key = call.first_to_pop(keys, Kind::List, |call, key| Ok(List::open(&mut call.keys, key)?.0.len))?;
+    key.map(|key| Ok((key, List::open(&mut call.keys, key)?))).transpose()
+}
+
+fn bpop(call: &mut Call, words: &[Bytes], end: End) -> Result<Reply> {
+    let [_, keys @ .., seconds] = words else { unreachable!("its arity has been checked") };
+    let Some((key, list)) = first_ready(call, keys, seconds)? else { return Ok(Reply::NIL_ARRAY) };
+    Ok(Reply::Array(vec![call.string(key.clone())?, take(call, key, list, end, 1)?.remove(0)]))
+}
+
+fn blmpop(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
+    let (keys, end, count) = arguments::of_mpop(&words[1..], ENDS)?;
+    let Some((key, list)) = first_ready(call, keys, &words[1])? else { return Ok(Reply::NIL_ARRAY) };
+    take_many(call, key, list, end, count)
+}
+
+fn lmove(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
+    shift(call, words, [arguments::end(&words[3], ENDS)?, arguments::end(&words[4], ENDS)?], words.get(5))
+}
+
+fn shift(call: &mut Call, words: &[Bytes], [from, to]: [End; 2], seconds: Option<&Bytes>) -> Result<Reply> {
     call.keys.txn.expect_write();
-    let mut source = List::open(&mut call.keys, &words[1])?;
+    let mut source = match seconds.map(|seconds| first_ready(call, &words[1..2], seconds)).transpose()? {
+        None => List::open(&mut call.keys, &words[1])?,
+        Some(Some((_, source))) => source,
+        Some(None) => return Ok(if call.waiting.is_some() { Reply::NIL_ARRAY } else { Reply::NIL }),
+    };
     if source.0.len == 0 {
         return Ok(Reply::NIL);
     }

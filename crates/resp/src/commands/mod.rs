@@ -5,6 +5,7 @@
 
 pub mod about;
 mod arguments;
+pub mod blocking;
 mod combining;
 mod expiry;
 mod float;
@@ -13,6 +14,7 @@ mod info;
 mod keys;
 mod listing;
 mod lists;
+pub mod pubsub;
 mod scripts;
 mod sets;
 mod sort;
@@ -34,6 +36,7 @@ use crate::{
     parser::{ARGUMENT_OVERHEAD_BYTES, Limits, integer},
     reply::{Dialect, Reply},
     room::{MAX_REPLY_BYTES, Room},
+    stay::Stay,
 };
 
 const MAX_VALUE_BYTES: usize = Limits::AFTER_AUTH.argument_bytes;
@@ -51,6 +54,9 @@ pub struct Call<'a, 'txn> {
     pub keys: Keyspace<'a, 'txn>,
     pub room: Room,
     pub cursors: &'a Cursors,
+    pub stay: &'a Stay,
+    /// `None` unless the command may wait.
+    pub waiting: Option<blocking::Waiting>,
     pub dialect: Dialect,
     pub server_began: Instant,
     pub sandboxes: &'a keelbox_script::Tenant,
@@ -97,7 +103,7 @@ impl Command {
             _ => Some(READ_MARGIN_MILLIS),
         };
         call.keys.is_reading = !self.may_write();
-        let had_written = call.keys.txn.wrote();
+        let had_written = call.keys.txn.wrote() || !call.keys.published.is_empty();
         let reply = self.run_with(call, margin_millis)?;
         match std::mem::take(&mut call.has_raised) {
             true if had_written => Err(Wait::Alone.into()),

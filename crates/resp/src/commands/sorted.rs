@@ -34,6 +34,9 @@ pub static COMMANDS: &[Spec] = &[
     reads("zrevrank", -3, Keys::First, |call, words| rank(call, words, High), "Counts the members after one.").fetching_members(1, name_of),
     in_place("zpopmin", -2, Keys::First, |call, words| pop(call, words, Low), "Takes the members with the least scores."),
     in_place("zpopmax", -2, Keys::First, |call, words| pop(call, words, High), "Takes the members with the greatest scores."),
+    in_place("bzpopmin", -3, Keys::AllButLast, |call, words| bpop(call, words, Low), "Waits for a member, and takes the one with the least score.").blocking(),
+    in_place("bzpopmax", -3, Keys::AllButLast, |call, words| bpop(call, words, High), "Waits for a member, and takes the one with the greatest score.").blocking(),
+    in_place("bzmpop", -5, Keys::CountedSecond, bzmpop, "Waits for members in any of some sorted sets.").blocking(),
     writes("zmpop", -4, Keys::Counted, zmpop, "Takes members from the first sorted set that has any."),
     reads("zrandmember", -2, Keys::First, zrandmember, "Picks members of a sorted set."),
     reads("zscan", -3, Keys::First, zscan, "Lists a sorted set, a page at a time."),
@@ -226,6 +229,29 @@ fn pop(call: &mut Call, words: &[Bytes], end: End) -> Result<Reply> {
 
 fn zmpop(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
     let (keys, end, count) = arguments::of_mpop(words, ["min", "max"])?;
+    take_from_first(call, keys, end, count)
+}
+
+/// The first sorted set that has a member for a client that may wait for so many `seconds`.
+fn first_ready<'k>(call: &mut Call, keys: &'k [Bytes], seconds: &[u8]) -> Result<Option<&'k Bytes>> {
+    call.wait_seconds(seconds, keys)?;
+    call.first_to_pop(keys, Kind::SortedSet, |call, key| Ok(SortedSet::open(&mut call.keys, key)?.len()))
+}
+
+fn bpop(call: &mut Call, words: &[Bytes], end: End) -> Result<Reply> {
+    let [_, keys @ .., seconds] = words else { unreachable!("its arity has been checked") };
+    let Some(key) = first_ready(call, keys, seconds)? else { return Ok(Reply::NIL_ARRAY) };
+    let taken = items(take(call, key, end, 1)?, Some(Dialect::Resp2));
+    Ok(Reply::Array([call.string(key.clone())?].into_iter().chain(taken).collect()))
+}
+
+fn bzmpop(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
+    let (keys, end, count) = arguments::of_mpop(&words[1..], ["min", "max"])?;
+    let key = first_ready(call, keys, &words[1])?.cloned();
+    take_from_first(call, key.as_slice(), end, count)
+}
+
+fn take_from_first(call: &mut Call, keys: &[Bytes], end: End, count: u64) -> Result<Reply> {
     for key in keys {
         let taken = items(take(call, key, end, count)?, Some(Dialect::Resp3));
         if !taken.is_empty() {

@@ -5,11 +5,12 @@ use std::sync::LazyLock;
 use bytes::Bytes;
 
 use super::{
-    Call, combining, expiry, hashes, info, keys, listing, lists, scripts, sets, sort, sorted, streams,
-    strings,
+    Call, combining, expiry, hashes, info, keys, listing, lists, pubsub, scripts, sets, sort, sorted,
+    streams, strings,
 };
 use crate::{
     keyspace::Result,
+    message::Scope,
     parser::integer,
     reply::{Reply, quote},
 };
@@ -24,6 +25,7 @@ pub enum Keys {
     FirstTwo,
     Second,
     All,
+    AllButLast,
     EveryOther,
     /// A count, and so many keys.
     Counted,
@@ -49,6 +51,7 @@ impl Keys {
             Self::EveryOther => (1, usize::MAX, 2),
             Self::Counted => counted_at(1),
             Self::CountedSecond => counted_at(2),
+            Self::AllButLast => (1, words.len().saturating_sub(2), 1),
             // The count is short, and passes for one more key.
             Self::FirstAndCounted => (1, counted_at(2).1 + 2, 1),
             Self::Streams => {
@@ -98,6 +101,10 @@ pub enum Role {
     Discard,
     Watch,
     Unwatch,
+    Subscription {
+        scope: Scope,
+        is_on: bool,
+    },
     Receipt,
     Volumes,
 }
@@ -114,6 +121,8 @@ pub struct Spec {
     /// What it does depends on the database that the client has chosen.
     pub touches_keys: bool,
     pub role: Role,
+    /// Whether a request may have to wait for another client.
+    pub may_block: fn(&[Bytes]) -> bool,
     /// `None` if the connection answers it without a transaction.
     pub run: Option<Run>,
     pub summary: &'static str,
@@ -128,17 +137,22 @@ impl Spec {
         self.fetching(Fetch::Members { step, entry })
     }
 
+    pub const fn blocking(self) -> Self {
+        Self { may_block: |_| true, ..self }
+    }
+
     const fn about_the_server(self) -> Self {
         Self { touches_keys: false, ..self }
     }
 }
 
-const fn other(name: &'static str, arity: i8, keys: Keys, role: Role, summary: &'static str) -> Spec {
+pub const fn other(name: &'static str, arity: i8, keys: Keys, role: Role, summary: &'static str) -> Spec {
     Spec {
         name,
         arity,
         keys,
         role,
+        may_block: |_| false,
         effect: Effect::Reads,
         fetch: Fetch::Entry,
         touches_keys: !matches!(keys, Keys::None),
@@ -169,6 +183,7 @@ pub fn all() -> impl Iterator<Item = &'static Spec> {
         combining::COMMANDS,
         sort::COMMANDS,
         scripts::COMMANDS,
+        pubsub::COMMANDS,
         streams::COMMANDS,
         streams::reading::COMMANDS,
         streams::groups::COMMANDS,
@@ -266,16 +281,6 @@ static COMMANDS: &[Spec] = &[
     other("config", -2, Keys::None, Role::About, "Reads the settings that tools ask for."),
 ];
 
-/// Valkey's commands that stay out of the process that holds the keys.
-const ELSEWHERE: [(&str, &str); 3] = [
-    ("blocking commands", "blmove blmpop blpop brpop brpoplpush bzmpop bzpopmax bzpopmin"),
-    (
-        "pub/sub",
-        "psubscribe publish pubsub punsubscribe spublish ssubscribe subscribe sunsubscribe unsubscribe",
-    ),
-    ("functions", "fcall fcall_ro function"),
-];
-
 pub fn named(name: &[u8]) -> Option<&'static Spec> {
     /// Few names share their length and their first letter.
     fn shape(name: &[u8]) -> usize {
@@ -322,11 +327,9 @@ pub fn is(word: &[u8], name: &str) -> bool {
 }
 
 fn unknown(words: &[Bytes]) -> Reply {
-    if let Some((feature, _)) =
-        ELSEWHERE.iter().find(|(_, names)| names.split(' ').any(|name| is(&words[0], name)))
-    {
+    if ["fcall", "fcall_ro", "function"].iter().any(|name| is(&words[0], name)) {
         return Reply::error(format_args!(
-            "ERR unknown command '{}': this port has no {feature}. For that, run Valkey \
+            "ERR unknown command '{}': this port has no functions. For that, run Valkey \
              itself under `keelbox run`, which keeps the same promise",
             quote(&words[0])
         ));

@@ -17,6 +17,7 @@ use crate::{
     keyspace::{Keyspace, Moment, Stop, Timeline},
     reply::Dialect,
     room::Room,
+    stay::Stay,
 };
 
 #[path = "../../../enclave/examples/support/mod.rs"]
@@ -58,6 +59,8 @@ impl Rig {
                 keys,
                 room,
                 cursors: &self.cursors,
+                stay: &Stay::default(),
+                waiting: None,
                 dialect: Dialect::Resp3,
                 server_began: Instant::now(),
                 sandboxes: &keelbox_script::Pool::new(self.share.clone(), 0).tenant(self.share.clone()),

@@ -185,14 +185,25 @@ impl Conversation {
 
     /// An error means that the owner is to be [given up](Self::lose_owner).
     pub fn note_answer(&mut self, answer: Answer) -> Result<(), Ending> {
-        if matches!(answer, Answer::Left) {
-            return Err(Ending::Orderly);
+        let is_attempt = || self.exchange.sent > 0 && matches!(self.asked[0].batch.kind, Kind::Blocking(_));
+        match answer {
+            Answer::Left => return Err(Ending::Orderly),
+            Answer::Blocked(blocked) if is_attempt() => self.note_blocked(blocked),
+            Answer::Woken => self.wake(),
+            Answer::Messages(messages) => self.note_messages(&messages),
+            // A close is how a subscriber learns that it has missed some.
+            Answer::MessagesLost => self.note_end_of_input(),
+            answer => return self.note_fate(answer),
         }
+        Ok(())
+    }
+
+    fn note_fate(&mut self, answer: Answer) -> Result<(), Ending> {
         let oldest = self.asked.front().filter(|_| self.exchange.sent > 0).ok_or(Ending::Broken)?;
         let requests = match &answer {
             Answer::Replies(replies) => replies.len(),
             Answer::Encoded { requests, .. } | Answer::Failed { requests, .. } => *requests,
-            Answer::Left => 0,
+            _ => return Err(Ending::Broken),
         };
         let (range, arrival) = (oldest.done..oldest.done + requests, oldest.arrival);
         let has_part = matches!(answer, Answer::Encoded { part: [_, ..], .. });
@@ -210,11 +221,12 @@ impl Conversation {
                 self.answer(requests, |it| it.outbox.push(replies, it.clock.now));
             }
             Answer::Encoded { ends, part, .. } => self.take_encoded(ends, requests, part),
+            Answer::Failed { error, .. } if self.outlasts(&error) => {}
             Answer::Failed { error, .. } => {
                 self.bill.requests += requests as u64;
                 (0..requests).for_each(|_| self.fail(|may_write| Reply::failure(&error, may_write)));
             }
-            Answer::Left => {}
+            _ => {}
         }
         Ok(())
     }
@@ -291,14 +303,14 @@ impl Conversation {
             Some(reply) => self.outbox.push_one(reply, self.clock.now),
             None => give(self),
         }
-        let Some(mut answered) = self.asked.pop_front_if(|it| it.done == it.batch.requests()) else { return };
-        self.asked_bytes -= answered.bytes;
-        match self.exchange.sent {
-            0 => self.exchange.unsent_bytes -= answered.commands_bytes(),
-            _ => self.exchange.sent -= 1,
+        if self.asked[0].done < self.asked[0].batch.requests() {
+            return;
         }
-        if answered.batch.kind == Kind::Volumes && matches!(self.stage, Stage::Switching) {
-            self.stage = Stage::Switched;
+        let mut answered = self.forget_oldest();
+        match (answered.batch.kind, &self.stage) {
+            (Kind::Volumes, Stage::Switching) => self.stage = Stage::Switched,
+            (Kind::Blocking(_), _) => self.end_wait(),
+            _ => {}
         }
         if !answered.then.is_empty() {
             self.outbox.push(answered.then, self.clock.now);
@@ -311,6 +323,16 @@ impl Conversation {
         }
     }
 
+    pub(super) fn forget_oldest(&mut self) -> Asked {
+        let oldest = self.asked.pop_front().expect("it has just been answered");
+        self.asked_bytes -= oldest.bytes;
+        match self.exchange.sent {
+            0 => self.exchange.unsent_bytes -= oldest.commands_bytes(),
+            _ => self.exchange.sent -= 1,
+        }
+        oldest
+    }
+
     /// Answers the oldest request in an owner's stead, with `error` unless a lost owner may have run it. A `WATCH`
     /// succeeds, and the next owner will find it missing.
     pub(super) fn stand_in(&mut self, error: &Error) {
@@ -319,6 +341,8 @@ impl Conversation {
         self.outbox.first.may_have_effect |= is_in_doubt;
         if matches!(self.asked[0].batch.kind, Kind::Watch(_)) {
             return self.answer(1, |it| it.outbox.push_one(Reply::OK, it.clock.now));
+        } else if !is_in_doubt && self.outlasts(error) {
+            return;
         }
         self.fail(|may_write| {
             let lost = if may_write { Error::Unknown } else { Error::Fenced };

@@ -35,7 +35,7 @@ pub enum Cause {
 }
 
 impl Cause {
-    fn reply(self) -> Reply {
+    pub fn reply(self) -> Reply {
         match self {
             Self::TooLarge(excess) => Reply::error(format_args!("ERR {}", excess.of(&Limits::AFTER_AUTH))),
             Self::Overloaded => Reply::failure(&Exhausted.into(), false),
@@ -65,7 +65,8 @@ impl Conversation {
     }
 
     fn take_words(&mut self, words: Vec<Bytes>, arrival: Arrival) {
-        let found = table::find(&words).and_then(|spec| self.profile.astray.check(spec));
+        let found =
+            table::find(&words).and_then(|spec| self.profile.astray.check(self.check_subscriber(spec)?));
         self.outbox.first.note_request(|| self.habits.of_request(&words));
         self.profile.astray.note_request(
             &words,
@@ -89,6 +90,7 @@ impl Conversation {
     }
 
     fn take_command(&mut self, spec: &'static Spec, words: Vec<Bytes>, arrival: Arrival) {
+        let follows_write = self.flight.has_written;
         self.flight.has_written |= spec.effect != Effect::Reads || spec.role == Role::Exec;
         self.notice = self.habits.notice(self.outbox.dialect, spec.role);
         match (spec.role, self.multi.is_open()) {
@@ -98,9 +100,20 @@ impl Conversation {
             }
             (Role::Login, false) => self.begin_login(&words, arrival),
             _ if self.tenant.is_none() => self.say(Reply::error("NOAUTH Authentication required.")),
+            (Role::Keys, false) if (spec.may_block)(&words) => {
+                self.begin_wait(spec, words, arrival, follows_write)
+            }
             (Role::Keys, false) => self.ask_command(Command::Keys(spec, words), arrival),
             (Role::Keys, true) => self.queue(words.len(), Command::Keys(spec, words), arrival),
-            (Role::Login | Role::Multi | Role::Watch | Role::Receipt | Role::Volumes, true) => {
+            (
+                Role::Login
+                | Role::Multi
+                | Role::Watch
+                | Role::Receipt
+                | Role::Volumes
+                | Role::Subscription { .. },
+                true,
+            ) => {
                 let error = format_args!("ERR Command '{}' not allowed inside a transaction", spec.name);
                 self.refuse(Role::Keys, Reply::error(error), arrival);
             }
@@ -121,6 +134,8 @@ impl Conversation {
             }
             (Role::Watch, false) => self.watch(Command::Keys(spec, words), arrival),
             (Role::Unwatch, true) => self.queue(words.len(), Command::Answered(Reply::OK), arrival),
+            (Role::Subscription { .. }, false) => self.subscribe(spec, words, arrival),
+            (Role::About, _) if let Some(pong) = self.pong(&words) => self.say(pong),
             (Role::Receipt, false) => _ = self.ask(Kind::Receipt, Vec::new(), arrival),
             (Role::Volumes, false) if words[1] == keelbox_volume::protocol::VERSION => {
                 self.ask(Kind::Volumes, Vec::new(), arrival);

@@ -74,6 +74,11 @@ impl FirstReply {
         self.requests += 1;
     }
 
+    /// Whether the flight has had only one request.
+    pub fn is_alone(&self) -> bool {
+        self.requests <= 1
+    }
+
     pub fn is_owed(&self) -> bool {
         matches!(self.state, State::Owed)
     }
@@ -115,7 +120,7 @@ impl FirstReply {
         is_settled: bool,
         habits: Habits,
     ) -> Option<Reply> {
-        let is_alone = self.requests <= 1;
+        let is_alone = self.is_alone();
         // No silence proves that a longer flight has ended. One long request is given the benefit of the doubt, unless its
         // client would send the flight again.
         let may_go_on = self.bytes >= WHOLE_BYTES && (!is_alone || habits.resends_after_tryagain);

@@ -29,6 +29,13 @@ pub struct Arrival {
     pub earliest: Instant,
 }
 
+impl Arrival {
+    /// That of a request which the conversation makes by itself.
+    pub fn at(now: Instant) -> Self {
+        Self { since: now, earliest: now }
+    }
+}
+
 pub struct Flight {
     /// That of the newest input.
     pub arrival: Arrival,

@@ -11,6 +11,7 @@
 //!
 //! - when its client asks, cannot be followed, or has taken no replies for a minute;
 //! - when the secret has ended;
+//! - when a subscriber is so far behind that it would miss a message;
 //! - if the owner is lost in the middle of a reply that was too long to keep back;
 //! - [between two flights](parting), when the host is stopping or can reach no owner;
 //! - when the host is stopping and finds no owner, if nothing that the client would send again has had an effect.
@@ -34,6 +35,8 @@ mod outage;
 mod outbox;
 mod parting;
 mod reading;
+mod subscribing;
+mod waiting;
 
 use std::collections::VecDeque;
 
@@ -52,6 +55,7 @@ use self::{
     outage::{Owner, Purpose},
     outbox::Outbox,
     parting::Parting,
+    waiting::Wait,
 };
 use crate::{
     batch::Batch,
@@ -82,6 +86,8 @@ enum Stage {
     Open,
     /// Those behind a login wait for it, and it waits for those ahead.
     LoggingIn(Box<(Login, Arrival)>),
+    /// Those behind a blocking command wait for its reply.
+    Blocking(Box<Wait>),
     /// The client has asked for volumes, and awaits the answer.
     Switching,
     Switched,
@@ -187,6 +193,7 @@ impl Conversation {
     pub fn judge(&mut self, socket_bytes: u64) -> bool {
         self.turn_down_overdue()
             | self.judge_login()
+            | self.judge_wait()
             | self.judge_first(socket_bytes)
             | self.judge_parting(socket_bytes)
     }
@@ -243,7 +250,9 @@ impl Conversation {
 
     /// Whether the client has yet to be sent a reply.
     fn is_owed(&self) -> bool {
-        !self.asked.is_empty() || self.unread_bytes() > 0 || matches!(self.stage, Stage::LoggingIn(_))
+        !self.asked.is_empty()
+            || self.unread_bytes() > 0
+            || matches!(self.stage, Stage::LoggingIn(_) | Stage::Blocking(_))
     }
 
     fn is_over(&self) -> bool {
@@ -257,7 +266,9 @@ impl Conversation {
 
     pub fn held_bytes(&self) -> usize {
         let requests = self.inbox.held_bytes() + self.parser.held_bytes() + self.multi.held_bytes();
-        requests + self.asked_bytes + self.exchange.partial_bytes + self.unread_bytes()
+        let standing = self.profile.subscriptions.bytes
+            + if let Stage::Blocking(wait) = &self.stage { wait.bytes } else { 0 };
+        requests + standing + self.asked_bytes + self.exchange.partial_bytes + self.unread_bytes()
     }
 
     pub fn dialect(&self) -> Dialect {

@@ -49,8 +49,14 @@ impl Conversation {
             self.search = Some(Purpose::Login(!matches!(self.owner, Owner::Found)));
             return Some(credentials);
         }
-        let (Owner::Lost { searched, .. }, None) = (&self.owner, self.search) else { return None };
-        let pause = if self.asked.is_empty() { RETRY.1 } else { RETRY.0 };
+        let (Owner::Lost { since, searched }, None) = (&self.owner, self.search) else { return None };
+        let pause = match () {
+            () if !self.asked.is_empty() => RETRY.0,
+            () if self.is_between_attempts() || !self.profile.subscriptions.is_empty() => {
+                ((self.clock.now - *since) / 4).clamp(RETRY.0, RETRY.1)
+            }
+            () => RETRY.1,
+        };
         if searched.is_some_and(|searched| !self.clock.is_past(searched + pause)) {
             return None;
         }
@@ -73,6 +79,8 @@ impl Conversation {
             self.settle_doubts();
             self.parting.take_if(|parting| !parting.is_final);
             self.owner = Owner::Found;
+            self.resubscribe();
+            self.wake();
         }
         is_wanted
     }
@@ -87,10 +95,14 @@ impl Conversation {
         let Owner::Lost { since, searched } = &mut self.owner else { return };
         *searched = Some(self.clock.now);
         let outage = self.clock.now - *since;
+        if matches!(error, Error::Refused(_)) {
+            self.wake();
+        }
         match error {
             Error::WrongSecret | Error::NoSuchTenant => {
                 self.settle_doubts();
                 self.owner = Owner::Ended(self.clock.now + CLOSING_LIMIT);
+                self.wake();
             }
             // Its client does better to wait for another host than to have errors from this one.
             _ if self.parting.as_ref().is_some_and(|parting| parting.is_final) && self.may_hang_up() => {

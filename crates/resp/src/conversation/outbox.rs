@@ -50,8 +50,8 @@ impl Outbox {
     }
 
     pub fn push(&mut self, mut replies: Vec<Reply>, now: Instant) {
-        if self.first.is_owed() && !matches!(replies[0], Reply::Notice(_)) {
-            // At most a notice is ahead of it.
+        if self.first.is_owed() && !matches!(replies[0], Reply::Notice(_) | Reply::Push(_)) {
+            // Only notices and messages are ahead of it.
             self.encode(usize::MAX);
             self.first.note_reply(&mut replies[0], now);
         }

@@ -57,7 +57,8 @@ impl Conversation {
     }
 
     fn is_reading(&self) -> bool {
-        matches!(self.stage, Stage::Open | Stage::LoggingIn(_)) && self.inbox.last_words.is_none()
+        matches!(self.stage, Stage::Open | Stage::LoggingIn(_) | Stage::Blocking(_))
+            && self.inbox.last_words.is_none()
     }
 
     /// Whether a request awaits its reply, or a `WATCH` or a transaction its end.

@@ -36,6 +36,8 @@ impl Conversation {
             Stage::Switched | Stage::Over => false,
             _ if self.inbox.last_words.is_some() => false,
             _ if self.inbox.is_counting => !self.inbox.has_unparsed(),
+            // Only by reading on does it learn that the client has gone.
+            Stage::Blocking(_) if self.may_read_ahead() || self.inbox.held_bytes() < MEAGRE_BYTES => true,
             _ if self.inbox.is_overflowing || self.is_stuck() && self.may_read_ahead() => true,
             _ => !self.inbox.has_requests() && !self.is_starving() && !is_backed_up,
         };
@@ -106,7 +108,7 @@ impl Conversation {
         if self.around.has_room && self.around.has_room_to_spare {
             self.unread_limit = self.unread_bytes() + JAM_STEP_BYTES;
         } else {
-            let is_in_requests = matches!(self.stage, Stage::Open | Stage::LoggingIn(_));
+            let is_in_requests = matches!(self.stage, Stage::Open | Stage::LoggingIn(_) | Stage::Blocking(_));
             self.inbox.is_overflowing = is_in_requests && self.clock.is_past(since + ROOM_PATIENCE);
         }
     }

@@ -54,7 +54,7 @@ pub use self::{
     timeline::{AwaitsStart, Moment, Timeline},
     upkeep::{Agenda, Bookmarks},
 };
-use crate::reply::Reply;
+use crate::{reply::Reply, stay::hub::Publication};
 
 /// A key with at least this long to live is presumed alive, if only a reply depends on it. A ledger that takes
 /// longer than this to answer can then cost the request an error.
@@ -157,6 +157,7 @@ pub struct Keyspace<'a, 'txn> {
     pub presumed_until: Option<u64>,
     /// What the transaction has left for the background.
     pub agenda: Agenda,
+    pub published: Vec<Publication>,
     /// The keys that it has found expired and a successor could find alive, so that their deletion must be stored.
     /// Each is with its database as that was before the `swaps`.
     told_gone: Vec<(u8, Bytes)>,
@@ -181,6 +182,7 @@ impl<'a, 'txn> Keyspace<'a, 'txn> {
             is_reading: false,
             presumed_until: None,
             agenda: Agenda::default(),
+            published: Vec::new(),
             told_gone: Vec::new(),
             swaps: Vec::new(),
             kept_scripts: Vec::new(),
@@ -192,7 +194,9 @@ impl<'a, 'txn> Keyspace<'a, 'txn> {
     /// that they met to the sweeper, so that they go on while writes cannot.
     pub fn finish(&mut self) -> Result<()> {
         if self.txn.wrote() && !self.txn.has_effect() && self.told_gone.is_empty() {
+            let published = std::mem::take(&mut self.published);
             self.rollback()?;
+            self.published = published;
         }
         if !self.agenda.has_garbage {
             self.await_flushed_room()?;
@@ -200,11 +204,12 @@ impl<'a, 'txn> Keyspace<'a, 'txn> {
         if self.has_meta == HasMeta::PresumedNot { self.has_meta().map(drop) } else { Ok(()) }
     }
 
-    /// Forgets the transaction's writes, but for the deletions without which its reply might not stay true, and for
+    /// Forgets the transaction's writes and messages, but for the deletions without which its reply might not stay true, and for
     /// the scripts that it has loaded.
     pub fn rollback(&mut self) -> Result<()> {
         self.txn.rollback();
         self.swaps.clear();
+        self.published.clear();
         (self.has_meta, self.agenda) = (HasMeta::Unknown, Agenda::default());
         std::mem::take(&mut self.kept_scripts).into_iter().try_for_each(|script| self.keep_script(script))?;
         std::mem::take(&mut self.told_gone)

@@ -2,6 +2,7 @@
 
 use std::{
     collections::VecDeque,
+    sync::Arc,
     task::{Context, Poll},
 };
 
@@ -10,8 +11,9 @@ use tokio::time::Instant;
 
 use super::job::Ran;
 use crate::{
-    batch::{Answer, Order},
+    batch::{Answer, Blocked, Order},
     clock::Clock,
+    message::Message,
     reply::Reply,
     tenants::Shared,
 };
@@ -22,6 +24,8 @@ pub struct Gate {
     /// How many of them, from the front, are known.
     cleared: usize,
     pub bytes: usize,
+    /// The part of that which is messages.
+    pub mail_bytes: usize,
     /// No answer is awaited once it is [due](Self::due).
     pub is_urgent: bool,
     /// When the client is taken to have last started its time-out afresh.
@@ -35,13 +39,16 @@ struct Entry {
 }
 
 /// So many requests that ran as one transaction.
-struct Gated {
+pub struct Gated {
     pending: Pending<Ran>,
     requests: usize,
     /// It stored lifetimes with this ticket, which begin at the time that comes back with its anchor.
     ticket: Option<u64>,
     deadline: Instant,
     is_renewable: bool,
+    pub has_published: bool,
+    /// What is said in place of its reply.
+    pub blocked: Option<Box<Blocked>>,
 }
 
 /// The cause of a wait that [`PATIENCE`] has ended.
@@ -71,10 +78,19 @@ impl Gate {
         requests: usize,
         ticket: Option<u64>,
         bytes: usize,
-    ) {
+    ) -> &mut Gated {
         let (deadline, is_renewable) = (order.deadline, order.terms.is_renewable);
         let may_write = order.batch.may_write(order.done..order.done + requests);
-        self.add(Err(Gated { pending, requests, ticket, deadline, is_renewable }), may_write, bytes);
+        let gated =
+            Gated { pending, requests, ticket, deadline, is_renewable, has_published: false, blocked: None };
+        self.add(Err(gated), may_write, bytes);
+        self.entries.back_mut().and_then(|entry| entry.answer.as_mut().err()).expect("it has just been added")
+    }
+
+    pub fn push_messages(&mut self, messages: Vec<Arc<Message>>) {
+        let (before, bytes) = (self.bytes, messages.iter().map(|message| message.bytes()).sum());
+        self.add(Ok(Answer::Messages(messages)), false, bytes);
+        self.mail_bytes += self.bytes - before;
     }
 
     fn add(&mut self, answer: Result<Answer<'static>, Gated>, may_write: bool, bytes: usize) {
@@ -124,20 +140,30 @@ impl Gate {
     }
 
     /// The next answer. If nothing more will run, requests that were fenced are left to the next owner, unless a write
-    /// behind them may have taken effect.
-    pub fn pop(&mut self, is_leaving: bool) -> Option<Answer<'static>> {
+    /// behind them may have taken effect. No other owner has the messages, so those go first, with any that are to come.
+    pub fn pop(&mut self, is_leaving: bool, awaits_mail: bool) -> Option<Answer<'static>> {
         let may_have_written =
             |entry: &Entry| entry.may_write && entry.answer.as_ref().map_or(true, Answer::may_have_run);
         if is_leaving && (self.entries.is_empty() || self.is_fenced()) {
             if !self.entries.iter().any(may_have_written) {
-                return Some(Answer::Left);
+                let is_mail =
+                    |it: &Entry| matches!(it.answer, Ok(Answer::Messages(_) | Answer::MessagesLost));
+                return match self.entries.iter().position(is_mail) {
+                    Some(index) => self.remove(index),
+                    None => (!awaits_mail).then_some(Answer::Left),
+                };
             }
             if self.is_waiting() {
                 return None;
             }
         }
-        let Entry { answer, bytes, .. } = self.entries.pop_front_if(|_| self.cleared > 0)?;
-        (self.cleared, self.bytes) = (self.cleared - 1, self.bytes - bytes);
+        if self.cleared > 0 { self.remove(0) } else { None }
+    }
+
+    fn remove(&mut self, index: usize) -> Option<Answer<'static>> {
+        let Entry { answer, bytes, .. } = self.entries.remove(index)?;
+        (self.cleared, self.bytes) = (self.cleared - usize::from(index < self.cleared), self.bytes - bytes);
+        self.mail_bytes -= if matches!(answer, Ok(Answer::Messages(_))) { bytes } else { 0 };
         if self.entries.is_empty() {
             self.entries.shrink_to(8);
         }
@@ -145,8 +171,35 @@ impl Gate {
     }
 }
 
+/// A client's writes do not go with its connection, so neither do its messages.
+impl Drop for Gate {
+    fn drop(&mut self) {
+        let gated = Vec::from_iter(self.entries.drain(..).filter_map(|entry| entry.answer.err()));
+        if gated.iter().any(|it| it.has_published)
+            && let Ok(runtime) = tokio::runtime::Handle::try_current()
+        {
+            runtime.spawn(async {
+                let deadline = Instant::now() + PATIENCE;
+                for Gated { pending, .. } in gated {
+                    if let Ok(Ok(Ran { post: Some(post), .. })) =
+                        tokio::time::timeout_at(deadline, pending).await
+                    {
+                        post.release();
+                    }
+                }
+            });
+        }
+    }
+}
+
 impl Gated {
-    fn replies(&self, Ran { mut replies, presumed }: Ran, now: u64, shared: &Shared) -> Answer<'static> {
+    fn replies(
+        &mut self,
+        Ran { mut replies, presumed, post }: Ran,
+        now: u64,
+        shared: &Shared,
+    ) -> Answer<'static> {
+        post.into_iter().for_each(|post| post.release());
         if let Some(ticket) = self.ticket {
             shared.timeline.note(ticket, now);
         }
@@ -154,6 +207,9 @@ impl Gated {
             let late =
                 Error::Unknown("the ledger answered so late that the key may have expired first".into());
             replies[index] = Reply::failure(&late, may_write);
+        }
+        if let (Some(blocked), [Reply::Aborted]) = (self.blocked.take(), &replies[..]) {
+            return Answer::Blocked(*blocked);
         }
         replies.iter_mut().for_each(|reply| reply.name_cursors(&shared.cursors));
         Answer::Replies(replies)

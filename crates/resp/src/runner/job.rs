@@ -7,11 +7,16 @@ use parking_lot::Mutex;
 
 use crate::{
     Server,
-    batch::{Batch, Kind},
-    commands::{self, Call, Command},
+    batch::{Batch, Blocked, Kind},
+    commands::{self, Call, Command, blocking::Waiting},
     keyspace::{Agenda, Keyspace, Moment, READ_MARGIN_MILLIS, Result, Stop, Wait, Watched},
     reply::Reply,
     room::Room,
+    stay::{
+        Stay,
+        hub::Post,
+        lines::{Lack, Ticket},
+    },
     sweeper,
     tenants::Shared,
 };
@@ -25,6 +30,7 @@ pub struct Job {
     pub server: Arc<Server>,
     pub session: Session,
     pub shared: Arc<Shared>,
+    pub stay: Arc<Stay>,
     /// The ticket of the step under way, and how far its body's last run got. That says nothing of what it found.
     progress: Mutex<Option<(u64, Option<Progress>)>>,
 }
@@ -36,8 +42,16 @@ pub enum Progress {
         agenda: Agenda,
         ticket: u64,
         charge: Charge,
+        has_published: bool,
     },
     Watched(Vec<Watched>),
+    /// A blocking command has found nothing, in this generation.
+    Lacks {
+        lacks: Vec<Lack>,
+        blocked: Blocked,
+        generation: u64,
+        agenda: Agenda,
+    },
     /// The requests before this one would have run.
     Waits {
         at: usize,
@@ -52,6 +66,8 @@ pub struct Step {
     pub watched: Option<Arc<Vec<Watched>>>,
     pub moment: Moment,
     pub free_bytes: usize,
+    /// That of a blocking command.
+    pub ticket: Option<Ticket>,
 }
 
 /// What a transaction gives back.
@@ -59,12 +75,13 @@ pub struct Ran {
     pub replies: Vec<Reply>,
     /// The replies that hold only if the ledger's time is no later than this: their index, and whether they may write.
     pub presumed: Vec<(u64, usize, bool)>,
+    pub post: Option<Box<Post>>,
 }
 
 impl Job {
     pub fn new(server: &Arc<Server>, session: Session) -> Arc<Self> {
-        let shared = server.tenants.shared(&session);
-        Arc::new(Self { server: server.clone(), session, shared, progress: Mutex::default() })
+        let (shared, stay) = server.tenants.join(&session);
+        Arc::new(Self { server: server.clone(), session, shared, stay, progress: Mutex::default() })
     }
 
     /// `now` is a time of the ledger's that is no earlier than the step's requests.
@@ -94,12 +111,15 @@ impl Job {
                 keys: Keyspace::new(txn, &self.shared.timeline, step.moment),
                 room: Room::new(self.session.share(), step.free_bytes),
                 cursors: &self.shared.cursors,
+                stay: &self.stay,
+                waiting: step.waiting(),
                 dialect: step.batch.dialect,
                 server_began: self.server.began,
                 sandboxes: &self.shared.sandboxes,
                 has_raised: false,
             };
-            let mut ran = Ran { replies: Vec::with_capacity(step.range.len()), presumed: Vec::new() };
+            let mut ran =
+                Ran { replies: Vec::with_capacity(step.range.len()), presumed: Vec::new(), post: None };
             let progress = match step.run(call, &mut ran) {
                 Ok(progress) => progress,
                 Err(Stop::Region(error)) => return Err(error),
@@ -128,6 +148,11 @@ impl Job {
 }
 
 impl Step {
+    fn waiting(&self) -> Option<Waiting> {
+        let Kind::Blocking(attempt) = self.batch.kind else { return None };
+        Some(Waiting { attempt, ticket: self.ticket?, lacks: Vec::new(), blocked: Blocked::default() })
+    }
+
     fn run(&self, mut call: Call, ran: &mut Ran) -> Result<Progress> {
         let commands = self.batch.commands_of(self.range.clone());
         match self.batch.kind {
@@ -136,15 +161,33 @@ impl Step {
                 let reply = commands::exec(&mut call, self.watched.as_ref().map_or(&[], |it| it), commands)?;
                 ran.add(reply, &mut call, || self.batch.may_write(0..1));
             }
+            // The gate confirms that this is where messages are published.
+            Kind::Subscribe => ran.replies.push(Reply::OK),
             _ => self.run_commands(&mut call, commands, ran)?,
         }
         call.keys.finish()?;
+        if let Some(Waiting { lacks, blocked, .. }) = call.waiting.filter(|it| !it.lacks.is_empty())
+            && matches!(ran.replies[..], [Reply::Aborted])
+        {
+            return Ok(Progress::Lacks {
+                lacks,
+                blocked,
+                generation: call.keys.txn.generation(),
+                agenda: call.keys.agenda,
+            });
+        }
+        if !call.keys.published.is_empty() {
+            // A look takes the region's lock, so that posts are in the order of their transactions.
+            call.keys.txn.count_bounds([]);
+            ran.post = Some(Box::new(call.stay.hub.post(std::mem::take(&mut call.keys.published))));
+        }
         Ok(Progress::Ran {
             requests: ran.replies.len(),
             reply_bytes: ran.replies.iter().map(Reply::bytes).sum(),
             agenda: call.keys.agenda,
             ticket: self.moment.ticket,
             charge: call.room.charge,
+            has_published: ran.post.is_some(),
         })
     }
 

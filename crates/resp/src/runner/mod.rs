@@ -5,7 +5,9 @@
 
 mod gate;
 mod job;
+mod mail;
 mod task;
+mod turn;
 
 use std::{
     collections::VecDeque,
@@ -21,7 +23,9 @@ use tokio_util::sync::{ReusableBoxFuture, WaitForCancellationFutureOwned};
 use self::{
     gate::{Gate, lateness},
     job::{Job, Progress, Ran, Step},
+    mail::Mail,
     task::{Outcome, Task},
+    turn::Waiter,
 };
 use crate::{
     Server,
@@ -30,6 +34,7 @@ use crate::{
     commands::Command,
     keyspace::{AwaitsStart, Wait, Watched},
     reply::Reply,
+    tunnel::ClientId,
 };
 
 /// The most that one connection's answers hold before they are taken. At 30 ms to the ledger it allows about 500 MB/s.
@@ -49,6 +54,7 @@ pub fn watch_bytes(command: &Command) -> usize {
 
 pub struct Runner {
     job: Arc<Job>,
+    client: ClientId,
     /// One future, which resolves when the session ends. This container polls it only when it has been woken.
     closed: FuturesUnordered<WaitForCancellationFutureOwned>,
     queue: VecDeque<Queued>,
@@ -59,6 +65,8 @@ pub struct Runner {
     head: Head,
     gate: Gate,
     watching: Watching,
+    waiter: Option<Box<Waiter>>,
+    mail: Option<Box<Mail>>,
     /// The last pause of this host after which it has made sure of the tenant.
     checked_pause: Option<Instant>,
     must_check: bool,
@@ -119,7 +127,7 @@ pub struct Means<'a> {
 }
 
 impl Runner {
-    pub fn new(server: &Arc<Server>, session: Session) -> Box<Self> {
+    pub fn new(server: &Arc<Server>, session: Session, client: ClientId) -> Box<Self> {
         Box::new(Self {
             closed: [session.ending().cancelled_owned()].into_iter().collect(),
             job: Job::new(server, session),
@@ -130,6 +138,9 @@ impl Runner {
             head: Head::default(),
             gate: Gate::default(),
             watching: Watching::default(),
+            client,
+            waiter: None,
+            mail: None,
             checked_pause: None,
             must_check: false,
         })
@@ -152,6 +163,8 @@ impl Runner {
         if let Some(pause) = self.job.server.enclave.env().pulse().recent_pause() {
             self.must_check |= self.checked_pause.replace(pause) != Some(pause);
         }
+        // Its conversation may have ended a wait by itself.
+        self.waiter.take_if(|_| !matches!(order.batch.kind, Kind::Blocking(it) if it.waited.is_some()));
         self.queued_bytes += order.bytes;
         let is_urgent = order.terms.is_urgent;
         self.queue.push_back(Queued { order, arrived: None, now: None });
@@ -180,7 +193,11 @@ impl Runner {
 
     /// The rest of its memory.
     pub fn held_bytes(&self) -> usize {
-        self.gate.bytes + self.watching.bytes
+        let standing_bytes = self.waiter.as_ref().map_or(0, |waiter| waiter.standing.bytes);
+        self.gate.bytes
+            + self.watching.bytes
+            + standing_bytes
+            + self.mail.as_ref().map_or(0, |mail| mail.bytes)
     }
 
     /// Its answers have been waiting for the client, which therefore is not waiting for them.
@@ -195,7 +212,7 @@ impl Runner {
                 _ => self.state = State::Leaving,
             }
         }
-        self.gate.pop(self.state == State::Leaving)
+        self.gate.pop(self.state == State::Leaving, self.mail.is_some())
     }
 
     /// Takes a step, and says whether anything has happened.
@@ -221,6 +238,7 @@ impl Runner {
         {
             (self.watching, has_moved) = (Watching::default(), true);
         }
+        has_moved |= self.await_turn(context, &mut means) | self.take_mail(context, &mut means);
         self.gate.clear(context, means.clock, &self.job.shared) | has_moved
     }
 
@@ -241,6 +259,9 @@ impl Runner {
 
     /// Answers the next requests, or starts a task for them. Says whether it has.
     fn begin(&mut self, means: &mut Means) -> bool {
+        if let Some(Kind::Blocking(attempt)) = self.queue.front().map(|first| first.order.batch.kind) {
+            self.note_attempt(attempt, means.clock.now);
+        }
         let Some(Queued { order, .. }) = self.queue.front() else { return false };
         let backlog_bytes = self.gate.bytes + means.unsent_bytes;
         if backlog_bytes >= FREE_BYTES / 2
@@ -262,7 +283,9 @@ impl Runner {
                 1,
                 Error::try_again("it has waited too long, behind an earlier request or for a paused host"),
             ),
-            Kind::Volumes | Kind::Unwatch => self.answer(1, Answer::one(Reply::OK)),
+            Kind::Volumes | Kind::Unwatch | Kind::Unsubscribe | Kind::Resubscribe => {
+                self.answer(1, Answer::one(Reply::OK))
+            }
             _ if std::mem::take(&mut self.must_check) => self.start(Task::Check, requests),
             Kind::Receipt => self.start(Task::Receipt, 1),
             // Nobody has watched their keys since an earlier owner did, so they count as changed.
@@ -303,8 +326,8 @@ impl Runner {
         let may_run_again = watched.is_none()
             && !matches!(batch.kind, Kind::Watch(_))
             && (self.queue.len() == 1 || !self.gate.is_waiting());
-        let step =
-            Step { batch: batch.clone(), range, watched, moment: self.job.begin_step(*now), free_bytes };
+        let (moment, ticket) = (self.job.begin_step(*now), self.waiter.as_ref().map(|it| it.standing.ticket));
+        let step = Step { batch: batch.clone(), range, watched, moment, free_bytes, ticket };
         self.start(Task::Submit { step, arrived: arrived.clone(), may_run_again }, requests);
     }
 
@@ -362,21 +385,27 @@ impl Runner {
                 self.gate.push_pending(pending, &self.queue[0].order, requests, None, 0);
                 self.advance(requests);
             }
-            Some(Progress::Ran { requests, reply_bytes, agenda, ticket, charge }) => {
+            Some(Progress::Ran { requests, reply_bytes, agenda, ticket, charge, has_published }) => {
                 self.job.schedule(agenda);
                 let order = &self.queue[0].order;
                 if order.batch.may_write(order.done..order.done + requests) {
                     self.job.shared.sweeper.note_write();
                 }
-                self.gate.push_pending(
-                    pending,
-                    order,
-                    requests,
-                    agenda.unstarted.map(|_| ticket),
-                    reply_bytes,
-                );
+                let ticket = agenda.unstarted.map(|_| ticket);
+                self.gate.push_pending(pending, order, requests, ticket, reply_bytes).has_published =
+                    has_published;
                 means.charge.merge(charge);
                 self.advance(requests);
+            }
+            Some(Progress::Lacks { lacks, blocked, generation, agenda }) => {
+                self.job.schedule(agenda);
+                if blocked.starts.is_empty() {
+                    self.gate.push(Answer::Blocked(blocked), false);
+                } else {
+                    self.gate.push_pending(pending, &self.queue[0].order, 1, None, 0).blocked =
+                        Some(blocked.into());
+                }
+                self.stand_in_line(lacks, generation);
             }
             // Its `OK` says nothing about the records, so it need not pass the gate: `EXEC` does.
             Some(Progress::Watched(keys)) => self.keep_watching(keys),
@@ -433,8 +462,13 @@ impl Runner {
             self.queue.pop_front_if(|it| it.order.done == it.order.batch.requests())
         {
             (self.queued_bytes, self.head.limit) = (self.queued_bytes - order.bytes, None);
-            if matches!(order.batch.kind, Kind::Exec(_) | Kind::Unwatch) {
-                self.watching = Watching::default();
+            match order.batch.kind {
+                Kind::Exec(_) | Kind::Unwatch => self.watching = Watching::default(),
+                Kind::Blocking(_) => self.waiter = None,
+                Kind::Subscribe | Kind::Unsubscribe | Kind::Resubscribe => {
+                    self.change_subscriptions(&order.batch)
+                }
+                _ => {}
             }
         }
         if self.queue.is_empty() {

@@ -19,6 +19,7 @@ use crate::{
     batch::{Answer, Batch, Kind, Order},
     clock::{Alarm, Clock},
     conversation::discarded,
+    message::Message,
     reply::{Dialect, Encoder, Output, Reply},
     room,
     runner::{Means, Runner},
@@ -32,6 +33,8 @@ struct Far {
     gathering: Gathering,
     /// What is left of the answer that is being sent, and its memory.
     replies: vec::IntoIter<Reply>,
+    messages: vec::IntoIter<Arc<Message>>,
+    payload: bytes::Bytes,
     encoder: Encoder,
     is_within_reply: bool,
     encoding_bytes: usize,
@@ -73,10 +76,10 @@ pub async fn serve(server: Arc<Server>, stream: Stream, client: Client, relayer:
         let admission: Admission = session.clone().map(drop);
         wire.put(&admission);
         wire.send_all().await?;
-        let (Ok(session), Some(_)) = (session, ticket) else { return Ok(()) };
+        let (Ok(session), Some(ticket)) = (session, ticket) else { return Ok(()) };
         // A host that is stopping waits for its last replies to leave.
         let claim = server.enclave.env().relayed_clients.token();
-        let mut far = Far::new(wire, relayer, Runner::new(&server, session));
+        let mut far = Far::new(wire, relayer, Runner::new(&server, session, ticket.client));
         // The requests that follow take the tenant's time.
         tokio::task::yield_now().await;
         while !poll_fn(|context| far.turn(context)).await? {
@@ -99,6 +102,8 @@ impl Far {
             runner,
             gathering: Gathering::default(),
             replies: Default::default(),
+            messages: Default::default(),
+            payload: Default::default(),
             encoder: Encoder::default(),
             is_within_reply: false,
             encoding_bytes: 0,
@@ -134,7 +139,8 @@ impl Far {
             clock: &mut clock,
             charge: &mut self.charge,
             unsent_bytes: self.encoding_bytes + self.wire.output.len(),
-            is_out_of_touch: !self.runner.has_run_all() && !self.relayer.has_stayed(),
+            is_out_of_touch: (!self.runner.has_run_all() || self.runner.is_in_line())
+                && !self.relayer.has_stayed(),
         };
         has_moved |= self.runner.poll(context, means);
         self.encode();
@@ -207,6 +213,10 @@ impl Far {
                 self.billed_requests += if terms.is_billed { requests } else { 0 };
                 match kind {
                     Kind::Exec(_) if is_dropped => self.runner.refuse(Answer::one(discarded())),
+                    Kind::Subscribe | Kind::Unsubscribe | Kind::Resubscribe if is_dropped => {
+                        self.runner.refuse(Answer::MessagesLost);
+                        self.runner.refuse(Answer::one(Reply::OK));
+                    }
                     _ if is_dropped => {
                         self.runner.refuse(Answer::Failed { error: Exhausted.into(), requests })
                     }
@@ -261,7 +271,10 @@ impl Far {
 
     fn encode(&mut self) {
         while self.wire.output.len() < BUFFER_BYTES {
-            if self.encoding_bytes > 0 {
+            if self.messages.len() + self.payload.len() > 0 {
+                self.encode_message();
+                continue;
+            } else if self.encoding_bytes > 0 {
                 self.encode_replies();
                 continue;
             }
@@ -277,6 +290,13 @@ impl Far {
                     self.billed_requests = self.billed_requests.saturating_sub(requests);
                     self.wire.put(&ToRelay::Failed { error, requests });
                 }
+                Some(Answer::Blocked(blocked)) => self.wire.put(&ToRelay::Blocked(blocked)),
+                Some(Answer::Woken) => self.wire.put(&ToRelay::Woken),
+                Some(Answer::Messages(messages)) => {
+                    self.encoding_bytes = messages.iter().map(|message| message.bytes()).sum();
+                    self.messages = messages.into_iter();
+                }
+                Some(Answer::MessagesLost) => self.wire.put(&ToRelay::MessagesLost),
                 Some(Answer::Left) => {
                     self.wire.put(&ToRelay::Left(self.bills));
                     self.stage = Stage::Left;
@@ -290,6 +310,22 @@ impl Far {
             self.wire.put(&ToRelay::Noted);
         }
         self.owes_word &= self.wire.output.is_empty();
+    }
+
+    /// Goes on with the messages that are being sent.
+    fn encode_message(&mut self) {
+        if self.payload.is_empty()
+            && let Some(message) = self.messages.next()
+        {
+            let Message { scope, pattern, channel, payload } = &*message;
+            self.wire.put(&ToRelay::Message(*scope, [pattern, channel, payload].map(|it| it.len() as u32)));
+            self.wire.output.extend([pattern.clone(), channel.clone()]);
+            self.payload = payload.clone();
+        }
+        self.wire.output.extend_from_slice(&self.payload.split_to(self.payload.len().min(BUFFER_BYTES / 2)));
+        if self.messages.len() + self.payload.len() == 0 {
+            (self.messages, self.payload, self.encoding_bytes) = Default::default();
+        }
     }
 
     /// Makes one frame of the answer that is being sent.

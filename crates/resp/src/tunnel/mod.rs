@@ -27,10 +27,11 @@ pub use self::{
     far::serve,
     join::join,
     near::Link,
-    seats::{Seats, Ticket},
+    seats::{ClientId, Seats, Ticket},
 };
 use crate::{
-    batch::{Kind, Terms},
+    batch::{Blocked, Kind, Terms},
+    message::Scope,
     reply::Dialect,
 };
 
@@ -75,6 +76,11 @@ enum ToRelay {
         error: Error,
         requests: usize,
     },
+    Blocked(Blocked),
+    Woken,
+    /// With the lengths of its pattern, channel and payload, which follow.
+    Message(Scope, [u32; 3]),
+    MessagesLost,
     /// It answers what needs no answer, since a tunnel that has had none puts its owner in doubt.
     Noted,
     /// With the sum of the bills that have been taken.

@@ -7,14 +7,16 @@ use std::{
 
 use bytes::{Buf, Bytes, BytesMut};
 use keelbox_chain::{Owner, TenantName};
-use keelbox_enclave::{Error, OwnersClock, Traffic};
+use keelbox_enclave::{Charge, Error, OwnersClock, Traffic};
 use keelbox_machine::Stream;
 use tokio::io::AsyncWriteExt;
 
 use super::{Admission, BUFFER_BYTES, Login, Ticket, ToOwner, ToRelay, Wire};
 use crate::{
     batch::{Answer, Draft, Kind, Order},
+    clock::{Clock, ROOM_POLL},
     commands::Command,
+    message::Message,
     reply::{Dialect, Reply},
 };
 
@@ -204,10 +206,11 @@ impl Link {
         self.wire.send(context).unwrap_or(false)
     }
 
-    /// Passes the next answer to `take`.
+    /// Passes the next answer to `take`. A long message is left with the owner until the connection's `charge` has room for it.
     pub fn poll_answer<T>(
         &mut self,
         context: &mut Context,
+        (charge, clock): (&mut Charge, &mut Clock),
         take: impl FnOnce(Answer) -> T,
     ) -> Poll<io::Result<T>> {
         loop {
@@ -217,6 +220,26 @@ impl Link {
                     continue;
                 }
                 Some((ToRelay::Failed { error, requests }, len)) => (Answer::Failed { error, requests }, len),
+                Some((ToRelay::Blocked(blocked), len)) => (Answer::Blocked(blocked), len),
+                Some((ToRelay::Woken, len)) => (Answer::Woken, len),
+                Some((ToRelay::MessagesLost, len)) => (Answer::MessagesLost, len),
+                Some((ToRelay::Message(scope, lens), len)) => {
+                    let (input, end) =
+                        (&mut self.wire.input, lens.iter().fold(len, |sum, it| sum + *it as usize));
+                    if end > BUFFER_BYTES.max(input.capacity()) {
+                        if charge.resize_or_claim(charge.bytes() + end).is_err() {
+                            clock.is_past(clock.now + ROOM_POLL);
+                            return Poll::Pending;
+                        }
+                        input.reserve(end + BUFFER_BYTES - input.len());
+                    }
+                    let Some(mut bytes) = input.get(len..end) else {
+                        ready!(self.wire.poll_fill(context))?;
+                        continue;
+                    };
+                    let [pattern, channel, payload] = lens.map(|len| bytes.copy_to_bytes(len as usize));
+                    (Answer::Messages(vec![Message { scope, pattern, channel, payload }.into()]), end)
+                }
                 Some((ToRelay::Left(billed), len)) => {
                     self.unsent += std::mem::take(&mut self.sent) - billed;
                     (Answer::Left, len)

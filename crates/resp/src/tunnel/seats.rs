@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 /// The process that holds a client's connection, and the connection's number there.
-type ClientId = (RunId, u64);
+pub type ClientId = (RunId, u64);
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Ticket {

@@ -102,6 +102,10 @@ fn xgroup(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
         (None, "destroy") => return Ok(Reply::truth(false)),
         (None, _) => return no_group(key, name),
     };
+    // The group's consumers may be waiting.
+    if matches!(verb, "destroy" | "setid") {
+        txn.touch(keelbox_enclave::Space::Records, key);
+    }
     let reply = match verb {
         "destroy" => return group.delete(txn, &stream).map(|()| Reply::truth(true)),
         "createconsumer" => {

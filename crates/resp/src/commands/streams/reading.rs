@@ -12,19 +12,16 @@ use crate::{
         Call, error, name, number,
         table::{Keys, Spec, is, reads, syntax_error, writes},
     },
-    keyspace::{Consumer, End, Group, Id, Result, Stream},
+    keyspace::{Consumer, End, Group, Id, Kind, Result, Stream},
+    parser::integer,
     reply::{Dialect, Reply},
+    stay::lines::Want,
 };
 
+#[rustfmt::skip]
 pub static COMMANDS: &[Spec] = &[
-    reads("xread", -4, Keys::Streams, xread, "Reads the entries of streams after some ids."),
-    writes(
-        "xreadgroup",
-        -7,
-        Keys::Streams,
-        xreadgroup,
-        "Gives a group's consumer new entries, or its own again.",
-    ),
+    Spec { may_block, ..reads("xread", -4, Keys::Streams, xread, "Reads the entries of streams after some ids.") },
+    Spec { may_block, ..writes("xreadgroup", -7, Keys::Streams, xreadgroup, "Gives a group's consumer new entries, or its own again.") },
 ];
 
 /// A consumer that asks in vain is noted no more often than this, so that most such requests write nothing.
@@ -35,6 +32,7 @@ struct Reading<'a> {
     /// A group's name and its consumer's.
     names: Option<[&'a Bytes; 2]>,
     limit: u64,
+    block_millis: Option<i64>,
     skips_acknowledgement: bool,
     keys: &'a [Bytes],
     starts: &'a [Bytes],
@@ -52,8 +50,9 @@ impl<'a> Reading<'a> {
         while reading.keys.is_empty() {
             let option = options.split_off_first().ok_or_else(syntax_error)?;
             match options {
-                [_, ..] if is(option, "block") => {
-                    return error("ERR this port has no blocking commands: leave out BLOCK");
+                [millis, rest @ ..] if is(option, "block") => {
+                    let unfit = || Reply::error("ERR timeout is not an integer or out of range");
+                    (reading.block_millis, options) = (Some(integer(millis).ok_or_else(unfit)?), rest);
                 }
                 [count, rest @ ..] if is(option, "count") => {
                     let count = u64::try_from(number(count)?).ok().filter(|count| *count > 0);
@@ -79,6 +78,16 @@ impl<'a> Reading<'a> {
         }
         Ok(reading)
     }
+
+    fn begin(call: &mut Call, words: &'a [Bytes]) -> Result<Self> {
+        let reading = Self::parse(words)?;
+        reading.block_millis.map(|millis| call.wait_millis(millis, reading.keys)).transpose()?;
+        Ok(reading)
+    }
+}
+
+fn may_block(words: &[Bytes]) -> bool {
+    Reading::parse(words).is_ok_and(|reading| reading.block_millis.is_some())
 }
 
 /// Where the keys of such a request are, and how many. One that will be refused has none.
@@ -98,9 +107,14 @@ fn reply(call: &mut Call, found: Vec<(&Bytes, Vec<Reply>)>) -> Result<Reply> {
 }
 
 fn xread(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
-    let (reading, mut found) = (Reading::parse(words)?, Vec::new());
+    let (reading, mut found) = (Reading::begin(call, words)?, Vec::new());
+    let mut lasts = Vec::new();
     for (key, start) in reading.keys.iter().zip(reading.starts) {
+        if call.has_become_other(key, Kind::Stream)? {
+            continue;
+        }
         let stream = Stream::open(&mut call.keys, key)?;
+        lasts.push(stream.last);
         let walk = match &start[..] {
             b"$" => continue,
             b"+" => stream.walk(stream.last..=stream.last, End::Low, 1),
@@ -112,6 +126,17 @@ fn xread(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
             _ => stream.walk(id(start)?.all_after(), End::Low, reading.limit),
         };
         found.extend(Some((key, entries(call, walk)?)).filter(|(_, items)| !items.is_empty()));
+    }
+    if let Some(waiting) = call.waiting.as_mut().filter(|_| found.is_empty()) {
+        // Only a first attempt has these signs.
+        let is_sign = |start: &Bytes| matches!(start[..], [b'$' | b'+']);
+        if reading.starts.iter().any(is_sign) {
+            let pin =
+                |(start, last): (&Bytes, Id)| Ok(if is_sign(start) { last } else { id(start)? }.halves());
+            waiting.blocked.starts = reading.starts.iter().zip(lasts).map(pin).collect::<Result<_>>()?;
+        }
+        let want = Want::Entry(waiting.ticket);
+        reading.keys.iter().try_for_each(|key| call.lack(key, want.clone(), true))?;
     }
     reply(call, found)
 }
@@ -130,7 +155,7 @@ fn start_in_group(start: &Bytes) -> Result<Option<Id>> {
 }
 
 fn xreadgroup(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
-    let (reading, mut found) = (Reading::parse(words)?, Vec::new());
+    let (reading, mut found) = (Reading::begin(call, words)?, Vec::new());
     let Some([group, consumer]) = reading.names else {
         return error("ERR Missing GROUP option for XREADGROUP");
     };
@@ -143,13 +168,18 @@ fn xreadgroup(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
     for (key, start) in reading.keys.iter().zip(reading.starts) {
         let (opened, start) = (open(call, key)?, start_in_group(start)?);
         let mut turn = Turn::begin(call, opened, consumer)?;
+        let want = Want::NewEntry(group.clone());
+        let is_first = call.may_take(key, &want, 1);
         let items = match start {
             Some(start) => turn.read_again(call, start, reading.limit)?,
-            None => turn.read_new(call, &reading)?,
+            None if is_first => turn.read_new(call, &reading)?,
+            None => Vec::new(),
         };
         turn.finish(call)?;
         if start.is_some() || !items.is_empty() {
             found.push((key, items));
+        } else {
+            call.lack(key, want, is_first)?;
         }
     }
     reply(call, found)

@@ -1,0 +1,98 @@
+//! What the blocking commands share. None of them waits here: it answers nil, and notes what it lacks.
+//!
+//! In a transaction or a script nobody takes those notes, so nil is its reply.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use keelbox_enclave::Space::Records;
+
+use super::{Call, error};
+use crate::{
+    batch::{Attempt, Blocked},
+    keyspace::{Kind, Result},
+    stay::lines::{Lack, Name, Ticket, Want},
+};
+
+/// The most keys that a client may wait for.
+const MAX_KEYS: usize = 1024;
+/// A longer time-out is as good as none, and might not fit the clock.
+const FOR_EVER: Duration = Duration::from_secs(1 << 32);
+
+/// One attempt at a blocking command.
+pub struct Waiting {
+    pub attempt: Attempt,
+    pub ticket: Ticket,
+    pub lacks: Vec<Lack>,
+    pub blocked: Blocked,
+}
+
+impl Call<'_, '_> {
+    /// Checks and notes a time-out that is given in seconds.
+    pub(super) fn wait_seconds(&mut self, text: &[u8], keys: &[Bytes]) -> Result<()> {
+        match str::from_utf8(text).ok().and_then(|text| text.parse::<f64>().ok()).filter(|it| !it.is_nan()) {
+            Some(seconds) => self.wait_millis((seconds * 1000.0).ceil() as i64, keys),
+            None => error("ERR timeout is not a float or out of range"),
+        }
+    }
+
+    pub(super) fn wait_millis(&mut self, millis: i64, keys: &[Bytes]) -> Result<()> {
+        if millis < 0 {
+            return error("ERR timeout is negative");
+        } else if millis.checked_add_unsigned(self.keys.heard()).is_none() {
+            return error("ERR timeout is out of range");
+        } else if keys.len() > MAX_KEYS {
+            return error(format_args!("ERR a blocking command is over its limit of {MAX_KEYS} keys"));
+        }
+        if let Some(waiting) = &mut self.waiting {
+            let timeout = Duration::from_millis(millis as u64);
+            waiting.blocked.timeout = (millis > 0 && timeout < FOR_EVER).then_some(timeout);
+        }
+        Ok(())
+    }
+
+    /// The first of the keys from which this client may pop. `len` counts what one holds.
+    pub(super) fn first_to_pop<'k>(
+        &mut self,
+        keys: &'k [Bytes],
+        kind: Kind,
+        len: impl Fn(&mut Self, &[u8]) -> Result<u64>,
+    ) -> Result<Option<&'k Bytes>> {
+        self.keys.txn.expect_write();
+        let want = if kind == Kind::List { Want::Element } else { Want::Member };
+        for key in keys {
+            let count = if self.has_become_other(key, kind)? { 0 } else { len(self, key)? };
+            if self.may_take(key, &want, count) {
+                return Ok(Some(key));
+            }
+            self.lack(key, want.clone(), count == 0)?;
+        }
+        Ok(None)
+    }
+
+    /// A client that is waiting already is not told if its key is given a value of another kind.
+    pub(super) fn has_become_other(&mut self, key: &[u8], kind: Kind) -> Result<bool> {
+        let has_waited = self.waiting.as_ref().is_some_and(|it| it.attempt.waited.is_some());
+        Ok(has_waited && self.keys.find(key)?.is_some_and(|meta| meta.kind != kind))
+    }
+
+    fn line(&self, key: &Bytes, want: Want) -> Name {
+        Name { database: self.keys.txn.database(), key: key.clone(), want }
+    }
+
+    /// Whether one of the `count` that a key holds is for this client.
+    pub(super) fn may_take(&self, key: &Bytes, want: &Want, count: u64) -> bool {
+        let leaves_one =
+            |it: &Waiting| self.stay.lines.leaves_one(&self.line(key, want.clone()), it.ticket, count);
+        count > 0 && self.waiting.as_ref().is_none_or(leaves_one)
+    }
+
+    /// Unless the key `is_empty`, what it holds is for clients that came earlier.
+    pub(super) fn lack(&mut self, key: &Bytes, want: Want, is_empty: bool) -> Result<()> {
+        let name = self.line(key, want);
+        let Some(waiting) = self.waiting.as_mut().filter(|it| !it.attempt.is_last) else { return Ok(()) };
+        let bytes = name.bytes();
+        waiting.lacks.push(Lack { name, watch: is_empty.then(|| self.keys.txn.watch(Records, key)) });
+        self.hold(bytes)
+    }
+}

@@ -1,0 +1,121 @@
+//! Publishing, and asking who has subscribed.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use keelbox_enclave::KEY_WORK;
+
+use super::{
+    Call, error,
+    table::{Keys, MAX_KEY_BYTES, Role, Spec, is, other, reads, writes},
+};
+use crate::{
+    glob,
+    keyspace::Result,
+    message::{
+        Message,
+        Scope::{self, Channel, Pattern, Shard},
+    },
+    reply::{Reply, quote},
+};
+
+const fn subscription(name: &'static str, scope: Scope, is_on: bool, summary: &'static str) -> Spec {
+    let (arity, role) = (if is_on { -2 } else { -1 }, Role::Subscription { scope, is_on });
+    Spec { touches_keys: is_on, ..other(name, arity, Keys::None, role, summary) }
+}
+
+/// Publishing counts as writing, so that it is never sent to a second owner.
+#[rustfmt::skip]
+pub static COMMANDS: &[Spec] = &[
+    writes("publish", 3, Keys::None, |call, words| publish(call, words, Channel), "Sends a message to a channel's subscribers."),
+    writes("spublish", 3, Keys::None, |call, words| publish(call, words, Shard), "Sends a message to a shard channel's subscribers."),
+    reads("pubsub", -2, Keys::None, pubsub, "Lists channels, or counts subscribers."),
+    subscription("subscribe", Channel, true, "Listens to channels."),
+    subscription("psubscribe", Pattern, true, "Listens to the channels that match patterns."),
+    subscription("ssubscribe", Shard, true, "Listens to shard channels."),
+    subscription("unsubscribe", Channel, false, "Stops listening to channels."),
+    subscription("punsubscribe", Pattern, false, "Stops listening by patterns."),
+    subscription("sunsubscribe", Shard, false, "Stops listening to shard channels."),
+];
+
+/// The work of putting a message in one mailbox, and of looking at one name besides its bytes.
+const DELIVERY_WORK: u64 = KEY_WORK / 2;
+const NAME_WORK: u64 = KEY_WORK / 32;
+
+pub fn check_channel(name: &Bytes) -> Result<(), Reply> {
+    if name.len() > MAX_KEY_BYTES {
+        return Err(Reply::error(format_args!(
+            "ERR a channel or pattern is over its limit of {MAX_KEY_BYTES} bytes"
+        )));
+    }
+    Ok(())
+}
+
+fn matches(call: &mut Call, pattern: &[u8], channel: &[u8]) -> Result<bool> {
+    let (fits, steps) = glob::matches(pattern, channel);
+    Ok(call.keys.txn.spend(NAME_WORK + steps).map(|()| fits)?)
+}
+
+fn publish(call: &mut Call, words: &[Bytes], scope: Scope) -> Result<Reply> {
+    check_channel(&words[1])?;
+    let mut message =
+        Message { scope, pattern: Bytes::new(), channel: words[1].clone(), payload: words[2].clone() };
+    call.hold(message.bytes())?;
+    // It outlives its request, for as long as any mailbox has it.
+    let mut charge = call.room.share().empty_charge();
+    charge.force(message.bytes());
+    message.payload = charge.attach(message.payload);
+    let (mut publication, patterns) = call.stay.hub.address(message);
+    for (pattern, audience) in patterns.iter().take_while(|_| scope == Channel) {
+        if matches(call, pattern, &words[1])? {
+            call.hold(2 * size_of::<Message>())?;
+            let message =
+                Message { scope: Pattern, pattern: pattern.clone(), ..Message::clone(&publication.message) };
+            publication.deliveries.push((Arc::new(message), audience.clone()));
+        }
+    }
+    let receivers: u64 = publication.deliveries.iter().map(|(_, audience)| audience.len() as u64).sum();
+    call.keys.txn.spend(receivers * DELIVERY_WORK)?;
+    call.keys.published.push(publication);
+    Ok(Reply::from(receivers))
+}
+
+fn pubsub(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
+    match &words[1..] {
+        [verb, pattern @ ..] if is(verb, "channels") && pattern.len() < 2 => {
+            list(call, Channel, pattern.first())
+        }
+        [verb, pattern @ ..] if is(verb, "shardchannels") && pattern.len() < 2 => {
+            list(call, Shard, pattern.first())
+        }
+        [verb, channels @ ..] if is(verb, "numsub") => count(call, Channel, channels),
+        [verb, channels @ ..] if is(verb, "shardnumsub") => count(call, Shard, channels),
+        [verb] if is(verb, "numpat") => Ok(Reply::count(call.stay.hub.audiences(Pattern).len())),
+        _ => error(format_args!(
+            "ERR unknown subcommand '{}' of 'pubsub', or wrong arguments for it",
+            quote(&words[1])
+        )),
+    }
+}
+
+fn list(call: &mut Call, scope: Scope, pattern: Option<&Bytes>) -> Result<Reply> {
+    pattern.map(check_channel).transpose()?;
+    let mut items = Vec::new();
+    for channel in call.stay.hub.audiences(scope).keys() {
+        if matches(call, pattern.map_or(b"*", |pattern| pattern), channel)? {
+            items.push(call.string(channel.clone())?);
+        }
+    }
+    Ok(Reply::Array(items))
+}
+
+fn count(call: &mut Call, scope: Scope, channels: &[Bytes]) -> Result<Reply> {
+    let (audiences, mut items) = (call.stay.hub.audiences(scope), Vec::new());
+    for channel in channels {
+        items.extend([
+            call.string(channel.clone())?,
+            Reply::count(audiences.get(channel).map_or(0, |it| it.len())),
+        ]);
+    }
+    Ok(Reply::Array(items))
+}

@@ -1,0 +1,92 @@
+//! A runner's part in pub/sub: it keeps its client's subscriptions, and puts their messages among its answers.
+
+use std::{task::Context, time::Duration};
+
+use keelbox_enclave::{FREE_BYTES, Traffic};
+use tokio::time::Instant;
+
+use super::{Means, Runner, State};
+use crate::{
+    batch::{Answer, Batch, Kind},
+    clock::ROOM_POLL,
+    commands::{Command, table::Role},
+    stay::{Lookout, hub::Subscriber, mailbox::Contents},
+};
+
+/// The messages that are taken from a mailbox at once, and ahead of their client. Each subscriber is charged for those.
+const STEP_BYTES: usize = 64 << 10;
+const AHEAD_BYTES: usize = 256 << 10;
+/// A subscriber that is this far behind is given up as soon as its tenant has no room.
+const SLOW_BYTES: usize = 8 << 20;
+/// So is one whose mailbox itself must grow past this, for more subscriptions or thousands of messages.
+const MODEST_BYTES: usize = 4 * FREE_BYTES;
+/// How long a runner that is leaving waits for others' messages that are at the gate.
+const LAST_POST: Duration = Duration::from_millis(250);
+
+pub struct Mail {
+    subscriber: Subscriber,
+    pub bytes: usize,
+    leaving_since: Option<Instant>,
+    _lookout: Lookout,
+}
+
+impl Runner {
+    /// Call it once the batch's answer is at the gate, which its messages must follow.
+    pub(super) fn change_subscriptions(&mut self, batch: &Batch) {
+        let stay = &self.job.stay;
+        let mail = self.mail.get_or_insert_with(|| {
+            let (subscriber, _lookout) =
+                (Subscriber::new(&stay.hub, self.client), stay.lookout(&self.job.session));
+            Box::new(Mail { subscriber, bytes: 0, leaving_since: None, _lookout })
+        });
+        let changes = batch.commands.iter().filter_map(|command| match command {
+            Command::Keys(spec, words) if let Role::Subscription { scope, is_on } = spec.role => {
+                Some(words[1..].iter().map(move |name| (scope, name, is_on)))
+            }
+            _ => None,
+        });
+        mail.subscriber.change(changes.flatten(), batch.kind == Kind::Resubscribe);
+    }
+
+    /// Says whether anything has happened.
+    pub(super) fn take_mail(&mut self, context: &mut Context, means: &mut Means) -> bool {
+        let Some(mail) = &mut self.mail else { return false };
+        let now = means.clock.now;
+        let is_last_look = (self.state == State::Leaving || self.gate.is_fenced())
+            && !means.clock.is_past(now + ROOM_POLL)
+            && (self.job.stay.hub.is_settled() || now >= *mail.leaving_since.get_or_insert(now) + LAST_POST);
+        let has_room = |it: &Contents| match it.own_bytes.saturating_sub(mail.bytes.max(MODEST_BYTES)) {
+            0 => it.bytes < SLOW_BYTES || means.charge.is_within_share(),
+            more => means.charge.resize_or_claim(means.charge.bytes() + more).is_ok(),
+        };
+        let Some(contents) = mail.subscriber.mailbox.look(context).filter(has_room) else {
+            self.mail = None;
+            self.gate.push(Answer::MessagesLost, false);
+            return true;
+        };
+        mail.bytes = contents.own_bytes;
+        if contents.bytes == 0 {
+            return self.mail.take_if(|_| is_last_look || !contents.has_subscriptions).is_some();
+        }
+        let ahead_bytes = self.gate.mail_bytes + means.unsent_bytes;
+        let free_bytes = (FREE_BYTES / 2).saturating_sub(ahead_bytes);
+        let bytes = match contents.bytes.min(STEP_BYTES).max(contents.first_bytes) {
+            _ if ahead_bytes >= AHEAD_BYTES => return false,
+            bytes
+                if bytes <= free_bytes
+                    || means.charge.resize_or_claim(means.charge.bytes() + bytes).is_ok() =>
+            {
+                bytes
+            }
+            _ if contents.first_bytes <= free_bytes => free_bytes,
+            _ => return ahead_bytes == 0 && means.clock.is_past(now + ROOM_POLL),
+        };
+        let messages = mail.subscriber.mailbox.take(bytes);
+        if !messages.is_empty() {
+            let sent_bytes = messages.iter().map(|message| message.sent_bytes() as u64).sum();
+            self.job.session.count(Traffic { sent_bytes, ..Traffic::default() });
+            self.gate.push_messages(messages);
+        }
+        true
+    }
+}

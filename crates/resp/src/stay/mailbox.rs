@@ -1,0 +1,122 @@
+//! The messages that have been delivered for one subscriber, until its runner takes them. All mailboxes share their bytes.
+
+use std::{
+    collections::VecDeque,
+    sync::Arc,
+    task::{Context, Waker},
+};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+
+use crate::{
+    glob,
+    message::{Message, Scope, Subscriptions},
+};
+
+/// A subscriber that is further behind than this gets no more messages.
+const MAX_BYTES: usize = 32 << 20;
+/// The same if its patterns take more steps than this over the messages that it has missed, which no transaction pays for.
+const MAX_MATCHING_STEPS: u64 = 32 << 20;
+
+#[derive(Default)]
+pub struct Mailbox(Mutex<State>);
+
+#[derive(Default)]
+struct State {
+    subscriptions: Subscriptions,
+    messages: VecDeque<Arc<Message>>,
+    bytes: usize,
+    matching_steps: u64,
+    is_closed: bool,
+    reader: Option<Waker>,
+}
+
+pub struct Contents {
+    /// The memory of all the messages, and of the oldest.
+    pub bytes: usize,
+    pub first_bytes: usize,
+    /// The memory that it does not share.
+    pub own_bytes: usize,
+    pub has_subscriptions: bool,
+}
+
+impl State {
+    fn put(&mut self, message: Arc<Message>) {
+        self.bytes += message.bytes();
+        self.messages.push_back(message);
+        if self.is_closed || self.bytes > MAX_BYTES {
+            self.close();
+        }
+        self.reader.take().into_iter().for_each(Waker::wake);
+    }
+
+    fn close(&mut self) {
+        (self.messages, self.bytes, self.is_closed) = (VecDeque::new(), 0, true);
+        self.reader.take().into_iter().for_each(Waker::wake);
+    }
+}
+
+impl Mailbox {
+    pub(super) fn set(&self, scope: Scope, name: &Bytes, is_on: bool) {
+        self.0.lock().subscriptions.set(scope, name, is_on);
+    }
+
+    pub(super) fn put(&self, message: &Arc<Message>) {
+        self.0.lock().put(message.clone());
+    }
+
+    /// Takes a message that was not addressed to it, once for each subscription that fits.
+    pub(super) fn offer(&self, message: &Arc<Message>) {
+        let state = &mut *self.0.lock();
+        if state.subscriptions.of(message.scope).contains(&message.channel) {
+            state.put(message.clone());
+        }
+        let mut fitting = Vec::new();
+        for pattern in
+            state.subscriptions.of(Scope::Pattern).iter().take_while(|_| message.scope == Scope::Channel)
+        {
+            if state.matching_steps > MAX_MATCHING_STEPS {
+                return state.close();
+            }
+            let (fits, steps) = glob::matches(pattern, &message.channel);
+            state.matching_steps += 1 + steps;
+            fitting.extend(fits.then(|| pattern.clone()));
+        }
+        for pattern in fitting {
+            state.put(Arc::new(Message { scope: Scope::Pattern, pattern, ..Message::clone(message) }));
+        }
+    }
+
+    pub(super) fn close(&self) -> Subscriptions {
+        let state = &mut *self.0.lock();
+        state.close();
+        std::mem::take(&mut state.subscriptions)
+    }
+
+    /// `None` once it has lost a message. The task is woken by the next change.
+    pub fn look(&self, context: &mut Context) -> Option<Contents> {
+        let state = &mut *self.0.lock();
+        state.reader = Some(context.waker().clone());
+        (!state.is_closed).then(|| Contents {
+            bytes: state.bytes,
+            has_subscriptions: !state.subscriptions.is_empty(),
+            first_bytes: state.messages.front().map_or(0, |first| first.bytes()),
+            own_bytes: state.subscriptions.bytes + state.messages.capacity() * size_of::<Arc<Message>>(),
+        })
+    }
+
+    /// Removes the oldest messages that fit in so many `bytes`, and returns those whose subscriptions still stand.
+    pub fn take(&self, bytes: usize) -> Vec<Arc<Message>> {
+        let (state, mut taken) = (&mut *self.0.lock(), Vec::new());
+        let kept_bytes = state.bytes.saturating_sub(bytes);
+        while let Some(message) = state.messages.pop_front_if(|it| state.bytes - it.bytes() >= kept_bytes) {
+            state.bytes -= message.bytes();
+            taken.extend(state.subscriptions.of(message.scope).contains(message.name()).then_some(message));
+        }
+        if state.messages.is_empty() {
+            state.messages.shrink_to(16);
+        }
+        taken
+    }
+}

@@ -1,0 +1,47 @@
+//! What a tenant's connections share for one stay at this owner. None of it is stored, or passed to the next.
+
+pub mod hub;
+pub mod lines;
+pub mod mailbox;
+
+use std::{
+    sync::{Arc, Weak},
+    time::Duration,
+};
+
+use keelbox_enclave::Session;
+use parking_lot::Mutex;
+use tokio_util::task::AbortOnDropHandle;
+
+use self::{hub::Hub, lines::Lines};
+
+const LOOKOUT_PAUSE: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub struct Stay {
+    pub lines: Arc<Lines>,
+    pub hub: Arc<Hub>,
+    lookout: Mutex<Weak<AbortOnDropHandle<()>>>,
+}
+
+/// An idle owner does not learn that it has been replaced, and its clients would wait there for ever. While any of them
+/// holds this, it asks the ledger now and then.
+pub type Lookout = Arc<AbortOnDropHandle<()>>;
+
+impl Stay {
+    pub fn lookout(&self, session: &Session) -> Lookout {
+        let shared = &mut *self.lookout.lock();
+        shared.upgrade().unwrap_or_else(|| {
+            let session = session.clone();
+            let lookout = Arc::new(AbortOnDropHandle::new(tokio::spawn(async move {
+                loop {
+                    tokio::time::sleep(LOOKOUT_PAUSE).await;
+                    // A fence ends the session.
+                    let _ = session.check().await;
+                }
+            })));
+            *shared = Arc::downgrade(&lookout);
+            lookout
+        })
+    }
+}

@@ -1,0 +1,197 @@
+"""Publishing and subscribing, through any host."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+from itertools import takewhile
+from typing import Any
+
+import pytest
+from fleet import Fleet, Tenant
+from lab import Lab, Labs, via
+from raw import Raw, Resp, encode
+from test_against_valkey import valkey as valkey
+from test_blocking import waiter, words
+from waiting import eventually
+
+
+def subscriber(lab: Lab, host: str, command: str = "SUBSCRIBE", tenant: int = 0) -> Resp:
+    client = lab.connect(via(lab.tenants[tenant], host))
+    assert client(command, "news") == [command.lower().encode(), b"news", 1]
+    return client
+
+
+def payloads(client: Resp) -> list[bytes]:
+    return list(iter(lambda: client.value()[-1], b"end"))
+
+
+# What the subscriber sends, what the publisher then sends, and how many replies or messages the first gets.
+STEPS = [
+    ("UNSUBSCRIBE; PUNSUBSCRIBE a; SUNSUBSCRIBE; SUBSCRIBE", 4, "PUBLISH a 0; PUBLISH a; PUBSUB NUMPAT", 0),
+    ("SUBSCRIBE a b a; PSUBSCRIBE [bc]*; SSUBSCRIBE a", 5, "PUBLISH a 1; PUBLISH b 2; SPUBLISH a 3", 4),
+    ("PING; PING x; GET a; ECHO x; SUBSCRIBE a", 5, "SPUBLISH b 4; PUBLISH cd 5", 1),
+    ("", 0, "PUBSUB CHANNELS a*; PUBSUB NUMSUB a x; PUBSUB NUMSUB; PUBSUB NUMPAT; PUBSUB SHARDCHANNELS", 0),
+    ("", 0, "MULTI; PUBLISH a 6; DISCARD; MULTI; SET k 1; PUBLISH a 7; PUBSUB SHARDNUMSUB a; EXEC", 1),
+    ("UNSUBSCRIBE b x", 2, "PUBLISH b 8; PUBSUB CHANNELS", 1),
+    ("UNSUBSCRIBE; PUNSUBSCRIBE; PING; SUNSUBSCRIBE; PING; GET k", 6, "PUBLISH a 9; PUBSUB CHANNELS", 0),
+]
+
+
+@pytest.mark.needs("valkey-server")
+@pytest.mark.parametrize("relayed", [False, True])
+@pytest.mark.parametrize("protocol", [2, 3])
+def test_replies_match(fleet: Fleet, tenant: Tenant, valkey: list[Raw], protocol: int, relayed: bool) -> None:
+    def play(listener: Raw, publisher: Raw) -> list[bytes]:
+        listener.call("HELLO", protocol)
+        publisher.call("HELLO", protocol)
+        heard = []
+        for sent, replies, published, messages in STEPS:
+            listener.send(b"".join(encode(*command) for command in words(sent)))
+            heard += [listener.reply() for _ in range(replies)] + publisher.pipeline(*words(published))
+            heard += [listener.reply() for _ in range(messages)]
+        return heard
+
+    assert play(Raw.logged_in(fleet, tenant, relayed), Raw.logged_in(fleet, tenant)) == play(*valkey)
+
+
+def test_a_message_reaches_nobody_before_the_gate_from_a_failed_transaction_or_another_tenant(
+    labs: Labs,
+) -> None:
+    lab = labs.start(hosts=1, tenants=2)
+    listener, (publisher, neighbour) = subscriber(lab, "host-0"), map(lab.connect, lab.tenants)
+    assert neighbour("PUBLISH", "news", "foreign") == 0
+    assert publisher.many(words("MULTI; PUBLISH news undone; INCRBY n x; EXEC"))[-1].startswith("EXECABORT")
+    with ThreadPoolExecutor() as pool:
+        with lab.paused(*lab.replicas):
+            message = pool.submit(listener.value)
+            # It arrives even though its publisher does not stay for the reply.
+            publisher.send(encode("PING") + encode("PUBLISH", "news", "first"))
+            time.sleep(0.3)
+            publisher.close()
+            assert not message.done()
+        assert message.result() == [b"message", b"news", b"first"]
+
+
+def test_a_script_that_fails_takes_back_only_its_own_messages(labs: Labs) -> None:
+    lab = labs.start(hosts=1)
+    listener, script = subscriber(lab, "host-0"), "redis.call('publish', 'news', ARGV[1]) assert(ARGV[2])"
+    lab.connect(lab.tenants[0]).many(
+        [("PUBLISH", "news", "kept"), ("EVAL", script, 0, "undone"), ("EVAL", script, 0, "end", "succeed")]
+    )
+    assert payloads(listener) == [b"kept"]
+
+
+def test_messages_come_in_the_order_of_their_transactions(labs: Labs) -> None:
+    lab = labs.start()
+    listeners = [subscriber(lab, host) for host in lab.hosts]
+
+    def publish(number: int) -> list[tuple[int, bytes]]:
+        client = lab.connect(via(lab.tenants[0], f"host-{number % 3}"))
+        texts = [f"{number}-{turn}" for turn in range(100)]
+        replies = client.many(words("".join(f"MULTI; PUBLISH news {it}; INCR n; EXEC;" for it in texts)))
+        return [(reply[1], text.encode()) for reply, text in zip(replies[3::4], texts, strict=True)]
+
+    with ThreadPoolExecutor(9) as pool:
+        expected = [text for _, text in sorted(it for some in pool.map(publish, range(9)) for it in some)]
+    lab.ask(lab.tenants[0], "PUBLISH", "news", "end")
+    assert [payloads(listener) for listener in listeners] == [expected] * 3
+
+
+def test_moves_lose_no_message_and_a_failover_repeats_none(labs: Labs) -> None:
+    lab = labs.start(hosts=4, rtt="10ms")
+    [tenant], [*lasting, doomed] = lab.tenants, lab.hosts
+    listeners = [subscriber(lab, host, it) for host in lasting for it in ("SUBSCRIBE", "PSUBSCRIBE")]
+    publisher, is_over = lab.connect(via(tenant, lasting[1])), False
+    replies: list[Any] = []
+
+    def publish() -> None:
+        while not is_over:
+            replies.extend(publisher.many([("PUBLISH", "news", len(replies) + it) for it in range(5)]))
+        publisher("PUBLISH", "news", "end")
+
+    def await_more() -> int:
+        count = len(replies)
+        eventually("more are published", lambda: sum(isinstance(it, int) for it in replies[count:]) > 200)
+        return count
+
+    with ThreadPoolExecutor(8) as pool:
+        heard = [pool.submit(payloads, listener) for listener in listeners]
+        pool.submit(publish)
+        try:
+            for host in [*lasting[::-1], *lasting[::-1], doomed]:
+                lab.move(tenant, host)
+            lab.settle()
+            moved = await_more()
+            lab.kill(doomed)
+            lab.insist(tenant, "SET", "is", "back")
+            recovered = await_more() + 5
+        finally:
+            is_over = True
+    assert all(isinstance(reply, int) for reply in replies[:moved])
+    for numbers in (list(map(int, it.result())) for it in heard):
+        assert numbers == sorted(set(numbers))
+        assert {*range(moved), *range(recovered, len(replies))} - set(numbers) == set()
+        assert all(isinstance(replies[it], int) or replies[it].startswith("UNKNOWN") for it in numbers)
+
+
+def test_a_subscriber_whose_host_is_late_for_a_move_catches_up(labs: Labs) -> None:
+    lab = labs.start("--copies=1")
+    [tenant] = lab.tenants
+    late, heir = lab.others(tenant)
+    listener, publisher = subscriber(lab, late), lab.connect(via(tenant, heir))
+    with ThreadPoolExecutor() as pool, lab.paused(late):
+        pool.submit(lab.move, tenant, heir)
+        eventually("the heir serves", lambda: publisher("PUBSUB", "CHANNELS") == [])
+        assert publisher.many(words("PUBLISH news missed; PUBLISH other x; PUBLISH news end")) == [0, 0, 0]
+    assert payloads(listener) == [b"missed"]
+
+
+def test_clients_that_only_listen_leave_an_owner_that_was_replaced_while_it_hung(labs: Labs) -> None:
+    lab = labs.start(rtt="30ms")
+    [tenant] = lab.tenants
+    lab.settle()
+    listeners = [subscriber(lab, host) for host in lab.hosts]
+    poppers = [waiter(lab, host, "BLPOP", "q", 0) for host in lab.hosts]
+    elsewhere = via(tenant, lab.others(tenant)[0])
+    with lab.paused(tenant.host):
+        lab.insist(elsewhere, "SET", "is", "back")
+        lab.connect(elsewhere).many(words("RPUSH q 1 2 3; PUBLISH news once; PUBLISH news end"))
+    assert [payloads(listener) for listener in listeners] == [[b"once"]] * 3
+    assert sorted(popper.value()[1] for popper in poppers) == [b"1", b"2", b"3"]
+
+
+@pytest.mark.parametrize("host", ["host-0", "host-1"])
+def test_a_subscriber_that_falls_far_behind_is_closed_and_holds_nobody_up(labs: Labs, host: str) -> None:
+    lab = labs.start("--copies=1", hosts=2)
+    slow, prompt, publisher = subscriber(lab, host), subscriber(lab, host), lab.connect(lab.tenants[0])
+    texts = [bytes([number]) * (1 << 20) for number in range(80)]
+    counts = []
+    for text in texts:
+        counts.append(publisher("PUBLISH", "news", text))
+        assert prompt.value()[2] == text
+    assert counts[:32] == [2] * 32 and counts[-1] == 1
+    heard = [reply[-3] for reply in takewhile(bool, iter(slow.reply, None))]
+    assert heard == list(range(len(heard))) and len(heard) < len(texts)
+
+
+def test_subscriptions_end_with_their_secret_their_host_or_their_connection(labs: Labs) -> None:
+    lab = labs.start()
+    [tenant] = lab.tenants
+    stopping, relay = lab.others(tenant)
+    direct, relayed, stopped, gone = (subscriber(lab, it) for it in (tenant.host, relay, stopping, relay))
+    gone.close()
+    lab.stop(stopping)
+    assert stopped.reply() == b""
+    eventually("two are left", lambda: lab.ask(tenant, "PUBSUB", "NUMSUB", "news") == [b"news", 2])
+    lab.admin("tenant", "rotate-secret", tenant.name, "--json")
+    assert (direct.reply(), relayed.reply()) == (b"", b"")
+
+
+def test_names_and_subscriptions_have_limits(fleet: Fleet, tenant: Tenant) -> None:
+    client = Resp.logged_in(fleet, tenant, relayed=True)
+    assert "over its limit of 1024 bytes" in client("PUBLISH", "x" * 1025, 1)
+    assert "over its limit of 1024 bytes" in client("PSUBSCRIBE", "a", "x" * 1025)
+    assert client("SUBSCRIBE", *range(50_000))[2] == 1
+    assert [client.value()[2] for _ in range(49_999)][-1] == 50_000
+    assert "bytes of subscriptions" in client("SUBSCRIBE", *range(50_000, 100_000))
+    assert fleet.redis(tenant).publish("49999", "last") == 1
+    assert client.value() == [b"message", b"49999", b"last"]
