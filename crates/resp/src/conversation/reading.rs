@@ -1,7 +1,7 @@
 //! How far a client is read ahead of its replies, and what becomes of input that has no room.
 
 use bytes::Buf;
-use keelbox_enclave::FREE_BYTES;
+use keelbox_enclave::{FREE_BYTES, PATIENCE};
 use tokio::time::Instant;
 
 use super::{
@@ -105,9 +105,12 @@ impl Conversation {
             return;
         }
         // With room to spare, or each command would wait for memory that only the client can free.
-        if self.around.has_room && self.around.has_room_to_spare {
+        let may_pile_up = self.around.has_room && self.around.has_room_to_spare;
+        if may_pile_up {
             self.unread_limit = self.unread_bytes() + JAM_STEP_BYTES;
-        } else {
+        }
+        // Its write would time out while a slow owner filled that room.
+        if !may_pile_up || self.clock.is_past(self.outbox.first.heard + PATIENCE) {
             let is_in_requests = matches!(self.stage, Stage::Open | Stage::LoggingIn(_) | Stage::Blocking(_));
             self.inbox.is_overflowing = is_in_requests && self.clock.is_past(since + ROOM_PATIENCE);
         }

@@ -291,6 +291,21 @@ fn a_client_that_takes_no_replies_is_dropped_after_a_minute() {
 }
 
 #[test]
+fn a_client_that_is_writing_its_pipeline_is_not_left_blocked_while_a_slow_owner_has_room_to_fill() {
+    let mut driver = Driver::logged_in();
+    (driver.is_reading, driver.around.has_room_to_spare) = (false, true);
+    driver.send(b"PING\n");
+    let request = array(&["SET", "k", &"x".repeat(CHUNK_BYTES / 2)]);
+    while driver.conversation.readable_bytes(false) > 0 {
+        driver.send(request.as_bytes());
+    }
+    driver.wait(PATIENCE - MOMENT);
+    assert_eq!(driver.conversation.readable_bytes(false), 0);
+    driver.wait(MOMENT);
+    assert!(driver.conversation.readable_bytes(false) > 0);
+}
+
+#[test]
 fn past_its_share_any_number_of_transactions_is_counted_and_only_an_unfinished_one_is_left_open() {
     let mut driver = Driver::logged_in();
     (driver.is_reading, driver.around.has_room) = (false, false);
