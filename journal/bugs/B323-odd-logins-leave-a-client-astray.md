@@ -22,8 +22,10 @@ The fix of [B287](B287-database-one-lands-on-zero.md) notes only a login that pa
 
 ## Fix
 
-None yet.
+Any login that names another tenant counts, well formed or not. So do a secret alone, and `RESET`.
+
+Still open: a login inside a transaction only fails that transaction. `test_no_error_splits_a_transaction` expects the connection to be usable after it.
 
 ## Test
 
-None yet. The cases belong in `tests/clients/test_refused_settings.py`.
+`test_any_refused_wish_for_another_login_counts`, in `tests/clients/test_refused_settings.py`.

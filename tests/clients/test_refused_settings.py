@@ -53,3 +53,12 @@ def test_no_key_is_touched_through_any_moves_until_the_client_has_chosen_again(
     for count, host in enumerate((host for host in fleet.hosts if host != tenant.host), 79):
         fleet.admin("tenant", "move", tenant.name, "--to", host)
         assert client.call("INCR", "nonce") == b":%d\r\n" % count
+
+
+@pytest.mark.bug("B323")
+def test_any_refused_wish_for_another_login_counts(fleet: Fleet, tenant: Tenant) -> None:
+    client = Raw.logged_in(fleet, tenant)
+    for wish in ["HELLO 4 AUTH t s", "HELLO 2 AUTH t s SETNAME é", "AUTH s", "RESET"]:
+        client.pipeline(*(tuple(command.split()) for command in wish.split(";")))
+        replies = client.pipeline(("SET", "k", 1), ("AUTH", tenant.name, tenant.secret), ("EXISTS", "k"))
+        assert words_of(replies) == "-ERR +OK :0", wish

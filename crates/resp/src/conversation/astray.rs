@@ -54,8 +54,12 @@ impl Astray {
     }
 }
 
-/// Even a login that is malformed shows whose data its client is after.
+/// Even a login that is malformed shows whose data its client is after. A secret alone may be any tenant's, and `RESET`
+/// asks for none.
 fn named_tenant(words: &[Bytes]) -> Option<Bytes> {
+    if is(&words[0], "reset") || is(&words[0], "auth") && words.len() == 2 {
+        return Some(Bytes::new());
+    }
     match Login::is_one(&words[0]).then(|| Login::parse(words))? {
         Ok(login) => Some(login.credentials?.0),
         Err(_) => words.windows(3).find(|three| is(&three[0], "auth")).map(|three| three[1].clone()),
