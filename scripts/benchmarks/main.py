@@ -24,6 +24,7 @@ import roofline
 import upkeep
 import volumes
 from commands import bullmq, collection_sizes, command_rates, command_waits, script_rates
+from hand_overs import hand_overs
 from local_fleet import ROOT, Case, Figures, Options
 
 TOLERANCE = 0.05
@@ -38,6 +39,7 @@ RECORD_CASES: dict[str, Case] = {
     "commands": command_waits,
     "command-rates": command_rates,
     "collection-sizes": collection_sizes,
+    "hand-overs": hand_overs,
     "script-rates": script_rates,
     "bullmq": bullmq,
 }
