@@ -29,7 +29,8 @@ from local_fleet import (
     waits,
 )
 
-MIX = "--reads 0.5 --expiring 0.5 --objects 0.1".split()
+RECORDS = "--reads 0.5 --expiring 0.5".split()
+MIX = [*RECORDS, "--objects", "0.1"]
 HOST_CORES = 8
 # Long enough for a quiet tenant's commits to be folded and cleaned.
 SETTLE_SECONDS = 35
@@ -87,6 +88,18 @@ def at_peak(*flags: str, sync_ms: int = 0) -> Case:
             return measure("", fleet, options.seconds, "--rate", "1200", "--threads", "2", *flags)
 
     return case
+
+
+def many_hosts(options: Options) -> Figures:
+    """They keep 32 cores about half busy, so their tail is much like a fleet's."""
+    with fresh(options, [*shape(18, 3), "--threads", "2"]) as fleet:
+        return measure("", fleet, options.seconds, "--rate", "1200", "--threads", "4", *RECORDS)
+
+
+def small_hosts(options: Options) -> Figures:
+    with fresh(options, [*shape(3, 3), "--threads", "4"]) as fleet:
+        fleet.confine_hosts(4)
+        return measure("", fleet, options.seconds, "--rate", "10000", "--threads", "4", *RECORDS)
 
 
 def one_client(options: Options) -> Figures:
@@ -243,6 +256,9 @@ CASES: dict[str, Case] = {
     "peak": at_peak("--reads", "0.5"),
     "mix": at_peak(*MIX),
     "slow-disk": at_peak("--reads", "0.5", sync_ms=2),
+    "relayed": at_peak(*RECORDS, "--relay"),
+    "many-hosts": many_hosts,
+    "small-hosts": small_hosts,
     "one-client": one_client,
     "hot": hot,
     "bulk": beside_bulk,
