@@ -108,7 +108,7 @@ impl Fleet {
                     return Some(format!("{host} keeps {}", file.display()));
                 }
                 let bytes: u64 = files.iter().filter_map(|file| disk.size(file).ok()).sum();
-                if bytes > self.shape.records * MAX_FOLDER_BYTES_PER_RECORD {
+                if bytes > self.shape.records * MAX_FOLDER_BYTES_PER_RECORD + self.shape.ballast_bytes {
                     return Some(format!("{host} keeps {bytes} bytes in {}", folder.display()));
                 }
             }

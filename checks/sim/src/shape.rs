@@ -22,6 +22,8 @@ pub struct Shape {
     pub think: Millis,
     /// How many records each tenant's clients use. They use an eighth as many files.
     pub records: u64,
+    /// What a story stores in each tenant beside those.
+    pub ballast_bytes: u64,
     /// How long the fleet is idle before the load starts. A young fleet is slow to fail over, on purpose.
     pub age: Millis,
     /// How long faults go on.
@@ -70,6 +72,7 @@ impl Default for Shape {
             is_lawless: false,
             quota_bytes: 1 << 30,
             records: 24,
+            ballast_bytes: 0,
             retention: Retention::default(),
             volume_bytes: 16 << 10,
             region: keelbox_region::Config::tiny(),

@@ -29,7 +29,7 @@ pub struct Descriptor {
 }
 
 /// Where a tenant belongs, when that is not simply wherever it is.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Placement {
     /// The host that lost the tenant in a failover, and gets it back once it is well again.
     pub home: Option<HostName>,

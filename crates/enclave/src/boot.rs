@@ -204,6 +204,7 @@ impl<'a> Boot<'a> {
                 Ok(())
             }
             Verdict::Rejected { head: Some(head), .. } | Verdict::Unknown { head } => {
+                tracing::debug!(tenant = %self.entry.name, ?head, "a fence has lost its slot");
                 Err(BootError::Overtaken(head))
             }
             Verdict::Rejected { head: None, why } => Err(BootError::Failed(Error::try_again(why))),

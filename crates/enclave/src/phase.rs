@@ -23,6 +23,8 @@ pub(crate) struct Entry {
     pub sessions: Arc<Semaphore>,
     pub disk_jobs: Arc<Semaphore>,
     pub stall: Stall,
+    /// The generation that takes no more requests, and still owes replies.
+    pub draining: parking_lot::Mutex<Option<Arc<Serving>>>,
 }
 
 #[derive(Clone)]

@@ -20,6 +20,17 @@ pub enum State {
 impl State {
     pub const ALL: [Self; 5] = [Self::Serving, Self::Booting, Self::Healing, Self::Refused, Self::Fenced];
 
+    fn of(phase: &Phase) -> Option<Self> {
+        match phase {
+            Phase::Serving(serving) if serving.mirrored.borrow().writable => Some(Self::Serving),
+            Phase::Serving(_) | Phase::Healing { .. } => Some(Self::Healing),
+            Phase::Booting { .. } => Some(Self::Booting),
+            Phase::Refused { .. } => Some(Self::Refused),
+            Phase::Fenced(_) => Some(Self::Fenced),
+            Phase::Elsewhere | Phase::Stopped => None,
+        }
+    }
+
     pub fn as_str(self) -> &'static str {
         match self {
             Self::Serving => "serving",
@@ -103,23 +114,32 @@ impl Enclave {
 }
 
 impl Tenant {
-    fn report(&self) -> Option<Report> {
+    /// `None` if it is not this host's. Like [`stalled_for`](Self::stalled_for), it waits for no transaction.
+    pub fn state(&self) -> Option<State> {
+        State::of(&self.0.phase.borrow())
+    }
+
+    /// See [`Report::stalled_for`].
+    pub fn stalled_for(&self) -> Option<Duration> {
         let phase = self.0.phase.borrow().clone();
         let serving = if let Phase::Serving(serving) = &phase { Some(&**serving) } else { None };
-        let stalled_for = self.0.stall.since(serving).map(|since| since.elapsed());
-        let (state, reason, mismatch, served) = match phase {
+        self.0.stall.since(serving).map(|since| since.elapsed())
+    }
+
+    fn report(&self) -> Option<Report> {
+        let phase = self.0.phase.borrow().clone();
+        let (state, stalled_for) = (State::of(&phase)?, self.stalled_for());
+        let (reason, mismatch, served) = match phase {
             Phase::Serving(serving) => {
                 let head = serving.head.lock().clone();
                 let whole_mirrors = serving.mirrored.borrow().whole.clone();
                 let (stats, age) = (serving.region.stats(), serving.began.elapsed());
-                let state = if serving.mirrored.borrow().writable { State::Serving } else { State::Healing };
                 let reason = serving.obstacle_outside().map(|why| format!("it serves only reads: {why}"));
-                (state, reason, None, Some(Served { head, whole_mirrors, stats, age }))
+                (reason, None, Some(Served { head, whole_mirrors, stats, age }))
             }
-            Phase::Booting { why, .. } => (State::Booting, Some(why), None, None),
-            Phase::Healing { why, mismatch } => (State::Healing, Some(why), Some(mismatch), None),
-            Phase::Refused { why, mismatch } => (State::Refused, Some(why), mismatch, None),
-            Phase::Fenced(why) => (State::Fenced, Some(why), None, None),
+            Phase::Booting { why, .. } | Phase::Fenced(why) => (Some(why), None, None),
+            Phase::Healing { why, mismatch } => (Some(why), Some(mismatch), None),
+            Phase::Refused { why, mismatch } => (Some(why), mismatch, None),
             Phase::Elsewhere | Phase::Stopped => return None,
         };
         Some(Report { name: self.name().clone(), state, reason, mismatch, served, stalled_for })

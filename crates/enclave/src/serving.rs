@@ -23,6 +23,7 @@ use crate::{Error, env::Env, replies::Replies, signal::Signal};
 
 /// For how long a transaction may go by what was noted of the mirrors' room.
 const ROOM_FRESH: Duration = Duration::from_millis(20);
+const NO_WHOLE_MIRROR: &str = "too few copies: no mirror holds the whole version";
 
 /// What sessions are bound to. It lasts through reboots, until the secret changes or the tenant leaves.
 pub(crate) struct Access {
@@ -124,12 +125,14 @@ impl Serving {
     /// Why writes must wait, if they must.
     pub fn obstacle(&self) -> Option<&'static str> {
         let overloaded = "overloaded: writes are arriving faster than the disk takes them";
-        self.obstacle_outside().or(self.overloaded.load(Relaxed).then_some(overloaded))
+        self.obstacle_outside()
+            .or(self.shipper.has_far_to_go().then_some(NO_WHOLE_MIRROR))
+            .or(self.overloaded.load(Relaxed).then_some(overloaded))
     }
 
     pub fn obstacle_outside(&self) -> Option<&'static str> {
         if !self.mirrored.borrow().writable {
-            Some("too few copies: no mirror holds the whole version")
+            Some(NO_WHOLE_MIRROR)
         } else if self.ledger_full_until.is_some_and(|until| Instant::now() < until) {
             Some("the ledger's disk is full")
         } else {

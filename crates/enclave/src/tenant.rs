@@ -37,6 +37,7 @@ impl Tenant {
                 sessions: Arc::new(Semaphore::new(env.limits.sessions_per_tenant)),
                 disk_jobs: Arc::new(Semaphore::new(env.limits.disk_jobs_per_tenant)),
                 stall: Default::default(),
+                draining: Default::default(),
             }),
             orders,
         );
@@ -136,7 +137,10 @@ impl Tenant {
 
     /// Turns down the writes that are waiting for a mirror. If any has been applied, that ends the generation.
     pub fn give_up_on_mirrors(&self) {
-        let Phase::Serving(serving) = self.0.phase.borrow().clone() else { return };
+        let phase = self.0.phase.borrow().clone();
+        let serving =
+            if let Phase::Serving(serving) = phase { Some(serving) } else { self.0.draining.lock().clone() };
+        let Some(serving) = serving else { return };
         let durable = serving.shipper.durable().number();
         let mut state = serving.replies.lock();
         state.admission.held_since = Instant::now().checked_sub(self.0.env.limits.hold_wait);

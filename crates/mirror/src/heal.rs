@@ -97,6 +97,7 @@ impl Healer {
     }
 
     pub async fn heal(&self, head: &Head, folder: &Folder, mismatch: &Mismatch) -> Result<(), HealError> {
+        tracing::debug!(tenant = %head.descriptor().name, %mismatch, "healing");
         // The bytes may be on this disk after all: in the log of a clone, or set aside.
         let is_replayed = self.host.log.replay().await;
         let (own, wants) = (folder.clone(), mismatch.wants.clone());

@@ -31,6 +31,11 @@ const COMPARISONS_AT_ONCE: usize = 8;
 /// A folder that is busy or hung for this long gives its turn to the next comparison.
 const COMPARISON_TURN: Duration = Duration::from_millis(100);
 
+/// How long it takes at best to send `bytes` that no write is waiting for.
+pub fn refill_time(bytes: u64) -> Duration {
+    Duration::from_secs_f64(bytes as f64 / BACKGROUND_BYTES_PER_SECOND as f64)
+}
+
 pub(crate) struct Host {
     pub machine: Machine,
     pub me: Owner,
@@ -45,6 +50,8 @@ pub(crate) struct Host {
     comparisons: Semaphore,
     /// Heads that have superseded generations of this host, until the enclave takes them.
     pub successors: Mutex<Vec<Head>>,
+    /// The tenants whose standing may have changed, until placement takes them. Each is here once.
+    pub changes: Mutex<BTreeSet<(TenantName, TenantId)>>,
     pub keys: FleetKey,
     /// Tenants of which the disk may have something that is no longer needed.
     pub suspects: watch::Sender<BTreeSet<(TenantName, TenantId)>>,
@@ -73,6 +80,7 @@ impl Host {
             outgoing: Pace::new(BACKGROUND_BYTES_PER_SECOND),
             incoming: Pace::new(BACKGROUND_BYTES_PER_SECOND),
             successors: Mutex::default(),
+            changes: Mutex::default(),
             suspects: watch::Sender::default(),
             comparisons: Semaphore::new(COMPARISONS_AT_ONCE),
             keys,
@@ -98,6 +106,10 @@ impl Host {
     /// Has the tenant's files looked at soon, for leftovers.
     pub fn suspect(&self, name: &TenantName, tenant: TenantId) {
         self.suspects.send_if_modified(|suspects| suspects.insert((name.clone(), tenant)));
+    }
+
+    pub fn note_change(&self, name: &TenantName, tenant: TenantId) {
+        self.changes.lock().insert((name.clone(), tenant));
     }
 
     /// Runs a blocking job that compares a folder, when its turn has come.

@@ -20,10 +20,11 @@ mod seed;
 mod seen;
 mod ship;
 
-use std::{io, sync::Arc, time::Duration};
+use std::{io, sync::Arc};
 
 pub use heal::HealError;
 pub use hold::{Held, Leftover, Reason};
+pub use host::refill_time;
 use keelbox_chain::{Head, HostName, Owner, SegmentId, TenantId, TenantName};
 use keelbox_ledger_client::Client;
 use keelbox_machine::Machine;
@@ -46,6 +47,19 @@ use crate::{
     pair::Pairs,
     ship::Shipping,
 };
+
+/// How one tenant stands on this host.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Standing {
+    /// The fence of the generation that is shipped, or else the newest head seen.
+    pub head: Head,
+    /// An owner counts on this copy.
+    pub is_claimed: bool,
+    /// One has done so since this process started.
+    pub was_claimed: bool,
+    /// If this process is that owner: how the other copies stand, and the bytes of a whole one.
+    pub shipped: Option<(Progress, u64)>,
+}
 
 /// One host's mirroring. Cheap to clone.
 #[derive(Clone)]
@@ -74,7 +88,7 @@ impl Mirrors {
         let healer = Healer::new(&host);
         let holder = Holder::start(&host, &healer);
         let pairs = Pairs::new(&holder);
-        let shipping = Shipping::start(&host, &healer, &pairs);
+        let shipping = Shipping::start(&holder, &healer, &pairs);
         Self { leftovers: Leftovers::start(&holder, &shipping), shipping, holder, pairs, healer, host }
     }
 
@@ -182,11 +196,11 @@ impl Mirrors {
         self.leftovers.discard(tenant).await
     }
 
-    /// The copies that this host keeps, does not ship, and has heard no owner claim for `at_least`.
-    pub fn unclaimed(&self, at_least: Duration) -> Vec<Held> {
-        let mut held = self.holder.unclaimed(at_least);
-        held.retain(|held| !self.shipping.ships(held.head.tenant()));
-        held
+    /// The tenants whose standing may have changed since the last call. `None` if the host keeps no copy any more.
+    pub fn take_changes(&self) -> impl Iterator<Item = ((TenantName, TenantId), Option<Standing>)> {
+        let changes = std::mem::take(&mut *self.host.changes.lock());
+        let standing = |id| self.shipping.standing(id).or_else(|| self.holder.standing(id));
+        changes.into_iter().map(move |(name, id)| ((name, id), standing(id)))
     }
 
     /// This host's copy of the tenant with this name. A reused name may briefly have two.
@@ -194,14 +208,9 @@ impl Mirrors {
         self.holder.named(name)
     }
 
-    /// How many tenants this host ships, and how many copies it keeps, those included.
-    pub fn counts(&self) -> (usize, usize) {
-        (self.shipping.count(), self.holder.count())
-    }
-
-    /// The second of the [counts](Self::counts), with no look at each copy. One that was removed since the last look is included.
+    /// How many copies this host keeps, those of its own tenants included.
     pub fn held_count(&self) -> usize {
-        self.holder.quick_count()
+        self.holder.count()
     }
 
     /// Heads that mirrors have shown since the last call, each newer than a generation that this host ships.
@@ -209,9 +218,9 @@ impl Mirrors {
         std::mem::take(&mut self.host.successors.lock())
     }
 
-    /// The tenants that this host ships: the head that each started from, and how its copies stand.
-    pub fn shipped(&self) -> Vec<(Head, Progress)> {
-        self.shipping.shipped()
+    /// What a whole copy takes, of a tenant that this host ships.
+    pub fn shipped_bytes(&self, tenant: TenantId) -> u64 {
+        self.shipping.bytes(tenant)
     }
 
     /// Starts shipping a generation whose fence is `head`. `needs` is what the head's version needs.
@@ -223,7 +232,6 @@ impl Mirrors {
         needs: Vec<Extent>,
         on_durable: impl Fn() + Send + Sync + 'static,
     ) -> Shipper {
-        self.holder.learn(head);
         self.shipping.ship(head, folder, needs, Box::new(on_durable))
     }
 

@@ -134,6 +134,6 @@ async fn serve(args: &Args, program: impl AsyncFnOnce(Enclave) -> Result<()>) ->
 /// Why a balancer should send this host no clients, if there is a reason.
 fn health(placer: &Placer) -> Result<String, String> {
     let enclave = placer.enclave();
-    if placer.is_draining(&enclave.me().host) { Err("drained") } else { enclave.health() }?;
+    if placer.is_drained() { Err("drained") } else { enclave.health() }?;
     Ok(enclave.conditions().iter().map(|condition| format!("{condition}\n")).collect())
 }

@@ -1,13 +1,13 @@
 //! What hosts ask of one another about placement.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::time::Duration;
 
 use keelbox_chain::{Generation, Head, HostName, Placement, RunId, TenantName, Version};
 use keelbox_seal::{Peer, Role};
 use keelbox_wire::rpc;
 use serde::{Deserialize, Serialize};
 
-use crate::Placer;
+use crate::{Placer, view::SETTLED};
 use keelbox_enclave::Error;
 
 pub(crate) const SERVICE: &str = "placement";
@@ -63,8 +63,12 @@ pub(crate) struct Status {
     pub willing: bool,
     /// Its disk is full, slow or failing.
     pub has_bad_disk: bool,
+    /// Some tenant's folder has failed there lately.
+    pub had_disk_fault: bool,
     /// It has been told to stop.
     pub leaving: bool,
+    /// For how long this process has run.
+    pub age: Duration,
     /// For how long it has been willing, and had no trouble with its disk or the ledger.
     pub well_for: Duration,
     /// How long its log usually takes to sync.
@@ -82,12 +86,19 @@ pub(crate) struct Status {
     pub most_held: usize,
 }
 
+impl Status {
+    /// Whether it may be given tenants that could stay where they are.
+    pub fn is_settled(&self) -> bool {
+        self.willing && self.well_for >= SETTLED
+    }
+}
+
 pub(crate) type Callers = rpc::Clients<Request, Response>;
 
 impl Placer {
     pub(crate) async fn answer(self, request: Request) -> Response {
         match request {
-            Request::Status => Response::Status(self.quick_status()),
+            Request::Status => Response::Status(self.ask(|planner| planner.view().status()).await),
             Request::Book(name, bytes) => Response::Booked(self.book(name, bytes).await),
             Request::Adopt(offer) => Response::Fenced(self.adopt(offer).await),
             Request::HandOver(name, to, generation) => {
@@ -113,29 +124,11 @@ impl Placer {
         }
     }
 
-    /// A neighbour's status by its heartbeats, and any other host's by asking.
-    pub(crate) async fn status_of(&self, host: &HostName) -> Option<Status> {
-        match self.heard_status(host) {
-            None if self.missed_for(host).is_none() => self.ask_status(host).await,
-            heard => heard,
-        }
-    }
-
     pub(crate) async fn ask_status(&self, host: &HostName) -> Option<Status> {
         match self.call(host, None, Request::Status, STATUS_DEADLINE).await? {
             Response::Status(status) => Some(status),
             _ => None,
         }
-    }
-
-    /// The statuses of those `hosts` that answer.
-    pub(crate) async fn statuses(
-        &self,
-        hosts: impl IntoIterator<Item = HostName>,
-    ) -> BTreeMap<HostName, Status> {
-        let asks =
-            hosts.into_iter().map(async |host| self.status_of(&host).await.map(|status| (host, status)));
-        futures::future::join_all(asks).await.into_iter().flatten().collect()
     }
 
     /// Makes a request that ends in a fence. `None` means that the host did not answer.

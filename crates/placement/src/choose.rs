@@ -2,6 +2,44 @@
 
 use keelbox_chain::{Descriptor, HostName};
 
+use crate::planner::{Change, Replacement, Succession};
+
+impl Change {
+    pub(crate) fn apply(&self, descriptor: &mut Descriptor) {
+        match self {
+            Self::Replace(replacement) => replacement.apply(descriptor),
+            Self::Widen(hosts) => {
+                let is_new = |host: &&HostName| descriptor.holders().all(|holder| holder != *host);
+                let joining = Vec::from_iter(hosts.iter().filter(is_new).cloned());
+                descriptor.former.extend(joining);
+            }
+            Self::Narrow { mirrors, former, .. } => {
+                (descriptor.mirrors, descriptor.former) = (mirrors.clone(), former.clone());
+            }
+        }
+    }
+}
+
+impl Replacement {
+    fn apply(&self, descriptor: &mut Descriptor) {
+        replace_mirror(
+            descriptor,
+            self.old.as_ref(),
+            self.spares.first().expect("a replacement has a spare"),
+        );
+    }
+}
+
+impl Succession {
+    /// Finishes a descriptor that names the new owner.
+    pub(crate) fn apply(&self, descriptor: &mut Descriptor, old_owner: &HostName) {
+        succeed(descriptor, old_owner);
+        self.turn.inspect(|&turn| order_mirrors(&mut descriptor.mirrors, turn));
+        self.stand_in.iter().for_each(|stand_in| stand_in.apply(descriptor));
+        descriptor.placement = self.placement.clone();
+    }
+}
+
 /// Finishes a descriptor that names a new owner: `old_owner` keeps its copy, in the new owner's old place.
 pub(crate) fn succeed(descriptor: &mut Descriptor, old_owner: &HostName) {
     let Descriptor { owner, mirrors, former, .. } = descriptor;

@@ -3,64 +3,52 @@
 //! Every change here is a fence, so the ledger settles any race, and a wrong guess about who is alive costs
 //! only time. Mirrors take over from an owner that is dead, hung or cut off. Everything else is the owner's job: it hands over
 //! what it cannot serve, replaces mirrors that stay away, keeps copies in its cell, and evens out load. `docs/failover.md` has the rules.
+//!
+//! One `task` owns a `view` of the fleet, which the `planner` turns into actions with no I/O. The `jobs` carry them out.
 
-mod balance;
 mod calls;
-mod capacity;
 mod cells;
 mod choose;
-mod disk_speed;
-mod failover;
-mod handover;
-mod health;
 mod heartbeats;
-mod hosts;
-mod leave;
-mod liveness;
-mod offers;
-mod regroup;
-mod restored;
+mod jobs;
+mod planner;
 mod room;
-mod setbacks;
-mod takeover;
-mod upkeep;
+mod task;
+mod view;
 
-use std::{collections::BTreeSet, ops::Deref, sync::Arc, time::Duration};
+use std::{
+    ops::Deref,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 pub use cells::{Cell, cells};
 use keelbox_chain::{HostName, TenantName};
+use keelbox_enclave::{Enclave, Env, Error, ledger_out_of_reach};
 use keelbox_seal::Role;
 use keelbox_wire::{Services, rpc};
 use parking_lot::Mutex;
 use prometheus_client::{metrics::counter::Counter, registry::Registry};
 use tokio::{
-    sync::{
-        Notify,
-        broadcast::{self, error::RecvError},
-        watch,
-    },
+    sync::{mpsc, oneshot},
     time::{Instant, sleep, timeout},
 };
 
-use keelbox_enclave::{Enclave, Env, Error, Event, ledger_out_of_reach};
-
 use self::{
-    calls::{Callers, Status},
-    choose::order_mirrors,
-    health::Health,
-    hosts::Hosts,
-    liveness::{Heartbeat, Liveness, Opinion},
-    offers::DiskFaults,
+    calls::Callers,
+    planner::Planner,
     room::Bookings,
-    setbacks::Setbacks,
+    task::{QUEUED_QUESTIONS, Question, Task},
+    view::Settings,
 };
 
-/// How often the ledger is asked which hosts there are, and which are draining.
-const HOSTS_EVERY: Duration = Duration::from_secs(2);
-/// The list is read again for a new tenant if it is older than this.
-const HOSTS_FRESH: Duration = Duration::from_millis(100);
 /// How long creating a tenant waits for enough hosts to make themselves known.
 const PICK_WAIT: Duration = Duration::from_secs(3);
+/// How often an order asks for a tenant that is busy.
+const BUSY_POLL: Duration = Duration::from_millis(20);
 
 /// One enclave's part in placement. Cheap to clone.
 #[derive(Clone)]
@@ -70,19 +58,10 @@ pub struct Placer(Arc<Inner>);
 pub struct Inner {
     enclave: Enclave,
     env: Arc<Env>,
-    liveness: Mutex<Liveness>,
-    /// Says that a neighbour's port has just closed.
-    news: Notify,
-    heartbeat: watch::Sender<Heartbeat>,
-    disk_faults: Mutex<DiskFaults>,
-    bookings: Mutex<Bookings>,
-    setbacks: Mutex<Setbacks>,
-    health: Mutex<Health>,
-    hosts: Mutex<Hosts>,
-    hosts_read_at: tokio::sync::Mutex<Option<Instant>>,
+    questions: mpsc::Sender<Question>,
     callers: Callers,
-    /// Tenants that a task is creating, moving, claiming or amending.
-    busy: Mutex<BTreeSet<TenantName>>,
+    bookings: Mutex<Bookings>,
+    is_drained: AtomicBool,
     takeovers: Counter,
 }
 
@@ -93,34 +72,27 @@ impl Deref for Placer {
     }
 }
 
+/// The right to change one tenant's placement, which one job or order on a host has at a time.
+pub struct Busy {
+    _held: oneshot::Sender<()>,
+}
+
 impl Placer {
-    /// Adds placement's service, and starts its work, which ends when the enclave drains.
+    /// Adds placement's service, and starts its work.
     pub fn start(
         enclave: &Enclave,
         zone: Option<String>,
         services: &mut Services,
         registry: &mut Registry,
     ) -> Self {
-        let env = enclave.env();
+        let (env, (questions, asked)) = (enclave.env(), mpsc::channel(QUEUED_QUESTIONS));
         let placer = Self(Arc::new(Inner {
             enclave: enclave.clone(),
             env: env.clone(),
-            liveness: Mutex::new(Liveness::new((&env.me).into(), Instant::now())),
-            news: Notify::new(),
-            heartbeat: watch::Sender::new(Heartbeat {
-                run: env.me.run,
-                status: Status { most_held: env.limits.copies_per_host, ..Status::default() },
-                deaf: Vec::new(),
-                misses: Vec::new(),
-            }),
-            disk_faults: Mutex::default(),
-            bookings: Mutex::default(),
-            setbacks: Mutex::default(),
-            health: Mutex::new(Health::new(env.ledger.groups())),
-            hosts: Mutex::new(Hosts::new(env.me.clone(), zone, env.copies, Instant::now())),
-            hosts_read_at: None.into(),
+            questions,
             callers: Callers::new(&env.node, calls::SERVICE),
-            busy: Mutex::default(),
+            bookings: Mutex::default(),
+            is_drained: AtomicBool::new(false),
             takeovers: Counter::default(),
         }));
         registry.register("takeovers", "Tenants taken from another owner", placer.takeovers.clone());
@@ -129,16 +101,10 @@ impl Placer {
             let placer = answering.clone();
             rpc::serve(link, move |request| placer.clone().answer(request))
         });
-        tokio::spawn(placer.clone().send_heartbeats());
-        tokio::spawn(placer.clone().beat());
-        placer.background(placer.clone().follow_events(env.events()));
-        placer.background(placer.clone().follow_hosts());
-        placer.background(placer.clone().watch_owners());
-        tokio::spawn(placer.clone().watch_neighbours());
-        placer.background(placer.clone().watch_isolation());
-        placer.background(placer.clone().offer_what_fails());
-        placer.background(placer.clone().keep_up());
-        placer.background(placer.clone().even_out());
+        let settings =
+            Settings { me: env.me.clone(), zone, copies: env.copies, most_held: env.limits.copies_per_host };
+        let planner = Planner::new(settings, u64::from_le_bytes(env.machine.random()), Instant::now());
+        tokio::spawn(Task::run(placer.clone(), planner, asked, env.events()));
         placer.background(placer.clone().follow_bookings());
         placer
     }
@@ -147,110 +113,74 @@ impl Placer {
         &self.enclave
     }
 
-    async fn follow_events(self, mut events: broadcast::Receiver<Event>) {
-        loop {
-            match events.recv().await {
-                Ok(Event::DiskFault(name)) => {
-                    self.health.lock().note_trouble();
-                    self.disk_faults.lock().note(name);
-                }
-                Ok(Event::OwnerUnreachable(head)) => self.alert_mirrors(&head),
-                Err(RecvError::Lagged(_)) => {}
-                Err(RecvError::Closed) => return,
-            }
-        }
+    /// Whether the operator has drained this host, by the last list from the ledger.
+    pub fn is_drained(&self) -> bool {
+        self.is_drained.load(Relaxed)
     }
 
-    /// By the last list from the ledger.
-    pub fn is_draining(&self, host: &HostName) -> bool {
-        self.hosts.lock().is_draining(host)
-    }
-
-    /// For how long a neighbour has been out of reach, if it is.
-    fn missed_for(&self, host: &HostName) -> Option<Duration> {
-        self.liveness.lock().opinion_of_host(host, Instant::now()).missed_for()
-    }
-
-    /// What a neighbour's last heartbeat said, if it is alive.
-    fn heard_status(&self, host: &HostName) -> Option<Status> {
-        match self.liveness.lock().opinion_of_host(host, Instant::now()) {
-            Opinion::Alive(heartbeat, _) => Some(heartbeat.status.clone()),
-            _ => None,
-        }
-    }
-}
-
-/// The right to change one tenant's placement, which one task on a host has at a time.
-pub struct Busy {
-    placer: Placer,
-    name: TenantName,
-}
-
-impl Drop for Busy {
-    fn drop(&mut self) {
-        self.placer.busy.lock().remove(&self.name);
-    }
-}
-
-impl Placer {
     /// The mirrors for a new tenant of this host. It fails rather than choose too few.
     pub async fn pick_mirrors(&self) -> Result<Vec<HostName>, Error> {
-        let (env, deadline) = (&self.env, Instant::now() + PICK_WAIT);
-        if env.copies <= 1 {
+        let deadline = Instant::now() + PICK_WAIT;
+        if self.env.copies <= 1 {
             return Ok(Vec::new());
         }
         loop {
-            timeout(PICK_WAIT, self.read_hosts()).await.map_err(|_| ledger_out_of_reach())?;
-            let mut mirrors = self.hosts.lock().mirrors_for_new_tenant();
-            // With one mirror a write has its full promise, and the rest are added when hosts appear.
-            let late = Instant::now() >= deadline;
-            let awaits_zones = !late && self.hosts.lock().awaits_zones();
-            match mirrors.len() + 1 {
-                _ if awaits_zones => sleep(PICK_WAIT / 20).await,
-                copies if copies >= env.copies || (late && copies > 1) => {
-                    order_mirrors(&mut mirrors, self.hosts.lock().next_turn());
-                    return Ok(mirrors);
-                }
-                _ if late => return Err(Error::try_again("too few copies: no other host is up")),
-                _ => sleep(PICK_WAIT / 20).await,
+            let reading = self.ask_task(|task| task.planner.refresh_list().then(|| task.listed.subscribe()));
+            if let Some(mut listed) = reading.await {
+                let _ = timeout(PICK_WAIT, listed.changed()).await.map_err(|_| ledger_out_of_reach())?;
+            }
+            let is_late = Instant::now() >= deadline;
+            match self.ask(move |planner| planner.pick_mirrors(is_late)).await {
+                Some(mirrors) => return Ok(mirrors),
+                None if is_late => return Err(Error::try_again("too few copies: no other host is up")),
+                None => sleep(PICK_WAIT / 20).await,
             }
         }
     }
 
-    async fn follow_hosts(self) {
-        // More often at first, as the other hosts may be starting too.
-        let mut pause = HOSTS_FRESH * 2;
+    /// Whether this host and its mirrors would take a new tenant.
+    pub async fn has_capacity(&self) -> bool {
+        self.ask(|it| it.require_capacity(&it.view().hosts.mirrors_for_new_tenant()).is_ok()).await
+    }
+
+    /// Counts a tenant that is about to be created, for as long as the result lives, or else refuses it.
+    pub async fn admit(&self, name: &TenantName, mirrors: &[HostName]) -> Result<Option<Busy>, Error> {
+        let mirrors = mirrors.to_vec();
+        self.reserve_if(name, move |planner, name| planner.admit(name, &mirrors)).await
+    }
+
+    async fn reserve_if(
+        &self,
+        name: &TenantName,
+        reserves: impl FnOnce(&mut Planner, &TenantName) -> Result<bool, Error> + Send + 'static,
+    ) -> Result<Option<Busy>, Error> {
+        let name = name.clone();
+        self.ask_task(move |task| Ok(reserves(&mut task.planner, &name)?.then(|| task.lend(name)))).await
+    }
+
+    /// Waits for whatever job or order has the tenant.
+    async fn reserve(&self, name: &TenantName) -> Busy {
         loop {
-            self.tell_ties();
-            self.read_hosts().await;
-            sleep(self.env.machine.jitter(pause)).await;
-            pause = (pause * 2).min(HOSTS_EVERY);
+            match self.reserve_if(name, |planner, name| Ok(planner.reserve(name))).await {
+                Ok(Some(busy)) => return busy,
+                _ => sleep(BUSY_POLL).await,
+            }
         }
     }
 
-    /// Has the next reading of the list say where this host's tenants are.
-    fn tell_ties(&self) {
-        if self.enclave.knows_its_tenants() {
-            let (held, shipped) = (self.env.mirrors.unclaimed(Duration::ZERO), self.env.mirrors.shipped());
-            let heads = held.iter().map(|held| &held.head).chain(shipped.iter().map(|(head, _)| head));
-            let descriptors = Vec::from_iter(heads.map(|head| head.descriptor()));
-            self.env.ledger.set_ties(self.hosts.lock().review_ties(&descriptors, Instant::now()));
-        }
+    /// Runs `question` on the planner's task, with its view up to date.
+    async fn ask<T: Send + 'static>(&self, question: impl FnOnce(&mut Planner) -> T + Send + 'static) -> T {
+        self.ask_task(|task| question(&mut task.planner)).await
     }
 
-    /// Brings the list of hosts up to date. Callers that come together share one read.
-    async fn read_hosts(&self) {
-        let mut read_at = self.hosts_read_at.lock().await;
-        if read_at.is_none_or(|at| at.elapsed() > HOSTS_FRESH) {
-            let hosts = self.env.ledger.hosts().await;
-            self.hosts.lock().update(hosts, Instant::now());
-            *read_at = Some(Instant::now());
+    async fn ask_task<T: Send + 'static>(&self, question: impl FnOnce(&mut Task) -> T + Send + 'static) -> T {
+        let (answer, answered) = oneshot::channel();
+        let _ = self.questions.send(Box::new(|task| drop(answer.send(question(task))))).await;
+        match answered.await {
+            Ok(answer) => answer,
+            // The task ends only with the process.
+            Err(_) => std::future::pending().await,
         }
-    }
-
-    fn busy(&self, name: &TenantName) -> Option<Busy> {
-        let free = self.busy.lock().insert(name.clone());
-        free.then(|| Busy { placer: self.clone(), name: name.clone() })
     }
 
     fn background(&self, work: impl Future<Output = ()> + Send + 'static) {

@@ -6,13 +6,14 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use keelbox_chain::{HostName, TenantName};
+use keelbox_chain::{Descriptor, HostName, TenantName};
 use keelbox_enclave::Error;
 use tokio::time::{Instant, sleep};
 
 use crate::{
     Placer,
     calls::{Request, Response},
+    planner::Replacement,
 };
 
 /// A copy must leave this part of the disk free beside the reserve, so that tenants can grow.
@@ -105,8 +106,28 @@ impl Placer {
     }
 
     /// The size of a tenant that this host serves.
-    pub(crate) fn tenant_bytes(&self, name: &TenantName) -> Option<u64> {
-        self.enclave.known(name)?.disk_bytes()
+    pub(crate) fn tenant_bytes(&self, name: &TenantName) -> Result<u64, Error> {
+        let bytes = self.enclave.known(name).and_then(|tenant| tenant.disk_bytes());
+        bytes.ok_or_else(|| Error::try_again("the tenant is booting"))
+    }
+
+    /// Leaves only the first of the spares that holds the tenant already, or books room for it.
+    pub(crate) async fn book_a_spare(
+        &self,
+        held: &Descriptor,
+        Replacement { spares, .. }: &mut Replacement,
+        bytes: u64,
+    ) -> Result<(), Error> {
+        let mut booked = Err(Error::try_again("no host is spare"));
+        for spare in std::mem::take(spares) {
+            let holds = held.holders().any(|holder| *holder == spare);
+            booked = if holds { Ok(()) } else { self.book_on(&spare, &held.name, bytes).await };
+            if booked.is_ok() {
+                spares.push(spare);
+                break;
+            }
+        }
+        booked
     }
 
     /// Books room on `host` for a tenant of this host's, whose copy takes `bytes`.

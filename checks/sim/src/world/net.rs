@@ -62,6 +62,8 @@ struct Wires {
     /// Added to all that a site sends to those that have no distance.
     distances: BTreeMap<Site, Millis>,
     has_stragglers: bool,
+    bytes_per_second: Option<u64>,
+    bytes_sent_to: BTreeMap<Site, u64>,
     pipes: Vec<Pipe>,
     busy: BTreeSet<usize>,
     sites: BTreeMap<String, Site>,
@@ -82,8 +84,17 @@ impl Wires {
             self.max_latency
         };
         let distance = self.distances.get(&from).filter(|_| !self.distances.contains_key(&to)).unwrap_or(&0);
-        let due = self.now + distance + self.rng.random_range(1..=most);
-        (self.now, id, if let Packet::Data(bytes) = &packet { bytes.len() } else { 0 }).hash(&mut self.trace);
+        let mut due = self.now + distance + self.rng.random_range(1..=most);
+        if due > self.now + distance + self.max_latency {
+            tracing::trace!(pipe = id, sent = self.now, due, "a packet straggles");
+        }
+        let bytes = if let Packet::Data(bytes) = &packet { bytes.len() } else { 0 };
+        *self.bytes_sent_to.entry(to).or_default() += bytes as u64;
+        if let Some(rate) = self.bytes_per_second {
+            let free_at = self.pipes[id].in_flight.back().map_or(due, |(last, _)| due.max(*last));
+            due = free_at + bytes as u64 * 1000 / rate;
+        }
+        (self.now, id, bytes).hash(&mut self.trace);
         self.pipes[id].in_flight.push_back((due, packet));
         self.busy.insert(id);
     }
@@ -133,6 +144,8 @@ impl Network {
             max_latency,
             distances: BTreeMap::new(),
             has_stragglers: true,
+            bytes_per_second: None,
+            bytes_sent_to: BTreeMap::new(),
             pipes,
             busy,
             sites,
@@ -202,6 +215,15 @@ impl Network {
 
     pub fn mend(&self, from: Site, to: Site) {
         self.0.lock().cut.remove(&(from, to));
+    }
+
+    /// Limits each connection, each way.
+    pub fn throttle(&self, bytes_per_second: Option<u64>) {
+        self.0.lock().bytes_per_second = bytes_per_second;
+    }
+
+    pub fn bytes_sent_to(&self, site: Site) -> u64 {
+        self.0.lock().bytes_sent_to.get(&site).copied().unwrap_or(0)
     }
 
     pub fn mend_all(&self) {

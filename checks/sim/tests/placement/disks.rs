@@ -69,3 +69,27 @@ fn a_disk_that_is_full_or_slow_or_whose_host_is_paused_is_not_failing() {
         fleet.world.set_disk_delay(hosts[1], 1);
     });
 }
+
+#[test]
+fn a_dead_disk_loses_its_tenants_to_mirrors_that_have_just_had_other_trouble() {
+    for is_restart in [false, true] {
+        play_seed(1, 3, 3, 1, |fleet, hosts| {
+            crate::sizes::fill(fleet, 0, 256 << 10);
+            fleet.run_for(12 * SECOND);
+            if is_restart {
+                hosts[1..].iter().for_each(|&host| fleet.restart(host));
+            } else {
+                fleet.replicas.clone().into_iter().for_each(|replica| fleet.world.pause(replica));
+                fleet.run_for(3 * SECOND);
+                fleet.replicas.clone().into_iter().for_each(|replica| fleet.world.resume(replica, true));
+            }
+            write(fleet, 0);
+            // A tenant that is still served would be handed over, and this one must be offered.
+            fleet.world.disk(hosts[0]).set_faults(Faults { read: 1.0, write: 1.0, sync: 1.0 });
+            let name = fleet.names[0].clone();
+            fleet.in_enclave(hosts[0], async move |enclave| enclave.claim(&name, None, |_, _| Ok(())).await);
+            assert!(crate::loses_its_tenants(fleet, hosts[0]) < 3 * SECOND);
+            fleet.world.disk(hosts[0]).set_faults(Faults::default());
+        });
+    }
+}

@@ -320,3 +320,53 @@ fn a_spare_stands_in_at_once_when_one_holder_dies_and_another_has_a_slow_disk() 
         });
     }
 }
+
+/// After the mirror's restart the ledger lists its clone, which has been heard for longer.
+#[test]
+fn an_owner_that_can_dial_no_mirror_is_replaced_beside_a_mirrors_lost_clone() {
+    play(3, |fleet, hosts| {
+        let clone = fleet.start_clone(hosts[1], None);
+        cut_both_ways(fleet, clone, hosts);
+        fleet.run_for(4 * SECOND);
+        fleet.world.kill(hosts[1]);
+        fleet.run_for(6 * SECOND);
+        fleet.restart(hosts[1]);
+        fleet.run_for(4 * SECOND);
+        hosts[1..].iter().for_each(|&mirror| fleet.world.net.cut(mirror, hosts[0]));
+        within(3 * SECOND, until(fleet, |fleet| owner(fleet, 0) != hosts[0]));
+    });
+}
+
+#[test]
+fn an_order_behind_a_stuck_write_stops_no_read_of_another_key() {
+    for (only_disks_hang, write_after) in [(false, 0), (true, 0), (false, 10), (false, 20), (false, 30)] {
+        let shape = keelbox_sim::Shape { clients: 0, ..crate::zoned(3, 3, 1) };
+        crate::play_shape(1, shape, |fleet, hosts| {
+            fleet.run_for(3 * SECOND);
+            for &mirror in &hosts[1..] {
+                if only_disks_hang {
+                    fleet.world.hang_disk(mirror, 9 * SECOND)
+                } else {
+                    fleet.world.pause(mirror)
+                }
+            }
+            let (name, began) = (fleet.names[0].clone(), fleet.world.now());
+            let ordered = fleet.in_enclave(hosts[0], async move |enclave| {
+                sleep(Duration::from_millis(20)).await;
+                enclave.amend(&name, keelbox_chain::FenceKind::Boot, |_, _| Ok(())).await
+            });
+            fleet.run_for(write_after);
+            fleet.send(hosts[0], 0, Request::Put(0));
+            while fleet.world.now() < began + 7 * SECOND {
+                fleet.run_for(100);
+                assert_eq!(
+                    fleet.ask(hosts[0], 0, Request::Get(2)),
+                    Ok(()),
+                    "{only_disks_hang}, {write_after}"
+                );
+            }
+            fleet.wait(ordered).flatten().unwrap().unwrap();
+            hosts[1..].iter().for_each(|&mirror| fleet.world.resume(mirror, true));
+        });
+    }
+}

@@ -88,3 +88,20 @@ fn no_one_machines_clocks_move_the_time_that_a_tenant_is_told() {
         }
     });
 }
+
+#[test]
+fn with_no_leader_a_tenant_is_served_and_its_dead_mirror_is_replaced_later() {
+    crate::play_in_zones(4, 3, 1, |fleet, hosts| {
+        let (replicas, dead) = (fleet.replicas.clone(), fleet.host_name(hosts[1]));
+        fleet.world.kill(hosts[1]);
+        fleet.run_for(17 * SECOND);
+        replicas.iter().for_each(|&replica| crate::cut_both_ways(fleet, replica, &replicas));
+        for _ in 0..16 {
+            fleet.run_for(SECOND / 2);
+            let states = fleet.in_enclave(hosts[0], async |enclave| enclave.report()[0].state);
+            assert_eq!(fleet.wait(states).flatten(), Some(keelbox_enclave::State::Serving));
+        }
+        fleet.world.net.mend_all();
+        crate::until(fleet, |fleet| !fleet.head(0).unwrap().descriptor().mirrors.contains(&dead));
+    });
+}

@@ -7,6 +7,7 @@ mod cells;
 mod disks;
 mod failover;
 mod ledger;
+mod returns;
 mod sizes;
 mod starts;
 

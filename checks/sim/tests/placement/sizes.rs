@@ -8,7 +8,7 @@ use crate::{SECOND, cut_both_ways, generations, heads, owner, play, play_in_zone
 /// Well above a host's log and reserve, so that the room for a copy is what the stories say it is.
 const TENANT_BYTES: u64 = 1 << 20;
 
-fn fill(fleet: &mut Fleet, tenant: usize, tenant_bytes: u64) {
+pub fn fill(fleet: &mut Fleet, tenant: usize, tenant_bytes: u64) {
     let (name, host) = (fleet.names[tenant].clone(), owner(fleet, tenant));
     let filled = fleet.in_enclave(host, async move |enclave| {
         let session = enclave.tenant(&name).await.unwrap().session().await.unwrap();

@@ -36,6 +36,7 @@ const SOUND_GENERATION: Duration = Duration::from_secs(3);
 const LAST_VERDICTS: Duration = Duration::from_millis(100);
 /// How long a generation that is about to be drained goes on for the sake of its background work.
 const SETTLING: Duration = Duration::from_millis(500);
+const WRITE_POLL: Duration = Duration::from_millis(5);
 
 enum Next {
     /// Act on this head, or else on a fresh one.
@@ -140,9 +141,7 @@ impl Lifecycle {
                 }
                 // A restore's consent is for the head as it is, and a noticed head has replaced this one.
                 Some(Order::Publish { .. } | Order::Notice(_) | Order::Recheck) => {}
-                _ => drop(
-                    timeout(SETTLING, serving.retired.run_until_cancelled(serving.access.settle())).await,
-                ),
+                _ => _ = serving.retired.run_until_cancelled(self.prepare_to_drain(&serving)).await,
             }
             let head = self.retire(&mut running).await;
             return match order {
@@ -163,11 +162,26 @@ impl Lifecycle {
         }
     }
 
+    /// A drain stops reads too, and lasts until every write has its answer. So the tenant is served for as long as the
+    /// writes that came before the order are waiting.
+    async fn prepare_to_drain(&self, serving: &Serving) {
+        let ordered = Instant::now();
+        let _ = timeout(SETTLING, serving.access.settle()).await;
+        let is_behind_write =
+            || serving.replies.lock().admission.oldest_pending().is_some_and(|at| at <= ordered);
+        while is_behind_write() && !self.env.leaving.is_cancelled() && !self.env.stopping.is_cancelled() {
+            if timeout(WRITE_POLL, self.successor()).await.is_ok() {
+                return;
+            }
+        }
+    }
+
     /// Waits for the generation's last replies. Returns its last record, if it is certain which that is.
     async fn retire(&mut self, running: &mut Running) -> Option<Head> {
         let serving = &running.serving;
         let why =
             serving.replies.cause().map_or("starting the next generation".into(), |why| why.to_string());
+        *self.entry.draining.lock() = Some(serving.clone());
         self.entry.phase.send_replace(self.entry.booting(why));
         serving.drain();
         if let Some(keep_open) = serving.region.keep_uploads_open() {
@@ -191,6 +205,7 @@ impl Lifecycle {
             serving.shipper.level().await;
         }
         serving.shipper.close();
+        *self.entry.draining.lock() = None;
         self.entry.stall.note_end(serving);
         self.damaged |= serving.is_damaged.load(Relaxed);
         if running.began.elapsed() >= SOUND_GENERATION {

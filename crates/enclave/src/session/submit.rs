@@ -166,6 +166,7 @@ impl Session {
                 Err(Obstacle::Retired) => sleep(HOLD_POLL).await,
                 Err(Obstacle::BehindLong) => unreachable!("it has waited for its turn"),
                 Err(Obstacle::Held(why)) => {
+                    serving.shipper.note_waiting_write();
                     // Waiting here costs less than running the body again and again.
                     while !serving.retired.is_cancelled() {
                         serving.gauge_load();

@@ -1,6 +1,6 @@
 //! The table of a host's copies. In a failover each tenant's clients ask for it by name, so that takes no search.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, ops::RangeBounds, sync::Arc};
 
 use keelbox_chain::{TenantId, TenantName};
 
@@ -35,8 +35,8 @@ impl Copies {
         }
     }
 
-    pub fn forget_gone(&mut self) {
-        for (tenant, copy) in self.by_id.extract_if(.., |_, copy| copy.is_gone()) {
+    pub fn forget_gone(&mut self, among: impl RangeBounds<TenantId>) {
+        for (tenant, copy) in self.by_id.extract_if(among, |_, copy| copy.is_gone()) {
             let namesakes = self.by_name.get_mut(&copy.name).expect("each copy is listed under its name");
             namesakes.retain(|other| *other != tenant);
             if namesakes.is_empty() {

@@ -9,7 +9,6 @@
 use std::{
     collections::{BTreeSet, VecDeque},
     sync::Arc,
-    time::Duration,
 };
 
 use bytes::Bytes;
@@ -21,6 +20,7 @@ use tokio::{sync::oneshot, time::Instant};
 
 use super::{Held, threads::Threads};
 use crate::{
+    Standing,
     host::Host,
     pair::PairLink,
     protocol::{Notice, Span, Ticket, span},
@@ -124,6 +124,7 @@ impl Copy {
         if seen < known {
             return;
         }
+        self.note_change();
         self.folder.set_has_other_copies(head.descriptor().holders().count() > 1);
         if seen > known {
             if let Some(Claim { ticket, link }) = state.claim.take() {
@@ -138,9 +139,25 @@ impl Copy {
         }
     }
 
+    /// Call it after the change, or with the state locked.
+    fn note_change(&self) {
+        self.host.note_change(&self.name, self.tenant);
+    }
+
+    pub(super) fn standing(&self) -> Option<Standing> {
+        let State { head, claim, was_claimed, wanted, .. } = &*self.state.lock();
+        wanted.then(|| Standing {
+            head: head.clone(),
+            is_claimed: claim.is_some(),
+            was_claimed: *was_claimed,
+            shipped: None,
+        })
+    }
+
     /// Stops keeping the copy current.
     pub(super) fn let_go(&self) {
         let mut state = self.state.lock();
+        self.note_change();
         state.wanted = false;
         state.end_claim(NOT_KEPT);
         drop(state);
@@ -242,13 +259,13 @@ impl Copy {
         !state.wanted && !state.working && state.jobs.is_empty()
     }
 
-    /// The copy, if it is kept and has been unclaimed for `at_least`.
-    pub(super) fn held(&self, now: Instant, at_least: Duration) -> Option<Held> {
+    /// The copy, if it is kept.
+    pub(super) fn held(&self, now: Instant) -> Option<Held> {
         let state = self.state.lock();
         let unclaimed =
             now - state.claim.as_ref().map_or(state.last_claimed, |claim| claim.link.last_heard());
         let held = || Held { head: state.head.clone(), unclaimed, was_claimed: state.was_claimed };
-        (state.wanted && unclaimed >= at_least).then(held)
+        state.wanted.then(held)
     }
 
     /// The head, while another host counts on this copy.
@@ -270,6 +287,7 @@ impl Copy {
             claim.link.outbox.tell(Notice::Superseded(claim.ticket, state.head.clone()));
             return false;
         }
+        self.note_change();
         state.end_claim("the owner has attached again");
         (state.claim, state.was_claimed) = (Some(claim.clone()), true);
         (state.compared, state.promised) = (None, Ranges::default());
@@ -281,6 +299,7 @@ impl Copy {
         let mut state = self.state.lock();
         if state.is_claimed_by(ticket) {
             state.end_claim(why);
+            self.note_change();
         }
     }
 
@@ -289,6 +308,7 @@ impl Copy {
         self.host.metrics.faults.inc();
         tracing::debug!(tenant = %self.name, %error, "a copy has a fault");
         self.state.lock().end_claim(&error.to_string());
+        self.note_change();
     }
 
     pub(super) fn is_compared(&self, ticket: Ticket) -> bool {

@@ -19,7 +19,7 @@ use tokio::time::Instant;
 pub use self::leftovers::{Leftover, Reason};
 use self::{copies::Copies, copy::Copy};
 pub(crate) use self::{leftovers::Leftovers, session::Session};
-use crate::{heal::Healer, host::Host, protocol::Ticket};
+use crate::{Standing, heal::Healer, host::Host, protocol::Ticket};
 
 /// A copy that this host keeps.
 #[derive(Clone, Debug)]
@@ -101,29 +101,27 @@ impl Holder {
         Ok(())
     }
 
-    pub fn unclaimed(&self, at_least: Duration) -> Vec<Held> {
-        let now = Instant::now();
-        self.copies.lock().all().filter_map(|copy| copy.held(now, at_least)).collect()
+    pub fn standing(&self, tenant: TenantId) -> Option<Standing> {
+        let mut copies = self.copies.lock();
+        copies.forget_gone(tenant..=tenant);
+        self.host.metrics.held_copies.set(copies.count() as i64);
+        copies.get(tenant)?.standing()
     }
 
     pub fn named(&self, name: &TenantName) -> Vec<Held> {
         let (now, copies) = (Instant::now(), self.copies.lock());
-        copies.named(name).filter_map(|copy| copy.held(now, Duration::ZERO)).collect()
+        copies.named(name).filter_map(|copy| copy.held(now)).collect()
     }
 
+    /// It may include a few that have just been removed.
     pub fn count(&self) -> usize {
-        self.kept().len()
-    }
-
-    /// As [`count`](Self::count), but it may include a few that have just been removed.
-    pub fn quick_count(&self) -> usize {
         self.copies.lock().count()
     }
 
     /// The copies that are kept. Those that have been removed are forgotten on the way.
     fn kept(&self) -> Vec<Arc<Copy>> {
         let mut copies = self.copies.lock();
-        copies.forget_gone();
+        copies.forget_gone(..);
         self.host.metrics.held_copies.set(copies.count() as i64);
         copies.all().cloned().collect()
     }

@@ -3,25 +3,45 @@
 //! Only the fastest mirror holds a writer back. A slower one is skipped, and then has a gap like any other,
 //! which is filled from the owner's disk.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, pin::pin, sync::Arc, time::Duration};
 
 use futures::{FutureExt, future::select_all};
 use keelbox_machine::Backoff;
 use keelbox_store::{Booking, Chunk, Error, Extent, MismatchKind, Want};
-use tokio::time::{sleep, timeout};
+use keelbox_wire::rpc;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::{
     Shipper,
     peer::{Room, URGENT_TENANT_BYTES},
-    shipment::{Shipment, State, attachments},
+    shipment::{Attachment, Shipment, State, attachments},
+    turns::{Need, Rank},
 };
-use crate::protocol::{PIECE_BYTES, Request, Response, Span, Ticket, span};
+use crate::{
+    protocol::{PIECE_BYTES, Request, Response, Span, Ticket, span},
+    refill_time,
+};
 
+/// How long a piece has to be stored once those ahead of it on the link are, and how long in all.
 const PUT_DEADLINE: Duration = Duration::from_secs(30);
+const LONGEST_PUT: Duration = Duration::from_secs(600);
 /// A gap this small is filled at once, ahead of refills.
 const SMALL_GAP_BYTES: u64 = 128 << 10;
+/// A tenant whose piece takes this long to read gives its turn to the next.
+const READING_TURN: Duration = Duration::from_millis(100);
 /// The pause after a gap could not be read.
 const REREAD: Backoff = Backoff::new(Duration::from_millis(1), Duration::from_secs(1));
+
+impl Need {
+    fn of(state: &State, index: usize) -> Self {
+        match state.has_current() {
+            true if state.mirrors[index].is_current() => Self::NextCommit,
+            true => Self::Redundancy,
+            false if state.is_write_waiting || !state.tally.is_settled() => Self::WaitingWrite,
+            false => Self::NextWrite,
+        }
+    }
+}
 
 impl Shipper {
     /// Counts bytes against the mirrors' room until the result is dropped, which should be once they have been sent.
@@ -89,32 +109,60 @@ impl Shipment {
         }
     }
 
-    /// The next gap under `ticket` and whether any other mirror is whole. With none, catching up ends.
-    fn next_gap(&self, ticket: Ticket) -> Option<(Span, bool)> {
+    /// The next gap under `ticket`. With none, catching up ends.
+    fn next_gap(&self, ticket: Ticket) -> Option<(Span, Need)> {
         let state = &mut *self.state.lock();
         let (index, _) = state.find(ticket)?;
         let gap = state.tally.gap(index);
         state.find(ticket)?.1.catching_up = gap.is_some();
-        // A whole mirror has a gap only if it was skipped, and the next commit may then be waiting for it.
-        Some((gap?, state.has_current() && !state.mirrors[index].is_current()))
+        Some((gap?, Need::of(state, index)))
+    }
+
+    /// Waits for `room`, unless the attachment ends or the need changes first.
+    async fn in_line(
+        &self,
+        index: usize,
+        ticket: Ticket,
+        need: Need,
+        room: impl Future<Output = Option<Room>>,
+    ) -> Option<Room> {
+        self.state.lock().find(ticket)?.1.awaits_turn = true;
+        let has_changed = |state: &State| {
+            state.mirrors[index].attachment.as_ref().is_none_or(|it| it.ticket != ticket)
+                || Need::of(state, index) != need
+        };
+        let room = tokio::select! {
+            biased;
+            room = room => room,
+            () = self.until(has_changed) => None,
+        };
+        self.state.lock().find(ticket)?.1.awaits_turn = false;
+        room
     }
 
     async fn catch_up(self: Arc<Self>, index: usize, ticket: Ticket) {
         let (peer, mut reread, mut damaged) = (&self.peers[index], REREAD, BTreeSet::new());
-        while let Some(((segment, gap), another_is_whole)) = self.next_gap(ticket) {
+        let done_by = Instant::now() + refill_time(self.state.lock().lacking_bytes(index));
+        let mut turn = None;
+        while let Some(((segment, gap), need)) = self.next_gap(ticket) {
             let bytes = (gap.end - gap.start).min(PIECE_BYTES);
-            let is_refill = another_is_whole && bytes > SMALL_GAP_BYTES;
-            let room = if is_refill {
-                peer.refill_room(bytes as u32).await
+            let is_refill = need == Need::Redundancy && bytes > SMALL_GAP_BYTES;
+            let room = if need == Need::NextCommit || bytes <= SMALL_GAP_BYTES {
+                turn = None;
+                peer.urgent_room(bytes as u32).left_future()
             } else {
-                peer.urgent_room(bytes as u32).await
+                peer.room_in_turn(&mut turn, Rank { need, done_by }, bytes as u32).right_future()
             };
-            let Some(room) = room else { return };
+            let Some(room) = self.in_line(index, ticket, need, room).await else { continue };
             if is_refill {
                 self.host.outgoing.take(bytes).await;
             }
             let folder = self.folder.clone();
-            match self.host.machine.blocking(move || folder.read(segment, gap.start, bytes as usize)).await {
+            let mut read =
+                pin!(self.host.machine.blocking(move || folder.read(segment, gap.start, bytes as usize)));
+            let in_time = timeout(READING_TURN, &mut read).await;
+            turn.take_if(|_| !matches!(in_time, Ok(Ok(_))));
+            match if let Ok(outcome) = in_time { outcome } else { read.await } {
                 Ok(chunk) => {
                     self.host.metrics.caught_up_bytes.inc_by(chunk.bytes.len() as u64);
                     self.send(&mut self.state.lock(), ticket, vec![chunk], is_refill, room);
@@ -156,14 +204,27 @@ impl Shipment {
         room: Room,
     ) {
         let Some((index, attachment)) = state.find(ticket) else { return };
+        let sent = Instant::now();
+        attachment.under_way.push(sent);
         let spans: Vec<_> = chunks.iter().map(span).collect();
-        let call = attachment.bulk.call(Request::Put { ticket, chunks, is_refill }, PUT_DEADLINE);
+        let call = attachment.bulk.call(Request::Put { ticket, chunks, is_refill }, LONGEST_PUT);
         spans.iter().cloned().for_each(|(segment, range)| state.tally.sent(index, segment, range));
         let shipment = self.clone();
         self.host.spawn(async move {
-            match call.await {
+            let (peer, mut call, mut moved) = (&shipment.peers[index], pin!(call), sent);
+            let response = loop {
+                match (timeout_at(moved + PUT_DEADLINE, &mut call).await, peer.last_stored(sent)) {
+                    (Ok(response), _) => break response,
+                    (Err(_), Some(stored)) if stored > moved => moved = stored,
+                    (Err(_), _) => break Err(rpc::Error::TimedOut),
+                }
+            };
+            if let Some((_, Attachment { under_way, .. })) = shipment.state.lock().find(ticket) {
+                under_way.remove(under_way.partition_point(|earlier| *earlier < sent));
+            }
+            match response {
                 Ok(Response::Stored(disk)) => {
-                    shipment.peers[index].note_disk(disk);
+                    peer.note_stored(sent, disk);
                     shipment.synced(ticket, &spans);
                 }
                 Ok(_) => shipment.dismissed(ticket, "it could not store a chunk"),

@@ -4,10 +4,11 @@ mod bulk;
 mod own;
 mod peer;
 mod shipment;
+mod turns;
 
 use std::{
     collections::BTreeMap,
-    sync::{Arc, Weak},
+    sync::{Arc, Weak, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
@@ -25,7 +26,7 @@ use self::{
     peer::Used,
     shipment::{OnDurable, Shipment},
 };
-use crate::{heal::Healer, host::Host, pair::Pairs, protocol::Span};
+use crate::{Standing, heal::Healer, hold::Holder, host::Host, pair::Pairs, protocol::Span};
 
 /// How often shipments look for something to retry.
 const TICK: Duration = Duration::from_millis(250);
@@ -35,7 +36,7 @@ const LEVELLING: Duration = Duration::from_millis(100);
 const COMPARISON_DEADLINE: Duration = Duration::from_millis(500);
 
 /// How a tenant's copies stand.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Progress {
     /// False once no mirror has been whole for a second. New writes should then be turned away.
     pub writable: bool,
@@ -131,6 +132,17 @@ impl Shipper {
             .max_by_key(|room| (!room.is_full(), room.spare_bytes))
     }
 
+    /// Whether the generation has yet to have a whole mirror, and none is near that. A write that was applied now would
+    /// probably stall, which costs a boot and what has been copied meanwhile.
+    pub fn has_far_to_go(&self) -> bool {
+        self.0.0.has_far_to_go.load(Relaxed)
+    }
+
+    /// A write is being held back. If that is for want of a mirror, the tenant is copied before those that are idle.
+    pub fn note_waiting_write(&self) {
+        self.0.0.state.lock().is_write_waiting = true;
+    }
+
     pub fn progress(&self) -> watch::Receiver<Progress> {
         self.0.0.progress.subscribe()
     }
@@ -145,6 +157,7 @@ impl Shipper {
 pub(crate) struct Shipping {
     host: Arc<Host>,
     healer: Arc<Healer>,
+    holder: Arc<Holder>,
     pairs: Arc<Pairs>,
     shipments: Mutex<BTreeMap<TenantId, Weak<Shipment>>>,
     peers: Mutex<BTreeMap<HostName, Arc<Peer>>>,
@@ -154,11 +167,13 @@ pub(crate) struct Shipping {
 }
 
 impl Shipping {
-    pub fn start(host: &Arc<Host>, healer: &Arc<Healer>, pairs: &Arc<Pairs>) -> Arc<Self> {
+    pub fn start(holder: &Arc<Holder>, healer: &Arc<Healer>, pairs: &Arc<Pairs>) -> Arc<Self> {
+        let host = &holder.host;
         let (shipments, peers, unmirrored) = Default::default();
         let shipping = Arc::new(Self {
             host: host.clone(),
             healer: healer.clone(),
+            holder: holder.clone(),
             pairs: pairs.clone(),
             shipments,
             peers,
@@ -185,7 +200,9 @@ impl Shipping {
         let writable_until = self.unmirrored.lock().get(&head.tenant()).copied();
         let others = others.map(|name| self.peer(name)).collect();
         let shipment = Shipment::new(self, head, folder, &needs, others, writable_until, on_durable);
+        self.holder.learn(head);
         self.shipments.lock().insert(head.tenant(), Arc::downgrade(&shipment));
+        shipment.note_change();
         shipment.tend();
         if shipment.peers.is_empty() || needs.is_empty() {
             // With no other holder, no version was ever anchored without this one.
@@ -213,29 +230,32 @@ impl Shipping {
     }
 
     pub fn ships(&self, tenant: TenantId) -> bool {
+        self.shipment(tenant).is_some()
+    }
+
+    fn shipment(&self, tenant: TenantId) -> Option<Arc<Shipment>> {
         let shipment = self.shipments.lock().get(&tenant).and_then(Weak::upgrade);
-        shipment.is_some_and(|shipment| shipment.is_open())
+        shipment.filter(|shipment| shipment.is_open())
     }
 
     /// Whether this process serves `generation`, has lost no byte of it, and knows every mirror to be whole.
     pub fn is_whole(&self, tenant: TenantId, generation: Generation) -> bool {
-        let shipment = self.shipments.lock().get(&tenant).and_then(Weak::upgrade);
-        shipment.filter(|it| it.is_open() && it.head.generation() == generation).is_some_and(|it| {
+        self.shipment(tenant).filter(|it| it.head.generation() == generation).is_some_and(|it| {
             let whole = it.progress.borrow().whole.clone();
             it.head.descriptor().mirrors.iter().all(|mirror| whole.contains(mirror))
                 && it.folder.check_faults(it.faults).is_ok()
         })
     }
 
-    pub fn count(&self) -> usize {
-        self.open().len()
+    pub fn bytes(&self, tenant: TenantId) -> u64 {
+        self.shipment(tenant).map_or(0, |shipment| shipment.bytes())
     }
 
-    pub fn shipped(&self) -> Vec<(Head, Progress)> {
-        self.open()
-            .iter()
-            .map(|shipment| (shipment.head.clone(), shipment.progress.borrow().clone()))
-            .collect()
+    pub fn standing(&self, tenant: TenantId) -> Option<Standing> {
+        let shipment = self.shipment(tenant)?;
+        let progress = shipment.progress.borrow().clone();
+        let shipped = Some((progress, shipment.bytes()));
+        Some(Standing { head: shipment.head.clone(), is_claimed: true, was_claimed: true, shipped })
     }
 
     fn open(&self) -> Vec<Arc<Shipment>> {

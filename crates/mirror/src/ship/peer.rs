@@ -20,7 +20,11 @@ use tokio::{
 };
 use tokio_util::sync::CancellationToken;
 
-use super::{Shipping, shipment::Shipment};
+use super::{
+    Shipping,
+    shipment::Shipment,
+    turns::{Need, Rank, Turn, Turns},
+};
 use crate::{
     directory::{BulkClient, Directory},
     pair::{InUse, PairLink, Pairs},
@@ -28,6 +32,8 @@ use crate::{
 };
 
 const REDIAL: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_millis(200));
+/// Five heartbeats.
+const SILENCE: Duration = Duration::from_millis(500);
 /// How long a link that no tenant uses is kept.
 const IDLE: Duration = Duration::from_secs(30);
 /// Commits that a mirror has yet to sync, for one tenant and for all. It is sent later ones from disk.
@@ -43,8 +49,8 @@ const REFILL_BYTES: usize = 4 << 20;
 
 pub(crate) struct Peer {
     pub name: HostName,
-    urgent_room: Arc<Semaphore>,
-    refill_room: Arc<Semaphore>,
+    urgent: Turns,
+    refills: Turns,
     /// Of uploads' pieces that have been admitted, and not yet sent.
     pub(super) staged_bytes: Arc<AtomicU64>,
     state: Mutex<State>,
@@ -67,6 +73,8 @@ struct Connection {
     bulk: BulkClient,
     tickets: BTreeMap<Ticket, Attachment>,
     unsynced_bytes: u64,
+    /// When the last bulk bytes that it stored were sent, and when it said so.
+    last_stored: Option<(Instant, Instant)>,
 }
 
 struct Attachment {
@@ -89,7 +97,7 @@ pub(super) struct Room {
 
 impl Used {
     pub fn urgent_room(&self, bytes: u32) -> impl Future<Output = Option<Room>> + Send + use<> {
-        let (share, link) = (self.share.clone(), self.urgent_room.clone());
+        let (share, link) = (self.share.clone(), self.urgent.room.clone());
         async move {
             let share = share.acquire_many_owned(bytes).await.ok()?;
             Some(Room { _share: Some(share), _link: link.acquire_many_owned(bytes).await.ok()? })
@@ -100,12 +108,26 @@ impl Used {
         let share = self.share.clone().try_acquire_many_owned(bytes).ok()?;
         Some(Room {
             _share: Some(share),
-            _link: self.urgent_room.clone().try_acquire_many_owned(bytes).ok()?,
+            _link: self.urgent.room.clone().try_acquire_many_owned(bytes).ok()?,
         })
     }
 
-    pub async fn refill_room(&self, bytes: u32) -> Option<Room> {
-        Some(Room { _share: None, _link: self.refill_room.clone().acquire_many_owned(bytes).await.ok()? })
+    /// Room for one piece of a large gap. The `turn` is kept from one piece to the next.
+    pub async fn room_in_turn<'a>(
+        &'a self,
+        turn: &mut Option<Turn<'a>>,
+        rank: Rank,
+        bytes: u32,
+    ) -> Option<Room> {
+        // Bytes that are under way cannot be passed, so idle tenants get only the smaller room.
+        let is_refill = rank.need > Need::WaitingWrite;
+        // A tenant whose pieces are not being stored must not keep others waiting.
+        turn.take_if(|turn| turn.rank() != rank || self.share.available_permits() < bytes as usize);
+        let share =
+            if is_refill { None } else { Some(self.share.clone().acquire_many_owned(bytes).await.ok()?) };
+        let turn =
+            turn.get_or_insert_with(|| if is_refill { &self.refills } else { &self.urgent }.join(rank));
+        Some(Room { _share: share, _link: turn.room(bytes).await? })
     }
 }
 
@@ -127,9 +149,9 @@ impl Peer {
     pub(super) fn start(shipping: &Arc<Shipping>, name: &HostName) -> Arc<Self> {
         let peer = Arc::new(Self {
             name: name.clone(),
-            urgent_room: Arc::new(Semaphore::new(URGENT_LINK_BYTES)),
+            urgent: Turns::new(URGENT_LINK_BYTES),
             staged_bytes: Arc::default(),
-            refill_room: Arc::new(Semaphore::new(REFILL_BYTES)),
+            refills: Turns::new(REFILL_BYTES),
             state: Mutex::new(State { connection: None, users: 0, last_used: Instant::now() }),
             pairs: shipping.pairs.clone(),
             wanted: Notify::new(),
@@ -156,6 +178,11 @@ impl Peer {
         self.retired.is_cancelled()
     }
 
+    /// Its link may take seconds more to break.
+    pub(super) fn is_silent(&self, now: Instant) -> bool {
+        self.state.lock().connection.as_ref().is_none_or(|it| now > it.link.last_heard() + SILENCE)
+    }
+
     pub fn is_connected(&self) -> bool {
         self.state.lock().connection.is_some()
     }
@@ -174,13 +201,22 @@ impl Peer {
     /// What it last said of its disk, with all that this host has booked there since.
     pub fn disk(&self) -> Option<keelbox_store::Room> {
         let mut disk = self.state.lock().connection.as_ref()?.link.disk()?;
-        let sent_bytes = URGENT_LINK_BYTES - self.urgent_room.available_permits();
+        let sent_bytes = URGENT_LINK_BYTES - self.urgent.room.available_permits();
         disk.booked_bytes += self.staged_bytes.load(Relaxed) + sent_bytes as u64;
         Some(disk)
     }
 
-    pub(super) fn note_disk(&self, disk: keelbox_store::Room) {
-        self.state.lock().connection.iter().for_each(|connection| connection.link.note_disk(disk));
+    pub(super) fn note_stored(&self, sent: Instant, disk: keelbox_store::Room) {
+        if let Some(connection) = &mut self.state.lock().connection {
+            connection.link.note_disk(disk);
+            connection.last_stored = Some((sent, Instant::now()));
+        }
+    }
+
+    /// When it last stored bulk bytes of any tenant, if those were ahead of ones `sent` then.
+    pub(super) fn last_stored(&self, sent: Instant) -> Option<Instant> {
+        let (theirs, stored) = self.state.lock().connection.as_ref()?.last_stored?;
+        (theirs <= sent).then_some(stored)
     }
 
     /// Asks for an attachment, if the link is up. The client reaches the same mirror process.
@@ -266,7 +302,7 @@ impl Peer {
         let address = address.ok_or_else(|| io::Error::other("its address is not known"))?;
         let link = self.pairs.connect(&self.name, &address).await.inspect_err(|_| directory.doubt())?;
         let bulk = directory.bulk_client(&self.name, &address);
-        Ok(Connection { link, bulk, tickets: BTreeMap::new(), unsynced_bytes: 0 })
+        Ok(Connection { link, bulk, tickets: BTreeMap::new(), unsynced_bytes: 0, last_stored: None })
     }
 
     pub fn hear(&self, notice: Notice) {

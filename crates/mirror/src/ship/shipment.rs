@@ -3,7 +3,13 @@
 //! This is the shell around the [`Tally`]: it turns the generation's commits into orders, the mirrors' notices
 //! into entries in the tally, and the tally into [`Progress`].
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use keelbox_chain::{Head, SegmentId};
 use keelbox_commit::{Durable, Quorum, Tally};
@@ -44,6 +50,8 @@ pub(super) struct Shipment {
     pub peers: Vec<Used>,
     pub state: Mutex<State>,
     pub progress: watch::Sender<Progress>,
+    /// See [`Shipper::has_far_to_go`](super::Shipper::has_far_to_go).
+    pub has_far_to_go: AtomicBool,
     /// Wakes those who wait for bytes to be synced.
     pub changed: Notify,
     /// Wakes the task that cleans [`State::unreadable`] away.
@@ -59,13 +67,19 @@ pub(super) struct State {
     /// Segments that no host can read, and that are all that a mirror lacks.
     pub unreadable: Vec<SegmentId>,
     open: bool,
+    /// Some mirror has been whole in this generation, or none is needed.
+    was_mirrored: bool,
     /// Until when writes are taken, if no mirror is whole by then.
     pub writable_until: Instant,
+    /// A write has been held back since a mirror was last whole.
+    pub is_write_waiting: bool,
 }
 
 pub(super) struct Mirror {
     pub attachment: Option<Attachment>,
     retry_at: Instant,
+    /// This generation's fence has made it a holder, so it probably has nothing.
+    is_new: bool,
     /// The last attachment was given up by the mirror, which has been logged.
     dismissed: bool,
 }
@@ -82,6 +96,10 @@ pub(super) struct Attachment {
     /// When it was last level or synced something.
     moved: Instant,
     pub catching_up: bool,
+    /// Its catching up waits for room on the link.
+    pub awaits_turn: bool,
+    /// When each of its bulk calls that have no answer was sent, the oldest first.
+    pub under_way: Vec<Instant>,
 }
 
 impl State {
@@ -108,6 +126,11 @@ impl State {
         }
     }
 
+    pub fn lacking_bytes(&self, index: usize) -> u64 {
+        let lacking = |extent: Extent| Some(extent.len - self.tally.lacks_from(index, extent)?);
+        self.tally.lacks(index).into_iter().filter_map(lacking).sum()
+    }
+
     pub fn has_current(&self) -> bool {
         self.mirrors.iter().any(Mirror::is_current)
     }
@@ -129,7 +152,7 @@ pub(super) fn attachments(mirrors: &mut [Mirror]) -> impl Iterator<Item = (usize
 
 impl Shipment {
     pub fn new(
-        Shipping { host, healer, .. }: &Shipping,
+        Shipping { host, healer, holder, .. }: &Shipping,
         head: &Head,
         folder: Folder,
         needs: &[Extent],
@@ -140,8 +163,13 @@ impl Shipment {
         let (now, quorum) = (Instant::now(), Quorum::with_mirrors(head.descriptor().mirrors.len()));
         let tally = Tally::new(head.version().number, needs, peers.len(), quorum);
         let announced = tally.durable();
-        let mirrors =
-            peers.iter().map(|_| Mirror { attachment: None, retry_at: now, dismissed: false }).collect();
+        let before = holder.standing(head.tenant());
+        let is_new = |peer: &Used| {
+            before.as_ref().is_some_and(|it| it.head.descriptor().holders().all(|it| *it != peer.name))
+        };
+        let mirror =
+            |peer| Mirror { attachment: None, retry_at: now, is_new: is_new(peer), dismissed: false };
+        let mirrors = peers.iter().map(mirror).collect();
         let writable_until = writable_until.unwrap_or(now + WRITABLE_GRACE);
         let writable = now < writable_until;
         Arc::new(Self {
@@ -158,9 +186,12 @@ impl Shipment {
                 mirrors,
                 unreadable: Vec::new(),
                 open: true,
+                was_mirrored: false,
                 writable_until,
+                is_write_waiting: false,
             }),
             progress: watch::Sender::new(Progress { writable, ..Progress::default() }),
+            has_far_to_go: AtomicBool::new(false),
             changed: Notify::new(),
             found_unreadable: Notify::new(),
         })
@@ -168,6 +199,15 @@ impl Shipment {
 
     pub fn is_open(&self) -> bool {
         self.state.lock().open
+    }
+
+    /// What a whole copy takes.
+    pub fn bytes(&self) -> u64 {
+        self.state.lock().tally.needs().iter().map(|extent| extent.len).sum()
+    }
+
+    pub fn note_change(&self) {
+        self.host.note_change(&self.head.descriptor().name, self.head.tenant());
     }
 
     pub fn commit(self: &Arc<Self>, number: u64, chunks: &[Chunk], needs: &[Extent], dropped: &[SegmentId]) {
@@ -233,6 +273,7 @@ impl Shipment {
             attachments(&mut state.mirrors).filter(|(index, it)| it.compared && state.tally.is_whole(*index));
         let whole = level.map(|(index, _)| self.peers[index].name.clone()).collect();
         self.progress.send_replace(Progress { whole, ..Progress::default() });
+        self.note_change();
         (0..self.peers.len()).for_each(|index| self.end_attachment(state, index));
         self.changed.notify_waiters();
     }
@@ -252,17 +293,21 @@ impl Shipment {
                     lacked: None,
                     moved: now,
                     catching_up: false,
+                    awaits_turn: false,
+                    under_way: Vec::new(),
                 };
                 mirror.attachment = bulk.map(attach);
             }
         }
         state.judge_lag(now);
         for index in 0..self.peers.len() {
-            if state.mirrors[index]
-                .attachment
-                .as_ref()
-                .is_some_and(|it| it.compared && now > it.moved + STUCK)
-            {
+            let Some(attachment) = &mut state.mirrors[index].attachment else { continue };
+            // One that only waits behind others is not stuck while they move.
+            let in_line = attachment.under_way.first().copied().or(attachment.awaits_turn.then_some(now));
+            if let Some(stored) = in_line.and_then(|sent| self.peers[index].last_stored(sent)) {
+                attachment.moved = attachment.moved.max(stored);
+            }
+            if attachment.compared && now > attachment.moved + STUCK {
                 self.end_attachment(state, index);
             }
         }
@@ -355,8 +400,16 @@ impl Shipment {
         if review {
             let now = Instant::now();
             if state.has_current() || self.head.descriptor().mirrors.is_empty() {
-                state.writable_until = now + WRITABLE_GRACE;
+                (state.writable_until, state.is_write_waiting) = (now + WRITABLE_GRACE, false);
+                state.was_mirrored = true;
             }
+            let is_far = |(index, mirror): (usize, &Mirror)| {
+                mirror.attachment.is_none()
+                    || self.peers[index].is_silent(now)
+                    || (mirror.is_new || mirror.is_compared()) && state.lacking_bytes(index) > PIECE_BYTES
+            };
+            self.has_far_to_go
+                .store(!state.was_mirrored && state.mirrors.iter().enumerate().all(is_far), Relaxed);
             let those = |pick: fn(&Mirror) -> bool| {
                 let picked = state.mirrors.iter().zip(&self.peers).filter(|(mirror, _)| pick(mirror));
                 picked.map(|(_, peer)| peer.name.clone()).collect()
@@ -370,6 +423,7 @@ impl Shipment {
             };
             if *self.progress.borrow() != new {
                 self.progress.send_replace(new);
+                self.note_change();
             }
         }
         self.changed.notify_waiters();

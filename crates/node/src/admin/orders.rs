@@ -24,10 +24,10 @@ pub(super) async fn obey(
 ) -> Result<Outcome, Error> {
     let (enclave, env) = (placer.enclave(), placer.enclave().env());
     match order {
-        Order::Report => return Ok(Outcome::Report(report(&placer, &changes))),
+        Order::Report => return Ok(Outcome::Report(report(&placer, &changes).await)),
         Order::Usage => {
             let counts = env.usage.save().await;
-            return Ok(Outcome::Usage(report(&placer, &changes), counts));
+            return Ok(Outcome::Usage(report(&placer, &changes).await, counts));
         }
         Order::Secrets(heads) => {
             let unseal =
@@ -99,21 +99,21 @@ pub(super) async fn admit(
         )));
     }
     let mirrors = placer.pick_mirrors().await?;
-    let counted = placer.admit(name, &mirrors)?;
+    let counted = placer.admit(name, &mirrors).await?;
     if !force {
         env.require_not_lost(name).await?;
     }
     Ok((mirrors, counted))
 }
 
-fn report(placer: &Placer, changes: &Changes) -> HostReport {
+async fn report(placer: &Placer, changes: &Changes) -> HostReport {
     let enclave = placer.enclave();
     HostReport {
         me: enclave.me().clone(),
         version: env!("CARGO_PKG_VERSION").into(),
         copies: enclave.env().copies,
         knows_its_tenants: enclave.knows_its_tenants(),
-        has_capacity: placer.has_capacity(),
+        has_capacity: placer.has_capacity().await,
         conditions: enclave.conditions(),
         archive_lag: changes.lag(),
         leftovers: enclave.env().mirrors.leftovers(),

@@ -10,6 +10,7 @@ use std::{
 };
 
 use keelbox_chain::{HostName, Owner, RunId};
+use keelbox_machine::{Clock, Moment};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
@@ -48,6 +49,11 @@ pub(crate) struct Heartbeat {
 }
 
 impl Heartbeat {
+    /// Whether its sender reports no trouble with any link.
+    pub fn is_calm(&self) -> bool {
+        self.deaf.is_empty() && self.misses.is_empty()
+    }
+
     /// For how long its sender has not heard a ledger group, if it has stopped.
     pub fn deafness(&self, group: usize) -> Option<Duration> {
         self.deaf.iter().find(|(deaf_to, _)| *deaf_to == group).map(|(_, length)| *length)
@@ -76,21 +82,22 @@ impl Opinion<'_> {
     }
 }
 
-/// Times are on the listening clock.
+#[derive(Default)]
 struct Neighbour {
     last: Option<Heartbeat>,
     /// When it was last heard, or else first watched.
-    heard_at: Duration,
-    alive_since: Duration,
-    closed_since: Option<Duration>,
-    last_refusal: Duration,
+    heard_at: Moment,
+    alive_since: Moment,
+    closed_since: Option<Moment>,
+    /// From then to the latest refusal.
+    refused_for: Duration,
+    /// The most tenants that this run has served, and when it came to that.
+    most_owned: (usize, Moment),
 }
 
 pub(crate) struct Liveness {
     me: Endpoint,
-    /// The listening clock, as of the last tick.
-    listened: Duration,
-    ticked: Instant,
+    clock: Clock,
     longest_gap: Duration,
     neighbours: BTreeMap<Endpoint, Neighbour>,
 }
@@ -99,23 +106,21 @@ impl Liveness {
     pub fn new(me: Endpoint, now: Instant) -> Self {
         Self {
             me,
-            listened: Duration::ZERO,
-            ticked: now,
+            clock: Clock::new(HEARTBEAT, now),
             longest_gap: Duration::ZERO,
             neighbours: BTreeMap::new(),
         }
     }
 
-    /// The time for which this process has been listening. A late tick adds little.
-    pub fn clock(&self, now: Instant) -> Duration {
-        self.listened + (now - self.ticked).min(HEARTBEAT * 3 / 2)
+    pub fn clock(&self) -> &Clock {
+        &self.clock
     }
 
     pub fn tick(&mut self, now: Instant) {
         self.longest_gap -= self.longest_gap / GAP_MEMORY_TICKS;
         // If this process runs late, so do others on a machine like it.
-        self.note_gap(now - self.ticked);
-        (self.listened, self.ticked) = (self.clock(now), now);
+        self.note_gap(self.clock.since_tick(now));
+        self.clock.tick(now);
     }
 
     pub fn timeout(&self) -> Duration {
@@ -128,56 +133,80 @@ impl Liveness {
         }
     }
 
-    /// Keeps track of exactly these neighbours.
-    pub fn watch(&mut self, endpoints: &BTreeSet<Endpoint>, now: Instant) {
-        let at = self.clock(now);
+    /// Keeps track of exactly these neighbours. Returns whether they are others than before.
+    pub fn watch(&mut self, endpoints: &BTreeSet<Endpoint>, now: Instant) -> bool {
+        let (at, is_news) = (self.clock.read(now), !self.neighbours.keys().eq(endpoints));
         self.neighbours.retain(|endpoint, _| endpoints.contains(endpoint));
         for endpoint in endpoints {
-            let new =
-                Neighbour { last: None, heard_at: at, alive_since: at, closed_since: None, last_refusal: at };
-            self.neighbours.entry(endpoint.clone()).or_insert(new);
+            self.neighbours
+                .entry(endpoint.clone())
+                .or_insert(Neighbour { heard_at: at, ..Neighbour::default() });
         }
+        is_news
+    }
+
+    /// The ports of a host that are watched whichever the ledger lists. One that answers may be a clone's, which may take
+    /// its tenants back. The one that answered last stays until another does, since the listed one may be a lost clone's.
+    pub fn proven_ports(&self, host: &HostName, now: Instant) -> impl Iterator<Item = &Endpoint> {
+        let alive = self
+            .opinions(now)
+            .filter(move |(port, it)| port.host == *host && matches!(it, Opinion::Alive(..)));
+        alive.map(|(port, _)| port).chain(self.last_heard(host).map(|(port, _)| port))
+    }
+
+    fn last_heard(&self, host: &HostName) -> Option<(&Endpoint, &Neighbour)> {
+        let heard = self.neighbours.iter().filter(|(port, it)| port.host == *host && it.last.is_some());
+        heard.max_by_key(|(_, it)| it.heard_at)
+    }
+
+    /// What a host said when it was last heard, however long ago.
+    pub fn last_word(&self, host: &HostName) -> Option<&Status> {
+        Some(&self.last_heard(host)?.1.last.as_ref()?.status)
+    }
+
+    /// Since the process at this port last came to serve more tenants than ever.
+    pub fn since_last_boot(&self, port: &Endpoint, now: Instant) -> Duration {
+        self.clock.read(now) - self.neighbours.get(port).map_or(Moment::START, |it| it.most_owned.1)
     }
 
     pub fn heard(&mut self, from: &Endpoint, heartbeat: Heartbeat, now: Instant) {
-        let (at, timeout) = (self.clock(now), self.timeout());
+        let (at, timeout) = (self.clock.read(now), self.timeout());
         let Some(neighbour) = self.neighbours.get_mut(from) else { return };
-        let gap = at.saturating_sub(std::mem::replace(&mut neighbour.heard_at, at));
-        let run = heartbeat.run;
+        let gap = at - std::mem::replace(&mut neighbour.heard_at, at);
+        let (run, owned) = (heartbeat.run, heartbeat.status.owned);
         let is_same_run = neighbour.last.replace(heartbeat).is_some_and(|last| last.run == run);
         if neighbour.closed_since.take().is_some() || !is_same_run || gap >= timeout {
             neighbour.alive_since = at;
+        }
+        if !is_same_run || owned > neighbour.most_owned.0 {
+            neighbour.most_owned = (owned, at);
         }
         if is_same_run {
             self.note_gap(gap);
         }
     }
 
-    /// A dial that `began` then was turned away. Returns whether that is news.
-    pub fn refused(&mut self, by: &Endpoint, began: Instant, now: Instant) -> bool {
-        let at = self.clock(now);
-        let Some(neighbour) = self.neighbours.get_mut(by) else { return false };
+    /// A dial that `began` then was turned away.
+    pub fn refused(&mut self, by: &Endpoint, began: Instant, now: Instant) {
+        let at = self.clock.read(now);
+        let Some(neighbour) = self.neighbours.get_mut(by) else { return };
         // The refusal may have been long on its way, and the port have opened since.
-        neighbour.last_refusal = at.saturating_sub(now - began);
-        *neighbour.closed_since.get_or_insert(at) == at
+        neighbour.refused_for = (at - *neighbour.closed_since.get_or_insert(at)).saturating_sub(now - began);
     }
 
     /// The time from a closed port's first refusal to its latest. It may have opened again since.
     pub fn refused_for(&self, by: &Endpoint) -> Duration {
-        let span = |it: &Neighbour| Some(it.last_refusal.saturating_sub(it.closed_since?));
-        self.neighbours.get(by).and_then(span).unwrap_or_default()
+        self.neighbours.get(by).map_or(Duration::ZERO, |it| it.refused_for)
     }
 
     pub fn opinion(&self, of: &Endpoint, now: Instant) -> Opinion<'_> {
-        let (at, Some(neighbour)) = (self.clock(now), self.neighbours.get(of)) else {
+        let (at, Some(neighbour)) = (self.clock.read(now), self.neighbours.get(of)) else {
             return Opinion::Unknown;
         };
         match (neighbour.closed_since, &neighbour.last) {
-            (Some(since), _) => Opinion::Closed(at.saturating_sub(since)),
-            _ if at.saturating_sub(neighbour.heard_at) >= self.timeout() => {
-                Opinion::Silent(at.saturating_sub(neighbour.heard_at))
-            }
-            (_, Some(heartbeat)) => Opinion::Alive(heartbeat, at.saturating_sub(neighbour.alive_since)),
+            (Some(since), _) => Opinion::Closed(at - since),
+            _ if at - neighbour.heard_at >= self.timeout() => Opinion::Silent(at - neighbour.heard_at),
+            (_, Some(heartbeat)) => Opinion::Alive(heartbeat, at - neighbour.alive_since),
             (_, None) => Opinion::Unknown,
         }
     }
@@ -196,12 +225,12 @@ impl Liveness {
     /// Whether no port of a host has been heard for half the time-out.
     pub fn is_late(&self, host: &HostName, now: Instant) -> bool {
         let heard = self.neighbours.iter().filter(|(port, _)| port.host == *host).map(|(_, it)| it.heard_at);
-        heard.max().is_some_and(|at| self.clock(now).saturating_sub(at) >= self.timeout() / 2)
+        heard.max().is_some_and(|at| self.clock.read(now) - at >= self.timeout() / 2)
     }
 
     /// Whether this process has ever heard that host.
     pub fn has_heard(&self, host: &HostName) -> bool {
-        self.neighbours.iter().any(|(port, neighbour)| port.host == *host && neighbour.last.is_some())
+        self.last_heard(host).is_some()
     }
 
     pub fn misses(&self, now: Instant) -> Vec<(Endpoint, Duration)> {
@@ -234,19 +263,10 @@ impl Liveness {
         neighbours.map(parted).collect::<Option<Vec<_>>>().filter(|hosts| !hosts.is_empty())
     }
 
-    /// Whether every neighbour is heard, and none reports any trouble.
-    pub fn is_calm(&self, now: Instant) -> bool {
-        let is_well = |heartbeat: &Heartbeat| heartbeat.deaf.is_empty() && heartbeat.misses.is_empty();
-        self.opinions(now)
-            .all(|(_, opinion)| matches!(opinion, Opinion::Alive(heartbeat, _) if is_well(heartbeat)))
-    }
-
     /// Whether any neighbour is late, so that a time-out may be about to run out.
     pub fn is_uneasy(&self, now: Instant) -> bool {
-        let at = self.clock(now);
-        self.neighbours
-            .values()
-            .any(|it| (HEARTBEAT * 2..self.timeout() * 4).contains(&at.saturating_sub(it.heard_at)))
+        let at = self.clock.read(now);
+        self.neighbours.values().any(|it| (HEARTBEAT * 2..self.timeout() * 4).contains(&(at - it.heard_at)))
     }
 }
 
@@ -319,14 +339,16 @@ pub(crate) mod tests {
         assert!(is_missed(&watcher));
     }
 
-    /// The owner watches its mirror only at a lost clone's port, and can dial neither.
     #[test]
-    #[should_panic(expected = "the owner's word is dropped")]
-    fn an_owner_that_knows_only_a_clones_port_of_its_mirror_can_still_miss_that_mirror() {
-        let (mirror, watcher) = (endpoint(1), Watcher::new(1));
-        let clone = Endpoint { address: "clone:1".into(), ..mirror.clone() };
-        let word = Heartbeat { misses: vec![(clone, Duration::from_secs(30))], ..heartbeat(0) };
-        assert!(watcher.0.missed_by(&word, &mirror.host, watcher.1).is_some(), "the owner's word is dropped");
+    fn the_port_that_answered_last_is_watched_until_another_does() {
+        let (mut watcher, clone) = (Watcher::new(1), Endpoint { address: "clone:1".into(), ..endpoint(0) });
+        let proven = |it: &Watcher| BTreeSet::from_iter(it.0.proven_ports(&clone.host, it.1).cloned());
+        watcher.0.watch(&[endpoint(0), clone.clone()].into(), watcher.1);
+        watcher.hear(10, &[(0, heartbeat(0))]);
+        watcher.hear(100, &[]);
+        assert_eq!(proven(&watcher), [endpoint(0)].into());
+        watcher.0.heard(&clone, heartbeat(1), watcher.1);
+        assert_eq!(proven(&watcher), [clone.clone()].into());
     }
 
     #[test]

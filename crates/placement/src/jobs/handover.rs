@@ -7,34 +7,28 @@
 use std::time::Duration;
 
 use keelbox_chain::{FenceKind, Generation, Head, HostName, Placement, TenantName};
+use keelbox_enclave::{Error, ledger_out_of_reach};
 use tokio::time::{Instant, sleep};
 
-use crate::Placer;
 use crate::{
-    Busy,
-    calls::{Offer, Request, Status},
-    liveness::Opinion,
+    Placer,
+    calls::{Offer, Request},
 };
-use keelbox_enclave::Error;
 
 /// How long a drained tenant waits for its taker.
-pub(crate) const ADOPT_DEADLINE: Duration = Duration::from_secs(2);
+const ADOPT_DEADLINE: Duration = Duration::from_secs(2);
 /// A move is given up when its target takes no bytes, or the tenant is not served, for this long.
 const STALL: Duration = Duration::from_secs(5);
-/// A host that has not heard the ledger for this long, while this one has, is given no tenant.
-const DEAF: Duration = Duration::from_secs(1);
 const POLL: Duration = Duration::from_millis(20);
 /// An owner that does not answer within this is barred.
 const OWNER_DEADLINE: Duration = Duration::from_secs(2);
 /// Copying may take any time. The link itself notices an owner that dies or hangs.
 const MOVE_DEADLINE: Duration = Duration::from_secs(24 * 3600);
 const MOVE_TRIES: usize = 6;
-/// An offer from another process than the owner's is taken only after the owner has been silent for this long.
-const UNCLAIMED: Duration = Duration::from_millis(500);
 
 const BY_ORDER: Placement = Placement { home: None, pinned: true };
 
-fn require_generation(head: &Head, expected: Generation) -> Result<(), Error> {
+pub(super) fn require_generation(head: &Head, expected: Generation) -> Result<(), Error> {
     if head.generation() == expected {
         Ok(())
     } else {
@@ -99,11 +93,9 @@ impl Placer {
         if descriptor.holders().any(|holder| holder == me) {
             return self.adopt(offer).await;
         }
-        for holder in descriptor.holders().skip(1) {
-            let request = Request::Adopt(offer.clone());
-            if let Some(Ok(head)) = self.ask_for_fence(holder, None, request, ADOPT_DEADLINE).await {
-                return Ok(head);
-            }
+        let others = Vec::from_iter(descriptor.holders().skip(1).cloned());
+        if let Some(head) = self.first_to_adopt(&others, offer).await {
+            return Ok(head);
         }
         let setback = format!("{} does not answer, and no other holder can take the tenant", owner.host);
         self.take_from_own_disk(head, Error::TryAgain(setback)).await
@@ -127,12 +119,7 @@ impl Placer {
         to: &HostName,
         expected: Generation,
     ) -> Result<Head, Error> {
-        let busy = loop {
-            match self.busy(name) {
-                Some(busy) => break busy,
-                None => sleep(POLL).await,
-            }
-        };
+        let _busy = self.reserve(name).await;
         if *to == self.env.me.host {
             let pin = |_: &Head, descriptor: &mut keelbox_chain::Descriptor| {
                 descriptor.placement = BY_ORDER;
@@ -141,28 +128,31 @@ impl Placer {
             return self.enclave.amend(name, FenceKind::Boot, pin).await;
         }
         require_generation(&self.enclave.tenant(name).await?.served().await?.0, expected)?;
-        self.hand_over(&busy, to, BY_ORDER, None).await
+        self.hand_over(name, to, BY_ORDER, None).await
     }
 
-    /// Gives a tenant that this enclave serves to `to`, which declines if it already owns `limit` tenants.
+    /// Gives a tenant that this enclave serves to `to`, which declines if it already owns `limit` tenants. The caller
+    /// has reserved it.
     pub(crate) async fn hand_over(
         &self,
-        Busy { name, .. }: &Busy,
+        name: &TenantName,
         to: &HostName,
         placement: Placement,
         limit: Option<usize>,
     ) -> Result<Head, Error> {
         let head = self.enclave.tenant(name).await?.served().await?.0;
         // Asking also opens the link on which the offer will travel, while the tenant is still served.
-        let Some(status) = self.ask_status(to).await.filter(|status| self.can_own(to, status, name)) else {
+        let (status, host, group) = (self.ask_status(to).await, to.clone(), self.env.layout.group_of(name));
+        let fit = self.ask(move |planner| status.filter(|it| planner.view().can_own(&host, it, group)));
+        let Some(status) = fit.await else {
             return Err(Error::TryAgain(format!(
                 "{to} is draining, starting or out of reach, or has trouble with its disk or the ledger"
             )));
         };
         if !head.descriptor().holders().any(|holder| holder == to) {
             status.require_capacity(to)?;
-            let bytes = self.tenant_bytes(name).ok_or_else(|| Error::try_again("the tenant is booting"))?;
-            self.book_on(to, name, bytes).await?;
+            self.book_on(to, name, self.tenant_bytes(name)?).await?;
+            self.require_leader(name).await?;
             let to = to.clone();
             let amended = self.enclave.amend(name, FenceKind::Boot, move |_, descriptor| {
                 descriptor.former.retain(|holder| *holder != to);
@@ -172,6 +162,7 @@ impl Placer {
             amended.await?;
         }
         self.until_whole(name, to).await?;
+        self.require_leader(name).await?;
         let released = self.enclave.release(name).await?;
         let (generation, from) = (released.head.generation(), Some(self.env.me.run));
         let offer = Offer {
@@ -191,14 +182,13 @@ impl Placer {
         Ok(head)
     }
 
-    /// Whether a host could serve this tenant. A ledger group that this host misses too is no fault of that one.
-    pub(crate) fn can_own(&self, host: &HostName, status: &Status, name: &TenantName) -> bool {
+    /// Comes just before each drain, since the leader may have been lost after the job was planned. A host that is
+    /// stopping drains its tenants anyway.
+    pub(super) async fn require_leader(&self, name: &TenantName) -> Result<(), Error> {
         let group = self.env.layout.group_of(name);
-        let deaf_for = match self.liveness.lock().opinion_of_host(host, Instant::now()) {
-            Opinion::Alive(heartbeat, _) => heartbeat.deafness(group),
-            _ => None,
-        };
-        status.willing && deaf_for.is_none_or(|length| length < DEAF || self.heard_for(group) < DEAF)
+        let may_drain = self.env.leaving.is_cancelled()
+            || self.ask(move |planner| planner.view().health.hears_leader(group)).await;
+        may_drain.then_some(()).ok_or_else(ledger_out_of_reach)
     }
 
     async fn until_whole(&self, name: &TenantName, holder: &HostName) -> Result<(), Error> {
@@ -216,29 +206,27 @@ impl Placer {
         Err(Error::TryAgain(format!("{holder} is not taking the tenant's bytes")))
     }
 
-    /// Takes a tenant that this host holds and that is on offer.
-    pub(crate) async fn adopt(&self, offer: Offer) -> Result<Head, Error> {
-        let env = &self.env;
-        let _busy = self.busy(&offer.name).ok_or_else(|| Error::try_again("it is being taken already"))?;
-        if self.is_leaving() {
-            return Err(Error::try_again("it is stopping"));
+    /// Asks the holders in turn to take a tenant that this host cannot serve, or even drain.
+    pub(super) async fn offer(
+        &self,
+        head: &Head,
+        to: &[HostName],
+        placement: Placement,
+    ) -> Result<Head, Error> {
+        let (name, run) = (head.descriptor().name.clone(), self.env.me.run);
+        let (generation, bar) = (head.generation(), head.descriptor().owner.run == run);
+        let offer = Offer { name, generation, last: None, from: Some(run), bar, placement, limit: None };
+        let taken = self.first_to_adopt(to, offer).await.inspect(|head| self.enclave.take_up(head.clone()));
+        taken.ok_or_else(|| Error::try_again("no holder has taken the tenant"))
+    }
+
+    async fn first_to_adopt(&self, holders: &[HostName], offer: Offer) -> Option<Head> {
+        for holder in holders {
+            let request = Request::Adopt(offer.clone());
+            if let Some(Ok(head)) = self.ask_for_fence(holder, None, request, ADOPT_DEADLINE).await {
+                return Some(head);
+            }
         }
-        if offer.limit.is_some_and(|limit| self.status().owned + self.busy.lock().len() > limit) {
-            return Err(Error::try_again("it owns enough tenants"));
-        }
-        let head =
-            env.mirrors.held(&offer.name).into_iter().find(|held| held.head.generation() == offer.generation);
-        let held = head.ok_or_else(|| Error::try_again("it holds no copy for that generation"))?;
-        // A stale clone must not give away a tenant that its twin serves.
-        if offer.from.is_some_and(|run| run != held.head.descriptor().owner.run) && held.unclaimed < UNCLAIMED
-        {
-            return Err(Error::try_again("the tenant's owner still claims it"));
-        }
-        let newest = if offer.bar { Some(self.bar(&held.head).await?) } else { offer.last };
-        let head = self.take_over(&held.head, newest, offer.placement).await?;
-        if offer.limit.is_some() {
-            self.say_owned();
-        }
-        Ok(head)
+        None
     }
 }

@@ -5,12 +5,15 @@ use std::{
     time::Duration,
 };
 
-use keelbox_chain::{Descriptor, HostName, Owner};
+use keelbox_chain::{HostName, Owner};
 use keelbox_ledger_client::{HostInfo, Ties};
-use tokio::time::Instant;
+use keelbox_machine::Moment;
 
-use crate::{HOSTS_EVERY, cells::cells, upkeep::SETTLED};
+use super::tenants::Lineup;
+use crate::cells::cells;
 
+/// How often the ledger is asked which hosts there are, and which are draining.
+pub(crate) const LIST_EVERY: Duration = Duration::from_secs(2);
 /// A host that the ledger has not heard for this long is given no new copies.
 const ALIVE: Duration = Duration::from_secs(3);
 /// The most homes that a host names in the list.
@@ -22,10 +25,15 @@ pub(crate) struct Hosts {
     copies: usize,
     /// In the order of their names.
     all: Vec<HostInfo>,
-    listed_at: Instant,
+    listed_at: Option<Moment>,
+    /// The hosts that any list has shown alive, and when the last of them first was.
+    arrived: BTreeSet<HostName>,
+    last_arrival: Option<Moment>,
+    /// The hosts that hold most of this one's tenants.
+    seated: Vec<HostName>,
     /// The other hosts of this one's cell, in the order of their names, and since when they have been.
     mirrors: Vec<HostName>,
-    mirrors_since: Instant,
+    mirrors_since: Moment,
     standbys: Vec<HostName>,
     /// What this host says in the list, once it knows its tenants.
     ties: Option<Ties>,
@@ -33,15 +41,18 @@ pub(crate) struct Hosts {
 }
 
 impl Hosts {
-    pub fn new(me: Owner, zone: Option<String>, copies: usize, now: Instant) -> Self {
+    pub fn new(me: Owner, zone: Option<String>, copies: usize) -> Self {
         Self {
             me,
             zone,
             copies,
             all: Vec::new(),
-            listed_at: now,
+            listed_at: None,
+            arrived: BTreeSet::new(),
+            last_arrival: None,
+            seated: Vec::new(),
             mirrors: Vec::new(),
-            mirrors_since: now,
+            mirrors_since: Moment::START,
             standbys: Vec::new(),
             ties: None,
             turns: 0,
@@ -49,26 +60,29 @@ impl Hosts {
     }
 
     /// Takes a new list. What it lacks is kept, as a new leader has yet to hear from some hosts.
-    pub fn update(&mut self, listed: Vec<HostInfo>, now: Instant) {
+    pub fn update(&mut self, listed: Vec<HostInfo>, now: Moment) {
+        let before = self.listed_at.replace(now).unwrap_or(now);
         // The list is read for every new tenant, and dividing a large fleet takes milliseconds.
         if listed == self.all {
-            self.listed_at = now;
             return;
         }
         // While the ledger does not answer, nobody is known to be silent.
-        let passed = (now - self.listed_at).min(2 * HOSTS_EVERY);
+        let passed = (now - before).min(2 * LIST_EVERY);
         let aged = |old: HostInfo| HostInfo { silence: (old.silence + passed).max(ALIVE), ..old };
         let mut all = BTreeMap::from_iter(self.all.drain(..).map(|old| (old.owner.host.clone(), aged(old))));
         for mut info in listed {
+            if info.silence < ALIVE && self.arrived.insert(info.owner.host.clone()) {
+                self.last_arrival = Some(now);
+            }
             let old = all.remove(&info.owner.host);
             info.ties = info.ties.or(old.and_then(|old| old.ties));
             all.insert(info.owner.host.clone(), info);
         }
-        (self.all, self.listed_at) = (all.into_values().collect(), now);
+        self.all = all.into_values().collect();
         self.find_cell(now);
     }
 
-    fn find_cell(&mut self, now: Instant) {
+    fn find_cell(&mut self, now: Moment) {
         // Even a host that is draining, or that the leader has not heard, needs mirrors for what it owns.
         let mut hosts = self.all.clone();
         let at = hosts.partition_point(|info| info.owner.host < self.me.host);
@@ -96,21 +110,23 @@ impl Hosts {
         self.standbys = cell.standbys;
     }
 
-    /// Works out what to say in the list, from the descriptors of the tenants that this host holds.
-    pub fn review_ties(&mut self, held: &[&Descriptor], now: Instant) -> Ties {
-        let owned = Vec::from_iter(held.iter().copied().filter(|it| it.owner.host == self.me.host));
+    /// Works out what to say in the list, from the lineups of the tenants that this host holds, and how many have each.
+    pub fn review_ties(&mut self, held: &[(&Lineup, usize)], is_steady: bool) -> Ties {
+        let (owned, counts): (Vec<_>, Vec<_>) =
+            held.iter().copied().filter(|(it, _)| it.owner.host == self.me.host).unzip();
         // The fences are the only record of the cells that outlasts a restart of the whole fleet.
         let mut ties = self.ties.take().unwrap_or_else(|| Ties {
-            mirrors: self.usual_holders(if owned.is_empty() { held } else { &owned }),
+            mirrors: self.seated.iter().take(self.copies.saturating_sub(1)).cloned().collect(),
             homes: Vec::new(),
-            owned: owned.len(),
+            owned: counts.iter().sum(),
             zone: self.zone.clone(),
         });
         // While a mirror is missing from the list, the fleet may still be starting.
         let is_listed = |mirror| find(&self.all, mirror).is_some();
         if held.is_empty() {
             ties.mirrors.clear();
-        } else if self.is_steady(now) && owned.iter().flat_map(|it| &it.mirrors).all(is_listed) {
+        } else if is_steady && !self.keeps_a_seat() && owned.iter().flat_map(|it| &it.mirrors).all(is_listed)
+        {
             ties.mirrors = self.mirrors.clone();
         }
         let homes = BTreeSet::from_iter(owned.iter().filter_map(|it| it.placement.home.as_ref()));
@@ -118,14 +134,27 @@ impl Hosts {
         self.ties.insert(ties).clone()
     }
 
-    /// The other hosts that hold more than half of these tenants, those that hold most first.
-    fn usual_holders(&self, tenants: &[&Descriptor]) -> Vec<HostName> {
-        let mut counts = BTreeMap::<&HostName, usize>::new();
-        let holders = tenants.iter().flat_map(|it| it.mirrors.iter().chain([&it.owner.host]));
-        holders.filter(|host| **host != self.me.host).for_each(|host| *counts.entry(host).or_default() += 1);
-        let mut usual = Vec::from_iter(counts.into_iter().filter(|(_, count)| count * 2 > tenants.len()));
-        usual.sort_by_key(|&(_, count)| std::cmp::Reverse(count));
-        usual.into_iter().take(self.copies.saturating_sub(1)).map(|(host, _)| host.clone()).collect()
+    /// Takes the hosts that hold more than half of this one's tenants, those with most first. Returns whether that is news.
+    pub fn set_seated(&mut self, usual: Vec<HostName>) -> bool {
+        std::mem::replace(&mut self.seated, usual) != self.seated
+    }
+
+    /// A host that is away keeps its seat until most of its copies have been made again. Until then its return costs
+    /// less copying than its replacement.
+    pub fn has_seat(&self, host: &HostName) -> bool {
+        self.seated.contains(host) && !self.is_draining(host)
+    }
+
+    pub fn keeps_a_seat(&self) -> bool {
+        self.seated.iter().any(|host| self.has_seat(host) && !self.is_eligible(host))
+    }
+
+    pub fn listed_at(&self) -> Option<Moment> {
+        self.listed_at
+    }
+
+    pub fn last_arrival(&self) -> Option<Moment> {
+        self.last_arrival
     }
 
     /// Sets the number of tenants that this host says it owns.
@@ -150,9 +179,8 @@ impl Hosts {
         &self.standbys
     }
 
-    /// Whether the cell has stayed the same for long enough to be worth copying tenants for.
-    pub fn is_steady(&self, now: Instant) -> bool {
-        now - self.mirrors_since >= SETTLED
+    pub fn mirrors_since(&self) -> Moment {
+        self.mirrors_since
     }
 
     /// The mirrors, and then the standbys.

@@ -31,7 +31,7 @@ impl Placer {
         if next.mirrors.is_empty() {
             return Ok(next);
         }
-        let mut spares = Vec::from_iter(self.hosts.lock().peers().cloned());
+        let mut spares = self.ask(|planner| Vec::from_iter(planner.view().hosts.peers().cloned())).await;
         spares.retain(|spare| !next.mirrors.contains(spare));
         let candidates = [next.mirrors.clone(), spares].concat();
         // Heartbeats show only that the way here is open.

@@ -6,29 +6,21 @@
 
 use std::time::Duration;
 
-use keelbox_chain::{Descriptor, HostName};
+use keelbox_chain::HostName;
 use tokio::time::Instant;
 
-use crate::liveness::{Endpoint, Heartbeat, Liveness, Opinion};
+use super::Cause;
+use crate::view::{
+    RECOVERY, View,
+    liveness::{Endpoint, Heartbeat, Liveness, Opinion},
+    tenants::Lineup,
+};
 
 /// The time that a supervisor gets to start a killed process again, or to kill the rest of the fleet too.
 const CLOSED_GRACE: Duration = Duration::from_millis(60);
-/// The wait for a host that has started again: its new process boots the tenant or hands it over.
+/// The wait for a host that has started again: its new process boots the tenant or hands it over. It counts from
+/// the last tenant that did boot.
 const RESTART_GRACE: Duration = Duration::from_secs(5);
-/// The time in which hosts find one another and the ledger, after a start or an outage of any length.
-pub(crate) const RECOVERY: Duration = Duration::from_secs(8);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Cause {
-    /// Its port is closed, and the ledger has lost it.
-    Dead,
-    /// Neither this host nor the ledger hears it.
-    Silent,
-    /// It says that the ledger does not answer it.
-    CutOffFromLedger,
-    /// It and its mirrors do not reach each other.
-    CutOffFromHosts,
-}
 
 /// What the tenant's ledger group has just said of the owner.
 #[derive(Clone, Copy, Debug, Default)]
@@ -41,25 +33,36 @@ pub(crate) struct LedgerView {
     pub heard_for: Duration,
 }
 
-/// One tenant, as one of its holders sees it.
+/// The tenants of one lineup, as one of their holders sees them.
 pub(crate) struct Case<'a> {
-    pub descriptor: &'a Descriptor,
-    pub group: usize,
-    pub me: &'a HostName,
-    pub is_willing: bool,
-    /// Whether an owner has claimed this copy since this process started.
-    pub was_claimed: bool,
-    pub liveness: &'a Liveness,
-    pub now: Instant,
+    lineup: &'a Lineup,
+    me: &'a HostName,
+    is_willing: bool,
+    liveness: &'a Liveness,
+    now: Instant,
 }
 
-impl Case<'_> {
+impl<'a> Case<'a> {
+    pub fn new(view: &'a View, lineup: &'a Lineup) -> Self {
+        Self {
+            lineup,
+            me: &view.me.host,
+            is_willing: view.am_willing(),
+            liveness: &view.liveness,
+            now: view.at,
+        }
+    }
+
+    pub fn is_missed(&self) -> bool {
+        self.owner().missed_for().is_some()
+    }
+
     /// Whether it is worth asking the ledger.
     pub fn is_suspicious(&self) -> bool {
         match self.owner() {
             Opinion::Alive(heartbeat, _) => {
-                heartbeat.run != self.descriptor.owner.run
-                    || heartbeat.deafness(self.group).is_some()
+                heartbeat.run != self.lineup.owner.run
+                    || heartbeat.deafness(self.lineup.group).is_some()
                     || self.missed_by(heartbeat, self.me).is_some()
             }
             Opinion::Unknown => false,
@@ -69,23 +72,19 @@ impl Case<'_> {
 
     /// Why this host should take the tenant now, if it should.
     pub fn decide(&self, ledger: LedgerView) -> Option<Cause> {
-        let is_known = self.was_claimed || self.liveness.has_heard(&self.descriptor.owner.host);
-        if !is_known && self.liveness.clock(self.now) < RECOVERY {
-            return None;
-        }
         let (cause, overdue) = self.lost(ledger).or_else(|| self.cut_off(ledger))?;
         (overdue >= self.liveness.timeout() * self.turn()?).then_some(cause)
     }
 
     /// Whether the owner's port has closed, and a supervisor may still be about to open it again. Only a later refusal
     /// ends the grace, since a process that has started takes some round trips to be heard.
-    pub fn is_in_grace(&self) -> bool {
+    fn is_in_grace(&self) -> bool {
         let is_recent = matches!(self.owner(), Opinion::Closed(length) if length < self.liveness.timeout());
-        is_recent && self.liveness.refused_for(&Endpoint::from(&self.descriptor.owner)) < CLOSED_GRACE
+        is_recent && self.liveness.refused_for(&Endpoint::from(&self.lineup.owner)) < CLOSED_GRACE
     }
 
     fn owner(&self) -> Opinion<'_> {
-        self.liveness.opinion(&Endpoint::from(&self.descriptor.owner), self.now)
+        self.liveness.opinion(&Endpoint::from(&self.lineup.owner), self.now)
     }
 
     fn missed_by(&self, heartbeat: &Heartbeat, host: &HostName) -> Option<Duration> {
@@ -101,8 +100,9 @@ impl Case<'_> {
                 let grace = if self.is_fleet_stopping() { timeout * 2 } else { CLOSED_GRACE };
                 Some((Cause::Dead, length.checked_sub(grace)?))
             }
-            Opinion::Alive(heartbeat, length) if heartbeat.run != self.descriptor.owner.run && is_gone => {
-                Some((Cause::Dead, length.checked_sub(RESTART_GRACE)?))
+            Opinion::Alive(heartbeat, length) if heartbeat.run != self.lineup.owner.run && is_gone => {
+                let idle = self.liveness.since_last_boot(&Endpoint::from(&self.lineup.owner), self.now);
+                Some((Cause::Dead, length.min(idle).checked_sub(RESTART_GRACE)?))
             }
             Opinion::Silent(length) if outlasts(ledger.heard_for, length) => {
                 Some((Cause::Silent, length.min(ledger.run_silence).checked_sub(timeout)?))
@@ -124,7 +124,7 @@ impl Case<'_> {
         // Longer than for a hang, as it takes only a few lost packets on one link to look like this.
         let patience = timeout * 5 / 2;
         if let Opinion::Alive(heartbeat, _) = self.owner()
-            && let Some(length) = heartbeat.deafness(self.group)
+            && let Some(length) = heartbeat.deafness(self.lineup.group)
         {
             let overdue = length.checked_sub(patience).filter(|_| outlasts(ledger.heard_for, length))?;
             return Some((Cause::CutOffFromLedger, overdue));
@@ -135,7 +135,7 @@ impl Case<'_> {
 
     /// For how long the owner has been parted from every mirror, while those are in touch with this one.
     fn isolation(&self) -> Option<Duration> {
-        let (Descriptor { owner, mirrors, .. }, opinion) = (self.descriptor, self.owner());
+        let (Lineup { owner, mirrors, .. }, opinion) = (self.lineup, self.owner());
         let port = Endpoint::from(owner);
         let by_its_word = |mirror: &HostName| match opinion {
             Opinion::Alive(heartbeat, steady) => {
@@ -170,18 +170,18 @@ impl Case<'_> {
 
     /// How many holders may try before this one. `None` if it is no holder.
     fn turn(&self) -> Option<u32> {
-        let owner = &self.descriptor.owner;
-        let place = self.descriptor.holders().position(|holder| holder == self.me)?;
+        let owner = &self.lineup.owner;
+        let place = self.lineup.holders().position(|holder| holder == self.me)?;
         let is_fit = |holder: &&HostName| match self.liveness.opinion_of_host(holder, self.now) {
             Opinion::Alive(heartbeat, _) => {
-                heartbeat.status.willing && heartbeat.deafness(self.group).is_none()
+                heartbeat.status.willing && heartbeat.deafness(self.lineup.group).is_none()
             }
             Opinion::Unknown => true,
             Opinion::Silent(_) | Opinion::Closed(_) => false,
         };
         let last = if self.is_willing || place == 0 { place } else { usize::MAX };
         let before =
-            self.descriptor.holders().take(last).skip(1).filter(|it| *it != self.me).filter(is_fit).count();
+            self.lineup.holders().take(last).skip(1).filter(|it| *it != self.me).filter(is_fit).count();
         // A clone of the owner's host goes first.
         let is_clone = |(port, opinion): (&Endpoint, Opinion)| matches!(opinion, Opinion::Alive(it, _) if port.host == owner.host && it.run != owner.run && port.address != owner.address);
         let has_clone = place > 0 && self.liveness.opinions(self.now).any(is_clone);

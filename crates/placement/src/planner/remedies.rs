@@ -1,0 +1,178 @@
+//! What tenants in one situation need from their owner, as a function of the view alone.
+
+use std::time::Duration;
+
+use keelbox_chain::HostName;
+
+use super::{Change, Replacement, cost};
+use crate::view::{
+    View,
+    tenants::{ATTACHING, Lineup, Owned},
+};
+
+/// A mirror that takes no bytes is replaced after this long, when writes are being turned away.
+const UNWRITABLE: Duration = Duration::from_secs(4);
+/// The same, when it is not even heard, and no other is fit. Mirrors that are only cut off from the owner take over
+/// sooner than this, which needs no copying.
+pub(super) const LOST_MIRRORS: Duration = Duration::from_millis(1500);
+/// Writes that have been taken wait for this long for some other holder to be heard again.
+const UNHEARD_HOLDERS: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Remedies {
+    /// No holder will answer the writes that are waiting.
+    pub(super) gives_up_writes: bool,
+    /// The most pressing first. A tenant gets the first that it is fit for.
+    pub(super) steps: Vec<Remedy>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) enum Remedy {
+    /// The owner is draining or has a bad disk, and any of these could take the tenant.
+    Leave(Vec<HostName>),
+    Replace(Replacement, Urgency),
+    GoHome(HostName),
+    /// The first of the two fences that bring it into its owner's cell. It never has fewer whole copies than before.
+    Join(Vec<HostName>),
+    /// Always a [`Change::Narrow`].
+    Narrow(Change),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Urgency {
+    /// It takes no writes, and no copy is on its way.
+    Stranded,
+    /// As that, for those whose writes have waited for [`LOST_MIRRORS`].
+    IfStalled,
+    InTurn,
+}
+
+pub(super) fn remedies(view: &View, owned: &Owned) -> Remedies {
+    let Owned { lineup, progress, .. } = owned;
+    // Any sooner, and the next generation would take writes that it must give up too.
+    let gives_up_writes = !progress.writable
+        && !lineup.mirrors.is_empty()
+        && lineup.others().all(|holder| view.missed_for(holder) >= Some(UNHEARD_HOLDERS));
+    if !view.health.hears_leader(lineup.group) {
+        return Remedies { gives_up_writes, steps: Vec::new() };
+    }
+    // One that has not been heard at all may be about to start.
+    let is_lost = |it: &HostName| view.missed_for(it) >= Some(LOST_MIRRORS) && view.liveness.has_heard(it);
+    let lost = view.mirror_to_replace(&lineup.mirrors, is_lost);
+    let ailing = view.mirror_to_replace(&lineup.mirrors, |it| view.has_bad_disk(it));
+    let retired = || lineup.mirrors.iter().find(|it| view.is_retired(it));
+    let unwanted = lost.or_else(|| overdue(view, owned)).or_else(retired);
+
+    let is_attaching = owned.absent.values().any(|since| view.now - *since < ATTACHING);
+    let is_stranded =
+        lost.is_some() || !progress.writable && progress.catching_up.is_empty() && !is_attaching;
+    let urgency = if is_stranded { Urgency::Stranded } else { Urgency::InTurn };
+    let replace = |old: Option<&HostName>, urgency| {
+        let spares = Some(spares(view, owned)).filter(|spares| !spares.is_empty())?;
+        Some(Remedy::Replace(Replacement { old: old.cloned(), spares }, urgency))
+    };
+    let is_ready = |home: &HostName| view.status_of(home).is_some_and(|status| status.is_settled());
+    let steps = [
+        view.should_own_nothing().then(|| leave(view, owned)).flatten(),
+        ailing.and_then(|it| {
+            replace(Some(it), if progress.writable { Urgency::IfStalled } else { Urgency::Stranded })
+        }),
+        (lineup.mirrors.len() + 1 < view.copies).then(|| replace(None, urgency)).flatten(),
+        unwanted.and_then(|mirror| replace(Some(mirror), urgency)),
+        unwanted.and_then(|mirror| do_without(view, owned, mirror)),
+        recall(view, owned),
+        lineup.placement.home.clone().filter(is_ready).map(Remedy::GoHome),
+        regroup(view, owned),
+        drop_former(view, owned),
+    ];
+    Remedies { gives_up_writes, steps: steps.into_iter().flatten().collect() }
+}
+
+/// The mirror that has been waited for long enough. One that is heard may only be slow, so it is the last to go.
+fn overdue<'a>(view: &View, Owned { progress, absent, .. }: &'a Owned) -> Option<&'a HostName> {
+    let overdue = absent.iter().filter(|&(mirror, &since)| {
+        // A host that has come back takes its copies up one after another.
+        let since = view.tenants.resumed.get(mirror).map_or(since, |&at| at.max(since));
+        let absence = (view.now - since).min(view.status_of(mirror).map_or(Duration::MAX, |it| it.age));
+        absence >= UNWRITABLE
+            && !view.expects(mirror)
+            && (!progress.writable || absence >= cost::patience(view, mirror))
+    });
+    overdue.map(|(mirror, _)| mirror).max_by_key(|mirror| view.missed_for(mirror))
+}
+
+fn spares(view: &View, Owned { lineup, progress, .. }: &Owned) -> Vec<HostName> {
+    let mut spares = view.spares(&lineup.mirrors);
+    // A former holder already has most of the bytes, unless it is one that takes none.
+    spares.retain(|spare| !lineup.former.contains(spare) || !progress.is_absent(spare));
+    spares.sort_by_key(|spare| !progress.whole.contains(spare));
+    spares
+}
+
+fn leave(view: &View, owned: &Owned) -> Option<Remedy> {
+    let mirrors = owned.lineup.mirrors.iter().filter(|it| !owned.progress.is_absent(it)).cloned();
+    let mut heirs = Vec::from_iter(mirrors.chain(spares(view, owned)));
+    heirs.retain(|heir| view.status_of(heir).is_some_and(|it| view.can_own(heir, it, owned.lineup.group)));
+    (!heirs.is_empty()).then_some(Remedy::Leave(heirs))
+}
+
+fn narrow(mirrors: Vec<HostName>, former: Vec<HostName>) -> Remedy {
+    Remedy::Narrow(Change::Narrow { whole: mirrors.clone(), mirrors, former })
+}
+
+fn without(hosts: &[HostName], host: &HostName) -> Vec<HostName> {
+    hosts.iter().filter(|it| *it != host).cloned().collect()
+}
+
+/// The fleet has shrunk, and the tenant has all its copies without that mirror.
+fn do_without(view: &View, owned: &Owned, unwanted: &HostName) -> Option<Remedy> {
+    let Lineup { mirrors, former, .. } = &owned.lineup;
+    // Silence may end, so only the operator's word takes a tenant's last mirror away.
+    if view.copies == 1 && mirrors.iter().all(|it| view.is_retired(it)) {
+        return Some(narrow(Vec::new(), former.clone()));
+    }
+    let others = without(mirrors, unwanted);
+    (others.len() + 1 >= view.copies.max(2) && owned.are_whole(&others))
+        .then(|| narrow(others, former.clone()))
+}
+
+/// A host of the cell is back and whole, so the copy that was to replace it is called off.
+fn recall(view: &View, Owned { lineup, progress, .. }: &Owned) -> Option<Remedy> {
+    let cell = view.hosts.mirrors();
+    let is_back = |it: &&HostName| cell.contains(it) && progress.whole.contains(it) && view.is_willing(it);
+    let back = lineup.former.iter().find(is_back)?;
+    let stand_in =
+        lineup.mirrors.iter().find(|it| !cell.contains(it) && progress.catching_up.contains(it))?;
+    let (whole, former) = (vec![back.clone()], without(&lineup.former, back));
+    let mirrors = [without(&lineup.mirrors, stand_in), whole.clone()].concat();
+    Some(Remedy::Narrow(Change::Narrow { mirrors, former, whole }))
+}
+
+/// Whether the tenant has whole mirrors, which are not those of its owner's cell.
+pub(super) fn is_astray(view: &View, owned: &Owned) -> bool {
+    let (mirrors, cell) = (&owned.lineup.mirrors, view.hosts.mirrors());
+    mirrors.len() == cell.len() && cell.iter().any(|it| !mirrors.contains(it)) && owned.is_whole()
+}
+
+fn regroup(view: &View, owned: &Owned) -> Option<Remedy> {
+    let cell = view.hosts.mirrors();
+    if !is_astray(view, owned) {
+        None
+    } else if cell.iter().all(|host| owned.lineup.is_held_by(host)) {
+        let is_copied = owned.are_whole(cell) && cell.iter().all(|host| view.is_willing(host));
+        is_copied.then(|| narrow(cell.to_vec(), Vec::new()))
+    } else {
+        let is_ready = cell.iter().all(|host| view.status_of(host).is_some_and(|it| it.is_settled()));
+        let lasts = !view.hosts.keeps_a_seat() && cost::is_cell_steady(view);
+        (is_ready && lasts).then(|| Remedy::Join(cell.to_vec()))
+    }
+}
+
+fn drop_former(view: &View, owned: &Owned) -> Option<Remedy> {
+    let Lineup { mirrors, former, .. } = &owned.lineup;
+    // A host of the cell, or one that would get its seat back, would only be sent its copy again.
+    let stays =
+        |it: &&HostName| view.hosts.mirrors().contains(it) && view.is_willing(it) || view.hosts.has_seat(it);
+    let staying = Vec::from_iter(former.iter().filter(stays).cloned());
+    (staying != *former && owned.is_whole()).then(|| narrow(mirrors.clone(), staying))
+}

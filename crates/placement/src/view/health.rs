@@ -1,0 +1,76 @@
+//! How this host itself is doing.
+
+use std::time::Duration;
+
+use keelbox_machine::Moment;
+use keelbox_region::Promised;
+use tokio::time::Instant;
+
+use super::disk_speed::DiskSpeed;
+
+/// What the enclave says of itself at this moment.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Vitals {
+    pub knows_its_tenants: bool,
+    /// It has been told to stop.
+    pub is_leaving: bool,
+    /// It serves nothing any more.
+    pub is_stopping: bool,
+    pub is_disk_failing: bool,
+    pub is_disk_full: bool,
+    pub room_bytes: u64,
+    pub chore_bytes: u64,
+    pub promised: Promised,
+}
+
+#[derive(Default)]
+pub(crate) struct Health {
+    pub vitals: Vitals,
+    pub disk: DiskSpeed,
+    pub well_since: Moment,
+    pub last_disk_fault: Option<Moment>,
+    /// Since when it has missed every neighbour, while the ledger has heard some of them.
+    pub isolated_since: Option<Moment>,
+    /// The ledger groups whose leaders have stopped answering it, and for how long.
+    pub deaf: Vec<(usize, Duration)>,
+    groups: Vec<Hearing>,
+}
+
+/// This host's link to one ledger group.
+#[derive(Clone, Default)]
+struct Hearing {
+    answered: Option<Instant>,
+    heard_at: Moment,
+    /// Since when the group has answered without a break.
+    since: Moment,
+}
+
+impl Health {
+    /// Takes when each group last answered. One that has not for `limit` has stopped.
+    pub fn hear(&mut self, answered: &[Instant], limit: Duration, now: Moment) {
+        self.deaf.clear();
+        self.groups.resize(answered.len(), Hearing::default());
+        for (number, (group, &answered)) in self.groups.iter_mut().zip(answered).enumerate() {
+            if group.answered.replace(answered) != Some(answered) {
+                group.heard_at = now;
+            } else if now - group.heard_at >= limit {
+                group.since = now;
+                self.deaf.push((number, now - group.heard_at));
+            }
+        }
+    }
+
+    /// For how long this host has heard a ledger group without a break.
+    pub fn heard_for(&self, group: usize, now: Moment) -> Duration {
+        self.groups.get(group).map_or(Duration::ZERO, |group| now - group.since)
+    }
+
+    /// Whether a fence could land. Reads and writes need no leader, so without one a drain only stops them.
+    pub fn hears_leader(&self, group: usize) -> bool {
+        self.deaf.iter().all(|(deaf_to, _)| *deaf_to != group)
+    }
+
+    pub fn has_bad_disk(&self) -> bool {
+        self.disk.is_slow() || self.vitals.is_disk_failing || self.vitals.is_disk_full
+    }
+}
