@@ -3,27 +3,21 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail, ensure};
-use futures::{
-    StreamExt, TryStreamExt,
-    future::join_all,
-    stream::{self, FuturesUnordered},
-};
+use futures::future::join_all;
 use keelbox_chain::{Head, HostName, TenantName};
 use keelbox_enclave::{
     Error,
-    admin::{CopyState, Order, Outcome},
+    admin::{Order, Outcome},
 };
-use keelbox_seal::Revocation;
 use parking_lot::Mutex;
 use tokio::time::{Duration, Instant, sleep};
 
-use crate::{Admin, Deadline, Failure, Place, QUESTION, RETRY, gave_up};
+use crate::{Admin, Failure, Place, QUESTION, RETRY, gave_up};
 
 /// A move copies a whole region, so its progress is watched, and the order itself has no deadline to speak of.
 const MOVE: Duration = Duration::from_secs(24 * 3600);
-/// One large tenant can take this many times the usual patience to leave a draining host, or to be read through.
+/// A drain may stand still for this many times the usual patience, as its host waits out a failed handover.
 const DRAIN_PATIENCE: u32 = 10;
-const INSPECTIONS_AT_ONCE: usize = 64;
 const POLL: Duration = Duration::from_millis(250);
 
 /// What a draining host still has.
@@ -34,6 +28,15 @@ pub struct Remaining {
     pub leaving: usize,
     /// Copies that stay, since no other host is running to put them on.
     pub staying: usize,
+    /// What is left of the copies that have begun.
+    pub uncopied_bytes: u64,
+}
+
+impl Remaining {
+    fn is_headway_from(self, before: Self) -> bool {
+        self.uncopied_bytes < before.uncopied_bytes
+            || self != Self { uncopied_bytes: self.uncopied_bytes, ..before }
+    }
 }
 
 impl Admin {
@@ -117,14 +120,14 @@ impl Admin {
             if remaining.owned + remaining.leaving == 0 {
                 return Ok(remaining);
             }
-            if before.replace(remaining) != Some(remaining) {
+            if before.replace(remaining).is_none_or(|before| remaining.is_headway_from(before)) {
                 since = Instant::now();
             }
             let Remaining { owned, leaving, .. } = remaining;
             ensure!(
                 since.elapsed() < self.patience * DRAIN_PATIENCE,
-                "{host} still owns {owned} tenants and keeps {leaving} other copies; the drain carries on, \
-                 and `keelbox tenant list --host {host}` shows what holds it up"
+                "{host} still owns {owned} tenants and keeps {leaving} other copies, and no bytes are moving; the drain \
+                 carries on, and `keelbox tenant list --host {host}` shows what holds it up"
             );
             sleep(POLL).await;
         }
@@ -137,69 +140,7 @@ impl Admin {
         Ok(self.of_ledger(self.ledger.set_draining(host, false)).await??)
     }
 
-    /// Has the ledger and the other hosts refuse a host for good. A mistyped name would leave the real one in, so
-    /// only a host that `is_retired` may be neither running nor in the fleet file. Without `force`, each of its tenants must
-    /// be found whole on another host.
-    pub async fn revoke(&self, host: &HostName, is_retired: bool, force: bool) -> Result<()> {
-        let heard = self.of_ledger(self.ledger.hosts()).await?;
-        let is_known = self.places([].into_iter(), &heard).iter().any(|place| place.host == *host);
-        let is_revoked = self.is_revoked(host);
-        ensure!(
-            is_retired || is_known || is_revoked,
-            "no host named {host} is running or in the fleet file; for one that has left both, add --retired"
-        );
-        let (order, deadline) = (Revocation::sign(&self.identity, host.clone())?, self.deadline());
-        if force || is_revoked {
-            return Ok(self.of_ledger(self.ledger.revoke(&order)).await??);
-        }
-        loop {
-            // No copy on one of these is counted on below.
-            let revoked = self.ledger.revoked().borrow().clone();
-            self.require_keeps_nothing_lost(host).await?;
-            let mut heads = self.heads_on(host).await?;
-            heads.retain(|head| !head.is_deleted());
-            let mut others = self.places(heads.iter(), &heard);
-            others.retain(|place| place.host != *host);
-            let checks: Vec<_> =
-                heads.into_iter().map(|head| self.require_copy(head, &others, host)).collect();
-            stream::iter(checks).buffer_unordered(INSPECTIONS_AT_ONCE).try_collect::<()>().await?;
-            if self.of_ledger(self.ledger.revoke_after(&order, revoked)).await?? {
-                return Ok(());
-            }
-            deadline.retry_after("other hosts are being revoked").await?;
-        }
-    }
-
-    /// Fails unless a holder at one of the `others` finds every byte of the tenant's version. An owner's word for a mirror may be old.
-    async fn require_copy(&self, mut head: Head, others: &BTreeSet<Place>, host: &HostName) -> Result<()> {
-        // A busy tenant's head is soon out of date.
-        let deadline = Deadline { at: Instant::now() + QUESTION, ..self.deadline() };
-        while !head.is_deleted() && !self.opens_at_any(others, &head).await {
-            let name = &head.descriptor().name;
-            ensure!(
-                deadline.retry_after("").await.is_ok(),
-                "{host} has the only copy of {name}, as far as the hosts that answer show. Start its other holders, or move, \
-                 restore or delete such tenants first; --force revokes the host even so"
-            );
-            head = self.last_head(name).await?;
-        }
-        Ok(())
-    }
-
-    async fn opens_at_any(&self, places: &BTreeSet<Place>, head: &Head) -> bool {
-        let holders = places.iter().filter(|place| head.descriptor().holders().any(|it| *it == place.host));
-        let mut copies: FuturesUnordered<_> = holders
-            .map(|place| self.order(place, Order::Verify(head.clone()), self.patience * DRAIN_PATIENCE))
-            .collect();
-        while let Some(copy) = copies.next().await {
-            if matches!(copy, Ok(Outcome::Copy(CopyState::Whole))) {
-                return true;
-            }
-        }
-        false
-    }
-
-    async fn heads_on(&self, host: &HostName) -> Result<Vec<Head>> {
+    pub(crate) async fn heads_on(&self, host: &HostName) -> Result<Vec<Head>> {
         let groups = (0..self.ledger.groups()).map(|group| self.ledger.heads_of(group, host));
         Ok(self.of_ledger(join_all(groups)).await?.concat())
     }
@@ -218,9 +159,18 @@ impl Admin {
     }
 
     async fn remaining(&self, host: &HostName, others: usize) -> Result<Remaining> {
-        let heads = self.heads_on(host).await?;
+        let mut heads = self.heads_on(host).await?;
+        heads.retain(|head| !head.is_deleted());
+        let owners = BTreeSet::from_iter(heads.iter().map(|head| Place::from(&head.descriptor().owner)));
+        let weights =
+            Vec::from_iter(owners.iter().map(|it| self.order(it, Order::Uncopied(host.clone()), QUESTION)));
         let mut remaining = Remaining::default();
-        for descriptor in heads.iter().filter(|head| !head.is_deleted()).map(Head::descriptor) {
+        for weight in join_all(weights).await {
+            if let Ok(Outcome::Weight { bytes }) = weight {
+                remaining.uncopied_bytes = remaining.uncopied_bytes.saturating_add(bytes);
+            }
+        }
+        for descriptor in heads.iter().map(Head::descriptor) {
             *match () {
                 () if descriptor.owner.host == *host => &mut remaining.owned,
                 () if descriptor.mirrors.contains(host) && others <= descriptor.mirrors.len() => {

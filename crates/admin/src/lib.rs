@@ -12,6 +12,7 @@ mod hosts;
 pub mod leftovers;
 mod recover;
 mod restore;
+mod revoke;
 pub mod rewind;
 pub mod seating;
 pub mod survey;
@@ -36,6 +37,7 @@ use keelbox_wire::{Node, rpc};
 use parking_lot::Mutex;
 pub use recover::{Contents, Supply};
 pub use restore::Restored;
+pub use revoke::Checked;
 pub use tenants::{Credentials, DEFAULT_QUOTA_BYTES, Offers};
 use tokio::{
     sync::OnceCell,

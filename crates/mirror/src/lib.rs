@@ -223,6 +223,16 @@ impl Mirrors {
         self.shipping.bytes(tenant)
     }
 
+    /// What unfinished copies elsewhere still lack, of the tenants that this host ships and `holder` holds.
+    pub fn uncopied_bytes(&self, holder: &HostName) -> u64 {
+        self.shipping.uncopied_bytes(holder)
+    }
+
+    /// Waits for the turn of `bytes` that are read from disk for no client. They share the pace of refills.
+    pub async fn pace_reading(&self, bytes: u64) {
+        self.host.outgoing.take(bytes).await;
+    }
+
     /// Starts shipping a generation whose fence is `head`. `needs` is what the head's version needs.
     /// `on_durable` is called whenever [`Shipper::durable`] has moved, and must not block.
     pub fn ship(

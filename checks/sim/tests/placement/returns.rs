@@ -137,3 +137,38 @@ fn a_link_of_half_a_megabyte_a_second_carries_only_bytes_that_are_stored() {
         });
     }
 }
+
+const LARGE_BYTES: u64 = 56 << 20;
+
+/// No count of tenants changes for longer than the 200 s that the simulator's administrator waits.
+#[test]
+fn a_drain_shows_its_bytes_and_carries_on_while_they_move() {
+    play(4, 1, LARGE_BYTES, |fleet, hosts| {
+        fleet.world.net.throttle(Some(250_000));
+        let (name, (shows, shown)) = (fleet.host_name(hosts[1]), std::sync::mpsc::channel());
+        let drained = fleet.administer(async move |admin| {
+            admin.drain(&name, |it| shows.send(it.uncopied_bytes).unwrap()).await
+        });
+        fleet.run_for(210 * SECOND);
+        let left = shown.try_iter().last().unwrap();
+        assert!((1..LARGE_BYTES / 4).contains(&left) && !drained.has_ended(), "{left} bytes");
+        assert_eq!(fleet.wait(drained).unwrap().unwrap(), Default::default());
+    });
+}
+
+#[test]
+fn a_revocation_reads_one_copy_of_each_tenant_at_the_pace_of_a_refill() {
+    play(4, 1, LARGE_BYTES, |fleet, hosts| {
+        let (name, (shows, shown)) = (fleet.host_name(hosts[1]), std::sync::mpsc::channel());
+        hosts.iter().for_each(|&host| fleet.world.set_disk_delay(host, 0));
+        fleet.destroy(hosts[1]);
+        let began = fleet.world.now();
+        let revoked = fleet.administer(async move |admin| {
+            admin.revoke(&name, false, false, |it| shows.send(it).unwrap()).await
+        });
+        fleet.wait(revoked).unwrap().unwrap();
+        let (last, took) = (shown.try_iter().last().unwrap(), fleet.world.now() - began);
+        assert_eq!((last.whole, last.tenants, last.read_bytes / LARGE_BYTES), (1, 1, 1));
+        assert!(took >= 200, "{took} ms");
+    });
+}

@@ -8,7 +8,7 @@ pub use keelbox_mirror::{Leftover, Lost};
 pub use protocol::{
     BACKUP_SERVICE, Change, CopyState, Creation, HostReport, ORDERS_SERVICE, Order, Outcome, Piece,
     RECOVER_SERVICE, RESTORE_SERVICE, Reinstatement, RestoreOrder, RestoreRequest, ServedReport, Source,
-    Tally, TenantReport,
+    Tally, TenantReport, Unread,
 };
 
 pub use crate::rewind::Sighting;

@@ -45,8 +45,10 @@ pub enum Order {
     Notice(TenantName),
     /// Whether this host's copy holds the head's version.
     Inspect(Head),
-    /// As `Inspect`, and it reads the copy through, which takes long.
-    Verify(Head),
+    /// One short step of reading a copy through. The first opens the version, and each gives what is left for the next.
+    Verify(Head, Option<Unread>),
+    /// To an owner: the bytes that its unfinished copies lack, of the tenants that this host holds.
+    Uncopied(HostName),
     /// Takes the tenant over from its owner, if this generation is still the newest. The reply comes once it is served here.
     MoveHere(TenantName, Generation),
     /// To an owner: make no commit but for a client's write, since a restore awaits the tenant's consent.
@@ -108,6 +110,7 @@ pub enum Outcome {
     Usage(HostReport, Counts),
     Secrets(Vec<Secret>),
     Copy(CopyState),
+    Verified { read_bytes: u64, unread: Option<Unread> },
     Weight { bytes: u64 },
     Lost(Vec<Lost>),
     Leftover(Option<Leftover>),
@@ -173,6 +176,16 @@ pub enum CopyState {
     Whole,
     Differs(Mismatch),
     Unreadable(String),
+}
+
+/// What is left of a copy that is being read through.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Unread {
+    /// In the order of their segments.
+    pub needs: Vec<keelbox_region::Extent>,
+    pub cursor: keelbox_region::ScrubCursor,
+    /// The process that opened it.
+    pub run: keelbox_chain::RunId,
 }
 
 /// A backup is one `Start`, the segments' bytes as they lie on disk, and one `End`.

@@ -1,7 +1,8 @@
 //! `keelbox host`.
 
 use anyhow::{Result, bail, ensure};
-use keelbox_admin::{Admin, Remaining};
+use indicatif::HumanBytes;
+use keelbox_admin::{Admin, Checked, Remaining};
 use keelbox_chain::HostName;
 use keelbox_fleet::Access;
 
@@ -39,9 +40,10 @@ pub async fn run(admin: &Admin, access: &Access, command: Command) -> Result<()>
     match command {
         Command::Drain { name } => {
             let bar = progress(format!("draining {name}"), Progress::Time);
-            let show = |Remaining { owned, leaving, .. }| {
+            let show = |Remaining { owned, leaving, uncopied_bytes, .. }| {
                 bar.set_message(format!(
-                    "{name} still owns {owned} tenants, and keeps {leaving} other copies"
+                    "{name} still owns {owned} tenants, and keeps {leaving} other copies; {} is on its way",
+                    HumanBytes(uncopied_bytes)
                 ));
             };
             let staying = admin.drain(&name, show).await?.staying;
@@ -63,7 +65,15 @@ pub async fn run(admin: &Admin, access: &Access, command: Command) -> Result<()>
             if let Some(other) = other_bearer(admin, access, &name).await {
                 bail!("{name} is {other}, and `host revoke` shuts out only hosts; nothing has been revoked");
             }
-            admin.revoke(&name, retired, force).await?;
+            let bar = progress(format!("revoking {name}"), Progress::Time);
+            let show = |Checked { tenants, whole, read_bytes }| {
+                let read = HumanBytes(read_bytes);
+                bar.set_message(format!(
+                    "{whole} of {tenants} tenants are whole on other hosts; {read} read"
+                ));
+            };
+            admin.revoke(&name, retired, force, show).await?;
+            drop(bar);
             say!(
                 "The host {name} is revoked. Its bundle still holds the fleet's key: destroy it, and its platform key."
             );

@@ -251,6 +251,11 @@ impl Shipping {
         self.shipment(tenant).map_or(0, |shipment| shipment.bytes())
     }
 
+    pub fn uncopied_bytes(&self, holder: &HostName) -> u64 {
+        let held = self.open().into_iter().filter(|it| it.head.descriptor().holders().any(|it| it == holder));
+        held.map(|shipment| shipment.uncopied_bytes(holder)).sum()
+    }
+
     pub fn standing(&self, tenant: TenantId) -> Option<Standing> {
         let shipment = self.shipment(tenant)?;
         let progress = shipment.progress.borrow().clone();

@@ -11,7 +11,7 @@ use std::{
     time::Duration,
 };
 
-use keelbox_chain::{Head, SegmentId};
+use keelbox_chain::{Head, HostName, SegmentId};
 use keelbox_commit::{Durable, Quorum, Tally};
 use keelbox_store::{Chunk, Extent, Faults, Folder};
 use parking_lot::Mutex;
@@ -204,6 +204,16 @@ impl Shipment {
     /// What a whole copy takes.
     pub fn bytes(&self) -> u64 {
         self.state.lock().tally.needs().iter().map(|extent| extent.len).sum()
+    }
+
+    /// What the mirrors that are catching up still lack, but for one.
+    pub fn uncopied_bytes(&self, except: &HostName) -> u64 {
+        let state = self.state.lock();
+        let is_filling = |&index: &usize| {
+            let mirror = &state.mirrors[index];
+            mirror.is_compared() && !mirror.is_current() && self.peers[index].name != *except
+        };
+        (0..self.peers.len()).filter(is_filling).map(|index| state.lacking_bytes(index)).sum()
     }
 
     pub fn note_change(&self) {

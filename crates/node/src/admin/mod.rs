@@ -6,6 +6,7 @@
 mod archive;
 mod backup;
 mod changes;
+mod inspect;
 mod orders;
 mod recover;
 mod restore;

@@ -2,16 +2,20 @@
 
 use std::sync::Arc;
 
-use keelbox_chain::{Descriptor, FenceKind, Generation, Head, HostName, TenantName, Version};
+use keelbox_chain::{Descriptor, FenceKind, Generation, Head, HostName, TenantName};
 use keelbox_ledger_client::Verdict;
-use keelbox_region::{Error as RegionError, Folder, Mismatch, MismatchKind};
 use keelbox_seal::Secret;
 use tokio::time::timeout;
 
-use super::{changes::Changes, restore::Restorer, unsealable};
+use super::{
+    changes::Changes,
+    inspect::{inspect, verify},
+    restore::Restorer,
+    unsealable,
+};
 use keelbox_enclave::{
     Env, Error,
-    admin::{Change, CopyState, Creation, HostReport, Order, Outcome},
+    admin::{Change, Creation, HostReport, Order, Outcome},
     checked,
 };
 use keelbox_placement::Placer;
@@ -39,8 +43,9 @@ pub(super) async fn obey(
                 .map(Outcome::Secrets)
                 .map_err(unsealable);
         }
-        Order::Inspect(head) => return inspect(env, head, false).await.map(Outcome::Copy),
-        Order::Verify(head) => return inspect(env, head, true).await.map(Outcome::Copy),
+        Order::Inspect(head) => return inspect(env, head).await,
+        Order::Verify(head, unread) => return verify(env, head, unread).await,
+        Order::Uncopied(host) => return Ok(Outcome::Weight { bytes: env.mirrors.uncopied_bytes(&host) }),
         Order::Create(creation) => {
             let (mirrors, _counted) = admit(&placer, &creation).await?;
             let Creation { name, after, secret, quota_bytes, .. } = &creation;
@@ -167,41 +172,5 @@ async fn amend_from_outside(
     match env.append_fence(&fence, None).await {
         Verdict::Published => Ok(()),
         _ => Err(Error::try_again("the ledger did not take the fence")),
-    }
-}
-
-async fn inspect(env: &Env, head: Head, fully: bool) -> Result<CopyState, Error> {
-    let descriptor = head.descriptor();
-    let key = env.keys.unseal_key(head.tenant(), &descriptor.sealed_key).map_err(unsealable)?;
-    let folder = env.store.folder(&descriptor.name, head.tenant(), &key);
-    let state = look_at(env, folder.clone(), head.version(), fully).await;
-    if !matches!(state, CopyState::Differs(_)) {
-        return Ok(state);
-    }
-    // The newest commits reach the ledger before they reach a holder.
-    if env.stow(&env.cargo(&head).await?, &folder).await.is_err() {
-        return Ok(state);
-    }
-    Ok(look_at(env, folder, head.version(), fully).await)
-}
-
-async fn look_at(env: &Env, folder: Folder, version: Version, fully: bool) -> CopyState {
-    let look = move || {
-        let (mut needs, files) = (folder.open(&version)?.needs(), folder.files());
-        if fully {
-            needs.sort_by_key(|it| it.segment);
-            // A segment that has gone since the version opened has been cleaned away.
-            let judge = |damage: Mismatch| match files.read(damage.wants[0].segment, 0, 0) {
-                Err(keelbox_store::Error::Mismatch(it)) if it.kind == MismatchKind::Missing => Ok(()),
-                _ => Err(RegionError::Mismatch(damage)),
-            };
-            files.scrub_extents(&needs, &mut Default::default(), u64::MAX, judge)?;
-        }
-        Ok(())
-    };
-    match env.machine.blocking(look).await {
-        Ok(()) => CopyState::Whole,
-        Err(RegionError::Mismatch(mismatch)) => CopyState::Differs(mismatch),
-        Err(error) => CopyState::Unreadable(error.to_string()),
     }
 }
