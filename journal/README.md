@@ -40,6 +40,7 @@ what is true now, and [the architecture page](../docs/architecture.md#the-rules)
 | [mirror-shipping](mirror-shipping.md) | A mirror is sent whatever bytes it lacks, so live commits and catching up are one path. Its journal and lazy second copy have been replaced |
 | [mirror-model](mirror-model.md) | What a model of mirrors, healing and moves showed about their rules |
 | [placement](placement.md) | No master: owners offer tenants, and mirrors are chosen on a ring. Cells have replaced the ring |
+| [planner](planner.md) | One pure planner judges tenants by cohort, and weighs a copy against its host's return |
 | [cells](cells.md) | How hosts find their cells with no master, and what cells cost in a failover and a refill |
 | [pair-links](pair-links.md) | One link for each pair of hosts, and the gap between its messages. The tick has replaced that gap |
 | [leftovers](leftovers.md) | A copy is removed only on proof, and a disk names its host |

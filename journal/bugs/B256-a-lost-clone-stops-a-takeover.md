@@ -1,4 +1,4 @@
-# B256: Beside a mirror's lost clone, a cut-off owner is not taken over (open)
+# B256: Beside a mirror's lost clone, a cut-off owner is not taken over
 
 ## Found by
 
@@ -14,16 +14,9 @@ By reading: the ledger lists the clone's port, so the owner watches that mirror 
 
 ## Fix
 
-None. The fix of B250 stays. That bug needed one refused tenant and a changed address, and then cut a host off for good. This one needs three faults at once, and ends with them.
+A host goes on watching the port at which it last heard a neighbour, until another of that neighbour's ports answers. The fix of B250 stays.
 
 ## Test
 
-`an_owner_that_knows_only_a_clones_port_of_its_mirror_can_still_miss_that_mirror`, in `crates/placement/src/liveness.rs`, is expected to fail. It pins the cause as read, and not the outage.
-
-## Cost
-
-None.
-
-## What failed
-
-Nothing was built. An owner could go on watching a port that it has once heard, or the mirrors could accept its word that it is cut off from all hosts. Either changes when takeovers happen, and there was no time to test that.
+`an_owner_that_can_dial_no_mirror_is_replaced_beside_a_mirrors_lost_clone`, in `checks/sim/tests/placement/failover.rs`. It replaces a unit test that was expected to fail, and
+that pinned the cause and not the outage.

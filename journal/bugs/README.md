@@ -213,7 +213,7 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B253](B253-a-drain-ends-early.md) | A drain ended early beside a restart | fixed |
 | [B254](B254-reinstate-takes-a-mistyped-name.md) | `reinstate` exited 0 for a mistyped name | fixed |
 | [B255](B255-a-huge-timeout-panics.md) | A huge `--timeout` was a panic | fixed |
-| [B256](B256-a-lost-clone-stops-a-takeover.md) | Beside a mirror's lost clone, a cut-off owner is not taken over | open |
+| [B256](B256-a-lost-clone-stops-a-takeover.md) | Beside a mirror's lost clone, a cut-off owner is not taken over | fixed |
 | [B260](B260-descriptors-on-their-way.md) | One stalled run kept the same user's other runs from starting | fixed |
 | [B261](B261-folders-changed-their-numbers.md) | Folders outside the volume got a new inode number twice a second | fixed |
 | [B262](B262-munmap-on-older-kernels.md) | Before Linux 6.16, a later call could pass the stores of a `munmap` | fixed in part; the rest is a limit |
@@ -234,6 +234,13 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B297](B297-simulated-barriers-stuck-after-a-write.md) | In the simulator, a barrier after a write never passed | fixed |
 | [B298](B298-memory-grew-with-the-files.md) | The memory of `keelbox run` grew with the files in the kernel's cache | fixed |
 | [B300](B300-expired-in-another-database.md) | A key that was found expired in another database could come back | fixed |
+| [B305](B305-a-storm-of-copies.md) | Hosts that came back had their data copied elsewhere | fixed |
+| [B306](B306-every-tenant-waits-for-the-last.md) | With two hosts lost, every tenant waited for the last copy | fixed |
+| [B307](B307-a-dead-disk-keeps-its-tenants.md) | A dead disk kept its tenants | fixed |
+| [B308](B308-no-leader-stops-a-tenant.md) | With no leader, a change of mirrors stopped a tenant | fixed |
+| [B309](B309-an-order-behind-a-stuck-write.md) | An order behind a stuck write stopped all reads | fixed |
+| [B310](B310-a-slow-link-starts-over.md) | On a very slow link, copies started over without end | fixed |
+| [B311](B311-drain-and-revoke-at-size.md) | `host drain` gave up amid a copy, and `host revoke` read unpaced | fixed |
 | [B315](B315-reinstate-succeeds-with-no-host.md) | `reinstate --yes` exited 0 with no host answering | fixed |
 | [B320](B320-emptied-witness-files-pass-for-whole.md) | A witness's files that have lost their ends pass for whole | fixed |
 | [B321](B321-locks-pass-the-gate.md) | A program's locks on the machine's files show before the gate | open |

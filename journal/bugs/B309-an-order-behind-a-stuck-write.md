@@ -1,0 +1,18 @@
+# B309: An order behind a stuck write stopped all reads
+
+## How it showed
+
+Both mirrors hung, a client wrote, and the operator set a quota. Reads of other keys got `TRYAGAIN` for 5 s.
+
+## Cause
+
+The order began a drain, which stops reads and waits for every write. Giving up on the mirrors reached only a generation that was not draining.
+
+## Fix
+
+An order first waits, with the tenant served, for the writes that came before it. That also covers mirrors whose disks hang while they are heard, which giving up does not. Giving up now reaches a
+drain too, for a write that sticks in the moment between. If only the disks hang in that moment, reads still wait for the 5 s.
+
+## Test
+
+`an_order_behind_a_stuck_write_stops_no_read_of_another_key`, in `checks/sim/tests/placement/failover.rs`.
