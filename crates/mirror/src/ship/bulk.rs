@@ -147,7 +147,7 @@ impl Shipment {
         while let Some(((segment, gap), need)) = self.next_gap(ticket) {
             let bytes = (gap.end - gap.start).min(PIECE_BYTES);
             let is_refill = need == Need::Redundancy && bytes > SMALL_GAP_BYTES;
-            let room = if need == Need::NextCommit || bytes <= SMALL_GAP_BYTES {
+            let room = if need == Need::NextCommit || bytes <= SMALL_GAP_BYTES && turn.is_none() {
                 turn = None;
                 peer.urgent_room(bytes as u32).left_future()
             } else {

@@ -89,7 +89,11 @@ pub(super) fn remedies(view: &View, owned: &Owned) -> Remedies {
 }
 
 /// The mirror that has been waited for long enough. One that is heard may only be slow, so it is the last to go.
-fn overdue<'a>(view: &View, Owned { progress, absent, .. }: &'a Owned) -> Option<&'a HostName> {
+fn overdue<'a>(view: &View, Owned { lineup, progress, absent }: &'a Owned) -> Option<&'a HostName> {
+    // Writes wait for that copy. Another would halve its speed, and the fence would void the bytes on their way.
+    if !progress.writable && lineup.mirrors.iter().any(|it| progress.catching_up.contains(it)) {
+        return None;
+    }
     let overdue = absent.iter().filter(|&(mirror, &since)| {
         // A host that has come back takes its copies up one after another.
         let since = view.tenants.resumed.get(mirror).map_or(since, |&at| at.max(since));
