@@ -127,11 +127,7 @@ impl<T: DeserializeOwned> Receiver<T> {
             if let Some(message) = self.try_recv()? {
                 return Ok(message);
             }
-            let missing = self.frame_bytes()?.map_or(0, |frame| frame - self.buffer.len());
-            self.buffer.reserve(missing.clamp(READ_BYTES.0, READ_BYTES.1));
-            if self.reader.read_buf(&mut self.buffer).await? == 0 {
-                return Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the peer closed the link"));
-            }
+            self.read_more().await?;
         }
     }
 
@@ -143,6 +139,31 @@ impl<T: DeserializeOwned> Receiver<T> {
                 Err(_) if self.buffer.len() > before => {}
                 received => return received?,
             }
+        }
+    }
+
+    /// [`recv`](Self::recv), or `None` after each `period` in which more of a long message has arrived.
+    pub(crate) async fn recv_or_progress(&mut self, period: Duration) -> io::Result<Option<T>> {
+        // An idle link needs no timer.
+        if self.buffer.is_empty() {
+            self.read_more().await?;
+        }
+        loop {
+            let before = self.buffer.len();
+            match timeout(period, self.recv()).await {
+                Ok(received) => return received.map(Some),
+                Err(_) if self.buffer.len() > before => return Ok(None),
+                Err(_) => {}
+            }
+        }
+    }
+
+    async fn read_more(&mut self) -> io::Result<()> {
+        let missing = self.frame_bytes()?.map_or(0, |frame| frame - self.buffer.len());
+        self.buffer.reserve(missing.clamp(READ_BYTES.0, READ_BYTES.1));
+        match self.reader.read_buf(&mut self.buffer).await? {
+            0 => Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the peer closed the link")),
+            _ => Ok(()),
         }
     }
 

@@ -44,7 +44,8 @@ pub async fn serve_large<Req, Resp, F>(
     let room = &link.shared_room.clone().unwrap_or_else(|| Room::new(REPLY_BYTES));
     let (mut sender, receiver) = link.split::<Answer<Resp>, Question<Req>>();
     let mut requests = pin!(stream::unfold(receiver, |mut receiver| async move {
-        let admitted = match receiver.recv().await {
+        // A request that is still arriving is answered like a probe, or its caller would give the link up.
+        let admitted = match receiver.recv_or_progress(HEARTBEAT).await.map(Option::flatten) {
             Ok(Some((number, request))) => {
                 let bytes = reply_bytes(&request);
                 Ok(Some((number, request, room.charge(bytes).await)))
