@@ -45,9 +45,22 @@ Sharing a link evenly makes every tenant wait for the last. A link now serves tw
 
 A window that follows the link's speed was thought through and not built. It must tell a slow link from a hung folder, and on a real link 20 MiB is a fraction of a second.
 
+## On real processes
+
+Links are slowed in place of more data. These are single runs of a development build, on four busy cores.
+
+| What happens | 0.5.0 | Now |
+|---|---|---|
+| 12 hosts with 1.2 GB return over 20 s, on links of 2 MB/s | 65 to 84% is copied | Under 0.5% |
+| One of 6 hosts, with 300 MB, is away for 25 s | All of it, once or twice | 11% |
+| Two hosts of a cell are lost, with tenants that take 1.4 s to copy | All wait for the last | A tenth write after 5 s, half after 19, and all after 35 |
+
 ## Wrong guesses
 
-- The first planner kept asking the ledger about a dead owner, and would not take a tenant while its head was being read again. One late packet then held the fence up: two simulated
-  failovers took 438 and 504 ms, where the test allows 400. Without either, 80 schedules took from 180 to 345 ms, with a median of 219, of which 100 are the test's own polling.
+- The first planner kept asking the ledger about a dead owner, and would not take a tenant while its head was being read again. Both could hold the fence up. Without them, 80 simulated
+  failovers took from 180 to 345 ms, with a median of 218, of which 100 are the test's own polling. The test allows 400. One other schedule took 539: its first takeover began after about 85 ms and took 180,
+  and three packets came 49 to 106 ms late. So an unlucky schedule can still fail that test.
+- The backlog assumes 260 MB/s, and was trusted to keep third copies behind second ones. On a link of 4 MB/s it let all of them begin after 4 s, and the first tenth of the tenants waited 24 s.
+  That is now a rule of its own. The waits still assume that speed, so on a slower link they are shorter than they should be.
 - The first test of a return had 6 MiB in all, less than the two links have under way, so it could not show a copy being stopped. It also counted all that the spare wrote to its disk,
   where it now counts what the spare is sent.
