@@ -2,7 +2,7 @@
 //!
 //! It guarantees that a reply leaves only when
 //!
-//! - the version that the request saw is anchored, and
+//! - the version that the request saw is both anchored and durable, and
 //! - a ledger operation begun after the request arrived has confirmed that this generation owns the chain,
 //!
 //! and that a write is called "not applied" only if its anchor was never sent and never will be, or is
@@ -63,11 +63,14 @@ pub enum Outcome {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Gate {
     published: u64,
+    /// The newest version that is known to be durable. Only a riding anchor can be ahead of it.
+    durable: u64,
     /// The newest version whose anchor may hold a slot, now or later.
     sent: u64,
     begun: Operation,
     confirmed: Operation,
     check_wanted: bool,
+    has_sent_bare: bool,
     phase: Phase,
 }
 
@@ -87,10 +90,12 @@ impl Gate {
         let none = Operation::default();
         Self {
             published: version,
+            durable: version,
             sent: version,
             begun: none,
             confirmed: none,
             check_wanted: false,
+            has_sent_bare: false,
             phase: Phase::Live,
         }
     }
@@ -117,7 +122,20 @@ impl Gate {
 
     /// Permission to send a durable version's anchor for the first time. `None` once closed.
     pub fn begin_anchor(&mut self, durable: Durable) -> Option<Operation> {
-        let (version, operation) = (durable.number(), self.is_live().then(|| self.begin())?);
+        let operation = self.send(durable.number())?;
+        self.has_sent_bare = true;
+        self.note_durable(durable);
+        Some(operation)
+    }
+
+    /// The same for a version that is not durable yet, whose commit goes with the anchor. `None` too before a bare
+    /// anchor, since only that shows the fence's own version to be durable.
+    pub fn begin_ride(&mut self, version: u64) -> Option<Operation> {
+        (self.has_sent_bare || planted::is_on(Bug::FirstAnchorRides)).then(|| self.send(version))?
+    }
+
+    fn send(&mut self, version: u64) -> Option<Operation> {
+        let operation = self.is_live().then(|| self.begin())?;
         assert!(version > self.sent, "anchors are sent in order");
         self.sent = version;
         if planted::is_on(Bug::AckBeforePublication) {
@@ -137,7 +155,12 @@ impl Gate {
         self.begun
     }
 
-    /// The anchor of `version`, first sent as `operation`, holds its slot.
+    pub fn note_durable(&mut self, durable: Durable) {
+        self.durable = self.durable.max(durable.number());
+    }
+
+    /// The anchor of `version`, first sent as `operation`, holds its slot. That confirms reads at once, but those who
+    /// wrote or saw the version still wait until it is durable.
     pub fn anchored(&mut self, operation: Operation, version: u64) {
         let version = if planted::is_on(Bug::ReplyByWrongAnchor) { self.sent } else { version };
         self.published = self.published.max(version);
@@ -190,26 +213,36 @@ impl Gate {
         self.check_wanted && self.confirms_reads()
     }
 
-    /// The newest anchored version, and the newest operation that confirmed ownership.
-    pub fn progress(&self) -> (u64, Operation) {
-        (self.published, self.confirmed)
+    /// The newest version that is both anchored and durable, and so may be shown.
+    pub fn released(&self) -> u64 {
+        if planted::is_on(Bug::ReplySkipsDurability) {
+            self.published
+        } else {
+            self.published.min(self.durable)
+        }
     }
 
-    /// The newest version whose anchor has been sent, and has not lost its slot.
-    pub fn sent(&self) -> u64 {
-        self.sent
+    /// The newest operation that confirmed ownership.
+    pub fn confirmation(&self) -> Operation {
+        self.confirmed
     }
 
-    /// Whether the request only read, and saw a write whose anchor has not been sent. Once the gate has closed, that write
-    /// is undone.
-    pub fn saw_unsent_write(&self, ticket: Ticket) -> bool {
-        ticket.is_read() && self.sent < ticket.version
+    /// The newest version that waits for nothing but the ledger: it is durable, and its anchor has been sent and has
+    /// not lost its slot.
+    pub fn past_holders(&self) -> u64 {
+        self.sent.min(self.durable)
+    }
+
+    /// Whether the request only read, and saw a write that is not [past its holders](Self::past_holders). Once the gate
+    /// has closed, such a read is better run again.
+    pub fn saw_held_write(&self, ticket: Ticket) -> bool {
+        ticket.is_read() && self.past_holders() < ticket.version
     }
 
     pub fn outcome(&self, ticket: Ticket) -> Outcome {
         let unconfirmed = ticket.confirmed_by.filter(|&operation| self.confirmed < operation);
         let waiting = match unconfirmed {
-            _ if self.published < ticket.version => Outcome::AwaitVersion(ticket.version),
+            _ if self.released() < ticket.version => Outcome::AwaitVersion(ticket.version),
             Some(operation) => Outcome::AwaitConfirmation(operation),
             None => return Outcome::Open(Published(())),
         };
@@ -217,6 +250,7 @@ impl Gate {
         match self.phase {
             Phase::Live => waiting,
             _ if self.sent < ticket.version => Outcome::NotApplied,
+            _ if self.durable < ticket.version && planted::is_on(Bug::DeniesWhatRode) => Outcome::NotApplied,
             Phase::Closed => waiting,
             Phase::Replaced if is_write => waiting,
             Phase::Abandoned if is_write => Outcome::Unknown,
@@ -271,7 +305,7 @@ mod tests {
     }
 
     #[test]
-    fn a_read_of_an_unsent_version_rides_on_its_anchor() {
+    fn a_read_of_an_unsent_version_is_confirmed_by_its_anchor() {
         let mut gate = Gate::new(4);
         let read = gate.admit(5, false);
         assert_eq!(gate.begin_check(), None);
@@ -293,6 +327,27 @@ mod tests {
         let later = gate.admit(4, false);
         gate.replaced();
         assert_eq!((gate.outcome(later), gate.begin_check()), (Outcome::NotApplied, None));
+    }
+
+    #[test]
+    fn a_published_rider_confirms_reads_but_shows_nothing_until_it_is_durable() {
+        let mut gate = Gate::new(0);
+        assert_eq!(gate.begin_ride(1), None, "the first anchor is bare");
+        gate.begin_anchor(Durable::assumed(1)).unwrap();
+        let tickets = [gate.admit(2, true), gate.admit(2, false), gate.admit(1, false)];
+        let rider = gate.begin_ride(2).unwrap();
+        gate.anchored(rider, 2);
+        assert_eq!(
+            tickets.map(|it| gate.outcome(it)),
+            [Outcome::AwaitVersion(2), Outcome::AwaitVersion(2), OPEN]
+        );
+        assert_eq!(tickets.map(|it| gate.saw_held_write(it)), [false, true, false]);
+
+        let mut failed = gate.clone();
+        failed.abandon();
+        assert_eq!(tickets.map(|it| failed.outcome(it)), [Outcome::Unknown, Outcome::NotApplied, OPEN]);
+        gate.note_durable(Durable::assumed(2));
+        assert_eq!(tickets.map(|it| gate.outcome(it)), [OPEN; 3]);
     }
 
     #[test]

@@ -1,12 +1,13 @@
 //! The rules of the write path, as plain state machines with no I/O and no clock.
 //!
 //! ```text
-//! sealed -> Tally: two holders have the whole version -> Durable
-//!        -> Pipeline: sign and send its anchor, and take the ledger's verdict
-//!        -> Gate: the version is anchored, and ownership confirmed -> Published -> the reply leaves
+//! sealed -> Pipeline: sign and send its anchor, and take the ledger's verdict -\
+//!       \-> Tally: two holders have the whole version -> Durable --------------+-> Gate -> Published -> the reply leaves
 //! ```
 //!
-//! Each arrow holds by types. Only a [`Tally`] makes a [`Durable`], and an anchor needs one:
+//! A small commit takes both ways at once, and rides with its anchor. Any other is durable before its anchor leaves.
+//!
+//! That holds by types. Only a [`Tally`] makes a [`Durable`], and an anchor with no cargo needs one:
 //!
 //! ```
 //! use keelbox_commit::{Gate, Quorum, Tally};
@@ -23,7 +24,7 @@
 //! keelbox_commit::Gate::new(0).begin_anchor(keelbox_commit::Durable(1));
 //! ```
 //!
-//! Only a [`Gate`] makes a [`Published`], and a reply needs one:
+//! Only a [`Gate`] makes a [`Published`], once it has both the verdict and a `Durable`, and a reply needs one:
 //!
 //! ```compile_fail,E0423
 //! let proof = keelbox_commit::Published(());
@@ -36,7 +37,7 @@ mod tally;
 mod tick;
 
 pub use gate::{Arrival, Gate, Operation, Outcome, Published, Ticket};
-pub use pipeline::{Anchored, Failure, Outgoing, Pipeline, Stage, Verdict};
+pub use pipeline::{Commit, Failure, Outgoing, Pipeline, Ride, Stage, Verdict};
 pub use ranges::Ranges;
 pub use tally::{Durable, Quorum, Tally};
 pub use tick::{Batch, Tick};

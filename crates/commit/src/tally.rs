@@ -137,6 +137,11 @@ impl Tally {
         self.holders[holder].behind.is_empty()
     }
 
+    /// Whether so many `others` would be a quorum, with the owner if that is whole.
+    pub fn is_quorum(&self, others: usize) -> bool {
+        self.quorum.is_met(self.is_whole(self.owner()), others)
+    }
+
     /// What the durable commits need and `holder` has not synced.
     pub fn lacks(&self, holder: usize) -> Vec<Extent> {
         extents(&self.holders[holder].behind)

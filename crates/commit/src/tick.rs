@@ -1,27 +1,37 @@
-//! A host's one pace: when it seals, and when it speaks to the ledger. No I/O. Nothing here decides safety.
+//! A host's one pace: when it seals, and when it speaks to the ledger and the holders. No I/O. Nothing here decides safety.
 //!
-//! What a write costs is mostly syncs, packets and wake-ups, and a batch costs as many of those as one write does. So a
-//! busy host seals all its tenants' commits once a **period**, and an idle one at once. The batch then waits for
-//! nothing: it takes one sync, one message to each mirror, and when it is durable one message to each witness.
-//! Confirmations, and commits that were slower than their batch, go with the next such message.
+//! What a write costs is mostly syncs, packets and wake-ups, and many writes cost as many of those as one does. So a
+//! busy host seals all its tenants' commits once a **period**, and an idle one at once.
 //!
-//! The period is the longer of the gap that the witnesses ask for and the time that a batch takes to become durable.
-//! Both grow with the load, so more load means larger batches and never more messages.
+//! - Riders leave with their tick, in one message to each witness. Their holders have a round trip's time, and so get
+//!   several ticks' commits as one **batch**, with one sync and one message to each mirror.
+//! - Any other commit sends the batch off at once. Its anchor goes with the next riders. If its tick had none, it goes
+//!   when most of the batch is durable.
+//!
+//! Confirmations go with the next message. The period is the gap that the witnesses ask for, or if nothing rides the time
+//! that a batch takes to become durable. Both grow with the load, so more load means larger batches and never more messages.
 
 use std::{
     collections::VecDeque,
+    mem,
     time::{Duration, Instant},
 };
 
 /// A slower disk or mirror lengthens the period no further, so that its syncs overlap.
 const LONGEST_OWN_PERIOD: Duration = Duration::from_millis(4);
-/// A tick seals for the witnesses' gap, or for this long if that is shorter. What it has sealed must then be on its way, and
-/// older writes anchored, before more is sealed.
+/// A tick seals for the witnesses' gap or half the riders' period, and at least this long. What it has sealed must then be
+/// on its way, and older writes anchored, before more is sealed.
 const LEAST_SEALING: Duration = Duration::from_micros(250);
-/// A batch that is not durable by now is forgotten. Its commits will go with other batches.
-const FORGOTTEN_AFTER: Duration = Duration::from_millis(100);
+/// Holders that take longer are late, and nothing rides meanwhile: if they failed, its writes would be in doubt.
+pub(crate) const PROMPT_HOLDERS: Duration = Duration::from_millis(100);
 /// The time to become durable is a mean over about this many batches.
 const SMOOTHING: u32 = 16;
+/// However idle the witnesses are, riders' ticks are this share of a round trip apart.
+const TICKS_PER_TRIP: u32 = 16;
+/// Unhurried holders are to be done within this share of a round trip. The rest is for their disks to stall in.
+const HOLDERS_SHARE_OF_TRIP: f32 = 0.4;
+/// A farther ledger slows the pace no further, so that unhurried holders are still prompt.
+const LONGEST_TRIP: Duration = Duration::from_millis(60);
 
 /// The commits that were sent to the holders together.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -32,6 +42,8 @@ struct Undurable {
     sent: Instant,
     /// How many more of its commits must be durable before most are.
     missing: usize,
+    /// No riders went with its tick, so its anchors will need a message of their own.
+    is_awaited: bool,
 }
 
 #[derive(Default)]
@@ -42,12 +54,24 @@ pub struct Tick {
     spoke: Option<Instant>,
     gap: Duration,
     to_durable: Duration,
+    /// To the nearest of the ledger's groups.
+    trip: Duration,
+    /// What has been sealed since the last [`end_sealing`](Self::end_sealing).
+    has_riders: bool,
+    has_bare: bool,
+    /// The last commits to be sealed had a rider among them.
+    is_riding: bool,
     /// The batch that is being filled, and its commits so far.
     open: Batch,
     commits: usize,
+    /// An anchor or a connection waits for the open batch.
+    is_hurried: bool,
+    batch_sent: Option<Instant>,
     /// Oldest first.
     undurable: VecDeque<Undurable>,
-    /// A batch has become durable since the last message.
+    /// No batch has been durable in time since one that was not.
+    are_holders_late: bool,
+    /// Anchors have become ready that are worth a message.
     has_news: bool,
 }
 
@@ -57,8 +81,19 @@ impl Tick {
         self.gap = gap;
     }
 
+    /// An anchor has taken this long to be published. The estimate falls at once, and rises slowly.
+    pub fn note_trip(&mut self, took: Duration) {
+        self.trip = took.min(smoothed(self.trip, took.min(LONGEST_TRIP)));
+    }
+
+    /// For how long a rider can wait for its batch, at no cost to its reply.
+    fn slack(&self) -> Duration {
+        self.trip.mul_f32(HOLDERS_SHARE_OF_TRIP).saturating_sub(self.to_durable)
+    }
+
     pub fn period(&self) -> Duration {
-        self.gap.max(self.to_durable)
+        let waits_for_holders = !self.is_riding || self.slack().is_zero();
+        self.gap.max(if waits_for_holders { self.to_durable } else { self.trip / TICKS_PER_TRIP })
     }
 
     /// When the next tick may be, if not yet.
@@ -69,7 +104,7 @@ impl Tick {
 
     /// For how long one tick may seal.
     pub fn sealing_time(&self) -> Duration {
-        self.gap.max(LEAST_SEALING)
+        self.gap.max(self.trip / TICKS_PER_TRIP / 2).max(LEAST_SEALING)
     }
 
     /// Says whether a tick has left tenants unsealed.
@@ -77,20 +112,53 @@ impl Tick {
         self.is_cut_short = is_cut_short;
     }
 
+    /// Whether the host's batches have lately been durable in time.
+    pub fn are_holders_prompt(&self, now: Instant) -> bool {
+        !self.are_holders_late && self.undurable.front().is_none_or(|it| now - it.sent <= PROMPT_HOLDERS)
+    }
+
     /// Adds a commit to the open batch.
-    pub fn add_commit(&mut self) -> Batch {
+    pub fn add_commit(&mut self, rides: bool) -> Batch {
+        self.has_riders |= rides;
+        self.has_bare |= !rides;
         self.commits += 1;
         self.open
     }
 
-    /// Closes the open batch, which starts a period. False if it is empty.
-    pub fn close_batch(&mut self, began: Instant, now: Instant) -> bool {
-        while self.undurable.pop_front_if(|oldest| now - oldest.sent > FORGOTTEN_AFTER).is_some() {}
-        if self.commits == 0 {
+    /// Starts a period at `began`, if anything has been sealed since the last call, and says whether it has.
+    pub fn end_sealing(&mut self, began: Instant) -> bool {
+        let (has_riders, has_bare) = (mem::take(&mut self.has_riders), mem::take(&mut self.has_bare));
+        if has_riders || has_bare {
+            (self.ticked, self.is_riding) = (Some(began), has_riders);
+            self.has_news |= has_riders;
+            self.is_hurried |= has_bare;
+        }
+        has_riders || has_bare
+    }
+
+    /// Somebody waits for `batch` alone, and not for the ledger too.
+    pub fn hurry(&mut self, batch: Batch) {
+        self.is_hurried |= batch == self.open;
+    }
+
+    /// When the open batch must go, unless it is empty.
+    pub fn batch_due(&self, now: Instant) -> Option<Instant> {
+        let unhurried = self.batch_sent.filter(|_| !self.is_hurried).map(|sent| sent + self.slack());
+        (self.commits > 0).then(|| unhurried.unwrap_or(now))
+    }
+
+    /// Closes the open batch if it is due, or would be before the next tick. It is then to be sent.
+    pub fn close_batch(&mut self, now: Instant) -> bool {
+        while self.undurable.pop_front_if(|oldest| now - oldest.sent > PROMPT_HOLDERS).is_some() {
+            self.are_holders_late = true;
+        }
+        if self.batch_due(now).is_none_or(|due| now + self.period() / 2 < due) {
             return false;
         }
-        self.undurable.push_back(Undurable { batch: self.open, sent: now, missing: self.commits / 2 + 1 });
-        (self.open, self.commits, self.ticked) = (Batch(self.open.0 + 1), 0, Some(began));
+        let (missing, is_awaited) =
+            (self.commits / 2 + 1, mem::take(&mut self.is_hurried) && !self.is_riding);
+        self.undurable.push_back(Undurable { batch: self.open, sent: now, missing, is_awaited });
+        (self.open, self.commits, self.batch_sent) = (Batch(self.open.0 + 1), 0, Some(now));
         true
     }
 
@@ -100,32 +168,34 @@ impl Tick {
         let undurable = &mut self.undurable[position];
         undurable.missing -= 1;
         if undurable.missing == 0 {
-            let took = (now - undurable.sent).min(LONGEST_OWN_PERIOD);
-            self.to_durable = (self.to_durable * (SMOOTHING - 1) + took) / SMOOTHING;
-            self.undurable.drain(..=position);
-            self.has_news = true;
+            self.to_durable = smoothed(self.to_durable, (now - undurable.sent).min(LONGEST_OWN_PERIOD));
+            self.has_news |= self.undurable.drain(..=position).any(|it| it.is_awaited);
+            self.are_holders_late = false;
         }
     }
 
-    /// Whether to send the ledger what is ready. That is when most of a batch has become durable. It is also at a tick
-    /// with no batch to wait for, or whose batches are so slow that a period has had no message.
+    /// Whether to send the ledger what is ready. That is when riders have been sealed, or most of an awaited batch has
+    /// become durable. It is also at a tick with no such batch, or with one so slow that a period has had no message.
     pub fn is_time_to_speak(&self, is_tick: bool, now: Instant) -> bool {
         let is_overdue = || self.spoke.is_none_or(|spoke| now - spoke > 2 * self.period());
-        let is_stuck =
-            self.undurable.front().is_some_and(|it| now - it.sent >= self.period() && is_overdue());
-        self.has_news || is_tick && (self.undurable.is_empty() || is_stuck)
+        let awaited = || self.undurable.iter().find(|it| it.is_awaited);
+        self.has_news || is_tick && awaited().is_none_or(|it| now - it.sent >= self.period() && is_overdue())
     }
 
-    /// All that was ready has been sent, if anything was. A message that no batch has paid for starts a period.
+    /// All that was ready has been sent, if anything was. A message that no commit has paid for starts a period.
     pub fn spoke(&mut self, has_sent: bool, now: Instant) {
-        let is_for_batch = std::mem::take(&mut self.has_news);
+        let is_for_commits = mem::take(&mut self.has_news);
         if has_sent {
             self.spoke = Some(now);
-            if !is_for_batch {
+            if !is_for_commits {
                 self.ticked = Some(now);
             }
         }
     }
+}
+
+fn smoothed(mean: Duration, sample: Duration) -> Duration {
+    (mean * (SMOOTHING - 1) + sample) / SMOOTHING
 }
 
 #[cfg(test)]
@@ -139,8 +209,8 @@ mod tests {
         let (mut tick, now) = (Tick::default(), Instant::now());
         tick.set_gap(3 * MS);
         assert_eq!(tick.paused_until(now), None);
-        let batch = (0..commits).map(|_| tick.add_commit()).last().unwrap();
-        assert!(tick.close_batch(now, now));
+        let batch = (0..commits).map(|_| tick.add_commit(false)).last().unwrap();
+        assert!(tick.end_sealing(now) && tick.close_batch(now));
         (tick, batch, now)
     }
 
@@ -156,7 +226,7 @@ mod tests {
         tick.durable(batch, now + 2 * MS);
         assert!(!tick.is_time_to_speak(false, now + 2 * MS));
         assert_eq!(tick.paused_until(now + 3 * MS), None);
-        assert!(!tick.close_batch(now + 3 * MS, now + 3 * MS));
+        assert!(!tick.close_batch(now + 3 * MS));
         assert!(tick.is_time_to_speak(true, now + 3 * MS));
     }
 
@@ -169,19 +239,67 @@ mod tests {
         assert_eq!(tick.paused_until(now + 4 * MS), Some(now + 6 * MS));
     }
 
+    /// The messages to each witness and to each holder in one second, if every tick has a rider.
+    fn messages_of_riders(trip: Duration, to_durable: Duration) -> (usize, usize) {
+        let began = Instant::now();
+        let (mut tick, mut now) = (Tick { trip, to_durable, ..Tick::default() }, began);
+        let (mut spoken, mut batches) = (0, 0);
+        while now < began + 1000 * MS {
+            tick.add_commit(true);
+            assert!(tick.end_sealing(now) && tick.is_time_to_speak(false, now));
+            tick.spoke(true, now);
+            (spoken, batches) = (spoken + 1, batches + usize::from(tick.close_batch(now)));
+            assert!(tick.batch_due(now).is_none_or(|due| due + to_durable < now + trip / 2));
+            now = tick.paused_until(now).unwrap();
+        }
+        (spoken, batches)
+    }
+
+    #[test]
+    fn holders_are_unhurried_only_as_far_as_the_ledger_is_away() {
+        assert_eq!(messages_of_riders(32 * MS, MS), (500, 84));
+        assert_eq!(messages_of_riders(32 * MS, 4 * MS), (500, 125));
+        assert_eq!(messages_of_riders(MS, MS), (1000, 1000));
+    }
+
+    #[test]
+    fn a_bare_commit_hurries_the_holders_and_its_anchor_goes_with_the_next_riders() {
+        let now = Instant::now();
+        let mut tick = Tick { trip: 30 * MS, batch_sent: Some(now), ..Tick::default() };
+        let batch = tick.add_commit(true);
+        assert!(tick.end_sealing(now) && !tick.close_batch(now));
+        assert_eq!([true, false].map(|rides| tick.add_commit(rides)), [batch; 2]);
+        assert!(tick.end_sealing(now) && tick.close_batch(now));
+        tick.spoke(true, now);
+        (0..3).for_each(|_| tick.durable(batch, now + MS));
+        assert!(!tick.is_time_to_speak(false, now + MS) && tick.is_time_to_speak(true, now + 2 * MS));
+    }
+
+    #[test]
+    fn holders_that_were_late_are_prompt_again_after_a_batch_in_time() {
+        let (mut tick, _, began) = with_batch(1);
+        let now = began + PROMPT_HOLDERS + MS;
+        assert!(tick.are_holders_prompt(began + MS) && !tick.are_holders_prompt(now));
+        let batch = tick.add_commit(false);
+        assert!(tick.end_sealing(now) && tick.close_batch(now) && !tick.are_holders_prompt(now));
+        tick.durable(batch, now + MS);
+        assert!(tick.are_holders_prompt(now + MS));
+    }
+
     #[test]
     fn the_period_follows_the_holders_up_to_a_bound() {
         for (took, period) in [(MS, MS), (50 * MS, LONGEST_OWN_PERIOD)] {
             let (mut tick, mut now) = (Tick::default(), Instant::now());
             for _ in 0..200 {
-                let batch = tick.add_commit();
-                tick.close_batch(now, now);
+                let batch = tick.add_commit(false);
+                tick.end_sealing(now);
+                tick.close_batch(now);
                 now += took;
                 tick.durable(batch, now);
             }
             assert!(tick.period().abs_diff(period) < MS / 100);
-            tick.add_commit();
-            tick.close_batch(now, now);
+            tick.add_commit(false);
+            tick.end_sealing(now);
             assert_eq!(tick.paused_until(now), Some(now + tick.period()));
             tick.sealed(true);
             assert_eq!(tick.paused_until(now), None, "what a tick has left does not wait for the holders");

@@ -174,8 +174,7 @@ impl Running<'_> {
     /// The place at the gate of a transaction that wrote into version `saw`. `memory` is kept until that is anchored.
     pub fn wrote(mut self, saw: u64, memory: Charge) -> Ticket {
         self.end(|State { gate, admission, .. }| {
-            let (published, _) = gate.progress();
-            let is_first = saw > published && admission.note_write(saw, memory);
+            let is_first = saw > gate.released() && admission.note_write(saw, memory);
             (gate.admit(saw, true), is_first)
         })
     }

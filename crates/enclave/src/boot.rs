@@ -262,7 +262,7 @@ impl<'a> Boot<'a> {
             overloaded: false.into(),
             ledger_full_until: env.ledger_full_until(group),
             is_damaged: false.into(),
-            room_noted_at: Mutex::default(),
+            noted_room: Mutex::default(),
         })
     }
 }

@@ -1,6 +1,6 @@
 //! The enclave's Prometheus metrics. The host reads them, so they hold only counts, sizes and times.
 
-use std::time::Instant;
+use std::time::Duration;
 
 use prometheus_client::{
     metrics::{
@@ -16,10 +16,19 @@ const STAGES: [(&str, &str); 3] = [
     ("publish", "from sending its anchor until the ledger's verdict"),
 ];
 
+/// What a commit waits for, in the order of [`STAGES`]. A rider's last two waits overlap.
+#[derive(Clone, Copy)]
+pub(crate) enum Wait {
+    Queue,
+    Sync,
+    Publish,
+}
+
 pub(crate) struct Metrics {
     pub fences: Counter,
     pub refusals: Counter,
     pub cargo_bytes: Counter,
+    pub riding_commits: Counter,
     stages: [Histogram; 3],
     commit_bytes: Histogram,
     commit_writes: Histogram,
@@ -31,6 +40,7 @@ impl Metrics {
             fences: Counter::default(),
             refusals: Counter::default(),
             cargo_bytes: Counter::default(),
+            riding_commits: Counter::default(),
             stages: STAGES.map(|_| Histogram::new(exponential_buckets(0.000_125, 2.0, 16))),
             commit_bytes: Histogram::new(exponential_buckets(256.0, 4.0, 10)),
             commit_writes: Histogram::new(exponential_buckets(1.0, 2.0, 14)),
@@ -39,6 +49,11 @@ impl Metrics {
         registry.register("refusals", "Times that a tenant has become refused", metrics.refusals.clone());
         let help = "Bytes of commits that this disk lacked, and that the ledger gave back";
         registry.register("stowed_cargo_bytes", help, metrics.cargo_bytes.clone());
+        registry.register(
+            "riding_commits",
+            "Commits that went with their anchors",
+            metrics.riding_commits.clone(),
+        );
         for ((stage, span), histogram) in STAGES.iter().zip(&metrics.stages) {
             registry.register(format!("wait_{stage}_seconds"), format!("The wait {span}"), histogram.clone());
         }
@@ -55,10 +70,7 @@ impl Metrics {
         self.commit_writes.observe(transactions.into());
     }
 
-    /// Takes the times at which a commit entered each stage, and left the last.
-    pub fn waited(&self, times: [Instant; 4]) {
-        for (stage, span) in self.stages.iter().zip(times.windows(2)) {
-            stage.observe(span[1].duration_since(span[0]).as_secs_f64());
-        }
+    pub fn waited(&self, wait: Wait, took: Duration) {
+        self.stages[wait as usize].observe(took.as_secs_f64());
     }
 }

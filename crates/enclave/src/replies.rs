@@ -25,9 +25,11 @@ pub(crate) struct Replies {
 pub(crate) struct State {
     pub gate: Gate,
     pub admission: Admission,
+    /// A connection is held up until this commit is durable, so it should not wait for its batch.
+    pub awaited: u64,
     /// Why the gate closed. The first cause stands.
     cause: Option<Error>,
-    for_sending: BTreeMap<u64, Vec<Waker>>,
+    for_holders: BTreeMap<u64, Vec<Waker>>,
     for_version: BTreeMap<u64, Vec<Waker>>,
     for_confirmation: BTreeMap<Operation, Vec<Waker>>,
     /// The ledger's time was no later than this when the newest operation that has confirmed the generation was sent.
@@ -39,9 +41,9 @@ pub(crate) struct State {
 impl State {
     /// Moves the gate by the ledger's answer to an operation, which came with `latest`.
     pub fn answered<T>(&mut self, latest: LedgerTime, step: impl FnOnce(&mut Gate) -> T) -> T {
-        let (_, confirmed) = self.gate.progress();
+        let confirmed = self.gate.confirmation();
         let result = step(&mut self.gate);
-        if self.gate.progress().1 > confirmed {
+        if self.gate.confirmation() > confirmed {
             (self.latest, self.began_by) = (latest, self.began_by.min(latest));
         }
         result
@@ -53,8 +55,9 @@ impl Replies {
         let state = State {
             gate: Gate::new(version),
             admission: Admission::default(),
+            awaited: 0,
             cause: None,
-            for_sending: BTreeMap::new(),
+            for_holders: BTreeMap::new(),
             for_version: BTreeMap::new(),
             for_confirmation: BTreeMap::new(),
             latest: LedgerTime::MAX,
@@ -98,9 +101,9 @@ impl Replies {
             if let Some(cause) = step(state) {
                 state.cause.get_or_insert(cause);
             }
-            let (version, operation) = state.gate.progress();
+            let (version, operation) = (state.gate.released(), state.gate.confirmation());
             let live = state.gate.is_live();
-            take_until(&mut state.for_sending, live.then_some(state.gate.sent()), &mut woken);
+            take_until(&mut state.for_holders, live.then_some(state.gate.past_holders()), &mut woken);
             take_until(&mut state.for_version, live.then_some(version), &mut woken);
             take_until(&mut state.for_confirmation, live.then_some(operation), &mut woken);
         }
@@ -134,13 +137,17 @@ impl Replies {
         enlist(wakers, waker)
     }
 
-    fn poll_undone(&self, ticket: Ticket, waker: &Waker) -> Poll<bool> {
+    fn poll_undone(&self, ticket: Ticket, hurries: bool, waker: &Waker) -> Poll<bool> {
         let mut state = self.lock();
-        let is_unsent = state.gate.saw_unsent_write(ticket);
-        if is_unsent && state.gate.is_live() {
-            return enlist(state.for_sending.entry(ticket.version()).or_default(), waker);
+        let is_held = state.gate.saw_held_write(ticket);
+        if !is_held || !state.gate.is_live() {
+            return Poll::Ready(is_held);
         }
-        Poll::Ready(is_unsent)
+        if hurries && state.awaited < ticket.version() {
+            state.awaited = ticket.version();
+            self.committer.raise();
+        }
+        enlist(state.for_holders.entry(ticket.version()).or_default(), waker)
     }
 }
 
@@ -205,9 +212,18 @@ impl<T> Pending<T> {
         }
     }
 
-    /// Whether this is a read that saw a write which has been given up. The reply is then an error, and the same read can be
-    /// submitted again. It waits only until what the read saw is durable, and not for the ledger.
+    /// Whether this is a read that saw a write which this generation has given up. The same read can then be submitted
+    /// again. It waits only until what the read saw is durable, and hurries the holders for that.
     pub fn saw_undone_write(&self) -> impl Future<Output = bool> + Send + use<T> {
+        self.rests_on_undone_write(true)
+    }
+
+    /// The same, for a caller that waits for the reply anyway, and so gains nothing by a hurry.
+    pub(crate) fn must_run_again(&self) -> impl Future<Output = bool> + Send + use<T> {
+        self.rests_on_undone_write(false)
+    }
+
+    fn rests_on_undone_write(&self, hurries: bool) -> impl Future<Output = bool> + Send + use<T> {
         let place = match &self.0 {
             Some(Held::AtGate { replies, ticket, .. }) if ticket.is_read() => {
                 Some((replies.clone(), *ticket))
@@ -215,7 +231,7 @@ impl<T> Pending<T> {
             _ => None,
         };
         poll_fn(move |context| match &place {
-            Some((replies, ticket)) => replies.poll_undone(*ticket, context.waker()),
+            Some((replies, ticket)) => replies.poll_undone(*ticket, hurries, context.waker()),
             None => Poll::Ready(false),
         })
     }

@@ -59,7 +59,7 @@ pub(crate) struct Serving {
     pub has_mirrors: bool,
     pub mirrored: watch::Receiver<Progress>,
     pub replies: Arc<Replies>,
-    /// The newest record of this generation that is known to be published.
+    /// The newest record of this generation that is known to be both published and durable.
     pub head: Mutex<Head>,
     /// The line for transactions that have to wait. A long one holds it for writing, and the others for reading.
     pub turns: Arc<RwLock<()>>,
@@ -76,8 +76,8 @@ pub(crate) struct Serving {
     pub ledger_full_until: Option<Instant>,
     /// A live block is bad, so the next boot must read them all.
     pub is_damaged: AtomicBool,
-    /// When the region was last told of the mirrors' room.
-    pub room_noted_at: Mutex<Option<Instant>>,
+    /// When the region was last told of the mirrors' room, and whether this disk or theirs was full.
+    pub noted_room: Mutex<Option<(Instant, bool)>>,
 }
 
 impl Serving {
@@ -102,15 +102,23 @@ impl Serving {
 
     /// Tells the region of the mirrors' room. Returns whether this disk or theirs is full.
     pub fn note_room(&self) -> bool {
-        *self.room_noted_at.lock() = Some(Instant::now());
-        self.region.set_mirror_room(self.shipper.mirror_room())
+        let is_full = self.region.set_mirror_room(self.shipper.mirror_room());
+        *self.noted_room.lock() = Some((Instant::now(), is_full));
+        is_full
     }
 
     /// [`note_room`](Self::note_room), unless that has just been done.
     pub fn keep_room_fresh(&self) {
-        if self.room_noted_at.lock().is_none_or(|at| at.elapsed() >= ROOM_FRESH) {
+        if self.noted_room.lock().is_none_or(|(at, _)| at.elapsed() >= ROOM_FRESH) {
             self.note_room();
         }
+    }
+
+    /// Whether enough holders are keeping up and have room. A commit that rode without them would be left in doubt.
+    /// An only copy is never ready: the ledger is not to stand in for a mirror that the operator has declined.
+    pub fn has_ready_holders(&self) -> bool {
+        let has_room = self.noted_room.lock().is_some_and(|(_, is_full)| !is_full);
+        self.has_mirrors && has_room && self.shipper.has_quorum()
     }
 
     pub fn can_publish(&self) -> bool {

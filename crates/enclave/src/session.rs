@@ -131,7 +131,7 @@ impl Session {
         loop {
             let body = body.clone();
             let pending = self.submit(move |txn| body(txn)).await;
-            if !pending.saw_undone_write().await {
+            if !pending.must_run_again().await {
                 return pending.await;
             }
         }

@@ -144,7 +144,7 @@ impl Tenant {
         let durable = serving.shipper.durable().number();
         let mut state = serving.replies.lock();
         state.admission.held_since = Instant::now().checked_sub(self.0.env.limits.hold_wait);
-        let is_stuck = state.admission.oldest_pending().is_some() && state.gate.progress().0 >= durable;
+        let is_stuck = state.admission.oldest_pending().is_some() && state.gate.released() >= durable;
         drop(state);
         if is_stuck {
             serving.fail(Error::try_again("too few copies: no mirror is answering"));

@@ -37,6 +37,12 @@ pub enum Bug {
     LateIsFinal,
     AckBeforePublication,
     AnchorBeforeSync,
+    /// A commit rides although it needs bytes that were written ahead of it.
+    CheckpointRides,
+    /// A riding write is acknowledged as soon as its anchor is published.
+    ReplySkipsDurability,
+    /// An owner whose holders fail says that a write which has ridden had no effect.
+    DeniesWhatRode,
     ReplyByWrongAnchor,
     ReadSkipsFence,
     FenceIgnoresHead,

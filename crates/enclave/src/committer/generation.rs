@@ -5,19 +5,20 @@ use std::{collections::VecDeque, ops::Range, sync::Arc};
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture, stream::FuturesUnordered};
 use keelbox_chain::{Rejection, SegmentId, SigningKey, TenantName};
-use keelbox_commit::{Anchored, Batch, Failure, Gate, Outgoing, Pipeline, Stage, Tick};
-use keelbox_ledger_client::{LedgerTime, Outcome, Pipe, Verdict};
+use keelbox_commit::{Batch, Commit, Failure, Gate, Outgoing, Pipeline, Ride, Stage, Tick};
+use keelbox_ledger_client::{LedgerTime, Outcome, Pipe, Rider, Verdict};
 use keelbox_machine::planted::{self, Bug};
 use keelbox_region::{Error as RegionError, Sealed};
 use keelbox_shares::contain;
-use keelbox_store::Persister;
+use keelbox_store::{Persister, pack_cargo};
 use parking_lot::MutexGuard;
 use tokio::{sync::oneshot, time::Instant};
 
 use crate::{
     Error,
-    admission::Admission,
     env::{Env, ledger_out_of_reach},
+    metrics::Wait,
+    replies::State,
     serving::Serving,
     signal::SignalId,
 };
@@ -49,9 +50,9 @@ impl Io {
         Self { env, tick: Tick::default(), persister, ledger, jobs: FuturesUnordered::new() }
     }
 
-    /// Sends the commits that have been sealed since `began` to the mirrors and the log. False if there are none.
-    pub fn send_batch(&mut self, began: std::time::Instant) -> bool {
-        let has_batch = self.tick.close_batch(began, Instant::now().into_std());
+    /// Sends the open batch to the mirrors and the log, if it is due, and says whether it was.
+    pub fn send_batch(&mut self) -> bool {
+        let has_batch = self.tick.close_batch(Instant::now().into_std());
         if has_batch {
             // Theirs is the longer way.
             self.env.mirrors.send_commits();
@@ -69,8 +70,8 @@ pub(super) struct Generation {
     is_sealing: bool,
     /// It has something to seal, or is to end, as soon as the holders or the ledger allow.
     is_held_up: bool,
-    /// The commits that are not yet durable, oldest first, by their numbers.
-    batches: VecDeque<(u64, Batch)>,
+    /// The commits that are not yet durable, oldest first, each with its number and when it was sealed.
+    batches: VecDeque<(u64, Instant, Batch)>,
     /// This host's syncs that are under way, oldest first, each with its number and when it began.
     syncs: VecDeque<(u64, Instant)>,
     syncs_begun: u64,
@@ -124,7 +125,8 @@ impl Generation {
         self.is_held_up = is_drained || !is_live || !may_seal;
         if !is_live {
             let has_reads = !is_drained || wants_check || self.pipeline.awaits_confirmations();
-            return is_abandoned || !(self.pipeline.awaits_verdicts() || confirms_reads && has_reads);
+            let has_writes = self.pipeline.awaits_last_answers(Instant::now().into_std());
+            return is_abandoned || !(has_writes || confirms_reads && has_reads);
         }
         if may_seal {
             self.seal(io);
@@ -180,15 +182,12 @@ impl Generation {
     fn persist(&mut self, sealed: Sealed, io: &mut Io) {
         let (serving, now) = (self.serving.clone(), Instant::now());
         let applied = serving.replies.lock().admission.first_applied(sealed.version.number).unwrap_or(now);
-        io.env.metrics.sealed(sealed.buffered.bytes());
-        self.pipeline.sealed(
-            sealed.version,
-            sealed.buffered.bytes(),
-            sealed.deadline,
-            applied.into_std(),
-            now.into_std(),
-        );
-        self.batches.push_back((sealed.version.number, io.tick.add_commit()));
+        let (version, bytes, deadline) = (sealed.version, sealed.buffered.bytes(), sealed.deadline);
+        io.env.metrics.sealed(bytes);
+        io.env.metrics.waited(Wait::Queue, now - applied);
+        let cargo = self.cargo(&sealed, io, now.into_std());
+        self.batches.push_back((version.number, now, io.tick.add_commit(cargo.is_some())));
+        self.pipeline.sealed(Commit { version, bytes, deadline, cargo, sealed: now.into_std() });
         serving.shipper.commit(sealed.version.number, sealed.chunks(), &sealed.needs, &sealed.dropped);
 
         let mut spans: Vec<_> = sealed.chunks().iter().map(|it| (it.segment, it.offset..it.end())).collect();
@@ -207,26 +206,65 @@ impl Generation {
         }
     }
 
-    pub fn on_durable(&mut self, io: &mut Io) {
-        let (durable, now) = (self.serving.shipper.durable().number(), Instant::now().into_std());
-        while let Some((_, batch)) = self.batches.pop_front_if(|(number, _)| *number <= durable) {
-            io.tick.durable(batch, now);
-        }
+    /// What a commit rides with, if it may.
+    fn cargo(&self, sealed: &Sealed, io: &Io, now: std::time::Instant) -> Option<Bytes> {
+        let Serving { group, tenant, .. } = *self.serving;
+        let rides = (sealed.is_self_contained() || planted::is_on(Bug::CheckpointRides))
+            && self.pipeline.may_ride(sealed.buffered.bytes(), now)
+            && io.tick.are_holders_prompt(now)
+            && self.serving.has_ready_holders();
+        rides
+            .then(|| pack_cargo(sealed.chunks()))
+            .filter(|cargo| io.ledger.may_ride(group, tenant, cargo.len()))
     }
 
-    /// Sends the anchor of whatever has become durable, and a check of the head if a reply still needs one.
-    pub fn send_to_ledger(&mut self, io: &mut Io) {
-        let Serving { signal, shipper, replies, group, tenant, generation, .. } = &*self.serving;
-        let (durable, now) = (shipper.durable(), Instant::now().into_std());
-        let anchor =
-            self.pipeline.anchor(MutexGuard::map(replies.lock(), |state| &mut state.gate), durable, now);
-        let check = replies.with(|gate| self.pipeline.check(gate, now));
-        if let Some(Outgoing { record, deadline }) = anchor {
-            match deadline.map(LedgerTime::from_millis) {
-                Some(deadline) => io.ledger.append_by(*group, record, deadline, signal.id()),
-                None => io.ledger.append(*group, record, signal.id()),
+    /// Gives the ledger the word, and releases the replies that waited only for the holders.
+    pub fn on_durable(&mut self, io: &mut Io) {
+        let (serving, now) = (self.serving.clone(), Instant::now());
+        let durable = serving.shipper.durable();
+        while let Some((_, sealed, batch)) =
+            self.batches.pop_front_if(|(number, ..)| *number <= durable.number())
+        {
+            io.tick.durable(batch, now.into_std());
+            io.env.metrics.waited(Wait::Sync, now - sealed);
+        }
+        serving.replies.decide(|state| {
+            if let Some(word) = self.pipeline.note_durable(&mut state.gate, durable) {
+                io.ledger.durable(serving.tenant, serving.generation, word);
             }
-            replies.advance(|_| ());
+            self.release(state);
+            None
+        });
+    }
+
+    pub fn has_anchor(&self) -> bool {
+        self.pipeline.has_anchor()
+    }
+
+    /// Sends the anchors of whatever rides or has become durable, and a check of the head if a reply still needs one.
+    pub fn send_to_ledger(&mut self, io: &mut Io) {
+        let Serving { signal, replies, group, tenant, generation, .. } = &*self.serving;
+        let (gate, now) =
+            (|| MutexGuard::map(replies.lock(), |state| &mut state.gate), Instant::now().into_std());
+        while self.pipeline.has_anchor()
+            && let Some(Outgoing { record: anchor, deadline, ride }) = self.pipeline.anchor(gate(), now)
+        {
+            match (ride, deadline.map(LedgerTime::from_millis)) {
+                (Some(Ride { cargo, word }), deadline) => {
+                    io.env.metrics.riding_commits.inc();
+                    io.ledger.ride(*group, Rider { anchor, parcel: cargo, word, deadline }, signal.id());
+                }
+                (None, Some(deadline)) => io.ledger.append_by(*group, anchor, deadline, signal.id()),
+                (None, None) => io.ledger.append(*group, anchor, signal.id()),
+            }
+        }
+        let (mut check, mut awaited) = (false, 0);
+        replies.decide(|state| {
+            (check, awaited) = (self.pipeline.check(&mut state.gate, now), state.awaited);
+            None
+        });
+        if let Some(&(.., batch)) = self.batches.iter().find(|(number, ..)| *number == awaited) {
+            io.tick.hurry(batch);
         }
         if check {
             io.ledger.confirm(*group, *tenant, *generation, signal.id());
@@ -235,7 +273,7 @@ impl Generation {
 
     /// Takes the ledger's answer to the oldest anchor or check, and releases the replies that it decides.
     /// No later moment than `latest` had come when that was sent.
-    pub fn on_ledger(&mut self, outcome: Outcome, latest: LedgerTime) {
+    pub fn on_ledger(&mut self, outcome: Outcome, latest: LedgerTime, io: &mut Io) {
         let serving = self.serving.clone();
         let verdict = match outcome {
             Outcome::Verdict(verdict) => verdict,
@@ -269,11 +307,12 @@ impl Generation {
         };
         let has_failed = rejection.is_some();
         serving.replies.decide(|state| {
-            let (anchored, failure) = state.answered(latest, |gate| self.pipeline.verdict(gate, verdict));
-            // Before any reply leaves, so that a receipt asked for after it covers the write.
-            if let Some(anchored) = anchored {
-                self.on_anchored(anchored, &mut state.admission);
+            let (sent, failure) = state.answered(latest, |gate| self.pipeline.verdict(gate, verdict));
+            if let Some(took) = sent.map(|sent| Instant::from_std(sent).elapsed()) {
+                io.tick.note_trip(took);
+                io.env.metrics.waited(Wait::Publish, took);
             }
+            self.release(state);
             failure.map(|failure| match failure {
                 Failure::Fenced => serving.fenced(),
                 Failure::Rejected | Failure::Late => Error::TryAgain(rejection.unwrap_or_default()),
@@ -294,8 +333,9 @@ impl Generation {
         });
     }
 
-    fn on_anchored(&self, Anchored { record, applied, sealed, sent }: Anchored, admission: &mut Admission) {
-        let serving = &self.serving;
+    /// Moves the head up to the gate. That is before any reply leaves, so that a receipt asked for after it covers the write.
+    fn release(&mut self, State { gate, admission, .. }: &mut State) {
+        let (serving, Some(record)) = (&self.serving, self.pipeline.release(gate)) else { return };
         let number = record.version().number;
         let mut head = serving.head.lock();
         head.advance(record);
@@ -305,7 +345,6 @@ impl Generation {
             serving.env.metrics.published(transactions);
         }
         serving.published.notify_one();
-        serving.env.metrics.waited([applied, sealed, sent, Instant::now().into_std()]);
     }
 
     pub fn is_waiting(&self) -> bool {
@@ -334,15 +373,17 @@ impl Generation {
         if is_stalled(Stage::Ledger) {
             self.serving.fail(ledger_out_of_reach());
         }
+        // No event tells one that has failed when it has waited long enough for its holders.
+        if self.is_held_up && self.pipeline.has_riders() {
+            self.serving.signal.raise();
+        }
         is_stalled(Stage::Ledger)
     }
 
     /// Decides every reply that is still waiting.
     pub fn end(self, io: &mut Io) {
         let Serving { replies, tenant, generation, .. } = &*self.serving;
-        if self.pipeline.is_waiting() {
-            io.ledger.cancel(*tenant, *generation);
-        }
+        io.ledger.cancel(*tenant, *generation);
         let failure = replies.cause();
         replies.close(Error::try_again("the generation has ended"));
         replies.advance(Gate::abandon);

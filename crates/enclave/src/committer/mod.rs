@@ -1,7 +1,8 @@
 //! The host's committer: the one task that takes every tenant's writes from memory to the ledger.
 //!
 //! ```text
-//! tick: seal all -> one sync, one message to each mirror -> durable -> sign, one message to each witness -> release
+//! tick: seal all -> sign, one message to each witness -> published ----------\
+//!                \-> every few ticks: one sync, one message to each mirror -> durable -> release
 //! ```
 //!
 //! It decides nothing by itself. The rules and the pace are the machines of `keelbox_commit`, and this is their I/O.
@@ -22,7 +23,7 @@ use futures::{FutureExt, StreamExt, future::BoxFuture};
 use keelbox_chain::SigningKey;
 use tokio::{
     sync::{mpsc, oneshot},
-    time::{Instant, Sleep, sleep},
+    time::{Instant, Sleep, sleep, sleep_until},
 };
 
 use self::generation::{Generation, Io, Job};
@@ -49,6 +50,7 @@ impl Committer {
             to_send: Line::default(),
             signalled: Vec::new(),
             next_tick: None,
+            batch_due: None,
             stall_check: None,
         };
         tokio::spawn(keelbox_machine::in_crew(poll_fn(move |context| {
@@ -78,6 +80,8 @@ struct Task {
     signalled: Vec<SignalId>,
     /// While it is set, requests do not wake the committer.
     next_tick: Option<BoxFuture<'static, ()>>,
+    /// For a batch that no tick comes to send.
+    batch_due: Option<Pin<Box<Sleep>>>,
     stall_check: Option<Pin<Box<Sleep>>>,
 }
 
@@ -121,14 +125,33 @@ impl Task {
             self.seal(began);
             self.hear_jobs(context);
         }
-        let has_batch = self.io.send_batch(began);
-        let has_spoken = self.speak(is_tick);
-        if has_batch {
+        let has_sealed = self.io.tick.end_sealing(began);
+        // Riders have the longer way. Confirmations alone may wait for the batch, and so go after it.
+        let has_ridden = self.speak(false);
+        self.send_batch(context);
+        let has_spoken = has_ridden || self.speak(is_tick);
+        self.await_batch(context);
+        self.end_stalled(context, has_anchored || has_sealed || has_spoken);
+        self.sleep(context, has_rung && (has_sealed || has_spoken));
+    }
+
+    fn send_batch(&mut self, context: &mut Context) {
+        if self.io.send_batch() {
+            self.batch_due = None;
             // A sync that ends between two turns wakes the task only if it has been asked about.
             self.hear_log(context);
         }
-        self.end_stalled(context, has_anchored || has_batch || has_spoken);
-        self.sleep(context, has_rung && (has_batch || has_spoken));
+    }
+
+    fn await_batch(&mut self, context: &mut Context) {
+        let Some(due) = self.io.tick.batch_due(Instant::now().into_std()).map(Instant::from_std) else {
+            return;
+        };
+        self.batch_due.take_if(|timer| timer.is_elapsed() || due < timer.deadline());
+        let timer = self.batch_due.get_or_insert_with(|| Box::pin(sleep_until(due)));
+        if due <= Instant::now() || timer.poll_unpin(context).is_ready() {
+            context.waker().wake_by_ref();
+        }
     }
 
     /// Takes in all that has happened since the last turn.
@@ -150,7 +173,7 @@ impl Task {
         let mut outcomes = Vec::new();
         let _ = self.io.ledger.poll_recv(context, &mut outcomes);
         for (id, outcome, time) in outcomes {
-            self.with(id, |generation, _| generation.on_ledger(outcome, time.latest));
+            self.with(id, |generation, io| generation.on_ledger(outcome, time.latest, io));
         }
 
         // The disk's news raises these too, and need not wake this task again.
@@ -161,7 +184,6 @@ impl Task {
         let mut durable = mem::take(&mut self.signalled);
         for id in durable.drain(..) {
             self.with(id, Generation::on_durable);
-            self.to_send.push(id);
         }
         self.signalled = durable;
     }
@@ -189,6 +211,9 @@ impl Task {
             if generation.is_held_up() {
                 self.to_seal.push(id);
             }
+            if generation.has_anchor() {
+                self.to_send.push(id);
+            }
         }
     }
 
@@ -200,6 +225,8 @@ impl Task {
             let Entry::Occupied(mut generation) = self.generations.entry(id) else { continue };
             if generation.get_mut().seal_or_finish(&mut self.io) {
                 generation.remove().end(&mut self.io);
+            } else if generation.get().has_anchor() {
+                self.to_send.push(id);
             }
         }
         self.io.tick.sealed(!self.to_seal.is_empty());

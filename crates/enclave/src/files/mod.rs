@@ -152,7 +152,7 @@ impl Files {
             self.session.outdate_earlier_owners().await?;
             let body = body.clone();
             let pending = self.session.submit(move |txn| body(txn)).await;
-            if !pending.saw_undone_write().await {
+            if !pending.must_run_again().await {
                 break pending;
             }
         };

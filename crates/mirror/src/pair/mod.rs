@@ -109,7 +109,7 @@ impl Pairs {
     /// Writes the commits that are queued, in one message for each link.
     pub fn send_commits(&self) {
         let links = self.links.lock().clone();
-        links.iter().for_each(|link| link.outbox.flush());
+        links.iter().for_each(|link| link.outbox.send_batch());
     }
 
     /// Sends a heartbeat on every link.

@@ -1,7 +1,7 @@
 //! The sending end of a pair's link.
 //!
 //! Whoever has something to send writes it to the socket, and never waits. The link's own task is woken only for
-//! what could not go then. The link has no pace of its own: commits come once a tick, and answers once a sync.
+//! what could not go then. The link has no pace of its own: commits come once a batch, and answers once a sync.
 
 use std::{
     collections::VecDeque,
@@ -33,6 +33,8 @@ pub(crate) struct Outbox {
 
 struct Queue {
     orders: VecDeque<Order>,
+    /// Commits that wait for their batch. No answer or heartbeat takes them along, which would cost the mirror a sync.
+    unbatched: VecDeque<Order>,
     /// These go ahead of the orders, so that a backlog of commits delays no answer and never looks like silence.
     others: Vec<Frame>,
     /// A write waits for one of `others`.
@@ -58,6 +60,7 @@ impl Outbox {
     pub fn new(sender: Sender<Frame>, messages: Counter) -> Self {
         let queue = Queue {
             orders: VecDeque::new(),
+            unbatched: VecDeque::new(),
             others: Vec::new(),
             is_urgent: false,
             riders_due: None,
@@ -68,14 +71,20 @@ impl Outbox {
         Self { queue: Mutex::new(queue), writer: Mutex::new(Some(writer)) }
     }
 
-    /// Queues a commit for the next [`flush`](Self::flush).
+    /// Queues a commit for the next [`send_batch`](Self::send_batch).
     pub fn put(&self, ticket: Ticket, chunks: &[Chunk]) {
-        self.queue.lock().orders.extend(chunks.iter().map(|chunk| Order::Put(ticket, chunk.clone())));
+        self.queue.lock().unbatched.extend(chunks.iter().map(|chunk| Order::Put(ticket, chunk.clone())));
     }
 
-    /// Has the link's task send an order at once.
+    pub fn send_batch(&self) {
+        self.queue.lock().close_batch();
+        self.flush();
+    }
+
+    /// Has the link's task send an order at once, behind the commits so far.
     pub fn order(&self, order: Order) {
         let mut queue = self.queue.lock();
+        queue.close_batch();
         queue.orders.push_back(order);
         queue.waker.wake_by_ref();
     }
@@ -173,6 +182,10 @@ impl Outbox {
 }
 
 impl Queue {
+    fn close_batch(&mut self) {
+        self.orders.append(&mut self.unbatched);
+    }
+
     /// The frames of the next message. Orders past its size stay for the one after, which is then due at once.
     fn take(&mut self, now: Instant) -> Vec<Frame> {
         if std::mem::take(&mut self.is_urgent) || !self.orders.is_empty() {

@@ -83,7 +83,13 @@ impl Shipper {
         self.0.0.folder.check_faults(self.0.0.faults)
     }
 
-    /// The newest commit that enough whole holders have had, and so may be anchored.
+    /// Whether enough holders are keeping up, so that the next commit should soon be durable.
+    pub fn has_quorum(&self) -> bool {
+        let state = self.0.0.state.lock();
+        state.tally.is_quorum(state.mirrors.iter().filter(|mirror| mirror.is_current()).count())
+    }
+
+    /// The newest commit that enough whole holders have had.
     pub fn durable(&self) -> Durable {
         self.0.0.state.lock().tally.durable()
     }

@@ -38,11 +38,17 @@ pub struct Sealed {
     pub deadline: Option<u64>,
     /// The staged values among `bulk`. A chore syncs its own bytes.
     staged: Vec<(Arc<Segment>, u64)>,
+    has_checkpoint: bool,
 }
 
 impl Sealed {
     pub fn chunks(&self) -> &[Chunk] {
         self.buffered.chunks()
+    }
+
+    /// Whether the version before and this commit's own chunks make its version.
+    pub fn is_self_contained(&self) -> bool {
+        !self.has_checkpoint && self.needs.iter().all(|need| need.segment == self.version.segment)
     }
 
     /// Whether [`Region::sync_bulk`] has anything to do.
@@ -106,7 +112,8 @@ impl Region {
         let bytes = state.tail.disk_bytes - before;
         state.upkeep.record_commit(self.config(), bytes);
         state.charge();
-        Some(Sealed { version, buffered, needs, bulk, dropped, deadline: changes.deadline, staged })
+        let (deadline, has_checkpoint) = (changes.deadline, header.checkpoint.is_some());
+        Some(Sealed { version, buffered, needs, bulk, dropped, deadline, staged, has_checkpoint })
     }
 
     /// The size of the open commit, which is 0 only if there is nothing to seal. `None` if a long transaction is running.
