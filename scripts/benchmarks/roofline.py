@@ -89,8 +89,7 @@ def floor_waits(pieces: Json) -> dict[str, float]:
     sealing = sum(pieces[name]["wait_us"] for name in ("encrypt a value", "hash a value"))
     return {
         "until it is sealed": pieces["insert a key"]["wait_us"],
-        "until it is durable": sealing + hop + sync + hop,
-        "until it is published": pieces["sign an anchor"]["wait_us"] + hop + sync + hop,
+        "until it is published": sealing + pieces["sign an anchor"]["wait_us"] + hop + sync + hop,
         "to and from the client": 2 * hop,
     }
 
@@ -161,7 +160,7 @@ def measure(options: Options, rate: int, pieces: Json) -> Figures:
         load.report()
 
     writes, all_writes = report["writes"]["count"] / HOSTS, report["writes"]["count"]
-    stages = {"sealed": "queue", "durable": "sync", "published": "publish"}
+    stages = {"sealed": "queue", "published": "publish"}
     waits = {
         f"until it is {name}": 1e6 * spent[f"wait_{it}_seconds_sum"] / spent[f"wait_{it}_seconds_count"]
         for name, it in stages.items()
