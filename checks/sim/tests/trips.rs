@@ -1,7 +1,10 @@
 //! What a request waits for, in round trips to the ledger on the simulated clock.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
+use bytes::Bytes;
+use futures::future::join_all;
+use keelbox_enclave::{Enclave, Space::Records};
 use keelbox_resp::Server;
 use keelbox_sim::{
     Fleet, Shape,
@@ -10,6 +13,7 @@ use keelbox_sim::{
 use tokio::{
     io::{AsyncBufReadExt, AsyncWriteExt, BufReader, DuplexStream},
     sync::Mutex,
+    time::{Instant, sleep},
 };
 
 const TRIP: Millis = 100;
@@ -105,4 +109,62 @@ fn a_frozen_host_cannot_renew_or_find_a_key_that_has_expired_meanwhile() {
         client.fleet.run_for(5000);
         assert_eq!(client.call("EXISTS k").0, ":0", "{request}");
     }
+}
+
+/// For how long the mirrors hear nothing of a write.
+const STALL: Millis = TRIP / 2;
+
+impl Client {
+    /// Whether a request whose mirrors are late takes one round trip all the same.
+    fn hides_a_stall<T>(&mut self, send: impl FnOnce(&mut Self) -> Task<T>) -> bool {
+        let (began, sent) = (self.fleet.world.now(), send(self));
+        let fleet = &mut self.fleet;
+        fleet.hosts[1..].iter().for_each(|mirror| fleet.world.net.cut(fleet.hosts[0], *mirror));
+        fleet.run_for(STALL);
+        fleet.world.net.mend_all();
+        fleet.wait(sent).unwrap();
+        fleet.world.now() - began < TRIP + STALL / 4
+    }
+}
+
+#[test]
+fn a_small_write_of_any_kind_waits_for_its_holders_and_the_ledger_side_by_side() {
+    let mut client = Client::new();
+    let writes =
+        ["SET k 1", "SET k 1 EX 60", "EXPIRE k 60", "HSET h f 1", "RPUSH l 1", "SADD s 1", "ZADD z 1 m"];
+    for write in writes.into_iter().chain(["XADD x * f 1", "DEL k"]) {
+        assert!(client.hides_a_stall(|client| client.send(write)), "{write}");
+    }
+    for (bytes, rides) in [(4 << 10, true), (32 << 10, false), (256 << 10, false)] {
+        let name = client.fleet.names[0].clone();
+        let put = async move |enclave: Enclave| {
+            let files = enclave.tenant(&name).await.unwrap().session().await.unwrap().files();
+            files.put(b"object", Bytes::from(vec![7; bytes]).into()).await.unwrap();
+        };
+        assert_eq!(client.hides_a_stall(|it| it.fleet.in_enclave(it.fleet.hosts[0], put)), rides, "{bytes}");
+    }
+}
+
+#[test]
+fn holders_sync_many_ticks_at_once_and_no_write_waits_longer_for_that() {
+    const WRITES: u64 = 1000;
+    let Client { fleet, .. } = &mut Client::new();
+    let name = fleet.names[0].clone();
+    let load = fleet.in_enclave(fleet.hosts[0], async move |enclave| {
+        let session = &enclave.tenant(&name).await.unwrap().session().await.unwrap();
+        let write = async |number: u64| {
+            sleep(Duration::from_millis(number)).await;
+            let began = Instant::now();
+            session.transact(|txn| txn.put(Records, b"k", Bytes::new())).await.unwrap();
+            began.elapsed().as_millis() as Millis
+        };
+        // The first round shows the host how far the ledger is.
+        join_all((0..WRITES).map(|number| write(number))).await;
+        let syncs = enclave.env().log.stats().syncs;
+        let waits = join_all((0..WRITES).map(|number| write(number))).await;
+        (waits.into_iter().max().unwrap(), enclave.env().log.stats().syncs - syncs)
+    });
+    let (longest, syncs) = fleet.wait(load).flatten().unwrap();
+    println!("{syncs} syncs, and a longest wait of {longest} ms");
+    assert!(longest <= TRIP + 10 && syncs <= WRITES / 16);
 }

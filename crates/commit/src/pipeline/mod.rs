@@ -179,6 +179,9 @@ impl Pipeline {
     ///
     /// The gate is let go before the anchor is signed, so a caller may pass a lock's guard.
     pub fn anchor(&mut self, mut gate: impl DerefMut<Target = Gate>, now: Instant) -> Option<Outgoing> {
+        if !gate.is_live() {
+            self.commits.clear();
+        }
         let Commit { version: first, sealed, ref cargo, .. } = *self.commits.front()?;
         let (operation, count, cargo) = match self.durable.filter(|_| self.is_durable(first)) {
             Some(durable) => {
