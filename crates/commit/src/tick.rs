@@ -32,6 +32,10 @@ const TICKS_PER_TRIP: u32 = 16;
 const HOLDERS_SHARE_OF_TRIP: f32 = 0.4;
 /// A farther ledger slows the pace no further, so that unhurried holders are still prompt.
 const LONGEST_TRIP: Duration = Duration::from_millis(60);
+/// Once a tick's riders come to so much, only those of [`SMALL_RIDER_BYTES`] join them. A busy witness asks for fewer
+/// ticks, and so also gets fewer large riders.
+const MAX_TICK_CARGO_BYTES: usize = 64 << 10;
+const SMALL_RIDER_BYTES: usize = 4 << 10;
 
 /// The commits that were sent to the holders together.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -57,7 +61,7 @@ pub struct Tick {
     /// To the nearest of the ledger's groups.
     trip: Duration,
     /// What has been sealed since the last [`end_sealing`](Self::end_sealing).
-    has_riders: bool,
+    cargo_bytes: usize,
     has_bare: bool,
     /// The last commits to be sealed had a rider among them.
     is_riding: bool,
@@ -117,17 +121,21 @@ impl Tick {
         !self.are_holders_late && self.undurable.front().is_none_or(|it| now - it.sent <= PROMPT_HOLDERS)
     }
 
-    /// Adds a commit to the open batch.
-    pub fn add_commit(&mut self, rides: bool) -> Batch {
-        self.has_riders |= rides;
-        self.has_bare |= !rides;
+    pub fn has_room_for(&self, cargo_bytes: usize) -> bool {
+        cargo_bytes <= SMALL_RIDER_BYTES || self.cargo_bytes < MAX_TICK_CARGO_BYTES
+    }
+
+    /// Adds a commit to the open batch. One that does not ride has no cargo.
+    pub fn add_commit(&mut self, cargo_bytes: usize) -> Batch {
+        self.cargo_bytes += cargo_bytes;
+        self.has_bare |= cargo_bytes == 0;
         self.commits += 1;
         self.open
     }
 
     /// Starts a period at `began`, if anything has been sealed since the last call, and says whether it has.
     pub fn end_sealing(&mut self, began: Instant) -> bool {
-        let (has_riders, has_bare) = (mem::take(&mut self.has_riders), mem::take(&mut self.has_bare));
+        let (has_riders, has_bare) = (mem::take(&mut self.cargo_bytes) > 0, mem::take(&mut self.has_bare));
         if has_riders || has_bare {
             (self.ticked, self.is_riding) = (Some(began), has_riders);
             self.has_news |= has_riders;
@@ -209,7 +217,7 @@ mod tests {
         let (mut tick, now) = (Tick::default(), Instant::now());
         tick.set_gap(3 * MS);
         assert_eq!(tick.paused_until(now), None);
-        let batch = (0..commits).map(|_| tick.add_commit(false)).last().unwrap();
+        let batch = (0..commits).map(|_| tick.add_commit(0)).last().unwrap();
         assert!(tick.end_sealing(now) && tick.close_batch(now));
         (tick, batch, now)
     }
@@ -245,7 +253,7 @@ mod tests {
         let (mut tick, mut now) = (Tick { trip, to_durable, ..Tick::default() }, began);
         let (mut spoken, mut batches) = (0, 0);
         while now < began + 1000 * MS {
-            tick.add_commit(true);
+            tick.add_commit(700);
             assert!(tick.end_sealing(now) && tick.is_time_to_speak(false, now));
             tick.spoke(true, now);
             (spoken, batches) = (spoken + 1, batches + usize::from(tick.close_batch(now)));
@@ -266,9 +274,9 @@ mod tests {
     fn a_bare_commit_hurries_the_holders_and_its_anchor_goes_with_the_next_riders() {
         let now = Instant::now();
         let mut tick = Tick { trip: 30 * MS, batch_sent: Some(now), ..Tick::default() };
-        let batch = tick.add_commit(true);
+        let batch = tick.add_commit(700);
         assert!(tick.end_sealing(now) && !tick.close_batch(now));
-        assert_eq!([true, false].map(|rides| tick.add_commit(rides)), [batch; 2]);
+        assert_eq!([700, 0].map(|cargo| tick.add_commit(cargo)), [batch; 2]);
         assert!(tick.end_sealing(now) && tick.close_batch(now));
         tick.spoke(true, now);
         (0..3).for_each(|_| tick.durable(batch, now + MS));
@@ -276,11 +284,20 @@ mod tests {
     }
 
     #[test]
+    fn large_riders_fill_a_tick_but_never_keep_small_ones_out() {
+        let mut tick = Tick::default();
+        tick.add_commit(MAX_TICK_CARGO_BYTES);
+        assert!(tick.has_room_for(SMALL_RIDER_BYTES) && !tick.has_room_for(SMALL_RIDER_BYTES + 1));
+        tick.end_sealing(Instant::now());
+        assert!(tick.has_room_for(SMALL_RIDER_BYTES + 1));
+    }
+
+    #[test]
     fn holders_that_were_late_are_prompt_again_after_a_batch_in_time() {
         let (mut tick, _, began) = with_batch(1);
         let now = began + PROMPT_HOLDERS + MS;
         assert!(tick.are_holders_prompt(began + MS) && !tick.are_holders_prompt(now));
-        let batch = tick.add_commit(false);
+        let batch = tick.add_commit(0);
         assert!(tick.end_sealing(now) && tick.close_batch(now) && !tick.are_holders_prompt(now));
         tick.durable(batch, now + MS);
         assert!(tick.are_holders_prompt(now + MS));
@@ -291,14 +308,14 @@ mod tests {
         for (took, period) in [(MS, MS), (50 * MS, LONGEST_OWN_PERIOD)] {
             let (mut tick, mut now) = (Tick::default(), Instant::now());
             for _ in 0..200 {
-                let batch = tick.add_commit(false);
+                let batch = tick.add_commit(0);
                 tick.end_sealing(now);
                 tick.close_batch(now);
                 now += took;
                 tick.durable(batch, now);
             }
             assert!(tick.period().abs_diff(period) < MS / 100);
-            tick.add_commit(false);
+            tick.add_commit(0);
             tick.end_sealing(now);
             assert_eq!(tick.paused_until(now), Some(now + tick.period()));
             tick.sealed(true);

@@ -186,7 +186,11 @@ impl Generation {
         io.env.metrics.sealed(bytes);
         io.env.metrics.waited(Wait::Queue, now - applied);
         let cargo = self.cargo(&sealed, io, now.into_std());
-        self.batches.push_back((version.number, now, io.tick.add_commit(cargo.is_some())));
+        self.batches.push_back((
+            version.number,
+            now,
+            io.tick.add_commit(cargo.as_ref().map_or(0, Bytes::len)),
+        ));
         self.pipeline.sealed(Commit { version, bytes, deadline, cargo, sealed: now.into_std() });
         serving.shipper.commit(sealed.version.number, sealed.chunks(), &sealed.needs, &sealed.dropped);
 
@@ -213,9 +217,9 @@ impl Generation {
             && self.pipeline.may_ride(sealed.buffered.bytes(), now)
             && io.tick.are_holders_prompt(now)
             && self.serving.has_ready_holders();
-        rides
-            .then(|| pack_cargo(sealed.chunks()))
-            .filter(|cargo| io.ledger.may_ride(group, tenant, cargo.len()))
+        rides.then(|| pack_cargo(sealed.chunks())).filter(|cargo| {
+            io.tick.has_room_for(cargo.len()) && io.ledger.may_ride(group, tenant, cargo.len())
+        })
     }
 
     /// Gives the ledger the word, and releases the replies that waited only for the holders.
