@@ -13,6 +13,9 @@ from lab import Labs
 from raw import Error, Word, encode
 from waiting import Probe, eventually
 
+# With no witnesses, every anchor waits for its holders.
+NOTHING_RIDES = "--ledger-replicas=1"
+
 
 @pytest.mark.bug("B73")
 def test_reads_of_other_keys_go_on_when_the_last_mirror_dies_under_a_writer(labs: Labs) -> None:
@@ -67,7 +70,7 @@ def test_no_read_waits_for_a_write_that_it_does_not_see_or_goes_past_one(labs: L
 def test_a_write_that_no_mirror_takes_is_given_up_and_reads_of_its_keys_are_answered(
     labs: Labs, is_killed: bool
 ) -> None:
-    lab = labs.start()
+    lab = labs.start(NOTHING_RIDES)
     tenant = lab.tenants[0]
     bucket, mirrors = Bucket(lab, tenant, timeout=30), lab.others(tenant)
     bucket.insist("object", b"old")
@@ -127,7 +130,7 @@ def test_silent_mirrors_cost_a_tenant_one_boot(labs: Labs) -> None:
 
 @pytest.mark.bug("B73")
 def test_a_read_in_the_middle_of_a_pipeline_never_shows_a_write_that_is_given_up(labs: Labs) -> None:
-    lab = labs.start()
+    lab = labs.start(NOTHING_RIDES)
     tenant = lab.tenants[0]
     lab.insist(tenant, "MSET", "key", "old", "other", "old")
     writer, reader = lab.connect(tenant), lab.connect(tenant)
@@ -139,6 +142,38 @@ def test_a_read_in_the_middle_of_a_pipeline_never_shows_a_write_that_is_given_up
     assert before == after == [b"old"]
     assert stuck == [b"old"] or stuck.startswith("TRYAGAIN")
     assert lab.insist(tenant, "GET", "key") == b"old"
+
+
+@pytest.mark.bug("B73")
+@pytest.mark.parametrize("is_killed", [True, False])
+def test_a_rider_that_no_mirror_takes_is_in_doubt_and_shown_only_by_the_next_generation(
+    labs: Labs, is_killed: bool
+) -> None:
+    lab = labs.start()
+    tenant = lab.tenants[0]
+    lab.insist(tenant, "MSET", "key", "old", "other", "old")
+    lab.settle()
+    writer, reader, piper = (lab.connect(tenant, timeout=30) for _ in range(3))
+    mirrors, ended = lab.others(tenant), lab.log(tenant.host).count("generation ended")
+    lab.pause(*mirrors)
+    writer.send(encode("SET", "key", "new"))
+    time.sleep(0.2)
+    if is_killed:
+        lab.kill(*mirrors)
+    with ThreadPoolExecutor() as pool:
+        replies = pool.submit(piper.many, alone("GET", "other") + alone("GET", "key") + alone("GET", "other"))
+        read = reader("GET", "key")
+        assert read == b"old" or lab.log(tenant.host).count("generation ended") > ended
+    before, stuck, after = replies.result()[2::3]
+    assert before == after == [b"old"]
+    assert stuck == [b"old"] or stuck.startswith("TRYAGAIN")
+    # Nothing rides on a machine so busy that the holders were late already.
+    assert (writer.value().split()[0], read) in [
+        ("UNKNOWN", b"new"),
+        ("UNKNOWN", b"old"),
+        ("TRYAGAIN", b"old"),
+    ]
+    assert lab.insist(tenant, "GET", "key") == read
 
 
 @pytest.mark.bug("B136")
