@@ -433,17 +433,23 @@ fn a_fenced_clone_takes_the_tenant_back_only_once_its_successor_is_silent() {
     for copies in [1, 3] {
         play(3, copies, 1, |fleet, hosts| {
             let clone = fleet.start_clone(hosts[0], None);
-            let state = |fleet: &mut Fleet| {
+            let state = |fleet: &mut Fleet, site| {
                 let report =
-                    fleet.in_enclave(hosts[0], async |enclave| enclave.report().pop().map(|it| it.state));
+                    fleet.in_enclave(site, async |enclave| enclave.report().pop().map(|it| it.state));
                 fleet.wait(report).flatten().flatten()
             };
-            until(fleet, |fleet| state(fleet) == Some(State::Fenced));
+            until(fleet, |fleet| {
+                // A clone gives way if the owner's newest commit is not on their disk yet.
+                if state(fleet, clone) == Some(State::Fenced) {
+                    fleet.restart(clone);
+                }
+                state(fleet, hosts[0]) == Some(State::Fenced)
+            });
             let settled = generations(fleet);
             fleet.run_for(5 * SECOND);
             assert_eq!(generations(fleet), settled);
             fleet.world.kill(clone);
-            assert!(until(fleet, |fleet| state(fleet) == Some(State::Serving)) < 3 * SECOND);
+            assert!(until(fleet, |fleet| state(fleet, hosts[0]) == Some(State::Serving)) < 3 * SECOND);
         });
     }
 }
