@@ -14,7 +14,7 @@ what is true now, and [the architecture page](../docs/architecture.md#the-rules)
 | [committer](committer.md) | One task takes all of a host's writes from memory to the ledger, in batches that follow the load |
 | [tick](tick.md) | One pace for a host, in place of three queues, and what it gives on a fleet |
 | [crew](crew.md) | One thread runs the write path until the load needs more. It is a trade |
-| [riding](riding.md) | Commits do not ride to the ledger with their anchors. A trial gained too little |
+| [riding](riding.md) | Small commits ride to the ledger with their anchors, and holders sync in batches that follow the round trip |
 | [two-holders](two-holders.md) | A commit is durable on any two holders, and goes to both mirrors at once |
 | [host-capacity](host-capacity.md) | Tenants' tasks are polled from the fair queue, and each tenant has one lock |
 | [disk-bytes](disk-bytes.md) | Where the disk's bytes go, and what makes a bulk load even |

@@ -13,9 +13,9 @@ The bare skeleton showed it on 72 hosts, in one sitting, with a tick of 4 ms:
 
 In a noisier sitting the first and the last were 39.8 / 84.0 and 37.7 / 62.1. So no tuning of [the tick](tick.md) reaches 40 on such machines, and riding might.
 
-An anchor that outruns every disk turns an honest crash into a refusal (R7). So the ledger would have to hold the commit's ciphertext until the holders have it.
+An anchor that outruns every disk turns an honest crash into a refusal (R7, now R30). So the ledger would have to hold the commit's ciphertext until the holders have it.
 
-## The trial
+## The first trial
 
 [This patch](riding-trial.patch) to `0b228bc` is for timing only, and is not safe. With `RIDE=6000`, an anchor leaves at its tick with its commit's bytes. Each witness hashes,
 writes and syncs those with the anchor, and cannot read them back. The holders get a batch every 6 ms, and the reply waits for both. It leaves out the word that lets a witness
@@ -33,19 +33,47 @@ drop the bytes, which would be one more claim for each anchor.
 It takes 6 ms of waiting for the holders off a write, and gives 2 to 5 of them back at the witnesses, which now take five times the bytes. The median gains 2 to 4 ms. The p99 shows
 nothing above the noise.
 
-## The decision
+It was not built then. The witness loop was the busiest thread of the fleet, and riding added to exactly that. The skeleton had hidden this, since its replica did nothing with a byte.
 
-Not built. The witness loop is the busiest thread of the fleet, and riding adds to exactly that. The skeleton hides this, since its replica does nothing with a byte.
-Against a small gain stand tenants' ciphertext in the ledger, a third source for a boot, and writes that end as `UNKNOWN` where they now end as `TRYAGAIN`.
+## The second trial
 
-Try again if the loop falls to about a third of a core, or on disks whose syncs take 2 ms. The trial has not run on quiet machines.
+The conclusion was wrong: the fault was the witness's, which handled each anchor four times. Trials on `f171d34` added a flat witness, which appends a tick as bytes. On 72 hosts, in runs of 10 s,
+beside a bare echo with a p99 of 40 to 51:
 
-## What was worked out for a safe form
+| Build | p50 / p99 | A replica's cores |
+|---|---|---|
+| Unchanged | 46.8 / 87; 49.3 / 80; 47.1 / 69 | 1.2 |
+| Flat alone | 50.1 / 123 | 0.7 |
+| Riding alone | 42.5 / 93 | 1.2 |
+| Both | 39.4 / 67; 41.7 / 59; 41.3 / 62 | 0.8 |
 
-- Each anchor carries only the commits since the anchor before. A copy with no bytes means that its version is durable, so collections from different witnesses merge slot by slot.
-- The leader proposes only anchors whose word has come. Bytes then enter Raft only through a collection, and leave with the chain's next bare anchor.
-- A generation's first anchor never rides, since nothing has yet shown its fence's version to be on two holders.
-- The tally can pass a commit because a later one drops its segment. So the word may be given only when every commit up to it rode.
+On one machine riding also took a host from 922 to 611 µs a write, as its holders synced every 12 ms. So it is built. The price is tenants' ciphertext in the ledger, a third source for a boot, and writes
+that end as `UNKNOWN` where they ended as `TRYAGAIN`. [The ledger's side](cargo-in-the-ledger.md) has its own page.
+
+## The owner's side
+
+The gate keeps two numbers where it kept one, and shows the lesser of the published and the durable version. The head that receipts, backups, cleaning and the seen heads all read moves with that, under the same lock.
+So none of them had to learn of riding.
+
+| Choice | Instead of | Why |
+|---|---|---|
+| Each rider is one commit | An anchor for all that is ready | The durable version could then lie inside an anchor, where no receipt can name it. At most two commits wait for anchors, so merging would save little |
+| The pace is a share of the measured round trip: a tick each sixteenth, and holders done after two fifths | The trial's 2 and 12 ms | With a ledger nearby, holders that wait 12 ms would be the whole wait. The estimate falls at once and rises slowly, so a wrong one costs syncs and not time |
+| A batch leaves at most so often | So long after its first commit, as in the trial | An idle host's write is durable at once, and a busy host has as few batches |
+| A bare anchor goes with the next riders | In a message of its own, once durable | Each checkpoint would cost every witness a message |
+| Nothing rides while a batch has taken over 100 ms, for any of the host's tenants | A rule for each tenant alone | When mirrors hang, each tenant's next write would ride and end in doubt. Now only those of the first 100 ms do |
+| A generation that has failed waits half a second for its riders' holders | Not at all, or the 5 s of a stall | A failed disk or a move leaves two good holders, whose writes should succeed. Lost mirrors must not hold up a takeover |
+| Riders of over 4 KiB are limited in each tick | Only the caps on cargo without a word | Those bound memory and not bandwidth: 2 MiB every 12 ms would be 170 MB/s into each witness |
+| A tenant with one copy never rides | Riding, which the model shows to be safe | Whether a rewound disk was refused or healed would depend on its last 200 ms |
+| A Redis read that saw a rider hurries the holders | Letting it wait, or letting it go on | Its connection runs nothing until the read can no longer be undone. Unhurried, that would add up to 12 ms to the commands behind it |
+
+### What went wrong
+
+- The committer spun for ever on a closed gate with a commit left, as "has an anchor to send" stayed true (B275). The simulator's seed 18 found it.
+- Two tests paused both mirrors and expected the next write to be given up. It now rides, and is in doubt. They keep their assertions on a ledger of one replica, where nothing rides, and a third test covers the rider.
+- A story assumed that a clone on a busy owner's disk always wins. It gives way whenever the head's commit is not on that disk yet, which is now more often.
+
+`checks/sim/tests/trips.rs` counts on the simulated clock, with the ledger 100 ms away. Mirrors that hear nothing for 50 ms add nothing to a small write of any kind. A thousand writes in a second cost the owner 48 syncs.
 
 ## Options that were dropped on paper
 
