@@ -30,7 +30,7 @@ impl Client {
         let mut fleet = Fleet::start(0, Shape { copies: 3, tenants: 1, region, limits, ..Shape::default() });
         fleet.world.net.steady();
         fleet.replicas.iter().for_each(|replica| fleet.world.net.set_distance(*replica, TRIP));
-        fleet.sites().into_iter().for_each(|site| fleet.world.set_disk_delay(site, 1));
+        fleet.sites().into_iter().for_each(|site| fleet.world.steady_disk(site));
         // Until the pace no longer takes the new distance for a queue.
         fleet.run_for(25_000);
         let name = fleet.names[0].clone();

@@ -209,6 +209,12 @@ impl World {
         self.with_process(site, |process, _| process.kernel.job_millis.store(most, Relaxed));
     }
 
+    /// Makes every one of them take a millisecond at most.
+    pub fn steady_disk(&mut self, site: Site) {
+        self.set_disk_delay(site, 1);
+        self.with_process(site, |process, _| process.kernel.slow_job_millis.store(0, Relaxed));
+    }
+
     /// Makes the steps and jobs that a process begins within `lasts` wait until that is over.
     pub fn hang_disk(&mut self, site: Site, lasts: Millis) {
         self.with_process(site, |process, _| process.hang_disk(lasts));

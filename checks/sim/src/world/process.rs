@@ -48,6 +48,8 @@ pub struct Kernel {
     wall: Mutex<(Duration, Instant, (u32, u32))>,
     /// The longest that a blocking job usually waits for its thread and its disk.
     pub job_millis: Arc<AtomicU64>,
+    /// The same for the few that are slow.
+    pub slow_job_millis: AtomicU64,
     /// Until when its disk hangs.
     hung_until: Arc<Mutex<Instant>>,
 }
@@ -70,7 +72,13 @@ impl Process {
         let mut rng = SmallRng::seed_from_u64(seed);
         let job_millis = Arc::new([0, 1, 4][rng.random_range(0..3)].into());
         let (wall, hung_until) = ((wall, start, (1, 1)).into(), Arc::new(start.into()));
-        let kernel = Arc::new(Kernel { rng: rng.into(), wall, job_millis, hung_until });
+        let kernel = Arc::new(Kernel {
+            rng: rng.into(),
+            wall,
+            job_millis,
+            slow_job_millis: SLOW_JOB_MILLIS.into(),
+            hung_until,
+        });
         Self {
             runtime,
             kernel,
@@ -144,25 +152,30 @@ impl Process {
 }
 
 /// How long a job waits for its thread or its disk, if that is usually at most `usual`.
-fn job_wait(rng: &mut SmallRng, least: Millis, usual: Millis) -> Duration {
-    let most = if rng.random_bool(SLOW_JOBS) { usual.max(SLOW_JOB_MILLIS) } else { usual };
+fn job_wait(rng: &mut SmallRng, least: Millis, usual: Millis, slow: Millis) -> Duration {
+    let most = if rng.random_bool(SLOW_JOBS) { usual.max(slow) } else { usual };
     Duration::from_millis(rng.random_range(least..=most))
 }
 
 impl System for Kernel {
     fn spawn_steps(&self, job: BoxFuture<'static, ()>) {
         let (mut rng, usual) = (SmallRng::from_rng(&mut *self.rng.lock()), self.job_millis.clone());
-        let hung_until = self.hung_until.clone();
+        let (hung_until, slow) = (self.hung_until.clone(), self.slow_job_millis.load(Relaxed));
         spawn_paused_steps(job, move || {
             // A busy writer's job never ends, and must not stay slow once its disk is quick again.
             let usual = usual.load(Relaxed);
             // Syncs overlap only on a disk that is never quick.
-            job_wait(&mut rng, usual.min(1), usual).max(*hung_until.lock() - Instant::now())
+            job_wait(&mut rng, usual.min(1), usual, slow).max(*hung_until.lock() - Instant::now())
         });
     }
 
     fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>) {
-        let wait = job_wait(&mut self.rng.lock(), 0, self.job_millis.load(Relaxed));
+        let wait = job_wait(
+            &mut self.rng.lock(),
+            0,
+            self.job_millis.load(Relaxed),
+            self.slow_job_millis.load(Relaxed),
+        );
         let wait = wait.max(*self.hung_until.lock() - Instant::now());
         tokio::spawn(async move {
             if !wait.is_zero() {
