@@ -49,3 +49,18 @@ are eight syncs in a row. Pieces of one file share a sync.
 
 With one copy and 2.2 GiB, one run of `scripts/bench recover` on those three cores took 12.3 s, and restic 10.1. The phases still run one after another. Sealing chunks as they arrive would save the unpacking and half of the disk space, and sending each segment as it is finished would hide most of the sending.
 Copying the ciphertext unchanged would be faster still, but the new tenant would then keep the old one's key.
+
+## On a quiet machine
+
+Three runs of `94c4c2d1`, on 32 cores and one disk.
+
+| Case | Wanted; the goal | Runs |
+|---|---|---|
+| Added to the peak's p99, ms | 1 | -0.72, -0.02, -0.30, on p99s of 35.8 to 37.4 |
+| The longest lag with a point each minute, s | 120 | 62.3, 62.2, 62.2 |
+| The same every 5 s | the goal is 10 | 7.2, 7.0, 11.2 |
+| Recovering 4 GB with one copy, s | as fast as restic; twice | 11.8, 13.8, 12.0, where restic took 21.6, 17.0 and 7.0 |
+| Recovering 4,000 small tenants, s | 120; 20 | 9.2, 9.1, 10.7 |
+
+A round for 18 hosts takes about 2 s, so the lag is nearly all the interval. The recovery beat restic twice and lost once. restic's own times differ threefold, probably with the disk, so this shows only that the
+two are close. The goal of twice its speed is missed, and the unpacking is the next thing to remove.

@@ -32,3 +32,4 @@ old deleting loop then runs on the spare. An unfinished flush of 0.5.0 opens as 
 ## Figures
 
 On three cores of a busy machine, one run of `scripts/bench flush` answered a flush of ten million keys in 1.9 ms. Their space was back after 55 s, and the longest write meanwhile took 109 ms.
+Three runs of `94c4c2d1` on 32 quiet cores answered in 1.7, 2.4 and 1.7 ms, had the space back in 23, 23 and 22 s, and held a write for at most 35, 31 and 35 ms.
