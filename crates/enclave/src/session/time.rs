@@ -17,6 +17,7 @@ use crate::Error;
 const DOUBT_PATIENCE: Duration = Duration::from_secs(3);
 /// Between two questions it waits this share of how long it has waited.
 const PAUSE_DIVISOR: u32 = 8;
+const LEAST_PAUSE: Duration = Duration::from_micros(1);
 
 impl Session {
     /// The newest time heard from the ledger. It costs nothing, and is only a lower bound: enough to say that
@@ -82,11 +83,14 @@ impl Session {
                 if will_do(now) {
                     return Ok(now);
                 }
-                let waited = first_answer.get_or_insert_with(Instant::now).elapsed();
+                let Some(waited) = first_answer.map(|at: Instant| at.elapsed()) else {
+                    first_answer = Some(Instant::now());
+                    continue;
+                };
                 if waited > DOUBT_PATIENCE {
                     return Err(Error::try_again("the ledger's replicas do not agree on the time"));
                 }
-                sleep(waited / PAUSE_DIVISOR).await;
+                sleep((waited / PAUSE_DIVISOR).max(LEAST_PAUSE)).await;
             }
         })
     }
