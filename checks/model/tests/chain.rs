@@ -41,6 +41,20 @@ fn a_read_need_wait_only_for_the_writes_that_it_looks_at() {
 }
 
 #[test]
+fn the_gate_shows_a_rider_only_once_it_is_durable_and_never_denies_it() {
+    let chain = |budget, bug: Option<Bug>| {
+        let mut chain = Chain::new(budget, bug.map(Flaw::Planted));
+        chain.rides = true;
+        chain
+    };
+    let plain = Budget { cleanings: 0, ..SMALL };
+    search(chain(SMALL, None), 2).assert_sound();
+    search(chain(plain, Some(Bug::ReplySkipsDurability)), 1)
+        .assert_breaks("a write that was shown is durable");
+    search(chain(plain, Some(Bug::DeniesWhatRode)), 1).assert_breaks(REVIVED);
+}
+
+#[test]
 fn planted_bugs_are_found() {
     let writes_only = Budget { reads: 0, ..SMALL };
     for (bug, budget, broken) in [

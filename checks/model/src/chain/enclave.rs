@@ -3,11 +3,11 @@
 use std::collections::VecDeque;
 
 use keelbox_chain::{Head, Record, Version};
-use keelbox_commit::{Arrival, Gate, Operation, Outcome, Quorum, Tally, Ticket};
+use keelbox_commit::{Arrival, Durable, Gate, Operation, Outcome, Quorum, Tally, Ticket};
 use keelbox_machine::planted::Bug;
 
 use super::{Chain, Disk, Flaw, State, Step, needs_of, writes_of};
-use crate::{Set, members, spend, within};
+use crate::{Set, members, require, spend, within};
 
 /// Every second write is of the key that reads look at.
 const WRITES_OF_ONE_KEY: Set = 0b1010;
@@ -42,6 +42,8 @@ pub(super) struct Serving {
     /// An upload's segment, which the next commit names.
     staged: Set,
     unsent: VecDeque<Version>,
+    /// Those that have been sent, and are not synced.
+    riders: VecDeque<Version>,
     anchors: VecDeque<(Operation, Record)>,
     /// A head check, and the ledger's answer once it has looked.
     check: Option<(Operation, Option<bool>)>,
@@ -51,7 +53,7 @@ pub(super) struct Serving {
 }
 
 impl Serving {
-    pub const STEPS: [Step; 14] = [
+    pub const STEPS: [Step; 16] = [
         Step::Write,
         Step::Arrive,
         Step::Read,
@@ -59,6 +61,8 @@ impl Serving {
         Step::Seal,
         Step::Clean,
         Step::SyncAndAnchor,
+        Step::Ride,
+        Step::SyncRider,
         Step::LearnAnchor,
         Step::SendCheck,
         Step::LedgerChecks,
@@ -69,7 +73,7 @@ impl Serving {
     ];
 
     pub fn new(tip: Head, opened: Version) -> Self {
-        let (unsent, anchors, waiting) = Default::default();
+        let (unsent, riders, anchors, waiting) = Default::default();
         let gate = Gate::new(opened.number);
         Self {
             gate,
@@ -80,6 +84,7 @@ impl Serving {
             basis: 0,
             staged: 0,
             unsent,
+            riders,
             anchors,
             check: None,
             arrived: None,
@@ -92,6 +97,11 @@ impl Serving {
         match step {
             Step::LearnAnchor => self.learn_anchor(model, state)?,
             Step::Delete => self.delete(model, &mut state.disk),
+            Step::SyncRider => {
+                let version = self.riders.pop_front()?;
+                state.disk.sync(model, version);
+                self.gate.note_durable(durable(version));
+            }
             Step::GiveUp => self.gate.abandon(),
             Step::SendCheck | Step::LedgerChecks | Step::LearnCheck => self.work(model, state, step)?,
             Step::Fail if model.reads_one_key && self.gate.is_live() => self.gate.close(),
@@ -158,16 +168,21 @@ impl Serving {
                 self.seal(&mut state.disk, 0);
             }
             Step::SyncAndAnchor => {
-                let version = self.unsent.pop_front()?;
+                let version = self.unsent.pop_front().filter(|_| self.riders.is_empty())?;
                 if !model.has(Flaw::Planted(Bug::AnchorBeforeSync)) {
-                    state.disk.synced |= needs_of(version) & state.disk.present;
+                    state.disk.sync(model, version);
                 }
-                let anchor = self.tip.anchor(version, &model.key);
-                // The mirrors model checks what makes a commit durable.
-                let durable = Tally::new(version.number, &[], 0, Quorum::Owner).durable();
-                self.anchors.push_back((self.gate.begin_anchor(durable)?, anchor.clone()));
-                state.in_flight.push(anchor.clone());
-                self.tip.advance(anchor);
+                let operation = self.gate.begin_anchor(durable(version))?;
+                self.send(model, state, operation, version);
+            }
+            Step::Ride if model.rides => {
+                let version = self.unsent.pop_front()?;
+                let changed = needs_of(version) ^ needs_of(self.tip.version());
+                require(changed.count_ones() == 1)?;
+                state.disk.cargo |= changed;
+                let operation = self.gate.begin_ride(version.number)?;
+                self.riders.push_back(version);
+                self.send(model, state, operation, version);
             }
             Step::SendCheck if self.check.is_none() => self.check = Some((self.gate.begin_check()?, None)),
             Step::LedgerChecks => {
@@ -181,6 +196,13 @@ impl Serving {
             _ => return None,
         }
         Some(())
+    }
+
+    fn send(&mut self, model: &Chain, state: &mut State, operation: Operation, version: Version) {
+        let anchor = self.tip.anchor(version, &model.key);
+        self.anchors.push_back((operation, anchor.clone()));
+        state.in_flight.push(anchor.clone());
+        self.tip.advance(anchor);
     }
 
     fn new_segment(&self, disk: &mut Disk) -> Set {
@@ -233,4 +255,9 @@ impl Serving {
         }
         disk.synced &= disk.present;
     }
+}
+
+/// The mirrors model checks what makes a commit durable.
+fn durable(version: Version) -> Durable {
+    Tally::new(version.number, &[], 0, Quorum::Owner).durable()
 }

@@ -47,6 +47,8 @@ pub struct Chain {
     pub asks_early: bool,
     /// A read looks at one key and waits only for its writes, even after its generation has failed.
     pub reads_one_key: bool,
+    /// A plain commit's anchor may go before its sync. The model of riding has what the ledger then does with the cargo.
+    pub rides: bool,
     key: SigningKey,
 }
 
@@ -67,10 +69,22 @@ pub struct State {
 struct Disk {
     present: Set,
     synced: Set,
+    /// Those that have ridden, and are not synced yet.
+    cargo: Set,
+    /// The writes of versions that have been synced whole, if commits ride.
+    durable_writes: Set,
     /// The generation that created each segment.
     creators: Vec<u64>,
     /// The commit that was written last.
     tail: Option<Version>,
+}
+
+impl Disk {
+    fn sync(&mut self, model: &Chain, version: Version) {
+        self.synced |= needs_of(version) & self.present;
+        self.cargo &= !needs_of(version);
+        self.durable_writes |= if model.rides { writes_of(version) } else { 0 };
+    }
 }
 
 /// What clients have been told, as sets of writes.
@@ -103,6 +117,8 @@ pub enum Step {
     Seal,
     Clean,
     SyncAndAnchor,
+    Ride,
+    SyncRider,
     LearnAnchor,
     SendCheck,
     LedgerChecks,
@@ -120,7 +136,14 @@ pub enum Action {
 
 impl Chain {
     pub fn new(budget: Budget, flaw: Option<Flaw>) -> Self {
-        Self { budget, flaw, asks_early: false, reads_one_key: false, key: SigningKey::from_seed(&[1; 32]) }
+        Self {
+            budget,
+            flaw,
+            asks_early: false,
+            reads_one_key: false,
+            rides: false,
+            key: SigningKey::from_seed(&[1; 32]),
+        }
     }
 
     fn has(&self, flaw: Flaw) -> bool {
@@ -142,6 +165,9 @@ impl Chain {
             (Enclave::Verifying(head), Step::VerifyAndFence) => {
                 if !within(needs_of(head.version()), state.disk.present) {
                     return Some(Enclave::Starting);
+                }
+                if self.rides {
+                    state.disk.sync(self, head.version());
                 }
                 let tail = state.disk.tail.filter(|_| self.has(Flaw::Planted(Bug::RollTailForward)));
                 let opened = tail.unwrap_or(head.version());
@@ -240,7 +266,14 @@ impl Model for Chain {
                 state.clients.denied & anchored(state) == 0
             }),
             Property::always("the head's version is synced", |_, state: &State| {
-                within(needs_of(state.head.version()), state.disk.synced)
+                within(needs_of(state.head.version()), state.disk.synced | state.disk.cargo)
+            }),
+            Property::always("a write that was shown is durable", |model: &Self, state: &State| {
+                let shown = state.clients.acknowledged | state.clients.read;
+                !model.rides || within(shown, state.disk.durable_writes)
+            }),
+            Property::sometimes("the head needs cargo", |model: &Self, state: &State| {
+                !model.rides || !within(needs_of(state.head.version()), state.disk.synced)
             }),
             Property::sometimes("a successor holds an acknowledged write", |_, state: &State| {
                 state.head.generation().number > 1 && state.clients.acknowledged != 0
