@@ -9,7 +9,6 @@ use std::{
 use futures::future::{OptionFuture, join};
 use keelbox_chain::{Head, Record, TenantId};
 use keelbox_ledger_client::Verdict;
-use keelbox_machine::planted::{self, Bug};
 use keelbox_mirror::HealError;
 use keelbox_region::{Error as RegionError, Extent, Folder, Mismatch, MismatchKind, Opened, Want};
 use keelbox_seal::TenantKey;
@@ -95,9 +94,7 @@ impl<'a> Boot<'a> {
     pub async fn verify(&self, head: &Head, fully: bool) -> Result<Opened, BootError> {
         let env = &self.entry.env;
         // An earlier process of this host may have left the cargo's bytes unsynced. On another host, opening syncs them.
-        let is_suspect = !self.is_durable
-            && head.descriptor().owner.host == env.me.host
-            && !planted::is_on(Bug::BootLeavesCargoUnsynced);
+        let is_suspect = !self.is_durable && head.descriptor().owner.host == env.me.host;
         let (look, cargo) =
             join(self.open(head, fully, false), OptionFuture::from(is_suspect.then(|| env.cargo(head))))
                 .await;

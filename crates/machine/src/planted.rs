@@ -49,8 +49,6 @@ pub enum Bug {
     DeleteBeforePublication,
     RollTailForward,
     BootSkipsCargo,
-    /// A boot that can read the cargo's bytes in its own folder does not sync them.
-    BootLeavesCargoUnsynced,
     /// A host notes an anchor as seen because a head read gave it.
     SeenFromHeadRead,
     LogReusedBeforeFolderSync,
