@@ -55,10 +55,35 @@ simulator runs no scripts.
 
 A script that is given up must not run on unpaid. It looks for the order to stop every thousand instructions. If it has not answered in 250 µs, it gets `SIGSTOP`, and runs again only while a transaction of its tenant's waits for it.
 
+Four tenants with four connections each then sent one request again and again, while a neighbour sent scripts one at a time for 5 s. The whole fleet had two busy cores and no delay. The neighbour got no error,
+and the host never had more than six sandboxes.
+
+| The four send | The neighbour's p50, ms | p99 |
+|---|---|---|
+| Nothing | 1.5 | 7 |
+| `MGET` of 50,000 keys, for comparison | 2.4 | 32 |
+| An endless loop | 1.5 | 11 |
+| An endless match | 1.5 | 15 |
+| A string that doubles until the sandbox dies | 1.5 | 66 |
+
+The limit of 1 s is on the host's clock. So a host that stalls or races its clock can fail any script with `ERR`. The script has then had no effect, as the error says, but django-redis takes any `ERR` for an overflow.
+
 ## The cost of a call
 
 A call crosses between two processes twice, and the tenant's other transactions wait meanwhile. Calls travel through rings in shared memory, and each end spins for up to 50 µs before it sleeps, unless
 the other was last seen on its own core. A call whose result is dropped, outside any `pcall`, is not waited for at all: an error in it would end the script, and the enclave can do that by itself.
+
+A trial ran each script 20,000 times through a real sandbox, with every call answered at once. The table has the middle one of three medians, in µs. It is the tests' build on a busy machine, so read only the ratios.
+
+| The two ends | No call | Ten calls, results used | Ten calls, results dropped |
+|---|---|---|---|
+| On two cores, sleeping at once | 19 | 210 | 22 |
+| On two cores, spinning | 2.6 | 23 | 11 |
+| Left to the scheduler, with no core idle, sleeping at once | 7.0 | 75 | 24 |
+| The same, spinning | 7.1 | 78 | 23 |
+
+So spinning gains ninefold where there is a core for it, and costs nothing where there is not. Not waiting gains twofold with spinning, and more without. A call that is waited for costs 2 µs at best,
+about what a small command does, and 7 µs on a host with no idle core.
 
 ## Loaded scripts are stored
 

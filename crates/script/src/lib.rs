@@ -66,8 +66,10 @@ pub fn raised(error: &str, line: u32) -> String {
 
 /// The shortest digits that give the number back, with an exponent where Valkey uses one.
 pub fn decimal(number: f64) -> String {
-    if !number.is_finite() || number.fract() == 0.0 && number.abs() <= (i64::MAX / 2) as f64 {
-        return format!("{number:.0}");
+    if !number.is_finite() || number == 0.0 {
+        return number.to_string();
+    } else if number.fract() == 0.0 && number.abs() <= (i64::MAX / 2) as f64 {
+        return (number as i64).to_string();
     }
     let scientific = format!("{number:e}");
     let (digits, exponent) = scientific.split_once('e').expect("it has an exponent");
