@@ -66,7 +66,7 @@ and the host never had more than six sandboxes.
 | An endless match | 1.5 | 15 |
 | A string that doubles until the sandbox dies | 1.5 | 66 |
 
-The limit of 1 s is on the host's clock. So a host that stalls or races its clock can fail any script with `ERR`. The script has then had no effect, as the error says, but django-redis takes any `ERR` for an overflow.
+The limit of 1 s is on the host's clock. So a host that stalls or races its clock can fail any script with `ERR`. The script has then had no effect, as the error says. django-redis would take it for an overflow and lose increments, so its script is told `LOADING`.
 
 ## The cost of a call
 

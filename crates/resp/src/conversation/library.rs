@@ -80,14 +80,22 @@ impl Habits {
 
     pub fn of_request(self, words: &[Bytes]) -> Habit {
         match words {
-            // Its script begins with a line end.
-            [name, script, _, _, _] if self.may_count && is(name, "eval") && script.starts_with(b"\n") => {
+            [name, script, _, _, _] if self.may_count && is(name, "eval") && counts_for_django(script) => {
                 Habit::Counting
             }
             [name, ..] if Login::is_one(name) => Habit::Login,
             _ => Habit::None,
         }
     }
+}
+
+/// Another script may return any error after it has written, and must not be sent again for that.
+fn counts_for_django(script: &[u8]) -> bool {
+    const INCREMENT: &str = "return redis.call('INCRBY', KEYS[1], ARGV[1])";
+    const MAX_BYTES: usize = 1 << 10;
+    script.starts_with(b"\n")
+        && script.len() <= MAX_BYTES
+        && str::from_utf8(script).is_ok_and(|text| text.contains(INCREMENT))
 }
 
 /// Whether a client sends its whole flight again if this error is the first reply.
@@ -112,6 +120,14 @@ impl Habit {
         match (self, error.split(' ').next()) {
             (Self::Counting | Self::Login, Some("TRYAGAIN" | "FENCED"))
             | (Self::Counting, Some("REFUSED" | "OOM")) => format!("LOADING {error}").into(),
+            // Only a stalled sandbox, or the host's clock, can take so short a script past a limit.
+            (Self::Counting, _)
+                if ["ERR the script is ", "ERR the transaction is "]
+                    .iter()
+                    .any(|limit| error.starts_with(limit)) =>
+            {
+                format!("LOADING {error}").into()
+            }
             _ => error.into(),
         }
     }
@@ -122,5 +138,25 @@ impl Habit {
             return Reply::Encoded(format!("?{error}\r\n").into());
         }
         Reply::Error(error.into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_djangos_script_is_told_loading_and_never_for_an_overflow() {
+        let told = |script: &'static str, error| {
+            let words = ["EVAL", script, "1", "key", "1"].map(Bytes::from);
+            invites_resend(&Habits { may_count: true, ..Habits::NONE }.of_request(&words).failure(error))
+        };
+        let django = "\n  return redis.call('INCRBY', KEYS[1], ARGV[1])\n";
+        assert!(told(django, "ERR the script is over its limit of 1 s"));
+        assert!(!told(django, "ERR increment or decrement would overflow"));
+        assert!(!told(
+            "\nredis.call('incr', KEYS[1]) return redis.error_reply('REFUSED by me')",
+            "REFUSED by me"
+        ));
     }
 }
