@@ -59,6 +59,8 @@ redis.call('set', 'k', '9007199254740993') return redis.call('incrby', 'k', 0)
 return {redis.call('ping'), redis.call('ping', 'a'), redis.call('echo', 'b'), #redis.call('time')}
 redis.call('set', 'k', 0) redis.call('select', 3) return {redis.call('get', 'k'), redis.call('select', 0), redis.call('get', 'k')}
 return redis.call('select', 16)
+return {redis.call('blpop', 'none', 0), redis.call('bzpopmin', 'none', 0), redis.call('publish', 'channel', 'text')}
+return redis.call('subscribe', 'channel')
 local t = {} for i = 1, 7000 do t[i] = i end return redis.call('rpush', 'l', unpack(t))
 redis.call('incrby', 'k', 'x') return 1
 redis.call('incrby', 'k', 'x') error('later')

@@ -16,6 +16,7 @@ from fleet import ROOT, Fleet, Tenant
         "with_flask_session.py",
         "with_locks_and_limits.py",
         pytest.param("with_redlock_and_limiter.js", marks=pytest.mark.needs("node")),
+        pytest.param("with_bullmq.js", marks=pytest.mark.needs("node")),
         pytest.param("with_express_and_keyv.js", marks=pytest.mark.needs("node")),
         "with_celery.py",
         "with_channels.py",
