@@ -164,6 +164,8 @@ return {loadstring('KEYS() = 1') == nil, loadstring('(KEYS) = 1') == nil, loadst
 local i, t = 1, {} i, t[i] = i + 1, 20 t[i], i = 30, 9 return t
 local all, i = {}, 0 repeat local n = i i = i + 1 all[i] = function() return n end until n > 0 return {all[1](), all[2]()}
 local m = {__add = function() return 1 end, __concat = function() return 2 end, __eq = function() return 1 end, __lt = function() end, __call = function(_, a) return a end, __unm = function() return 6 end} local a, b = setmetatable({}, m), setmetatable({}, m) return {a + 1, 'x' .. 'y' .. a, a == b, a < b, a <= b, a(5), -a}
+local t = {} for i = 1, 7999 do t[i] = i end local fits = pcall(unpack, t) t[8000] = 1 return {fits, pcall(unpack, t)}
+return unpack({}, 1, 7998)
 return string.rep()
 return ('x'):bad()
 return tonumber()

@@ -20,6 +20,7 @@ from fleet import ROOT, Fleet, Tenant
         pytest.param("with_express_and_keyv.js", marks=pytest.mark.needs("node")),
         "with_celery.py",
         "with_channels.py",
+        "with_dramatiq.py",
         "with_rq.py",
         pytest.param("with_sidekiq.rb", marks=pytest.mark.needs("sidekiq")),
         pytest.param("with_socket_io.js", marks=pytest.mark.needs("node")),

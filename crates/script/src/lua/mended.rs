@@ -3,26 +3,26 @@
 use std::ops::RangeInclusive;
 
 use rilua::{
-    Val,
+    LuaResult, Val,
     stdlib::{base, string, table},
     vm::state::LuaState,
 };
 
-use super::state::{Given, Library, State};
+use super::state::{Given, Library, State, fail};
+
+/// The arguments and results of one call, in C's Lua. Dramatiq looks for this limit by trying.
+const MAX_UNPACKED: i64 = 8000;
 
 pub const BASE: Library = &[
     ("tonumber", tonumber),
     ("select", |state| base::lua_select(numbers(state, 1..=1))),
-    ("unpack", |state| base::lua_unpack(numbers(state, 2..=3))),
+    ("unpack", unpack),
 ];
 
 pub const TABLE: Library = &[
     ("concat", |state| table::tab_concat(numbers(state, 3..=4))),
     ("remove", |state| {
-        let len = state
-            .table(state.argument(1))
-            .ok_or_else(|| state.type_error(1, "table"))?
-            .len(&state.gc.string_arena) as i64;
+        let len = len(state)?;
         if (1..=len).contains(&state.opt_integer(2, len)?) {
             table::tab_remove(numbers(state, 2..=2))
         } else {
@@ -74,6 +74,19 @@ fn numbers(state: &mut LuaState, arguments: RangeInclusive<usize>) -> &mut LuaSt
         }
     }
     state
+}
+
+fn len(state: &LuaState) -> LuaResult<i64> {
+    let table = state.table(state.argument(1)).ok_or_else(|| state.type_error(1, "table"))?;
+    Ok(table.len(&state.gc.string_arena) as i64)
+}
+
+fn unpack(state: &mut LuaState) -> Given {
+    let (last, first) = (state.opt_integer(3, len(state)?)?, state.opt_integer(2, 1)?);
+    if last.saturating_sub(first) >= MAX_UNPACKED - state.arguments().len() as i64 {
+        return fail("too many results to unpack");
+    }
+    base::lua_unpack(numbers(state, 2..=3))
 }
 
 fn byte(state: &mut LuaState) -> Given {
