@@ -28,4 +28,15 @@ A relay spoke RESP to the owner. So it knew a lost owner by the text `FENCED`, a
 The code for connections, without its tests, went from 5,221 lines to 4,961. The guess had been far fewer. The rules did halve, but the tunnel has its own frames, and must send a long request ahead
 as it arrives, since a client's time-out begins when it has written the end.
 
-Its speed has not been measured on a quiet machine.
+`SET` was to be no slower than before. **Under load it misses that by about 5%.** These are three runs of each build in turn, on a quiet machine. The later one also has collections and sixteen databases.
+
+| | 0.5.0 | 94c4c2d1 |
+|---|---|---|
+| Thousands of `SET`s a second | 377, 338, 349 | 362, 337, 325 |
+| Processor time for each, µs | 17.7, 19.0, 18.6 | 18.3, 20.0, 21.0 |
+| One `SET`, ms | 1.08, 1.37, 1.34 | 1.05, 1.23, 1.16 |
+| One relayed `SET`, ms | 1.41, 1.92, 1.86 | 1.49, 1.50, 1.92 |
+
+A profile found no one cause. It was one run each of 0.5.0 and 6544dc36, with 700,000 `SET`s, development builds and a busy machine. The samples rose from 29,610 to 31,264: by 553 in `resp`, 255 in `region`,
+197 in `shares`, 185 in `enclave` and none in the kernel. A turn offers every kind of event, and a connection sleeps only after a turn in which nothing has happened, so the same questions are asked several times for each batch.
+The costliest are whether the session has ended (0.6% of all samples), the bill (0.4%) and the tenant's room (0.4%). Asking each once for a wake-up has not been tried.
