@@ -73,7 +73,24 @@ So none of them had to learn of riding.
 - Two tests paused both mirrors and expected the next write to be given up. It now rides, and is in doubt. They keep their assertions on a ledger of one replica, where nothing rides, and a third test covers the rider.
 - A story assumed that a clone on a busy owner's disk always wins. It gives way whenever the head's commit is not on that disk yet, which is now more often.
 
+### What was counted
+
 `checks/sim/tests/trips.rs` counts on the simulated clock, with the ledger 100 ms away. Mirrors that hear nothing for 50 ms add nothing to a small write of any kind. A thousand writes in a second cost the owner 48 syncs.
+
+On real fleets of three hosts, with the ledger 30 ms away, 99.7% of a host's commits rode at the peak. So did 212 of 217 under S3 objects of 4 KiB, and 10 of 11 under appends to a volume.
+
+These are for one write at the peak, in one run of each. They are from a debug build on four crowded cores, where the old pace had already stretched, so they say nothing of waits.
+
+| | Before | Riding |
+|---|---|---|
+| Syncs of the host's log | 0.31 | 0.22 |
+| Messages to mirrors | 0.52 | 0.33 |
+| Commits | 0.67 | 0.82 |
+| The host's µs | 304 | 340 |
+
+So a host that is short of processor may pay more than before: its ticks no longer stretch with its holders, and it seals more commits. If a quiet machine confirms that, the period should follow the committer's own load too.
+
+That host's profile was flat. Copying took 3.7%, signing 3.6%, B-trees of all kinds 8%, and the chores that each publication wakes under 1%. So no cheap cut of wake-ups was left, and the gate stays under its lock.
 
 ## Options that were dropped on paper
 
