@@ -31,7 +31,8 @@ impl<Call: Copy> WitnessLinks<Call> {
             while let Some(event) = link.poll_event(context, now) {
                 match event {
                     Event::Opened => self.witnesses.opened(member, now),
-                    Event::Message(testified) => self.witnesses.answered(member, testified, now),
+                    // It may have come since `now`. One delay that is too short makes all others look like a queue.
+                    Event::Message(testified) => self.witnesses.answered(member, testified, Instant::now()),
                     Event::Closed => self.witnesses.closed(member, now),
                 }
             }
