@@ -48,7 +48,7 @@ pub fn check(input: &[u8]) {
             record.map(|it| (it.tenant(), it.slot(), it.generation()))
         );
         let Some(anchor) = anchor else { continue };
-        assert!(bytes.len() <= MAX_ANCHOR_BYTES && Anchor::is_of(bytes, anchor.tenant()));
+        assert!(bytes.len() <= MAX_ANCHOR_BYTES && Anchor::tenant_of(bytes) == Some(anchor.tenant()));
         let word = cargo.word(newest).max(load.word(anchor.slot()));
         if cargo.merge(newest, anchor.slot(), load) {
             newest = newest.max(anchor.slot());

@@ -5,7 +5,7 @@
 use std::iter;
 
 use bytes::Bytes;
-use keelbox_chain::{Generation, MAX_ANCHOR_BYTES, Slot, TenantId};
+use keelbox_chain::{Anchor, Generation, MAX_ANCHOR_BYTES, Slot, TenantId};
 use serde::{Deserialize, Serialize, Serializer};
 
 use crate::{
@@ -24,6 +24,15 @@ pub enum Claim<'a> {
 
 fn in_one_piece<S: Serializer>(bytes: &[u8], to: S) -> Result<S::Ok, S::Error> {
     to.serialize_bytes(bytes)
+}
+
+impl Claim<'_> {
+    pub fn tenant(&self) -> Option<TenantId> {
+        match self {
+            Self::Anchor(bytes, ..) => Anchor::tenant_of(bytes),
+            Self::Confirm(tenant, _) | Self::Word(tenant, ..) => Some(*tenant),
+        }
+    }
 }
 
 /// Each [`Claim`] in postcard, one after another.

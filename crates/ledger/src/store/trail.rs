@@ -16,6 +16,7 @@ use std::{
 };
 
 use keelbox_chain::{Anchor, Record, Sequel, Slot, TenantId};
+use keelbox_machine::prefetch;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
@@ -161,6 +162,10 @@ impl Trail {
         sorted.dedup();
         let mut file = Builder::new(self.folder.frames(&name(number, None)), part.bytes as usize);
         for some in sorted.chunks(BLOCK_ANCHORS) {
+            // Sorting has scattered them.
+            prefetch(some, |(.., bytes)| {
+                bytes.iter().step_by(64).chain(bytes.last()).map(|&it| u64::from(it)).sum()
+            });
             let anchors = Vec::from_iter(some.iter().filter_map(|(.., bytes)| Anchor::parse(bytes)));
             file.push((anchors[0].tenant(), anchors[0].slot()), &Block::of(&anchors));
         }

@@ -54,7 +54,7 @@ impl Anchors {
     pub fn of_tenant(&self, tenant: TenantId) -> impl Iterator<Item = Anchor<'_>> {
         self.slices()
             .map(|it| it.0)
-            .filter(move |bytes| Anchor::is_of(bytes, tenant))
+            .filter(move |bytes| Anchor::tenant_of(bytes) == Some(tenant))
             .filter_map(Anchor::parse)
     }
 

@@ -26,7 +26,10 @@ use std::{
 use foldhash::fast::FixedState;
 use indexmap::IndexMap;
 use keelbox_chain::{Anchor, Generation, Head, HostName, Record, Slot, TenantId};
-use keelbox_machine::planted::{self, Bug};
+use keelbox_machine::{
+    planted::{self, Bug},
+    prefetch,
+};
 use serde::{Deserialize, Serialize};
 
 pub use self::anchors::Anchors;
@@ -128,6 +131,12 @@ impl Witness {
 
     fn is_closed(&self, tenant: TenantId) -> bool {
         self.closing.contains_key(&tenant) || self.closure.covers(tenant)
+    }
+
+    /// Fetches these tenants' rows from memory side by side. Each step needs what the one before has fetched.
+    pub fn prefetch(&self, tenants: impl Iterator<Item = TenantId> + Clone) {
+        prefetch(tenants.clone(), |tenant| self.rows.get_index_of(&tenant).unwrap_or(0) as u64);
+        prefetch(tenants, |tenant| self.rows.get(&tenant).map_or(0, Row::sample));
     }
 
     /// Takes an anchor from its owner. `now` is this replica's `latest`.

@@ -117,6 +117,16 @@ impl Row {
         *self = next;
     }
 
+    /// Something from each part of its memory.
+    pub fn sample(&self) -> u64 {
+        let anchor = self.anchor.iter().step_by(64).chain(self.anchor.last()).fold(0, |all, byte| all ^ byte);
+        let parcel = self.cargo.parcels().iter().next().map_or(0, <[u8]>::len);
+        u64::from(anchor ^ self.generation.fence.0[0])
+            ^ self.logged.0
+            ^ u64::from(self.is_over)
+            ^ parcel as u64
+    }
+
     pub fn bar(&mut self) {
         self.is_over = true;
     }

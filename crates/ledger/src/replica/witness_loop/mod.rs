@@ -27,7 +27,7 @@ use handle::{Order, Shared};
 use keelbox_chain::Anchor;
 use keelbox_ledger_client::{Claim, Claims, Starts, witness_protocol::Testified};
 use keelbox_machine::{
-    doze,
+    PREFETCHED, doze,
     planted::{self, Bug},
 };
 use links::{Asked, LinkId, Links};
@@ -206,7 +206,12 @@ impl Loop {
         let has_room = self.shared.has_room.load(Relaxed);
         let now = self.dial.read().latest;
         let (mut refused, mut needs_sync, mut words) = (Vec::new(), false, 0);
-        for (position, claim) in claims.iter().enumerate() {
+        let each = Vec::from_iter(claims.iter());
+        for (position, &claim) in each.iter().enumerate() {
+            if position % PREFETCHED == 0 {
+                self.witness
+                    .prefetch(each[position..].iter().take(PREFETCHED).flatten().filter_map(Claim::tenant));
+            }
             let is_vouched_for = match claim {
                 Some(Claim::Anchor(_, Some(deadline), _)) if !self.dial.is_in_time(deadline) => false,
                 Some(Claim::Anchor(bytes, _, load)) if has_room => {
