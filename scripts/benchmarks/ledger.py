@@ -9,7 +9,17 @@ from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
-from local_fleet import WARMUP_SECONDS, Case, Figures, Load, Options, cpu_seconds, proc_field, since
+from local_fleet import (
+    WARMUP_SECONDS,
+    Case,
+    Figures,
+    Load,
+    Options,
+    cpu_seconds,
+    device_written_bytes,
+    proc_field,
+    since,
+)
 from programs import free_port
 
 HOSTS, REPLICAS, REPLICA_CORES = 72, 3, 2
@@ -55,9 +65,9 @@ def replicas(options: Options, folder: Path, cores: list[int]) -> Iterator[list[
         yield pids
 
 
-def counters(pid: int) -> Figures:
-    # Linux counts each page that is dirtied, in whole folios, so small syncs count many times their bytes.
-    written = {name: proc_field(pid, "io", name) for name in ("write_bytes", "wchar")}
+def counters(pid: int, folder: str) -> Figures:
+    # A process's own count is of whole folios, so small syncs would count many times their bytes.
+    written = {"disk": device_written_bytes(folder) / REPLICAS, "wchar": proc_field(pid, "io", "wchar")}
     return {"cpu": cpu_seconds(pid), "time": time.monotonic(), **written}
 
 
@@ -76,9 +86,9 @@ def measure(options: Options, *flags: str) -> Figures:
         load = Load([*on_cores(spare or cores), *command])
         load.wait_for_start()
         time.sleep(WARMUP_SECONDS)
-        before = {pid: counters(pid) for pid in pids}
+        before = {pid: counters(pid, folder) for pid in pids}
         time.sleep(options.seconds)
-        used = [since(before[pid], counters(pid)) for pid in pids]
+        used = [since(before[pid], counters(pid, folder)) for pid in pids]
         report = load.report()
         anchors = report["anchors"]
         most = {name: max(it[name] / it["time"] for it in used) for name in used[0]}
@@ -87,7 +97,7 @@ def measure(options: Options, *flags: str) -> Figures:
             "p50 ms": anchors["p50_ms"],
             "p99 ms": anchors["p99_ms"],
             "the busiest replica's cores": most["cpu"],
-            "a replica's disk bytes an anchor": most["write_bytes"] / anchors["rate"],
+            "a replica's disk bytes an anchor": most["disk"] / anchors["rate"],
             "a replica's written bytes an anchor, sockets too": most["wchar"] / anchors["rate"],
             "a replica's peak MiB": max(proc_field(pid, "status", "VmHWM") for pid in pids) / 1024,
         } | (

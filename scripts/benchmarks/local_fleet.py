@@ -44,6 +44,13 @@ def proc_field(pid: int, file: str, name: str) -> int:
     return next(int(line.split()[1]) for line in lines if line.startswith(f"{name}:"))
 
 
+def device_written_bytes(*folders: str) -> int:
+    """By everything on these folders' devices. Zero with no device."""
+    devices = {Path(folder).stat().st_dev for folder in folders}
+    stats = [Path(f"/sys/dev/block/{os.major(it)}:{os.minor(it)}/stat") for it in devices]
+    return sum(512 * int(stat.read_text().split()[6]) for stat in stats if stat.exists())
+
+
 def cpu_seconds(pid: int) -> float:
     fields = Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split()
     return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
@@ -131,10 +138,8 @@ class Fleet(launcher.Fleet):
         return self.start_load(*flags, tenants=tenants).report()
 
     def disk_written_bytes(self) -> int:
-        """By everything on the hosts' devices, which may include the ledger. Zero with no device."""
-        devices = {Path(host["disk"]).stat().st_dev for host in self.hosts.values()}
-        stats = [Path(f"/sys/dev/block/{os.major(it)}:{os.minor(it)}/stat") for it in devices]
-        return sum(512 * int(stat.read_text().split()[6]) for stat in stats if stat.exists())
+        """The hosts' devices may hold the ledger too."""
+        return device_written_bytes(*(host["disk"] for host in self.hosts.values()))
 
     def counters(self) -> Figures:
         replicas = self.cluster["ledger"]
