@@ -27,6 +27,22 @@ One enclave makes all of a generation's anchors, in order. So the newest stands 
 - **A deadline must be carried forward.** If an anchor had only its own, a later one would publish a commit that came late. The model finds that as `OwnDeadlineOnly`.
 - **Two anchors of one generation in one old slot** are both called published. Only a copy of a running enclave's memory could make them, which the witnesses never covered.
 
+## The first profile
+
+These are from four cores of a busy machine, which the replicas shared with 72 stand-ins. So only the shares and the bytes count.
+
+At 43,000 anchors a second, a replica's time went 49% to the loop, 17% to its files, and 34% to Raft and the trail. A third of the loop's part was the kernel's.
+
+| Change | Share of a replica's time, before | After |
+|---|---|---|
+| Parse an anchor by the field, since serde takes a hash byte by byte. Fetch a trail's sorted anchors ahead | 16%, 17% | 5%, 6% |
+| Fetch a message's rows side by side | 9%, 11% | 9%, 11%, of a smaller whole. No gain is proved |
+
+The largest cost of an anchor is now the trail's hash, at 8%. It saves 32 B of each anchor on the disk, and runs off the loop. Nothing here made a message itself cheaper: no single function of sockets or TLS has 1%.
+
+At 89,000 anchors a second, a loop device with ext4 took 388 B an anchor for each replica. That run was short of processor, and so had few syncs. Each thousand syncs a second adds about 45 B, for the page that is written twice.
+The process's own `write_bytes` had said 1,850 at half that rate, since Linux charges a whole folio for each small write. The benchmark now reads the device.
+
 ## Tests that had to change
 
 | Test | Assumed | Now |
