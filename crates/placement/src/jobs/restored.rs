@@ -1,6 +1,6 @@
 //! The holders of a restored version. Like a commit, it is on a mirror before the ledger names it.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use keelbox_chain::{Descriptor, Head, HostName, Version};
 use keelbox_region::{Extent, Folder};
@@ -14,6 +14,8 @@ use keelbox_enclave::Error;
 
 /// Reading a large tenant back takes a while. The link itself notices a host that dies or hangs.
 const VERIFY_DEADLINE: Duration = Duration::from_secs(3600);
+const VERIFYING_THREADS: u64 = 8;
+const VERIFIED_BYTES_PER_THREAD: u64 = 16 << 20;
 
 impl Placer {
     /// Copies `version`, which `needs` make up, to one other host, unless the tenant has no mirrors. Returns the descriptor for the fence after
@@ -77,7 +79,18 @@ impl Placer {
         let key =
             env.keys.unseal_key(head.tenant(), &descriptor.sealed_key).map_err(|error| error.to_string())?;
         let folder = env.store.folder(&descriptor.name, head.tenant(), &key);
-        let verified = env.machine.blocking(move || folder.open(&version)?.verify_all()).await;
-        verified.map_err(|error| format!("its copy is not whole: {error}"))
+        let verified = async {
+            let opened = Arc::new(env.machine.blocking(move || folder.open(&version)).await?);
+            let needs = opened.needs();
+            let bytes: u64 = needs.iter().map(|extent| extent.len).sum();
+            let threads = bytes.div_ceil(VERIFIED_BYTES_PER_THREAD).clamp(1, VERIFYING_THREADS) as usize;
+            let verify = |part: &[Extent]| {
+                let (opened, part) = (opened.clone(), BTreeSet::from_iter(part.iter().map(|it| it.segment)));
+                env.machine.blocking(move || opened.verify_where(|segment| part.contains(&segment)))
+            };
+            futures::future::try_join_all(needs.chunks(needs.len().div_ceil(threads).max(1)).map(verify))
+                .await
+        };
+        verified.await.map(drop).map_err(|error| format!("its copy is not whole: {error}"))
     }
 }
