@@ -8,7 +8,7 @@ use keelbox_chain::Version;
 use keelbox_region::{Config, Region, Space, Store};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
-use crate::{commit, folder, memory_mib, new_region, run_chore, transact};
+use crate::{commit, folder, io_count, memory_mib, new_region, run_chore, transact};
 
 /// Writes in each commit of the load and of the deletes.
 const BATCH: u64 = 1000;
@@ -28,6 +28,10 @@ pub struct Args {
     /// Loads and deletes in random order, not in key order.
     #[arg(long)]
     scattered: bool,
+    /// The caches with which the reads of a `GET` are counted. The default is one tenant's share of 133. On tmpfs, one
+    /// of each `GET`'s reads is a refused try at reading without waiting.
+    #[arg(long, value_delimiter = ',', default_values_t = [Config::default().cache_bytes / 133])]
+    cache_bytes: Vec<u64>,
     #[arg(long)]
     delete: bool,
 }
@@ -78,7 +82,7 @@ impl Tenant {
 }
 
 /// As long as the keys of `keelbox bench`.
-fn key(number: u64) -> String {
+pub fn key(number: u64) -> String {
     format!("bench:00000000:{number:016}")
 }
 
@@ -122,6 +126,19 @@ pub fn run(args: &Args, config: &Config, new_store: &dyn Fn(Config) -> Store) {
 
     let version = tenant.version;
     drop(tenant);
+    for &cache_bytes in &args.cache_bytes {
+        let (tenant, samples) =
+            (boot(new_store(Config { cache_bytes, ..config.clone() }), version, 3), 20_000);
+        let [_, reads] = [(); 2].map(|()| {
+            let before = io_count("syscr");
+            for number in (0..samples).map(|_| rng.random_range(0..args.keys)) {
+                let found = transact(&tenant.region, |txn| txn.get(Space::Records, key(number).as_bytes()));
+                assert_eq!(found, Some(value(number, rounds[number as usize])));
+            }
+            (io_count("syscr") - before) as f64 / f64::from(samples)
+        });
+        println!("a GET with {} KB of cache: {reads:.2} reads", cache_bytes / 1000);
+    }
     let (store, start) = (store(config.busy_bytes / 4, config.busy_bytes), Instant::now());
     let mut tenant = boot(store, version, 3);
     println!("boot {:.1?}", start.elapsed());

@@ -4,6 +4,7 @@
 #![allow(clippy::disallowed_methods)]
 
 mod boot;
+mod churn;
 mod file;
 mod large;
 mod small;
@@ -45,6 +46,8 @@ enum Case {
     Writes(writes::Args),
     /// The bytes that one large tenant takes to load, overwrite and delete.
     Large(large::Args),
+    /// The space that one takes under heavy overwrites.
+    Churn(churn::Args),
     /// The processor time of small transactions and commits.
     Small,
     /// Opening tenants with nothing in the page cache.
@@ -70,6 +73,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     match args.case {
         Case::Writes(case) => writes::run(&case, &new_store()),
         Case::Large(case) => large::run(&case, &config, &|it| Store::new(Machine::os(), dir.path(), it)),
+        Case::Churn(case) => churn::run(&case, &config, &|it| Store::new(Machine::os(), dir.path(), it)),
         Case::Small => small::run(&new_store()),
         Case::Boot(case) => boot::run(&case, dir.path(), &new_store),
         Case::Syncs(case) => syncs::run(&case, dir.path()),
@@ -135,6 +139,12 @@ fn memory_mib(name: &str) -> f64 {
     let status = std::fs::read_to_string("/proc/self/status").unwrap();
     let line = status.lines().find(|line| line.starts_with(name)).unwrap();
     line.split_whitespace().nth(1).unwrap().parse::<f64>().unwrap() / 1024.0
+}
+
+/// A count of this process's calls or bytes, from the kernel.
+fn io_count(name: &str) -> u64 {
+    let counts = std::fs::read_to_string("/proc/self/io").unwrap();
+    counts.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(": ")?.parse().ok()).unwrap()
 }
 
 /// Calls `work` for each number below `count`, on several threads, and returns the results in order.
