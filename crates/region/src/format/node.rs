@@ -103,7 +103,12 @@ impl Node {
 
     /// False only if the child surely lacks the key.
     pub fn child_may_hold(&self, index: usize, key: KeyHash) -> bool {
-        key.passes(&self.entry(index).payload_bytes()[POINTER_BYTES..])
+        key.passes(self.filter(index))
+    }
+
+    /// Of a child's keys. It is empty unless the child is a leaf.
+    pub fn filter(&self, index: usize) -> &[u8] {
+        &self.entry(index).payload_bytes()[POINTER_BYTES..]
     }
 
     /// The index of `key`, or of the first entry after it.

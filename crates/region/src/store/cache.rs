@@ -13,7 +13,7 @@ use keelbox_machine::File;
 use quick_cache::{OptionsBuilder, UnitWeighter, Weighter, sync::DefaultLifecycle};
 use tokio::sync::Semaphore;
 
-use crate::{Config, format::node::Node};
+use crate::{Config, format::node::Node, tree::Sieve};
 
 /// Longer values are streamed, and would only push out nodes.
 pub const MAX_CACHED_BYTES: usize = 64 << 10;
@@ -28,6 +28,7 @@ pub type BlockId = (u64, u32);
 #[derive(Clone)]
 pub enum Block {
     Node(Arc<Node>),
+    Sieve(Arc<Sieve>),
     Value(Bytes),
 }
 
@@ -36,6 +37,7 @@ impl Block {
         BOOKKEEPING_BYTES
             + match self {
                 Self::Node(node) => node.memory_bytes(),
+                Self::Sieve(sieve) => sieve.memory_bytes(),
                 Self::Value(value) => value.len(),
             } as u64
     }

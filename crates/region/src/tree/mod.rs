@@ -4,6 +4,7 @@
 //! gone, so only the newest entry's pointer is ever followed.
 
 pub mod cursor;
+mod sieve;
 mod source;
 
 use std::hint::black_box;
@@ -12,7 +13,10 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 
 use self::cursor::Merged;
-pub use self::source::{Pins, Segments, Source};
+pub use self::{
+    sieve::Sieve,
+    source::{Pins, Segments, Source},
+};
 use crate::{
     Blob, Error,
     format::{
@@ -50,14 +54,17 @@ impl Tree {
 
     pub fn get(&self, source: &mut Source<'_>, key: &[u8]) -> Result<Option<Blob>, Error> {
         let hash = KeyHash::of(key);
-        for root in &self.roots {
+        for (older_levels, root) in (0..self.roots.len()).rev().zip(&self.roots) {
             let mut node = source.node(&self.segments, root)?;
             while !node.is_leaf() {
                 let index = node.route(key);
-                if !node.child_may_hold(index, hash) {
+                let (child, has_sieve) = (node.child(index), older_levels > 0 && node.height == 2);
+                if !node.child_may_hold(index, hash)
+                    || has_sieve && !source.sieve(&self.segments, &child)?.may_hold(key, hash)
+                {
                     break;
                 }
-                node = source.node(&self.segments, &node.child(index))?;
+                node = source.node(&self.segments, &child)?;
             }
             if node.is_leaf() {
                 // A search waits for memory at each step in turn. Asking for all of it at once is quicker.

@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 
+use super::Sieve;
 use crate::{
     Blob, Error,
     blob::Location,
@@ -45,7 +46,7 @@ impl<'a> Source<'a> {
         &mut self,
         segment: &Segment,
         place: &Place,
-        parse: fn(Bytes) -> Option<Block>,
+        load: impl FnOnce(&mut Self) -> Result<Block, Error>,
     ) -> Result<Block, Error> {
         let id = segment.block_id(place);
         let pinned = match self {
@@ -58,7 +59,7 @@ impl<'a> Source<'a> {
         let block = match segment.cached(place) {
             Some(block) => block,
             None => {
-                let block = parse(self.read(segment, place)?).ok_or_else(|| segment.damaged(place))?;
+                let block = load(self)?;
                 segment.remember(place, block.clone());
                 block
             }
@@ -86,9 +87,24 @@ impl<'a> Source<'a> {
 
     pub fn node(&mut self, segments: &Segments, place: &Place) -> Result<Arc<Node>, Error> {
         let segment = segments.get(place)?;
-        match self.block(segment, place, |body| Node::parse(body).map(|node| Block::Node(Arc::new(node))))? {
+        let load = |source: &mut Self| {
+            let node = Node::parse(source.read(segment, place)?).ok_or_else(|| segment.damaged(place))?;
+            Ok(Block::Node(Arc::new(node)))
+        };
+        match self.block(segment, place, load)? {
             Block::Node(node) => Ok(node),
-            Block::Value(_) => Err(segment.damaged(place)),
+            _ => Err(segment.damaged(place)),
+        }
+    }
+
+    /// Of the branch at `place`, whose children are leaves.
+    pub fn sieve(&mut self, segments: &Segments, place: &Place) -> Result<Arc<Sieve>, Error> {
+        let segment = segments.get(place)?;
+        let load = |source: &mut Self| Ok(Block::Sieve(Arc::new(Sieve::of(&*source.node(segments, place)?))));
+        // No frame begins at the second byte of another, so that offset is free to name the sieve.
+        match self.block(segment, &Place { offset: place.offset + 1, ..*place }, load)? {
+            Block::Sieve(sieve) => Ok(sieve),
+            _ => Err(segment.damaged(place)),
         }
     }
 
@@ -96,9 +112,9 @@ impl<'a> Source<'a> {
         match &blob.0 {
             Location::Memory(value, _) => Ok(value.clone()),
             Location::Disk(segment, place) => {
-                match self.block(segment, place, |body| Some(Block::Value(body)))? {
+                match self.block(segment, place, |source| source.read(segment, place).map(Block::Value))? {
                     Block::Value(value) => Ok(value),
-                    Block::Node(_) => Err(segment.damaged(place)),
+                    _ => Err(segment.damaged(place)),
                 }
             }
         }

@@ -110,3 +110,29 @@ fn deleting_everything_in_any_order_takes_little_room_and_leaves_nothing() {
     let stats = rig.region.stats();
     assert!(stats.live_bytes == 0 && stats.runs == 0 && rig.disk.used_bytes() < 24 << 10, "{stats:?}");
 }
+
+/// A branch, a leaf and the value. The cache is to the tenant as a 133rd of the default is to ten million keys.
+#[test]
+fn a_cold_get_takes_three_reads_though_the_runs_branches_outgrow_the_cache() {
+    let (keys, mut rng) = (300_000, SmallRng::seed_from_u64(0));
+    let key = |number: u64| format!("bench:00000000:{:016x}", number.wrapping_mul(0x9e37_79b9_7f4a_7c15));
+    let mut rig = Rig::new(Config { busy_window: Duration::ZERO, ..Config::default() });
+    (0..keys).for_each(|number| rig.put(&key(number), vec![0; 100].into()));
+    rig.settle(true);
+    for _ in 0..15 {
+        (0..2000).for_each(|_| rig.put(&key(rng.random_range(0..keys)), vec![1; 100].into()));
+        rig.settle(true);
+    }
+    rig.config.cache_bytes = 60_000;
+    rig.reboot(u64::MAX);
+    assert!(rig.region.stats().runs > 0);
+    let [_, reads] = [(); 2].map(|()| {
+        let before = rig.disk.counts().reads;
+        for key in (0..1000).map(|_| key(rng.random_range(0..keys))) {
+            let found = transact(&rig.region, |txn| txn.get(Space::Records, key.as_bytes())).unwrap().value;
+            assert_eq!(found.as_ref(), rig.expected.get(&(Space::Records, key.into())));
+        }
+        rig.disk.counts().reads - before
+    });
+    assert!(reads < 3100, "{reads}");
+}
