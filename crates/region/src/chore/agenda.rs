@@ -28,13 +28,17 @@ use crate::{
 /// Each run costs every read a look at a filter. There are more than this only while the disk is short.
 pub const USUAL_RUNS: usize = 3;
 /// A chore sweeps for at most this many steps, so that the next tail is not kept waiting.
-const SWEEP_STEPS: u32 = 256;
+const SWEEP_STEPS: u64 = 512;
+/// How many times its usual size the oldest run may be, while a sweep is taking it along.
+const SWEPT_RUN_FACTOR: u64 = 3;
 
 /// Where one chore left off.
 #[derive(Clone, Default)]
 pub struct Progress {
     /// Keys from here on have yet to be swept for pointers into doomed segments.
     pub sweep: Option<Key>,
+    /// The sweep has so much to move that it rewrites most leaves of the base tree.
+    pub is_sweep_dense: bool,
     /// A survey that is under way, with the key that it has got to.
     pub survey: Option<Box<(Survey, Key)>>,
     /// Where each run's next slice begins.
@@ -143,7 +147,7 @@ impl Agenda {
             is_full: state.room().is_full(),
             only_moves_nodes: state.room().is_scarce()
                 && state.table.rows.values().any(|it| it.doomed && it.holds_nodes),
-            sweep_steps_left: SWEEP_STEPS,
+            sweep_steps_left: (config.busy_bytes / 2 / config.step_bytes).clamp(1, SWEEP_STEPS) as u32,
             begun: Vec::new(),
         }
     }
@@ -237,7 +241,8 @@ impl Agenda {
         let balanced_bytes =
             |level| (below_bytes(level) / 2).saturating_mul(self.progress.usual_tail_bytes).isqrt();
         let limit = |level| {
-            (below_bytes(level) / self.run_ratio).max(if level == self.route.run {
+            let patience = if push::level_below(&self.draft, level) == 0 { self.patience() } else { 1 };
+            (patience * below_bytes(level) / self.run_ratio).max(if level == self.route.run {
                 balanced_bytes(level)
             } else {
                 0
@@ -254,14 +259,25 @@ impl Agenda {
         over.or_else(|| largest().filter(|_| self.hides_too_much()))
     }
 
+    /// Whether the sweep carries the runs into the base tree as it goes.
+    fn sweep_takes_runs(&self) -> bool {
+        self.progress.sweep.is_some() && self.progress.is_sweep_dense && !self.is_full
+    }
+
+    /// A push would rewrite leaves that the sweep soon will.
+    fn patience(&self) -> u64 {
+        if self.sweep_takes_runs() { SWEPT_RUN_FACTOR } else { 1 }
+    }
+
     /// Deletions are short, so runs that are small enough may still hide much.
     fn hides_too_much(&self) -> bool {
         let Summary { levels, totals, hidden_bytes, .. } = &self.draft.tree;
         let visible_bytes = totals.bytes + totals.keys() * MAX_OVERHEAD_BYTES as i64;
-        hidden_bytes * self.run_ratio > 2 * levels[0].node_bytes.min(visible_bytes as u64)
+        hidden_bytes * self.run_ratio > (1 + self.patience()) * levels[0].node_bytes.min(visible_bytes as u64)
     }
 
     fn perform(&mut self, task: Task) -> Result<(), Error> {
+        let takes_runs = self.sweep_takes_runs();
         let (draft, progress, budget) = (&mut self.draft, &mut self.progress, self.step_bytes);
         match task {
             Task::MoveNodes => {
@@ -293,7 +309,7 @@ impl Agenda {
                     _ if self.is_full => Route { direct: Direct::None, ..self.route },
                     _ => Route { direct: Direct::Dense(self.run_ratio), run: 1 },
                 };
-                progress.sweep = sweep::values(draft, &self.fold, route, &from, budget)?;
+                progress.sweep = sweep::values(draft, &self.fold, route, takes_runs, &from, budget)?;
                 self.sweep_steps_left -= 1;
             }
             Task::Survey => {

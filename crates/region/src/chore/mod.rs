@@ -4,6 +4,7 @@
 //! of doomed segments. The result takes effect as an ordinary commit.
 
 mod agenda;
+mod brake;
 mod draft;
 mod fold;
 mod output;
@@ -118,6 +119,7 @@ impl Chore {
         });
         let mut state = self.region.0.state.lock();
         state.upkeep.steps_done = self.agenda.progress.steps;
+        policy::record_step(&mut state, self.agenda.draft.output.bytes);
         self.agenda.keep_within(policy::fold_bytes(&state));
         if policy::is_overdue(&state) {
             self.agenda.wind_up();

@@ -13,6 +13,7 @@ use tokio::time::Instant;
 
 use super::{
     agenda::{Progress, USUAL_RUNS},
+    brake::Brake,
     output::Appenders,
     shared::{Moved, Survey},
 };
@@ -45,6 +46,7 @@ pub struct Upkeep {
     /// By the chore that is running.
     pub steps_done: u64,
     pub steps_planned: u64,
+    brake: Brake,
     /// Dead bytes come to light only at a checkpoint, so they are reviewed only after one.
     wants_review: bool,
     /// By the sweep that is under way.
@@ -74,6 +76,7 @@ impl Upkeep {
             is_running: false,
             steps_done: 0,
             steps_planned: 1,
+            brake: Brake::default(),
             wants_review: true,
             moved: Moved::default(),
             is_reclaiming: false,
@@ -103,6 +106,7 @@ impl Upkeep {
         if bytes > 0 {
             (self.recent_bytes, self.recent_at) =
                 ((self.recent_bytes(config) + bytes) as f64, Instant::now());
+            self.brake.record_commit(bytes, config.step_bytes);
             self.unfolded_since.get_or_insert(self.recent_at);
             (self.fruitless_rounds, self.least_listed_bytes) = (0, u64::MAX);
         }
@@ -146,6 +150,22 @@ pub fn abandon(state: &mut State) {
     (upkeep.is_running, upkeep.progress.sweep, upkeep.progress.is_cut_short) = (false, None, false);
     upkeep.progress.survey = None;
     upkeep.not_before = Some(Instant::now() + state.store.config.busy_window / 5);
+}
+
+/// The size that a region reaches with few writers: where cleaning begins, and what that adds before it frees anything.
+fn mark_bytes(state: &State) -> u64 {
+    let dead_bytes =
+        dead_share(state, Class::Values) + dead_share(state, Class::Nodes).max(round_bytes(state));
+    let visible_bytes = state.table.live_bytes().saturating_sub(state.tree.hidden_bytes);
+    visible_bytes + dead_bytes.max(state.store.config.busy_bytes * 7 / 2)
+}
+
+/// A chore has taken a step, and has written `output_bytes` so far.
+pub fn record_step(state: &mut State, output_bytes: u64) {
+    // A sweep's copies count from its start, so that writers are not fast then and slow at its end.
+    let region_bytes = state.table.listed_bytes() + bytes_to_move(state) + output_bytes;
+    let mark_bytes = mark_bytes(state);
+    state.upkeep.brake.record_step(region_bytes, mark_bytes);
 }
 
 /// A chore has folded `changed_bytes`, and may have ended a survey.
@@ -194,6 +214,7 @@ pub fn chore_bytes(state: &State) -> u64 {
 pub fn plan(state: &mut State, idle: bool) -> bool {
     if idle {
         state.uploads.close_segments(|_| true);
+        state.upkeep.brake = Brake::default();
     }
     let upkeep = &state.upkeep;
     // A checkpoint must be in the tail before the next one folds past it.
@@ -245,6 +266,10 @@ pub fn plan(state: &mut State, idle: bool) -> bool {
             }
         }
     }
+    if !is_sweeping {
+        state.upkeep.progress.is_sweep_dense =
+            bytes_to_move(state) * state.store.config.run_ratio >= state.tree.totals.bytes as u64;
+    }
     if !is_reclaiming || state.upkeep.progress.sweep.is_some() {
         state.upkeep.progress.survey = None;
     } else if state.upkeep.progress.survey.is_none() && wants_survey(state) {
@@ -257,7 +282,7 @@ pub fn plan(state: &mut State, idle: bool) -> bool {
         state.upkeep.is_reclaiming &= !state.tail.is_empty();
         return false;
     }
-    let listed_bytes = state.table.rows.values().map(|row| row.segment.disk_bytes()).sum();
+    let listed_bytes = state.table.listed_bytes();
     let upkeep = &mut state.upkeep;
     if listed_bytes < upkeep.least_listed_bytes {
         (upkeep.least_listed_bytes, upkeep.fruitless_rounds) = (listed_bytes, 0);
@@ -266,6 +291,11 @@ pub fn plan(state: &mut State, idle: bool) -> bool {
     }
     (upkeep.is_running, upkeep.steps_done, upkeep.unfolded_since) = (true, 0, None);
     true
+}
+
+/// What the sweep has left to move, as of the last checkpoint.
+fn bytes_to_move(state: &State) -> u64 {
+    state.table.rows.values().filter(|row| row.doomed && !row.holds_nodes).map(Row::kept_bytes).sum()
 }
 
 /// A write is refused before it makes the disk full, so cleaning must begin a little earlier.
@@ -290,6 +320,8 @@ fn must_fold(state: &State, idle: bool) -> bool {
     let is_old = |since: Instant| !config.busy_window.is_zero() && since.elapsed() > 12 * config.busy_window;
     let is_stale = idle || state.upkeep.unfolded_since.is_some_and(is_old);
     tail.disk_bytes >= limit.max(config.checkpoint_bytes)
+        // The brake works only during a chore.
+        || tail.disk_bytes >= (recent / 5).max(config.checkpoint_bytes) && state.table.listed_bytes() > mark_bytes(state)
         || tail.entry_bytes >= most_tail_bytes(state)
         || crowds_a_full_disk(state)
         || tail.freed_bytes >= slack + recent + state.tree.totals.bytes as u64 / 16
@@ -327,7 +359,7 @@ fn crowds_a_full_disk(state: &State) -> bool {
 pub fn holds_writers(state: &State) -> bool {
     let (upkeep, room) = (&state.upkeep, state.room());
     let is_cleaning = upkeep.is_running || upkeep.has_leftovers();
-    upkeep.is_running && (is_behind(state, 1) || outruns_chore(state))
+    upkeep.is_running && (is_behind(state, 1) || outruns_chore(state) || upkeep.brake.holds_writers())
         || crowds_a_full_disk(state)
         || room.is_scarce() && is_cleaning
         || has_too_many_runs(state)
@@ -354,7 +386,10 @@ pub fn is_overdue(state: &State) -> bool {
 }
 
 pub fn is_pressed(state: &State) -> bool {
-    is_behind(state, PRESSED_FACTOR) || has_too_many_runs(state) || state.room().is_full()
+    is_behind(state, PRESSED_FACTOR)
+        || has_too_many_runs(state)
+        || state.room().is_full()
+        || state.upkeep.brake.is_biting()
 }
 
 /// Whether the commits that the running chore leaves out would be too many, if they were `factor` times as many.
@@ -394,10 +429,27 @@ impl Class {
     }
 }
 
+/// The dead bytes that a region of this size may keep on a roomy disk.
+fn dead_share(state: &State, class: Class) -> u64 {
+    let (used, live, nodes) =
+        (state.tree.totals.bytes as u64, state.table.live_bytes(), state.tree.node_bytes());
+    match class {
+        Class::Nodes => nodes / 2,
+        // Under twice, to leave room for the open segments and for the chore's own copies. Short records take so much
+        // more room than their own bytes that twice those is out of reach. They may keep a little more than a fresh
+        // load leaves, which is its commits' entries.
+        Class::Values => (used * 17 / 10).saturating_sub(live).max((nodes + live / 32).min(live / 2)),
+    }
+}
+
+/// The most values that one sweep moves. Both copies are kept until its end.
+fn round_bytes(state: &State) -> u64 {
+    (state.table.live_bytes() / 8).max(state.store.config.busy_bytes / 2)
+}
+
 /// The dead bytes at which cleaning begins, and those at which it ends.
 fn allowance(state: &State, class: Class, is_tight: bool) -> (u64, u64) {
-    let (config, room) = (&state.store.config, state.room());
-    let (used, live) = (state.tree.totals.bytes as u64, state.table.live_bytes());
+    let (config, room, live) = (&state.store.config, state.room(), state.table.live_bytes());
     let slack = if is_tight {
         config.idle_slack_bytes
     } else {
@@ -407,12 +459,9 @@ fn allowance(state: &State, class: Class, is_tight: bool) -> (u64, u64) {
         let begin = (live.min(state.table.disk_bytes()) / 32).min(room.spare_bytes / 8);
         return (begin + slack, begin / 2);
     }
-    let share = match class {
-        Class::Nodes => state.tree.node_bytes() / 2,
-        // Under twice, to leave room for the open segments and for the chore's own copies.
-        // Short records take so much more room than their own bytes that twice those is out of reach.
-        Class::Values => (used * 17 / 10).saturating_sub(live).max(live / 2),
-    };
+    let share = dead_share(state, class);
+    // A large share has room for what is recent already.
+    let slack = slack.min(config.busy_bytes.saturating_sub(share).max(config.slack_bytes / 2));
     // Cleaning much at once takes more room while it lasts, which is worth it only where the tree is large.
     let round = (share / 3).max(state.tree.node_bytes()).min(share / 2);
     (share + slack, share - round + if is_tight { 0 } else { slack * 2 / 3 })
@@ -461,7 +510,7 @@ fn choose_victims(state: &State, class: Class, is_tight: bool) -> Vec<u32> {
     rows.sort_by_key(|&(_, kept_bytes, dead_bytes)| {
         u128::from(kept_bytes) * 1024 / u128::from((kept_bytes + dead_bytes).max(1))
     });
-    let all_room = fold_bytes(state);
+    let all_room = fold_bytes(state).min(if class == Class::Values { round_bytes(state) } else { u64::MAX });
     let (mut room, all_dead, mut is_short_of_room) = (all_room, dead, false);
     let mut victims = Vec::new();
     for (row, kept_bytes, dead_bytes) in rows {

@@ -16,20 +16,25 @@ use crate::{
 };
 
 /// Blocking. Moves the values of keys from `from` on. Returns the key to go on from, unless that was all.
+///
+/// With `takes_runs`, the runs' entries go along, since the leaves that they are bound for are being rewritten anyway.
 pub fn values(
     draft: &mut Draft,
     fold: &Fold,
     route: Route,
+    takes_runs: bool,
     from: &[u8],
     budget_bytes: u64,
 ) -> Result<Option<Key>, Error> {
     let mut merged = Merged::seek(&mut draft.reader, draft.tree.roots(), from)?;
     let (mut found, mut moved_bytes) = (Vec::new(), 0);
     loop {
+        let goes_along = takes_runs && merged.is_in_a_run();
         let note = |entry: Entry<'_>, _| {
-            if let Some(place) = entry.pointer().filter(|place| fold.doomed.contains_key(&place.segment)) {
+            let doomed = entry.pointer().filter(|place| fold.doomed.contains_key(&place.segment));
+            if doomed.is_some() || goes_along {
                 found.extend_from_slice(entry.raw);
-                moved_bytes += place.frame_bytes();
+                moved_bytes += doomed.map_or(0, |place| place.frame_bytes());
             }
             Ok(())
         };

@@ -154,6 +154,10 @@ impl Table {
         self.unlisted.get(&segment.number).is_some_and(|it| it.dropped_by != 0 && it.segment.id == segment.id)
     }
 
+    pub fn listed_bytes(&self) -> u64 {
+        self.rows.values().map(|row| row.segment.disk_bytes()).sum()
+    }
+
     pub fn live_bytes(&self) -> u64 {
         self.rows.values().map(|row| row.live_bytes).sum()
     }

@@ -165,6 +165,11 @@ impl Merged {
         self.least().map(|(key, _)| key)
     }
 
+    /// Whether the next entry is of any tree but the oldest.
+    pub fn is_in_a_run(&self) -> bool {
+        self.least().is_some_and(|(_, index)| index + 1 < self.cursors.len())
+    }
+
     /// Unless there is no key before `to`, passes `visit` the next entry, which may be a deletion, and the size of the
     /// entries that it hides.
     pub fn next<T>(

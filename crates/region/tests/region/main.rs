@@ -3,6 +3,7 @@
 mod any_workload;
 mod bad_blocks;
 mod basis;
+mod churn;
 mod damage;
 mod databases;
 mod full_disk;
