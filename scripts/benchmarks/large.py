@@ -2,6 +2,7 @@
 
 import itertools
 import os
+import random
 import subprocess
 import sys
 import tempfile
@@ -12,7 +13,21 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from loads import MIX
-from local_fleet import WARMUP_SECONDS, Case, Figures, Fleet, Json, Options, fresh, proc_field, shape, waits
+from local_fleet import (
+    TENANTS_PER_HOST,
+    WARMUP_SECONDS,
+    Case,
+    Figures,
+    Fleet,
+    Json,
+    Options,
+    disk_bytes,
+    fresh,
+    proc_field,
+    shape,
+    waits,
+)
+from raw import Raw
 
 PAGE_CACHE_BYTES = 2 << 30
 CGROUPS = Path("/sys/fs/cgroup")
@@ -21,6 +36,7 @@ REST_SECONDS = 15
 # Sparse, and large enough that the host does not find it small.
 LOOP_DISK_BYTES = 64 << 30
 KEY_SPACE = ["--key-space", "00000000"]
+DEFAULT_CACHE_BYTES = 256 << 20
 SMALL_RECORDS = [*KEY_SPACE, "--value-size", "100B", "--connections", "8"]
 
 
@@ -57,6 +73,10 @@ def hold(label: str, fleet: Fleet, seconds: int, *flags: str) -> Json:
     figures.append(f"lag {report['generator_lag']['p99_ms']:.1f}")
     print(f"{label}: {', '.join(figures)}, {peak_mib(fleet)} MiB", flush=True)
     return report
+
+
+def at_random(options: Options) -> list[str]:
+    return [*SMALL_RECORDS, "--preloaded", options.tenant_size, "--key-skew", "0", "--new-keys", "0"]
 
 
 def p99(report: Json) -> float:
@@ -107,7 +127,6 @@ def bulk_load(options: Options) -> Figures:
 
 def overwrites(options: Options) -> Figures:
     """Overwrites such a tenant's records at random, and counts what its host alone writes to the device."""
-    at_random = ["--preloaded", options.tenant_size, "--key-skew", "0", "--new-keys", "0"]
     with (
         loop_disk(options.dir) as disk,
         fresh(options, shape(1, 1, 1), disks=[disk]) as fleet,
@@ -116,7 +135,7 @@ def overwrites(options: Options) -> Figures:
         preload(fleet, options.tenant_size, *SMALL_RECORDS)
         time.sleep(REST_SECONDS)
         before = fleet.disk_written_bytes()
-        load = pool.submit(hold, "overwrites", fleet, options.overwrite_seconds, *SMALL_RECORDS, *at_random)
+        load = pool.submit(hold, "overwrites", fleet, options.overwrite_seconds, *at_random(options))
         samples = [before]
         while not wait([load], timeout=options.overwrite_seconds / 10).done:
             samples.append(fleet.disk_written_bytes())
@@ -125,6 +144,55 @@ def overwrites(options: Options) -> Figures:
     tenths = [(b - a) / (rate * options.overwrite_seconds / 10) for a, b in itertools.pairwise(samples)]
     print(f"disk bytes for each: {each:.0f}; by tenths: {' '.join(f'{it:.0f}' for it in tenths)}", flush=True)
     return {"disk bytes each": each}
+
+
+def churn(options: Options) -> Figures:
+    """Overwrites such a tenant's records at random as fast as it takes them, and watches its files."""
+    flat_out = ["--rate", str((options.rates or [300_000])[0]), "--burst", "1", "--timeout", "10s"]
+    with fresh(options, shape(1, 1, 1)) as fleet, ThreadPoolExecutor() as pool:
+        preload(fleet, options.tenant_size, *SMALL_RECORDS)
+        time.sleep(REST_SECONDS)
+        folder, pid = Path(fleet.host["disk"], "tenants"), fleet.host["pid"]
+        sizes, before = [disk_bytes(folder)], proc_field(pid, "io", "wchar")
+        load = pool.submit(hold, "churn", fleet, options.seconds, *at_random(options), *flat_out)
+        while not wait([load], timeout=0.2).done:
+            sizes.append(disk_bytes(folder))
+        writes, written_bytes = load.result()["writes"], proc_field(pid, "io", "wchar") - before
+    return {
+        "times the fresh size": max(sizes) / sizes[0],
+        "overwrites/s": writes["rate"],
+        "bytes written each": written_bytes / writes["count"],
+    }
+
+
+def key(number: int) -> str:
+    """As `keelbox bench` names them."""
+    mixed = (number + 1) * 0x9E3779B97F4A7C15 % 2**64
+    return f"bench:{KEY_SPACE[1]}:{mixed ^ mixed >> 32:016x}"
+
+
+def cold_get(options: Options, gets: int = 5000) -> Figures:
+    """Counts a GET's reads, with one tenant's share of the cache. On tmpfs it counts too many."""
+    with fresh(options, shape(1, 1, 1, rtt_ms=0)) as fleet:
+        preload(fleet, options.tenant_size, *SMALL_RECORDS)
+        time.sleep(REST_SECONDS)
+        # These build up the sorted runs.
+        hold("overwrites", fleet, options.seconds, *at_random(options), "--rate", "15000")
+        time.sleep(REST_SECONDS)
+        keys = int(Raw.logged_in(fleet, fleet.tenants[0]).call("DBSIZE")[1:])
+        fleet.host["argv"] += ["--cache", str(DEFAULT_CACHE_BYTES // TENANTS_PER_HOST)]
+        fleet.restart()
+        client = Raw.logged_in(fleet, fleet.tenants[0])
+
+        def reads_each(among: int) -> float:
+            before = proc_field(fleet.host["pid"], "io", "syscr")
+            for _ in range(gets):
+                assert client.call("GET", key(random.randrange(among))).startswith(b"$100")
+            return (proc_field(fleet.host["pid"], "io", "syscr") - before) / gets
+
+        reads_each(keys)
+        # What one cached key takes is not of the disk.
+        return {"reads each": reads_each(keys) - reads_each(1)}
 
 
 def full_host(options: Options) -> Figures:
@@ -159,4 +227,11 @@ def boot(options: Options) -> Figures:
         return {"boot s": seconds, "p99 ms": p99(report), "MiB": peak_mib(fleet), "open files": files}
 
 
-CASES: dict[str, Case] = {"load": bulk_load, "overwrites": overwrites, "full-host": full_host, "boot": boot}
+CASES: dict[str, Case] = {
+    "load": bulk_load,
+    "overwrites": overwrites,
+    "churn": churn,
+    "cold-get": cold_get,
+    "full-host": full_host,
+    "boot": boot,
+}

@@ -14,6 +14,7 @@ import sys
 
 import archiving
 import faults
+import full_cell
 import large
 import ledger
 import loads
@@ -48,6 +49,7 @@ CASES: dict[str, Case] = {
     **loads.CASES,
     **ledger.CASES,
     **large.CASES,
+    **full_cell.CASES,
     **RECORD_CASES,
     **upkeep.CASES,
     **operations.CASES,
@@ -114,9 +116,17 @@ def parse_options() -> Options:
     add("--threads", type=int, help="of each enclave in roofline (default: as for keelbox dev)")
     add("--profile", metavar="FILE", help="where roofline leaves a host's profile, for perf report")
     add("--plot", default=ROOT / "docs/latency.svg", help="where curve draws")
-    add("--tenant-size", default="2GB", help="for load and overwrites (default: %(default)s)")
-    add("--host-size", default="40GB", help="for full-host and boot (default: %(default)s)")
+    add(
+        "--tenant-size", default="2GB", help="for load, overwrites, churn and cold-get (default: %(default)s)"
+    )
+    add("--host-size", default="40GB", help="for full-host, full-cell, scrub and boot (default: %(default)s)")
     add("--overwrite-seconds", type=int, default=600, help="(default: %(default)s)")
+    add(
+        "--refill-seconds",
+        type=int,
+        default=20,
+        help="of full-cell's refill that are timed (default: %(default)s)",
+    )
     add("--hosts", type=int, default=30, help="for operator (default: %(default)s)")
     add("--archived-hosts", type=int, default=18, help="for archive-lag (default: %(default)s)")
     add("--recovered-size", default="4GB", help="for recover (default: %(default)s)")
