@@ -28,6 +28,9 @@ what is true now, and [the architecture page](../docs/architecture.md#the-rules)
 |---|---|
 | [region-tree](region-tree.md) | A plain copy-on-write tree, not a write-buffered one. Later given sorted runs |
 | [region-runs](region-runs.md) | Sorted runs above the tree, so that a random write into a large tenant does not cost a leaf |
+| [region-churn](region-churn.md) | A brake on writers, and sweeps that take the runs along, keep a region near its fresh size |
+| [region-cold-reads](region-cold-reads.md) | The cache keeps a run's filters without their branches |
+| [scrub-share](scrub-share.md) | The scrub gets a tenth of the disk's time, and the oldest pass goes first |
 | [region-values](region-values.md) | Leaves hold short values, and point to the others |
 | [store-failures](store-failures.md) | What a failed sync, a damaged log and a full disk may cost |
 | [full-disk-invariant](full-disk-invariant.md) | A floor of free space is kept for deletes and their cleaning |
