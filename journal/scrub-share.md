@@ -20,8 +20,8 @@ One read at a time gets less than a drive's whole bandwidth, so the true share i
 A plain queue for the turns starves. The mirrors had one task and each owned tenant its own, so two thirds of the bytes would have had one turn in 134. With a task for each folder, small folders that are due every 45 minutes
 would still take all but a sliver from a large one. So the folder whose last pass ended longest ago goes first, and the host goes round all its bytes.
 
-That order has to outlast the process, or a host that restarts more often than a round takes reads the same folders for ever. So `scrubbed` has a second format, with the end of each folder's last pass.
-The same times give `keelbox_scrub_age_seconds`. The wall clock is read once at the start, and a time in the future counts as now.
+That order has to outlast the process, or a host that restarts more often than a round takes reads the same folders for ever. So `scrubbed` has a second format, with the age of each folder's last pass.
+The same ages give `keelbox_scrub_age_seconds`. The first version stored times of the wall clock, which an enclave must never read, as a test pointed out. Ages in running time give the same order, and leave out only the time for which the host was down.
 
 ## Past the cache
 

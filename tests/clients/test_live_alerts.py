@@ -313,6 +313,16 @@ def test_drives_that_fail(tmp_path: Path) -> None:
                 it.fires("BadBlocks")
 
 
+def test_a_scrub_that_cannot_read(tmp_path: Path) -> None:
+    """The alert's three days are cut to seconds, and its patience to match."""
+    rules = RULES.replace("3 * 86400\n        for: 30m", "3\n        for: 1m")
+    with (
+        Watched(tmp_path, "--hosts", "1", "--tenants", "1", rules=rules) as it,
+        it.disks_that("hangs-on-reads", *it.hosts),
+    ):
+        it.fires("ScrubBehind")
+
+
 def test_tenants_that_keep_booting(tmp_path: Path) -> None:
     with Watched(tmp_path, "--tenants", "1") as it:
         quotas = (f"{size}MiB" for size in range(100, 1 << 20))

@@ -25,7 +25,6 @@ const BODY_BYTES: usize = 80;
 const FRAME_BYTES: u64 = 100;
 
 struct Slow {
-    started: Instant,
     jobs_to_hang: AtomicU32,
 }
 
@@ -43,7 +42,7 @@ impl System for Slow {
     }
 
     fn wall_time(&self) -> Duration {
-        Duration::from_secs(1 << 30) + self.started.elapsed()
+        unreachable!("an enclave reads no wall clock")
     }
 
     fn sleep_exact(&self, until: Instant) -> Pin<Box<dyn Future<Output = ()> + Send>> {
@@ -64,7 +63,7 @@ impl Host {
     fn new(frames: impl IntoIterator<Item = u64>) -> Self {
         let host = Self {
             disk: MemoryDisk::new(0),
-            system: Arc::new(Slow { started: Instant::now(), jobs_to_hang: 0.into() }),
+            system: Arc::new(Slow { jobs_to_hang: 0.into() }),
             folders: frames.into_iter().map(|frames| (frames, Arc::default())).collect(),
             tasks: JoinSet::new(),
         };
@@ -146,7 +145,8 @@ async fn a_host_that_restarts_several_times_a_round_goes_round_its_large_and_sma
     }
     let passes = Vec::from_iter(host.folders.iter().map(|(_, passes)| passes.load(Relaxed)));
     assert!(passes.iter().all(|count| (2..=5).contains(count)), "{passes:?}");
-    assert!(ages[..4] == [0, 80, 160, 240] && ages.iter().all(|&age| age < 360), "{ages:?}");
+    // Each restart loses the few seconds since the last save.
+    assert!((220..=240).contains(&ages[3]) && ages.iter().all(|&age| age < 360), "{ages:?}");
 }
 
 #[tokio::test(start_paused = true)]

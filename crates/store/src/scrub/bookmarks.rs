@@ -25,8 +25,11 @@ const SAVE_AGES_EVERY: Duration = Duration::from_secs(3600);
 /// A folder that nobody has scrubbed for this long has gone.
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(3600);
 
-/// Since the Unix epoch. The host's clock decides only the order of the passes, and their age in the metrics.
+/// Of the host's running time, since an enclave reads no wall clock.
 type Millis = u64;
+/// When this process began. Earlier processes' passes ended before that.
+const START: Millis = 1 << 50;
+/// Each folder's place, and the age of its last pass.
 type Saved = Vec<(TenantId, ScrubCursor, Millis)>;
 
 #[derive(Default)]
@@ -35,8 +38,7 @@ pub struct Bookmarks(Mutex<State>);
 #[derive(Default)]
 struct State {
     marks: BTreeMap<TenantId, Bookmark>,
-    /// The wall clock is read once, so that its jumps move no folder ahead of another.
-    origin: Option<(Instant, Millis)>,
+    started: Option<Instant>,
 }
 
 struct Bookmark {
@@ -51,8 +53,7 @@ struct Bookmark {
 
 impl State {
     fn now(&mut self) -> Millis {
-        let (instant, millis) = *self.origin.get_or_insert_with(|| (Instant::now(), 0));
-        millis.saturating_add(instant.elapsed().as_millis() as u64)
+        START + self.started.get_or_insert_with(Instant::now).elapsed().as_millis() as u64
     }
 
     fn mark(&mut self, tenant: TenantId) -> &mut Bookmark {
@@ -101,10 +102,11 @@ impl Bookmarks {
 
     /// Also says whether some pass is worth saving.
     fn list(&self) -> (Saved, bool) {
-        let marks = &mut self.0.lock().marks;
+        let state = &mut *self.0.lock();
+        let (now, marks) = (state.now(), &mut state.marks);
         marks.retain(|_, mark| mark.scrubs > 0 || mark.left_at.elapsed() < FORGOTTEN_AFTER);
         let oldest = marks.values().filter_map(|mark| mark.due_since).min();
-        let list = marks.iter().map(|(&tenant, mark)| (tenant, mark.cursor.clone(), mark.passed_at));
+        let list = marks.iter().map(|(&tenant, mark)| (tenant, mark.cursor.clone(), now - mark.passed_at));
         (list.collect(), oldest.is_some_and(|since| since.elapsed() >= WORTH_SAVING))
     }
 }
@@ -116,15 +118,12 @@ impl Store {
         self.0.scrub_turns.set_share(share);
         let (disk, path) = (self.machine().disk.clone(), self.disk_dir().join(FILE));
         let saved = self.machine().blocking(move || load(&*disk, &path)).await.unwrap_or_default();
-        #[allow(clippy::disallowed_methods, reason = "it orders the passes, and decides no answer")]
-        let now = self.machine().wall_time().as_millis() as u64;
         let state = &mut *self.0.bookmarks.0.lock();
-        state.origin = Some((Instant::now(), now));
-        for (tenant, cursor, passed_at) in saved {
+        for (tenant, cursor, age) in saved {
             let mark = state.mark(tenant);
             let is_under_way = cursor != ScrubCursor::default();
             mark.due_since = Instant::now().checked_sub(WORTH_SAVING).filter(|_| is_under_way);
-            (mark.cursor, mark.passed_at) = (cursor, passed_at.min(now));
+            (mark.cursor, mark.passed_at) = (cursor, START.saturating_sub(age));
         }
         self.clone().keep_bookmarks()
     }
@@ -137,17 +136,18 @@ impl Store {
     }
 
     async fn keep_bookmarks(self) {
-        let (mut saved, mut saved_at, mut was_worth_it) = (self.0.bookmarks.list().0, Instant::now(), false);
+        let (mut folders, mut saved_at, mut was_worth_it) = (0, Instant::now(), false);
         loop {
-            sleep(SAVE_EVERY + SAVE_TIME_EACH * saved.len() as u32).await;
+            sleep(SAVE_EVERY + SAVE_TIME_EACH * folders).await;
             let (marks, is_worth_it) = self.0.bookmarks.list();
-            if marks != saved && (is_worth_it || was_worth_it || saved_at.elapsed() >= SAVE_AGES_EVERY) {
+            folders = marks.len() as u32;
+            if folders > 0 && (is_worth_it || was_worth_it || saved_at.elapsed() >= SAVE_AGES_EVERY) {
                 // The room of a full disk is for deletes.
                 let how = if self.headroom().is_full() { Open::Existing } else { Open::OrCreate };
                 let (disk, path) = (self.machine().disk.clone(), self.disk_dir().join(FILE));
-                let job = move || save(&*disk, &path, how, &marks).map(|()| marks);
-                if let Ok(marks) = self.machine().blocking(job).await {
-                    (saved, saved_at, was_worth_it) = (marks, Instant::now(), is_worth_it);
+                let job = move || save(&*disk, &path, how, &marks);
+                if self.machine().blocking(job).await.is_ok() {
+                    (saved_at, was_worth_it) = (Instant::now(), is_worth_it);
                 }
             }
         }
@@ -173,10 +173,10 @@ fn encode(marks: &Saved) -> Vec<u8> {
 fn decode(bytes: &[u8]) -> Option<Saved> {
     let (version, hash, body): (u8, [u8; 32], &[u8]) = postcard::from_bytes(bytes).ok()?;
     match Some(version).filter(|_| blake3::hash(body) == hash)? {
-        // It has no times, so its folders count as first seen now.
+        // It has no ages, so its folders count as first seen now.
         1 => {
             let cursors: Vec<(TenantId, ScrubCursor)> = postcard::from_bytes(body).ok()?;
-            Some(cursors.into_iter().map(|(tenant, cursor)| (tenant, cursor, Millis::MAX)).collect())
+            Some(cursors.into_iter().map(|(tenant, cursor)| (tenant, cursor, 0)).collect())
         }
         VERSION => postcard::from_bytes(body).ok(),
         _ => None,
@@ -187,8 +187,8 @@ fn decode(bytes: &[u8]) -> Option<Saved> {
 mod tests {
     use super::*;
 
-    fn marks(passed_at: Millis) -> Saved {
-        vec![(TenantId([7; 16]), ScrubCursor::default(), passed_at)]
+    fn marks(age: Millis) -> Saved {
+        vec![(TenantId([7; 16]), ScrubCursor::default(), age)]
     }
 
     #[test]
@@ -197,7 +197,7 @@ mod tests {
             include_bytes!("../../tests/golden/scrubbed-1"),
             include_bytes!("../../tests/golden/scrubbed-2"),
         );
-        assert_eq!((decode(first), decode(second)), (Some(marks(Millis::MAX)), Some(marks(300))));
+        assert_eq!((decode(first), decode(second)), (Some(marks(0)), Some(marks(300))));
         assert_eq!(encode(&marks(300)), second);
     }
 
