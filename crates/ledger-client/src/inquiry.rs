@@ -8,7 +8,7 @@ use futures::{
     stream::{self, FuturesUnordered},
 };
 use keelbox_chain::{Generation, Head, Record, Rejection, TenantId};
-use keelbox_machine::Machine;
+use keelbox_machine::{Backoff, Machine};
 use tokio::time::{Instant, sleep};
 
 use crate::{
@@ -20,7 +20,8 @@ use crate::{
 
 const STATUS_DEADLINE: Duration = Duration::from_secs(1);
 /// The first and the longest wait for one replica's reading of its history.
-const HISTORY_DEADLINE: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(60));
+const HISTORY_DEADLINES: Backoff = Backoff::new(Duration::from_secs(1), LONGEST_DEADLINE);
+const LONGEST_DEADLINE: Duration = Duration::from_secs(60);
 /// The silence after which a replica's trail is left unread.
 const TRAIL_SILENCE: Duration = Duration::from_secs(2);
 const RETRY: Duration = Duration::from_millis(50);
@@ -73,7 +74,8 @@ impl Inquirer {
     /// Asks the members in turn until one knows. `Missing` means that every member said so.
     async fn ask_any(&self, group: usize, inquiry: Inquiry) -> Finding {
         let members = self.directory.members(group);
-        let mut deadline = HISTORY_DEADLINE.0;
+        let mut deadlines = HISTORY_DEADLINES;
+        let mut deadline = deadlines.pause();
         loop {
             let (first, mut lacking) = (*self.favourite.lock(), 0);
             for member in (first..).take(members.len()).map(|member| member % members.len()) {
@@ -89,7 +91,7 @@ impl Inquirer {
             if lacking == members.len() {
                 return Finding::Missing;
             }
-            deadline = (deadline * 2).min(HISTORY_DEADLINE.1);
+            deadline = deadlines.pause();
             sleep(self.machine.jitter(RETRY)).await;
         }
     }
@@ -209,7 +211,7 @@ impl Client {
             };
             let page = tokio::select! {
                 biased;
-                page = inquirer.ask(replica, Inquiry::Trail { tenant, cursor, until }, HISTORY_DEADLINE.1) => page,
+                page = inquirer.ask(replica, Inquiry::Trail { tenant, cursor, until }, LONGEST_DEADLINE) => page,
                 () = falls_silent => None,
             };
             let Some(Finding::Trail { anchors, next, unreadable }) = page else {

@@ -10,7 +10,7 @@ use std::{
 };
 
 use keelbox_chain::Digest;
-use keelbox_machine::Machine;
+use keelbox_machine::{Backoff, Machine};
 use keelbox_seal::Bundle;
 use tokio::{
     sync::watch,
@@ -25,7 +25,9 @@ use crate::{
 };
 
 /// The first and the longest pause before a group that has failed starts again.
-const RESTART: (Duration, Duration) = (Duration::from_millis(50), Duration::from_secs(2));
+const RESTART: Backoff = Backoff::new(Duration::from_millis(50), Duration::from_secs(2));
+/// A group that ran for this long was sound, so the back-off starts over.
+const SOUND_RUN: Duration = Duration::from_secs(4);
 /// For how long a new link waits for the group to read its disk.
 const READING_DEADLINE: Duration = Duration::from_secs(10);
 
@@ -76,7 +78,7 @@ impl Group {
     /// its disk, and distrusts it as at any start. Returns an error only for a disk that it must not touch.
     pub async fn run(self: Arc<Self>) -> io::Result<()> {
         let Process { machine, config, stopping, .. } = &*self.process;
-        let mut pause = RESTART.0;
+        let mut restart = RESTART;
         loop {
             let (folder, began) =
                 (folder(machine, &config.bundle, &config.disk, self.number), Instant::now());
@@ -108,8 +110,10 @@ impl Group {
                 }
             }
             self.metrics.restarts.inc();
-            pause = if began.elapsed() > 2 * RESTART.1 { RESTART.0 } else { (pause * 2).min(RESTART.1) };
-            stopping.run_until_cancelled(sleep(machine.jitter(pause))).await;
+            if began.elapsed() > SOUND_RUN {
+                restart.reset();
+            }
+            stopping.run_until_cancelled(sleep(machine.jitter(restart.pause()))).await;
         }
     }
 

@@ -11,7 +11,10 @@ use std::{
 
 use futures::FutureExt;
 use keelbox_chain::{Head, SegmentId, TenantId, TenantName};
-use keelbox_machine::planted::{self, Bug};
+use keelbox_machine::{
+    Backoff,
+    planted::{self, Bug},
+};
 use keelbox_seal::Label;
 use keelbox_store::{Error, Store};
 use parking_lot::Mutex;
@@ -30,7 +33,7 @@ const LABEL_CHECK_EVERY: Duration = Duration::from_secs(10);
 const PROBATION: Duration = Duration::from_secs(120);
 const LOOK_THROUGH_EVERY: Duration = Duration::from_secs(600);
 /// The first and the longest pause between two searches for a proof.
-const RETRY: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(20));
+const RETRY: Backoff = Backoff::new(Duration::from_millis(100), Duration::from_secs(20));
 /// Holders are not whole for a moment after every fence, which is not worth reporting.
 const REPORTED_AFTER: Duration = Duration::from_secs(2);
 
@@ -143,17 +146,17 @@ impl Leftovers {
     }
 
     async fn pursue(self: Arc<Self>, name: TenantName, tenant: TenantId, case: Arc<Case>) {
-        let (mut pause, mut since) = (RETRY.0, Instant::now());
+        let (mut retry, mut since) = (RETRY, Instant::now());
         // A replay would bring back what was removed before it.
         self.host.log.first_replay().await;
         loop {
             case.changed.notified().now_or_never();
-            let Err(reason) = self.clear(&name, tenant, &case, pause == RETRY.0).await else {
+            let Err(reason) = self.clear(&name, tenant, &case, retry.is_fresh()).await else {
                 let mut cases = self.cases.lock();
                 if case.changed.notified().now_or_never().is_none() {
                     return drop(cases.remove(&(name, tenant)));
                 }
-                (*case.kept.lock(), pause, since) = (None, RETRY.0, Instant::now());
+                (*case.kept.lock(), retry, since) = (None, RETRY, Instant::now());
                 continue;
             };
             if since.elapsed() >= REPORTED_AFTER {
@@ -163,8 +166,9 @@ impl Leftovers {
                     tracing::warn!(tenant = %name, id = %tenant, bytes, %reason, "a leftover is kept");
                 }
             }
-            let has_changed = timeout(self.host.machine.jitter(pause), case.changed.notified()).await.is_ok();
-            pause = if has_changed { RETRY.0 } else { (pause * 2).min(RETRY.1) };
+            if timeout(self.host.machine.jitter(retry.pause()), case.changed.notified()).await.is_ok() {
+                retry.reset();
+            }
         }
     }
 
