@@ -27,6 +27,26 @@ One enclave makes all of a generation's anchors, in order. So the newest stands 
 - **A deadline must be carried forward.** If an anchor had only its own, a later one would publish a commit that came late. The model finds that as `OwnDeadlineOnly`.
 - **Two anchors of one generation in one old slot** are both called published. Only a copy of a running enclave's memory could make them, which the witnesses never covered.
 
+## What it gains
+
+`scripts/bench ledger ledger-rate ledger-cargo`, for 10 s each, on a machine that ran nothing else. `bdbdeae2` is from before the changes of the next section. The machine lost processor time to its neighbours
+in one of the three runs before and two of the three after. Those are in brackets, so the flat witness has one good run.
+
+| | `c17e3049`, before | `bdbdeae2` | The same with 1 KB of cargo | Bar |
+|---|---|---|---|---|
+| Bare anchors a second, flat out | 280,000; 324,000 (226,000) | **611,000** (377,000; 409,000) | | 500,000 |
+| A replica's cores under 72 hosts | 1.00; 1.01 (1.15) | 0.97 (0.95; 1.08) | 1.07 (1.18; 1.15) | 0.8 |
+| The wait with the tick: p50, ms | 4.0; 4.3 (7.6) | 3.6 (4.3; 5.6) | 7.1 (27; 16) | |
+| p99 | 8.6; 8.8 (18) | 6.7 (23; 10) | 15.5 (1,163; 32) | |
+| Bytes written an anchor, sockets too | 752; 741 (747) | 417 (415; 410) | | |
+| Disk bytes an anchor, in whole folios | 1,223; 1,333 (1,202) | 868 (770; 778) | 2,339 (2,612; 2,387) | 450 |
+
+An anchor costs half as much, and yet the cores hardly moved. The trial's 0.7 had suggested otherwise. The likely cause is the rule for the gap: it lets messages take half of the loop's spare time, so what anchors save is spent on more messages and syncs.
+Fewer cores would then mean a longer gap, or fewer hosts in a group. Neither was timed.
+
+Cargo doubles the wait. Two causes are likely, and neither is proved. The three replicas shared one disk, which then took over 300 MB/s. And the rule counts decrypting and copying as the cost of a message,
+though a longer gap saves none of it, so it asks for too much. The next step is to take a message's bytes out of that measure.
+
 ## The first profile
 
 These are from four cores of a busy machine, which the replicas shared with 72 stand-ins. So only the shares and the bytes count.
