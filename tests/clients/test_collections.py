@@ -58,7 +58,8 @@ def test_a_large_one_is_copied_renamed_listed_and_deleted(fleet: Fleet, tenant: 
     assert client.many([("COPY", "renamed", "key"), ("DEL", "renamed", "key")]) == [1, 2]
     eventually("their space is back", lambda: used_bytes(fleet.redis(tenant)) < 200)
     Collection(kind).fill(client, 25_000)
-    assert client.many([("FLUSHDB",), ("DBSIZE",)]) == ["OK", 0] and used_bytes(fleet.redis(tenant)) == 0
+    assert client.many([("FLUSHDB",), ("DBSIZE",)]) == ["OK", 0]
+    eventually("a large flush gives all its space back", lambda: used_bytes(fleet.redis(tenant)) == 0)
 
 
 @each_kind
