@@ -55,7 +55,8 @@ pub(super) fn of(bounds: &Bounds) -> Vec<Property<Witnesses>> {
         let has_found = |it: &Collection| it.anchors & state.acknowledged != 0;
         matches!(gathered(state).map(has_found).collect::<Vec<_>>()[..], [false, true, ..])
     });
-    reaches(bounds.anchors > 1, "an anchor is in the chain that the log never held", |_, state| {
+    let may_land = bounds.dated.filter(|_| bounds.is_held_back).unwrap_or(bounds.anchors);
+    reaches(may_land > 1, "an anchor is in the chain that the log never held", |_, state| {
         state.log.chained != state.log.logged
     });
     reaches(
