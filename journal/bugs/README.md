@@ -225,6 +225,8 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B268](B268-a-replaced-leaders-entry-lands-late.md) | A replaced leader's entry reached a follower's log after the floor was taken | fixed |
 | [B269](B269-two-empty-replicas.md) | A group started by itself on two empty disks and one that was behind | fixed |
 | [B270](B270-a-pause-looked-like-a-queue.md) | A host's short pause could look like a queue for 20 s | fixed |
+| [B275](B275-committer-spun-behind-a-closed-gate.md) | The committer spun behind a closed gate | fixed |
+| [B276](B276-quiet-trail-never-expired.md) | A quiet witness's trail never expired | fixed |
 | [B280](B280-a-tenant-erases-its-bill.md) | A tenant erased its bill | fixed |
 | [B281](B281-a-slow-owner-blocks-a-pipelines-writer.md) | A client timed out in writing a long pipeline to a relay | fixed |
 | [B286](B286-loading-repeats-a-pipeline.md) | redis-py applied one increment 11 times | fixed |
