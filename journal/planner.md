@@ -55,6 +55,9 @@ Links are slowed in place of more data. These are single runs of a development b
 | One of 6 hosts, with 300 MB, is away for 25 s | All of it, once or twice | 11% |
 | Two hosts of a cell are lost, with tenants that take 1.4 s to copy | All wait for the last | A tenth write after 5 s, half after 19, and all after 35 |
 
+The simulator passed 3,325 fresh seeds from 7,100,000, with the planner on `aa7339ab`, before owners let commits ride. The tests of B256, B307, B308 and the drain each failed with their
+fix taken out, though that of B256 only by 147 ms.
+
 ## Wrong guesses
 
 - The first planner kept asking the ledger about a dead owner, and would not take a tenant while its head was being read again. Both could hold the fence up. Without them, 80 simulated
