@@ -15,6 +15,7 @@ what is true now, and [the architecture page](../docs/architecture.md#the-rules)
 | [tick](tick.md) | One pace for a host, in place of three queues, and what it gives on a fleet |
 | [crew](crew.md) | One thread runs the write path until the load needs more. It is a trade |
 | [riding](riding.md) | Small commits ride to the ledger with their anchors, and holders sync in batches that follow the round trip |
+| [riding-on-72-hosts](riding-on-72-hosts.md) | What riding gains on separate machines, with one group and with two |
 | [riding-proof](riding-proof.md) | A boot reads the cargo unless its own copy is known to be synced. What the models, the simulator and the hostile host showed of riding |
 | [two-holders](two-holders.md) | A commit is durable on any two holders, and goes to both mirrors at once |
 | [host-capacity](host-capacity.md) | Tenants' tasks are polled from the fair queue, and each tenant has one lock |

@@ -92,6 +92,31 @@ So a host that is short of processor may pay more than before: its ticks no long
 
 That host's profile was flat. Copying took 3.7%, signing 3.6%, B-trees of all kinds 8%, and the chores that each publication wakes under 1%. So no cheap cut of wake-ups was left, and the gate stays under its lock.
 
+## What it gains on one machine
+
+`scripts/bench peak mix relayed slow-disk one-client many-hosts small-hosts --seconds 12` ran on `f171d34` and `605eb053` in turn, on 32 cores that ran nothing else. Each run lost 8 to 42 s of processor time
+to its neighbours, of about 1,000 that it used, and the old build lost more. No request failed.
+
+| Case | p50 before | After | p99 before | After | A host's µs before | After |
+|---|---|---|---|---|---|---|
+| `one-client` | 32.6; 33.0; 32.7 | 32.0; 32.0; 31.5 | | | | |
+| `peak` | 33.3; 33.8; 33.5 | 33.3; 32.9; 33.2 | 35.4; 37.2; 36.3 | 36.1; 34.9; 36.1 | 833; 908; 755 | 582; 458; 568 |
+| `mix` | 33.4; 34.2; 34.0 | 33.7; 33.3; 33.5 | 66.8; 68.8; 68.4 | 37.2; 36.2; 36.6 | 791; 1,020; 956 | 704; 617; 680 |
+| `relayed` | 34.3; 34.9; 34.4 | 34.3; 34.0; 34.2 | 36.9; 38.6; 38.4 | 37.2; 36.6; 37.5 | 1,231; 1,334; 1,298 | 1,091; 1,009; 1,102 |
+| `slow-disk` | 38.2; 38.4; 38.2 | 35.1; 35.1; 34.8 | 41.5; 42.1; 41.4 | 38.0; 38.0; 37.2 | 608; 605; 592 | 529; 538; 476 |
+| `many-hosts` | 43.1; 42.0; 43.0 | 36.0; 37.3; 35.6 | 61.7; 57.1; 57.1 | 48.7; 46.6; 45.3 | 676; 664; 632 | 616; 599; 597 |
+| `small-hosts` | 39.6; 37.0; 38.8 | 35.5; 35.5; 35.6 | 66.4; 53.3; 66.1 | 65.0; 66.4; 66.3 | 257; 243; 209 | 243; 243; 247 |
+
+Those builds differ in more than riding. The mix's p99 is [the new dates'](dates-in-one-trip.md) gain. The flat witness alone changed nothing here: in its one quiet run `peak` had 33.5 / 35.6
+and `many-hosts` 39.0 / 57.7, beside 33.4 / 35.4 and 38.9 / 61.5 just before it. Riding and the holders' batches are one commit, and were not timed apart.
+
+- On a quick, idle disk riding gains little wait. It takes off 1.1 ms for the holders, and its longer tick gives 0.5 back. The gain there is a third of the processor time, so the rise on crowded cores did not show.
+- Reads pay for that tick too. Their median at the peak rose from 32.4 to 32.7 ms to 32.7 to 33.2.
+- At 10,000 writes a second the median fell, and the p99 did not. Reads have the same p99 as writes, and the host averages 2.4 of its 4 cores, so bursts at three times the rate probably run out of processor.
+- Relaying nearly doubles a host's cost, and adds 1 ms.
+
+[Another page](riding-on-72-hosts.md) has the runs on separate machines.
+
 ## Options that were dropped on paper
 
 - **Anchor after the owner's own sync.** Losing that one disk would then refuse the tenant for good.
