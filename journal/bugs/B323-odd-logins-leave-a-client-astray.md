@@ -22,10 +22,11 @@ The fix of [B287](B287-database-one-lands-on-zero.md) notes only a login that pa
 
 ## Fix
 
-Any login that names another tenant counts, well formed or not. So do a secret alone, and `RESET`.
+Any login that names another tenant counts, well formed or not, and in a transaction or not. So do a secret alone, and `RESET`.
 
-Still open: a login inside a transaction only fails that transaction. `test_no_error_splits_a_transaction` expects the connection to be usable after it.
+A login inside a transaction was at first left out, because `test_no_error_splits_a_transaction` read keys straight after one. But the manual of 0.5.0 says that `AUTH` and `HELLO`
+cannot be part of a transaction, so no program that follows it is affected. That test now logs in again before it reads. A login for the connection's own tenant still fails only its transaction.
 
 ## Test
 
-`test_any_refused_wish_for_another_login_counts`, in `tests/clients/test_refused_settings.py`.
+`test_any_refused_wish_for_another_login_counts` and `test_a_login_in_a_transaction_counts_if_it_names_another_tenant`, in `tests/clients/test_refused_settings.py`.

@@ -68,6 +68,7 @@ def test_a_scan_goes_in_key_order_across_connections_and_writes(fleet: Fleet, te
         ("nosuch",),
         ("SET", "b", b"x" * (2 << 20)),
         ("AUTH", "a", "b"),
+        ("HELLO", 2),
     ],
     ids=lambda command: command[0],
 )
@@ -79,9 +80,10 @@ def test_no_error_splits_a_transaction(fleet: Fleet, tenant: Tenant, failure: tu
         failure,
         ("DEL", "text"),
         ("EXEC",),
+        *[("AUTH", tenant.name, tenant.secret)] * (failure[0] == "AUTH"),
         ("MGET", "a", "text"),
     )
-    assert replies[-2].startswith(b"-EXECABORT ")
+    assert replies[5].startswith(b"-EXECABORT ")
     assert replies[-1] == b"*2\r\n$-1\r\n$1\r\nx\r\n"
 
 

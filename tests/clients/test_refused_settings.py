@@ -62,3 +62,16 @@ def test_any_refused_wish_for_another_login_counts(fleet: Fleet, tenant: Tenant)
         client.pipeline(*(tuple(command.split()) for command in wish.split(";")))
         replies = client.pipeline(("SET", "k", 1), ("AUTH", tenant.name, tenant.secret), ("EXISTS", "k"))
         assert words_of(replies) == "-ERR +OK :0", wish
+
+
+@pytest.mark.bug("B323")
+@pytest.mark.parametrize("relayed", [False, True])
+@pytest.mark.parametrize("end", ["EXEC", "DISCARD"])
+def test_a_login_in_a_transaction_counts_if_it_names_another_tenant(
+    fleet: Fleet, tenant: Tenant, relayed: bool, end: str
+) -> None:
+    client, login = Raw.logged_in(fleet, tenant, relayed), ("AUTH", tenant.name, tenant.secret)
+    for wish in ["AUTH t s", "HELLO 2 AUTH t s", "AUTH s", "RESET"]:
+        replies = client.pipeline(("MULTI",), tuple(wish.split()), login, (end,), ("INCR", "n"), login)
+        assert words_of(replies[-2:]) == "-ERR +OK", wish
+    assert client.pipeline(("MULTI",), login, (end,), ("INCR", "n"))[-1] == b":1\r\n"

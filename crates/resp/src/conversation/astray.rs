@@ -20,17 +20,9 @@ pub struct Astray {
 
 impl Astray {
     /// Follows any request, whatever becomes of it.
-    pub fn note_request(
-        &mut self,
-        words: &[Bytes],
-        database: u8,
-        bound_to: Option<&TenantName>,
-        is_queued: bool,
-    ) {
+    pub fn note_request(&mut self, words: &[Bytes], database: u8, bound_to: Option<&TenantName>) {
         self.database |= is(&words[0], "select") && words[1..] != [itoa::Buffer::new().format(database)];
-        // In a transaction every login is refused, and takes the transaction with it.
-        self.tenant |=
-            !is_queued && bound_to.zip(named_tenant(words)).is_some_and(|(own, named)| own.as_str() != named);
+        self.tenant |= bound_to.zip(named_tenant(words)).is_some_and(|(own, named)| own.as_str() != named);
     }
 
     /// Follows a request that has succeeded, outside a transaction.

@@ -72,7 +72,6 @@ impl Conversation {
             &words,
             self.profile.database,
             self.tenant.as_ref().map(|(name, _)| name),
-            self.multi.is_open(),
         );
         let error = match found {
             Ok(spec) => return self.take_command(spec, words, arrival),
@@ -175,7 +174,7 @@ impl Conversation {
             Role::Exec if self.multi.is_open() => return self.end_transaction(error, arrival),
             Role::Watch => self.multi.lose_watch(&error),
             Role::Select => self.profile.astray.database = true,
-            Role::Login => self.profile.astray.tenant |= !self.multi.is_open(),
+            Role::Login => self.profile.astray.tenant = true,
             _ => {}
         }
         self.multi.doom();
