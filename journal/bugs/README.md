@@ -252,3 +252,4 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B323](B323-odd-logins-leave-a-client-astray.md) | After some refused logins for another tenant, writes land on the first | fixed |
 | [B324](B324-the-scrub-excused-a-slow-disk.md) | The scrub's reads excused a slow disk | fixed |
 | [B325](B325-heavy-overwrites-grew-without-limit.md) | Heavy overwrites grew a region without limit | fixed |
+| [B359](B359-json-failures-printed-text.md) | With `--json`, a failure printed only text | fixed |

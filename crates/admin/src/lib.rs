@@ -7,6 +7,7 @@
 mod archiving;
 pub mod audit;
 pub mod backup;
+mod code;
 pub mod diagnosis;
 mod hosts;
 pub mod leftovers;
@@ -23,6 +24,7 @@ use std::{collections::BTreeMap, pin::pin, time::Duration};
 
 use anyhow::{Context, Result, anyhow, ensure};
 pub use archiving::ArchiveLink;
+pub use code::{Code, Coded};
 use futures::{Stream, StreamExt, TryStreamExt, future::try_join_all, stream};
 pub use hosts::Remaining;
 use keelbox_chain::{Head, HostName, Owner, PublicKey, Record, TenantName};
@@ -165,12 +167,12 @@ impl Admin {
 
     fn ledger_out_of_reach(&self) -> anyhow::Error {
         match self.node.refusals().into_iter().find(|(peer, _)| peer.role == Role::Ledger) {
-            Some((peer, cause)) => anyhow!("{} refuses this command: {cause}", peer.name),
+            Some((peer, cause)) => anyhow!(Code::Forbidden.saying(format!("{} refuses this command: {cause}", peer.name))),
             None if self.identity.peer.role == Role::Auditor => anyhow!(
-                "the ledger does not answer at any address in this file. If its replicas have moved, ask the operator for a \
-                 new file; otherwise check that this machine can reach them"
+                Code::Unavailable.saying("the ledger does not answer at any address in this file. If its replicas have moved, ask the operator for a \
+                 new file; otherwise check that this machine can reach them")
             ),
-            None => anyhow!("the ledger does not answer; `keelbox status` shows which replicas are up"),
+            None => anyhow!(Code::Unavailable.saying("the ledger does not answer; `keelbox status` shows which replicas are up")),
         }
     }
 
@@ -197,13 +199,13 @@ impl Admin {
         if head.as_ref().is_none_or(Head::is_deleted) {
             self.require_not_lost(std::slice::from_ref(name)).await?;
         }
-        head.ok_or_else(|| anyhow!("there is no tenant named {name}"))
+        head.ok_or_else(|| anyhow!(Code::NoSuchTenant.saying(format!("there is no tenant named {name}"))))
     }
 
     /// The head of a tenant that exists.
     pub async fn head(&self, name: &TenantName) -> Result<Head> {
         let head = self.last_head(name).await?;
-        ensure!(!head.is_deleted(), "the tenant {name} has been deleted");
+        ensure!(!head.is_deleted(), Code::NoSuchTenant.saying(format!("the tenant {name} has been deleted")));
         Ok(head)
     }
 
@@ -258,7 +260,7 @@ impl Admin {
         let heard = self.of_ledger(self.ledger.hosts()).await?;
         let places = heard.iter().map(|info| Place::from(&info.owner));
         let place = places.chain(self.known.iter().cloned()).find(|place| place.host == *host);
-        place.with_context(|| format!("there is no host named {host}"))
+        place.with_context(|| Code::NoSuchHost.saying(format!("there is no host named {host}")))
     }
 
     /// The hosts that the ledger has just heard from, cell by cell. Draining ones are left out, unless
@@ -280,7 +282,7 @@ impl Admin {
     async fn order_any(&self, order: Order) -> Result<Outcome> {
         let hosts = self.live_hosts().await?;
         let any = hosts.get(self.random_number() % hosts.len().max(1));
-        Ok(self.order(any.context("no host is running")?, order, ORDER).await?)
+        Ok(self.order(any.context(Code::Unavailable.saying("no host is running"))?, order, ORDER).await?)
     }
 
     /// Reads the tenant's retained chain straight from the ledger, and checks it and the receipt.
@@ -351,7 +353,9 @@ impl Admin {
 }
 
 fn gave_up(setback: impl std::fmt::Display) -> anyhow::Error {
-    anyhow::anyhow!("gave up waiting ({setback}); it is safe to run the command again")
+    anyhow::anyhow!(
+        Code::Unavailable.saying(format!("gave up waiting ({setback}); it is safe to run the command again"))
+    )
 }
 
 fn odd_reply(place: &Place) -> anyhow::Error {

@@ -16,7 +16,7 @@ use keelbox_wire::Sender;
 use tokio::time::timeout;
 
 use crate::{
-    Admin, Failure, Place,
+    Admin, Code, Failure, Place,
     backup::{Backup, Check},
 };
 
@@ -39,7 +39,11 @@ impl From<Backup> for Contents<'_> {
     fn from(backup: Backup) -> Self {
         let (source, bytes) = (Source::Backup(backup.head().clone()), backup.bytes());
         let next = |mut backup: Backup| async {
-            Ok(backup.next().await.context("cannot use the backup")?.map(|chunk| (chunk, backup)))
+            Ok(backup
+                .next()
+                .await
+                .context(Code::Damaged.saying("cannot use the backup"))?
+                .map(|chunk| (chunk, backup)))
         };
         Self { source, bytes, chunks: stream::try_unfold(backup, next).boxed() }
     }
@@ -52,8 +56,10 @@ impl Admin {
         let check = Check::start(&first)?;
         let (source, bytes) = (Source::Backup(check.head.clone()), check.bytes);
         let chunks = stream::try_unfold((check, pieces), move |(mut check, mut pieces)| async move {
-            let piece =
-                self.receive(&mut pieces).await.context("the copy broke off; run the command again")?;
+            let piece = self
+                .receive(&mut pieces)
+                .await
+                .context(Code::Unavailable.saying("the copy broke off; run the command again"))?;
             Ok(check.take(&piece)?.cloned().map(|chunk| (chunk, (check, pieces))))
         });
         Ok(Contents { source, bytes, chunks: chunks.boxed() })

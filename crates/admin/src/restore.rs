@@ -9,7 +9,7 @@ use keelbox_enclave::{
 };
 use tokio::time::{Duration, Instant, sleep, timeout};
 
-use crate::{Admin, Contents, Deadline, Failure, ORDER, Place, QUESTION, RETRY, backup::Backup};
+use crate::{Admin, Code, Contents, Deadline, Failure, ORDER, Place, QUESTION, RETRY, backup::Backup};
 
 /// The slowest that an enclave is expected to copy a backup into fresh segments.
 const SLOWEST_COPY_BYTES_PER_SECOND: u64 = 2 << 20;
@@ -119,16 +119,20 @@ impl Admin {
     ) -> Result<()> {
         let place = self.place_of(host.unwrap_or(&head.descriptor().owner.host)).await?;
         let link = self.node.connect(&place.address, &place.peer(), RESTORE_SERVICE).await;
-        let link =
-            link.with_context(|| format!("{} does not answer; name another host with --on", place.host))?;
+        let link = link.with_context(|| {
+            Code::Unavailable.saying(format!("{} does not answer; name another host with --on", place.host))
+        })?;
         let (mut orders, mut replies) = link.split::<RestoreOrder, Result<(), Error>>();
         let mut reply = async |within| match timeout(within, replies.recv()).await {
-            Ok(Ok(Err(Error::WrongSecret))) => bail!(
+            Ok(Ok(Err(Error::WrongSecret))) => bail!(Code::Forbidden.saying(
                 "the authorisation is not valid: it was made with another secret or for another backup, or \
                  the tenant's chain has moved on since; nothing has changed"
-            ),
+            )),
             Ok(Ok(outcome)) => outcome.with_context(|| format!("{} did not restore the tenant", place.host)),
-            _ => bail!("{} has gone silent; it is safe to run the command again", place.host),
+            _ => bail!(
+                Code::Unavailable
+                    .saying(format!("{} has gone silent; it is safe to run the command again", place.host))
+            ),
         };
         orders.send(&RestoreOrder::Begin { backup: backup.head().clone(), authorisation }).await?;
         reply(self.patience).await?;

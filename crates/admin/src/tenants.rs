@@ -12,7 +12,9 @@ use keelbox_enclave::{
 use keelbox_seal::Secret;
 use serde::Serialize;
 
-use crate::{Admin, Failure, ORDER, PAGE_HEADS, Place, QUESTION, Supply, recover::Unusable, seating};
+use crate::{
+    Admin, Code, Coded, Failure, ORDER, PAGE_HEADS, Place, QUESTION, Supply, recover::Unusable, seating,
+};
 
 pub const DEFAULT_QUOTA_BYTES: u64 = 16 << 30;
 /// What a fleet file means if it names no number, and has as many hosts.
@@ -31,12 +33,12 @@ pub struct Credentials {
 }
 
 /// The name was taken, and not by this call.
-#[derive(Debug, thiserror::Error)]
-#[error(
-    "the tenant {0} already exists, and may be somebody else's; a `create` that must be safe to repeat takes \
-     --attempts FILE"
-)]
-struct Exists(TenantName);
+fn exists(name: &TenantName) -> Coded {
+    Code::AlreadyExists.saying(format!(
+        "the tenant {name} already exists, and may be somebody else's; a `create` that must be safe to repeat takes \
+         --attempts FILE"
+    ))
+}
 
 #[derive(Debug, thiserror::Error)]
 #[error(
@@ -130,12 +132,12 @@ impl Admin {
                 Some(head) if !head.is_deleted() => {
                     let made = offered.made()?;
                     // An unwritten tenant may be an interrupted command's, and is first seen to be served.
-                    ensure!(!made.is_empty() || head.version() == Version::EMPTY, Exists(name.clone()));
+                    ensure!(!made.is_empty() || head.version() == Version::EMPTY, exists(name));
                     let found = self.once_served(head).await;
                     let is_ours = |found: &Credentials| {
                         made.iter().any(|secret| secret.matches(found.secret.as_str().as_bytes()))
                     };
-                    ensure!(found.as_ref().map_or(true, is_ours), Exists(name.clone()));
+                    ensure!(found.as_ref().map_or(true, is_ours), exists(name));
                     found
                 }
                 tombstone => {
@@ -264,7 +266,9 @@ impl Admin {
             let created = self.create_at(None, &mut Vec::new(), name, quota_bytes, Some(place)).await;
             progress();
             match created {
-                Err(error) if !error.is::<Exists>() => Err(error.context(format!("cannot create {name}"))),
+                Err(error) if Code::of(&error) != Code::AlreadyExists => {
+                    Err(error.context(format!("cannot create {name}")))
+                }
                 _ => Ok(()),
             }
         };
@@ -341,7 +345,10 @@ impl Admin {
         let (deadline, name, tenant) = (self.deadline(), head.descriptor().name.clone(), head.tenant());
         let mut from_outside = false;
         while !done(&head) {
-            ensure!(!head.is_deleted(), "the tenant {name} has been deleted");
+            ensure!(
+                !head.is_deleted(),
+                Code::NoSuchTenant.saying(format!("the tenant {name} has been deleted"))
+            );
             let (generation, owner) = (head.generation(), Place::from(&head.descriptor().owner));
             let order = Order::Amend { name: name.clone(), generation, change: change.clone(), from_outside };
             let outcome = if from_outside {
@@ -354,8 +361,9 @@ impl Admin {
                 self.order(&owner, order, ORDER).await.map_err(Into::into)
             };
             let next = self.any_head(&name).await?.filter(|next| next.tenant() == tenant);
-            head =
-                next.with_context(|| format!("the tenant {name} has been deleted, and its name reused"))?;
+            head = next.with_context(|| {
+                Code::NoSuchTenant.saying(format!("the tenant {name} has been deleted, and its name reused"))
+            })?;
             if !done(&head) {
                 // A newer generation shows an owner at work, which gets the next try.
                 from_outside = head.generation() == generation;

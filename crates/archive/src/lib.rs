@@ -56,17 +56,26 @@ pub enum Fault {
     Damage(Path, &'static str),
     #[error("{0}")]
     Store(String),
+    /// The store does not take these credentials.
+    #[error("{0}")]
+    Denied(String),
     #[error("another archiver has written the same part of the archive")]
     Overtaken,
 }
 
 impl From<object_store::Error> for Fault {
     fn from(error: object_store::Error) -> Self {
+        use object_store::Error::{PermissionDenied, Unauthenticated};
+        let kind = if matches!(error, PermissionDenied { .. } | Unauthenticated { .. }) {
+            Self::Denied
+        } else {
+            Self::Store
+        };
         // The library's text often leaves out the cause, such as a refused connection.
         let error = anyhow::Error::from(error);
         let (text, cause) = (error.to_string(), error.root_cause().to_string());
         let text = if text.contains(&cause) { text } else { format!("{text}: {cause}") };
-        Self::Store(text.replace(char::is_control, " "))
+        kind(text.replace(char::is_control, " "))
     }
 }
 

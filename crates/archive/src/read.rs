@@ -6,7 +6,7 @@ use futures::{
     StreamExt, TryStreamExt,
     stream::{self, BoxStream},
 };
-use keelbox_admin::Contents;
+use keelbox_admin::{Code, Contents};
 use keelbox_chain::{Point, SegmentId, TenantId, TenantName};
 use keelbox_enclave::admin::Source;
 use keelbox_region::Chunk;
@@ -155,7 +155,7 @@ impl Found {
 
     /// Reads one of its points.
     pub fn contents<'a>(&self, point: &Point) -> Result<Contents<'a>> {
-        point.verify().context("the point is not authentic")?;
+        point.verify().context(Code::Damaged.saying("the point is not authentic"))?;
         let pieces = self.pieces_of(point, None)?;
         let reading = Reading {
             packs: self.packs.clone(),

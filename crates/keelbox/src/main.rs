@@ -3,6 +3,7 @@
 
 mod allocator;
 mod dev;
+mod failure;
 mod init;
 mod operate;
 mod output;
@@ -78,12 +79,14 @@ Examples:
 
 fn main() {
     keelbox_node::process::enable_scripts();
-    let cli = Cli::parse();
+    let cli = Cli::try_parse().inspect_err(failure::report_usage).unwrap_or_else(|error| error.exit());
     if let Command::Run(args) = &cli.command {
         let run = keelbox_run::prepare(args);
         keelbox_node::process::main(|| Ok(run()))
     }
-    keelbox_node::process::main(|| run(cli).and_then(|status| output::all_was_said().map(|()| status)))
+    keelbox_node::process::main(|| {
+        run(cli).and_then(|status| output::all_was_said().map(|()| status)).inspect_err(failure::report)
+    })
 }
 
 fn run(cli: Cli) -> Result<ExitCode> {

@@ -77,7 +77,7 @@ def test_a_late_creation_and_its_repeat_make_one_tenant(labs: Labs) -> None:
         if repeat.returncode == 0:
             assert lab.insist(Tenant(name, json.loads(printed)["secret"], "host-1"), "SET", "k", 1) == "OK"
         else:
-            assert is_first and not printed and show(lab, name)["name"] == name
+            assert is_first and list(json.loads(printed)) == ["error"] and show(lab, name)["name"] == name
 
 
 @pytest.mark.bug("B48")

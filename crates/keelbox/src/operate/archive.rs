@@ -5,6 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use humantime::format_duration as span_of;
+use keelbox_admin::Code;
 use keelbox_archive::{
     Archive, Archiver, Found, Location, MAX_SHARDS, Retention, Round, Settings, Share, Terms, Verified,
 };
@@ -192,13 +193,19 @@ async fn archive(fleet: &Fleet, args: &Run) -> Result<()> {
 pub async fn find(location: &Location, name: &TenantName) -> Result<Found> {
     let archive = Archive::open(location).await?;
     let found = archive.shard(archive.shard_of(name)).await?.find(name).await?;
-    ensure!(!found.points().is_empty(), "{location} has no point of a tenant named {name}");
+    ensure!(
+        !found.points().is_empty(),
+        Code::NoSuchTenant.saying(format!("{location} has no point of a tenant named {name}"))
+    );
     Ok(found)
 }
 
 fn list_points(found: &Found, format: &Format) -> Result<()> {
     let points = found.points();
-    points.iter().try_for_each(|point| point.verify()).context("a point is not authentic")?;
+    points
+        .iter()
+        .try_for_each(|point| point.verify())
+        .context(Code::Damaged.saying("a point is not authentic"))?;
     if format.json {
         let entry = |it: &&Point| {
             json!({"time": moment::show(it.time), "until": moment::show(it.until), "id": it.head.tenant(),

@@ -3,7 +3,10 @@
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use keelbox_admin::audit::{Findings, Reinstatement, Slots, Standing};
+use keelbox_admin::{
+    Code,
+    audit::{Findings, Reinstatement, Slots, Standing},
+};
 use keelbox_chain::{PublicKey, Record, TenantName};
 use keelbox_ledger_client::Forbidden;
 
@@ -43,7 +46,10 @@ fn parse_receipt(text: &str) -> Result<Record> {
 pub async fn run(fleet: &Fleet, args: Args) -> Result<ExitCode> {
     let access = fleet.access()?;
     if let Some(audits) = &access.audits {
-        ensure!(audits.tenant == args.name, "{} can audit only {}", access.path.display(), audits.tenant);
+        ensure!(
+            audits.tenant == args.name,
+            Code::Forbidden.saying(format!("{} can audit only {}", access.path.display(), audits.tenant))
+        );
         ensure!(
             access.credential.peer.name != audits.tenant.as_str(),
             "{} is from before 0.4.0, and the ledger no longer takes it; ask the operator for a new one",

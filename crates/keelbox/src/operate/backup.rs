@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use keelbox_admin::{
-    Admin,
+    Admin, Code,
     backup::Backup,
     rewind::{LEDGER_WENT_BACK, WENT_BACK_ADVICE},
 };
@@ -63,13 +63,18 @@ pub struct Verify {
 pub async fn open(path: &Path) -> Result<Backup> {
     let file =
         tokio::fs::File::open(path).await.with_context(|| format!("cannot read {}", path.display()))?;
-    Backup::open(Box::new(file)).await.with_context(|| format!("cannot use {}", path.display()))
+    Backup::open(Box::new(file))
+        .await
+        .with_context(|| Code::Damaged.saying(format!("cannot use {}", path.display())))
 }
 
 async fn verified(path: &Path) -> Result<Backup> {
     let mut backup = open(path).await?;
     let bar = progress("verifying the backup", Progress::Bytes(backup.bytes()));
-    backup.verify(|bytes| bar.inc(bytes)).await.with_context(|| format!("cannot use {}", path.display()))?;
+    backup
+        .verify(|bytes| bar.inc(bytes))
+        .await
+        .with_context(|| Code::Damaged.saying(format!("cannot use {}", path.display())))?;
     Ok(backup)
 }
 

@@ -19,7 +19,7 @@ mod usage;
 use std::{path::PathBuf, process::ExitCode, time::Duration};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use keelbox_admin::{Admin, Place};
+use keelbox_admin::{Admin, Code, Place};
 use keelbox_fleet::{Access, FleetFolder, Node, port};
 use keelbox_machine::Machine;
 use keelbox_node::{parse_size, process};
@@ -42,7 +42,9 @@ pub struct Fleet {
 impl Fleet {
     fn access(&self) -> Result<Access> {
         let path = self.config.as_ref();
-        let path = path.context("name the fleet with --config DIR/admin.toml, or with KEELBOX_CONFIG")?;
+        let path = path.context(
+            Code::Usage.saying("name the fleet with --config DIR/admin.toml, or with KEELBOX_CONFIG"),
+        )?;
         if path.is_dir() {
             return Access::read(&FleetFolder::new(path)?.admin_config());
         }
@@ -64,8 +66,7 @@ impl Fleet {
         let allowed = if role == Role::Archiver { "archive run" } else { "audit" };
         ensure!(
             role == Role::Administrator || role == enough,
-            "{} only allows `keelbox {allowed}`",
-            access.path.display()
+            Code::Forbidden.saying(format!("{} only allows `keelbox {allowed}`", access.path.display()))
         );
         Ok((connect(&access, self.timeout)?, access))
     }

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use futures::{FutureExt, StreamExt, TryStreamExt, future::BoxFuture};
-use keelbox_admin::{Admin, Contents, Credentials};
+use keelbox_admin::{Admin, Code, Contents, Credentials};
 use keelbox_archive::{Found, Location};
 use keelbox_chain::{Head, HostName, Point, TenantName};
 use serde::Serialize;
@@ -74,12 +74,15 @@ pub async fn recover(admin: &Admin, Recover { name, from, at, new }: &Recover) -
     if let Location::Folder(path) = from
         && path.is_file()
     {
-        ensure!(at.is_none(), "{from} is a backup, which has only one version; leave out --at");
+        ensure!(
+            at.is_none(),
+            Code::Usage.saying(format!("{from} is a backup, which has only one version; leave out --at"))
+        );
         let head = backup::open(path).await?.head().clone();
         ensure!(
             head.descriptor().name == *name,
-            "{from} is a backup of {}, not of {name}",
-            head.descriptor().name
+            Code::NoSuchTenant
+                .saying(format!("{from} is a backup of {}, not of {name}", head.descriptor().name))
         );
         return new
             .make(admin, &head, None, || backup::open(path).map(|it| it.map(Contents::from)).boxed())
@@ -97,11 +100,13 @@ pub async fn recover(admin: &Admin, Recover { name, from, at, new }: &Recover) -
 }
 
 pub fn choose<'a>(found: &'a Found, name: &TenantName, at: Option<u64>) -> Result<&'a Point> {
-    found.choose(at).with_context(|| match found.points().first() {
-        Some(oldest) => {
-            format!("{name} has no point that early; its oldest is of {}", moment::show(oldest.time))
-        }
-        None => format!("{name} has no point yet"),
+    found.choose(at).with_context(|| {
+        Code::NoSuchPoint.saying(match found.points().first() {
+            Some(oldest) => {
+                format!("{name} has no point that early; its oldest is of {}", moment::show(oldest.time))
+            }
+            None => format!("{name} has no point yet"),
+        })
     })
 }
 

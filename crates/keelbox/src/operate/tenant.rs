@@ -4,7 +4,7 @@ use std::{path::PathBuf, process::ExitCode};
 
 use anyhow::{Context, Result, ensure};
 use keelbox_admin::{
-    Admin, Credentials, DEFAULT_QUOTA_BYTES,
+    Admin, Code, Credentials, DEFAULT_QUOTA_BYTES,
     diagnosis::{Diagnosis, Holder},
 };
 use keelbox_chain::{HostName, TenantName};
@@ -159,10 +159,14 @@ pub async fn run(fleet: &Fleet, command: Command) -> Result<ExitCode> {
             let mut survey = admin.survey().await;
             ensure!(
                 survey.complete,
-                "the ledger does not answer; `keelbox status` shows what the hosts know"
+                Code::Unavailable
+                    .saying("the ledger does not answer; `keelbox status` shows what the hosts know")
             );
             if let Some(host) = &host {
-                ensure!(survey.hosts.iter().any(|it| it.name == *host), "there is no host named {host}");
+                ensure!(
+                    survey.hosts.iter().any(|it| it.name == *host),
+                    Code::NoSuchHost.saying(format!("there is no host named {host}"))
+                );
             }
             survey.tenants.retain(|tenant| host.as_ref().is_none_or(|host| tenant.host == *host));
             match format.json {

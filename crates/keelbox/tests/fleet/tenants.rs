@@ -19,7 +19,14 @@ fn no_rewind_undoes_a_new_secret_a_quota_or_a_deletion() {
     let mut fleet = Fleet::start(2, 2, 1);
     let created = fleet.run("tenant create acme --json").json();
     let repeat = fleet.run("tenant create acme --json");
-    assert_eq!(repeat.stdout, "", "a second creator is given the first one's secret");
+    assert!(
+        !repeat.stdout.contains(&text(&created["secret"])),
+        "a second creator is given the first one's secret"
+    );
+    assert!(
+        repeat.stdout.starts_with(r#"{"error":{"code":"already_exists","#)
+            && repeat.stdout.lines().count() == 1
+    );
     repeat.fails_with("already exists");
     let (host, first) = (text(&created["host"]), text(&created["secret"]));
     let mut old_client = login(&fleet.cluster, &host, "acme", &first).unwrap();
