@@ -37,9 +37,9 @@ const MAX_ANSWER_HEADERS: usize = 1 << 10;
 pub struct Relay {
     tenant: TenantName,
     share: Share,
-    sender: SendRequest<Awaited>,
-    /// The link can end the client's connection only while this lives.
+    /// The link can end the client's connection only while this lives. It must be dropped before `sender`, which ends the link.
     _ending: Arc<Ending>,
+    sender: SendRequest<Awaited>,
 }
 
 pub enum Forwarded {
@@ -126,5 +126,45 @@ impl Relay {
             *kept = Some(self);
         }
         Ok(Forwarded::Answered(response.map(Body::from)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{
+        pin::pin,
+        sync::{OnceLock, Weak},
+        task::{Context, Wake},
+    };
+
+    use keelbox_machine::Machine;
+    use keelbox_shares::Shares;
+
+    use super::*;
+
+    /// Stands for a link's task that another thread runs the moment it is woken.
+    struct Eager {
+        while_in_use: Weak<Ending>,
+        could_end_the_client: OnceLock<bool>,
+    }
+
+    impl Wake for Eager {
+        fn wake(self: Arc<Self>) {
+            let _ = self.could_end_the_client.set(self.while_in_use.upgrade().is_some());
+        }
+    }
+
+    #[tokio::test]
+    async fn dropping_a_relay_does_not_end_its_client() {
+        let (link, _owner) = tokio::io::duplex(BUFFER_BYTES);
+        let (sender, connection) = http1::handshake(TokioIo::new(link)).await.unwrap();
+        let share = Shares::new(Machine::os(), 256 << 20).of("demo");
+        let relay = Relay { tenant: "demo".parse().unwrap(), share, sender, _ending: Arc::default() };
+        let while_in_use = Arc::downgrade(&relay._ending);
+        let task = Arc::new(Eager { while_in_use, could_end_the_client: OnceLock::new() });
+        let mut connection = pin!(connection);
+        assert!(connection.as_mut().poll(&mut Context::from_waker(&task.clone().into())).is_pending());
+        drop(relay);
+        assert_eq!(task.could_end_the_client.get(), Some(&false));
     }
 }
