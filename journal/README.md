@@ -131,6 +131,7 @@ what is true now, and [the architecture page](../docs/architecture.md#the-rules)
 | Page | Decision |
 |---|---|
 | [simulator](simulator.md) | The production code runs on one thread, with a seeded disk, network and clock |
+| [ci-speed](ci-speed.md) | Which tests can share cores, and which cannot |
 | [history-checker](history-checker.md) | How a history of millions of operations is checked, when many have no known outcome |
 | [hostile-host](hostile-host.md) | Planted bugs on real processes show that the hostile host can fail |
 | [greedy-tenant](greedy-tenant.md) | Abuses are generated as data, and judged by a quiet neighbour |
