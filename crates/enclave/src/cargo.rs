@@ -3,7 +3,7 @@
 //! The ledger lets a commit go only once the holders have it. So whoever reads the cargo first, and asks the holders
 //! afterwards, finds every byte of the head's version. In the other order it could miss a commit in both places.
 
-use keelbox_chain::Head;
+use keelbox_chain::{Head, Version};
 use keelbox_machine::planted::{self, Bug};
 use keelbox_store::{Chunk, Folder, Mismatch, Want, unpack_cargo};
 use tokio::time::timeout;
@@ -15,15 +15,19 @@ use crate::{Env, Error, ledger_out_of_reach};
 pub struct Cargo(Vec<Chunk>);
 
 impl Env {
-    /// What the ledger keeps now. If the chain has moved on from `head`, the holders have the rest of its commits.
+    /// What the ledger keeps now, if that has `head`'s own commit.
+    ///
+    /// If the chain has moved on from `head`, the holders have the rest of its commits.
     pub async fn cargo(&self, head: &Head) -> Result<Cargo, Error> {
         let read = timeout(self.limits.boot_wait, self.ledger.head_with_cargo(&head.descriptor().name));
         let read = read.await.map_err(|_| ledger_out_of_reach())?;
         let parcels = read.iter().filter(|(now, _)| now.tenant() == head.tenant()).flat_map(|(_, it)| it);
-        let chunks = parcels.filter_map(|parcel| unpack_cargo(parcel)).flatten();
-        // A restore inherits the cargo of a version that it has given up.
-        let generation = head.version().segment.generation;
-        Ok(Cargo(chunks.filter(|chunk| chunk.segment.generation == generation).collect()))
+        let chunks = Vec::from_iter(parcels.filter_map(|parcel| unpack_cargo(parcel)).flatten());
+        // A restore or a reinstatement inherits the cargo of another version, which may lie earlier in the same segment.
+        let Version { segment, offset, .. } = head.version();
+        let has_its_commit =
+            |chunk: &Chunk| chunk.segment == segment && (chunk.offset..chunk.end()).contains(&offset);
+        Ok(if chunks.iter().any(has_its_commit) { Cargo(chunks) } else { Cargo::default() })
     }
 
     /// Writes and syncs as much of the cargo as follows on from what the folder has, even if it seems to be there.

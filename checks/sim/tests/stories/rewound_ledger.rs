@@ -535,3 +535,31 @@ fn a_reinstatement_under_load_loses_no_acknowledged_write() {
         fleet.run_for(3000);
     });
 }
+
+/// The reinstatement inherits the old head's cargo, which lies in the middle of a segment. Each copy has a bad frame after it.
+#[test]
+fn an_old_heads_cargo_does_not_keep_a_reinstated_tenant_from_healing() {
+    let mut shape = Shape { region: Default::default(), ..mirrored() };
+    shape.limits.idle = std::time::Duration::from_secs(600);
+    play(shape, |fleet, host| {
+        insist(fleet, host, Request::Put(0));
+        fleet.run_for(500);
+        fleet.hosts[1..].iter().for_each(|&mirror| fleet.world.net.cut(host, mirror));
+        fleet.send(host, 0, Request::Put(1));
+        fleet.run_for(50);
+        let name = fleet.names[0].clone();
+        let read = fleet.in_enclave(host, async move |it| it.env().ledger.head_with_cargo(&name).await);
+        assert!(!fleet.wait(read).flatten().flatten().unwrap().1.is_empty(), "nothing rode");
+        let old = copy_ledger(fleet);
+        fleet.world.net.mend_all();
+        (1..16).for_each(|record| insist(fleet, host, Request::Put(record)));
+        cut_hosts_power(fleet);
+        assert_refused_on(fleet, &old, 3000);
+        for (place, (host, path)) in segments(fleet).into_iter().enumerate() {
+            let spoil = |bytes: &mut Vec<u8>| *bytes.iter_mut().nth_back(500 * place).unwrap() ^= 1;
+            fleet.world.disk(host).tamper(&path, spoil).unwrap();
+        }
+        reinstate(fleet).unwrap();
+        assert_served(fleet);
+    });
+}
