@@ -38,6 +38,8 @@ def test_redis_py(fleet: Fleet, tenant: Tenant, relayed: bool, options: dict[str
     assert client.command()["mset"]["step_count"] == 2
     assert client.client_getname() in (options.get("client_name"), b"app")
     assert client.publish("a", 1) == 0
+    with pytest.raises(redis.ResponseError, match="no functions.*keelbox run"):
+        client.fcall("f", 0)
     assert client.client_info()["user"] == tenant.name
     with pytest.raises(redis.ResponseError, match="over its limit of 1048576 bytes"):
         client.set("a", value + b"!")

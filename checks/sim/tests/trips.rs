@@ -163,8 +163,9 @@ fn holders_sync_many_ticks_at_once_and_writes_wait_no_longer_for_that() {
         let syncs = enclave.env().log.stats().syncs;
         let mut waits = join_all((0..WRITES).map(&write)).await;
         waits.sort_unstable();
-        (waits[waits.len() / 2], enclave.env().log.stats().syncs - syncs)
+        (waits[waits.len() / 2], waits[waits.len() - 1], enclave.env().log.stats().syncs - syncs)
     });
-    let (median, syncs) = fleet.wait(load).flatten().unwrap();
+    let (median, longest, syncs) = fleet.wait(load).flatten().unwrap();
     assert!(median <= TRIP + 10 && syncs <= WRITES / 16, "{median} ms, {syncs} syncs");
+    assert!(longest <= TRIP + TRIP / 4, "one write took {longest} ms");
 }

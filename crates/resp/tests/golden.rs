@@ -238,3 +238,21 @@ async fn an_unfinished_flush_takes_no_rust_write_with_it() {
     while fleet.session.transact(|txn| txn.count(Space::Flush)).await.unwrap() > 0 {}
     assert_eq!(converse(&fleet, "GET key\n").await, "+OK $3 new +OK ");
 }
+
+#[tokio::test]
+async fn nor_does_one_that_an_earlier_release_began() {
+    let folder = tempfile::tempdir().unwrap();
+    let fleet = support::start(folder.path()).await.unwrap();
+    let boot = async || drop(fleet.enclave.claim(fleet.session.name(), None, |_, _| Ok(())).await.unwrap());
+    let begin = |txn: &mut Txn| {
+        txn.put(Space::Records, b"old", "old".into()).and(txn.put(Space::Flush, b"", vec![0].into()))
+    };
+    fleet.session.transact(begin).await.unwrap();
+    boot().await;
+    fleet.session.transact(|txn| txn.put(Space::Records, b"key", "new".into())).await.unwrap();
+    let (reads, expected) = ("MGET key old\nDBSIZE\n", "+OK *2 $3 new $-1 :1 +OK ");
+    assert_eq!(converse(&fleet, reads).await, expected);
+    while fleet.session.transact(|txn| txn.count(Space::Flush)).await.unwrap() > 0 {}
+    boot().await;
+    assert_eq!(converse(&fleet, reads).await, expected);
+}

@@ -63,6 +63,8 @@ def test_its_script_runs_in_a_transaction_and_refuses_bad_arguments(fleet: Fleet
     client = Raw.logged_in(fleet, tenant)
     replies = client.pipeline(("MULTI",), ("eval", INCREMENT, 1, "n", 5), ("EXEC",))
     assert replies[-1] == b"*1\r\n:5\r\n"
+    for words in [(INCREMENT, 0, "n", 1), (INCREMENT, 1, "n"), (INCREMENT, 3, "n", 1), ()]:
+        assert client.call("EVAL", *words).startswith(b"-ERR"), words
     assert client.call("EVAL", INCREMENT, 1, "n" * 1025, 1).startswith(b"-ERR a key is over")
     assert client.call("EVAL", INCREMENT, 1, "n", "x").startswith(b"-ERR value is not an integer")
     assert client.call("GET", "n") == b"$1\r\n5\r\n"
