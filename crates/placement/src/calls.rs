@@ -71,7 +71,7 @@ pub(crate) struct Status {
     pub age: Duration,
     /// For how long it has been willing, and had no trouble with its disk or the ledger.
     pub well_for: Duration,
-    /// How long its log usually takes to sync.
+    /// How long its log usually takes to sync. Zero if it has not synced lately.
     pub disk_lag: Duration,
     /// The room on its disk that a chore of its largest tenant needs, and so on its mirrors' too.
     pub chore_bytes: u64,

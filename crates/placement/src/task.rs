@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, sync::atomic::Ordering::Relaxed};
 
 use futures::FutureExt;
 use keelbox_chain::TenantName;
+use keelbox_enclave::Condition;
 use keelbox_enclave::{Enclave, State};
 use tokio::{
     sync::{broadcast, mpsc, oneshot, watch},
@@ -159,6 +160,12 @@ impl Task {
                 fellows.iter().for_each(|fellow| headroom.keep_room_for_mirrored(fellow.chore_bytes));
                 headroom.bookings().set_mirrored_promises(fellows.iter().map(|fellow| fellow.promised));
                 placer.is_drained.store(self.planner.view().hosts.is_draining(&env.me.host), Relaxed);
+                if conditions.contains(&Condition::SlowDisk)
+                    && !env.conditions().contains(&Condition::SlowDisk)
+                {
+                    let neighbours = Vec::from_iter(fellows.iter().map(|fellow| fellow.disk_lag));
+                    tracing::info!(sync = ?heartbeat.status.disk_lag, ?neighbours, "this host's disk is slow");
+                }
                 env.set_conditions(conditions);
                 env.mirrors.beat(&heartbeat);
             }

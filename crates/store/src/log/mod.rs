@@ -125,6 +125,8 @@ pub struct Lag {
     pub whole: Duration,
     /// The part that the process's own reads and syncs do not account for.
     pub unexplained: Duration,
+    /// When the append ended, or now if one is under way. `None` if there has been none lately.
+    pub measured_at: Option<Instant>,
 }
 
 /// One process's log. Cheap to clone.
@@ -148,8 +150,7 @@ struct Shared {
     hurry: Notify,
     replays: Replays,
     stats: Mutex<LogStats>,
-    /// When the last append ended, and how long it took.
-    last_append: Mutex<Option<(Instant, Lag)>>,
+    last_append: Mutex<Lag>,
     /// The disk's load when the newest append began.
     load_before: Mutex<Load>,
 }
@@ -188,9 +189,15 @@ impl Log {
         let load_before = *self.0.load_before.lock();
         let now =
             self.0.overlap.busy_since().map(|since| self.0.lag_since(since, load_before)).unwrap_or_default();
-        let last = self.0.last_append.lock().filter(|(ended, _)| ended.elapsed() < INTERVAL);
-        let last = last.map(|(_, took)| took).unwrap_or_default();
-        Lag { whole: now.whole.max(last.whole), unexplained: now.unexplained.max(last.unexplained) }
+        let last = *self.0.last_append.lock();
+        if last.measured_at.is_none_or(|ended| ended.elapsed() >= INTERVAL) {
+            return now;
+        }
+        Lag {
+            whole: now.whole.max(last.whole),
+            unexplained: now.unexplained.max(last.unexplained),
+            measured_at: now.measured_at.max(last.measured_at),
+        }
     }
 
     /// Whether a commit should come here, or be synced in its folder.
@@ -242,6 +249,7 @@ impl Shared {
         Lag {
             whole,
             unexplained: whole.saturating_sub(Duration::from_secs_f64(bytes as f64 / BUSY_BYTES_PER_SECOND)),
+            measured_at: Some(began + whole),
         }
     }
 
@@ -262,7 +270,7 @@ impl Shared {
         *self.load_before.lock() = load;
         let written = self.write_record(batches.iter().flat_map(|batch| batch.writes.iter()));
         let synced = async { written?.sync(self.store.machine(), &append).await }.await;
-        *self.last_append.lock() = Some((Instant::now(), self.lag_since(began, load)));
+        *self.last_append.lock() = self.lag_since(began, load);
         let mut stats = self.stats.lock();
         match &synced {
             Ok(bytes) => (stats.syncs, stats.written_bytes) = (stats.syncs + 1, stats.written_bytes + bytes),
