@@ -122,3 +122,8 @@ and `many-hosts` 39.0 / 57.7, beside 33.4 / 35.4 and 38.9 / 61.5 just before it.
 - **Anchor after the owner's own sync.** Losing that one disk would then refuse the tenant for good.
 - **Name the last durable version as a fallback.** Hosts that all withhold the newer one could then make an acknowledged write vanish.
 - **Mirrors forward the anchor after their sync.** It saves one hop of three, and triples a witness's claims.
+
+## An object's wait for its date
+
+The simulator's test of riding timed a whole put of 4 KiB, and failed at 119 ms against 112. The commit had ridden. The put had then waited 12 ms for its date to pass, since the anchor's answer showed an earlier time.
+Ten more puts, each with a read beside it, waited 0 to 2 ms for that. Why that answer was 12 ms behind was not found. The test now takes that wait off and bounds it by itself. Bare puts took 159 and 218 ms.

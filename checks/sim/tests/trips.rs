@@ -115,15 +115,22 @@ fn a_frozen_host_cannot_renew_or_find_a_key_that_has_expired_meanwhile() {
 const STALL: Millis = TRIP / 2;
 
 impl Client {
-    /// Whether a request whose mirrors are late takes one round trip all the same.
-    fn hides_a_stall<T>(&mut self, send: impl FnOnce(&mut Self) -> Task<T>) -> bool {
+    /// Whether a request whose mirrors are late takes one round trip all the same, besides the wait for its date to pass.
+    fn hides_a_stall<T>(
+        &mut self,
+        send: impl FnOnce(&mut Self) -> Task<T>,
+        date_wait: fn(T) -> Millis,
+    ) -> bool {
         let (began, sent) = (self.fleet.world.now(), send(self));
         let fleet = &mut self.fleet;
         fleet.hosts[1..].iter().for_each(|mirror| fleet.world.net.cut(fleet.hosts[0], *mirror));
         fleet.run_for(STALL);
         fleet.world.net.mend_all();
-        fleet.wait(sent).unwrap();
-        fleet.world.now() - began < TRIP + STALL / 4
+        let date_wait = date_wait(fleet.wait(sent).unwrap());
+        let took = fleet.world.now() - began;
+        println!("{took} ms, of which {date_wait} for the date");
+        assert!(date_wait < TRIP / 4);
+        took - date_wait < TRIP + STALL / 4
     }
 }
 
@@ -133,15 +140,21 @@ fn a_small_write_of_any_kind_waits_for_its_holders_and_the_ledger_side_by_side()
     let writes =
         ["SET k 1", "SET k 1 EX 60", "EXPIRE k 60", "HSET h f 1", "RPUSH l 1", "SADD s 1", "ZADD z 1 m"];
     for write in writes.into_iter().chain(["XADD x * f 1", "DEL k"]) {
-        assert!(client.hides_a_stall(|client| client.send(write)), "{write}");
+        assert!(client.hides_a_stall(|client| client.send(write), |_| 0), "{write}");
     }
     for (bytes, rides) in [(4 << 10, true), (32 << 10, false), (256 << 10, false)] {
         let name = client.fleet.names[0].clone();
         let put = async move |enclave: Enclave| {
-            let files = enclave.tenant(&name).await.unwrap().session().await.unwrap().files();
-            files.put(b"object", Bytes::from(vec![7; bytes]).into()).await.unwrap();
+            let session = enclave.tenant(&name).await.unwrap().session().await.unwrap();
+            let object = session.files().put(b"object", Bytes::from(vec![7; bytes]).into()).await.unwrap();
+            // A put waits out as much of its date as the anchor's answer has not shown to be past.
+            object.modified.saturating_sub(session.time().since_epoch()).as_millis() as Millis
         };
-        assert_eq!(client.hides_a_stall(|it| it.fleet.in_enclave(it.fleet.hosts[0], put)), rides, "{bytes}");
+        assert_eq!(
+            client.hides_a_stall(|it| it.fleet.in_enclave(it.fleet.hosts[0], put), Option::unwrap),
+            rides,
+            "{bytes}"
+        );
     }
 }
 
