@@ -255,3 +255,4 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B359](B359-json-failures-printed-text.md) | With `--json`, a failure printed only text | fixed |
 | [B358](B358-a-dropped-relay-closed-its-client.md) | A busy S3 relay could close its client as it dropped its link | fixed |
 | [B370](B370-old-cargo-stops-healing.md) | An old head's cargo keeps a reinstated tenant from healing | fixed |
+| [B360](B360-counts-walked-every-write.md) | Each `DBSIZE` in a transaction walked all its earlier writes | fixed |

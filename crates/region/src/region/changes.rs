@@ -155,9 +155,9 @@ impl Changes {
         }
     }
 
-    /// The keys whose earlier value nobody has looked up.
+    /// The keys whose earlier value nobody has looked up. The search starts at the newest, since a count settles all before it.
     pub fn blind_keys(&self) -> impl Iterator<Item = &Key> {
-        let blind = self.map.iter().filter(|(_, change)| change.replaced.is_none());
+        let blind = self.map.iter().rev().filter(|(_, change)| change.replaced.is_none());
         blind.map(|(key, _)| key).take(self.blind_writes)
     }
 
