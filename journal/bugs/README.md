@@ -240,8 +240,8 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B305](B305-a-storm-of-copies.md) | Hosts that came back had their data copied elsewhere | fixed |
 | [B306](B306-every-tenant-waits-for-the-last.md) | With two hosts lost, every tenant waited for the last copy | fixed |
 | [B307](B307-a-dead-disk-keeps-its-tenants.md) | A dead disk kept its tenants | fixed |
-| [B308](B308-no-leader-stops-a-tenant.md) | With no leader, a change of mirrors stopped a tenant | fixed |
-| [B309](B309-an-order-behind-a-stuck-write.md) | An order behind a stuck write stopped all reads | fixed |
+| [B308](B308-no-leader-stops-a-tenant.md) | With no leader, a change of mirrors stopped a tenant | fixed in part |
+| [B309](B309-an-order-behind-a-stuck-write.md) | An order behind a stuck write stopped all reads | fixed in part |
 | [B310](B310-a-slow-link-starts-over.md) | On a very slow link, copies started over without end | fixed |
 | [B311](B311-drain-and-revoke-at-size.md) | `host drain` gave up amid a copy, and `host revoke` read unpaced | fixed |
 | [B312](B312-a-sound-disk-passes-for-slow.md) | A host handed its tenants over after a brief delay of its disk | fixed |
