@@ -269,6 +269,19 @@ The fleet that 0.3.0 left in a power cut (`tests/clients/upgrades/0.3.0.tar.xz`)
 Not checked: a forked chain with `reinstate --keep`, zones, go-redis itself, a greedy tenant's neighbours, and the search for secrets. The separate machines were not
 used again after the last fixes.
 
+## Queues, scripts, messages and flushes, at `605eb053`
+
+A model that wrote none of these added `apps.py` and `apps_check.py`. Each script adds its id to a stream, so the final stream replays every balance that anyone saw, and names every message that may be heard.
+Each flush leaves a mark, which shows whether an unanswered one took effect. All disks lie on one ext4 image, so a power cut drops unsynced bytes, which `kill -9` does not.
+
+| Run, on a busy machine | Faults | Acknowledged | Violations |
+|---|---|---|---:|
+| `local_faults.py` | 31 | 366,715 writes of the hostile host, and 240,398 of the recorder | 0 |
+| `apps.py` | 17, five of them with a power cut | 56,540 pushes, 56,553 blocking pops, 17,809 transfers and 1,039 flushes. Subscribers got 35,480 messages | 0 |
+
+The new checker caught all 132 planted lies. It does not check that a move loses no message, or the order in which waiting clients are served.
+`strand_riders` aims at a boot from cargo, but the run did not count riders or such boots.
+
 ## Tests that were changed after they failed
 
 The verdicts are model-labelled. "Draft" means that the failing version was never committed, so only the present test

@@ -120,6 +120,9 @@ class Client:
     def reply(self) -> Any:
         return self._connection.read_response()
 
+    def pushed(self) -> Any:
+        return self._connection.read_response(push_request=True)
+
     def call(self, *command: str | int) -> Any:
         self.send(command)
         return self.reply()
