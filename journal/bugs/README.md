@@ -246,6 +246,7 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B311](B311-drain-and-revoke-at-size.md) | `host drain` gave up amid a copy, and `host revoke` read unpaced | fixed |
 | [B312](B312-a-sound-disk-passes-for-slow.md) | A host handed its tenants over after a brief delay of its disk | fixed |
 | [B315](B315-reinstate-succeeds-with-no-host.md) | `reinstate --yes` exited 0 with no host answering | fixed |
+| [B316](B316-usage-misses-a-size.md) | `usage` gave no size for a healthy tenant | fixed |
 | [B320](B320-emptied-witness-files-pass-for-whole.md) | A witness's files that have lost their ends pass for whole | fixed |
 | [B321](B321-locks-pass-the-gate.md) | A program's locks on the machine's files show before the gate | open |
 | [B322](B322-a-relay-bills-nothing-that-it-drops.md) | Bytes that a relay does not pass on are not billed | fixed |

@@ -3,18 +3,27 @@
 //! Each host counts what it has served, so a tenant's traffic is the sum over all hosts that have ever owned it. A host
 //! can hide its counts and show them again, so the sum is of the highest counts that have been [`Seen`].
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use anyhow::Result;
 use futures::future::join_all;
 use keelbox_chain::{Head, HostName, RunId, TenantId, TenantName};
 use keelbox_enclave::{
-    Counts, Totals, Traffic,
+    Counts, State, Totals, Traffic,
     admin::{Order, Outcome},
 };
+use keelbox_machine::Backoff;
 use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
 
 use crate::{Admin, ORDER};
+
+/// A healthy tenant boots at each fence, as just after a move, and has no size meanwhile. So a host with such a tenant
+/// is asked again, for about a second in all.
+const WHILE_BOOTING: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_secs(1));
 
 #[derive(Clone, Debug, Serialize)]
 pub struct TenantUsage {
@@ -102,7 +111,19 @@ impl Admin {
         let (heads, heard) = tokio::try_join!(self.heads(), self.of_ledger(self.ledger.hosts()))?;
         let live = || heads.iter().filter(|head| !head.is_deleted());
         let places = self.places(live(), &heard);
-        let answers = join_all(places.iter().map(|place| self.order(place, Order::Usage, ORDER))).await;
+        let ask = |place| async move {
+            let (mut answer, mut backoff) = (self.order(place, Order::Usage, ORDER).await, WHILE_BOOTING);
+            while let Ok(Outcome::Usage(report, _)) = &answer
+                && report.tenants.iter().any(|tenant| tenant.state == State::Booting)
+                && !backoff.is_at_longest()
+            {
+                sleep(backoff.pause()).await;
+                let Ok(newer) = self.order(place, Order::Usage, ORDER).await else { break };
+                answer = Ok(newer);
+            }
+            answer
+        };
+        let answers = join_all(places.iter().map(ask)).await;
 
         let listed = self.known.iter().map(|place| &place.host);
         let expected: BTreeSet<_> = listed.chain(live().map(|head| &head.descriptor().owner.host)).collect();
