@@ -84,7 +84,7 @@ impl Folder {
         self.0.jobs.wait().await;
     }
 
-    /// Creates the folder if need be, makes its entries durable, and returns the names of its files.
+    /// Creates the folder if need be, makes it durable with all its files, and returns the names of its files.
     pub fn prepare(&self) -> io::Result<Vec<String>> {
         let Inner { machine, path, .. } = &*self.0;
         let absent = |dir: &&Path| !dir.as_os_str().is_empty() && machine.disk.list(dir).is_err();
@@ -100,6 +100,14 @@ impl Folder {
         let (unfinished, names): (Vec<_>, _) =
             machine.disk.list(path)?.into_iter().partition(|name| name.ends_with(UNFINISHED));
         unfinished.iter().try_for_each(|name| self.remove(name))?;
+        // Whoever put the files here, from a backup for one, may have synced none of them.
+        for name in &names {
+            match self.open(name, Open::ToRead) {
+                // Reading it will show the damage.
+                Err(error) if is_lost(&error) => {}
+                opened => opened?.sync()?,
+            }
+        }
         Ok(names)
     }
 

@@ -42,6 +42,20 @@ async fn any_damaged_byte_before_the_last_frame_marks_the_disk() {
 }
 
 #[tokio::test]
+async fn a_disk_that_was_copied_back_without_a_sync_outlasts_a_power_cut_after_its_start() {
+    let ((backup, _), disk) = (used_disk().await, MemoryDisk::new(0));
+    folder(&disk).prepare().unwrap();
+    for name in folder(&backup).prepare().unwrap() {
+        let file = folder(&disk).open(&name, keelbox_machine::Open::New).unwrap();
+        file.write_at(&folder(&backup).read(&name).unwrap(), 0).unwrap();
+    }
+    assert!(!is_lost(&disk));
+    let store = open(&disk.copy_after_power_cut(Loss::All)).unwrap();
+    assert!(!store.report().is_lost);
+    assert_eq!(positions(&store).await, positions(&open(&backup).unwrap()).await);
+}
+
+#[tokio::test]
 async fn missing_files_mark_the_disk() {
     let (disk, _) = used_disk().await;
     for missing in ["snapshot", "log", "log-0000000000", "log-0000000001", "witnessed"] {
