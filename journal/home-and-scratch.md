@@ -54,4 +54,4 @@ Landlock's rights pass down through mounts, and the program needs sockets of its
 second layer as one for data only (`lowerdir=TREE::EMPTY`). Overlayfs does not count such a layer as another filesystem, so it gives every inode its true number.
 
 What binds give up: the machine can see a lock that the program takes on one of its files, and the program can read from one of its pipes. Landlock cannot tell reading a pipe from
-reading a file. Neither carries any of the program's bytes, and standard input is read ahead of the gate in the same way.
+reading a file. Neither carries any of the program's bytes, and standard input is read ahead of the gate in the same way. That was too hopeful for `flock`, which [now waits](bugs/B321-locks-pass-the-gate.md).

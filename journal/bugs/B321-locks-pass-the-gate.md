@@ -21,13 +21,23 @@ program which means to signal would use. But an ordinary job says "done" by rele
 
 ## Fix
 
-None yet. These were weighed, and not built:
+A `flock` on a read-only mount is now output. The seccomp listener stops the call, and it goes on behind a barrier. `keelbox run` keeps a copy of the open file, so a `close` or a death inside
+ends no lock. It looks every 20 ms whether the program still has that file, and closes its copy behind the next barrier. Each call first settles those, so a program never meets a lock that it has ended.
+
+The wrong guess was that every lock had to be stopped, which would tax SQLite on the volume several times in each transaction. But the machine's files cannot be opened to write, so `fcntl` gives only
+locks to read, and `flock` is the one way to hold a file for a job. It is rare enough to stop everywhere. What is left is that reading shows at once, as reading standard input does: a read lock of `fcntl`, or a named pipe's reader.
+
+These were weighed, and not built:
 
 | Way out | Its price |
 |---|---|
 | Overlays everywhere | [B265](B265-replaced-file-in-a-user-namespace.md) returns. A lock then excludes nobody outside, so a reader of the machine's SQLite file can see half a transaction |
-| Hold the release at the gate | A `close` or a death releases a lock too |
+| Hold only the calls at the gate | A `close` or a death releases a lock too |
 | Refuse locks outside the volume | SQLite cannot read the machine's databases, and every lock on the volume waits for the seccomp listener |
+
+## Cost
+
+Each `flock` on a file of the machine's takes a round trip to the ledger. Where a container has taken the listener, or forbids `pidfd_getfd` or `kcmp`, the lock shows at once, and the manual says so.
 
 ## Test
 

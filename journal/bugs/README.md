@@ -247,8 +247,9 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B312](B312-a-sound-disk-passes-for-slow.md) | A host handed its tenants over after a brief delay of its disk | fixed |
 | [B315](B315-reinstate-succeeds-with-no-host.md) | `reinstate --yes` exited 0 with no host answering | fixed |
 | [B316](B316-usage-misses-a-size.md) | `usage` gave no size for a healthy tenant | fixed |
+| [B317](B317-restored-replica-was-not-synced.md) | A replica's restored disk was lost in the next power cut | fixed |
 | [B320](B320-emptied-witness-files-pass-for-whole.md) | A witness's files that have lost their ends pass for whole | fixed |
-| [B321](B321-locks-pass-the-gate.md) | A program's locks on the machine's files show before the gate | open |
+| [B321](B321-locks-pass-the-gate.md) | A program's locks on the machine's files show before the gate | fixed |
 | [B322](B322-a-relay-bills-nothing-that-it-drops.md) | Bytes that a relay does not pass on are not billed | fixed |
 | [B323](B323-odd-logins-leave-a-client-astray.md) | After some refused logins for another tenant, writes land on the first | fixed |
 | [B324](B324-the-scrub-excused-a-slow-disk.md) | The scrub's reads excused a slow disk | fixed |

@@ -149,11 +149,24 @@ while not os.path.exists("{stem}folder/last"):
         assert run.wait(PATIENCE) == 0
 
 
-@pytest.mark.bug("B321", open="the machine learns")
-def test_a_lock_on_a_file_of_the_machines_says_nothing_early(runner: Runner, outside: Path) -> None:
+@pytest.mark.bug("B321")
+@both_ways
+@pytest.mark.parametrize(
+    "job",
+    [
+        "flock {lock} sh -c 'echo locked; read go; mkdir work'",
+        "exec 5<{lock}; flock 5; echo locked; read go; mkdir work; flock -u 5; read end",
+        "(flock -s 5; echo locked; read go; mkdir work) 5<{lock}; read end",
+        "exec 5<{lock} 6<&0; flock 5; (echo locked; read go <&6; mkdir work) & exec 5<&-; wait; read end",
+    ],
+    ids=["exits", "unlocks", "closes", "hands it on"],
+)
+def test_a_lock_on_a_file_of_the_machines_says_nothing_early(
+    runner: Runner, outside: Path, wrapper: list[str], job: str
+) -> None:
     """Whoever waits for a job's lock takes its release to mean that the work is done."""
-    job = ["flock", str(outside / "lock"), *shell("echo locked; read go; mkdir work")]
-    with open(outside / "lock", "w") as lock, runner.start(job) as run:
+    command = shell(job.format(lock=outside / "lock"))
+    with open(outside / "lock", "w") as lock, runner.start(command, wrapper=wrapper) as run:
 
         def is_free() -> bool:
             with suppress(BlockingIOError):
@@ -163,9 +176,22 @@ def test_a_lock_on_a_file_of_the_machines_says_nothing_early(runner: Runner, out
 
         assert read_line(run.stdout) == "locked\n" and run.stdin is not None
         is_hidden = is_free()
+        is_overlaid = not HAS_LANDLOCK or outside.parent in (Path("/tmp"), Path("/dev/shm"))
+        assert is_hidden == is_overlaid
         with ledger_paused(runner.fleet):
             run.stdin.write(b"\n")
             assert is_hidden or not within(1, is_free), "the machine learns of work that is not anchored"
+        assert within(PATIENCE, is_free)
+
+
+@pytest.mark.bug("B321")
+def test_a_programs_own_locks_on_a_file_of_the_machines_work_as_ever(runner: Runner, outside: Path) -> None:
+    (outside / "lock").touch()
+    lock = f"flock {outside}/lock"
+    again = f"for turn in 1 2 3; do flock -n {outside}/lock echo free; done"
+    queue = f"for turn in 1 2 3; do {lock} sh -c 'mkdir in; sleep 0.1; rmdir in; echo turn' & done; wait"
+    held = f"{lock} flock -n {outside}/lock echo twice || echo held"
+    assert runner.output(shell(f"{again}; {queue}; {held}")).split() == ["free"] * 3 + ["turn"] * 3 + ["held"]
 
 
 def test_temporary_files_have_a_place(runner: Runner, outside: Path) -> None:

@@ -65,7 +65,18 @@ pub fn run(args: &Args, Prepared { login, plan, sandbox, ends }: Prepared) -> Re
             published
                 .push((listener.with_context(|| format!("cannot listen on {}", route.address))?, route.port));
         }
-        let Ends { fuse, processes, tables, syncer, dropper, flusher, sync_calls, listeners, streams } = ends;
+        let Ends {
+            fuse,
+            processes,
+            tables,
+            syncer,
+            dropper,
+            flusher,
+            sync_calls,
+            lock_calls,
+            listeners,
+            streams,
+        } = ends;
         let device = Device::new(fuse, processes, dropper, flusher).context("cannot mount a volume")?;
         crate::headroom::check()?;
         let volume = match Volume::open(login, &args.volume).await {
@@ -78,6 +89,7 @@ pub fn run(args: &Args, Prepared { login, plan, sandbox, ends }: Prepared) -> Re
 
         let (sandbox, gate) = (Arc::new(sandbox), Gate::new(volume.clone()));
         let ports = Ports::new(gate.clone(), sandbox.clone(), tables, published.len() + listeners.len());
+        tokio::spawn(gate::hold_locks(gate.clone(), lock_calls));
         let (signals, terminal) = (signals()?, Terminal::take(plan.wiring.interactive, &streams)?);
         let streams = gate::insulate(streams)?;
         sandbox.proceed()?;

@@ -8,7 +8,7 @@ use rustix::mount::MountAttrFlags;
 use rustix::process::Pid;
 use rustix::thread::UnshareFlags;
 use std::io;
-use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
+use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 use std::sync::mpsc;
@@ -88,6 +88,15 @@ pub fn listen_to_calls(filter: &[seccompiler::sock_filter]) -> io::Result<OwnedF
         unsafe { libc::syscall(libc::SYS_seccomp, libc::SECCOMP_SET_MODE_FILTER, flags, &program) };
     // SAFETY: the descriptor is new.
     check(listener).map(|()| unsafe { OwnedFd::from_raw_fd(listener as i32) })
+}
+
+/// Whether a descriptor of another thread's is a copy of `ours`. One that is gone, or hidden from us, is not.
+pub fn is_same_open_file(ours: BorrowedFd, thread: u32, theirs: RawFd) -> bool {
+    const KCMP_FILE: libc::c_long = 0;
+    let [us, them] = [std::process::id(), thread].map(libc::c_long::from);
+    let [ours, theirs] = [ours.as_raw_fd(), theirs].map(libc::c_long::from);
+    // SAFETY: it takes only numbers, and changes nothing.
+    unsafe { libc::syscall(libc::SYS_kcmp, us, them, KCMP_FILE, ours, theirs) == 0 }
 }
 
 /// Waits for a call that the filter has stopped.

@@ -5,6 +5,7 @@
 //! slowed. When too much is held, reading stops, and the command blocks as it would on any slow reader.
 
 mod hold;
+mod locks;
 mod pipes;
 mod places;
 mod ports;
@@ -14,6 +15,7 @@ mod source;
 mod stdio;
 
 pub use hold::Gate;
+pub use locks::hold_locks;
 pub use pipes::insulate;
 pub use ports::{BACKLOG, Ports};
 pub use stdio::{feed_input, pass_output, unread_output};

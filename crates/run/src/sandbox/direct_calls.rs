@@ -6,11 +6,11 @@
 //! The caller makes its own `open`, with its own rights and view of the path. We only keep it from returning, as a
 //! debugger would, until the flag is off. Where we may not, the call fails as on a filesystem without `O_DIRECT`.
 
+use super::caller::Caller;
 use crate::sys::{self, Answer, Held};
 use anyhow::Result;
-use rustix::fs::{self, AtFlags, FileType, OFlags, StatxFlags};
+use rustix::fs::{self, FileType, OFlags};
 use rustix::io::Errno;
-use rustix::process::{self, Pid, PidfdFlags, PidfdGetfdFlags};
 use seccompiler::{SeccompCmpArgLen, SeccompCmpOp, SeccompCondition, SeccompRule};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd, RawFd};
 use std::os::unix::fs::FileExt;
@@ -45,8 +45,7 @@ pub(super) fn rules() -> Result<Vec<(i64, Vec<SeccompRule>)>> {
 /// A call that the filter has stopped, and that may ask for direct reads.
 pub(super) struct DirectCall {
     pub call: libc::seccomp_notif,
-    /// The volume's device number, unless we may not look into the sandbox at all.
-    pub volume: Option<u64>,
+    pub caller: Caller,
 }
 
 impl DirectCall {
@@ -93,38 +92,8 @@ impl DirectCall {
         Ok(OFlags::from_bits_retain(u64::from_ne_bytes(flags) as u32))
     }
 
-    /// A copy of the caller's descriptor, if that is of a file outside the volume. On a pipe, the flag means packets.
+    /// On a pipe, the flag means packets.
     fn outside_file(&self, descriptor: RawFd) -> io::Result<Option<OwnedFd>> {
-        let path = format!("/proc/{}/fd/{descriptor}", self.call.pid);
-        let look = |wanted| fs::statx(fs::CWD, &path, AtFlags::STATX_DONT_SYNC, wanted);
-        // This makes no call to the volume, which nobody would answer if we were killed meanwhile.
-        let device = match look(StatxFlags::empty()) {
-            Err(Errno::NOENT) => return Ok(None),
-            found => found.map(|it| fs::makedev(it.stx_dev_major, it.stx_dev_minor))?,
-        };
-        if device == self.volume.ok_or(REFUSED)? {
-            return Ok(None);
-        }
-        let found = look(StatxFlags::TYPE | StatxFlags::INO)?;
-        if !matches!(
-            FileType::from_raw_mode(found.stx_mode.into()),
-            FileType::RegularFile | FileType::BlockDevice
-        ) {
-            return Ok(None);
-        }
-        let file = process::pidfd_getfd(self.process()?, descriptor, PidfdGetfdFlags::empty())?;
-        // A thread can have a table of descriptors that is not its process's.
-        if fs::fstat(&file)?.st_ino != found.stx_ino {
-            return Err(REFUSED.into());
-        }
-        Ok((!fs::fcntl_getfl(&file)?.contains(OFlags::PATH)).then_some(file))
-    }
-
-    fn process(&self) -> io::Result<OwnedFd> {
-        let status = std::fs::read(format!("/proc/{}/status", self.call.pid))?;
-        let status = String::from_utf8_lossy(&status);
-        let id =
-            status.lines().find_map(|line| Pid::from_raw(line.strip_prefix("Tgid:")?.trim().parse().ok()?));
-        Ok(process::pidfd_open(id.ok_or(Errno::SRCH)?, PidfdFlags::empty())?)
+        self.caller.outside_file(descriptor, &[FileType::RegularFile, FileType::BlockDevice])
     }
 }

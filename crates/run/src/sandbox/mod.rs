@@ -4,6 +4,7 @@
 //! Its first process is a fork of ours, which builds it, starts the command and reaps orphans. This module is
 //! the handle that stays outside.
 
+mod caller;
 mod channel;
 mod clients;
 mod connections;
@@ -12,6 +13,7 @@ pub mod flusher;
 mod home;
 mod init;
 mod lifeline;
+pub mod lock_calls;
 mod machine;
 mod mounts;
 mod network;
@@ -38,6 +40,7 @@ use crate::volume::{Preview, serve_probe};
 use anyhow::{Context, Result, bail};
 use channel::{Channel, Order};
 use flusher::Flusher;
+use lock_calls::{LockCalls, Sorter};
 use parking_lot::Mutex;
 use rustix::fs::{self, AtFlags, StatxFlags};
 use rustix::process::{self, Pid, PidfdFlags, Signal, WaitId, WaitIdOptions, WaitOptions};
@@ -81,6 +84,7 @@ pub struct Ends {
     /// A drop can wait for a write-back, and that for an order.
     pub flusher: Flusher,
     pub sync_calls: SyncCalls,
+    pub lock_calls: LockCalls,
     /// In the order of [`Plan::listen`].
     pub listeners: Vec<OwnedFd>,
     pub streams: Streams,
@@ -132,13 +136,28 @@ impl Sandbox {
         let tables = Tables::open(&processes).context("cannot list its connections")?;
         let listeners = plan.listen.iter().map(|_| next()).collect::<Result<_>>()?;
         let streams = Streams::receive(&plan.wiring, &mut next)?;
+        let (calls, lock_calls) = tokio::sync::mpsc::unbounded_channel();
+        let locks = Sorter { calls, init: pid.as_raw_pid() as u32 };
         let sync_calls = match sandbox.events.receive()? {
-            Some((Event::Descriptor, listener)) => SyncCalls::new(listener, sandbox.volume_device().ok()),
+            Some((Event::Descriptor, listener)) => {
+                SyncCalls::new(listener, sandbox.volume_device().ok(), locks)
+            }
             other => return Err(failure(other)),
         };
         Ok((
             sandbox,
-            Ends { fuse, processes, tables, syncer, dropper, flusher, sync_calls, listeners, streams },
+            Ends {
+                fuse,
+                processes,
+                tables,
+                syncer,
+                dropper,
+                flusher,
+                sync_calls,
+                lock_calls,
+                listeners,
+                streams,
+            },
         ))
     }
 

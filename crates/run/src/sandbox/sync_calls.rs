@@ -6,7 +6,9 @@
 //!
 //! A signal can end that wait until the call has been received. All that is left of it then is a wake-up of our thread.
 
+use super::caller::Caller;
 use super::direct_calls::{self, DirectCall};
+use super::lock_calls::Sorter;
 use super::privileges;
 use crate::sys::{self, Answer};
 use anyhow::{Context, Result};
@@ -22,7 +24,7 @@ use std::sync::{Arc, OnceLock};
 /// Stops the calls of this thread, and of whatever it starts. Gives the descriptor for [`SyncCalls`].
 ///
 /// A process can have one such listener. If a container has taken that, there is none, and the calls fail with `ENOSYS`.
-/// So it also takes those of [`direct_calls`], which then fail with `EINVAL`.
+/// So it also takes those of [`direct_calls`], which then fail with `EINVAL`, and [locks](super::lock_calls), which then pass.
 pub(super) fn intercept() -> Result<Option<OwnedFd>> {
     let is_lease =
         SeccompCondition::new(1, SeccompCmpArgLen::Dword, SeccompCmpOp::Eq, libc::F_SETLEASE as u64)?;
@@ -32,13 +34,14 @@ pub(super) fn intercept() -> Result<Option<OwnedFd>> {
     let ours = [(libc::SYS_sync, &[][..]), (libc::SYS_syncfs, &[]), (libc::SYS_fcntl, &lease)];
     let calls = [&ours[..], &direct, &[(libc::SYS_openat2, &[])]].concat();
     // The library has no action that notifies, so another stands in for it.
-    let mut filter = privileges::filter(&calls, SeccompAction::Log)?;
+    let mut filter =
+        privileges::filter(&[&calls[..], &[(libc::SYS_flock, &[])]].concat(), SeccompAction::Log)?;
     for step in filter.iter_mut().filter(|step| step.k == libc::SECCOMP_RET_LOG) {
         step.k = libc::SECCOMP_RET_USER_NOTIF;
     }
     match sys::listen_to_calls(&filter) {
         Err(error) if error.raw_os_error() == Some(libc::EBUSY) => {
-            privileges::apply(&filter)?;
+            privileges::apply(&privileges::filter(&calls, SeccompAction::Errno(libc::ENOSYS as u32))?)?;
             privileges::apply(&privileges::filter(&direct, SeccompAction::Errno(libc::EINVAL as u32))?)?;
             Ok(None)
         }
@@ -50,6 +53,7 @@ pub(super) fn intercept() -> Result<Option<OwnedFd>> {
 pub struct SyncCalls {
     listener: Option<Arc<OwnedFd>>,
     volume_device: Option<u64>,
+    locks: Sorter,
     pub missed: Arc<Missed>,
 }
 
@@ -80,9 +84,9 @@ impl Missed {
 }
 
 impl SyncCalls {
-    pub(super) fn new(listener: Option<OwnedFd>, volume_device: Option<u64>) -> Self {
+    pub(super) fn new(listener: Option<OwnedFd>, volume_device: Option<u64>, locks: Sorter) -> Self {
         let missed = Missed { has_listener: listener.is_some(), ..Missed::default() };
-        Self { listener: listener.map(Arc::new), volume_device, missed: missed.into() }
+        Self { listener: listener.map(Arc::new), volume_device, locks, missed: missed.into() }
     }
 }
 
@@ -104,7 +108,11 @@ impl Iterator for SyncCalls {
             missed.steps.fetch_add(1, SeqCst);
             missed.count.fetch_add(call.is_none().into(), SeqCst);
             if let Some(call) = call.filter(|call| !is_sync(call)) {
-                DirectCall { call, volume: self.volume_device }.start(&listener);
+                let caller = Caller { thread: call.pid, volume: self.volume_device };
+                match privileges::number(&call) {
+                    libc::SYS_flock => self.locks.start(call, caller, &listener),
+                    _ => DirectCall { call, caller }.start(&listener),
+                }
                 continue;
             }
             let mut watched = [PollFd::new(&listener, PollFlags::empty())];
