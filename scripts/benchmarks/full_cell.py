@@ -35,6 +35,8 @@ TRIM_SECONDS = 2
 # Both the owners' scrub and the mirrors' have begun this long after a start.
 SCRUB_BEGINS_SECONDS = 35
 REFILL_PATIENCE_SECONDS = 3600
+# An empty cell has no slow chores to wait for.
+MAX_EMPTY_SECONDS = 60
 
 
 def fill(fleet: Fleet, size: str) -> list[str]:
@@ -150,7 +152,8 @@ def refill(fleet: Fleet, seconds: int, flags: list[str]) -> Figures:
 def full_cell(options: Options) -> Figures:
     """The peak with as many reads on an empty cell, on a full one beside the scrub, and during a refill."""
     with fresh(options, shape(3, 3)) as fleet:
-        figures = {"empty, p99 ms": p99(hold("empty", fleet, options.seconds, "--reads", "0.5"))}
+        empty = hold("empty", fleet, min(options.seconds, MAX_EMPTY_SECONDS), "--reads", "0.5")
+        figures = {"empty, p99 ms": p99(empty)}
         keys = fill(fleet, options.host_size)
         with small_page_cache(fleet):
             before = costs(fleet)
