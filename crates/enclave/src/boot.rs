@@ -206,6 +206,7 @@ impl<'a> Boot<'a> {
             }
             Verdict::Rejected { head: None, why } => Err(BootError::Failed(Error::try_again(why))),
             Verdict::Forbidden => Err(BootError::Failed(Error::try_again("the ledger forbids this enclave"))),
+            Verdict::Forced(_) => Err(BootError::Failed(Error::try_again("the ledger has been forced"))),
             Verdict::Full => Err(BootError::Failed(Error::try_again("the ledger's disk is full"))),
         }
     }

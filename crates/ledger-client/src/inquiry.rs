@@ -18,7 +18,7 @@ use crate::{
     protocol::{Cursor, FIRST_GROUP, Finding, INQUIRY_SERVICE, Inquiry, Tier},
 };
 
-const STATUS_DEADLINE: Duration = Duration::from_secs(1);
+pub(crate) const STATUS_DEADLINE: Duration = Duration::from_secs(1);
 /// The first and the longest wait for one replica's reading of its history.
 const HISTORY_DEADLINES: Backoff = Backoff::new(Duration::from_secs(1), LONGEST_DEADLINE);
 const LONGEST_DEADLINE: Duration = Duration::from_secs(60);
@@ -51,7 +51,12 @@ impl Inquirer {
         Self { machine, directory, caller: Caller::new(INQUIRY_SERVICE), favourite: 1.into() }
     }
 
-    async fn ask(&self, replica: (usize, usize), inquiry: Inquiry, deadline: Duration) -> Option<Finding> {
+    pub async fn ask(
+        &self,
+        replica: (usize, usize),
+        inquiry: Inquiry,
+        deadline: Duration,
+    ) -> Option<Finding> {
         self.caller.call(&self.directory, replica, inquiry, deadline).await.ok()
     }
 
@@ -111,7 +116,7 @@ impl Client {
         join_all((0..self.groups()).map(|group| self.group_status(group))).await
     }
 
-    async fn group_status(&self, group: usize) -> GroupStatus {
+    pub async fn group_status(&self, group: usize) -> GroupStatus {
         self.0.groups[group].request(Request::Attend);
         let ask = |member| async move {
             let until = Instant::now() + STATUS_DEADLINE;

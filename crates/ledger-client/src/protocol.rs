@@ -14,7 +14,7 @@ use keelbox_chain::{
 use keelbox_seal::Revocation;
 use serde::{Deserialize, Serialize};
 
-use crate::{Cargo, LedgerTime, Reading, Starts};
+use crate::{Cargo, ForceId, Forcing, LedgerTime, Order, Reading, StartId, Starts};
 
 /// The service that carries batches.
 pub const BATCH_SERVICE: &str = "ledger";
@@ -50,6 +50,8 @@ pub enum Verdict {
     Unknown { head: Head },
     /// Only an enclave may append.
     Forbidden,
+    /// The group has been forced since the tenant's last fence. This one lands only once its holders have been heard.
+    Forced(ForceId),
 }
 
 /// The role in this client's certificate does not allow the call.
@@ -182,6 +184,12 @@ pub struct ReplicaStatus {
     pub cut_off: Vec<String>,
     /// The members whose disks are empty or damaged, if they are a majority. The group then waits for the operator.
     pub lost_disks: Vec<String>,
+    /// `None` while it reads its disk.
+    pub start: Option<StartId>,
+    /// Every time that the group was forced, oldest first.
+    pub forcings: Vec<Forcing>,
+    /// The tenants that have had no fence since then.
+    pub unchecked: u64,
     /// Its release.
     pub version: String,
 }
@@ -334,6 +342,8 @@ pub enum Write {
     Revoke(Revocation, Option<BTreeSet<HostName>>),
     /// The witnesses' rows of some tenants, and the close under which they were asked for.
     Rows(Option<CloseId>, Vec<Laden>),
+    /// Appends a fence whose maker has heard the tenant's holders since this forcing.
+    AppendChecked(Record, ForceId),
 }
 
 /// A generation's newest anchor, with all its cargo.
@@ -365,7 +375,10 @@ impl Write {
     /// The record, if this appends one.
     pub fn record(&self) -> Option<&Record> {
         match self {
-            Self::Append(record) | Self::AppendBy(record, _) | Self::Create(record, _) => Some(record),
+            Self::Append(record)
+            | Self::AppendBy(record, _)
+            | Self::Create(record, _)
+            | Self::AppendChecked(record, _) => Some(record),
             _ => None,
         }
     }
@@ -403,6 +416,11 @@ pub enum Read {
         /// The reader's own entry, if it is a host.
         mine: Option<Box<(Owner, Ties)>>,
     },
+    /// A page of the heads that have had no fence since the group was forced: all, or those that `host` keeps a copy of.
+    Unchecked {
+        host: Option<HostName>,
+        after: Option<TenantName>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -422,6 +440,8 @@ pub enum Answer {
     Closed(CloseId),
     /// A fence or a bar came without its close, or without the anchors that were collected under it.
     NotClosed,
+    /// With the newest forcing, if there has been any.
+    Unchecked(Option<(ForceId, Vec<Head>)>),
 }
 
 /// The two kinds of locked history, each with its own retention.
@@ -473,6 +493,8 @@ pub enum Inquiry {
         tenant: TenantId,
         generation: Generation,
     },
+    /// Only an administrator may give one. A start that it does not name, or does not apply to, says `NotYet`.
+    Order(Order),
 }
 
 /// Where a reading of history goes on.
@@ -505,4 +527,5 @@ pub enum Finding {
     /// This replica lacks a file that the answer needs. Ask another.
     Missing,
     Forbidden,
+    Obeyed,
 }

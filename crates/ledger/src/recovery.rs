@@ -27,10 +27,11 @@
 //!
 //! All of that needs one member of every majority to have kept its disk. So while a majority report that theirs are
 //! **lost**, which is to say empty, formatted again, set aside or damaged, no round agrees and none lowers a floor.
+//! Only an administrator's [order](Recovery::obey) waives that count.
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use keelbox_ledger_client::{StartId, Starts};
+use keelbox_ledger_client::{Order, StartId, Starts, Waiver};
 use keelbox_machine::planted::{self, Bug};
 use serde::{Deserialize, Serialize};
 
@@ -63,6 +64,9 @@ pub struct Recovery {
     newcomers: BTreeSet<usize>,
     /// The members whose disks the last round found lost.
     lost: Members,
+    order: Option<Order>,
+    /// The last round was under an order to go on whatever is lost, from its beginning to its end.
+    is_forced: bool,
     stage: Stage,
     asking: Option<Round>,
 }
@@ -86,6 +90,8 @@ struct Round {
     unanimous: Option<Starts>,
     /// Its own, and those of the peers that have answered.
     reports: Vec<Option<Arc<Report>>>,
+    /// The order that stood as it began.
+    order: Option<Order>,
 }
 
 impl Recovery {
@@ -101,6 +107,8 @@ impl Recovery {
             replaced,
             newcomers,
             lost: Members::default(),
+            order: None,
+            is_forced: false,
             stage: Stage::FirstRound,
             asking: None,
         }
@@ -129,7 +137,7 @@ impl Recovery {
         let unanimous = (self.stage == Stage::SecondRound).then(|| self.starts.clone());
         let mut reports = vec![None; self.starts.members()];
         reports[self.me] = Some(Arc::new(own));
-        self.asking = Some(Round { nonce, waiting_for, unanimous, reports });
+        self.asking = Some(Round { nonce, waiting_for, unanimous, reports, order: self.order.clone() });
     }
 
     /// The peers that have yet to answer the open round.
@@ -201,7 +209,8 @@ impl Recovery {
     /// makes its admission durable, and only then starts Raft, as a follower. Later rounds only lower the floor, since
     /// the replica has forgotten nothing since it agreed.
     pub fn conclude(&mut self) -> Option<Judgement> {
-        let Round { unanimous, reports, .. } = self.asking.take_if(|round| round.waiting_for.is_empty())?;
+        let Round { unanimous, reports, order, .. } = self.asking.take_if(|it| it.waiting_for.is_empty())?;
+        self.is_forced = order.is_some_and(|it| it.waiver == Waiver::Force && it.is_for(&self.starts));
         let highest = reports.iter().flatten().filter_map(|it| it.timeline.last()).max();
         let agrees = unanimous.as_ref() == Some(&self.starts) || planted::is_on(Bug::NoAgreement);
         // A commit takes a majority, so those that have honestly never been used are then too few to matter.
@@ -241,8 +250,20 @@ impl Recovery {
 
     /// The members with lost disks, if the last round found too many of them for the group to go on.
     pub fn lost_majority(&self) -> Option<Members> {
-        let are_counted = !planted::is_on(Bug::LostDisksAreNotCounted);
+        let are_counted = !self.is_forced && !planted::is_on(Bug::LostDisksAreNotCounted);
         (2 * self.lost.count() > self.starts.members() && are_counted).then_some(self.lost)
+    }
+
+    /// Keeps an order that names this start and applies to it, for the rounds that begin from now on.
+    pub fn obey(&mut self, order: Order) -> bool {
+        let applies = match order.waiver {
+            Waiver::Force => self.lost_majority().is_some(),
+        };
+        let obeys = applies && order.starts.of(self.me).is_some() && order.is_for(&self.starts);
+        if obeys {
+            self.order = Some(order);
+        }
+        obeys
     }
 
     /// Whether the last round found this replica's own disk lost.

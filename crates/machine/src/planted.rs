@@ -65,6 +65,10 @@ pub enum Bug {
     HistoriesAlwaysMatch,
     /// A group starts however many of its disks are empty or damaged.
     LostDisksAreNotCounted,
+    /// A forced group serves with no record of that.
+    ForceIsNotRecorded,
+    /// A forced group takes a fence whose maker has not heard the holders.
+    ForcedFenceHearsNobody,
     /// A host removes any copy whose head does not name it.
     UnnamedCopyIsNeedless,
     /// A host removes a copy whose id is not that of its name's head.

@@ -228,6 +228,7 @@ impl Logs {
             time: LedgerTime::default(),
             has_witnesses: true,
             skips_slots: true,
+            forcings: Vec::new(),
             author: None,
         }
     }

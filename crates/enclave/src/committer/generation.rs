@@ -304,7 +304,7 @@ impl Generation {
                 serving.env.note_ledger_full(serving.group);
                 (keelbox_commit::Verdict::Rejected(None), Some("the ledger's disk is full".into()))
             }
-            Verdict::Unknown { .. } | Verdict::Forbidden => (
+            Verdict::Unknown { .. } | Verdict::Forbidden | Verdict::Forced(_) => (
                 keelbox_commit::Verdict::Rejected(None),
                 Some("the ledger gave no verdict on an anchor".into()),
             ),

@@ -17,7 +17,7 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use super::{Process, incarnation::Incarnation, metrics::GroupMetrics, rounds::Outvoted};
+use super::{Process, forcing::Blank, incarnation::Incarnation, metrics::GroupMetrics, rounds::Outvoted};
 use crate::{
     ReplicaState, ReplicaStatus,
     protocol::Tier,
@@ -101,6 +101,10 @@ impl Group {
                         }
                     }
                 }
+                Some(error) if error.get_ref().is_some_and(|cause| cause.is::<Blank>()) => {
+                    let aside = machine.blocking(move || Store::format_as_lost(&folder)).await;
+                    tracing::warn!(group = self.number, ?aside, "{error}, so this replica begins one");
+                }
                 Some(error) if error.kind() != io::ErrorKind::Unsupported => {
                     tracing::warn!(group = self.number, %folder, %error, "the group starts again")
                 }
@@ -158,8 +162,12 @@ impl Group {
                 .map(move |number| (tier, number))
         };
         let missing: BTreeSet<_> = catalogues.iter().flat_map(missing).collect();
+        let (forcings, unchecked) = incarnation.store.state.lock().forcings();
         ReplicaStatus {
             state,
+            start: Some(incarnation.start),
+            forcings,
+            unchecked,
             term: incarnation.store.log.vote().number,
             applied,
             chains,

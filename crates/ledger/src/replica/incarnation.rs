@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use keelbox_ledger_client::{StartId, Starts};
+use keelbox_ledger_client::{Forcing, StartId, Starts};
 use keelbox_seal::{Peer, Role};
 use openraft::{Config, SnapshotPolicy};
 use parking_lot::Mutex;
@@ -72,6 +72,8 @@ pub(super) struct Incarnation {
     /// For calls whose answers carry anchors, so that heartbeats and votes never queue behind those.
     pub anchor_calls: messages::Calls,
     pub admitted: Admitted,
+    /// The forcings that it has heard of from the administrator or a peer.
+    pub debts: Mutex<Vec<Forcing>>,
     pub elections: Elections,
     /// When it last led or heard a leader.
     pub led_at: Mutex<Option<Instant>>,
@@ -113,6 +115,7 @@ impl Incarnation {
             calls: Caller::new(messages::CALL_SERVICE),
             anchor_calls: Caller::new(messages::CALL_SERVICE),
             admitted: Admitted::default(),
+            debts: Mutex::default(),
             elections: Elections::default(),
             led_at: Mutex::default(),
             words: Mutex::default(),
@@ -139,6 +142,7 @@ impl Incarnation {
     async fn recover_and_serve(self: &Arc<Self>) -> io::Result<()> {
         duties::measure_disk(self).await?;
         let (vote, starts) = self.agree_with_peers().await.map_err(io::Error::other)?;
+        self.require_history()?;
         self.take_over_from_peers(vote, starts).await?;
         let (state_machine, chores) = StateMachine::new(self.store.clone(), self.witness.clone());
         let (network, log) = (Network(self.clone()), self.store.log.clone());
@@ -173,7 +177,7 @@ impl Incarnation {
 
     /// Takes the mark off a lost disk once it has reached its floor. It has its peers' anchors already.
     async fn recover_disk(&self) -> io::Result<()> {
-        while self.is_behind() || self.store.is_installing() {
+        while self.is_behind() || self.store.is_installing() || !self.owed().is_empty() {
             sleep(ASK_AGAIN).await;
         }
         let store = self.store.clone();

@@ -47,7 +47,7 @@ pub(super) async fn serve(group: Arc<Group>, peer: Peer, link: Link) -> io::Resu
     // The charge also keeps one tenant from queueing thousands of readings ahead of everybody else's.
     let reply_bytes = |inquiry: &Inquiry| match inquiry {
         Inquiry::History { .. } | Inquiry::Trail { .. } | Inquiry::Holder { .. } => READING_BYTES,
-        Inquiry::Status | Inquiry::Addresses { .. } | Inquiry::InheritedTime { .. } => 0,
+        Inquiry::Status | Inquiry::Addresses { .. } | Inquiry::InheritedTime { .. } | Inquiry::Order(_) => 0,
     };
     rpc::serve_large(link, reply_bytes, |inquiry| {
         let (group, peer) = (group.clone(), peer.clone());
@@ -71,6 +71,8 @@ async fn answer(group: &Group, peer: &Peer, inquiry: Inquiry) -> Option<Finding>
             (asked < directory.groups()).then(|| Finding::Addresses(directory.advertised(asked)))
         }
         _ if peer.role == Role::Ledger => Some(Finding::Forbidden),
+        Inquiry::Order(_) if peer.role != Role::Administrator => Some(Finding::Forbidden),
+        Inquiry::Order(order) => group.incarnation()?.obey(order).then_some(Finding::Obeyed),
         Inquiry::InheritedTime { .. } if peer.role != Role::Enclave => Some(Finding::Forbidden),
         Inquiry::InheritedTime { tenant, generation } => {
             let incarnation = judged(group)?;

@@ -289,7 +289,8 @@ impl Proposer<'_> {
         if let Some(failed) = round.command.take() {
             round.writes = failed.writes.clone();
         }
-        if round.writes.is_empty() && !self.is_time_due() {
+        let forcings = self.incarnation.owed();
+        if round.writes.is_empty() && !self.is_time_due() && forcings.is_empty() {
             return Ok(read_index(self.raft));
         }
         let (config, now) = (&self.incarnation.group.process.config, Instant::now());
@@ -308,6 +309,7 @@ impl Proposer<'_> {
             has_witnesses: self.incarnation.has_witnesses(),
             author: Some(self.incarnation.start),
             skips_slots: true,
+            forcings,
             writes: mem::take(&mut round.writes),
         };
         let encoded = Encoded::of(round.command.insert(Arc::new(command)));

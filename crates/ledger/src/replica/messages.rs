@@ -4,7 +4,7 @@ use std::io;
 
 use bytes::Bytes;
 use keelbox_chain::{Generation, TenantId};
-use keelbox_ledger_client::{StartId, Starts};
+use keelbox_ledger_client::{Forcing, StartId, Starts};
 use openraft::raft::{
     AppendEntriesRequest, AppendError, AppendResult, ConflictHint, TransferLeaderRequest,
     TransferLeaderResponse, VoteRequest, VoteResponse,
@@ -35,6 +35,8 @@ pub(super) struct Envelope<T> {
     /// Whether that start has done both of its rounds.
     pub has_agreed: bool,
     pub advertised: Option<String>,
+    /// The records that the log must take before the group serves.
+    pub owed: Vec<Forcing>,
     pub body: T,
 }
 

@@ -8,6 +8,7 @@ mod collector;
 mod config;
 mod duties;
 mod election;
+mod forcing;
 mod group;
 mod incarnation;
 mod inquiries;

@@ -40,7 +40,8 @@ const LARGE_REPLY_BYTES: usize = 2 << 20;
 impl Incarnation {
     pub fn envelope<T>(&self, body: T) -> Envelope<T> {
         let advertised = self.group.process.config.advertise.clone();
-        Envelope { start: self.start, has_agreed: self.recovery.lock().has_agreed(), advertised, body }
+        let has_agreed = self.recovery.lock().has_agreed();
+        Envelope { start: self.start, has_agreed, advertised, owed: self.owed(), body }
     }
 
     /// Whether `start` is the start of `peer` that this replica talks to.
@@ -220,6 +221,7 @@ pub(super) fn admit<T>(
         Some(probe) => incarnation.check_probe(peer, envelope.start, probe)?,
         None => incarnation.check_sender(peer, envelope.start)?,
     }
+    incarnation.owe(&envelope.owed);
     if envelope.has_agreed {
         incarnation.recovery.lock().peer_has_agreed(peer, envelope.start);
     }

@@ -1,5 +1,7 @@
 //! Answers a read from the state, once its round has proved that this replica still leads.
 
+use keelbox_chain::Head;
+
 use super::leader::Leader;
 use crate::{
     protocol::{Answer, HostChanges, HostsVersion, MAX_PAGE_HEADS, Read},
@@ -9,7 +11,8 @@ use crate::{
 pub(super) fn answer(state: &State, leader: &Leader, read: Read) -> Answer {
     match read {
         Read::Confirm(tenant, generation) => {
-            Answer::Flag(state.chain(tenant).is_some_and(|chain| chain.head.generation() == generation))
+            let is_newest = |head: &Head| head.generation() == generation && !state.is_unchecked(head);
+            Answer::Flag(state.chain(tenant).is_some_and(|chain| is_newest(&chain.head)))
         }
         Read::Head(name) => Answer::Head(state.head(&name).cloned()),
         Read::HeadWithCargo(name) => {
@@ -19,6 +22,7 @@ pub(super) fn answer(state: &State, leader: &Leader, read: Read) -> Answer {
         Read::Heads { host, after, limit } => {
             Answer::Heads(state.heads(host.as_ref(), after.as_ref(), limit.min(MAX_PAGE_HEADS)))
         }
+        Read::Unchecked { host, after } => Answer::Unchecked(state.unchecked(host.as_ref(), after.as_ref())),
         Read::Runs(runs) => {
             let presence = leader.presence.lock();
             Answer::Runs(runs.iter().map(|run| presence.run_state(run)).collect())

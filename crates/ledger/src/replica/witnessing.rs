@@ -87,6 +87,11 @@ impl Incarnation {
         if !planted::is_on(Bug::StartForgetsCloses) {
             self.apply_all_committed(raft).await?;
         }
+        self.await_no_debt().await;
+        // Once more, since the state has a record a moment before the witness has what that changed.
+        if !self.debts.lock().is_empty() {
+            self.apply_all_committed(raft).await?;
+        }
         self.witness.begin_witnessing().await;
         self.witnessing.set(()).map_err(io::Error::other)?;
         self.keep_time();

@@ -7,6 +7,7 @@ mod catalogue;
 mod chain;
 mod changes;
 mod closure;
+mod forcing;
 mod rows;
 #[cfg(test)]
 mod tests;
@@ -24,8 +25,9 @@ use chain::Terms;
 pub use changes::{Change, Table};
 pub use closure::Closure;
 use foldhash::fast::FixedState;
+use forcing::Forced;
 use keelbox_chain::{FenceKind, Generation, Head, HostName, Record, Rejection, TenantId, TenantName};
-use keelbox_ledger_client::Reading;
+use keelbox_ledger_client::{Forcing, Reading};
 use keelbox_machine::planted::{self, Bug};
 use keelbox_seal::Revocation;
 use serde::{Deserialize, Deserializer, Serialize};
@@ -66,6 +68,9 @@ pub struct Command {
     /// An anchor may pass over slots of its generation. Before format 6 it was rejected, and a replay must do the same.
     #[serde(deserialize_with = "absent_in_old_formats")]
     pub skips_slots: bool,
+    /// They take effect before the writes.
+    #[serde(deserialize_with = "absent_in_old_formats")]
+    pub forcings: Vec<Forcing>,
 }
 
 /// Reads one of the last fields, which an earlier format lacks.
@@ -107,6 +112,8 @@ pub(crate) struct Stored {
     /// Of the heads that have any.
     #[serde(deserialize_with = "absent_in_old_formats")]
     cargo: BTreeMap<TenantId, Cargo>,
+    #[serde(deserialize_with = "absent_in_old_formats")]
+    forced: Forced,
 }
 
 impl Stored {
@@ -220,6 +227,7 @@ impl State {
         self.changes.clear();
         self.stored.age += command.elapsed.min(MAX_TIME_STEP);
         self.stored.time = self.stored.time.max(command.time);
+        command.forcings.iter().for_each(|forcing| self.record(forcing));
         let answers = command.writes.iter().map(|write| self.write(write, command)).collect();
         let Command { retention, volume_bytes, .. } = *command;
         let anchors = self.age(Tier::Anchors, retention.anchors, volume_bytes);
@@ -236,6 +244,9 @@ impl State {
     fn write(&mut self, write: &Write, command: &Command) -> Answer {
         if command.has_witnesses && self.lacks_its_close(write) {
             return Answer::NotClosed;
+        }
+        if let Some(force) = self.forcing_against(write) {
+            return Answer::Verdict(Verdict::Forced(force));
         }
         let terms = Terms { full: command.full, skips_slots: command.skips_slots };
         let with_room = Terms { full: false, ..terms };
@@ -254,7 +265,9 @@ impl State {
                 self.changes.push(Change::Closure(self.stored.closure.clone()));
                 Answer::Flag(true)
             }
-            Write::Append(record) => self.append(record, terms).err().unwrap_or(PUBLISHED),
+            Write::Append(record) | Write::AppendChecked(record, _) => {
+                self.append(record, terms).err().unwrap_or(PUBLISHED)
+            }
             Write::AppendBy(record, deadline) if self.stored.time > *deadline => {
                 self.turn_away_late(record, with_room)
             }
@@ -361,6 +374,7 @@ impl State {
         let old = chain.head.clone();
         chain.head.advance(record.clone());
         chain.barred = false;
+        self.stored.forced.unchecked.remove(&old.descriptor().name);
         if !old.descriptor().holders().eq(chain.head.descriptor().holders()) {
             self.unlist(&old);
             self.list(place);

@@ -10,6 +10,7 @@ fn command(records: impl IntoIterator<Item = Record>) -> Command {
         has_witnesses: false,
         author: None,
         skips_slots: true,
+        forcings: Vec::new(),
         retention: Retention { anchors: Duration::from_secs(80), fences: Duration::from_secs(800) },
         volume_bytes: 1 << 20,
         full: false,

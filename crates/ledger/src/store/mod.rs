@@ -22,6 +22,7 @@ mod witnessed;
 
 use std::{
     io,
+    path::PathBuf,
     sync::{Arc, atomic::AtomicU64},
 };
 
@@ -73,6 +74,13 @@ impl Store {
         Saved::of(&Stored::formatted()).write(folder)
     }
 
+    /// Sets a closed folder aside, and makes a new group's in its place, which counts as lost. Returns where the old one is. Blocks.
+    pub fn format_as_lost(folder: &Folder) -> io::Result<PathBuf> {
+        let aside = folder.set_aside()?;
+        LostMark::read(folder, &folder.prepare()?).set()?;
+        Saved::of(&Stored::formatted()).write(folder).map(|()| aside)
+    }
+
     /// Fails with `Unsupported` if the folder is another ledger's. Changes nothing. Blocks.
     pub fn check_owner(folder: &Folder) -> io::Result<()> {
         Saved::check_header(folder)
@@ -102,7 +110,7 @@ impl Store {
         };
         let (lost, mut marked) = (LostMark::read(&folder, &names), Ok(()));
         if members == 1 {
-            lost.set_in_memory(saved.is_none());
+            lost.set_in_memory(saved.is_none() || lost.is_set());
         } else if saved.is_none() || log.is_damaged || is_damaged {
             tracing::warn!(%folder, "the disk is empty or damaged; what it lacks must come from the other replicas");
             marked = lost.set().inspect_err(|_| witnessed.forbid_writes());

@@ -392,6 +392,7 @@ async fn write_the_golden_files() {
             has_witnesses: true,
             author: AUTHOR,
             skips_slots: true,
+            forcings: Vec::new(),
         };
         append(&store, entry(TERM, index, postcard::to_stdvec(&command).unwrap())).await.unwrap();
         if index <= 6 {

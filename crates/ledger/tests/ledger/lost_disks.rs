@@ -13,7 +13,7 @@ use tokio::time::sleep;
 use crate::cluster::{Cluster, DISK, Member, millis, never, seconds, until};
 
 /// A stopped group. The members in the list, which are a bare majority, have anchors that the others lack.
-async fn stopped_with_a_minority_behind(members: usize) -> (Cluster, Writer, Vec<usize>) {
+pub async fn stopped_with_a_minority_behind(members: usize) -> (Cluster, Writer, Vec<usize>) {
     let mut cluster = Cluster::with(members, 1, |_| ()).await;
     let (mut writer, [leader, ..]) = (cluster.create("a").await, cluster.roles());
     cluster.settled().await;

@@ -1,0 +1,158 @@
+//! An administrator forces a group that has lost most of its disks to go on.
+
+use keelbox_chain::{FenceKind, Rejection};
+use keelbox_ledger::Writer;
+use keelbox_ledger_client::{Client, ClientConfig, Forbidden, ForceId, Verdict, Waiver};
+use keelbox_machine::{
+    memory::MemoryDisk,
+    planted::{Bug, plant},
+};
+use keelbox_seal::Role;
+use tokio::time::sleep;
+
+use crate::{
+    cluster::{Cluster, millis, never, seconds, soon},
+    lost_disks::stopped_with_a_minority_behind,
+};
+
+impl Cluster {
+    fn administrator(&self) -> Client {
+        self.connect(Role::Administrator, "admin", ClientConfig::default())
+    }
+
+    /// Gives orders until the group has recorded `count` of them, and returns the last.
+    async fn force(&self, count: usize) -> ForceId {
+        let admin = self.administrator();
+        soon(async {
+            loop {
+                let recorded =
+                    self.leader(0).map(|leader| self.status(leader, 0).forcings).unwrap_or_default();
+                if let Some(forcing) = recorded.get(count - 1) {
+                    return forcing.id;
+                }
+                admin.order(&admin.group_status(0).await, Waiver::Force).await.unwrap();
+                sleep(millis(100)).await;
+            }
+        })
+        .await
+    }
+
+    async fn restart_with_empty(&mut self, emptied: &[usize]) {
+        for member in 0..self.members.len() {
+            if self.members[member].running.is_some() {
+                self.kill(member);
+            }
+        }
+        emptied.iter().for_each(|&member| self.members[member].disk = MemoryDisk::new(0));
+        self.start_all().await;
+        sleep(seconds(2)).await;
+    }
+
+    /// `writer`, gone back to the ledger's head.
+    async fn at_head(&self, writer: &Writer) -> Writer {
+        let mut behind = writer.clone();
+        behind.head = self.head(writer).await;
+        behind
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_forced_group_ends_every_generation_and_takes_only_a_checked_fence() {
+    for members in [3, 5] {
+        let (mut cluster, writer, ahead) = stopped_with_a_minority_behind(members).await;
+        cluster.restart_with_empty(&ahead).await;
+        let force = cluster.force(1).await;
+        cluster.settled().await;
+        cluster.restart_with_empty(&[]).await;
+        let (mut behind, client) = (cluster.at_head(&writer).await, &cluster.client);
+        for member in 0..members {
+            let status = cluster.status(member, 0);
+            assert_eq!((status.forcings[0].lost, status.unchecked), (ahead.iter().copied().collect(), 1));
+        }
+        assert_eq!(client.unchecked(0, None).await, [(behind.head.clone(), force)]);
+        assert_eq!(client.unchecked(0, Some(&"other".parse().unwrap())).await, []);
+        assert!(!client.confirm(0, behind.head.tenant(), behind.head.generation()).await);
+        let anchored = client.append(0, behind.clone().anchor()).await;
+        assert!(matches!(anchored, Verdict::Rejected { why: Rejection::Barred, .. }), "{anchored:?}");
+
+        let fence = behind.boot();
+        assert_eq!(client.append(0, fence.clone()).await, Verdict::Forced(force));
+        assert_eq!(client.append_checked(0, fence.clone(), ForceId([0; 8])).await, Verdict::Forced(force));
+        assert_eq!(client.append_checked(0, fence, force).await, Verdict::Published);
+        cluster.write(&mut behind, 2).await;
+        cluster.publish(&behind.clone(), [behind.boot()]).await;
+        assert_eq!(client.unchecked(0, None).await, []);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deletion_needs_no_check() {
+    let (mut cluster, writer, ahead) = stopped_with_a_minority_behind(3).await;
+    cluster.restart_with_empty(&ahead).await;
+    cluster.force(1).await;
+    let mut behind = cluster.at_head(&writer).await;
+    cluster.publish(&behind.clone(), [behind.fence(FenceKind::Tombstone, |_| ())]).await;
+    assert_eq!(cluster.client.unchecked(0, None).await, []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_group_with_no_disk_left_begins_a_history_that_says_so() {
+    for members in [1, 3, 5] {
+        let mut cluster = Cluster::with(members, 1, |_| ()).await;
+        let writer = cluster.create("a").await;
+        cluster.restart_with_empty(&Vec::from_iter(0..members)).await;
+        cluster.force(1).await;
+        cluster.settled().await;
+        assert_eq!(cluster.client.head(writer.name()).await, None);
+        cluster.create("b").await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_order_is_an_administrators_and_is_for_a_group_that_waits_and_for_its_present_starts() {
+    let (mut cluster, writer, ahead) = stopped_with_a_minority_behind(3).await;
+    cluster.restart_with_empty(&ahead).await;
+    let admin = cluster.administrator();
+    let before = admin.group_status(0).await;
+    assert_eq!(cluster.client.order(&before, Waiver::Force).await, Err(Forbidden));
+    cluster.kill(ahead[0]);
+    cluster.start_all().await;
+    sleep(seconds(2)).await;
+    assert_eq!(admin.order(&before, Waiver::Force).await.unwrap().count(), 0);
+    never(cluster.client.head(writer.name())).await;
+
+    cluster.force(1).await;
+    cluster.settled().await;
+    assert_eq!(admin.order(&admin.group_status(0).await, Waiver::Force).await.unwrap().count(), 0);
+    cluster.restart_with_empty(&ahead).await;
+    never(cluster.client.head(writer.name())).await;
+    cluster.force(2).await;
+}
+
+/// Cuts the power at each moment after an order. Returns whether the group then ever took a fence that had no check.
+async fn serves_unrecorded_after_some_power_cut() -> bool {
+    for delay in [0, 10, 25, 50, 75, 100, 150, 200, 300, 500, 1000] {
+        let (mut cluster, writer, ahead) = stopped_with_a_minority_behind(3).await;
+        cluster.restart_with_empty(&ahead).await;
+        cluster.members.iter().for_each(|it| *it.threads.delay.lock() = millis(5));
+        let admin = cluster.administrator();
+        admin.order(&admin.group_status(0).await, Waiver::Force).await.unwrap();
+        sleep(millis(delay)).await;
+        cluster.restart_with_empty(&[]).await;
+        if cluster.leader(0).is_some() {
+            let fence = cluster.at_head(&writer).await.boot();
+            if cluster.client.append(0, fence).await == Verdict::Published {
+                return true;
+            }
+        }
+    }
+    false
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_power_cut_after_an_order_leaves_the_group_waiting_or_with_its_record() {
+    assert!(!serves_unrecorded_after_some_power_cut().await);
+    plant(Some(Bug::ForceIsNotRecorded));
+    assert!(serves_unrecorded_after_some_power_cut().await);
+    plant(None);
+}
