@@ -6,9 +6,11 @@ import os
 import random
 import statistics
 import subprocess
+import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 
-from local_fleet import LEDGER_RTT_MS, ROOT, Figures, Options
+from local_fleet import LEDGER_RTT_MS, ROOT, WARMUP_SECONDS, Figures, Options, fresh, shape
 from raw import Raw, Word, encode
 from records import (
     OK,
@@ -18,6 +20,7 @@ from records import (
     exchange,
     fresh_keelbox,
     fresh_server,
+    keelbox,
     key,
     string,
 )
@@ -116,6 +119,7 @@ SIZED_RATES = {
     "ZREVRANGE of the top ten": "ZREVRANGE zset 0 9",
 }
 SIZES = (1000, 10_000_000)
+AT_PEAK = ("SET", "RPUSH", "LPOP", "ZADD", "XADD", "EVAL of ten calls")
 
 
 def waits(
@@ -143,6 +147,29 @@ def command_waits(options: Options) -> Figures:
         with fresh_keelbox(options, rtt_ms=LEDGER_RTT_MS) as server:
             figures |= {f"{name}, far, ms": it for name, it in waits(server.connect(), SMALL, 20).items()}
     return figures
+
+
+def commands_at_peak(options: Options) -> Figures:
+    """Clients go through the commands in turn, each in its own database, beside three hosts at the peak."""
+    times: dict[str, list[float]] = {name: [] for name in AT_PEAK}
+
+    def take_turns(server: Server, database: int) -> None:
+        client, end, turn = server.connect(), time.monotonic() + options.seconds, 0
+        assert client.call("SELECT", database) == OK
+        while time.monotonic() < end:
+            for name in AT_PEAK:
+                # Or each command would come at the same point of the host's period.
+                time.sleep(random.uniform(0, 0.01))
+                times[name].append(exchange(client, *SMALL[name][0](turn)))
+            turn += 1
+
+    with fresh(options, shape(3, 3)) as fleet, ThreadPoolExecutor(8) as pool:
+        peak = f"--rate 1200 --threads 2 --reads 0.5 --warmup {WARMUP_SECONDS}s --duration {options.seconds}s"
+        load = fleet.start_load(*peak.split())
+        time.sleep(WARMUP_SECONDS)
+        list(pool.map(take_turns, [keelbox(fleet)] * 8, range(1, 9)))
+        assert load.report()["failed"] == 0
+    return {f"{name}, ms": statistics.median(it) for name, it in times.items()}
 
 
 def command_rates(options: Options) -> Figures:

@@ -1,6 +1,7 @@
 """One group of the ledger alone: three replicas on two cores each, under stand-ins for hosts."""
 
 import os
+import ssl
 import subprocess
 import sys
 import tempfile
@@ -15,8 +16,10 @@ from local_fleet import (
     Figures,
     Load,
     Options,
+    build_shim,
     cpu_seconds,
     device_written_bytes,
+    metrics,
     proc_field,
     since,
 )
@@ -34,20 +37,20 @@ def on_cores(cores: list[int]) -> list[str]:
 
 
 @contextmanager
-def replicas(options: Options, folder: Path, cores: list[int]) -> Iterator[list[int]]:
-    """Makes a fleet in `folder`, runs only its replicas, and gives their process ids."""
-    ports = {f"ledger-{number}": free_port() for number in range(REPLICAS)}
+def replicas(options: Options, folder: Path, cores: list[int], preload: str) -> Iterator[dict[int, str]]:
+    """Makes a fleet in `folder`, runs only its replicas, and gives their pids and metrics' addresses."""
+    ports = {f"ledger-{number}": (free_port(), free_port()) for number in range(REPLICAS)}
     plan = ["ledger_groups = 1"]
-    for name, port in ports.items():
+    for name, (port, monitor) in ports.items():
         plan += ["[[replica]]", f'name = "{name}"', 'address = "127.0.0.1"']
-        plan += [f"ports = {{ peers = {port}, metrics = {free_port()} }}"]
+        plan += [f"ports = {{ peers = {port}, metrics = {monitor} }}"]
     for number in range(options.stand_ins):
         plan += ["[[host]]", f'name = "host-{number}"', f'address = "host-{number}.invalid"']
     (folder / "fleet.toml").write_text("\n".join(plan))
     subprocess.check_output([options.keelbox, "init", folder / "fleet.toml", "--out", folder / "keys"])
     with ExitStack() as ending:
-        pids = []
-        for number, (name, port) in enumerate(ports.items()):
+        pids, settings = {}, {"KEELBOX_LOG": "warn", "LD_PRELOAD": preload, **os.environ}
+        for number, (name, (port, monitor)) in enumerate(ports.items()):
             keys = folder / "keys/nodes" / name
             files = [
                 f"--bundle={keys}/bundle",
@@ -57,28 +60,50 @@ def replicas(options: Options, folder: Path, cores: list[int]) -> Iterator[list[
             subprocess.check_output([options.keelbox, "format-ledger", *files])
             own = [cores[(REPLICA_CORES * number + it) % len(cores)] for it in range(REPLICA_CORES)]
             command = [*on_cores(own), options.keelbox, "ledger", *files, f"--peers=127.0.0.1:{port}"]
-            process = ending.enter_context(
-                subprocess.Popen(command, env={"KEELBOX_LOG": "warn", **os.environ})
-            )
+            command.append(f"--metrics=127.0.0.1:{monitor}")
+            process = ending.enter_context(subprocess.Popen(command, env=settings))
             ending.callback(process.kill)
-            pids.append(process.pid)
+            pids[process.pid] = f"127.0.0.1:{monitor}"
         yield pids
 
 
-def counters(pid: int, folder: str) -> Figures:
+def counters(pid: int, monitor: str, folder: str) -> Figures:
+    exported = metrics(monitor, ssl.create_default_context(cafile=f"{folder}/keys/ca.pem"))
+    own = {name.removesuffix('{group="0"}').removeprefix("ledger_"): it for name, it in exported.items()}
     # A process's own count is of whole folios, so small syncs would count many times their bytes.
     written = {"disk": device_written_bytes(folder) / REPLICAS, "wchar": proc_field(pid, "io", "wchar")}
-    return {"cpu": cpu_seconds(pid), "time": time.monotonic(), **written}
+    return {"cpu": cpu_seconds(pid), "time": time.monotonic(), **written, **own}
 
 
-def measure(options: Options, *flags: str) -> Figures:
+def account(used: list[Figures]) -> str:
+    """Where the wait goes, as means over the replicas."""
+
+    def per(name: str, unit: str) -> float:
+        return sum(it.get(name, 0) for it in used) / max(sum(it.get(unit, 0) for it in used), 1)
+
+    times = {"held": "witness_held", "its syncs": "witness_sync", "Raft's": "sync"}
+    rates = {"messages": "witness_messages_total", "turns": "witness_turns_total"}
+    rates["syncs"] = "witness_sync_seconds_count"
+    return ", ".join(
+        [f"{per(name, 'time'):.0f} {what}/s" for what, name in rates.items()]
+        + [
+            f"{what} {per(f'{it}_seconds_sum', f'{it}_seconds_count') * 1e3:.2f} ms"
+            for what, it in times.items()
+        ]
+    )
+
+
+def measure(options: Options, *flags: str, is_uneven: bool = False) -> Figures:
     cores = sorted(os.sched_getaffinity(0))
     spare = cores[REPLICAS * REPLICA_CORES :]
     if not spare:
         print("the replicas share their cores with the load, so only the bytes count", file=sys.stderr)
     with (
-        tempfile.TemporaryDirectory(dir=options.dir) as folder,
-        replicas(options, Path(folder), cores) as pids,
+        tempfile.TemporaryDirectory(dir="/dev/shm" if is_uneven else options.dir) as folder,
+        tempfile.TemporaryDirectory() as built,
+        replicas(
+            options, Path(folder), cores, build_shim("uneven_disk", Path(built), "-lm") if is_uneven else ""
+        ) as pids,
     ):
         # Links refuse other releases, so each build makes its own load.
         command = [options.keelbox, "bench", "--json", f"--stand-ins={folder}/keys", *flags]
@@ -86,12 +111,13 @@ def measure(options: Options, *flags: str) -> Figures:
         load = Load([*on_cores(spare or cores), *command])
         load.wait_for_start()
         time.sleep(WARMUP_SECONDS)
-        before = {pid: counters(pid, folder) for pid in pids}
+        before = {pid: counters(pid, monitor, folder) for pid, monitor in pids.items()}
         time.sleep(options.seconds)
-        used = [since(before[pid], counters(pid, folder)) for pid in pids]
+        used = [since(before[pid], counters(pid, monitor, folder)) for pid, monitor in pids.items()]
+        print(account(used), flush=True)
         report = load.report()
         anchors = report["anchors"]
-        most = {name: max(it[name] / it["time"] for it in used) for name in used[0]}
+        most = {name: max(it[name] / it["time"] for it in used) for name in ("cpu", "disk", "wchar")}
         return {
             "anchors/s": anchors["rate"],
             "p50 ms": anchors["p50_ms"],
@@ -105,16 +131,21 @@ def measure(options: Options, *flags: str) -> Figures:
         )
 
 
-def at_rates(options: Options, *flags: str) -> Figures:
+def at_rates(options: Options, *flags: str, is_uneven: bool = False) -> Figures:
     return {
         f"{rate}/s a host, {name}": value
         for rate in options.rates or [PEAK_RATE]
-        for name, value in measure(options, f"--rate={rate}", *flags).items()
+        for name, value in measure(options, f"--rate={rate}", *flags, is_uneven=is_uneven).items()
     }
 
 
 def with_cargo(options: Options) -> Figures:
     return at_rates(options, f"--cargo={CARGO_BYTES}")
+
+
+def on_uneven_disks(options: Options) -> Figures:
+    figures = at_rates(options, f"--cargo={CARGO_BYTES}", is_uneven=True)
+    return {name: value for name, value in figures.items() if "bytes" not in name}
 
 
 def flat_out(options: Options) -> Figures:
@@ -124,4 +155,9 @@ def flat_out(options: Options) -> Figures:
     return {"anchors/s": figures["anchors/s"]}
 
 
-CASES: dict[str, Case] = {"ledger": at_rates, "ledger-cargo": with_cargo, "ledger-rate": flat_out}
+CASES: dict[str, Case] = {
+    "ledger": at_rates,
+    "ledger-cargo": with_cargo,
+    "ledger-uneven": on_uneven_disks,
+    "ledger-rate": flat_out,
+}

@@ -56,6 +56,19 @@ def cpu_seconds(pid: int) -> float:
     return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
 
+def metrics(address: str, tls: ssl.SSLContext) -> Figures:
+    with urllib.request.urlopen(f"https://{address}/metrics", context=tls) as page:
+        rows = [line.rsplit(" ", 1) for line in page.read().decode().splitlines() if line[0] != "#"]
+    return {name.removeprefix("keelbox_"): float(value) for name, value in rows}
+
+
+def build_shim(name: str, folder: Path, *flags: str) -> str:
+    """Gives the library that LD_PRELOAD should name."""
+    shim, source = f"{folder}/{name}.so", Path(__file__).with_name(f"{name}.c")
+    subprocess.run(["cc", "-O2", "-shared", "-fPIC", "-o", shim, source, *flags], check=True)
+    return shim
+
+
 def disk_bytes(folder: Path) -> int:
     blocks = 0
     for path in folder.rglob("*"):
@@ -155,10 +168,7 @@ class Fleet(launcher.Fleet):
         return sum(value for name, value in rows if name.startswith(counted))
 
     def metrics(self, node: Json) -> dict[str, float]:
-        url = f"https://{node['listen']['metrics']}/metrics"
-        with urllib.request.urlopen(url, context=self.tls) as page:
-            rows = [line.rsplit(" ", 1) for line in page.read().decode().splitlines() if line[0] != "#"]
-        return {name.removeprefix("keelbox_"): float(value) for name, value in rows}
+        return metrics(node["listen"]["metrics"], self.tls)
 
     def restart(self, meanwhile: Callable[[], object] = lambda: None) -> float:
         """Kills the host and starts it. Returns the seconds until it serves as many tenants as at first."""
@@ -189,9 +199,7 @@ def fresh(options: Options, flags: list[str], sync_ms: int = 0, disks: Sequence[
             own = ending.enter_context(tempfile.TemporaryDirectory(dir=disk))
             (folder / f"host-{number}").symlink_to(os.path.abspath(own))
         if sync_ms:
-            shim, source = f"{folder}/slow_sync.so", Path(__file__).with_name("slow_sync.c")
-            delay = f"-DSYNC_NANOSECONDS={sync_ms * 1_000_000}"
-            subprocess.run(["cc", "-O2", "-shared", "-fPIC", delay, "-o", shim, source], check=True)
+            shim = build_shim("slow_sync", folder, f"-DSYNC_NANOSECONDS={sync_ms * 1_000_000}")
         ending.enter_context(launcher.running(folder, *flags, program=Path(options.keelbox), preload=shim))
         yield Fleet(folder, options, ending)
     # The next case must not wait for this one's deleted files.

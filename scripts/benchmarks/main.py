@@ -24,7 +24,7 @@ import records
 import roofline
 import upkeep
 import volumes
-from commands import bullmq, collection_sizes, command_rates, command_waits, script_rates
+from commands import bullmq, collection_sizes, command_rates, command_waits, commands_at_peak, script_rates
 from hand_overs import hand_overs
 from local_fleet import ROOT, Case, Figures, Options
 
@@ -51,6 +51,7 @@ CASES: dict[str, Case] = {
     **large.CASES,
     **full_cell.CASES,
     **RECORD_CASES,
+    "commands-at-peak": commands_at_peak,
     **upkeep.CASES,
     **operations.CASES,
     **archiving.CASES,
