@@ -1,6 +1,7 @@
 """`keelbox records import` and `export`, from and to a real Valkey."""
 
 import shutil
+import signal
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -18,11 +19,21 @@ MIB = 1 << 20
 
 class Valkey:
     def __init__(self, lab: Lab) -> None:
-        self.port = free_port()
+        self.lab, self.port = lab, free_port()
         self.url = f"redis://:p%40ss@127.0.0.1:{self.port}"
+        self.start()
+
+    def start(self) -> None:
         flags = f"--bind 127.0.0.1 --port {self.port} --requirepass p@ss --databases 20".split()
-        lab.spawn(str(shutil.which("valkey-server")), *flags, "--save", "", stdout=subprocess.DEVNULL)
+        flags += ["--save", "", "--dir", str(self.lab.folder), "--dbfilename", f"{self.port}.rdb"]
+        self.process = self.lab.spawn(str(shutil.which("valkey-server")), *flags, stdout=subprocess.DEVNULL)
         eventually("it listens", self.is_ready)
+
+    def restart(self) -> None:
+        """It comes back with what it last saved."""
+        self.process.kill()
+        self.process.wait()
+        self.start()
 
     def is_ready(self) -> bool:
         with suppress(redis.ConnectionError):
@@ -143,3 +154,54 @@ def test_an_import_outlasts_the_death_of_the_owner(labs: Labs) -> None:
     lab.start(tenant.host)
     copy(lab, "export", (other := Valkey(lab)).url)
     assert contents(other.database(0)) == contents(source)
+
+
+def fill_for_several_scans(client: Any) -> int:
+    for part in range(6):
+        client.mset({f"plain{part}-{it}": it for it in range(5000)})
+    return int(client.dbsize())
+
+
+@pytest.mark.bug("B450")
+@pytest.mark.parametrize("verb", ["import", "export"])
+def test_a_copy_fails_if_the_other_server_restarts(labs: Labs, verb: str) -> None:
+    """As a source, it would take the old cursor for another place. As a target, it has lost keys."""
+    valkey = Valkey(lab := labs.start(hosts=1, rtt="200ms"))
+    ends = [valkey.database(0), lab.redis(lab.tenants[0])]
+    source, target = ends if verb == "import" else reversed(ends)
+    count = fill_for_several_scans(source)
+    valkey.database(0).save()
+    with ThreadPoolExecutor() as pool:
+        copied = pool.submit(copy, lab, verb, valkey.url, status=1)
+        assert within(60, target.dbsize, pause=0.001)
+        with lab.paused(*lab.hosts):
+            valkey.restart()
+        assert "has restarted" in copied.result()
+    copy(lab, verb, valkey.url, "--replace")
+    assert target.dbsize() == count
+
+
+def test_an_import_outlasts_its_connections_to_the_source(labs: Labs) -> None:
+    valkey = Valkey(lab := labs.start(hosts=1, rtt="200ms"))
+    count, target = fill_for_several_scans(valkey.database(0)), lab.redis(lab.tenants[0])
+    with ThreadPoolExecutor() as pool:
+        copied = pool.submit(copy, lab, "import", valkey.url)
+        assert within(60, target.dbsize, pause=0.001)
+        assert valkey.database(0).client_kill_filter(_type="normal", skipme=True)
+        copied.result()
+    assert target.dbsize() == count
+
+
+@pytest.mark.bug("B451")
+def test_an_export_of_a_large_hash_outlasts_a_move(labs: Labs) -> None:
+    tenant = (lab := labs.start(rtt="100ms")).tenants[0]
+    target = (valkey := Valkey(lab)).database(0)
+    lab.redis(tenant).hset("hash", mapping={it: it for it in range(50_000)})
+    with ThreadPoolExecutor() as pool:
+        copied = pool.submit(copy, lab, "export", valkey.url)
+        assert within(60, target.dbsize, pause=0.001)
+        valkey.process.send_signal(signal.SIGSTOP)
+        lab.move(tenant, lab.others(tenant)[0])
+        valkey.process.send_signal(signal.SIGCONT)
+        assert "Copied 1 keys" in copied.result()
+    assert target.keys() == [b"hash"] and target.hlen("hash") == 50_000

@@ -113,6 +113,10 @@ impl Pager {
                 Err(error) if self.0 > 1 && matches!(error.downcast_ref(), Some(Trouble::OfKey(_))) => {
                     self.0 = self.0.div_ceil(16)
                 }
+                // The whole key is then read again.
+                Err(error) if matches!(error.downcast_ref(), Some(Trouble::LostCursor(_))) => {
+                    return Err(Trouble::TryAgain(error.to_string()).into());
+                }
                 Err(error) => return Err(error),
             }
         }

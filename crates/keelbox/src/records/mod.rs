@@ -17,7 +17,7 @@ use redis::cmd;
 
 use self::{
     copy::{Copier, Tally},
-    server::{Database, Link, Server, Word, patiently},
+    server::{Database, Link, Server, Trouble, Word, patiently},
 };
 use crate::output::{Progress, complain, progress, say};
 
@@ -132,7 +132,7 @@ impl Keys<'_> {
             let scan = || self.link.ask::<(u64, _)>(cmd("SCAN").arg(cursor).arg("COUNT").arg(KEYS_PER_SCAN));
             (self.cursor, self.found) = match patiently(scan) {
                 Ok((next, keys)) => (Some(next).filter(|next| *next != 0), keys),
-                Err(error) if cursor != 0 && error.to_string().contains("invalid cursor") => {
+                Err(error) if cursor != 0 && matches!(error.downcast_ref(), Some(Trouble::LostCursor(_))) => {
                     self.repeats_until = self.last.clone();
                     (Some(0), Vec::new())
                 }

@@ -1,11 +1,13 @@
 //! Either end of a copy: its connections, and what to do about each of its errors.
 
 use std::{
-    fmt, thread,
+    fmt,
+    sync::OnceLock,
+    thread,
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use keelbox_run::LoginArgs;
 use redis::{
     Client, Cmd, Connection, FromRedisValue, IntoConnectionInfo, Pipeline, ProtocolVersion, RedisError,
@@ -27,6 +29,9 @@ pub enum Trouble {
     /// It concerns one key, which is left out.
     #[error("{0}")]
     OfKey(String),
+    /// The scan must start again. A tenant's cursors end when it moves.
+    #[error("{0}")]
+    LostCursor(String),
 }
 
 /// `attempt` must be safe to repeat.
@@ -51,6 +56,28 @@ pub struct Server {
     /// Any of them will do.
     clients: Vec<Client>,
     login: Option<Cmd>,
+    /// What the first connection found.
+    run: OnceLock<Run>,
+}
+
+/// A Redis that has restarted may have lost writes, and takes an old cursor for another place in its keys. So a copy must
+/// stay with one process.
+#[derive(PartialEq, Eq)]
+enum Run {
+    Id(String),
+    Unnamed,
+    /// It keeps every write, and refuses an old cursor.
+    Keelbox,
+}
+
+impl Run {
+    fn of(info: &str) -> Self {
+        let field = |name| info.lines().find_map(|line| line.strip_prefix(name));
+        match (field("keelbox_version:"), field("run_id:")) {
+            (Some(_), _) => Self::Keelbox,
+            (None, id) => id.map_or(Self::Unnamed, |id| Self::Id(id.into())),
+        }
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -80,7 +107,7 @@ impl Server {
         let login = password.map(|it| cmd("AUTH").arg(given.username().or(user.as_deref())).arg(it).clone());
         let plain = redis::RedisConnectionInfo::default().set_protocol(ProtocolVersion::RESP2);
         let clients = vec![Client::open(info.set_redis_settings(plain))?];
-        Ok((Self { name, clients, login }, names_one.then_some(given.db())))
+        Ok((Self { name, clients, login, run: OnceLock::new() }, names_one.then_some(given.db())))
     }
 
     pub fn of_tenant(login: &LoginArgs) -> Result<Self> {
@@ -93,12 +120,13 @@ impl Server {
             name: format!("the tenant {}", login.tenant),
             clients: login.addresses.iter().map(client).collect::<Result<_, _>>()?,
             login: Some(cmd("AUTH").arg(&login.tenant).arg(&login.secret).clone()),
+            run: Run::Keelbox.into(),
         })
     }
 
     /// It connects when it is first used, and again after a failure.
     pub fn link(&self, database: i64) -> Link<'_> {
-        Link { server: self, database, connection: None, owed: 0 }
+        Link { server: self, database, connection: None, owed: 0, has_lost_one: false }
     }
 
     /// Those that have keys.
@@ -121,6 +149,7 @@ impl Server {
         let said = format!("{self} says: {} {}", error.code(), error.details().unwrap_or_default());
         Err(match error.code() {
             "TRYAGAIN" | "LOADING" | "FENCED" | "UNKNOWN" | "BUSY" => Trouble::TryAgain(said).into(),
+            "ERR" if said.contains("invalid cursor") => Trouble::LostCursor(said).into(),
             "ERR" | "EXECABORT" | "WRONGTYPE" | "NOGROUP" => Trouble::OfKey(said).into(),
             _ => anyhow!(said),
         })
@@ -141,6 +170,8 @@ pub struct Link<'a> {
     connection: Option<Connection>,
     /// Replies that have yet to be read.
     owed: usize,
+    /// An earlier connection has broken.
+    has_lost_one: bool,
 }
 
 impl Link<'_> {
@@ -185,7 +216,7 @@ impl Link<'_> {
             .connection
             .as_mut()
             .map_or(Err("it has hung up".into()), |it| call(it).map_err(|it| it.to_string()));
-        self.connection.take_if(|_| outcome.is_err());
+        self.has_lost_one |= self.connection.take_if(|_| outcome.is_err()).is_some();
         Ok(outcome.map_err(|why| Trouble::TryAgain(format!("lost {}: {why}", self.server)))?)
     }
 
@@ -202,9 +233,27 @@ impl Link<'_> {
         (self.connection, self.owed) = (Some(connection), 0);
         let select = (self.database != 0).then(|| cmd("SELECT").arg(self.database).clone());
         let greeted = server.login.iter().chain(&select).try_for_each(|command| self.ask::<()>(command));
-        greeted.map_err(|error| match error.downcast_ref() {
+        greeted.and_then(|()| self.require_same_run()).map_err(|error| match error.downcast_ref() {
             Some(Trouble::OfKey(said)) => anyhow!("{said}"),
             _ => error,
         })
+    }
+
+    fn require_same_run(&mut self) -> Result<()> {
+        let server = self.server;
+        if server.run.get() == Some(&Run::Keelbox) {
+            return Ok(());
+        }
+        let run = Run::of(&self.ask::<String>(cmd("INFO").arg("server"))?);
+        ensure!(
+            run != Run::Unnamed || !self.has_lost_one,
+            "lost {server}, whose INFO has no run_id to show that it has not restarted"
+        );
+        let Err(run) = server.run.set(run) else { return Ok(()) };
+        ensure!(
+            server.run.get() == Some(&run),
+            "{server} has restarted, or another server now has its address"
+        );
+        Ok(())
     }
 }
