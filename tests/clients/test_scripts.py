@@ -5,6 +5,7 @@ import random
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from hashlib import sha1
 from pathlib import Path
 
@@ -233,6 +234,20 @@ def test_a_sandbox_holds_nothing_of_the_enclaves_and_may_die_at_any_time(labs: L
         assert (left[-1] / "environ").read_bytes().count(b"=") == 1
     lab.kill(host)
     eventually("they die with the enclave", lambda: not any((it / "cwd").exists() for it in left))
+
+
+@pytest.mark.bug("B454")
+def test_a_sandbox_starts_wherever_the_kernel_places_it(labs: Labs) -> None:
+    """About one place in 200 leaves a small sandbox no memory."""
+    lab = labs.start(hosts=1)
+    client, host = lab.connect(lab.tenants[0]), lab.owner(lab.tenants[0])
+    for number in range(600):
+        # It is not the script that lost the last sandbox, which would get a large one.
+        assert client("EVAL", f"return {number}", 0) == number
+        for pid in sandboxes(lab, host):
+            with suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGKILL)
+        assert client("EVAL", "return 'again'", 0) == b"again"
 
 
 def test_loaded_scripts_and_their_writes_outlast_moves_and_failovers(labs: Labs) -> None:

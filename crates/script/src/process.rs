@@ -17,6 +17,9 @@ use crate::{
 };
 
 const START_PATIENCE: Duration = Duration::from_secs(2);
+/// About one process in 200 is placed across a 1 GiB boundary, for which jemalloc takes 6 MiB more, and a small sandbox then
+/// dies at once. Each start is placed afresh.
+const START_TRIES: usize = 5;
 /// Or else jemalloc keeps what is freed, and that would count toward the limit.
 const ALLOCATOR_SETTINGS: &str = "narenas:1,retain:false,background_thread:false";
 
@@ -47,6 +50,18 @@ pub fn on_keeper(job: impl FnOnce() + Send + 'static) {
 impl Process {
     /// Blocking, and only [on the keeper](on_keeper).
     pub fn start(memory_bytes: usize) -> io::Result<Self> {
+        for _ in 0..START_TRIES {
+            let mut process = Self::spawn(memory_bytes)?;
+            match process.settle(START_PATIENCE) {
+                Ok(()) => return Ok(process),
+                Err(Fault::Late) => return Err(io::ErrorKind::TimedOut.into()),
+                Err(Fault::Broken) => {}
+            }
+        }
+        Err(io::Error::other("it has ended at once, as it does where seccomp is refused"))
+    }
+
+    fn spawn(memory_bytes: usize) -> io::Result<Self> {
         let (link, [bell, memory]) = Link::create(memory_bytes / 4)?;
         // This path leads to the running program even after an upgrade has replaced its file.
         let child = Command::new("/proc/self/exe")
@@ -59,14 +74,7 @@ impl Process {
             .stdout(memory)
             .stderr(Stdio::null())
             .spawn()?;
-        let mut process = Self { link, child: Some(child), memory_bytes, is_busy: true, is_frozen: false };
-        match process.settle(START_PATIENCE) {
-            Ok(()) => Ok(process),
-            Err(Fault::Late) => Err(io::ErrorKind::TimedOut.into()),
-            Err(Fault::Broken) => {
-                Err(io::Error::other("it has ended at once, as it does where seccomp is refused"))
-            }
-        }
+        Ok(Self { link, child: Some(child), memory_bytes, is_busy: true, is_frozen: false })
     }
 
     pub fn send<'a>(
