@@ -197,8 +197,12 @@ impl<'a> Archiver<'a> {
         served.keys().for_each(|key| by_shard.entry(archive.shard_of(&key.0)).or_default().push(key));
         let tend = async |(number, tended): (&u32, &mut Tended)| {
             let (mut round, keys) = (Round::default(), by_shard.get(number).map_or(&[][..], Vec::as_slice));
+            let was_damaged = tended.is_damaged;
             let outcome = tended.tend(shared, keys, &is_wanted, &mut round).await;
             round.failures.extend(outcome.with_context(|| format!("shard {number}")).err());
+            if tended.shard.retract_stale_damage(&mut round.failures).await {
+                tended.is_damaged = was_damaged;
+            }
             round
         };
         let rounds = stream::iter(&mut self.shards).map(tend).buffer_unordered(SHARDS_AT_ONCE);

@@ -11,6 +11,7 @@ use keelbox_chain::{TenantId, TenantName};
 use crate::{
     Archive, Fault,
     format::{self, Entry, Key, Manifest, Run},
+    is_damage,
     packs::{Packer, Packs},
 };
 
@@ -104,6 +105,19 @@ impl Shard {
             return if belongs { Ok(manifest) } else { Err(Fault::Damage(path, "belongs somewhere else")) };
         }
         Err(Fault::Damage(Manifest::folder(*shard), format::MISSING))
+    }
+
+    /// Another writer's pruning deletes packs that an older manifest points at. So if this one is no longer the newest, any
+    /// damage among the `failures` is unproved, and they say [`Fault::Overtaken`] instead. Says whether that was so.
+    pub(crate) async fn retract_stale_damage(&self, failures: &mut Vec<anyhow::Error>) -> bool {
+        let is_stale = failures.iter().any(is_damage)
+            && self.numbers().await.is_ok_and(|numbers| numbers.last() > Some(&self.manifest.number));
+        if is_stale {
+            failures.retain(|failure| !is_damage(failure));
+            failures
+                .push(anyhow::Error::new(Fault::Overtaken).context(format!("shard {}", self.packs.shard)));
+        }
+        is_stale
     }
 
     /// Each tenant that has had the name.

@@ -350,3 +350,24 @@ async fn a_pruning_removes_what_a_kill_left_in_a_folder_and_nothing_else() {
     prune(&mut shard, 0).await;
     assert_eq!(files.map(|file| file.exists()), [false, false, true, true, true]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn what_another_archivers_pruning_has_deleted_is_not_called_damage() {
+    let (archive, tenants) = (new_archive().await, [Tenant::new(0, 0)]);
+    let mut other = archive.shard(0).await.unwrap();
+    for _ in 0..8 {
+        round(&mut other, &tenants, 100).await.unwrap();
+    }
+    let mut shard = other.clone();
+    prune(&mut other, 1_000_000).await;
+    for is_stale in [true, false] {
+        let mut pruning = Pruning::begin(&shard, None).await.unwrap();
+        let mut failures = vec![pruning.step(&mut shard, Instant::now()).await.unwrap_err().into()];
+        assert!(crate::is_damage(&failures[0]));
+        assert_eq!(shard.retract_stale_damage(&mut failures).await, is_stale);
+        assert_eq!(Vec::from_iter(failures.iter().map(crate::is_damage)), [!is_stale]);
+        // The second time, the loss is real.
+        shard = other.clone();
+        archive.delete(vec![shard.entries[&tenants[0].key].page.pack.path(0)]).await.unwrap();
+    }
+}
