@@ -256,5 +256,11 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B325](B325-heavy-overwrites-grew-without-limit.md) | Heavy overwrites grew a region without limit | fixed |
 | [B359](B359-json-failures-printed-text.md) | With `--json`, a failure printed only text | fixed |
 | [B358](B358-a-dropped-relay-closed-its-client.md) | A busy S3 relay could close its client as it dropped its link | fixed |
+| [B450](B450-a-copy-misses-keys-after-a-restart.md) | `records import` and `export` missed keys if the other server restarted | fixed |
+| [B451](B451-an-export-drops-a-hash-at-a-move.md) | `records export` left out a large hash if the tenant moved | fixed |
+| [B452](B452-recovery-skips-a-deleted-name.md) | `archive recover` silently skipped a name that had been deleted | fixed |
+| [B453](B453-a-repeated-recovery-tells-a-later-time.md) | A repeated `tenant recover` told a later time than its tenant had | fixed |
+| [B454](B454-a-sandbox-dies-at-its-start.md) | One sandbox in 200 died at its start | fixed |
+| [B455](B455-a-second-archiver-reports-damage.md) | An archiver reported damage when another had pruned | fixed |
 | [B370](B370-old-cargo-stops-healing.md) | An old head's cargo keeps a reinstated tenant from healing | fixed |
 | [B360](B360-counts-walked-every-write.md) | Each `DBSIZE` in a transaction walked all its earlier writes | fixed |

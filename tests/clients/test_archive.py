@@ -328,3 +328,33 @@ def test_the_tenants_of_a_lost_cell_come_back_beside_their_old_selves(labs: Labs
         f"{it}-new": it for it in lost
     }
     assert names(lab) == {it.name for it in lab.tenants + made} and out.stat().st_mode & 0o77 == 0
+
+
+@pytest.mark.bug("B452")
+def test_a_lost_hosts_tenant_comes_back_under_a_name_that_was_deleted(labs: Labs) -> None:
+    archive = Archive.beside(lab := labs.start())
+    lab.redis(tenant := lab.tenants[0]).set("word", "good")
+    archive.once()
+    command = ["archive", "recover", "--of-hosts", lab.owner(tenant), "--suffix", "-new", "--out"]
+    assert "Recovered 1 tenants" in archive.command(*command, first := labs.folder / "first.json")
+    lab.admin("tenant", "delete", f"{tenant.name}-new", "--yes")
+    assert "name a new file" in archive.failure(*command, first)
+    assert "Recovered 1 tenants" in archive.command(*command, second := labs.folder / "second.json")
+    assert lab.insist(tenant_in(json.loads(second.read_text())["tenants"][0]), "GET", "word") == b"good"
+    lab.admin("tenant", "delete", tenant.name, "--yes")
+    whole = archive.attempt("archive", "recover", "--out", labs.folder / "third.json")
+    assert whole.returncode == 0 and f"{tenant.name} is left out" in whole.stderr
+
+
+@pytest.mark.bug("B453")
+def test_a_repeated_recovery_tells_of_the_point_that_made_its_tenant(labs: Labs) -> None:
+    archive = Archive.beside(lab := labs.start(hosts=1, tenants=2))
+    (tenant, other), printed = lab.tenants, []
+    flags = ["--as=new", f"--attempts={labs.folder}/attempts", "--json"]
+    for word in "earlier", "later":
+        lab.redis(tenant).set("word", word)
+        archive.once()
+        printed.append(json.loads(archive.command("tenant", "recover", tenant.name, *flags)))
+    assert lab.insist(tenant_in(printed[1]), "GET", "word") == b"earlier"
+    assert printed[0] == printed[1] and printed[1]["time"] == archive.listed(tenant.name)[0]["time"]
+    assert f"make new from {other.name}" in archive.failure("tenant", "recover", other.name, *flags)

@@ -137,14 +137,17 @@ impl New {
             }
             .boxed()
         };
-        let credentials = match self.attempts.clone() {
+        let time = time.map(moment::show);
+        let (credentials, time) = match self.attempts.clone() {
             Some(path) => {
-                admin.create_from(Some(&supply), &mut Attempts::open(path, name)?, name, quota, host).await?
+                let mut attempts = Attempts::open_for_copy(path, name, &source.descriptor().name, time)?;
+                let credentials = admin.create_from(Some(&supply), &mut attempts, name, quota, host).await?;
+                let time = attempts.time_of(&credentials.secret)?;
+                (credentials, time)
             }
-            None => admin.create_from(Some(&supply), &mut Vec::new(), name, quota, host).await?,
+            None => (admin.create_from(Some(&supply), &mut Vec::new(), name, quota, host).await?, time),
         };
         drop(supply);
-        let time = time.map(moment::show);
         hand_over_as(
             &credentials,
             &Recovered { credentials: &credentials, time: time.clone() },

@@ -108,16 +108,26 @@ pub async fn run(admin: &Admin, access: &Access, args: &Args) -> Result<()> {
     );
     let (wanted, mut secrets) = (wanted(args, &shards, &heads)?, Secrets::open(&args.out)?);
     let (mut failures, mut missing, mut taken) = (Vec::new(), Vec::new(), Vec::new());
+    let mut made =
+        BTreeMap::from_iter(std::mem::take(&mut secrets.tenants).into_iter().map(|it| (it.name.clone(), it)));
     for (name, id) in &wanted {
         match format!("{name}{}", args.suffix.as_deref().unwrap_or("")).parse::<TenantName>() {
             Ok(new) if !heads.contains_key(&new) => missing.push((name, *id, new)),
-            Ok(new) => taken.extend(Some(&heads[&new]).filter(|head| !head.is_deleted()).cloned()),
+            Ok(new) if !heads[&new].is_deleted() => taken.push(heads[&new].clone()),
+            Ok(_) if args.of_hosts.is_empty() => {
+                eprintln!(
+                    "{name} is left out, since this fleet has deleted it. `keelbox tenant recover` brings it back."
+                )
+            }
+            // The deletion has ended the secret that this file would give it again.
+            Ok(new) if made.contains_key(&new) => failures.push(anyhow!(
+                "{new} was recovered, and has been deleted; to recover it again, name a new file"
+            )),
+            Ok(new) => missing.push((name, *id, new)),
             Err(error) => failures.push(anyhow!("{name} cannot have the suffix: {error}")),
         }
     }
 
-    let mut made =
-        BTreeMap::from_iter(std::mem::take(&mut secrets.tenants).into_iter().map(|it| (it.name.clone(), it)));
     for (Credentials { name, secret, host }, head) in admin.credentials(&taken).await?.into_iter().zip(&taken)
     {
         if secrets.of(&name).0.matches(secret.as_str().as_bytes()) {
