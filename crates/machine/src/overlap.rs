@@ -19,6 +19,8 @@ const SLOW_SYNC: Duration = Duration::from_millis(1);
 const DOUBTED_SYNCS: u32 = 4096;
 /// Syncs that may begin in the time that one takes. One more than this may be under way.
 const STAGGERED_SYNCS: u32 = 4;
+/// The mean is over about this many syncs.
+const SMOOTHING: u32 = 16;
 
 /// The appends to one log that are under way. The default never overlaps them.
 #[derive(Default)]
@@ -26,9 +28,17 @@ pub struct Overlap(Arc<Shared>);
 
 #[derive(Default)]
 struct Shared {
-    is_allowed: bool,
+    policy: Policy,
     state: Mutex<State>,
     ended: Notify,
+}
+
+#[derive(Clone, Copy, Default)]
+enum Policy {
+    #[default]
+    Never,
+    OnSlowDisk,
+    BehindSlowSync,
 }
 
 #[derive(Default)]
@@ -39,6 +49,7 @@ struct State {
     /// The one that has yet to reach its sync.
     writing: Option<u64>,
     last_sync: Duration,
+    mean_sync: Duration,
     doubts: u32,
 }
 
@@ -52,25 +63,34 @@ impl Overlap {
     /// The most appends that are under way at once. After a crash, only so many can be readable and not durable.
     pub const MAX_APPENDS: usize = STAGGERED_SYNCS as usize + 1;
 
+    /// Overlaps them where every sync is slow.
     pub fn allowed() -> Self {
-        Self(Arc::new(Shared { is_allowed: true, ..Shared::default() }))
+        Self(Arc::new(Shared { policy: Policy::OnSlowDisk, ..Shared::default() }))
+    }
+
+    /// Overlaps any sync that is slow, however quick others were. It suits a log that has its disk nearly to itself.
+    pub fn eager() -> Self {
+        Self(Arc::new(Shared { policy: Policy::BehindSlowSync, ..Shared::default() }))
     }
 
     /// Begins an append. Otherwise, ask again when one has ended, or at the time given.
     pub fn begin(&self) -> Result<Append, Option<Instant>> {
         let (mut state, now) = (self.0.state.lock(), Instant::now());
         if let Some((_, &newest)) = state.under_way.last_key_value() {
-            let gap = state.last_sync / STAGGERED_SYNCS;
-            if !self.0.is_allowed
-                || state.last_sync < SLOW_SYNC
-                || state.doubts > 0
-                || state.under_way.len() >= Self::MAX_APPENDS
-            {
-                return Err(None);
-            } else if now < newest + gap {
+            let gap = match self.0.policy {
+                _ if state.under_way.len() >= Self::MAX_APPENDS => return Err(None),
+                Policy::OnSlowDisk if state.last_sync >= SLOW_SYNC && state.doubts == 0 => {
+                    state.last_sync / STAGGERED_SYNCS
+                }
+                Policy::BehindSlowSync if state.mean_sync >= SLOW_SYNC => state.mean_sync / STAGGERED_SYNCS,
+                Policy::BehindSlowSync => SLOW_SYNC,
+                Policy::Never | Policy::OnSlowDisk => return Err(None),
+            };
+            if now < newest + gap {
                 return Err(Some(newest + gap));
             } else if state.writing.is_some() {
-                return Err(Some(now + gap));
+                // A write that hangs is asked about ever more seldom.
+                return Err(Some(now + (now - newest)));
             }
         }
         state.begun += 1;
@@ -98,6 +118,7 @@ impl Append {
         {
             let mut state = self.shared.state.lock();
             state.last_sync = began.elapsed();
+            state.mean_sync = (state.mean_sync * (SMOOTHING - 1) + state.last_sync) / SMOOTHING;
             state.doubts =
                 if state.last_sync < SLOW_SYNC { DOUBTED_SYNCS } else { state.doubts.saturating_sub(1) };
         }

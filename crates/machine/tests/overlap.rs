@@ -67,3 +67,10 @@ fn a_sync_that_overtakes_another_learns_its_result_after_it() {
     second.join().unwrap();
     assert_eq!(heard.try_iter().collect::<Vec<_>>(), ["first ended", "second ended"]);
 }
+
+#[test]
+fn an_eager_log_overlaps_a_slow_sync_after_quick_ones() {
+    let overlap = Overlap::eager();
+    overlap.begin().unwrap().sync_here(|| ());
+    overlap.begin().unwrap().sync_here(|| drop(next(&overlap)));
+}

@@ -176,7 +176,7 @@ impl Witnessed {
             trail,
             note,
             has_failed: Arc::default(),
-            overlap: Overlap::allowed(),
+            overlap: Overlap::eager(),
             rows: Anchors::default(),
             vouched: Anchors::default(),
             trailed: Anchors::default(),
@@ -281,9 +281,13 @@ impl Witnessed {
         )
     }
 
-    /// Begins to write and sync all that waits, unless it had better wait for the append under way.
-    pub fn begin(&mut self, witness: &mut Witness, syncs: &Histogram) {
-        let Some(append) = self.has_more().then(|| self.overlap.begin().ok()).flatten() else { return };
+    /// Begins to write and sync all that waits, unless it had better wait for the append under way. It may then give a time
+    /// at which to try again.
+    pub fn begin(&mut self, witness: &mut Witness, syncs: &Histogram) -> Option<Instant> {
+        let append = match self.has_more().then(|| self.overlap.begin())? {
+            Ok(append) => append,
+            Err(retry) => return retry,
+        };
         let (frame, begins_lap) = self.next_frame(witness);
         let (folder, files, syncs) = (self.folder.clone(), self.files.clone(), syncs.clone());
         let (note, has_failed) = (self.note.clone(), self.has_failed.clone());
@@ -303,6 +307,7 @@ impl Witnessed {
                 note.raise(frame.number);
             }
         });
+        None
     }
 
     /// Ready when one more append is durable. After an error, nothing more may be done with these files.

@@ -60,10 +60,13 @@ impl Handle {
         let ((sender, orders), shared) = (mpsc::channel(MAX_ORDERS), Arc::<Shared>::default());
         let (handle, metrics) = (Self { orders: sender, shared: shared.clone() }, group.metrics.clone());
         let ((witness, disk), dial) = (store.take_witness(), store.dial.clone());
+        let machine = group.process.machine.clone();
         let run = async move {
             let state = Loop {
                 witness,
                 disk,
+                next_sync: None,
+                machine,
                 dial,
                 // Its timer belongs to the reactor that makes it.
                 links: Links::new(),

@@ -27,7 +27,7 @@ use handle::{Order, Shared};
 use keelbox_chain::Anchor;
 use keelbox_ledger_client::{Claim, Claims, Starts, witness_protocol::Testified};
 use keelbox_machine::{
-    PREFETCHED, doze,
+    Machine, PREFETCHED, doze,
     planted::{self, Bug},
 };
 use links::{Asked, LinkId, Links};
@@ -50,6 +50,9 @@ const MAX_OWED: usize = 65_536;
 struct Loop {
     witness: Witness,
     disk: Witnessed,
+    /// When anchors need wait no longer for the sync under way.
+    next_sync: Option<Instant>,
+    machine: Machine,
     dial: Arc<Dial>,
     links: Links,
     pace: Pace,
@@ -88,7 +91,8 @@ impl Loop {
                 self.links.close_all();
             }
             self.pay_what_is_owed(began);
-            if self.pace.is_read_due(began) || self.disk.is_due() {
+            let is_sync_due = self.disk.is_due() || self.next_sync.is_some_and(|due| due <= began);
+            if self.pace.is_read_due(began) || is_sync_due {
                 if !has_heard_sockets {
                     yield_now().await;
                 }
@@ -114,16 +118,25 @@ impl Loop {
                 None => self.pace.woke(until, Instant::now()),
             }
         }
-        let mut has_waited = false;
-        let anything =
-            poll_fn(|context| match (self.links.poll_ready(context), self.poll_orders_and_disk(context)) {
-                (_, Poll::Ready(goes_on)) => Poll::Ready(goes_on.then_some(has_waited)),
-                (Poll::Ready(()), _) => Poll::Ready(Some(has_waited)),
-                _ => {
-                    has_waited = true;
-                    Poll::Pending
-                }
-            });
+        let (mut has_waited, mut timer) = (false, None);
+        let anything = poll_fn(|context| {
+            match (self.links.poll_ready(context), self.poll_orders_and_disk(context)) {
+                (_, Poll::Ready(goes_on)) => return Poll::Ready(goes_on.then_some(has_waited)),
+                (Poll::Ready(()), _) => return Poll::Ready(Some(has_waited)),
+                _ => {}
+            }
+            if let Some(due) = self.next_sync
+                && timer
+                    .get_or_insert_with(|| self.machine.system.sleep_exact(due))
+                    .as_mut()
+                    .poll(context)
+                    .is_ready()
+            {
+                return Poll::Ready(Some(has_waited));
+            }
+            has_waited = true;
+            Poll::Pending
+        });
         anything.await
     }
 
@@ -153,8 +166,9 @@ impl Loop {
     }
 
     fn begin_sync(&mut self) {
+        self.next_sync = None;
         if !self.has_failed() && (self.disk.has_unwritten() || !self.owed.is_empty()) {
-            self.disk.begin(&mut self.witness, &self.metrics.witness_sync_seconds);
+            self.next_sync = self.disk.begin(&mut self.witness, &self.metrics.witness_sync_seconds);
         }
     }
 
