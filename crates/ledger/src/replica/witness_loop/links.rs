@@ -13,7 +13,6 @@ use std::{
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     task::{Context, Poll, Wake, Waker},
-    time::Duration,
 };
 
 use futures::task::AtomicWaker;
@@ -29,6 +28,8 @@ use tokio::{
     sync::oneshot,
     time::{Instant, Interval, MissedTickBehavior, interval},
 };
+
+use super::pace::SocketTime;
 
 /// A turn reads no more once it has this many claims, and no more of one host once it has the second many.
 const TURN_CLAIMS: usize = 8 * MAX_CLAIMS;
@@ -66,8 +67,7 @@ pub(super) struct Links {
     turn: u64,
     turn_claims: usize,
     reviews: Interval,
-    /// The time that reading and writing sockets has taken.
-    took: Duration,
+    took: SocketTime,
 }
 
 struct Host {
@@ -133,7 +133,7 @@ impl Links {
             turn: 0,
             turn_claims: 0,
             reviews,
-            took: Duration::ZERO,
+            took: SocketTime::default(),
         }
     }
 
@@ -218,7 +218,8 @@ impl Links {
                         question.claims.count() + question.claims.size() / CLAIM_BYTES + QUESTION_CLAIMS;
                     *claims += weight;
                     self.turn_claims += weight;
-                    (link.last_turn, self.took) = (self.turn, self.took + (read_at - began));
+                    link.last_turn = self.turn;
+                    self.took.note_read(read_at - began);
                     return Some(Asked { link: id, id: question.id, claims: question.claims, read_at });
                 }
                 Ok(None) => drop(self.ready.pop_front()),
@@ -254,11 +255,11 @@ impl Links {
             }
         }
         self.answered.clear();
-        self.took += began.elapsed();
+        self.took.writing += began.elapsed();
     }
 
     /// The time that sockets have taken since the last call.
-    pub fn take_time(&mut self) -> Duration {
+    pub fn take_time(&mut self) -> SocketTime {
         mem::take(&mut self.took)
     }
 

@@ -1,7 +1,7 @@
 //! The gap that a witness asks hosts to leave between questions, and how often it reads them. No I/O.
 //!
-//! Only the messages can be made fewer. So the loop times their reading and writing by the clock, which counts the
-//! kernel's part and any wait for a core. It asks for the shortest gap at which either
+//! Only the messages can be made fewer, and not their bytes. So the loop times its sockets by the clock, which counts the
+//! kernel's part and any wait for a core, and takes a message to cost its answer and a quick read. It asks for the shortest gap at which either
 //!
 //! - three times the messages would fit in the time that its other work leaves, or
 //! - all busy hosts, asking in every gap, would take half of that time. A burst then adds anchors and no message.
@@ -39,11 +39,31 @@ pub(super) struct Pace {
     measures: [Duration; MEASURES],
 }
 
+/// What the sockets have taken in one turn.
+#[derive(Clone, Copy, Default)]
+pub(super) struct SocketTime {
+    pub writing: Duration,
+    quickest_read: Duration,
+    reads: u32,
+}
+
+impl SocketTime {
+    pub fn note_read(&mut self, took: Duration) {
+        self.quickest_read = if self.reads == 0 { took } else { took.min(self.quickest_read) };
+        self.reads += 1;
+    }
+
+    /// The rest of a longer read went to its bytes.
+    fn of_messages(self) -> Duration {
+        self.writing + self.quickest_read * self.reads
+    }
+}
+
 #[derive(Default)]
 struct Load {
     /// The time spent in turns, or late for them.
     busy: Duration,
-    /// The part of it that went to the sockets. The cost of a turn is not in it: a busier loop takes fewer by itself.
+    /// The part of it that fewer messages would save. The cost of a turn is not in it: a busier loop takes fewer by itself.
     on_messages: Duration,
     questions: u32,
 }
@@ -86,10 +106,10 @@ impl Pace {
         &mut self,
         began: Instant,
         now: Instant,
-        on_messages: Duration,
+        sockets: SocketTime,
         busy_links: impl FnOnce() -> u32,
     ) {
-        self.load.on_messages += on_messages;
+        self.load.on_messages += sockets.of_messages();
         self.load.busy += now - began;
         let period = now - self.period_began;
         if period < PERIOD {
@@ -159,7 +179,7 @@ mod tests {
                 self.pace.end_turn(
                     self.now - (on_anchors + message * questions),
                     self.now,
-                    message * questions,
+                    SocketTime { writing: message * questions, ..SocketTime::default() },
                     || hosts,
                 );
             }
@@ -190,6 +210,13 @@ mod tests {
         let gaps =
             [1200.0, 4800.0, 9600.0, 1200.0].map(|rate| crowd.run(25, 72, rate, (10 * MICRO, 2 * MICRO)));
         assert!(gaps[0] < gaps[1] && gaps[2] == MAX_GAP.as_micros() && gaps[3] == gaps[0], "{gaps:?}");
+    }
+
+    #[test]
+    fn the_bytes_of_long_messages_do_not_count_as_messages() {
+        let mut sockets = SocketTime { writing: 24 * MICRO, ..SocketTime::default() };
+        [40, 3, 9].into_iter().for_each(|micros| sockets.note_read(micros * MICRO));
+        assert_eq!(sockets.of_messages(), 3 * (8 + 3) * MICRO);
     }
 
     #[test]
