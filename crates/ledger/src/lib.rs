@@ -25,5 +25,5 @@ pub use recovery::{Probe, Recovery, Replaced};
 pub use replica::{Replica, ReplicaConfig, Retention};
 pub use state::{Change, Command, State};
 pub use timeline::Timeline;
-pub use witness::{Anchors, Collection, Heard, Witness};
+pub use witness::{Anchors, Collected, Collection, Heard, Witness};
 pub use writer::Writer;

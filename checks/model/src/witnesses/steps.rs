@@ -158,7 +158,7 @@ impl Witnesses {
             }
             None => keelbox_ledger::Collection { close: None, tenants },
         };
-        let anchors = process.witness.collect(&request);
+        let anchors = process.witness.collect(&request).anchors;
         collection.anchors |= self.logs.set_of(&anchors.records()) & !state.log.chained;
         collection.has_majority = collection.answers.add(process.answer(), self.bounds.members)
             || self.has_bug(Bug::OneWitnessCloses);

@@ -8,7 +8,12 @@
 //! - The leader's own rows go into the log about once a second. No reply waits for that.
 //! - The sweep collects the anchors that only other witnesses have heard, as when their owner does not reach the leader.
 
-use std::{cmp::Reverse, collections::BTreeSet, pin::pin, time::Duration};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    pin::pin,
+    time::Duration,
+};
 
 use futures::{
     StreamExt,
@@ -29,7 +34,7 @@ use super::{
     rounds::ASK_AGAIN,
 };
 use crate::{
-    Anchors, Collection, Witness,
+    Collected, Collection, Witness,
     protocol::{Answer, CloseId, Laden, Write},
 };
 
@@ -40,6 +45,8 @@ const ROW_INTERVAL: Duration = Duration::from_secs(1);
 const TABLE_PARTS: usize = 10;
 /// The most batches in one cycle.
 const MAX_ERRANDS: usize = 1024;
+/// The most tenants that a witness is asked about in one message.
+const PAGE_TENANTS: usize = 8192;
 /// Collections for reads that are under way at once. More reads wait, and share the next.
 const MAX_READINGS: usize = 4;
 
@@ -143,8 +150,8 @@ async fn serve_reads(incarnation: &Incarnation, leader: &Leader, mut queue: mpsc
 /// Leaves out the anchors that this leader has heard itself. Those are on their way into the log, and collecting them too
 /// would swamp a log that is behind.
 async fn sweep(incarnation: &Incarnation, leader: &Leader) {
-    loop {
-        let ask = |peer| incarnation.call(&incarnation.anchor_calls, peer, Request::Waiting);
+    for page in 0.. {
+        let ask = |peer| incarnation.call(&incarnation.anchor_calls, peer, Request::Waiting(page));
         let mut answers: FuturesUnordered<_> = incarnation.group.peers().map(ask).collect();
         let mut waiting = Vec::new();
         let mut pause = pin!(sleep(SWEEP));
@@ -227,28 +234,14 @@ fn tenants_read(incarnation: &Incarnation, errands: &[Errand]) -> BTreeSet<Tenan
     tenants
 }
 
-/// Asks every member, again and again, until a majority's answers count together. Returns each generation's
-/// row, where the log lacks it.
+/// Returns each generation's row, where the log lacks it. No tenant's part depends on another's, so each page is a whole
+/// collection for its own tenants, with a majority of its own.
 async fn collect(incarnation: &Incarnation, collection: &Collection) -> Vec<Laden> {
-    let members = incarnation.group.members().len();
-    let keep_asking = |member| {
-        let ask = move |is_repeat| async move {
-            if is_repeat {
-                sleep(ASK_AGAIN).await;
-            }
-            Some(((member, ask(incarnation, member, collection).await), true))
-        };
-        Box::pin(stream::unfold(false, ask))
-    };
-    let mut answers = pin!(stream::select_all((0..members).map(keep_asking)));
-    let (mut named, mut rows) = (vec![None; members], Vec::new());
-    while let Some((member, answer)) = answers.next().await {
-        let Some((starts, more)) = answer else { continue };
-        named[member] = Some(starts);
-        rows.extend(more.laden());
-        let answered =
-            named.iter().enumerate().filter_map(|(member, starts)| Some((member, starts.as_ref()?)));
-        if is_majority(members, answered) || planted::is_on(Bug::OneWitnessCloses) {
+    let (mut rows, mut last) = (Vec::new(), None);
+    loop {
+        let (page, end) = collection.page(last, PAGE_TENANTS);
+        last = collect_page(incarnation, &page, &mut rows).await.or(end);
+        if last.is_none() {
             break;
         }
     }
@@ -265,7 +258,42 @@ async fn collect(incarnation: &Incarnation, collection: &Collection) -> Vec<Lade
     rows
 }
 
-async fn ask(incarnation: &Incarnation, member: usize, collection: &Collection) -> Option<(Starts, Anchors)> {
+/// Asks every member, again and again, until a majority's answers count together. Returns the last tenant that they all
+/// cover, if one was cut short.
+async fn collect_page(
+    incarnation: &Incarnation,
+    collection: &Collection,
+    rows: &mut Vec<Laden>,
+) -> Option<TenantId> {
+    let members = incarnation.group.members().len();
+    let keep_asking = |member| {
+        let ask = move |is_repeat| async move {
+            if is_repeat {
+                sleep(ASK_AGAIN).await;
+            }
+            Some(((member, ask(incarnation, member, collection).await), true))
+        };
+        Box::pin(stream::unfold(false, ask))
+    };
+    let mut answers = pin!(stream::select_all((0..members).map(keep_asking)));
+    let mut newest = BTreeMap::new();
+    while let Some((member, answer)) = answers.next().await {
+        let Some(answer) = answer else { continue };
+        newest.insert(member, answer);
+        let named = newest.iter().map(|(&member, (starts, _))| (member, starts));
+        if is_majority(members, named) || planted::is_on(Bug::OneWitnessCloses) {
+            break;
+        }
+    }
+    rows.extend(newest.values().flat_map(|(_, it)| it.anchors.laden()));
+    newest.values().filter_map(|(_, it)| it.cut_after).min()
+}
+
+async fn ask(
+    incarnation: &Incarnation,
+    member: usize,
+    collection: &Collection,
+) -> Option<(Starts, Collected)> {
     if member == incarnation.group.me {
         return incarnation.give_anchors(collection).await;
     }

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{clock::Clocks, reach::Reach};
 use crate::{
-    Anchors, Collection, Probe, Report,
+    Anchors, Collected, Collection, Probe, Report,
     directory::Caller,
     raft::{LogId, Position, Types, Vote},
     state::VolumeId,
@@ -74,8 +74,8 @@ pub(super) enum Request {
     Kept(Option<(TenantId, Generation)>),
     ReadIndex,
     Collect(Collection),
-    /// The anchors that it has for the log to take.
-    Waiting,
+    /// The anchors that it has for the log to take, in this page of its table.
+    Waiting(usize),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -95,7 +95,7 @@ pub(super) enum Reply {
     Transferred(TransferLeaderResponse<Types>),
     Kept(Anchors),
     ReadIndex(u64),
-    Collected(Starts, Anchors),
+    Collected(Starts, Collected),
     Waiting(Vec<(TenantId, Place)>),
 }
 

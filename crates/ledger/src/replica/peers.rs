@@ -27,7 +27,7 @@ use super::{
     messages::{Calls, Envelope, Health, Outcome, Refusal, Reply, Request, other_start},
 };
 use crate::{
-    Probe, Replaced, Report, Witness,
+    Probe, Replaced, Report,
     raft::{Raft, Types, term_of},
 };
 
@@ -175,7 +175,7 @@ impl Incarnation {
                 Reply::Piece(piece.await.map_err(|_| Refusal::NoVolume)?)
             }
             Request::Kept(after) => Reply::Kept(self.kept_anchors(after).await),
-            Request::Waiting => Reply::Waiting(self.witness.read(Witness::waiting).await),
+            Request::Waiting(page) => Reply::Waiting(self.witness.read(move |it| it.waiting(page)).await),
             Request::ReadIndex => Reply::ReadIndex(self.read_index().await.ok_or(Refusal::NotLeading)?),
             Request::Collect(collection) => {
                 let (starts, anchors) = self.give_anchors(&collection).await.ok_or(Refusal::Starting)?;

@@ -20,7 +20,7 @@ use super::{
     messages::{Reply, Request},
     rounds::ASK_AGAIN,
 };
-use crate::{Anchors, Collection, raft::Raft};
+use crate::{Anchors, Collected, Collection, raft::Raft};
 
 /// The most anchors in one answer to a peer that is starting.
 const PAGE_ANCHORS: usize = 8192;
@@ -135,7 +135,7 @@ impl Incarnation {
     }
 
     /// Answers a leader's collection as soon as this start is a witness. `None` if too many are waiting for that.
-    pub async fn give_anchors(&self, collection: &Collection) -> Option<(Starts, Anchors)> {
+    pub async fn give_anchors(&self, collection: &Collection) -> Option<(Starts, Collected)> {
         if !self.is_witness() {
             let _place = self.waiting_collections.try_acquire().ok()?;
             self.ended.run_until_cancelled(self.witnessing.wait()).await?;

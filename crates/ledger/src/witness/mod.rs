@@ -40,10 +40,14 @@ use crate::{
     state::{Change, Closure, Table},
 };
 
-/// The most cargo in the table and the log, which bounds snapshots, collections and take-overs too. Hosts are asked to send
+/// The most cargo in the table and the log, which bounds snapshots and take-overs too. Hosts are asked to send
 /// no more from the second size on.
 const MAX_CARGO_BYTES: usize = 32 << 20;
 const CROWDED_CARGO_BYTES: usize = MAX_CARGO_BYTES / 4 * 3;
+/// An answer to a collection ends with the row that takes it to this size.
+const PAGE_BYTES: usize = 512 << 10;
+/// The most rows that are looked at for one answer about those that wait.
+const PAGE_ROWS: usize = 32_768;
 
 /// What a leader asks of the witnesses.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -52,6 +56,32 @@ pub struct Collection {
     pub close: Option<(CloseId, BTreeSet<TenantId>)>,
     /// The other tenants whose anchors are wanted.
     pub tenants: BTreeSet<TenantId>,
+}
+
+impl Collection {
+    /// Its tenants in order, from just after `last` if there is one.
+    fn tenants_after(&self, last: Option<TenantId>) -> impl Iterator<Item = TenantId> {
+        static NONE: BTreeSet<TenantId> = BTreeSet::new();
+        let closed = self.close.as_ref().map_or(&NONE, |(_, closed)| closed);
+        self.tenants.union(closed).copied().skip_while(move |&tenant| Some(tenant) <= last)
+    }
+
+    /// The same collection for at most so many of the tenants after `last`, and the last of those if others are left.
+    pub fn page(&self, last: Option<TenantId>, most: usize) -> (Self, Option<TenantId>) {
+        let mut later = self.tenants_after(last);
+        let all = Vec::from_iter(later.by_ref().take(most));
+        let among = |wanted: &BTreeSet<_>| all.iter().copied().filter(|it| wanted.contains(it)).collect();
+        let close = self.close.as_ref().map(|(id, closed)| (*id, among(closed)));
+        (Self { close, tenants: among(&self.tenants) }, later.next().and(all.last().copied()))
+    }
+}
+
+/// A witness's answer to a [`Collection`].
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Collected {
+    pub anchors: Anchors,
+    /// It says nothing of the tenants after this one.
+    pub cut_after: Option<TenantId>,
 }
 
 /// What became of an anchor that a host sent.
@@ -88,12 +118,6 @@ struct Totals {
 
 /// A generation's number, an anchor's slot and a word, which orders one tenant's rows.
 pub type Place = (u64, Slot, Slot);
-
-fn unlogged<'a>(rows: impl Iterator<Item = &'a Row>) -> Anchors {
-    let mut anchors = Anchors::default();
-    rows.filter_map(Row::unlogged).for_each(|(anchor, load)| anchors.push_bytes(anchor, load));
-    anchors
-}
 
 impl Totals {
     fn change<T>(&mut self, row: &mut Row, how: impl FnOnce(&mut Row) -> T) -> T {
@@ -232,12 +256,16 @@ impl Witness {
 
     /// The anchors that the log could take, in one of so many `parts` of the table.
     pub fn unlogged_in(&self, part: usize, parts: usize) -> Anchors {
-        unlogged(self.rows.values().skip(part).step_by(parts))
+        let (rows, mut anchors) = (self.rows.values().skip(part).step_by(parts), Anchors::default());
+        rows.filter_map(Row::unlogged).for_each(|(anchor, load)| anchors.push_bytes(anchor, load));
+        anchors
     }
 
-    /// The places of the anchors that the log could take.
-    pub fn waiting(&self) -> Vec<(TenantId, Place)> {
-        self.rows.iter().filter_map(|(&id, row)| row.unlogged().map(|_| (id, row.place()))).collect()
+    /// The places of the anchors that the log could take, in one page of the table. Its pages are counted round and round.
+    pub fn waiting(&self, page: usize) -> Vec<(TenantId, Place)> {
+        let first = page.checked_rem(self.rows.len().div_ceil(PAGE_ROWS)).unwrap_or(0) * PAGE_ROWS;
+        let rows = self.rows[first..].iter().take(PAGE_ROWS);
+        rows.filter_map(|(&id, row)| row.unlogged().map(|_| (id, row.place()))).collect()
     }
 
     /// Whether the tenant's row has yet to reach this place.
@@ -252,16 +280,23 @@ impl Witness {
     }
 
     /// Answers a leader, with the newest anchor of each wanted tenant that it may have witnessed, synced yet or not.
-    pub fn collect(&mut self, collection: &Collection) -> Anchors {
-        let none = BTreeSet::new();
-        let (close, closed) = collection.close.as_ref().map_or((CloseId(0), &none), |(id, it)| (*id, it));
-        if close > self.closure.id() {
+    pub fn collect(&mut self, collection: &Collection) -> Collected {
+        if let Some((close, ref closed)) = collection.close
+            && close > self.closure.id()
+        {
             for &tenant in closed {
                 let newest = self.closing.entry(tenant).or_insert(close);
                 *newest = (*newest).max(close);
             }
         }
-        unlogged(collection.tenants.union(closed).filter_map(|id| self.rows.get(id)))
+        let mut anchors = Anchors::default();
+        let cut_after = collection.tenants_after(None).find(|tenant| {
+            if let Some((anchor, load)) = self.rows.get(tenant).and_then(Row::unlogged) {
+                anchors.push_bytes(anchor, load);
+            }
+            anchors.bytes() >= PAGE_BYTES
+        });
+        Collected { anchors, cut_after }
     }
 
     /// Takes the next change into the table.

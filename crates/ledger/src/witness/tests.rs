@@ -60,7 +60,7 @@ fn nothing_is_kept_of_a_generation_that_is_unknown_closed_or_barred() {
     assert_eq!((rows(&witness), hear(&mut witness, &first)), (vec![], WRITTEN));
     let close = Collection { close: Some((CloseId(1), [first.tenant()].into())), ..Collection::default() };
     for _ in 0..2 {
-        assert_eq!(witness.collect(&close).records(), std::slice::from_ref(&first));
+        assert_eq!(witness.collect(&close).anchors.records(), std::slice::from_ref(&first));
         assert_eq!([&first, &second].map(|it| hear(&mut witness, it)), [DECLINED; 2]);
     }
     witness.apply(Change::Barred(first.tenant()));
@@ -144,4 +144,25 @@ fn only_its_own_word_frees_cargo() {
         planted::plant(Some(bug));
         assert!(!cargo_outlasts_what_is_not_its_word());
     }
+}
+
+#[test]
+fn pages_name_each_tenant_once_and_an_answer_stops_at_its_size() {
+    let (mut witness, parcel) = (Witness::default(), Cargo::from_iter([vec![0; PAGE_BYTES / 4]]));
+    let ride = |_| {
+        let mut writer = tenant().1;
+        [writer.head.fence.clone(), writer.anchor()].into_iter().for_each(|it| witness.apply(appended(it)));
+        assert!(witness.inherit(&writer.anchor().as_anchor().unwrap(), parcel.load()));
+        writer.head.tenant()
+    };
+    let all = Vec::from_iter(BTreeSet::from_iter((0..7).map(ride)));
+    let of = |closed: &[usize], read: &[usize]| {
+        let some = |places: &[usize]| places.iter().map(|&place| all[place]).collect();
+        Collection { close: Some((CloseId(1), some(closed))), tenants: some(read) }
+    };
+    let whole = of(&[0, 2, 3, 6], &[1, 2, 4, 5]);
+    assert_eq!(whole.page(None, 3), (of(&[0, 2], &[1, 2]), Some(all[2])));
+    assert_eq!(whole.page(Some(all[2]), 4), (of(&[3, 6], &[4, 5]), None));
+    let Collected { anchors, cut_after } = witness.collect(&whole);
+    assert!(anchors.iter().map(|it| it.tenant()).eq(all[..4].iter().copied()) && cut_after == Some(all[3]));
 }

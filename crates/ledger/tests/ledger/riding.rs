@@ -1,6 +1,7 @@
 //! Anchors that are published before they are durable, and the cargo that the ledger keeps for them.
 
 use bytes::Bytes;
+use futures::future::join_all;
 use keelbox_chain::{FenceKind, Rejection, Slot};
 use keelbox_ledger::Writer;
 use keelbox_ledger_client::{
@@ -327,6 +328,24 @@ async fn a_replacement_takes_cargo_over() {
     assert!(cargo_survives_its_witnesses().await);
     plant(Some(Bug::StartDropsCargo));
     assert!(!cargo_survives_its_witnesses().await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_collection_of_several_pages_misses_no_row() {
+    let cluster = Cluster::with(3, 1, |config| config.volume_bytes = 32 << 20).await;
+    let (mut host, mut owners) = (Host::new(&cluster, "owner").await, Vec::new());
+    for number in 0..15 {
+        owners.push(host.adopt(&cluster, &format!("t{number}")).await);
+    }
+    cut_off(&cluster, cluster.roles()[0]);
+    let stale = Vec::from_iter(owners.iter().map(|owner| owner.writer.clone().boot()));
+    owners.iter_mut().for_each(|owner| host.ride(owner, MAX_TENANT_CARGO / 2));
+    host.published(owners.len()).await;
+    let verdicts = soon(join_all(stale.into_iter().map(|fence| cluster.client.append(0, fence)))).await;
+    for (verdict, owner) in verdicts.into_iter().zip(&owners) {
+        assert_eq!(verdict, rejected(&owner.writer, Rejection::SlotTaken));
+        assert!(owner.is_as_in(&cluster).await);
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -20,7 +20,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::{Links, Loop, Owed, Pace, unconstrained};
 use crate::{
-    Anchors, Collection, Load, Witness,
+    Anchors, Collected, Collection, Load, Witness,
     replica::group::Group,
     state::{Change, Table},
     store::Store,
@@ -144,7 +144,7 @@ impl Handle {
     }
 
     /// The wanted anchors, and the starts as of after it has given them.
-    pub async fn collect(&self, collection: Collection) -> (Starts, Anchors) {
+    pub async fn collect(&self, collection: Collection) -> (Starts, Collected) {
         let collect = move |it: &mut Loop| {
             assert!(it.is_witness, "a start that is incomplete answers no collection");
             let anchors = it.witness.collect(&collection);
