@@ -228,13 +228,13 @@ pub(crate) fn register(enclave: &Enclave, services: &mut Services) {
             // The rest of a download is not in memory, and has no bound.
             let stopping =
                 if protocol == Protocol::Records { env.stopping.clone() } else { Default::default() };
-            trunk::serve(
+            keelbox_machine::in_crew(trunk::serve(
                 link.into_stream(),
                 env.me.run,
                 env.shares.clone(),
                 stopping.cancelled_owned(),
                 arrive,
-            )
+            ))
             .map(drop)
         });
     }

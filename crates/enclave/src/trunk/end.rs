@@ -14,7 +14,7 @@ use std::{
 
 use bytes::{Buf, Bytes};
 use h2::{FlowControl, Reason, RecvStream, SendStream};
-use keelbox_machine::Stream;
+use keelbox_machine::{Stream, in_crew};
 use keelbox_shares::{Charge, FREE_BYTES, Share};
 use parking_lot::Mutex;
 use tokio::{
@@ -149,7 +149,7 @@ impl End {
             Side::Relay(slot) => slot.get().map(|trunk| trunk.exiting.child_token()),
             Side::Owner(_) => None,
         };
-        tokio::spawn(fill(receiver, inbox.clone(), exiting));
+        tokio::spawn(in_crew(fill(receiver, inbox.clone(), exiting)));
         Self { sender, window, inbox, side }
     }
 }

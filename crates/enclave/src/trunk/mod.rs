@@ -26,7 +26,7 @@ use h2::{
 };
 use http::{Request, Response};
 use keelbox_chain::{HostName, Owner, RunId, TenantName};
-use keelbox_machine::Stream;
+use keelbox_machine::{Stream, in_crew};
 use keelbox_seal::{Peer, Role};
 use keelbox_shares::{Charge, FREE_BYTES, Shares};
 use keelbox_wire::Node;
@@ -187,7 +187,7 @@ impl Trunks {
         }));
         let carrying = carry(connection, self.shares.clone());
         let (trunks, to, slot) = (self.clone(), to.clone(), Arc::downgrade(slot));
-        tokio::spawn(async move {
+        tokio::spawn(in_crew(async move {
             let _charge = charge_for_trunk(&trunks.shares);
             tokio::select! {
                 biased;
@@ -195,7 +195,7 @@ impl Trunks {
                 () = trunks.until_silent(probes, &to, &slot) => tracing::info!(host = %to.0, "a trunk has gone silent"),
             }
             slot.upgrade().inspect(|slot| trunks.retire(&to, slot));
-        });
+        }));
         Ok(Trunk { run, clock, exiting, opener, _in_use })
     }
 
