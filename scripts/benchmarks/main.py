@@ -21,6 +21,7 @@ import loads
 import machines
 import operations
 import records
+import rolling
 import roofline
 import upkeep
 import volumes
@@ -54,6 +55,7 @@ CASES: dict[str, Case] = {
     "commands-at-peak": commands_at_peak,
     **upkeep.CASES,
     **operations.CASES,
+    **rolling.CASES,
     **archiving.CASES,
     **volumes.CASES,
 }
@@ -129,6 +131,8 @@ def parse_options() -> Options:
         help="of full-cell's refill that are timed (default: %(default)s)",
     )
     add("--hosts", type=int, default=30, help="for operator (default: %(default)s)")
+    add("--rolled-hosts", type=int, default=9, help="for roll (default: %(default)s)")
+    add("--rolled-size", default="500MB", help="what roll stores first (default: %(default)s)")
     add("--archived-hosts", type=int, default=18, help="for archive-lag (default: %(default)s)")
     add("--recovered-size", default="4GB", help="for recover (default: %(default)s)")
     add("--stand-ins", type=int, default=ledger.HOSTS, help="hosts for ledger (default: %(default)s)")

@@ -3,6 +3,7 @@
 import itertools
 import json
 import os
+import re
 import subprocess
 import time
 from collections.abc import Iterator
@@ -16,6 +17,10 @@ if TYPE_CHECKING:
 
 ROOT = Path(__file__).resolve().parents[2]
 KEELBOX = Path(os.environ.get("KEELBOX_BIN", ROOT / "target/debug/keelbox")).resolve()
+# This checkout's own level.
+LEVEL = int(
+    re.findall(r"NEWEST: Self = Self\((\d+)", (ROOT / "crates/machine/src/level/mod.rs").read_text())[0]
+)
 
 
 @dataclass(frozen=True)

@@ -123,6 +123,12 @@ pub struct Args {
     /// Connect through the host after the tenant's own, so that every request is relayed
     #[arg(long, help_heading = "Client")]
     pub relay: bool,
+    /// Say in CLIENT SETINFO that the connections are this library's, such as ioredis
+    #[arg(long, value_name = "NAME", help_heading = "Client")]
+    pub library: Option<String>,
+    /// End the load before --duration, once this file exists
+    #[arg(long, value_name = "FILE", help_heading = "Client")]
+    pub stop_file: Option<std::path::PathBuf>,
     /// Leave a host that owes an answer and says nothing for this long, and try another
     #[arg(long, default_value = "1s", value_parser = parse_duration, help_heading = "Client")]
     pub timeout: Duration,

@@ -152,5 +152,5 @@ fn measure(args: &Args, cluster: &Cluster) -> Result<Measurements> {
     let sum =
         results.iter().try_fold(Measurements::default(), |sum, result| result.map(|part| sum.add(part)))?;
     let started_at = run.start.get().map_or(0.0, |(_, unix)| (*unix + args.warmup).as_secs_f64());
-    Ok(Measurements { started_at, seconds: args.duration.as_secs_f64(), ..sum })
+    Ok(Measurements { started_at, ..sum })
 }

@@ -24,7 +24,7 @@ use tokio_rustls::client::TlsStream;
 use crate::{
     Run,
     oracle::Tick,
-    protocol::{Protocol, Reply},
+    protocol::{self, Protocol, Reply},
     worker::Worker,
 };
 
@@ -84,19 +84,32 @@ impl Dialler {
     }
 
     async fn log_in(self: &Rc<Self>, host: usize, protocol: Protocol, login: &[u8]) -> Result<Stream> {
-        let patience = self.run.args.timeout;
         let turn = self.handshakes.acquire().await;
         ensure!(!self.is_down[host].get(), "it does not take connections");
         let mut stream = self.connect(host, protocol).await.inspect_err(|_| self.mark_down(host))?;
         drop(turn);
 
-        stream.write_all(login).await?;
+        self.insist(&mut stream, protocol, login).await?;
+        if let (Some(library), Protocol::Records) = (&self.run.args.library, protocol) {
+            let mut request = Vec::new();
+            protocol::header(b'*', 4, &mut request);
+            for word in ["CLIENT", "SETINFO", "LIB-NAME", library] {
+                protocol::string(&[word.as_bytes()], &mut request);
+            }
+            self.insist(&mut stream, protocol, &request).await?;
+        }
+        Ok(stream)
+    }
+
+    /// Sends a request that must be answered `OK`.
+    async fn insist(&self, stream: &mut Stream, protocol: Protocol, request: &[u8]) -> Result<()> {
+        stream.write_all(request).await?;
         stream.flush().await?;
-        let mut input = Vec::new();
+        let (mut input, patience) = (Vec::new(), self.run.args.timeout);
         loop {
             ensure!(timeout(patience, stream.read_buf(&mut input)).await?? > 0, "it closed the connection");
             match protocol.parse(&input)? {
-                Some((Reply::Ok, _)) => return Ok(stream),
+                Some((Reply::Ok, _)) => return Ok(()),
                 Some((reply, _)) => bail!("logging in got {reply:?}"),
                 None => {}
             }
@@ -119,6 +132,7 @@ pub async fn keep_connected(worker: Rc<RefCell<Worker>>, dialler: Rc<Dialler>, l
         let login = worker.borrow_mut().tenants[tenant].login();
         match dialler.log_in(host, protocol, &login).await {
             Ok(stream) => {
+                worker.borrow_mut().links[link].host = host;
                 let mut conversation = Conversation::new(stream, protocol, link, &mut worker.borrow_mut());
                 let ended = poll_fn(|context| conversation.poll(&mut worker.borrow_mut(), context)).await;
                 if let Ended::Silent = ended {

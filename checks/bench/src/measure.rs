@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use hdrhistogram::Histogram;
 use serde::{Deserialize, Serialize};
 
-const FILE_HEADER: &[u8] = b"keelbox bench 2\n";
+const FILE_HEADER: &[u8] = b"keelbox bench 3\n";
 const MAX_EXAMPLES: usize = 10;
 
 /// A histogram of waits in microseconds, to three digits.
@@ -110,6 +110,8 @@ pub struct Measurements {
     pub hosts: BTreeMap<String, Tally>,
     /// By the second in which the request was due, without the bulk loader.
     pub timeline: Vec<Tally>,
+    /// By the host that it was sent to, the longest wait of a write that was answered in each second.
+    pub longest_ms_through: BTreeMap<String, Vec<f64>>,
     pub bulk: Tally,
     /// How late the generator itself got round to each request.
     pub lag: Waits,
@@ -136,11 +138,23 @@ impl Measurements {
         &mut self.timeline[second]
     }
 
+    pub fn note_wait_through(&mut self, host: &str, second: usize, ms: f64) {
+        let Some(seconds) = self.longest_ms_through.get_mut(host) else {
+            self.longest_ms_through.insert(host.to_owned(), Vec::new());
+            return self.note_wait_through(host, second, ms);
+        };
+        seconds.resize(seconds.len().max(second + 1), 0.0);
+        seconds[second] = seconds[second].max(ms);
+    }
+
     pub fn add(mut self, other: Self) -> Self {
         self.started_at = self.started_at.max(other.started_at);
         self.seconds = self.seconds.max(other.seconds);
         other.hosts.into_iter().for_each(|(name, tally)| self.hosts.entry(name).or_default().add(&tally));
         other.timeline.iter().enumerate().for_each(|(second, tally)| self.second(second).add(tally));
+        for (host, seconds) in &other.longest_ms_through {
+            seconds.iter().enumerate().for_each(|(second, &ms)| self.note_wait_through(host, second, ms));
+        }
         self.bulk.add(&other.bulk);
         self.lag.add(&other.lag);
         self.outages.extend(other.outages);

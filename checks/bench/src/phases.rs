@@ -107,8 +107,15 @@ async fn connect(worker: &Shared, run: &Arc<Run>) -> Result<()> {
 async fn load(worker: &Shared, arrivals: Option<Arrivals>, start: Instant, run: &Run) {
     let (machine, length) = (Machine::os(), run.args.warmup + run.args.duration);
     let mut arrivals = arrivals.into_iter().flatten().take_while(|(at, _)| *at < length).peekable();
-    let mut now = Instant::now();
+    let (mut now, mut looked, mut end) = (Instant::now(), start, start + length);
     while let Some((at, _)) = arrivals.peek() {
+        if let Some(file) = run.args.stop_file.as_ref().filter(|_| now > looked + SWEEP_PERIOD) {
+            looked = now;
+            if file.exists() {
+                end = now;
+                break;
+            }
+        }
         machine.sleep_exact((start + *at).max(now + SHORTEST_NAP).into()).await;
         // Links get their turn even when the generator is behind and never sleeps.
         tokio::task::coop::consume_budget().await;
@@ -121,7 +128,8 @@ async fn load(worker: &Shared, arrivals: Option<Arrivals>, start: Instant, run: 
             }
         }
     }
-    tokio::time::sleep_until((start + length).into()).await;
+    tokio::time::sleep_until(end.into()).await;
+    worker.borrow_mut().measurements.seconds = (end - (start + run.args.warmup)).as_secs_f64();
     // Every request is answered, timed out or given up on in the end.
     while worker.borrow().unfinished > 0 {
         sleep(POLL_PERIOD).await;

@@ -96,6 +96,7 @@ pub struct Report {
     outages: Vec<Outage>,
     hosts: BTreeMap<String, Summary>,
     timeline: Vec<Summary>,
+    longest_ms_through: BTreeMap<String, Vec<f64>>,
     #[serde(skip)]
     shows_timeline: bool,
 }
@@ -128,6 +129,7 @@ impl Report {
                 .map(|(name, tally)| (name.clone(), Summary::new(tally, seconds)))
                 .collect(),
             timeline: raw.timeline.iter().map(|tally| Summary::new(tally, 1.0)).collect(),
+            longest_ms_through: raw.longest_ms_through,
             shows_timeline,
         }
     }

@@ -102,6 +102,8 @@ pub struct Link {
     /// Names the open connection.
     pub connection: Option<Tick>,
     pub has_connected: bool,
+    /// Where the last connection went.
+    pub host: usize,
     /// Since when the server has owed an answer and sent nothing.
     pub silent_since: Option<Instant>,
     pub is_timed_out: bool,

@@ -25,7 +25,7 @@ use std::{collections::BTreeMap, panic};
 
 pub use clients::Request;
 pub use faults::inject as inject_faults;
-pub use fleet::Fleet;
+pub use fleet::{Fleet, Release};
 use keelbox_history::Report;
 pub use shape::Shape;
 pub use slips::{SLIP_KINDS, run_with_slips};

@@ -16,8 +16,10 @@ mod restore;
 mod revoke;
 pub mod rewind;
 pub mod seating;
+mod stopping;
 pub mod survey;
 mod tenants;
+pub mod upgrade;
 pub mod usage;
 
 use std::{collections::BTreeMap, pin::pin, time::Duration};

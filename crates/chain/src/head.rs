@@ -201,6 +201,7 @@ impl Head {
             Some(Box::new(Ancestry { era: self.era(), spans, undone_at: self.undone_at() })),
         );
         self.next(self.generation().number.saturating_add(1), version, kind, key)
+            .at_level(self.fence.level(), key)
     }
 
     /// The fence that follows `in_ledger`, or begins the chain, and carries on from `kept` with the era and generation
@@ -239,6 +240,7 @@ impl Head {
             Body { tenant: head.tenant(), slot, generation, previous, version: head.version(), kind },
             key,
         )
+        .at_level(head.fence.level().max(in_ledger.map(|it| it.fence.level()).unwrap_or_default()), key)
     }
 
     fn next(&self, generation: u64, version: Version, kind: Kind, key: &SigningKey) -> Record {

@@ -1,11 +1,12 @@
 //! One record of a chain: a format byte, a postcard body and an Ed25519 signature over both.
 //!
-//! Format 2 is format 1 with an [`Ancestry`] after the body. Format 3 adds when writes were given up.
-//! A record has the lowest format that holds it.
+//! Format 2 is format 1 with an [`Ancestry`] after the body. Format 3 adds when writes were given up. Format 4 is a fence's
+//! level, and then the fence in one of the other formats. A record has the lowest format that holds it.
 
 use std::{fmt, hash::Hash, sync::Arc};
 
 use bytes::Bytes;
+use keelbox_machine::level::Level;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::{
@@ -16,6 +17,7 @@ use crate::{
 pub(crate) const PLAIN: u8 = 1;
 const WITH_ANCESTRY: u8 = 2;
 const WITH_UNDOING: u8 = 3;
+const WITH_LEVEL: u8 = 4;
 pub const MAX_RECORD_BYTES: usize = 16 << 10;
 /// Room for any anchor, so that signing one allocates once.
 const ANCHOR_BYTES: usize = 224;
@@ -185,12 +187,32 @@ impl Record {
         if !(SIGNATURE_BYTES + 1..=MAX_RECORD_BYTES).contains(&bytes.len()) {
             return Err(Invalid::Malformed);
         }
-        if !matches!(bytes[0], PLAIN | WITH_ANCESTRY | WITH_UNDOING) {
-            return Err(Invalid::Format(bytes[0]));
+        let (level, message) = split_level(&bytes).ok_or(Invalid::Malformed)?;
+        let (&format, body) = message.split_first().ok_or(Invalid::Malformed)?;
+        if !matches!(format, PLAIN | WITH_ANCESTRY | WITH_UNDOING) {
+            return Err(Invalid::Format(format));
         }
-        let body =
-            Body::parse(bytes[0], &bytes[1..bytes.len() - SIGNATURE_BYTES]).ok_or(Invalid::Malformed)?;
+        let is_sound = |body: &Body| level == Level::FIRST || matches!(body.kind, Kind::Fence(..));
+        let body = Body::parse(format, body).filter(is_sound).ok_or(Invalid::Malformed)?;
         Ok(Self::new(bytes, body))
+    }
+
+    /// For a fence, a level that the fleet had reached when it was signed.
+    pub fn level(&self) -> Level {
+        split_level(self.bytes()).expect("it has been parsed").0
+    }
+
+    /// This fence, at `level` if that is higher than its own.
+    pub fn at_level(self, level: Level, key: &SigningKey) -> Self {
+        let (own, message) = split_level(self.bytes()).expect("it has been parsed");
+        if level <= own {
+            return self;
+        }
+        let mut bytes = postcard::to_stdvec(&(WITH_LEVEL, level)).expect("a level serialises");
+        bytes.extend_from_slice(message);
+        let signature = key.sign(&bytes);
+        bytes.extend_from_slice(signature.as_ref());
+        Self::parse(bytes.into()).expect("it is a fence")
     }
 
     pub fn verify(&self, key: &PublicKey) -> Result<(), Invalid> {
@@ -271,6 +293,16 @@ impl Record {
     /// it kept.
     pub fn ancestors(&self) -> &[Span] {
         self.0.body.ancestry().map_or(&[], |ancestry| &ancestry.spans)
+    }
+}
+
+/// A record's level, and what lies between that and its signature.
+fn split_level(record: &[u8]) -> Option<(Level, &[u8])> {
+    match &record[..record.len() - SIGNATURE_BYTES] {
+        [WITH_LEVEL, rest @ ..] => {
+            postcard::take_from_bytes(rest).ok().filter(|(level, _)| *level > Level::FIRST)
+        }
+        message => Some((Level::FIRST, message)),
     }
 }
 

@@ -5,6 +5,7 @@ use keelbox_chain::{
     Descriptor, Digest, Era, FenceKind, Head, Invalid, Lineage, Owner, Record, Rejection, RunId, SegmentId,
     SigningKey, Slot, TenantId, TenantName, Version,
 };
+use keelbox_machine::level::Level;
 
 fn key() -> SigningKey {
     SigningKey::from_seed(&[1; 32])
@@ -112,7 +113,7 @@ fn a_chain_keeps_its_name_and_key_and_ends_at_a_tombstone() {
 #[test]
 fn other_formats_and_trailing_bytes_are_refused() {
     let bytes = created().fence.bytes().to_vec();
-    assert_eq!(Record::parse([&[4], &bytes[1..]].concat().into()), Err(Invalid::Format(4)));
+    assert_eq!(Record::parse([&[5], &bytes[1..]].concat().into()), Err(Invalid::Format(5)));
     assert_eq!(Record::parse([&[2], &bytes[1..]].concat().into()), Err(Invalid::Malformed));
     let boot = fence(&created(), FenceKind::Boot, 0).bytes().to_vec();
     assert_eq!(Record::parse([&[1], &boot[1..]].concat().into()), Err(Invalid::Malformed));
@@ -257,4 +258,23 @@ fn the_time_at_which_writes_were_given_up_is_passed_on() {
         assert_eq!(head.undone_at(), time);
         head
     });
+}
+
+/// A creation at level 7, a boot at level 300, and a reinstatement of a head of the first level.
+#[test]
+fn a_level_is_signed_and_passed_on_and_never_falls() {
+    let first = Head::start(created().fence.at_level(Level(7), &key())).unwrap();
+    let later = then(first.clone(), fence(&first, FenceKind::Boot, 1).at_level(Level(300), &key()));
+    let reinstatement = reinstated(&later, &created(), 1, 3).at_level(Level(7), &key());
+    let records = [first.fence.clone(), later.fence.clone(), reinstatement];
+    assert_eq!(golden(include_str!("golden/v4.hex")), records);
+    assert_eq!(records.each_ref().map(|it| it.level().0), [7, 300, 300]);
+    assert_eq!(grown(&later, "a1").fence.level(), Level(300));
+    assert_eq!(later.verify(), Ok(()));
+
+    let relabelled =
+        |record: &Record, level| Record::parse([&[4, level], &record.bytes()[..]].concat().into());
+    assert!(relabelled(&created().fence, 7).unwrap().verify(&descriptor().public_key).is_err());
+    assert_eq!(relabelled(&created().fence, 6), Err(Invalid::Malformed));
+    assert_eq!(relabelled(&grown(&created(), "a").last, 7), Err(Invalid::Malformed));
 }

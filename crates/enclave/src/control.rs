@@ -131,7 +131,7 @@ impl Enclave {
             former: Vec::new(),
             placement: Default::default(),
         };
-        Record::create(id, descriptor, machine.random(), &signing)
+        self.env.stamped(Record::create(id, descriptor, machine.random(), &signing), &signing)
     }
 
     /// [`publish`](Self::publish) for a creation, which lands only if `after` is still the last tenant to have had the name.

@@ -126,6 +126,11 @@ impl Env {
         checked(self.read_head(name).await?.ok_or(Error::NoSuchTenant)?)
     }
 
+    /// A new fence, with the fleet's level in it.
+    pub fn stamped(&self, fence: Record, key: &keelbox_chain::SigningKey) -> Record {
+        fence.at_level(self.machine.levels.standing().needed(), key)
+    }
+
     /// Appends a fence, and remembers it if it is published. A creation lands only if `after` is still the last tenant to have
     /// had the name.
     pub async fn append_fence(&self, fence: &Record, after: Option<TenantId>) -> Verdict {

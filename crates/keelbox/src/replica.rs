@@ -55,7 +55,8 @@ async fn serve(args: &Args) -> Result<()> {
     config.group = args.group;
     config.retention.anchors = args.anchor_retention.unwrap_or(config.retention.anchors);
     config.retention.fences = args.fence_retention.unwrap_or(config.retention.fences);
-    let replica = Replica::start(drive.machine(), config, &mut registry).await;
+    let machine = drive.machine();
+    let replica = Replica::start(machine.clone(), config, &mut registry).await;
     let replica = Arc::new(replica.with_context(|| format!("cannot start the replica on {peers}"))?);
     let watched = Arc::downgrade(&replica);
     let health =
@@ -64,6 +65,7 @@ async fn serve(args: &Args) -> Result<()> {
     tracing::info!(peers, "the replica has started");
     tokio::select! {
         cause = replica.failed() => return Err(cause).context("the replica cannot go on"),
+        outdated = machine.levels.outdated() => return Err(outdated.into()),
         cause = displaced => return Err(cause.into()),
         () = stop => tracing::info!("stopping"),
     }

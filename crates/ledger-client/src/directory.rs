@@ -57,6 +57,10 @@ impl Directory {
         Self { node, groups: layout.groups.clone(), places }
     }
 
+    pub fn node(&self) -> &Node {
+        &self.node
+    }
+
     pub fn groups(&self) -> usize {
         self.groups.len()
     }

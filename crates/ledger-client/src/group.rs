@@ -186,6 +186,7 @@ impl Driver<'_> {
                     link.send(&ToReplica::Open { presence: self.around.config.presence.clone() });
                 } else if let Event::Message(ToClient::Notice(notice)) = &event {
                     self.around.directory.learn_all(self.number, &notice.addresses);
+                    self.around.machine.levels.hear(notice.fleet);
                     self.around.learn_revoked(&notice.revoked, &notice.revocations);
                     if notice.leading.is_some() {
                         self.leaders_revoked = Some(notice.revoked.clone());

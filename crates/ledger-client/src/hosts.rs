@@ -10,6 +10,7 @@ use std::{
 
 use futures::future::try_join_all;
 use keelbox_chain::{HostName, Owner, RunId};
+use keelbox_machine::level::Level;
 use keelbox_seal::Revocation;
 use tokio::{sync::watch, time::Instant};
 
@@ -136,6 +137,13 @@ impl Client {
     /// Durably marks a host as one that should give its tenants away, or clears the mark.
     pub async fn set_draining(&self, host: &HostName, draining: bool) -> Result<(), Forbidden> {
         self.mark(FIRST_GROUP, Write::SetDraining(host.clone(), draining)).await.map(drop)
+    }
+
+    /// Raises the fleet's level in every group. A leader that does not speak it forbids that.
+    pub async fn raise_level(&self, level: Level) -> Result<(), Forbidden> {
+        try_join_all((0..self.groups()).map(|group| self.mark(group, Write::RaiseLevel(level))))
+            .await
+            .map(drop)
     }
 
     /// Shuts a host out of every group, for good.

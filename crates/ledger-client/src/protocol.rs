@@ -11,6 +11,7 @@ use std::{collections::BTreeSet, time::Duration};
 use keelbox_chain::{
     Generation, Head, HostName, Owner, Record, Rejection, RunId, Slot, TenantId, TenantName,
 };
+use keelbox_machine::level::{FleetLevel, Level};
 use keelbox_seal::Revocation;
 use serde::{Deserialize, Serialize};
 
@@ -298,6 +299,7 @@ pub struct Notice {
     pub revoked: BTreeSet<HostName>,
     /// The orders for those, but for the ones that releases before 0.5.0 revoked.
     pub revocations: Vec<Revocation>,
+    pub fleet: FleetLevel,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -344,6 +346,8 @@ pub enum Write {
     Rows(Option<CloseId>, Vec<Laden>),
     /// Appends a fence whose maker has heard the tenant's holders since this forcing.
     AppendChecked(Record, ForceId),
+    /// The operator's word that every node speaks this level, and that none will go back.
+    RaiseLevel(Level),
 }
 
 /// A generation's newest anchor, with all its cargo.

@@ -11,6 +11,7 @@ mod disk;
 mod drive;
 mod file;
 mod gauge;
+pub mod level;
 mod loops;
 pub mod memory;
 mod names;
@@ -67,12 +68,14 @@ pub struct Machine {
     pub disk: Arc<dyn Disk>,
     pub net: Arc<dyn Net>,
     pub system: Arc<dyn System>,
+    /// What this process may send and store.
+    pub levels: level::Levels,
 }
 
 impl Machine {
     /// The real machine.
     pub fn os() -> Self {
-        Self { disk: Arc::new(Os), net: Arc::new(Os), system: Arc::new(Os) }
+        Self { disk: Arc::new(Os), net: Arc::new(Os), system: Arc::new(Os), levels: Default::default() }
     }
 
     /// Starts `job` where it may block, and returns its result. The job runs even if the future is dropped.

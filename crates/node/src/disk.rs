@@ -5,6 +5,7 @@ use std::{collections::BTreeSet, io, path::Path};
 use keelbox_chain::TenantId;
 use keelbox_machine::{
     Machine,
+    level::mark,
     planted::{self, Bug},
 };
 use keelbox_region::Store;
@@ -27,8 +28,9 @@ pub(crate) enum Found {
     Usable,
 }
 
-/// Blocking. Fails on the disk of another node or fleet. Changes nothing.
+/// Blocking. Fails on the disk of another node or fleet, or of a later level. Changes nothing.
 pub(crate) fn check(machine: Machine, dir: &Path, label: &Label, keys: &FleetKey) -> io::Result<Found> {
+    mark::check(&machine, dir)?;
     if planted::is_on(Bug::EveryDiskIsOwn) || label.is_on(&*machine.disk, dir)? {
         return Ok(Found::Usable);
     }

@@ -115,6 +115,7 @@ async fn serve(args: &Args, program: impl AsyncFnOnce(Enclave) -> Result<()>) ->
         () = stop => Ok(()),
         ended = &mut program => ended,
         cause = displaced => Err(cause.into()),
+        outdated = enclave.machine().levels.outdated() => bail!(outdated),
         Ok(_) = revoked.wait_for(|revoked| revoked.contains(host)) => {
             bail!(process::Final(format!("{host} has been revoked; a host that rejoins the fleet needs a new name")))
         }

@@ -12,7 +12,7 @@ use std::{collections::BTreeMap, io, num::NonZeroUsize, path::PathBuf, sync::Arc
 
 use anyhow::{Context, Result, ensure};
 use keelbox_enclave::{Config, Enclave};
-use keelbox_machine::{Disk, Drive, Listener, Machine};
+use keelbox_machine::{Disk, Drive, Listener, Machine, level::mark};
 use keelbox_placement::Placer;
 use keelbox_seal::{Bundle, Label, PlatformKey, Role};
 use prometheus_client::{metrics::info::Info, registry::Registry};
@@ -36,6 +36,7 @@ pub async fn start(
         let (os, disk, label) = (machine.clone(), disk.clone(), label.clone());
         machine.blocking(move || disk::claim(os, &disk, &label, &keys)).await?;
     }
+    tokio::spawn(mark::keep(machine.clone(), disk.clone()));
     let zone = config.zone.clone();
     Enclave::start_with(machine, config, registry, |enclave, services, registry| {
         let placer = Placer::start(enclave, zone, services, registry);
@@ -79,7 +80,7 @@ impl Files {
         };
         let check = move |machine: Machine| match &keys {
             Some(keys) => disk::check(machine, &dir, &label, keys).map(drop),
-            None => label.is_on(&*machine.disk, &dir).map(drop),
+            None => mark::check(&machine, &dir).and_then(|()| label.is_on(&*machine.disk, &dir).map(drop)),
         };
         let drive = Drive::open(&self.disk, check)
             .with_context(|| format!("cannot create {}", self.disk.display()))?;

@@ -10,7 +10,7 @@ use std::{
 };
 
 use anyhow::Result;
-use keelbox_machine::{LIFELINE, runtime_with_crew};
+use keelbox_machine::{LIFELINE, level::Outdated, runtime_with_crew};
 pub use keelbox_script::enable_scripts;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::{
@@ -63,8 +63,13 @@ pub fn main(command: impl FnOnce() -> Result<ExitCode>) -> ! {
     }));
     exit(command().unwrap_or_else(|error| {
         log::say_last(&format!("error: {error:#}\n"));
-        if error.is::<Final>() { Final::STATUS.into() } else { ExitCode::FAILURE }
+        if is_final(&error) { Final::STATUS.into() } else { ExitCode::FAILURE }
     }))
+}
+
+fn is_final(error: &anyhow::Error) -> bool {
+    let from_disk = error.downcast_ref().and_then(io::Error::get_ref);
+    error.is::<Final>() || error.is::<Outdated>() || from_disk.is_some_and(|cause| cause.is::<Outdated>())
 }
 
 pub fn cores() -> usize {

@@ -1,12 +1,14 @@
 //! The messages between `keelbox run` and a tenant's owner.
 //!
-//! A client logs in on the `records` port and sends `KEELBOX.VOLUMES 1`. After the `+OK`, each side sends frames:
+//! A client logs in on the `records` port and sends `KEELBOX.VOLUMES` with its release's level. The owner answers `+OK` and
+//! the fleet's level, which the client keeps to. A reply of a later level only answers a request of that level. Each side then sends frames:
 //! a length in four bytes, big-endian, and one message in postcard. Every reply but [`Reply::Fetched`] waits at the
 //! tenant's gate, and they come in the order of the requests.
 
 use std::{fmt, marker::PhantomData, ops::Range};
 
 use bytes::Bytes;
+use keelbox_machine::level::{Level, RELEASE};
 use serde::{
     Deserialize, Deserializer, Serialize,
     de::{self, DeserializeOwned, SeqAccess, Visitor},
@@ -14,8 +16,20 @@ use serde::{
 
 use crate::holder::SessionId;
 
-/// The argument of `KEELBOX.VOLUMES`.
-pub const VERSION: &str = "1";
+/// Tenants upgrade their runs when they choose, so a host serves those of the levels before and after its own, whatever
+/// the fleet's level is.
+pub fn admit(run: Level) -> Result<(), String> {
+    let own = Level::NEWEST;
+    match () {
+        () if run < Level::FIRST || run.next() < own => {
+            Err(format!("this `keelbox run` is too old for the fleet: use release {RELEASE}"))
+        }
+        () if run > own.next() => {
+            Err(format!("this `keelbox run` is too new for the fleet: use release {RELEASE}"))
+        }
+        () => Ok(()),
+    }
+}
 
 pub const MAX_FRAME_BYTES: usize = 4 << 20;
 pub const MAX_NAME_BYTES: usize = 64;

@@ -7,6 +7,8 @@
 
 mod accept;
 mod auditors;
+mod greeting;
+mod guarded;
 mod link;
 mod node;
 mod refusals;
@@ -16,6 +18,7 @@ pub mod rpc;
 mod tls;
 
 pub use accept::{Admission, Limits, accept_clients};
+pub use greeting::Greeting;
 pub use link::{Link, MAX_FRAME_BYTES, Receiver, Sender};
 pub use node::{Node, Services};
 pub use round_trip::RoundTrip;

@@ -189,19 +189,25 @@ impl<T: DeserializeOwned> Receiver<T> {
     }
 }
 
-/// Sends one frame of a greeting.
-pub(crate) async fn write_one(stream: &mut Stream, message: &impl Serialize) -> io::Result<()> {
+/// Sends two frames of a greeting, in one piece.
+pub(crate) async fn write_two(
+    stream: &mut Stream,
+    first: &impl Serialize,
+    second: &impl Serialize,
+) -> io::Result<()> {
     let mut buffer = Vec::new();
-    encode(message, &mut buffer)?;
+    encode(first, &mut buffer)?;
+    encode(second, &mut buffer)?;
     stream.write_all(&buffer).await?;
     stream.flush().await
 }
 
-/// Reads one frame of a greeting, and not a byte more, so that the stream can be handed on.
+/// Reads one frame of a greeting, and not a byte more, so that the stream can be handed on. It passes over whatever
+/// a later release has added to the frame.
 pub(crate) async fn read_one<T: DeserializeOwned>(stream: &mut Stream, max_bytes: usize) -> io::Result<T> {
     let mut body = vec![0; within(stream.read_u32_le().await? as usize, max_bytes)?];
     stream.read_exact(&mut body).await?;
-    decode(&body)
+    postcard::from_bytes(&body).map_err(invalid)
 }
 
 fn encode(message: &impl Serialize, buffer: &mut Vec<u8>) -> io::Result<()> {

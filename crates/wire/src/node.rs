@@ -3,39 +3,26 @@
 use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
 use futures::{FutureExt, future::BoxFuture};
-use keelbox_machine::{Listener, Machine, Stream};
+use keelbox_machine::{Listener, Machine, Stream, level::Level};
 use keelbox_seal::{Identity, Peer, Role};
 use rustls::ServerConfig;
-use serde::{Deserialize, Serialize};
 use tokio::{io::BufReader, time::timeout};
 use tokio_rustls::TlsConnector;
 
 use crate::{
     accept::{Limits, SOCKET_BUFFER_BYTES, accept},
     auditors::{Allowance, Auditors},
-    link::{Link, read_one, write_one},
+    greeting::{GREETING_SERVICE, Greeter, Greeting, Hello, MAX_GREETING_BYTES, Welcome, before_levels},
+    link::{Link, read_one, write_two},
     refusals::{NO_SUCH_SERVICE, Refusals},
     tls,
 };
 
-/// The version of the framing and of every service's messages.
-const VERSION: u32 = 6;
-const MAX_GREETING_BYTES: usize = 1024;
 /// The time allowed for TCP, TLS and the greeting together.
 const CONNECT_DEADLINE: Duration = Duration::from_secs(5);
 
 /// Handshakes that a replica has under way, since every host of a fleet may dial it at once.
 const LEDGER_HANDSHAKES: usize = 4096;
-
-/// The first frame of a link. Its shape never changes, so that any two versions can refuse each other.
-#[derive(Serialize, Deserialize)]
-struct Hello {
-    version: u32,
-    service: String,
-}
-
-/// The answer to a [`Hello`]: a refusal says why.
-type Welcome = Result<(), String>;
 
 type Handler = Box<dyn Fn(Peer, Link) -> BoxFuture<'static, ()> + Send + Sync>;
 
@@ -64,12 +51,6 @@ impl Services {
     }
 
     fn find(&self, peer: &Peer, hello: &Hello) -> Result<&Handler, String> {
-        if hello.version != VERSION {
-            let theirs = hello.version;
-            return Err(format!(
-                "it speaks version {VERSION} of the links, not {theirs}: run one release on all nodes"
-            ));
-        }
         match self.by_name.get(&hello.service) {
             Some((roles, handler)) if roles.contains(&peer.role) => Ok(handler),
             Some(_) => Err(format!("the role {} may not use it", peer.role)),
@@ -80,19 +61,26 @@ impl Services {
     async fn greet(
         &self,
         peer: &Peer,
-        stream: &mut Stream,
-        refusals: &Refusals,
-    ) -> io::Result<(&Handler, Allowance)> {
-        let hello = read_one(stream, MAX_GREETING_BYTES).await?;
-        let found = refusals.admit(peer).and_then(|()| self.find(peer, &hello));
-        let found = found.and_then(|handler| Ok((handler, self.auditors.allow(peer)?)));
+        mut stream: Stream,
+        node: &Inner,
+    ) -> io::Result<(&Handler, Allowance, Stream)> {
+        let hello: Hello = read_one(&mut stream, MAX_GREETING_BYTES).await?;
+        let theirs = match hello.level >= Level::FIRST {
+            true => Ok(read_one::<Greeting>(&mut stream, MAX_GREETING_BYTES).await?.standing),
+            false => Err(before_levels()),
+        };
+        let found = node.refusals.admit(peer).and(theirs).and_then(|theirs| {
+            node.greeter.meet(peer, &theirs)?;
+            Ok((self.find(peer, &hello)?, self.auditors.allow(peer)?, theirs))
+        });
         let welcome: Welcome = found.as_ref().map(drop).map_err(String::clone);
         // Tenants hold the auditors' credentials, and must not fill the log.
         if peer.role != Role::Auditor {
-            refusals.note(peer, welcome.as_ref().copied());
+            node.refusals.note(peer, welcome.as_ref().copied());
         }
-        write_one(stream, &welcome).await?;
-        found.map_err(io::Error::other)
+        write_two(&mut stream, &welcome, &node.greeter.greeting(peer)).await?;
+        let (handler, allowance, theirs) = found.map_err(io::Error::other)?;
+        Ok((handler, allowance, node.refusals.guard(peer, node.greeter.guard(peer, theirs, stream))))
     }
 }
 
@@ -106,7 +94,8 @@ struct Inner {
     connector: TlsConnector,
     server: Arc<ServerConfig>,
     via: BTreeMap<String, String>,
-    refusals: Arc<Refusals>,
+    refusals: Refusals,
+    greeter: Greeter,
 }
 
 impl Node {
@@ -116,12 +105,13 @@ impl Node {
         let (client, server) = tls::mutual(identity).map_err(io::Error::other)?;
         let (connector, server) = (TlsConnector::from(Arc::new(client)), Arc::new(server));
         Ok(Self(Arc::new(Inner {
+            greeter: Greeter::new(machine.levels.clone()),
             machine,
             me: identity.peer.clone(),
             connector,
             server,
             via,
-            refusals: Arc::default(),
+            refusals: Refusals::default(),
         })))
     }
 
@@ -151,7 +141,8 @@ impl Node {
         let address =
             via.get(peer.name.as_str()).or_else(|| via.get(address)).map_or(address, String::as_str);
         let dialled = timeout(CONNECT_DEADLINE, self.dial(address, peer, service)).await;
-        dialled.unwrap_or_else(|_| Err(io::ErrorKind::TimedOut.into())).map_err(|error| {
+        let link = dialled.unwrap_or_else(|_| Err(io::ErrorKind::TimedOut.into())).and_then(|(_, link)| link);
+        link.map_err(|error| {
             io::Error::new(
                 error.kind(),
                 format!("cannot reach {service} on {} at {address}: {error}", peer.name),
@@ -159,41 +150,61 @@ impl Node {
         })
     }
 
-    async fn dial(&self, address: &str, peer: &Peer, service: &str) -> io::Result<Link> {
-        let (refusals, denied) =
-            (&self.0.refusals, |why| io::Error::new(io::ErrorKind::PermissionDenied, why));
+    /// What `peer` says of itself now, even if it would refuse this program any link.
+    pub async fn ask_greeting(&self, address: &str, peer: &Peer) -> io::Result<Greeting> {
+        Ok(timeout(CONNECT_DEADLINE, self.dial(address, peer, GREETING_SERVICE)).await??.0)
+    }
+
+    /// Whether a node or an archiver of an earlier level has just been heard from.
+    pub fn hears_an_older_release(&self) -> bool {
+        self.0.greeter.older_peer().is_some()
+    }
+
+    async fn dial(
+        &self,
+        address: &str,
+        peer: &Peer,
+        service: &str,
+    ) -> io::Result<(Greeting, io::Result<Link>)> {
+        let Inner { machine, connector, refusals, greeter, .. } = &*self.0;
+        let denied = |why| io::Error::new(io::ErrorKind::PermissionDenied, why);
         refusals.admit(peer).map_err(denied)?;
-        let socket =
-            BufReader::with_capacity(SOCKET_BUFFER_BYTES, self.0.machine.net.connect(address).await?);
-        let mut stream: Stream = Box::new(self.0.connector.connect(peer.server_name(), socket).await?);
-        write_one(&mut stream, &Hello { version: VERSION, service: service.to_owned() }).await?;
+        let socket = BufReader::with_capacity(SOCKET_BUFFER_BYTES, machine.net.connect(address).await?);
+        let mut stream: Stream = Box::new(connector.connect(peer.server_name(), socket).await?);
+        let ours = greeter.greeting(peer);
+        let hello = Hello { level: ours.standing.newest, service: service.to_owned() };
+        write_two(&mut stream, &hello, &ours).await?;
         let welcome: Welcome = read_one(&mut stream, MAX_GREETING_BYTES).await?;
+        // A release from before levels refuses, and says no more.
+        let theirs = read_one::<Greeting>(&mut stream, MAX_GREETING_BYTES).await;
+        let welcome = welcome.and(theirs.as_ref().map_or(Ok(()), |it| greeter.meet(peer, &it.standing)));
         refusals.note(peer, welcome.as_ref().copied());
-        welcome.map_err(denied)?;
-        Ok(Link::new(refusals.guard(peer, stream)))
+        let theirs = theirs.map_err(|error| welcome.clone().err().map_or(error, denied))?;
+        let link = |()| Link::new(refusals.guard(peer, greeter.guard(peer, theirs.standing, stream)));
+        let link = welcome.map(link).map_err(denied);
+        Ok((theirs, link))
     }
 
     /// Serves `services` until the future is dropped, which leaves open links running.
     pub fn serve(
         &self,
         listener: Box<dyn Listener>,
-        services: Services,
+        mut services: Services,
     ) -> impl Future<Output = ()> + Send + use<> {
         listener.tune_for_links();
-        let (services, refusals) = (Arc::new(services), self.0.refusals.clone());
+        services.add(GREETING_SERVICE, &[Role::Administrator], |_, _| async {});
+        let (services, node) = (Arc::new(services), self.0.clone());
         let mut limits = Limits::default();
         if self.0.me.role == Role::Ledger {
             limits.unauthenticated_connections = LEDGER_HANDSHAKES;
         }
         accept(listener, self.0.server.clone(), limits, move |stream, admission| {
-            let (services, refusals) = (services.clone(), refusals.clone());
+            let (services, node) = (services.clone(), node.clone());
             async move {
                 let Some(peer) = tls::peer_of(stream.get_ref().1) else { return };
-                let mut stream: Stream = Box::new(stream);
-                match timeout(CONNECT_DEADLINE, services.greet(&peer, &mut stream, &refusals)).await {
-                    Ok(Ok((handler, allowance))) => {
+                match timeout(CONNECT_DEADLINE, services.greet(&peer, Box::new(stream), &node)).await {
+                    Ok(Ok((handler, allowance, stream))) => {
                         admission.authenticated();
-                        let stream = refusals.guard(&peer, stream);
                         handler(peer, allowance.limit(Link::new(stream))).await;
                     }
                     Ok(Err(error)) => tracing::debug!(?peer, %error, "a link was not opened"),

@@ -1,20 +1,19 @@
-//! Links that are refused for a cause that only an operator can end: another version, or a revoked host.
+//! Links that are refused for a cause that only an operator can end: another release, or a revoked host.
 
 use std::{
     collections::BTreeMap,
     io, mem,
-    pin::Pin,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
-    task::{Context, Poll},
 };
 
 use keelbox_machine::Stream;
 use keelbox_seal::{Peer, Role};
 use parking_lot::Mutex;
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+
+use crate::guarded::guarded;
 
 const REVOKED: &str = "the host is revoked";
 /// A replica says this of a group that it has given up, to whoever tries its old address too. So it is logged, and not listed.
@@ -72,48 +71,15 @@ impl Refusals {
 
     /// A stream that carries no more bytes once `peer` is revoked, whichever task has it by then.
     pub fn guard(&self, peer: &Peer, stream: Stream) -> Stream {
-        match peer.role {
-            Role::Enclave => Box::new(Revocable { stream, is_revoked: self.flag(&peer.name) }),
-            _ => stream,
+        if peer.role != Role::Enclave {
+            return stream;
         }
-    }
-}
-
-struct Revocable {
-    stream: Stream,
-    is_revoked: Arc<AtomicBool>,
-}
-
-impl Revocable {
-    fn stream(&mut self) -> io::Result<Pin<&mut Stream>> {
-        if self.is_revoked.load(Relaxed) {
-            return Err(io::Error::new(io::ErrorKind::PermissionDenied, REVOKED));
-        }
-        Ok(Pin::new(&mut self.stream))
-    }
-}
-
-impl AsyncRead for Revocable {
-    fn poll_read(
-        mut self: Pin<&mut Self>,
-        context: &mut Context,
-        buffer: &mut ReadBuf,
-    ) -> Poll<io::Result<()>> {
-        self.stream()?.poll_read(context, buffer)
-    }
-}
-
-impl AsyncWrite for Revocable {
-    fn poll_write(mut self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        self.stream()?.poll_write(context, bytes)
-    }
-
-    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
-        self.stream()?.poll_flush(context)
-    }
-
-    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
-        self.stream()?.poll_shutdown(context)
+        let is_revoked = self.flag(&peer.name);
+        let check = move || match is_revoked.load(Relaxed) {
+            true => Err(io::Error::new(io::ErrorKind::PermissionDenied, REVOKED)),
+            false => Ok(()),
+        };
+        guarded(stream, check, || ())
     }
 }
 

@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 import pytest
+from fleet import LEVEL
 from lab import Labs, via
 from raw import encode
 from redis_clients import proxy_between
@@ -20,14 +21,17 @@ def test_a_connection_gives_back_the_buffer_of_a_long_pipeline(labs: Labs, trigg
     [tenant], pool = lab.tenants, []
     assert lab.insist(tenant, "SET", "big", bytes(MIB)) == "OK"
     pipeline = encode("GET", "big") * 24 + encode("SET", "big", bytes(MIB), "NX") * 56
-    pipeline += encode("KEELBOX.VOLUMES", 1) if trigger == "volumes" else encode("PING")
+    pipeline += encode("KEELBOX.VOLUMES", LEVEL) if trigger == "volumes" else encode("PING")
     resident = []
     for _ in range(12):
         pool.append(client := lab.connect(tenant))
         client.send(pipeline)
         if trigger == "a move":
             lab.move(tenant, lab.others(tenant)[0])
-        assert [client.value() for _ in range(81)][24:] in ([*[None] * 56, "OK"], [*[None] * 56, "PONG"])
+        assert [client.value() for _ in range(81)][24:] in (
+            [*[None] * 56, f"OK {LEVEL}"],
+            [*[None] * 56, "PONG"],
+        )
         if trigger == "a move":
             lab.move(tenant, tenant.host)
         resident.append(lab.resident_mib(tenant.host))

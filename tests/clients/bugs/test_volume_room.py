@@ -7,6 +7,7 @@ from contextlib import ExitStack, closing
 
 import pytest
 from disks import Disk
+from fleet import LEVEL
 from lab import Lab, Labs
 from programs import PATIENCE, Runner, python, read_line, shell
 from raw import Resp
@@ -16,7 +17,7 @@ from waiting import eventually, within
 
 def connect(lab: Lab, receive_buffer: int = 0) -> Resp:
     client = lab.connect(lab.tenants[0], receive_buffer=receive_buffer)
-    assert client("KEELBOX.VOLUMES", "1") == "OK"
+    assert str(client("KEELBOX.VOLUMES", LEVEL)).startswith("OK ")
     return client
 
 

@@ -23,6 +23,13 @@ impl Worker {
         };
         link.silent_since = (!link.under_way.is_empty()).then_some(now);
         self.measurements.checked += 1;
+        if let (Some(from), Purpose::Load) = (self.measured_from, request.purpose)
+            && request.kind != Kind::Get
+            && request.due >= from
+        {
+            let (host, second) = (&self.run.hosts[link.host].name, (now - from).as_secs() as usize);
+            self.measurements.note_wait_through(host, second, (now - request.due).as_micros() as f64 / 1e3);
+        }
         let tenant = &self.tenants[request.tenant];
         let key = Key { tenant: tenant.plan.index, number: request.key };
         match (request.kind, reply) {

@@ -229,6 +229,7 @@ impl Logs {
             has_witnesses: true,
             skips_slots: true,
             forcings: Vec::new(),
+            level: Default::default(),
             author: None,
         }
     }

@@ -1,6 +1,7 @@
 //! A Keelbox fleet in a [`World`].
 
 mod counters;
+mod releases;
 mod replicas;
 mod requests;
 
@@ -8,7 +9,6 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     path::Path,
     sync::{Arc, OnceLock, Weak},
-    time::Duration,
 };
 
 use futures::future::try_join_all;
@@ -17,13 +17,14 @@ use keelbox_chain::{HostName, TenantName};
 use keelbox_enclave::Enclave;
 use keelbox_ledger::{Replica, ReplicaConfig};
 use keelbox_machine::{
-    Disk,
+    Disk, Machine,
     memory::{Loss, MemoryDisk},
 };
 use keelbox_seal::{Authority, Bundle, LedgerLayout, Peer, ReplicaAddress, Role};
 use tokio::sync::mpsc;
 
-use self::counters::Counters;
+pub use self::releases::Release;
+use self::{counters::Counters, releases::Office};
 use crate::{
     Shape,
     log::Log,
@@ -40,6 +41,7 @@ type Job = Box<dyn FnOnce(&Enclave) + Send>;
 struct Node {
     bundle: Bundle,
     is_copy: bool,
+    release: Release,
     /// The process ends when this task does.
     main: Option<Task<()>>,
     jobs: Option<mpsc::UnboundedSender<Job>>,
@@ -49,7 +51,7 @@ struct Node {
 
 impl Node {
     fn new(bundle: Bundle, is_copy: bool) -> Self {
-        Self { bundle, is_copy, main: None, jobs: None, replica: Arc::default() }
+        Self { bundle, is_copy, release: Release::default(), main: None, jobs: None, replica: Arc::default() }
     }
 }
 
@@ -77,7 +79,7 @@ pub struct Fleet {
     /// A second process of one replica. It is among `replicas` while it lasts.
     pub(crate) twin: Option<Site>,
     nodes: BTreeMap<Site, Node>,
-    office: Site,
+    office: Office,
     admin: Arc<Admin>,
 }
 
@@ -118,23 +120,11 @@ impl Fleet {
             }
         }
         let identity = authority.identity(&machine, Peer::new(Role::Administrator, "admin"));
-        let (known, copies) = (places.clone(), shape.copies);
-        let links = world.spawn(office, async move {
-            let node = keelbox_wire::Node::new(machine.clone(), &identity, BTreeMap::new())
-                .expect("the identity is whole");
-            let ledger = keelbox_ledger_client::Client::start(
-                machine.clone(),
-                node,
-                layout.clone(),
-                Default::default(),
-            );
-            let admin = Admin::connect(machine, &identity, layout, known, Duration::from_secs(20));
-            (admin.expect("the identity is whole").with_copies(Some(copies)), ledger)
-        });
-        world.tick();
-        let (admin, ledger) = links.result().expect("connecting does not wait");
+        let office =
+            Office { site: office, machine, identity, layout, hosts: places.clone(), copies: shape.copies };
+        let (admin, ledger) = office.connect(&mut world, Release::default());
         let mut fleet = Self {
-            admin: Arc::new(admin),
+            admin,
             ledger,
             log: Log::new(world.clock.clone()),
             names: (0..shape.tenants).map(|index| parse(&format!("t{index}"))).collect(),
@@ -199,7 +189,8 @@ impl Fleet {
 
     /// Starts a node, killing it first if it is up.
     pub fn restart(&mut self, site: Site) {
-        let machine = self.world.boot(site);
+        let levels = self.nodes[&site].release.levels();
+        let machine = Machine { levels: levels.clone(), ..self.world.boot(site) };
         let (bundle, listen) = (self.nodes[&site].bundle.clone(), address(self.world.name(site)));
         let (jobs, mut inbox) = mpsc::unbounded_channel::<Job>();
         let (running, counters) = (Arc::new(OnceLock::new()), Counters::new(&self.log));
@@ -219,7 +210,11 @@ impl Fleet {
                     Ok(replica) => {
                         let replica = Arc::new(replica);
                         running.get_or_init(|| Arc::downgrade(&replica));
-                        replica.failed().await
+                        tokio::select! {
+                            biased;
+                            error = replica.failed() => error,
+                            outdated = levels.outdated() => std::io::Error::other(outdated),
+                        }
                     }
                     Err(error) => error,
                 };
@@ -236,12 +231,16 @@ impl Fleet {
             self.world.spawn(site, async move {
                 let mut counters = counters;
                 match keelbox_node::start(machine, config, &mut counters.registry).await {
-                    Ok((enclave, placer)) => {
-                        while let Some(job) = inbox.recv().await {
-                            job(&enclave);
+                    Ok((enclave, placer)) => loop {
+                        tokio::select! {
+                            biased;
+                            outdated = levels.outdated() => return tracing::warn!(%outdated, "the enclave exits"),
+                            job = inbox.recv() => match job {
+                                Some(job) => job(&enclave),
+                                None => return placer.leave().await,
+                            },
                         }
-                        placer.leave().await;
-                    }
+                    },
                     Err(error) => tracing::warn!(%error, "the enclave exits"),
                 }
             })
@@ -264,6 +263,7 @@ impl Fleet {
         let site =
             if is_copy { self.world.add_site(&name, disk) } else { self.world.add_site_beside(&name, host) };
         self.nodes.insert(site, Node::new(self.nodes[&host].bundle.clone(), is_copy));
+        self.install(site, self.nodes[&host].release);
         self.clones.insert(site, host);
         self.restart(site);
         site
@@ -283,6 +283,7 @@ impl Fleet {
         let site = self.world.add_site(&format!("twin-{}", self.world.sites().count()), disk);
         let bundle = self.nodes[&replica].bundle.clone();
         self.nodes.insert(site, Node::new(bundle, true));
+        self.install(site, self.nodes[&replica].release);
         self.replicas.push(site);
         self.twin = Some(site);
         self.restart(site);

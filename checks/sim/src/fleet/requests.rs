@@ -116,7 +116,7 @@ impl Fleet {
         T: Send + 'static,
         F: Future<Output = T> + Send + 'static,
     {
-        self.world.spawn(self.office, work(self.admin.clone()))
+        self.world.spawn(self.office.site, work(self.admin.clone()))
     }
 
     /// Has the ledger bar the generation of `head`, and does not wait.

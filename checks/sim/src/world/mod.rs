@@ -119,7 +119,7 @@ impl World {
         let place = &mut self.places[site.0];
         let (disk, system) = (Arc::new(place.disk.clone()), process.kernel.clone());
         place.process = Some(process);
-        Machine { disk, net: self.net.socket(site), system }
+        Machine { disk, net: self.net.socket(site), system, levels: Default::default() }
     }
 
     /// Runs `task` in the process at `site`, which must be up.

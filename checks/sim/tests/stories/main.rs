@@ -20,6 +20,7 @@ mod rewinds_at_random;
 mod rewound_ledger;
 mod runbook;
 mod scrub;
+mod upgrades;
 
 use keelbox_enclave::Error;
 use keelbox_sim::{Fleet, Request, Shape, world::Site};

@@ -129,6 +129,8 @@ pub struct HostReport {
     /// False if it or one of its mirrors holds as many tenants as it may.
     pub has_capacity: bool,
     pub conditions: Vec<crate::Condition>,
+    /// Why a balancer should send it no clients, such as that it is stopping.
+    pub unwell: Option<String>,
     pub tenants: Vec<TenantReport>,
     pub leftovers: Vec<Leftover>,
     /// No write that the archive lacks is older. `None` until an archiver has called.

@@ -279,7 +279,9 @@ impl Lifecycle {
         if head.descriptor().owner.run != self.env.me.run {
             self.close_sessions();
         }
-        let fence = head.next_fence(kind, descriptor, self.env.machine.random(), &boot.key.signing_key());
+        let key = boot.key.signing_key();
+        let fence =
+            self.env.stamped(head.next_fence(kind, descriptor, self.env.machine.random(), &key), &key);
         boot.fence(&fence, None).await?;
         let head = Head { fence: fence.clone(), last: fence };
         let next = match opened {

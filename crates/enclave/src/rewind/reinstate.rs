@@ -50,7 +50,7 @@ impl Env {
             self.machine.random(),
             &key,
         );
-        match self.append_fence(&fence, None).await {
+        match self.append_fence(&self.stamped(fence, &key), None).await {
             Verdict::Published => {
                 let (era, version) = (rank.0, head.version().number);
                 tracing::warn!(tenant = %name, %era, version, "reinstated in a ledger that had gone back");

@@ -14,9 +14,10 @@ mod reinstate;
 mod status;
 mod tenant;
 mod top;
+mod upgrade;
 mod usage;
 
-use std::{path::PathBuf, process::ExitCode, time::Duration};
+use std::{path::PathBuf, process::ExitCode, sync::LazyLock, time::Duration};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use keelbox_admin::{Admin, Code, Place};
@@ -27,6 +28,9 @@ use keelbox_seal::Role;
 
 /// Much more would overflow the clock.
 const MOST_PATIENCE: Duration = Duration::from_secs(100 * 365 * 86_400);
+
+/// Shared by a command's connections, so that what one hears of the fleet's level holds for all.
+static MACHINE: LazyLock<Machine> = LazyLock::new(Machine::os);
 
 #[derive(clap::Args)]
 pub struct Fleet {
@@ -74,7 +78,7 @@ impl Fleet {
 
 pub fn connect(access: &Access, patience: Duration) -> Result<Admin> {
     let (known, patience) = (access.hosts.iter().map(place_of).collect(), patience.min(MOST_PATIENCE));
-    let admin = Admin::connect(Machine::os(), &access.credential, access.ledger.clone(), known, patience)?;
+    let admin = Admin::connect(MACHINE.clone(), &access.credential, access.ledger.clone(), known, patience)?;
     Ok(admin.with_copies(access.copies))
 }
 
@@ -103,6 +107,11 @@ pub enum Command {
     /// Drain a host, bring it back, or revoke it
     #[command(subcommand)]
     Host(host::Command),
+    /// Say whether a host or a replica can be stopped now, or wait until it can
+    CanStop(upgrade::CanStop),
+    /// Finish an upgrade that was made one node at a time
+    #[command(subcommand)]
+    Upgrade(upgrade::Command),
     /// Carry on with a ledger that has gone back, from the heads that the hosts saw
     Reinstate(reinstate::Args),
     /// Verify a tenant's chain, and whether it still holds a receipt
@@ -114,7 +123,7 @@ pub enum Command {
 }
 
 pub fn run(fleet: &Fleet, command: Command) -> Result<ExitCode> {
-    process::block_on(process::cores().min(8), async {
+    let running = async {
         match command {
             Command::Audit(args) => return audit::run(fleet, args).await,
             Command::Tenant(command) => return tenant::run(fleet, command).await,
@@ -133,9 +142,21 @@ pub fn run(fleet: &Fleet, command: Command) -> Result<ExitCode> {
                 let (admin, access) = fleet.as_administrator()?;
                 host::run(&admin, &access, command).await?;
             }
+            Command::CanStop(args) => {
+                let (admin, access) = fleet.as_administrator()?;
+                upgrade::can_stop(&admin, &access, &args, fleet.timeout).await?;
+            }
+            Command::Upgrade(command) => upgrade::run(&fleet.as_administrator()?.0, command).await?,
             Command::VerifyBackup(args) => backup::verify(&args).await?,
             Command::AuthoriseRestore(args) => backup::authorise(&args)?,
         }
         Ok(ExitCode::SUCCESS)
+    };
+    process::block_on(process::cores().min(8), async {
+        tokio::select! {
+            biased;
+            outdated = MACHINE.levels.outdated() => Err(outdated.into()),
+            ended = running => ended,
+        }
     })
 }

@@ -7,10 +7,12 @@ use keelbox_admin::{
     Admin,
     rewind::{LEDGER_WENT_BACK, WENT_BACK_ADVICE},
     survey::{Cell, HostStatus, State, Survey, TenantStatus},
+    upgrade::Releases,
 };
 use keelbox_chain::HostName;
 use keelbox_fleet::{Access, Node, port};
 use keelbox_ledger_client::{GroupStatus, ReplicaState, ReplicaStatus, protocol::lost_disks_advice};
+use keelbox_machine::level::{Level, RELEASE};
 
 use super::leftovers;
 use crate::output::{self, say};
@@ -18,7 +20,6 @@ use crate::output::{self, say};
 /// Without `--all`, the table is cut here.
 const SHOWN_TENANTS: usize = 40;
 const SHOWN_NODES: usize = 8;
-const VERSION: &str = env!("CARGO_PKG_VERSION");
 pub const UNLISTED: &str = "running, and not in the fleet file";
 const BLANK_LEDGER: &str = "\
 No replica's disk holds the ledger. If this fleet has ever had a tenant, put those disks back, and format nothing.
@@ -40,13 +41,22 @@ pub struct Args {
     all: bool,
 }
 
+#[derive(serde::Serialize)]
+struct Whole<'a> {
+    #[serde(flatten)]
+    survey: &'a Survey,
+    #[serde(flatten)]
+    releases: &'a Releases,
+}
+
 pub async fn run(admin: &Admin, access: &Access, args: &Args) -> Result<()> {
-    let mut survey = admin.survey().await;
+    let (mut survey, mut releases) = tokio::join!(admin.survey(), admin.releases());
+    name_takers(&mut releases, &access.replicas);
     name_machines(&mut survey.ledger, &access.replicas);
     if args.json {
-        return output::json(&survey);
+        return output::json(&Whole { survey: &survey, releases: &releases });
     }
-    say!("{}", summary(&survey));
+    say!("{}\n{}", summary(&survey), versions(&releases, &survey.refusals));
     survey.tenants.sort_by_key(|tenant| (tenant.state == State::Serving, !lacks_copies(tenant)));
     let shown = survey.tenants.len().min(if args.all { usize::MAX } else { SHOWN_TENANTS });
     if shown > 0 {
@@ -102,6 +112,15 @@ pub fn name_machines(groups: &mut [GroupStatus], nodes: &[Node]) {
     }
 }
 
+/// A node that has taken a group works under another's name.
+fn name_takers(releases: &mut Releases, nodes: &[Node]) {
+    for it in &mut releases.nodes {
+        let is_it =
+            |node: &&Node| node.identity().as_str() == it.name && node.advertised(port::PEERS) == it.address;
+        it.name = nodes.iter().find(is_it).map_or(it.name.clone(), |node| node.name.to_string());
+    }
+}
+
 /// Whether every replica of the group runs on a disk with no ledger. Such a group never starts by itself.
 fn is_blank(group: &GroupStatus) -> bool {
     let is_blank = |status: &ReplicaStatus| {
@@ -151,11 +170,7 @@ fn summary(survey: &Survey) -> String {
         _ if survey.cells_forming => "\nCells    not known until every host has reached the ledger".into(),
         cells => format!("\nCells    {}", cells_summary(cells)),
     };
-    format!(
-        "Tenants  {tenants}\nHosts    {hosts}{cells}\nLedger   {ledger}{}\nVersion  {}",
-        archive_line(&survey.hosts),
-        versions(survey)
-    )
+    format!("Tenants  {tenants}\nHosts    {hosts}{cells}\nLedger   {ledger}{}", archive_line(&survey.hosts))
 }
 
 /// Nothing in a fleet that no archiver calls.
@@ -208,23 +223,28 @@ fn hosts_summary(hosts: &[HostStatus]) -> String {
     format!("{up} of {} up{troubles}", hosts.iter().filter(|host| !host.revoked).count())
 }
 
-/// This program's version, and the nodes that have another.
-fn versions(survey: &Survey) -> String {
-    let hosts = survey.hosts.iter().filter_map(|host| Some((host.name.as_str(), host.version.as_deref()?)));
-    let replicas = survey.ledger.iter().flat_map(|group| &group.replicas);
-    let replicas =
-        replicas.filter_map(|(name, status)| Some((name.as_str(), status.as_ref()?.version.as_str())));
-    let mut others = BTreeMap::<_, BTreeSet<_>>::new();
-    for (name, version) in
-        hosts.chain(replicas).filter(|&(_, version)| version != VERSION && !version.is_empty())
-    {
-        others.entry(version.to_owned()).or_default().insert(name);
+/// This program's version, the fleet's level, and the nodes that have another release.
+fn versions(releases: &Releases, refusals: &BTreeMap<String, String>) -> String {
+    let mut others = BTreeMap::<_, BTreeSet<&str>>::new();
+    for node in &releases.nodes {
+        let label = match node.release.as_deref().zip(node.level) {
+            None | Some((RELEASE, Level::NEWEST)) => continue,
+            Some((release, level)) => format!("{release} (level {level})"),
+        };
+        others.entry(label).or_default().insert(&node.name);
     }
-    for (name, cause) in &survey.refusals {
+    for (name, cause) in refusals {
         others.entry(format!("refusing this command ({cause})")).or_default().insert(name);
     }
     let others = others.into_iter().map(|(label, nodes)| names(&label, nodes.into_iter().collect()));
-    VERSION.to_owned() + &others.collect::<String>()
+    let level = match releases.level {
+        None => "not known".to_owned(),
+        Some(level) if level < Level::NEWEST && releases.obstacles_to(Level::NEWEST).is_none() => {
+            format!("{level}; `keelbox upgrade finish` raises it to {}", Level::NEWEST)
+        }
+        Some(level) => level.to_string(),
+    };
+    format!("Version  {RELEASE}{}\nLevel    {level}", others.collect::<String>())
 }
 
 pub fn names(label: &str, names: Vec<&str>) -> String {

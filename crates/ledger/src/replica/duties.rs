@@ -95,6 +95,7 @@ async fn choose_leader(incarnation: &Incarnation, raft: &Raft) -> io::Result<()>
         group.metrics.show(&status, &group.members()[group.me]);
         group.metrics.log_entries.set(incarnation.store.log.entries_in_memory() as i64);
         group.metrics.witnessing.set(incarnation.is_witness().into());
+        group.process.machine.levels.hear_at_least(incarnation.store.state.lock().stored.level);
         applied = [applied[1], applied[2], status.applied];
         let better = better_leader(incarnation, applied[0]);
         if better != candidate {

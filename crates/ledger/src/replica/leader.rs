@@ -9,6 +9,7 @@ use std::{collections::VecDeque, io, mem, sync::Arc, time::Duration};
 
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesOrdered};
 use keelbox_chain::TenantName;
+use keelbox_machine::level::{FleetLevel, Level};
 use openraft::{
     LinearizerOption, ReadPolicy, ServerState, async_runtime::WatchReceiver, impls::OneshotResponder,
 };
@@ -310,6 +311,7 @@ impl Proposer<'_> {
             author: Some(self.incarnation.start),
             skips_slots: true,
             forcings,
+            level: self.level(),
             writes: mem::take(&mut round.writes),
         };
         let encoded = Encoded::of(round.command.insert(Arc::new(command)));
@@ -318,11 +320,26 @@ impl Proposer<'_> {
         Ok(async move { Some(response.await.ok()?.ok()?.data) }.boxed())
     }
 
+    /// A new fleet begins at its own release's level, and so has no upgrade to finish.
+    fn level(&self) -> Level {
+        let process = &self.incarnation.group.process;
+        let standing = process.machine.levels.standing();
+        let is_new = !standing.fleet.is_confirmed
+            && self.incarnation.store.state.lock().is_unused()
+            && !process.directory.node().hears_an_older_release();
+        if is_new { standing.newest } else { standing.needed() }
+    }
+
     fn finish(&self, round: Round, answers: Vec<Answer>) {
         let writes = round.command.as_ref().map_or(&[][..], |command| &command.writes);
         self.incarnation.group.metrics.count(writes, &answers, round.began.elapsed());
         *self.incarnation.led_at.lock() = Some(round.began);
-        if writes.iter().any(|write| matches!(write, Write::Revoke(..))) {
+        let levels = &self.incarnation.group.process.machine.levels;
+        if round.command.is_some() {
+            let level = self.incarnation.store.state.lock().stored.level;
+            levels.hear(FleetLevel { level, is_confirmed: true });
+        }
+        if writes.iter().any(|write| matches!(write, Write::Revoke(..) | Write::RaiseLevel(_))) {
             // Every link looks at its notice again.
             self.incarnation.leader.send_modify(|_| ());
         }

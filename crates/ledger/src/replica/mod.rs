@@ -39,7 +39,7 @@ use std::{
 pub use config::{ReplicaConfig, Retention};
 use futures::future::join_all;
 use keelbox_ledger_client::witness_protocol::WITNESS_SERVICE;
-use keelbox_machine::Machine;
+use keelbox_machine::{Machine, level::mark};
 use keelbox_seal::{Bundle, Label, Role};
 use keelbox_wire::{Node, Services};
 use prometheus_client::registry::Registry;
@@ -98,6 +98,7 @@ impl Replica {
         // A machine that takes one group has the same bundle as the one that runs the others. To a group that is not
         // run here, a formatted folder is only an old one.
         let (groups, label) = (memberships(bundle, None, |_| true)?, Label::of(&bundle.identity));
+        mark::check(machine, disk)?;
         label.is_on(&*machine.disk, disk)?;
         groups.into_iter().map(folder).try_for_each(|folder| Store::format(&folder))?;
         label.put_on(&*machine.disk, disk)
@@ -133,6 +134,8 @@ impl Replica {
         let groups: Groups = memberships.into_iter().map(group).collect();
 
         let (tasks, (failed, failures)) = (TaskTracker::new(), mpsc::unbounded_channel());
+        let marking = mark::keep(process.machine.clone(), process.config.disk.clone());
+        tasks.spawn(process.stopping.clone().run_until_cancelled_owned(marking));
         for group in groups.values().cloned() {
             let failed = failed.clone();
             tasks.spawn(async move { group.run().await.map_err(|error| failed.send(error)) });
@@ -169,8 +172,9 @@ impl Replica {
     }
 }
 
-/// Blocks. Fails, having changed nothing, on the disk of another node or ledger. Labels one that has no label.
+/// Blocks. Fails, having changed nothing, on the disk of another node or ledger, or of a later level. Labels one that has no label.
 fn claim(machine: &Machine, bundle: &Bundle, disk: &Path) -> io::Result<()> {
+    mark::check(machine, disk)?;
     let label = Label::of(&bundle.identity);
     if label.is_on(&*machine.disk, disk)? {
         return Ok(());

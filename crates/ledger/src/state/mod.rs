@@ -28,7 +28,10 @@ use foldhash::fast::FixedState;
 use forcing::Forced;
 use keelbox_chain::{FenceKind, Generation, Head, HostName, Record, Rejection, TenantId, TenantName};
 use keelbox_ledger_client::{Forcing, Reading};
-use keelbox_machine::planted::{self, Bug};
+use keelbox_machine::{
+    level::Level,
+    planted::{self, Bug},
+};
 use keelbox_seal::Revocation;
 use serde::{Deserialize, Deserializer, Serialize};
 
@@ -71,6 +74,9 @@ pub struct Command {
     /// They take effect before the writes.
     #[serde(deserialize_with = "absent_in_old_formats")]
     pub forcings: Vec<Forcing>,
+    /// The leader has heard that the fleet has reached this.
+    #[serde(deserialize_with = "absent_in_old_formats")]
+    pub level: Level,
 }
 
 /// Reads one of the last fields, which an earlier format lacks.
@@ -114,6 +120,9 @@ pub(crate) struct Stored {
     cargo: BTreeMap<TenantId, Cargo>,
     #[serde(deserialize_with = "absent_in_old_formats")]
     forced: Forced,
+    /// The fleet's: the highest that an order, a leader or a fence has named.
+    #[serde(deserialize_with = "absent_in_old_formats")]
+    pub level: Level,
 }
 
 impl Stored {
@@ -177,6 +186,11 @@ impl State {
             .then(|| self.anchored_by[place].1)
     }
 
+    /// Whether no leader's command has been applied to it.
+    pub(crate) fn is_unused(&self) -> bool {
+        self.stored.catalogues == <[Catalogue; 2]>::default()
+    }
+
     pub fn chains(&self) -> usize {
         self.stored.chains.len()
     }
@@ -228,6 +242,7 @@ impl State {
         self.stored.age += command.elapsed.min(MAX_TIME_STEP);
         self.stored.time = self.stored.time.max(command.time);
         command.forcings.iter().for_each(|forcing| self.record(forcing));
+        self.stored.level = self.stored.level.max(command.level);
         let answers = command.writes.iter().map(|write| self.write(write, command)).collect();
         let Command { retention, volume_bytes, .. } = *command;
         let anchors = self.age(Tier::Anchors, retention.anchors, volume_bytes);
@@ -302,6 +317,10 @@ impl State {
                 self.stored.revocations.entry(order.host.clone()).or_insert_with(|| order.clone());
                 self.revoke(&order.host)
             }
+            Write::RaiseLevel(level) => {
+                self.stored.level = self.stored.level.max(*level);
+                Answer::Flag(true)
+            }
             Write::SetDraining(host, true) => Answer::Flag(self.stored.draining.insert(host.clone())),
             Write::SetDraining(host, false) => Answer::Flag(self.stored.draining.remove(host)),
         }
@@ -357,6 +376,7 @@ impl State {
             Some(FenceKind::Reinstate { .. }) => (*last, *inherited) = (now, now),
             Some(_) => *inherited = *last,
         }
+        self.stored.level = self.stored.level.max(record.level());
         let tier = Tier::of(record) as usize;
         self.stored.chains[place].open[tier].push(record.clone());
         self.stored.catalogues[tier].add(self.stored.age, record.bytes().len());

@@ -11,6 +11,7 @@ fn command(records: impl IntoIterator<Item = Record>) -> Command {
         author: None,
         skips_slots: true,
         forcings: Vec::new(),
+        level: Default::default(),
         retention: Retention { anchors: Duration::from_secs(80), fences: Duration::from_secs(800) },
         volume_bytes: 1 << 20,
         full: false,

@@ -393,6 +393,7 @@ async fn write_the_golden_files() {
             author: AUTHOR,
             skips_slots: true,
             forcings: Vec::new(),
+            level: Default::default(),
         };
         append(&store, entry(TERM, index, postcard::to_stdvec(&command).unwrap())).await.unwrap();
         if index <= 6 {

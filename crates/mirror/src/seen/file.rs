@@ -72,6 +72,7 @@ impl HeadsFile {
     pub fn load(&self) -> io::Result<()> {
         for (lineage, mac) in entries(&self.store)? {
             if self.mac(&lineage).is_some_and(|right| right == mac) {
+                self.machine.levels.hear_at_least(lineage.head().fence.level());
                 self.seen.table.lock().merge(lineage);
             }
         }

@@ -120,6 +120,7 @@ async fn report(placer: &Placer, changes: &Changes) -> HostReport {
         knows_its_tenants: enclave.knows_its_tenants(),
         has_capacity: placer.has_capacity().await,
         conditions: enclave.conditions(),
+        unwell: enclave.health().err().map(str::to_owned),
         archive_lag: changes.lag(),
         leftovers: enclave.env().mirrors.leftovers(),
         tenants: enclave.report().into_iter().map(Into::into).collect(),

@@ -136,12 +136,15 @@ impl Conversation {
             (Role::Subscription { .. }, false) => self.subscribe(spec, words, arrival),
             (Role::About, _) if let Some(pong) = self.pong(&words) => self.say(pong),
             (Role::Receipt, false) => _ = self.ask(Kind::Receipt, Vec::new(), arrival),
-            (Role::Volumes, false) if words[1] == keelbox_volume::protocol::VERSION => {
-                self.ask(Kind::Volumes, Vec::new(), arrival);
-                self.stage = Stage::Switching;
-            }
             (Role::Volumes, false) => {
-                self.say(Reply::error("ERR unsupported version of the volume protocol"))
+                let level = integer(&words[1]).and_then(|it| it.try_into().ok()).unwrap_or(0);
+                match keelbox_volume::protocol::admit(keelbox_machine::level::Level(level)) {
+                    Ok(()) => {
+                        self.ask(Kind::Volumes, Vec::new(), arrival);
+                        self.stage = Stage::Switching;
+                    }
+                    Err(why) => self.say(Reply::error(format_args!("ERR {why}"))),
+                }
             }
             // The requests behind an `EXEC` are sent on before anybody knows whether it has run.
             (Role::Select, true) if integer(&words[1]) != Some(self.profile.database.into()) => {

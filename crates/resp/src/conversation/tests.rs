@@ -352,7 +352,8 @@ fn a_request_past_a_limit_keeps_its_place_and_its_effect_on_a_transaction() {
 fn a_last_request_is_answered_after_the_others() {
     check("GET a\nQUIT\nINCR a\n", 1, Orderly, ":1 +OK", "");
     check("GET a\n*x\r\nINCR a\n", 1, Orderly, ":1 -ERR", "");
-    let mut driver = Driver::asking(&format!("KEELBOX.VOLUMES {}\nmore", keelbox_volume::protocol::VERSION));
+    let mut driver =
+        Driver::asking(&format!("KEELBOX.VOLUMES {}\nmore", keelbox_machine::level::Level::NEWEST));
     assert_eq!(driver.sent(), "Volumes");
     driver.succeed();
     assert_eq!(driver.conversation.outcome(), Some(Outcome::Volumes));

@@ -283,9 +283,11 @@ impl Runner {
                 1,
                 Error::try_again("it has waited too long, behind an earlier request or for a paused host"),
             ),
-            Kind::Volumes | Kind::Unwatch | Kind::Unsubscribe | Kind::Resubscribe => {
-                self.answer(1, Answer::one(Reply::OK))
+            Kind::Volumes => {
+                let level = self.session().machine().levels.standing().in_force();
+                self.answer(1, Answer::one(Reply::Encoded(format!("+OK {level}\r\n").into())))
             }
+            Kind::Unwatch | Kind::Unsubscribe | Kind::Resubscribe => self.answer(1, Answer::one(Reply::OK)),
             _ if std::mem::take(&mut self.must_check) => self.start(Task::Check, requests),
             Kind::Receipt => self.start(Task::Receipt, 1),
             // Nobody has watched their keys since an earlier owner did, so they count as changed.

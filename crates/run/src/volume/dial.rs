@@ -3,8 +3,11 @@
 use std::{io, sync::Arc, time::Duration};
 
 use futures::StreamExt;
-use keelbox_machine::{Machine, Stream};
-use keelbox_volume::protocol::{self, MAX_FRAME_BYTES, Reply, Request, VERSION};
+use keelbox_machine::{
+    Machine, Stream,
+    level::{Level, Mismatch},
+};
+use keelbox_volume::protocol::{self, MAX_FRAME_BYTES, Reply, Request};
 use rustls::{
     ClientConfig, RootCertStore,
     pki_types::{CertificateDer, ServerName, pem::PemObject},
@@ -206,7 +209,14 @@ impl Dialer {
         let socket = BufReader::with_capacity(RECEIVE_BYTES, self.machine.net.connect(host).await?);
         let mut stream: Stream = Box::new(self.tls.connect(name, socket).await?);
         command(&mut stream, &["AUTH", &self.login.tenant, &self.login.secret]).await?;
-        command(&mut stream, &["KEELBOX.VOLUMES", VERSION]).await?;
+        let (levels, own) = (&self.machine.levels, self.machine.levels.standing());
+        let said = command(&mut stream, &["KEELBOX.VOLUMES", &own.newest.to_string()]).await?;
+        let fleet = Level(said.parse().map_err(|_| End::Retry("the host does not say its level".into()))?);
+        // A host that has just started may not have heard of the last upgrade.
+        if fleet < own.oldest {
+            return Err(End::Retry(Mismatch::Unfinished { fleet, needed: own.oldest }.to_string()));
+        }
+        levels.hear_at_least(fleet.min(own.newest));
         let (replies, requests) = tokio::io::split(stream);
         let replies =
             Replies(LengthDelimitedCodec::builder().max_frame_length(MAX_FRAME_BYTES).new_read(replies));
@@ -214,8 +224,8 @@ impl Dialer {
     }
 }
 
-/// Runs a command of the Redis protocol whose reply is one line.
-async fn command(stream: &mut Stream, words: &[&str]) -> Result<(), End> {
+/// Runs a command of the Redis protocol whose reply is one line, and returns what follows its `OK`.
+async fn command(stream: &mut Stream, words: &[&str]) -> Result<String, End> {
     let request: String = words.iter().map(|word| format!("${}\r\n{word}\r\n", word.len())).collect();
     stream.write_all(format!("*{}\r\n{request}", words.len()).as_bytes()).await?;
     stream.flush().await?;
@@ -226,7 +236,7 @@ async fn command(stream: &mut Stream, words: &[&str]) -> Result<(), End> {
     let line = String::from_utf8_lossy(&line).replacen("-LOADING ", "-", 1);
     let lost = |why: String| Err(End::Lost(Lost(why)));
     match line.trim_end().split_once(' ').unwrap_or((line.trim_end(), "")) {
-        ("+OK", _) => Ok(()),
+        ("+OK", rest) => Ok(rest.into()),
         ("-WRONGPASS", _) => {
             lost("the secret is wrong or has been replaced, or there is no such tenant".into())
         }

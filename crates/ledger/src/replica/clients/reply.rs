@@ -77,6 +77,7 @@ impl Connection<'_> {
             is_holder,
             revoked,
             revocations,
+            fleet: group.process.machine.levels.standing().fleet,
         }
     }
 

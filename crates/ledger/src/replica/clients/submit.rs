@@ -89,6 +89,10 @@ impl Connection<'_> {
             (Role::Enclave | Role::Administrator, Op::Write(Write::Revoke(order, _))) => {
                 order.is_authentic(&self.incarnation.group.process.config.bundle.identity)
             }
+            (role, Op::Write(Write::RaiseLevel(level))) => {
+                role == Role::Administrator
+                    && *level <= self.incarnation.group.process.machine.levels.standing().newest
+            }
             (Role::Enclave, _) => true,
             (_, Op::Read(Read::HeadWithCargo(_))) => false,
             (Role::Administrator, op) => op.record().is_none(),

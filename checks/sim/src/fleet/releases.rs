@@ -1,0 +1,68 @@
+//! Nodes and commands of other releases. They are this release's code, which claims other levels.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use keelbox_admin::{Admin, Place};
+use keelbox_ledger_client::Client;
+use keelbox_machine::{
+    Machine,
+    level::{Level, Levels},
+};
+use keelbox_seal::{Identity, LedgerLayout};
+
+use super::Fleet;
+use crate::world::{Site, World};
+
+/// A release, by how many it comes after this one.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Release(pub u32);
+
+impl Release {
+    pub fn level(self) -> Level {
+        Level(Level::NEWEST.0 + self.0)
+    }
+
+    pub(super) fn levels(self) -> Levels {
+        self.0
+            .checked_sub(1)
+            .map_or_else(Levels::default, |it| Levels::speaking(Self(it).level(), self.level()))
+    }
+}
+
+/// The administrator's machine.
+#[derive(Clone)]
+pub(super) struct Office {
+    pub site: Site,
+    pub machine: Machine,
+    pub identity: Identity,
+    pub layout: LedgerLayout,
+    pub hosts: Vec<Place>,
+    pub copies: usize,
+}
+
+impl Office {
+    pub fn connect(&self, world: &mut World, release: Release) -> (Arc<Admin>, Client) {
+        let Self { site, machine, identity, layout, hosts, copies } = self.clone();
+        let machine = Machine { levels: release.levels(), ..machine };
+        let links = world.spawn(site, async move {
+            let node = keelbox_wire::Node::new(machine.clone(), &identity, BTreeMap::new())
+                .expect("the identity is whole");
+            let ledger = Client::start(machine.clone(), node, layout.clone(), Default::default());
+            let admin = Admin::connect(machine, &identity, layout, hosts, Duration::from_secs(20));
+            (Arc::new(admin.expect("the identity is whole").with_copies(Some(copies))), ledger)
+        });
+        world.tick();
+        links.result().expect("connecting does not wait")
+    }
+}
+
+impl Fleet {
+    /// It takes effect at the node's next start.
+    pub fn install(&mut self, site: Site, release: Release) {
+        self.nodes.get_mut(&site).expect("the site is a node's").release = release;
+    }
+
+    pub fn install_commands(&mut self, release: Release) {
+        (self.admin, self.ledger) = self.office.connect(&mut self.world, release);
+    }
+}

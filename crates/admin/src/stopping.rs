@@ -1,0 +1,109 @@
+//! Whether a node can be stopped now, with every tenant still taking writes. It is advice, and holds no lock.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Result, bail};
+use keelbox_chain::{Head, HostName, TenantName};
+use keelbox_enclave::admin::{HostReport, ServedReport};
+
+use crate::{Admin, Code};
+
+/// With mirrors, a write needs this many whole copies.
+const WRITING_COPIES: usize = 2;
+
+impl Admin {
+    /// `Ok(Err(cause))` if stopping `host` now would stop a tenant's writes.
+    pub async fn may_stop_host(&self, host: &HostName) -> Result<Result<(), String>> {
+        self.place_of(host).await?;
+        let (mut heads, heard) = tokio::try_join!(self.heads_on(host), self.of_ledger(self.ledger.hosts()))?;
+        heads.retain(|head| !head.is_deleted());
+        let holders = BTreeSet::from_iter(heads.iter().flat_map(|head| head.descriptor().holders()));
+        let reports = self.reports(heads.iter(), &heard, |host| holders.contains(host)).await;
+        let drained = heard.iter().filter(|it| it.draining).map(|it| &it.owner.host).collect();
+        let cell = Cell::new(&reports, drained);
+        let mut causes = heads.iter().filter_map(|head| Some((head, cell.objection(head, host)?)));
+        let Some((first, cause)) = causes.next() else { return Ok(Ok(())) };
+        let others = match causes.count() {
+            0 => String::new(),
+            more => format!(" ({more} more tenants hold it up)"),
+        };
+        Ok(Err(format!("{} {cause}{others}", first.descriptor().name)))
+    }
+
+    /// The same for a replica in `groups`. Each must keep a majority, and let the replica start again.
+    pub async fn may_stop_replica(
+        &self,
+        name: &str,
+        runs: impl Fn(usize) -> bool,
+    ) -> Result<Result<(), String>> {
+        let mut groups = self.ledger.status().await;
+        groups.retain(|it| runs(it.group) && it.replicas.iter().any(|(member, _)| member == name));
+        if groups.is_empty() {
+            bail!(Code::NoSuchHost.saying(format!("{name} runs no group of the ledger")));
+        }
+        Ok(groups.iter().try_for_each(|group| may_stop(group, name)))
+    }
+}
+
+fn may_stop(group: &keelbox_ledger_client::GroupStatus, name: &str) -> Result<(), String> {
+    use keelbox_ledger_client::ReplicaState::{Follower, Leader};
+    if group.replicas.len() < 3 {
+        return Err(format!("group {} has no majority without it", group.group));
+    }
+    let mut others = group.replicas.iter().filter(|(member, _)| member != name);
+    match others.find(|(_, status)| !status.as_ref().is_some_and(|it| matches!(it.state, Follower | Leader)))
+    {
+        Some((member, _)) => Err(format!("{member} of group {} is down or behind", group.group)),
+        None => Ok(()),
+    }
+}
+
+/// What the hosts that share tenants with one host say.
+struct Cell<'a> {
+    reports: BTreeMap<&'a HostName, &'a HostReport>,
+    served: BTreeMap<(&'a HostName, &'a TenantName), &'a ServedReport>,
+    drained: BTreeSet<&'a HostName>,
+}
+
+impl<'a> Cell<'a> {
+    fn new(reports: &'a [HostReport], drained: BTreeSet<&'a HostName>) -> Self {
+        let served = reports.iter().flat_map(|report| {
+            report.tenants.iter().filter_map(|it| Some(((&report.me.host, &it.name), it.served.as_ref()?)))
+        });
+        Self {
+            reports: reports.iter().map(|it| (&it.me.host, it)).collect(),
+            served: served.collect(),
+            drained,
+        }
+    }
+
+    /// Why the tenant of `head` cannot do without `host`, if it cannot.
+    fn objection(&self, head: &Head, host: &HostName) -> Option<String> {
+        let descriptor = head.descriptor();
+        let owner = &descriptor.owner.host;
+        let others = Vec::from_iter(descriptor.holders().filter(|holder| *holder != host));
+        if others.len() < WRITING_COPIES {
+            let is_needed = owner == host || descriptor.mirrors.contains(host);
+            return is_needed
+                .then(|| format!("has too few other copies: run `keelbox host drain {host}` first"));
+        }
+        let served = self.served.get(&(owner, &descriptor.name));
+        let Some(served) = served.filter(|it| it.generation >= head.generation().number) else {
+            return Some(format!("is not being served by {owner}"));
+        };
+        let trouble = |holder: &HostName| match self.reports.get(holder) {
+            None => Some(format!("has a copy on {holder}, which does not answer")),
+            Some(HostReport { unwell: Some(why), .. }) => {
+                Some(format!("has a copy on {holder}, which is not ready: {why}"))
+            }
+            Some(_) if holder == owner || served.whole_mirrors.contains(holder) => None,
+            Some(_) => Some(format!("has a copy on {holder} that is still catching up")),
+        };
+        let whole = Vec::from_iter(others.iter().filter(|holder| trouble(holder).is_none()));
+        if whole.len() < WRITING_COPIES {
+            return others.iter().find_map(|holder| trouble(holder));
+        }
+        let has_heir = owner != host || whole.iter().any(|holder| !self.drained.contains(**holder));
+        (!has_heir).then(|| "has only drained hosts to go to".to_owned())
+    }
+}

@@ -1,0 +1,160 @@
+"""Restarts a loaded fleet one node at a time, as the operator's guide says, and times what clients see."""
+
+import json
+import os
+import select
+import signal
+import subprocess
+import time
+import urllib.request
+from collections.abc import Callable
+from contextlib import suppress
+from dataclasses import dataclass
+from pathlib import Path
+
+from local_fleet import WARMUP_SECONDS, Case, Figures, Fleet, Json, Load, Options, fresh, shape
+
+PATIENCE_SECONDS = 120
+
+
+@dataclass(frozen=True)
+class Stop:
+    node: str
+    # In Unix time.
+    began: float
+    ended: float
+
+
+def wait_until(holds: Callable[[], bool], what: str) -> None:
+    deadline = time.monotonic() + PATIENCE_SECONDS
+    while not holds():
+        assert time.monotonic() < deadline, f"gave up waiting until {what}"
+        time.sleep(0.05)
+
+
+class Roller:
+    def __init__(self, fleet: Fleet) -> None:
+        self.fleet = fleet
+        self.nodes: list[Json] = [*fleet.cluster["ledger"], *fleet.cluster["hosts"]]
+        self.stops: list[Stop] = []
+        self.stop_file = fleet.folder / "stop"
+
+    def start_load(self, *flags: str) -> Load:
+        """Every connection is relayed, which is the worst that a balancer does."""
+        load = self.fleet.start_load(
+            "--relay",
+            "--reads=0.5",
+            "--duration=24h",
+            "--timeout=5s",
+            f"--stop-file={self.stop_file}",
+            *flags,
+        )
+        time.sleep(WARMUP_SECONDS + 1)
+        return load
+
+    def end_load(self, load: Load) -> Json:
+        """Fails if any answer was wrong, or any key is not read back."""
+        self.stop_file.touch()
+        return load.report()
+
+    def launch(self, name: str, program: Path, flags: list[str]) -> subprocess.Popen[bytes]:
+        with (self.fleet.folder / f"{name}.rolled.log").open("ab") as log:
+            process = subprocess.Popen([program, *flags], stdout=log, stderr=log)
+        self.fleet.end_with_it(process)
+        return process
+
+    def start(self, node: Json, program: Path) -> subprocess.Popen[bytes]:
+        process = self.launch(node["name"], program, node["argv"][1:])
+        node["pid"] = process.pid
+        return process
+
+    def stop(self, node: Json, how: signal.Signals = signal.SIGTERM) -> None:
+        began = time.time()
+        with open(os.pidfd_open(node["pid"])) as process:
+            os.kill(node["pid"], how)
+            assert select.select([process], [], [], PATIENCE_SECONDS)[0], f"{node['name']} does not stop"
+        self.stops.append(Stop(node["name"], began, time.time()))
+
+    def is_healthy(self, node: Json) -> bool:
+        with suppress(OSError):
+            url = f"https://{node['listen']['metrics']}/health"
+            urllib.request.urlopen(url, context=self.fleet.tls, timeout=5).close()
+            return True
+        return False
+
+    def await_health(self, node: Json) -> None:
+        wait_until(lambda: self.is_healthy(node), f"{node['name']} is healthy")
+
+    def await_turn(self, node: Json) -> None:
+        self.fleet.admin("--timeout", f"{PATIENCE_SECONDS}s", "can-stop", node["name"], "--wait")
+
+    def swap(self, node: Json, program: Path, how: signal.Signals = signal.SIGTERM) -> None:
+        self.await_turn(node)
+        self.stop(node, how)
+        self.start(node, program)
+        self.await_health(node)
+
+    def await_rest(self) -> None:
+        """Until every tenant is back on its first host, with all its copies."""
+
+        def is_at_rest() -> bool:
+            tenants = json.loads(self.fleet.admin("status", "--json"))["tenants"]
+            found = {(it["name"], it["host"]) for it in tenants if it["copies"] == it["wanted_copies"]}
+            time.sleep(0.5)
+            return found >= {(it.name, it.host) for it in self.fleet.tenants}
+
+        wait_until(is_at_rest, "every tenant is home")
+
+    def copied_bytes(self, node: Json) -> float:
+        """Since it started, to mend its own copies or its mirrors'."""
+        metrics = self.fleet.metrics(node)
+        return sum(metrics.get(f"mirror_{it}_bytes_total", 0) for it in ("caught_up", "healed"))
+
+    def figures(self, report: Json) -> Figures:
+        def is_stopping(host: str, second: int) -> bool:
+            at = report["started_at"] + second
+            return any(it.node == host and it.began - 1 < at < it.ended for it in self.stops)
+
+        through = report["longest_ms_through"].items()
+        others = [ms for host, each in through for at, ms in enumerate(each) if not is_stopping(host, at)]
+        cut_off = report["failures"].get("DISCONNECTED", 0)
+        requests = report["writes"]["count"] + report["reads"]["count"] + report["failed"]
+        stops = {True: [0.0], False: [0.0]}
+        for stop in self.stops:
+            stops[stop.node in self.fleet.hosts].append(stop.ended - stop.began)
+        return {
+            "roll s": report["seconds"],
+            "write p50 ms": report["writes"]["p50_ms"],
+            "write p99 ms": report["writes"]["p99_ms"],
+            "longest write ms": report["writes"]["max_ms"],
+            "longest write, not through a stopping host, ms": max(others),
+            "errors": report["failed"] - cut_off,
+            "cut off, %": 100 * cut_off / requests,
+            "longest host's stop s": max(stops[True]),
+            "longest replica's stop s": max(stops[False]),
+        }
+
+
+def roll(*flags: str) -> Case:
+    def case(options: Options) -> Figures:
+        with fresh(options, shape(options.rolled_hosts, 3)) as fleet:
+            roller, rates = Roller(fleet), [f"--rate={it}" for it in (options.rates or [])[:1]]
+            load = roller.start_load(f"--preload={options.rolled_size}", *rates, *flags)
+            copied = -sum(map(roller.copied_bytes, fleet.hosts.values()))
+            for node in roller.nodes:
+                roller.await_turn(node)
+                copied += roller.copied_bytes(node)
+                roller.swap(node, fleet.program)
+            roller.await_rest()
+            copied += sum(map(roller.copied_bytes, fleet.hosts.values()))
+            report = roller.end_load(load)
+            cell_mb_per_second = report["written_mb_per_s"] * 3 / len(fleet.hosts)
+            return roller.figures(report) | {
+                "copied for each host, MB": copied / 1e6 / len(fleet.hosts),
+                "that in seconds of its cell's writes": copied / 1e6 / len(fleet.hosts) / cell_mb_per_second,
+            }
+
+    return case
+
+
+CASES: dict[str, Case] = {"roll": roll(), "roll-ioredis": roll("--library=ioredis")}
