@@ -26,6 +26,8 @@ from local_fleet import (
 from programs import free_port
 
 HOSTS, REPLICAS, REPLICA_CORES = 72, 3, 2
+# As `keelbox init` divides a fleet.
+HOSTS_PER_GROUP = 36
 PEAK_RATE = 1250
 # Anchors that each stand-in keeps under way when it goes flat out.
 WINDOW = 512
@@ -37,15 +39,19 @@ def on_cores(cores: list[int]) -> list[str]:
 
 
 @contextmanager
-def replicas(options: Options, folder: Path, cores: list[int], preload: str) -> Iterator[dict[int, str]]:
+def replicas(
+    options: Options, folder: Path, cores: list[int], hosts: int, preload: str = ""
+) -> Iterator[dict[int, str]]:
     """Makes a fleet in `folder`, runs only its replicas, and gives their pids and metrics' addresses."""
     ports = {f"ledger-{number}": (free_port(), free_port()) for number in range(REPLICAS)}
     plan = ["ledger_groups = 1"]
     for name, (port, monitor) in ports.items():
         plan += ["[[replica]]", f'name = "{name}"', 'address = "127.0.0.1"']
         plan += [f"ports = {{ peers = {port}, metrics = {monitor} }}"]
-    for number in range(options.stand_ins):
-        plan += ["[[host]]", f'name = "host-{number}"', f'address = "host-{number}.invalid"']
+    for number in range(hosts):
+        plan += ["[[host]]", f'name = "host-{number}"', 'address = "127.0.0.1"']
+        own = ", ".join(f"{name} = {free_port()}" for name in ("records", "files", "peers", "metrics"))
+        plan += [f"ports = {{ {own} }}"]
     (folder / "fleet.toml").write_text("\n".join(plan))
     subprocess.check_output([options.keelbox, "init", folder / "fleet.toml", "--out", folder / "keys"])
     with ExitStack() as ending:
@@ -102,7 +108,11 @@ def measure(options: Options, *flags: str, is_uneven: bool = False) -> Figures:
         tempfile.TemporaryDirectory(dir="/dev/shm" if is_uneven else options.dir) as folder,
         tempfile.TemporaryDirectory() as built,
         replicas(
-            options, Path(folder), cores, build_shim("uneven_disk", Path(built), "-lm") if is_uneven else ""
+            options,
+            Path(folder),
+            cores,
+            options.stand_ins,
+            build_shim("uneven_disk", Path(built), "-lm") if is_uneven else "",
         ) as pids,
     ):
         # Links refuse other releases, so each build makes its own load.
@@ -155,9 +165,34 @@ def flat_out(options: Options) -> Figures:
     return {"anchors/s": figures["anchors/s"]}
 
 
+def share_of_a_million(options: Options) -> Figures:
+    """Every host of the group starts at once. `status` is timed under the peak."""
+    cores, tenants = sorted(os.sched_getaffinity(0)), HOSTS_PER_GROUP * options.tenants
+    with (
+        tempfile.TemporaryDirectory(dir=options.dir) as folder,
+        replicas(options, Path(folder), cores, HOSTS_PER_GROUP) as pids,
+    ):
+        command = [options.keelbox, "bench", "--json", f"--stand-ins={folder}/keys", f"--tenants={tenants}"]
+        command += ["--restart", "--patience=120s", "--duration=15s", "--warmup=0s"]
+        load = Load([*on_cores(cores[REPLICAS * REPLICA_CORES :] or cores), *command])
+        load.wait_for_start()
+        time.sleep(WARMUP_SECONDS)
+        began = time.monotonic()
+        status = subprocess.check_output([options.keelbox, f"--config={folder}/keys/admin.toml", "status"])
+        seconds, report = time.monotonic() - began, load.report()
+        assert status.startswith(f"Tenants  {tenants} serving\n".encode()), status[:500]
+        return {
+            "all are fenced, s": report["restart_seconds"],
+            "status, s": seconds,
+            "anchors' p99 ms": report["anchors"]["p99_ms"],
+            "a replica's peak MiB": max(proc_field(pid, "status", "VmHWM") for pid in pids) / 1024,
+        }
+
+
 CASES: dict[str, Case] = {
     "ledger": at_rates,
     "ledger-cargo": with_cargo,
     "ledger-uneven": on_uneven_disks,
     "ledger-rate": flat_out,
+    "million-ledger": share_of_a_million,
 }

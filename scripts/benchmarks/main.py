@@ -19,6 +19,7 @@ import large
 import ledger
 import loads
 import machines
+import million
 import operations
 import records
 import rolling
@@ -51,6 +52,7 @@ CASES: dict[str, Case] = {
     **ledger.CASES,
     **large.CASES,
     **full_cell.CASES,
+    **million.CASES,
     **RECORD_CASES,
     "commands-at-peak": commands_at_peak,
     **upkeep.CASES,
@@ -113,7 +115,7 @@ def parse_options() -> Options:
     add("--dir", type=os.path.abspath, help="where to keep the fleets' data (default: a temporary folder)")
     disks = "folders on separate disks, with commas, one for each host (default: all share --dir)"
     add("--disks", type=lambda text: text.split(","), default=[], help=disks)
-    rates = "writes a second a host, with commas, for roofline, rate, hosts and ledger (default: by case)"
+    rates = "writes a second a host, with commas, for the cases that vary it (default: by case)"
     add("--rates", type=lambda text: [int(rate) for rate in text.split(",")], help=rates)
     add("--load", default="--reads 0.5", help="roofline's flags for keelbox bench (default: %(default)s)")
     add("--threads", type=int, help="of each enclave in roofline (default: as for keelbox dev)")
@@ -133,6 +135,7 @@ def parse_options() -> Options:
     add("--hosts", type=int, default=30, help="for operator (default: %(default)s)")
     add("--rolled-hosts", type=int, default=9, help="for roll (default: %(default)s)")
     add("--rolled-size", default="500MB", help="what roll stores first (default: %(default)s)")
+    add("--tenants", type=int, default=3333, help="of each host, for million-* (default: %(default)s)")
     add("--archived-hosts", type=int, default=18, help="for archive-lag (default: %(default)s)")
     add("--recovered-size", default="4GB", help="for recover (default: %(default)s)")
     add("--stand-ins", type=int, default=ledger.HOSTS, help="hosts for ledger (default: %(default)s)")

@@ -70,6 +70,12 @@ pub struct Args {
     /// Zipf exponent over each host's tenants; 0 is even
     #[arg(long, default_value_t = 1.0, value_parser = not_negative, help_heading = "Load")]
     pub tenant_skew: f64,
+    /// Share of each host's tenants that are busy at a time. The others have no connection
+    #[arg(long, value_name = "SHARE", value_parser = share, conflicts_with = "objects", help_heading = "Load")]
+    pub busy: Option<f64>,
+    /// How long a tenant is busy, before an idle one takes its place
+    #[arg(long, default_value = "5s", value_parser = spell, requires = "busy", help_heading = "Load")]
+    pub busy_for: Duration,
     /// The last tenant leaves the mix and loads this much a second of new keys, such as 50MB
     #[arg(long, value_name = "BYTES", help_heading = "Load")]
     pub bulk: Option<ByteSize>,
@@ -129,6 +135,9 @@ pub struct Args {
     /// End the load before --duration, once this file exists
     #[arg(long, value_name = "FILE", help_heading = "Client")]
     pub stop_file: Option<std::path::PathBuf>,
+    /// Connect through any host, as through a balancer. With names, through any of those
+    #[arg(long, value_name = "HOST", num_args = 0.., conflicts_with = "relay", help_heading = "Client")]
+    pub balancer: Option<Vec<String>>,
     /// Leave a host that owes an answer and says nothing for this long, and try another
     #[arg(long, default_value = "1s", value_parser = parse_duration, help_heading = "Client")]
     pub timeout: Duration,
@@ -155,6 +164,9 @@ pub struct Args {
     /// Anchors ride with a commit of this many bytes, which is durable 12 ms later
     #[arg(long, value_name = "N", requires = "stand_ins", help_heading = "The ledger alone")]
     pub cargo: Option<u16>,
+    /// First time a restart of all the stand-ins, which fences every tenant. They then answer `keelbox status`
+    #[arg(long, requires = "stand_ins", help_heading = "The ledger alone")]
+    pub restart: bool,
 
     /// Print the report as JSON, with every host, second and outage
     #[arg(long, help_heading = "Report")]
@@ -197,6 +209,10 @@ fn share(text: &str) -> Result<f64, &'static str> {
 
 fn share_below_one(text: &str) -> Result<f64, &'static str> {
     share(text).ok().filter(|share| *share < 1.0).ok_or("expected a share from 0 to below 1, such as 0.99")
+}
+
+fn spell(text: &str) -> Result<Duration, &'static str> {
+    parse_duration(text).ok().filter(|it| it.as_secs() >= 1).ok_or("expected a time of at least 1s")
 }
 
 fn value_size(text: &str) -> Result<usize, String> {

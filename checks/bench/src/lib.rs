@@ -17,6 +17,7 @@ mod pieces;
 mod plan;
 mod protocol;
 mod report;
+mod rota;
 mod stand_ins;
 mod target;
 mod value;
@@ -31,7 +32,7 @@ use std::{
     time::{Duration, Instant, SystemTime},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 pub use args::Args;
 use keelbox_fleet::Cluster;
 use measure::Measurements;
@@ -118,8 +119,14 @@ fn measure(args: &Args, cluster: &Cluster) -> Result<Measurements> {
     setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files })?;
     let plans = plan::threads(args, cluster)?;
     let tenants = plans.iter().flat_map(|plan| &plan.tenants);
-    let connections: u64 =
-        tenants.map(|tenant| u64::from(args.connections) + tenant.object_connections as u64).sum();
+    let needed = |it: &plan::TenantPlan| {
+        usize::from(args.connections) * (1 + it.followers.len()) + it.object_connections
+    };
+    let connections = tenants.map(needed).sum::<usize>() as u64;
+    let is_listed = |name: &&String| cluster.hosts.iter().any(|host| host.name == **name);
+    if let Some(name) = args.balancer.iter().flatten().find(|name| !is_listed(name)) {
+        bail!("--balancer names {name}, which is no host of the fleet");
+    }
     let allowed = files.maximum.unwrap_or(u64::MAX).saturating_sub(SPARE_DESCRIPTORS);
     ensure!(
         connections <= allowed,

@@ -12,6 +12,7 @@ use std::{
 
 use anyhow::{Result, bail, ensure};
 use bytes::{Buf, BytesMut};
+use rand::seq::IteratorRandom;
 use tokio::{
     io::{AsyncReadExt, AsyncWrite, AsyncWriteExt},
     net::TcpStream,
@@ -50,10 +51,11 @@ impl Dialler {
 
     /// `first` if it seems to be up, or else another host that does.
     fn choose(&self, first: Option<usize>) -> Option<usize> {
-        let hosts = self.is_down.len();
-        let offset = rand::random_range(0..hosts);
-        let others = (0..hosts).map(|host| (host + offset) % hosts);
-        first.into_iter().chain(others).find(|host| !self.is_down[*host].get())
+        let is_up = |host: &usize| !self.is_down[*host].get();
+        let named = self.run.args.balancer.as_deref().unwrap_or_default();
+        let is_offered = |host: &usize| named.is_empty() || named.contains(&self.run.hosts[*host].name);
+        let any = || (0..self.is_down.len()).filter(is_up).filter(is_offered).choose(&mut rand::rng());
+        first.filter(|host| is_up(host) && self.run.args.balancer.is_none()).or_else(any)
     }
 
     fn mark_down(self: &Rc<Self>, host: usize) {
@@ -125,6 +127,12 @@ pub async fn keep_connected(worker: Rc<RefCell<Worker>>, dialler: Rc<Dialler>, l
     let home = (worker.borrow().tenants[tenant].plan.host + usize::from(run.args.relay)) % run.hosts.len();
     let mut prefers_home = true;
     loop {
+        poll_fn(|context| {
+            let link = &mut worker.borrow_mut().links[link];
+            link.waker = Some(context.waker().clone());
+            if link.is_unwanted() { Poll::Pending } else { Poll::Ready(()) }
+        })
+        .await;
         let Some(host) = dialler.choose(prefers_home.then_some(home)) else {
             sleep(RETRY_PAUSE).await;
             continue;
@@ -196,6 +204,9 @@ impl Conversation {
         if self.is_fenced && !(is_open && worker.is_owed_replies(self.link)) {
             Poll::Ready(Ended::Fenced)
         } else if !is_open {
+            Poll::Ready(Ended::Closed)
+        } else if worker.links[self.link].is_unwanted() {
+            worker.links[self.link].has_connected = false;
             Poll::Ready(Ended::Closed)
         } else if worker.links[self.link].is_timed_out {
             Poll::Ready(Ended::Silent)

@@ -113,6 +113,8 @@ pub struct Measurements {
     /// By the host that it was sent to, the longest wait of a write that was answered in each second.
     pub longest_ms_through: BTreeMap<String, Vec<f64>>,
     pub bulk: Tally,
+    /// The writes with which idle tenants woke, their connections and logins included.
+    pub first_writes: Tally,
     /// How late the generator itself got round to each request.
     pub lag: Waits,
     /// One for each tenant that wrote records, and one for each that wrote objects.
@@ -156,6 +158,7 @@ impl Measurements {
             seconds.iter().enumerate().for_each(|(second, &ms)| self.note_wait_through(host, second, ms));
         }
         self.bulk.add(&other.bulk);
+        self.first_writes.add(&other.first_writes);
         self.lag.add(&other.lag);
         self.outages.extend(other.outages);
         self.reconnects += other.reconnects;

@@ -83,8 +83,8 @@ async fn wait_for_zero(
 
 async fn connect(worker: &Shared, run: &Arc<Run>) -> Result<()> {
     let dialler = Rc::new(Dialler::new(run.clone()));
-    let links = worker.borrow().links.len();
-    for link in 0..links {
+    let links = worker.borrow().links.iter().filter(|link| !link.rests).count();
+    for link in 0..worker.borrow().links.len() {
         spawn_local(link::keep_connected(worker.clone(), dialler.clone(), link));
     }
     let swept = worker.clone();
@@ -94,7 +94,8 @@ async fn connect(worker: &Shared, run: &Arc<Run>) -> Result<()> {
             swept.borrow_mut().sweep(Instant::now());
         }
     });
-    let unconnected = |worker: &mut Worker| worker.links.iter().filter(|link| !link.has_connected).count();
+    let unconnected =
+        |worker: &mut Worker| worker.links.iter().filter(|link| !link.has_connected && !link.rests).count();
     let missing = wait_for_zero(worker, SWEEP_PERIOD, unconnected).await;
     let complaint = format!("{missing} of {links} connections did not open; {}", worker.borrow().last_error);
     ensure!(missing < links, complaint);
@@ -122,7 +123,7 @@ async fn load(worker: &Shared, arrivals: Option<Arrivals>, start: Instant, run: 
         now = Instant::now();
         let worker = &mut *worker.borrow_mut();
         while let Some((at, tenant)) = arrivals.next_if(|(at, _)| start + *at <= now) {
-            worker.arrive(tenant, start + at, Purpose::Load);
+            worker.arrive_at_seat(tenant, start, at);
             if at >= run.args.warmup {
                 worker.measurements.lag.record(now - (start + at));
             }

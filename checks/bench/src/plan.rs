@@ -23,6 +23,8 @@ pub struct TenantPlan {
     pub preloaded_keys: usize,
     /// None if it puts no objects.
     pub object_connections: usize,
+    /// The tenants that take its place in turn, if only some are busy.
+    pub followers: Vec<TenantPlan>,
 }
 
 /// What a thread's requests are made of.
@@ -68,13 +70,22 @@ pub fn threads(args: &Args, cluster: &Cluster) -> Result<Vec<ThreadPlan>> {
     let host_keys = preload_bytes as f64 / args.value_size.unwrap_or(value::MEAN_MIXED_LENGTH) as f64 / hosts;
 
     let mut ours = Vec::new();
-    for (host, tenants) in by_host.into_iter().enumerate() {
+    for (host, mut tenants) in by_host.into_iter().enumerate() {
+        if let Some(busy) = args.busy {
+            let keys_each = (host_keys / tenants.len() as f64).round() as usize;
+            tenants.iter_mut().for_each(|tenant| tenant.preloaded_keys = keys_each);
+            let seats = ((busy * tenants.len() as f64).round() as usize).max(1);
+            for (number, follower) in tenants.split_off(seats).into_iter().enumerate() {
+                tenants[number % seats].followers.push(follower);
+            }
+        }
         let weight = |rank: usize| (rank as f64 + 1.0).powf(-args.tenant_skew);
         let total_weight: f64 = (0..tenants.len()).map(weight).sum();
         for (rank, tenant) in tenants.into_iter().enumerate() {
             let share = weight(rank) / total_weight;
             if (host + rank) % args.shard.count == args.shard.index {
-                let preloaded_keys = (host_keys * share).round() as usize;
+                let preloaded_keys =
+                    args.busy.map_or((host_keys * share).round() as usize, |_| tenant.preloaded_keys);
                 let writes_per_second = host_rate * share;
                 let object_connections = object_connections(args, writes_per_second);
                 ours.push(TenantPlan { writes_per_second, preloaded_keys, object_connections, ..tenant });

@@ -92,6 +92,7 @@ pub struct Report {
     reconnects: u64,
     generator_lag: Figures,
     bulk: Option<Summary>,
+    first_writes: Option<Summary>,
     longest_outage_ms: f64,
     outages: Vec<Outage>,
     hosts: BTreeMap<String, Summary>,
@@ -109,6 +110,7 @@ impl Report {
         raw.outages.sort_by(|a, b| b.ms.total_cmp(&a.ms));
         let mut listed = BTreeSet::new();
         raw.outages.retain(|outage| listed.insert(outage.tenant.clone()));
+        let if_any = |tally| Some(Summary::new(tally, seconds)).filter(|it| it.writes.count + it.failed > 0);
         Self {
             started_at: raw.started_at,
             seconds,
@@ -120,7 +122,8 @@ impl Report {
             read_back: raw.read_back,
             reconnects: raw.reconnects,
             generator_lag: Figures::new(&raw.lag, seconds),
-            bulk: Some(Summary::new(&raw.bulk, seconds)).filter(|bulk| bulk.writes.count + bulk.failed > 0),
+            bulk: if_any(&raw.bulk),
+            first_writes: if_any(&raw.first_writes),
             longest_outage_ms: raw.outages.first().map_or(0.0, |outage| outage.ms),
             outages: raw.outages.into_iter().take_while(|outage| outage.ms > LISTED_OUTAGE_MS).collect(),
             hosts: raw
@@ -161,6 +164,9 @@ impl fmt::Display for Report {
                 figures.line(label, out)?;
                 writeln!(out)?;
             }
+        }
+        if let Some(first) = &self.first_writes {
+            first.writes_line("first writes", out)?;
         }
         if let Some(bulk) = &self.bulk {
             bulk.writes_line(&format!("bulk {:.1} MB/s", bulk.written_mb_per_s), out)?;

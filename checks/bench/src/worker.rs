@@ -20,6 +20,7 @@ use crate::{
     oracle::{self, Oracle, Sent, Tick},
     plan::{Mix, TenantPlan, ThreadPlan},
     protocol::{self, Protocol},
+    rota::{Change, Rota},
     value::{self, Key},
 };
 
@@ -38,6 +39,8 @@ pub enum Kind {
 #[derive(Clone, Copy, PartialEq)]
 pub enum Purpose {
     Load,
+    /// The write with which an idle tenant wakes. It is timed apart from the load.
+    First,
     /// Finds out when a failing tenant is back, sooner than its next write would, or keeps a connection open.
     /// Not timed.
     Probe,
@@ -104,6 +107,8 @@ pub struct Link {
     pub has_connected: bool,
     /// Where the last connection went.
     pub host: usize,
+    /// Its tenant is idle, so it is connected only while it has requests.
+    pub rests: bool,
     /// Since when the server has owed an answer and sent nothing.
     pub silent_since: Option<Instant>,
     pub is_timed_out: bool,
@@ -113,6 +118,10 @@ pub struct Link {
 impl Link {
     fn is_idle(&self) -> bool {
         self.connection.is_some() && self.waiting.is_empty() && self.under_way.is_empty()
+    }
+
+    pub fn is_unwanted(&self) -> bool {
+        self.rests && self.waiting.is_empty() && self.under_way.is_empty()
     }
 
     /// Connections that were opened together are not all renewed together.
@@ -141,6 +150,8 @@ pub struct Worker {
     /// Why the last attempt to connect failed.
     pub last_error: String,
     mix: Mix,
+    /// For each tenant of the plan, those that have its load in turn.
+    rotas: Vec<Rota>,
     hosts: Vec<Option<Box<Tally>>>,
     clock: Tick,
     rng: SmallRng,
@@ -158,6 +169,7 @@ impl Worker {
             measurements: Measurements::default(),
             last_error: "no answer".into(),
             mix: plan.mix,
+            rotas: Vec::new(),
             hosts: vec![None; run.hosts.len()],
             clock: run.first_tick,
             rng: SmallRng::seed_from_u64(seed),
@@ -167,7 +179,14 @@ impl Worker {
         for tenant in &plan.tenants {
             worker.add_tenant(tenant.clone(), None, worker.run.args.connections.into());
         }
-        for (records, tenant) in plan.tenants.into_iter().enumerate() {
+        for (records, mut tenant) in plan.tenants.into_iter().enumerate() {
+            let (mut turns, first_link) = (vec![records], worker.links.len());
+            for follower in std::mem::take(&mut tenant.followers) {
+                turns.push(worker.tenants.len());
+                worker.add_tenant(follower, None, worker.run.args.connections.into());
+            }
+            worker.links[first_link..].iter_mut().for_each(|link| link.rests = true);
+            worker.rotas.push(Rota::new(turns, worker.run.args.busy_for, tenant.index));
             if let connections @ 1.. = tenant.object_connections {
                 worker.tenants[records].objects = Some(worker.tenants.len());
                 let signer = Signer::new(&tenant.name, &tenant.secret);
@@ -207,8 +226,25 @@ impl Worker {
         Kind::Set { length }
     }
 
+    /// Queues a request of the load for whichever tenant has the `seat`, `at` that time since the `start`.
+    pub fn arrive_at_seat(&mut self, seat: usize, start: Instant, at: Duration) {
+        let mut changes = Vec::new();
+        let sitter = self.rotas[seat].sitter(at, |change| changes.push(change));
+        for change in changes {
+            let (Change::Wake(tenant) | Change::Rest(tenant)) = change;
+            for link in &mut self.links[self.tenants[tenant].links.clone()] {
+                link.rests = change == Change::Rest(tenant);
+                link.wake();
+            }
+            if change == Change::Wake(tenant) {
+                self.arrive(tenant, start + at, Purpose::First);
+            }
+        }
+        self.arrive(sitter, start + at, Purpose::Load);
+    }
+
     /// Draws a request from the mix, and queues it.
-    pub fn arrive(&mut self, tenant: usize, due: Instant, purpose: Purpose) {
+    fn arrive(&mut self, tenant: usize, due: Instant, purpose: Purpose) {
         let is_read = purpose == Purpose::Load && self.rng.random_bool(self.mix.reads);
         let is_object =
             |_: &usize| purpose == Purpose::Load && !is_read && self.rng.random_bool(self.mix.objects);
@@ -298,7 +334,7 @@ impl Worker {
                 link.is_timed_out = true;
                 link.wake();
             }
-            if !link.is_idle() {
+            if !link.is_idle() && !link.is_unwanted() {
                 continue;
             }
             let (tenant, is_stale) = (link.tenant, link.use_by.is_some_and(|by| now > by));

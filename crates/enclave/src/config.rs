@@ -15,7 +15,10 @@ const COPY_BYTES: u64 = 64 << 10;
 /// So many fit in [`UNCHARGED_BYTES`].
 const UNCHARGED_COPIES: usize = 128;
 
-/// A host's copies take at most half as much as its memory besides the cache.
+/// The limit of a host whose memory has no cap. It is a third more than a million tenants need on 300 hosts.
+const DEFAULT_COPIES: usize = 13_333;
+
+/// Under a cap, a host's copies take at most half as much as its memory besides the cache.
 fn copies_per_host(working_bytes: u64) -> usize {
     (working_bytes / 2 / COPY_BYTES) as usize
 }
@@ -66,12 +69,13 @@ impl Config {
     }
 
     /// Divides a cap on the process's memory between the cache, the regions and the tenants' shares. Without one,
-    /// the cap is 768 MiB more than the cache.
+    /// those get 768 MiB more than the cache, and the copies' own memory comes on top.
     pub fn limit_memory(&mut self, cap_bytes: Option<u64>) -> Result<(), String> {
         let bytes = Self::working_bytes(cap_bytes, Some(self.region.cache_bytes))?;
         self.region.unfolded_bytes = bytes / 3;
         self.limits.client_memory_bytes = client_memory_bytes(bytes);
-        self.limits.copies_per_host = copies_per_host(bytes);
+        self.limits.copies_per_host = cap_bytes.map_or(DEFAULT_COPIES, |_| copies_per_host(bytes));
+        self.limits.is_capped = cap_bytes.is_some();
         Ok(())
     }
 
@@ -95,6 +99,8 @@ pub struct Limits {
     pub client_memory_bytes: usize,
     /// Tenants that the host holds, as owner or mirror, before it refuses new ones and moves.
     pub copies_per_host: usize,
+    /// The memory that those take comes out of the other parts.
+    pub is_capped: bool,
     /// Sessions, and so authenticated connections, of one tenant.
     pub sessions_per_tenant: usize,
     /// Blocking reads and uploads of one tenant, so that a hung region holds few threads.
@@ -125,7 +131,8 @@ impl Default for Limits {
     fn default() -> Self {
         Self {
             client_memory_bytes: client_memory_bytes(DEFAULT_WORKING_BYTES),
-            copies_per_host: copies_per_host(DEFAULT_WORKING_BYTES),
+            copies_per_host: DEFAULT_COPIES,
+            is_capped: false,
             sessions_per_tenant: 4096,
             disk_jobs_per_tenant: 16,
             unwritten_bytes_per_tenant: 16 << 20,

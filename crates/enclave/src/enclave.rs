@@ -133,7 +133,9 @@ impl Enclave {
         };
         let store = env.store.clone();
         env.shares.count_backlog(move || store.backlog_bytes() as usize);
-        tokio::spawn(make_room_for_copies(env.clone()));
+        if env.limits.is_capped {
+            tokio::spawn(make_room_for_copies(env.clone()));
+        }
         crate::census::register(&enclave, registry);
 
         let mut services = Services::new();

@@ -148,8 +148,9 @@ impl Worker {
     /// Counts a measured request wherever it belongs.
     fn tally(&mut self, request: Request, count: impl Fn(&mut Tally)) {
         let since_start = self.measured_from.and_then(|from| request.due.checked_duration_since(from));
-        match since_start.filter(|_| request.purpose == Purpose::Load) {
+        match since_start.filter(|_| matches!(request.purpose, Purpose::Load | Purpose::First)) {
             None => {}
+            Some(_) if request.purpose == Purpose::First => count(&mut self.measurements.first_writes),
             Some(_) if self.mix.is_bulk => count(&mut self.measurements.bulk),
             Some(since_start) => {
                 count(self.hosts[self.tenants[request.tenant].plan.host].get_or_insert_default());

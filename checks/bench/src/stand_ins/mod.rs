@@ -2,12 +2,14 @@
 //!
 //! Every anchor must be published, and at the end the ledger must have each tenant's last one as its head.
 
+mod restart;
+
 use std::{
     collections::VecDeque,
     fmt,
     path::Path,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicU64, Ordering::Relaxed},
         mpsc,
     },
@@ -19,7 +21,7 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use keelbox_chain::{HostName, Owner, RunId, Slot};
-use keelbox_fleet::FleetFolder;
+use keelbox_fleet::{FleetFolder, port};
 use keelbox_ledger::Writer;
 use keelbox_ledger_client::{Client, ClientConfig, Outcome, Rider, Verdict};
 use keelbox_machine::Machine;
@@ -45,11 +47,14 @@ pub struct Report {
     anchors: Figures,
     /// Those that were to ride, and had to go bare.
     bare: u64,
+    /// With `--restart`, how long it took until every tenant was fenced.
+    restart_seconds: Option<f64>,
 }
 
 impl fmt::Display for Report {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
         let Figures { rate, p50_ms, p99_ms, .. } = self.anchors;
+        self.restart_seconds.iter().try_for_each(|it| writeln!(out, "all were fenced in {it:.2} s"))?;
         writeln!(
             out,
             "{rate:.0} anchors/s were published, with a p50 of {p50_ms:.2} ms and a p99 of {p99_ms:.2} ms"
@@ -61,13 +66,16 @@ impl fmt::Display for Report {
 pub fn run(folder: &Path, args: &Args) -> Result<Report> {
     let folder = FleetFolder::new(folder)?;
     let plan = folder.plan()?.with_context(|| format!("{} holds no fleet", folder.path().display()))?;
-    let bundles = plan.hosts.iter().map(|host| folder.node(&host.name).open()).collect::<Result<Vec<_>>>()?;
+    let open =
+        |host: &keelbox_fleet::Node| Ok((folder.node(&host.name).open()?, host.advertised(port::PEERS)));
+    let bundles = plan.hosts.iter().map(open).collect::<Result<Vec<_>>>()?;
     let hosts = bundles.len();
     let load = Arc::new(Load {
         rate: args.total_rate.map_or(args.rate, |total| total / hosts as f64),
         tenants: args.tenants.map_or(TENANTS_PER_HOST, |all| all.div_ceil(hosts)),
         together: Barrier::new(hosts),
         bare: AtomicU64::new(0),
+        restart: OnceLock::new(),
         args: args.clone(),
     });
     ensure!(load.rate > 0.0 && load.tenants > 0, "the rate and the number of tenants must be above 0");
@@ -75,9 +83,9 @@ pub fn run(folder: &Path, args: &Args) -> Result<Report> {
     let (finished, results) = mpsc::channel();
     for bundles in bundles.chunks(hosts.div_ceil(threads)) {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let stand_in = |bundle| {
+        let stand_in = |(bundle, address)| {
             let load = load.clone();
-            runtime.spawn(async move { load.stand_in(bundle).await })
+            runtime.spawn(async move { load.stand_in(bundle, address).await })
         };
         let (tasks, finished) = (Vec::from_iter(bundles.iter().cloned().map(stand_in)), finished.clone());
         let all = try_join_all(tasks.into_iter().map(|task| async { task.await? }));
@@ -88,7 +96,11 @@ pub fn run(folder: &Path, args: &Args) -> Result<Report> {
     for result in results {
         result?.iter().for_each(|host| waits.add(host));
     }
-    Ok(Report { anchors: Figures::new(&waits, args.duration.as_secs_f64()), bare: load.bare.load(Relaxed) })
+    Ok(Report {
+        anchors: Figures::new(&waits, args.duration.as_secs_f64()),
+        bare: load.bare.load(Relaxed),
+        restart_seconds: load.restart.get().map(Duration::as_secs_f64),
+    })
 }
 
 struct Load {
@@ -98,14 +110,16 @@ struct Load {
     tenants: usize,
     together: Barrier,
     bare: AtomicU64,
+    restart: OnceLock<Duration>,
 }
 
 impl Load {
-    async fn stand_in(&self, bundle: Bundle) -> Result<Waits> {
+    async fn stand_in(&self, bundle: Bundle, address: String) -> Result<Waits> {
         let (machine, host) = (Machine::os(), bundle.identity.peer.name.parse::<HostName>()?);
         let (node, run) = (Node::new(machine.clone(), &bundle.identity, [].into())?, RunId(machine.random()));
-        let presence = Some(Owner { host: host.clone(), address: String::new(), run });
-        let client = Client::start(machine.clone(), node, bundle.ledger, ClientConfig { presence });
+        let me = Owner { host: host.clone(), address, run };
+        let config = ClientConfig { presence: Some(me.clone()) };
+        let client = Client::start(machine.clone(), node.clone(), bundle.ledger, config);
         let mut tenants = Vec::new();
         for number in 0..self.tenants {
             let name = format!("t{run:.12}-{number}").parse()?;
@@ -116,6 +130,14 @@ impl Load {
         let verdicts = self.in_time(creations).await?;
         ensure!(verdicts.iter().all(|it| *it == Verdict::Published), "a creation was rejected");
 
+        if self.args.restart {
+            self.together.wait().await;
+            let began = Instant::now();
+            self.in_time(restart::fence_all(&client, &me, &mut tenants)).await??;
+            self.together.wait().await;
+            self.restart.get_or_init(|| began.elapsed());
+            restart::answer_reports(&node, me, bundle.copies, &tenants).await?;
+        }
         if self.together.wait().await.is_leader() {
             eprintln!("measuring for {:?} after {:?}", self.args.duration, self.args.warmup);
         }
