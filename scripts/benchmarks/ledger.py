@@ -50,8 +50,8 @@ def replicas(
         plan += [f"ports = {{ peers = {port}, metrics = {monitor} }}"]
     for number in range(hosts):
         plan += ["[[host]]", f'name = "host-{number}"', 'address = "127.0.0.1"']
-        own = ", ".join(f"{name} = {free_port()}" for name in ("records", "files", "peers", "metrics"))
-        plan += [f"ports = {{ {own} }}"]
+        listed = ", ".join(f"{name} = {free_port()}" for name in ("records", "files", "peers", "metrics"))
+        plan += [f"ports = {{ {listed} }}"]
     (folder / "fleet.toml").write_text("\n".join(plan))
     subprocess.check_output([options.keelbox, "init", folder / "fleet.toml", "--out", folder / "keys"])
     with ExitStack() as ending:

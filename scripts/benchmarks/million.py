@@ -1,6 +1,6 @@
 """One cell of a fleet with a million tenants: three hosts of four cores, whose tenants are mostly idle.
 
-Every tenant has some records. Each case ends by reading a sample of every tenant's back, and fails on a wrong answer.
+Every tenant has some records. Each case ends by reading some of each back, and fails on a wrong answer.
 """
 
 import os
@@ -28,12 +28,13 @@ from local_fleet import (
 
 HOSTS, HOST_CORES = 3, 4
 PEAK_RATE = 10_000
+SERVING = 'tenants{state="serving"}'
 TENANT_BYTES = 20_000
 CLIENTS = "--busy 0.03 --key-space kept --read-back 3 --timeout 10s".split()
 # Long enough for a quiet tenant's commits to be folded and cleaned.
 SETTLE_SECONDS = 35
 BEFORE_FAULT_SECONDS, AWAY_SECONDS, BACK_SECONDS = 3, 8, 40
-POLL_SECONDS, PATIENCE_SECONDS = 0.1, 120
+POLL_SECONDS, PATIENCE_SECONDS = 0.2, 120
 # The part of each tenth of a second in which a starved host runs.
 STARVED_SHARE, STARVED_SECONDS = 0.25, 10
 
@@ -47,16 +48,15 @@ class Cell:
         else:
             print("the hosts share their cores with the load, so the waits are too long", file=sys.stderr)
         self.cores = {name: os.sched_getaffinity(host["pid"]) for name, host in fleet.hosts.items()}
-        size = str(TENANT_BYTES * len(fleet.tenants))
-        fleet.load(*CLIENTS, "--preload", size, "--duration", "1ms", "--warmup", "0s")
+        self.size = str(TENANT_BYTES * len(fleet.tenants))
+        fleet.load(*CLIENTS, "--preload", self.size, "--duration", "1ms", "--warmup", "0s")
         time.sleep(SETTLE_SECONDS)
 
     def start_load(self, seconds: float, hosts: Iterable[str], through: Iterable[str] = ()) -> Load:
         """Loads the tenants of those hosts, and returns when the warm-up begins."""
-        tenants = [it for it in self.fleet.cluster["tenants"] if it["host"] in hosts]
-        flags = [*CLIENTS, "--preloaded", str(TENANT_BYTES * len(tenants)), "--rate", str(self.rate)]
+        flags = [*CLIENTS, "--preloaded", self.size, "--rate", str(self.rate), "--tenants-of", *hosts]
         flags += ["--duration", f"{seconds}s", "--warmup", f"{WARMUP_SECONDS}s", "--threads", "2"]
-        return self.fleet.start_load(*flags, "--balancer", *through, tenants=tenants)
+        return self.fleet.start_load(*flags, "--balancer", *through)
 
     def start(self, host: Json) -> None:
         command = ["taskset", "--cpu-list", ",".join(map(str, self.cores[host["name"]])), *host["argv"]]
@@ -66,7 +66,7 @@ class Cell:
         host["pid"] = process.pid
 
     def serving(self, hosts: Iterable[str]) -> float:
-        return sum(self.fleet.metrics(self.fleet.hosts[it])['tenants{state="serving"}'] for it in hosts)
+        return sum(self.fleet.metrics(self.fleet.hosts[it])[SERVING] for it in hosts)
 
     def cpu_seconds(self) -> float:
         """The mean of the hosts."""
@@ -173,9 +173,20 @@ def restart(options: Options) -> Figures:
         began = time.time()
         for host in it.fleet.hosts.values():
             it.start(host)
-        served = seconds_until(began, lambda: it.serving(it.fleet.hosts) == HOSTS * it.tenants)
+        # A tenant counts as served for a moment before it has a mirror, and may then stop again.
+        served = float("inf")
+
+        def is_whole() -> bool:
+            nonlocal served
+            pages = [it.fleet.metrics(host) for host in it.fleet.hosts.values()]
+            is_served = sum(page[SERVING] for page in pages) == HOSTS * it.tenants
+            served = min(served, time.time() - began) if is_served else float("inf")
+            return is_served and not any(page["missing_copies"] for page in pages)
+
+        whole = seconds_until(began, is_whole)
         return {
             "every tenant is served, s": served,
+            "every copy is whole, s": whole,
             "a host's processor time until then, s": it.cpu_seconds(),
             "the longest outage ms": load.report()["longest_outage_ms"],
             "peak MiB": it.memory_mib("VmHWM"),

@@ -67,6 +67,9 @@ pub struct Args {
     /// Load only the first N tenants
     #[arg(long, value_name = "N", help_heading = "Load")]
     pub first_tenants: Option<usize>,
+    /// Load only the tenants that `cluster.json` gives these hosts
+    #[arg(long, value_name = "HOST", num_args = 1.., help_heading = "Load")]
+    pub tenants_of: Vec<String>,
     /// Zipf exponent over each host's tenants; 0 is even
     #[arg(long, default_value_t = 1.0, value_parser = not_negative, help_heading = "Load")]
     pub tenant_skew: f64,

@@ -124,8 +124,8 @@ fn measure(args: &Args, cluster: &Cluster) -> Result<Measurements> {
     };
     let connections = tenants.map(needed).sum::<usize>() as u64;
     let is_listed = |name: &&String| cluster.hosts.iter().any(|host| host.name == **name);
-    if let Some(name) = args.balancer.iter().flatten().find(|name| !is_listed(name)) {
-        bail!("--balancer names {name}, which is no host of the fleet");
+    if let Some(name) = args.balancer.iter().flatten().chain(&args.tenants_of).find(|name| !is_listed(name)) {
+        bail!("{name} is no host of the fleet");
     }
     let allowed = files.maximum.unwrap_or(u64::MAX).saturating_sub(SPARE_DESCRIPTORS);
     ensure!(

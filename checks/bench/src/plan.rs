@@ -71,6 +71,9 @@ pub fn threads(args: &Args, cluster: &Cluster) -> Result<Vec<ThreadPlan>> {
 
     let mut ours = Vec::new();
     for (host, mut tenants) in by_host.into_iter().enumerate() {
+        if !args.tenants_of.is_empty() && !args.tenants_of.contains(&cluster.hosts[tenants[0].host].name) {
+            continue;
+        }
         if let Some(busy) = args.busy {
             let keys_each = (host_keys / tenants.len() as f64).round() as usize;
             tenants.iter_mut().for_each(|tenant| tenant.preloaded_keys = keys_each);

@@ -50,7 +50,7 @@ pub struct Args {
     /// The size of the block cache that all tenants share [default: 256MiB]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     cache: Option<u64>,
-    /// The most memory that the enclave uses, the cache included [default: 768MiB more than --cache]
+    /// The most memory that the enclave uses, the cache included [default: 768MiB more than --cache, and 64KiB for each tenant]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     memory: Option<u64>,
     /// The most of the disk's time that goes on reading everything through to find damage [default: 10%]

@@ -64,6 +64,7 @@ pub async fn answer_reports(
         conditions: Vec::new(),
         leftovers: Vec::new(),
         archive_lag: None,
+        unwell: Default::default(),
     };
     let mut services = Services::new();
     services.add(ORDERS_SERVICE, &[Role::Administrator], move |_, link| {
