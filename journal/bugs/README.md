@@ -262,5 +262,6 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B453](B453-a-repeated-recovery-tells-a-later-time.md) | A repeated `tenant recover` told a later time than its tenant had | fixed |
 | [B454](B454-a-sandbox-dies-at-its-start.md) | One sandbox in 200 died at its start | fixed |
 | [B455](B455-a-second-archiver-reports-damage.md) | An archiver reported damage when another had pruned | fixed |
+| [B456](B456-a-replaced-tenant-counts-as-living.md) | A lost tenant counted as living for an hour after its name was used again | fixed |
 | [B370](B370-old-cargo-stops-healing.md) | An old head's cargo keeps a reinstated tenant from healing | fixed |
 | [B360](B360-counts-walked-every-write.md) | Each `DBSIZE` in a transaction walked all its earlier writes | fixed |

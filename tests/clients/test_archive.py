@@ -6,6 +6,7 @@ import shutil
 import signal
 import socket
 import subprocess
+import time
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any
@@ -358,3 +359,21 @@ def test_a_repeated_recovery_tells_of_the_point_that_made_its_tenant(labs: Labs)
     assert lab.insist(tenant_in(printed[1]), "GET", "word") == b"earlier"
     assert printed[0] == printed[1] and printed[1]["time"] == archive.listed(tenant.name)[0]["time"]
     assert f"make new from {other.name}" in archive.failure("tenant", "recover", other.name, *flags)
+
+
+@pytest.mark.bug("B456")
+def test_a_lost_tenant_is_found_deleted_as_soon_as_another_has_its_name(labs: Labs) -> None:
+    """Until then, `archive recover --at` takes it for the name's tenant."""
+    archive = Archive.beside(lab := labs.start("--copies=1", hosts=2, tenants=2))
+    lost, other = lab.tenants
+    archive.once("--shards=1")
+    lab.kill(lost.host)
+    archive.start("--every=100ms")
+    for _ in range(2):
+        before = archive.listed()
+        lab.insist(other, "INCR", "n")
+        while archive.listed() == before:
+            time.sleep(0.05)
+    lab.admin("tenant", "delete", lost.name, "--yes")
+    archive.recover(lost.name, lost.name)
+    assert within(30, lambda: any(it["deleted"] for it in archive.listed())), "it still counts as living"

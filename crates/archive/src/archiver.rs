@@ -276,7 +276,11 @@ impl Tended {
         if shared.now.abs_diff(self.undeleted.1) >= shared.retention.between_looks_for_deletions() {
             self.undeleted = (BTreeSet::new(), shared.now);
         }
-        let unasked = Vec::from_iter(unserved.iter().filter(|key| !self.undeleted.0.contains(key)).cloned());
+        // A recovery takes a name for the older tenant's until this note, so it must not wait once there is a newer one.
+        let has_successor =
+            |key: &Key| self.shard.named(&key.0).iter().any(|(other, _)| shared.served.contains_key(other));
+        let is_unasked = |key: &&Key| !self.undeleted.0.contains(key) || has_successor(key);
+        let unasked = Vec::from_iter(unserved.iter().filter(is_unasked).cloned());
         for key in deleted_among(shared.admin, &unasked).await? {
             draft.changes.insert(key.clone(), Some(Entry { deleted_at: Some(shared.now), ..entries[key] }));
         }
