@@ -163,4 +163,4 @@ Each of the earlier pages lists what was wrong, how it was found, and its regres
 [those that the simulator found](bugs-simulation.md). [A review](review-of-the-write-path.md) covers the write path and the changed
 fault tests, and [another](review-of-witnesses.md) the witnesses, the pair links and the tests that changed with them.
 [A third](review-of-the-loop-and-the-tick.md) covers the witness loop, the tick, the time and eras. [Breaking the fixes](breaking-the-fixes.md) tries those made after 0.5.0, and checks the tests that they changed.
-[A fourth review](review-of-riding.md) covers riding, and the tests that changed beside it.
+[A fourth review](review-of-riding.md) covers riding, and the tests that changed beside it. [Breaking the archive and scripts](breaking-the-archive-and-scripts.md) tries what 0.6.0 adds.
