@@ -63,6 +63,9 @@ pub fn check(body: &[u8]) {
         Request::Fetch { fetch: Fetch::Usage | Fetch::NextData { .. }, .. }
         | Request::Confirm { .. }
         | Request::List
+        | Request::Attach { .. }
+        | Request::Records { .. }
+        | Request::Packet { .. }
         | Request::Collect => {}
     }
 }

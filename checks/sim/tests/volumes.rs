@@ -194,9 +194,9 @@ struct Raw(Stream);
 impl Raw {
     fn connect(session: &Session) -> Self {
         let ((near, far), session) = (tokio::io::duplex(1 << 20), session.clone());
-        tokio::spawn(
-            async move { keelbox_volume::serve(session, &mut (Box::new(far) as Stream), &[]).await },
-        );
+        tokio::spawn(async move {
+            keelbox_volume::serve(session, &mut (Box::new(far) as Stream), &[], None).await
+        });
         Self(Box::new(near))
     }
 

@@ -39,6 +39,10 @@ impl Ticket {
 }
 
 impl Arrival {
+    pub fn is_confirmed_by(self, operation: Operation) -> bool {
+        self.0 <= operation
+    }
+
     /// The place of one such request, which has since seen version `saw` and written nothing.
     pub fn ticket(self, saw: u64) -> Ticket {
         Ticket { version: saw, confirmed_by: Some(self.0) }

@@ -255,6 +255,7 @@ impl<'a> Boot<'a> {
             signal,
             published: Notify::new(),
             retired: CancellationToken::new(),
+            answering: Mutex::default(),
             began: Instant::now(),
             first_needs,
             overloaded: false.into(),

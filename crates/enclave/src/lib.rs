@@ -28,6 +28,7 @@ mod committer;
 mod condition;
 mod config;
 mod control;
+mod early;
 mod enclave;
 mod env;
 mod error;
@@ -54,9 +55,11 @@ mod usage;
 pub use condition::Condition;
 pub use config::{Config, Limits};
 pub use control::{Pinned, Released};
+pub use early::Early;
 pub use enclave::Enclave;
 pub use env::{Env, Event, checked, ledger_out_of_reach};
 pub use error::Error;
+pub use keelbox_chain::Generation;
 pub use keelbox_ledger_client::{LedgerTime, MAX_DOUBT, Reading};
 pub use keelbox_region::{
     Blob, COMMIT_WINDOW, DATABASES, Error as TxnError, KEY_WORK, Space, Txn, Watch, records,

@@ -1,18 +1,18 @@
 //! Replies waiting at the gate.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, VecDeque},
     future::poll_fn,
     pin::Pin,
     sync::Arc,
     task::{Context, Poll, Waker, ready},
 };
 
-use keelbox_commit::{Gate, Operation, Outcome, Published, Ticket};
+use keelbox_commit::{Arrival, Gate, Operation, Outcome, Published, Ticket};
 use keelbox_ledger_client::{HeardTime, LedgerTime};
 use parking_lot::{Mutex, MutexGuard};
 
-use crate::{Error, admission::Admission, signal::Signal};
+use crate::{Early, Error, admission::Admission, signal::Signal};
 
 /// A generation's gate, and the tasks to wake when it moves.
 pub(crate) struct Replies {
@@ -36,6 +36,8 @@ pub(crate) struct State {
     latest: LedgerTime,
     /// The least such bound of any of its operations, and so a time by which it had begun.
     began_by: LedgerTime,
+    /// The moments that early answers have taken not to have passed, each until the ledger has confirmed its arrival.
+    presumptions: VecDeque<(Arrival, LedgerTime)>,
 }
 
 impl State {
@@ -45,8 +47,16 @@ impl State {
         let result = step(&mut self.gate);
         if self.gate.confirmation() > confirmed {
             (self.latest, self.began_by) = (latest, self.began_by.min(latest));
+            let is_proved =
+                |(arrival, _): &mut (Arrival, _)| arrival.is_confirmed_by(self.gate.confirmation());
+            while self.presumptions.pop_front_if(is_proved).is_some() {}
         }
         result
+    }
+
+    /// The generation's next anchors and confirmations count only if they reach the ledger by this time.
+    pub fn presumed_until(&self) -> Option<LedgerTime> {
+        self.presumptions.iter().map(|(_, until)| *until).min()
     }
 }
 
@@ -62,6 +72,7 @@ impl Replies {
             for_confirmation: BTreeMap::new(),
             latest: LedgerTime::MAX,
             began_by: LedgerTime::MAX,
+            presumptions: VecDeque::new(),
         };
         Self { state: Mutex::new(state), time, committer }
     }
@@ -73,6 +84,18 @@ impl Replies {
     /// Whether the time heard here has passed all that an earlier generation can have heard.
     pub fn has_heard_its_beginning(&self) -> bool {
         self.lock().began_by <= self.time.get()
+    }
+
+    /// See [`Early::presume`].
+    pub fn presume(&self, until: LedgerTime) {
+        let mut state = self.lock();
+        let arrival = state.gate.arrive();
+        match state.presumptions.back_mut().filter(|(newest, _)| *newest == arrival) {
+            Some((_, earliest)) => *earliest = until.min(*earliest),
+            None => state.presumptions.push_back((arrival, until)),
+        }
+        drop(state);
+        self.committer.raise();
     }
 
     /// A change made through this releases no reply.
@@ -242,6 +265,17 @@ impl<T> Pending<T> {
             Some(Held::AtGate { reply, .. }) => reply.is_err(),
             Some(Held::Failed(error)) => !matches!(error, Error::Unknown(_)),
             None => false,
+        }
+    }
+
+    /// The value of a transaction that `Early` has admitted, for a program whose own output waits. What is left resolves
+    /// once that answer is covered. A failure waits as usual.
+    pub fn answer_early(self, _right: &Early) -> Result<(T, Pending<()>), Self> {
+        match self.0 {
+            Some(Held::AtGate { replies, ticket, reply: Ok(value) }) => {
+                Ok((value, Pending::at_gate(replies, ticket, Ok(()))))
+            }
+            other => Err(Self(other)),
         }
     }
 

@@ -19,7 +19,7 @@ use tokio::{
 };
 use tokio_util::sync::CancellationToken;
 
-use crate::{Error, env::Env, replies::Replies, signal::Signal};
+use crate::{Error, early::Answering, env::Env, replies::Replies, signal::Signal};
 
 /// For how long a transaction may go by what was noted of the mirrors' room.
 const ROOM_FRESH: Duration = Duration::from_millis(20);
@@ -69,6 +69,7 @@ pub(crate) struct Serving {
     pub published: Notify,
     /// Cancelled when the generation takes no more requests.
     pub retired: CancellationToken,
+    pub answering: Mutex<Answering>,
     pub began: Instant,
     /// What the fence's version needs. Anything else of an older generation is a stray.
     pub first_needs: Vec<Extent>,

@@ -81,6 +81,15 @@ pub enum Bug {
     StaleOwnerAnswersFetch,
     BarrierSkipsConfirmation,
     OutputBeforeAnchor,
+    /// A barrier waits only for its own volume's changes.
+    OutputSkipsEarlyAnswers,
+    /// An owner attaches a run whatever it has heard from an earlier one.
+    OwnerTakesAnyPosition,
+    /// Bytes for another run are passed on without a transaction.
+    BytesSkipSessionCheck,
+    DrainLeavesNoMark,
+    /// An early answer takes a key for alive, and sets no deadline.
+    PresumptionBindsNothing,
 }
 
 const HAS_SWITCH: bool = cfg!(feature = "planted-bugs");

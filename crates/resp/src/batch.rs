@@ -1,20 +1,24 @@
 //! What a conversation asks of its tenant's owner, and what it is told. They are the same whether or not a tunnel lies between.
 
 use bytes::Bytes;
-use keelbox_enclave::Error;
+use keelbox_enclave::{DATABASES, Error};
 use serde::{Deserialize, Serialize};
 use std::{sync::Arc, time::Duration};
 use tokio::time::Instant;
 
 use crate::{
-    commands::Command,
+    commands::{Command, table::Role},
     message::Message,
+    parser::Limits,
     reply::{Dialect, Reply},
 };
 
 /// A batch of commands takes no more once it has so many, or so much.
 pub const MAX_COMMANDS: usize = 128;
 pub const FULL_BYTES: usize = 64 << 10;
+
+/// No client has waited for this long, and any clock can count back so far.
+const LONGEST_WAIT: Duration = Duration::from_secs(u32::MAX as u64);
 
 pub struct Batch {
     /// That of the request which began it, among its connection's.
@@ -72,6 +76,33 @@ pub struct Watches {
 impl Batch {
     pub fn requests(&self) -> usize {
         if self.kind == Kind::Commands { self.commands.len() } else { 1 }
+    }
+
+    /// Whether a conversation could have made it. A run's lane is no more trusted than any client.
+    pub fn is_well_formed(&self) -> bool {
+        let all = |is_allowed: fn(Role) -> bool| {
+            self.commands.iter().all(|command| match command {
+                Command::Keys(spec, words) => {
+                    is_allowed(spec.role)
+                        && words.iter().all(|it| it.len() <= Limits::AFTER_AUTH.argument_bytes)
+                }
+                Command::Answered(_) => matches!(self.kind, Kind::Exec(_)),
+            })
+        };
+        let count = self.commands.len();
+        self.database < DATABASES
+            && match self.kind {
+                Kind::Commands => (1..=MAX_COMMANDS).contains(&count) && all(|role| role == Role::Keys),
+                Kind::Exec(_) => all(|role| role == Role::Keys),
+                Kind::Blocking(Attempt { waited, .. }) => {
+                    count == 1 && all(|role| role == Role::Keys) && waited < Some(LONGEST_WAIT)
+                }
+                Kind::Watch(_) => count == 1 && all(|role| role == Role::Watch),
+                Kind::Subscribe | Kind::Unsubscribe | Kind::Resubscribe => {
+                    all(|role| matches!(role, Role::Subscription { .. }))
+                }
+                Kind::Unwatch | Kind::Receipt | Kind::Volumes => count == 0,
+            }
     }
 
     /// The commands of some of its requests.

@@ -201,17 +201,19 @@ impl Connection {
         let Some((route, _)) = &mut self.route else { return false };
         let means =
             Means { clock, charge, unsent_bytes: conversation.unread_bytes(), is_out_of_touch: false };
-        route.exchange(context, conversation, server.enclave.env().pulse(), means).unwrap_or_else(|ending| {
-            self.lost = Some(match self.route.take() {
-                Some((Route::Away(link), _)) => {
-                    *self.conversation.bill() += link.unbilled();
-                    link.owner
-                }
-                _ => self.server.enclave.me().clone(),
-            });
-            self.conversation.lose_owner(ending);
-            true
-        })
+        route.exchange(context, conversation, || server.enclave.env().pulse().woke(), means).unwrap_or_else(
+            |ending| {
+                self.lost = match self.route.take() {
+                    Some((Route::Away(link), _)) => {
+                        *self.conversation.bill() += link.unbilled();
+                        link.owner
+                    }
+                    _ => Some(self.server.enclave.me().clone()),
+                };
+                self.conversation.lose_owner(ending);
+                true
+            },
+        )
     }
 
     /// Writes to the client, and says whether anything has happened.
@@ -268,10 +270,10 @@ impl Connection {
         let unread = (outcome == Some(Outcome::Volumes)).then(|| conversation.into_unparsed());
         let link = match (route, unread) {
             (Some((Route::Here(runner), _)), unread) => {
-                let volumes = unread.map(|unread| (runner.session().clone(), unread));
+                let volumes = unread.map(|unread| (runner.server(), runner.session().clone(), unread));
                 drop(runner);
-                if let Some((session, unread)) = volumes {
-                    crate::serve_volumes(session, &mut stream, unread).await;
+                if let Some((server, session, unread)) = volumes {
+                    crate::serve_volumes(server, session, &mut stream, unread).await;
                 }
                 None
             }

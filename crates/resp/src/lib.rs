@@ -1,7 +1,7 @@
 //! The Redis protocol, as a layer over the enclave's tenant API.
 //!
 //! A reply that depends on a tenant's records can only be had from a [`keelbox_enclave::Pending`], so this crate
-//! cannot send one early. Its own duties are order, atomic transactions, expiry, and charging what it holds.
+//! cannot send one early, except to [a run](port) that has a gate of its own. Its own duties are order, atomic transactions, expiry, and charging what it holds.
 //!
 //! ```text
 //!          the client's host                                  the tenant's owner, which may be the same
@@ -20,6 +20,7 @@ mod glob;
 mod keyspace;
 mod message;
 pub mod parser;
+mod port;
 mod prefetch;
 mod reply;
 mod room;
@@ -36,8 +37,11 @@ use std::sync::{Arc, atomic::AtomicU64};
 
 #[cfg(feature = "fuzz")]
 pub use conversation::model::check as check_conversation;
+use futures::FutureExt;
 use keelbox_enclave::{Client, Enclave, Protocol, Relayer, Session};
 use keelbox_machine::{Listener, Stream};
+use keelbox_volume::{Services, Switchboard};
+pub use port::Port;
 use rustls::ServerConfig;
 use tenants::Tenants;
 use tokio::time::Instant;
@@ -51,6 +55,7 @@ pub struct Server {
     /// The tunnels that lead here, and how many this host has opened to others.
     seats: Seats,
     tunnels_opened: AtomicU64,
+    switchboard: Arc<Switchboard>,
 }
 
 impl Server {
@@ -62,6 +67,7 @@ impl Server {
             began: Instant::now(),
             seats: Seats::default(),
             tunnels_opened: AtomicU64::new(0),
+            switchboard: Arc::default(),
         });
         let Self { enclave, .. } = &*server;
         let (owned, stopping) = (server.clone(), enclave.env().stopping.clone());
@@ -89,10 +95,14 @@ impl Server {
 }
 
 /// Turns a connection over to volumes, with what has been read behind its last request.
-async fn serve_volumes(session: Session, stream: &mut Stream, unread: Vec<u8>) {
+async fn serve_volumes(server: Arc<Server>, session: Session, stream: &mut Stream, unread: Vec<u8>) {
     let mut charge = session.share().empty_charge();
     charge.force(unread.len());
-    Box::pin(keelbox_volume::serve(session, stream, &unread)).await;
+    let (switchboard, runs) = (server.switchboard.clone(), session.clone());
+    let records =
+        move |guard, client, lane| tunnel::serve_lane(&server, runs.clone(), guard, client, lane).boxed();
+    let services = Services { switchboard, records: Arc::new(records) };
+    Box::pin(keelbox_volume::serve(session, stream, &unread, Some(services))).await;
 }
 
 /// Serves the clients of `listener`, and those that other hosts relay, forever.

@@ -2,7 +2,8 @@
 
 use std::task::{Context, Poll};
 
-use keelbox_enclave::{Pulse, Traffic};
+use keelbox_enclave::Traffic;
+use tokio::time::Instant;
 
 use crate::{
     conversation::{Conversation, Ending},
@@ -41,12 +42,13 @@ impl Route {
         }
     }
 
-    /// Passes batches one way and answers the other, and says whether anything has happened.
+    /// Passes batches one way and answers the other, and says whether anything has happened. This process last `woke` from a
+    /// long pause at that time.
     pub fn exchange(
         &mut self,
         context: &mut Context,
         conversation: &mut Conversation,
-        pulse: &Pulse,
+        woke: impl Fn() -> Instant,
         means: Means,
     ) -> Result<bool, Ending> {
         self.bill(conversation);
@@ -57,7 +59,7 @@ impl Route {
                     runner.excuse_stall(means.clock.now);
                 }
                 while runner.takes_orders()
-                    && let Some(order) = conversation.next_order(|| pulse.woke())
+                    && let Some(order) = conversation.next_order(&woke)
                 {
                     runner.push(order);
                     has_moved = true;
@@ -75,7 +77,7 @@ impl Route {
             Self::Away(link) => {
                 has_moved = hear(link, context, conversation, means)?;
                 while link.takes_orders()
-                    && let Some(order) = conversation.next_order(|| pulse.woke())
+                    && let Some(order) = conversation.next_order(&woke)
                 {
                     link.push(order);
                     has_moved = true;

@@ -1,8 +1,9 @@
 //! The command line of `keelbox run`.
 
 use crate::SECRET_VARIABLE;
-use crate::volume::Login;
+use crate::volume::{Login, Terms};
 use anyhow::{Context, Result};
+use keelbox_volume::{holder::SessionId, protocol::check_name};
 use std::ffi::OsString;
 use std::num::NonZeroU16;
 use std::path::PathBuf;
@@ -14,24 +15,66 @@ Examples:
   keelbox run --address host-0.example.com:6379 --ca ca.pem --tenant acme -- bash
   keelbox run --address host-0.example.com:6379 --ca ca.pem --tenant acme \\
     --publish 127.0.0.1:8443=8080 -- python3 \"$PWD/app.py\"
+  keelbox run --address host-0.example.com:6379 --ca ca.pem --tenant acme \\
+    --no-volume --restart --records 6379 --link 5432=db:5432 -- python3 worker.py
 
 The command starts in the volume, so name files outside it by their full paths. The exit status is the
-command's, or 75 if the volume was lost, or 125 if the command was never started.")]
+command's, or 75 if the volume or an early answer was lost, or 125 if the command was never started.")]
 pub struct Args {
     #[command(flatten)]
     pub(crate) login: LoginArgs,
     /// The tenant's volume to run on; it is made on first use
     #[arg(long, value_name = "NAME", default_value = "main")]
     pub(crate) volume: String,
+    /// Run on no volume, beside any number of other runs; the command can write only scratch files
+    #[arg(long, conflicts_with = "volume")]
+    pub(crate) no_volume: bool,
     /// Pass connections to this address on to a port of the command's 127.0.0.1
     #[arg(long, value_name = "LISTEN_ADDRESS=PORT", value_parser = parse_publish)]
     pub(crate) publish: Vec<Route>,
     /// Let the command reach an address, at a port of its own 127.0.0.1
     #[arg(long, value_name = "PORT=ADDRESS", value_parser = parse_connect)]
     pub(crate) connect: Vec<Route>,
+    /// Give the command its tenant's records at this port of its own 127.0.0.1, with no TLS or login
+    #[arg(long, value_name = "PORT")]
+    pub(crate) records: Option<NonZeroU16>,
+    /// Offer this port of the command's to the tenant's other runs
+    #[arg(long, value_name = "PORT", conflicts_with = "no_volume")]
+    pub(crate) serve: Vec<NonZeroU16>,
+    /// Let the command reach a port that the run on another volume serves, at a port of its own 127.0.0.1
+    #[arg(long, value_name = "PORT=VOLUME:PORT", value_parser = parse_link)]
+    pub(crate) link: Vec<Link>,
+    /// Start the command afresh, instead of exiting with 75, if an answer that it has had early is lost
+    #[arg(long)]
+    pub(crate) restart: bool,
     /// The command and its arguments
     #[arg(value_name = "COMMAND", required = true, trailing_var_arg = true)]
     pub(crate) command: Vec<OsString>,
+}
+
+impl Args {
+    /// The ports inside the sandbox on which the run listens: those of `--connect`, then `--link`, then `--records`.
+    pub(crate) fn inner_ports(&self) -> Result<Vec<u16>> {
+        let routes =
+            self.connect.iter().map(|route| route.port).chain(self.link.iter().map(|link| link.port));
+        let ports: Vec<_> = routes.chain(self.records.map(NonZeroU16::get)).collect();
+        let is_taken = |at: usize, port: u16| {
+            ports[..at].contains(&port) || self.serve.iter().any(|it| it.get() == port)
+        };
+        match ports.iter().enumerate().find(|(at, port)| is_taken(*at, **port)) {
+            Some((_, port)) => anyhow::bail!("two flags name the command's port {port}"),
+            None => Ok(ports),
+        }
+    }
+
+    pub(crate) fn terms(&self, succeeds: Option<SessionId>) -> Terms {
+        Terms {
+            volume: (!self.no_volume).then(|| self.volume.clone()),
+            is_early: self.records.is_some() || !self.serve.is_empty() || !self.link.is_empty(),
+            served: self.serve.iter().map(|port| port.get()).collect(),
+            succeeds,
+        }
+    }
 }
 
 /// The secret is never a flag, since any user of the machine can read those.
@@ -64,6 +107,26 @@ impl LoginArgs {
 pub(crate) struct Route {
     pub address: String,
     pub port: u16,
+}
+
+/// Joins a port inside the sandbox and one that another run serves.
+#[derive(Clone)]
+pub(crate) struct Link {
+    pub port: u16,
+    pub volume: String,
+    pub served: u16,
+}
+
+fn parse_link(text: &str) -> Result<Link> {
+    let number = |text: &str| text.trim().parse().ok().map(NonZeroU16::get);
+    let link = text.split_once('=').and_then(|(port, to)| {
+        let (volume, served) = to.split_once(':')?;
+        Some(Link { port: number(port)?, volume: volume.trim().into(), served: number(served)? })
+    });
+    let link = link.context(
+        "write it like 5432=db:5432: the command's port, then a volume and the port that its run serves",
+    )?;
+    Ok(check_name(&link.volume).map(|()| link)?)
 }
 
 fn parse_publish(text: &str) -> Result<Route> {

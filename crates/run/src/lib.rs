@@ -5,6 +5,7 @@ mod cli;
 mod gate;
 mod headroom;
 mod manage;
+mod restart;
 mod sandbox;
 #[allow(clippy::disallowed_methods, reason = "the simulator runs only the volume")]
 mod supervisor;
@@ -37,6 +38,7 @@ pub fn prepare(args: &Args) -> impl FnOnce() -> ExitCode {
 fn report(error: anyhow::Error) -> u8 {
     let (status, what) = match error.downcast_ref::<sandbox::CannotRun>() {
         Some(failure) => (failure.status, ""),
+        None if error.downcast_ref().is_some_and(volume::Lost::is_of_answers) => (LOST, ""),
         None if error.is::<volume::Lost>() => (LOST, "lost the volume: "),
         None => (FAILED, ""),
     };

@@ -2,16 +2,21 @@
 
 use crate::cli::Args;
 use crate::gate::{self, Gate, Ports};
+use crate::restart::{Inheritance, Settings};
+use crate::sandbox::sync_calls::SyncCall;
 use crate::sandbox::{CannotRun, Ends, Event, Plan, Sandbox, Wiring, killed_by};
 use crate::terminal::Terminal;
-use crate::volume::{Device, Login, Lost, Preview, Volume};
+use crate::volume::{Device, Login, Lost, Preview, Volume, store::Limits};
 use anyhow::{Context, Result, anyhow};
 use futures::{Stream, StreamExt, channel::mpsc, future::OptionFuture, stream};
+use keelbox_machine::Machine;
+use keelbox_resp::Port;
 use rustix::process::{self, Signal};
 use rustix::stdio::{stderr, stdout};
 use std::fmt::Display;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::runtime::Handle;
 use tokio::signal::unix::{SignalKind, signal};
@@ -38,30 +43,41 @@ pub struct Prepared {
     plan: Plan,
     sandbox: Sandbox,
     ends: Ends,
+    inheritance: Option<Inheritance>,
+    settings: Settings,
 }
 
 pub fn prepare(args: &Args) -> Result<Prepared> {
+    let (inheritance, settings) = (Inheritance::take()?, Settings::read());
     let login = args.login.read()?;
-    let listen = args.connect.iter().map(|route| route.port).collect();
-    let has_clients = !args.publish.is_empty();
-    let plan = Plan { command: args.command.clone(), listen, has_clients, wiring: Wiring::like_ours() };
+    let plan = Plan {
+        command: args.command.clone(),
+        listen: args.inner_ports()?,
+        has_clients: !args.publish.is_empty(),
+        has_volume: !args.no_volume,
+        is_rehearsed: !args.no_volume && inheritance.is_none(),
+        wiring: Wiring::like_ours(),
+    };
     let (sandbox, ends) = match Sandbox::build(&plan, Preview::new(login.clone(), &args.volume)) {
         Err(error) if error.is::<CannotRun>() => return Err(error),
         Err(error) if error.is::<Lost>() => return Err(cannot_open(args, error)),
         built => built.context("cannot set up the sandbox")?,
     };
-    Ok(Prepared { login, plan, sandbox, ends })
+    Ok(Prepared { login, plan, sandbox, ends, inheritance, settings })
 }
 
 /// Gives the command's status, or fails with [`Lost`] if the volume was opened and then lost.
-pub fn run(args: &Args, Prepared { login, plan, sandbox, ends }: Prepared) -> Result<u8> {
+pub fn run(args: &Args, prepared: Prepared) -> Result<u8> {
+    let Prepared { login, plan, sandbox, ends, inheritance, settings } = prepared;
+    let (mut legacy, is_stopping) = (None, AtomicBool::new(false));
     let threads = std::thread::available_parallelism().map_or(1, usize::from).min(MAX_THREADS);
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
     let status = runtime.block_on(async {
         // Whatever can fail comes first, since opening the volume ends the program that has it now.
-        let mut published = Vec::new();
+        let (succeeds, inherited) = inheritance.map(|it| (it.session, it.listeners)).unzip();
+        let (mut published, mut inherited) = (Vec::new(), inherited.into_iter().flatten());
         for route in &args.publish {
-            let listener = Ports::listen(&route.address);
+            let listener = inherited.next().map_or_else(|| Ports::listen(&route.address), Ok);
             published
                 .push((listener.with_context(|| format!("cannot listen on {}", route.address))?, route.port));
         }
@@ -77,31 +93,57 @@ pub fn run(args: &Args, Prepared { login, plan, sandbox, ends }: Prepared) -> Re
             listeners,
             streams,
         } = ends;
-        let device = Device::new(fuse, processes, dropper, flusher).context("cannot mount a volume")?;
+        let device = plan.has_volume.then(|| Device::new(fuse, processes, dropper, flusher));
+        let device = device.transpose().context("cannot mount a volume")?;
+        let tenant = login.tenant.clone();
         crate::headroom::check()?;
-        let volume = match Volume::open(login, &args.volume).await {
+        let volume = match Volume::open(Machine::os(), login, args.terms(succeeds), Limits::default()).await {
             Err(why) if !why.is_end_of_session() => return Err(cannot_open(args, why)),
             opened => opened?,
         };
-        volume.serve(device, syncer, sync_calls).context("cannot serve the volume")?;
-        // Without it, large files are only read more slowly.
-        let _ = sandbox.volume_device().and_then(crate::volume::widen_read_ahead);
+        if let Some(device) = device {
+            volume.serve(device, syncer, sync_calls).context("cannot serve the volume")?;
+            // Without it, large files are only read more slowly.
+            let _ = sandbox.volume_device().and_then(crate::volume::widen_read_ahead);
+        } else {
+            spawn_blocking(|| sync_calls.for_each(SyncCall::resume));
+        }
+        if args.restart {
+            let listeners = published.iter().map(|(it, _)| it.try_clone()).collect::<io::Result<_>>()?;
+            legacy = Some(Inheritance { session: volume.session(), listeners });
+        }
 
         let (sandbox, gate) = (Arc::new(sandbox), Gate::new(volume.clone()));
-        let ports = Ports::new(gate.clone(), sandbox.clone(), tables, published.len() + listeners.len());
+        let ports = Ports::new(
+            gate.clone(),
+            sandbox.clone(),
+            tables,
+            published.len() + listeners.len() + usize::from(!args.serve.is_empty()),
+        );
         tokio::spawn(gate::hold_locks(gate.clone(), lock_calls));
         let (signals, terminal) = (signals()?, Terminal::take(plan.wiring.interactive, &streams)?);
         let streams = gate::insulate(streams)?;
         sandbox.proceed()?;
         published.into_iter().try_for_each(|(listener, port)| ports.publish(listener, port))?;
-        for (listener, route) in listeners.into_iter().zip(&args.connect) {
+        let mut listeners = listeners.into_iter();
+        for (route, listener) in args.connect.iter().zip(&mut listeners) {
             ports.connect(listener, route.address.clone())?;
+        }
+        for (link, listener) in args.link.iter().zip(&mut listeners) {
+            ports.link(listener, volume.clone(), link.volume.clone(), link.served)?;
+        }
+        if let Some(listener) = listeners.next() {
+            ports.records(listener, volume.clone(), Port::new(Machine::os(), &tenant)?)?;
+        }
+        if !args.serve.is_empty() {
+            ports.serve(volume.clone(), &Vec::from_iter(args.serve.iter().map(|port| port.get())));
         }
         let (mut keys, typed) = mpsc::channel(STOP_SIGNALS.len());
         let note_key = move |signal| drop(keys.try_send(Arrival { signal, is_typed: true }));
         let fed = spawn_blocking(move || gate::feed_input(streams.input, note_key));
         let fed = async { fed.await? };
-        let signals = stream::select(signals, typed);
+        let signals = stream::select(signals, typed)
+            .inspect(|arrival| _ = is_stopping.fetch_or(STOP_SIGNALS.contains(&arrival.signal), Relaxed));
         let progress = Arc::new(Notify::new());
         let outputs = [Some((streams.output, stdout())), streams.errors.map(|errors| (errors, stderr()))];
         let outputs = outputs.into_iter().flatten().map(|(commands, ours)| {
@@ -114,12 +156,21 @@ pub fn run(args: &Args, Prepared { login, plan, sandbox, ends }: Prepared) -> Re
     });
     // Our input may never end.
     runtime.shutdown_background();
-    status
+    match (status, legacy.filter(|_| !is_stopping.into_inner())) {
+        (Err(error), Some(legacy)) if error.downcast_ref().is_some_and(Lost::is_of_answers) => {
+            crate::say(&format!("{error}; starting the command again"));
+            legacy.pass_on(&settings)
+        }
+        (status, _) => status,
+    }
 }
 
 /// This is no [`Lost`], since the volume was never ours.
 fn cannot_open(args: &Args, why: impl Display) -> anyhow::Error {
-    anyhow!("cannot open the volume {:?}: {why}", args.volume)
+    match args.no_volume {
+        true => anyhow!("cannot log in: {why}"),
+        false => anyhow!("cannot open the volume {:?}: {why}", args.volume),
+    }
 }
 
 struct Arrival {
@@ -215,6 +266,8 @@ impl Supervisor {
             }
         };
         let (drained, written) = tokio::join!(self.ports.drain(), written);
+        // The command need not have waited for the replies to its last commands.
+        self.volume.cover().await?;
         written.and(drained)
     }
 

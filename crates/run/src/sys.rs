@@ -43,6 +43,14 @@ pub fn close_all_on_exec() -> io::Result<()> {
     check(unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_CLOEXEC) })
 }
 
+/// Takes a socket that was left open for this program. Call it at most once for each.
+pub fn inherit(number: RawFd) -> io::Result<OwnedFd> {
+    // SAFETY: the call only fails if nothing is open under that number.
+    check(if number > 2 { unsafe { libc::fcntl(number, libc::F_SETFD, libc::FD_CLOEXEC) } } else { -1 })?;
+    // SAFETY: it is open, and nothing in this process has opened it.
+    Ok(unsafe { OwnedFd::from_raw_fd(number) })
+}
+
 /// Starts a thread whose table of descriptors has only `kept`, which leave ours. `work` must bring no other along, and
 /// give none away. It takes no signals, since their handlers use descriptors.
 pub fn spawn_with_only<const N: usize>(

@@ -5,9 +5,16 @@
 //!   \-> stage large writes      \-> fetch, side by side ------^
 //! ```
 //!
+//! What an [attached](crate::attachment) run hears early goes straight to `send`.
+//!
 //! Any failure is the last reply. The client then connects again and resumes, which mends everything that can be.
 
-use std::{convert::Infallible, io, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible,
+    io,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use futures::{
     FutureExt, StreamExt,
@@ -15,7 +22,7 @@ use futures::{
     stream,
 };
 use keelbox_enclave::{
-    Arrived, Charge, Error, Pending, Session, Traffic, Txn,
+    Arrived, Charge, Early, Error, Pending, Session, Traffic, Txn,
     files::{FileError, FileTxn},
 };
 use keelbox_machine::Stream;
@@ -27,8 +34,10 @@ use tokio::{
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
+    attachment::{Attachment, Outlet, Services, ending},
     catalog,
     changes::{Bound, Staged, fetched_bytes},
+    lane::Piece,
     protocol::{
         self, AMPLE_BYTES, Failure, Fetch, MAX_FRAME_BYTES, MAX_NAME_BYTES, MAX_STEPS, MAX_VOLUMES, Reply,
         Request,
@@ -44,6 +53,8 @@ const HEADROOM: usize = 3;
 /// Replies at the gate. At 30 ms to the ledger it allows 130,000 changes a second.
 const GATED_REPLIES: usize = 4096;
 const FETCHES_AT_ONCE: usize = 16;
+/// Small replies that are ready together leave in one write, of about this much at most.
+const GATHERED_BYTES: usize = 8 << 10;
 /// A client asks something every second, so one that is quiet or takes no replies for this long is gone.
 const STALL_LIMIT: Duration = Duration::from_secs(60);
 /// How long `df` waits for deleted bytes to be freed. A client that hears nothing for 3 s leaves.
@@ -103,7 +114,10 @@ impl From<io::Error> for Last {
 }
 
 /// Serves a client that has logged in as `session` and has asked for volumes. `unread` has been read from `stream`.
-pub async fn serve(session: Session, stream: &mut Stream, unread: &[u8]) {
+/// Without `services` it gives no early answers.
+pub async fn serve(session: Session, stream: &mut Stream, unread: &[u8], services: Option<Services>) {
+    let (outlet, early_replies) = mpsc::unbounded_channel();
+    let early = OnceLock::new();
     let (input, output) = tokio::io::split(stream);
     let (to_apply, received) = mpsc::channel(READ_AHEAD_REQUESTS);
     let (to_gate, gated) = mpsc::channel(GATED_REPLIES);
@@ -116,7 +130,7 @@ pub async fn serve(session: Session, stream: &mut Stream, unread: &[u8]) {
         let Err(last) = tokio::select! {
             biased;
             last = receive(session, unread.chain(input), to_apply) => last,
-            last = apply(session, received, &to_gate, to_fetch) => last,
+            last = apply(session, received, &to_gate, to_fetch, services.zip(Some(outlet)), &early) => last,
             () = session.closed() => Err(Error::Fenced("the tenant has moved, or has a new secret".into()).into()),
         };
         // It follows the replies that are owed.
@@ -138,7 +152,7 @@ pub async fn serve(session: Session, stream: &mut Stream, unread: &[u8]) {
         () = requests => {}
         () = release(session, gated, &to_send, has_garbage) => {}
         () = fetch => {}
-        _ = send(session, output, replies) => {}
+        _ = send(session, output, replies, early_replies, &early) => {}
     }
 }
 
@@ -168,15 +182,21 @@ async fn receive(
         if frame.len() < len {
             return Err(io::Error::from(io::ErrorKind::UnexpectedEof).into());
         }
-        session.count(Traffic { requests: 1, received_bytes: 4 + len as u64, sent_bytes: 0 });
-        let work = match Request::parse(&frame)? {
+        let request = Request::parse(&frame);
+        // A lane's commands are counted as they are answered.
+        let requests = u64::from(!matches!(request, Ok(Request::Records { piece: Piece::Bytes(_), .. })));
+        session.count(Traffic { requests, received_bytes: 4 + len as u64, sent_bytes: 0 });
+        let work = match request? {
             Request::Change { number, change } => {
                 charge.force(REPLY_BYTES + len + STEP_BYTES * (change.rows.len() + change.edits.len()));
                 let (starts_now, staged) =
                     (Staged::is_worthwhile(&change), Staged::new(session.clone(), change));
                 Work::Change(number, if starts_now { spawn(session, staged).boxed() } else { staged.boxed() })
             }
-            other => Work::Other(other),
+            other => {
+                charge.force(REPLY_BYTES + len);
+                Work::Other(other)
+            }
         };
         place.send((work, charge));
     }
@@ -187,26 +207,58 @@ async fn apply(
     mut received: mpsc::Receiver<(Work, Charge)>,
     to_gate: &mpsc::Sender<Owed>,
     to_fetch: mpsc::Sender<(Arc<Bound>, u64, u64, Fetch)>,
+    mut services: Option<(Services, Outlet)>,
+    attached: &OnceLock<Early>,
 ) -> Result<Infallible, Last> {
     let mut bound: Option<Arc<Bound>> = None;
+    let mut attachment: Option<Attachment> = None;
     loop {
-        let (work, mut charge) = received.recv().await.expect("the sender lives as long");
+        let next = match attached.get() {
+            Some(early) => early.ended().run_until_cancelled(received.recv()).await.ok_or_else(ending)?,
+            None => received.recv().await,
+        };
+        let (work, mut charge) = next.expect("the sender lives as long");
         let reply_bytes = if matches!(work, Work::Other(Request::List)) { LIST_BYTES } else { REPLY_BYTES };
         charge.resize(charge.bytes().max(reply_bytes)).await.map_err(Error::from)?;
         let unbound = || Failure::BadRequest("open a volume once, before anything else".into());
         let volume = bound.clone().ok_or_else(unbound);
+        let unattached = || Failure::BadRequest("attach once, before any early request".into());
+        let early = attached.get().cloned();
         let gated = match work {
-            Work::Change(number, staged) => submit_change(session, volume?, number, staged.await?).await?,
+            Work::Change(number, staged) => {
+                submit_change(session, volume?, early, number, staged.await?).await?
+            }
             Work::Other(Request::Confirm { number }) => {
-                let volume = volume?;
-                let confirm = move |txn: &mut Txn| Ok((volume.confirm(txn, number)?, false));
+                let volume = if early.is_some() { volume.ok() } else { Some(volume?) };
+                let confirm = move |txn: &mut Txn| {
+                    require(&early, txn)?;
+                    let reply = volume.as_ref().map(|volume| volume.confirm(txn, number)).transpose()?;
+                    Ok((reply.unwrap_or(Reply::Anchored { applied: 0, room_bytes: 0 }), false))
+                };
                 maybe_done(session.submit(transact(confirm)).await)
+            }
+            Work::Other(Request::Attach { run, position, replaces }) => {
+                let services = services.take().ok_or_else(unattached)?;
+                let new =
+                    Attachment::new(session, services, bound.clone(), (run, position, replaces)).await??;
+                attached.get_or_init(|| attachment.insert(new).guard.early.clone());
+                continue;
+            }
+            Work::Other(Request::Records { needs, lane, piece }) => {
+                attachment.as_ref().ok_or_else(unattached)?.take(needs, lane, piece)?;
+                keelbox_enclave::pause().await;
+                continue;
+            }
+            Work::Other(Request::Packet { needs, to, packet }) => {
+                attachment.as_ref().ok_or_else(unattached)?.pass(needs, to, packet, charge).await?;
+                keelbox_enclave::pause().await;
+                continue;
             }
             Work::Other(Request::Fetch { id, needs, fetch }) => {
                 let _ = to_fetch.send((volume?, id, needs, fetch)).await;
                 continue;
             }
-            Work::Other(_) if bound.is_some() => return Err(unbound().into()),
+            Work::Other(_) if bound.is_some() || early.is_some() => return Err(unbound().into()),
             Work::Other(request) => {
                 let (reply, volume) = manage(session, request).await?;
                 bound = volume.map(Arc::new);
@@ -222,13 +274,20 @@ async fn apply(
     }
 }
 
+/// An attached run's changes and confirmations count only in its generation, and wait for all that it has heard there.
+fn require(early: &Option<Early>, txn: &mut Txn) -> Result<(), FileError> {
+    if early.as_ref().is_none_or(|early| early.admits(txn)) { Ok(()) } else { Err(ending().into()) }
+}
+
 async fn submit_change(
     session: &Session,
     volume: Arc<Bound>,
+    early: Option<Early>,
     number: u64,
     staged: Staged,
 ) -> Result<MaybeDone<Gated>, Last> {
-    let apply = Arc::new(move |txn: &mut Txn| volume.apply(txn, number, &staged));
+    let apply =
+        Arc::new(move |txn: &mut Txn| require(&early, txn).and_then(|()| volume.apply(txn, number, &staged)));
     let again = apply.clone();
     let mut gated = maybe_done(session.submit(transact(move |txn| apply(txn))).await);
     let _ = futures::poll!(&mut gated);
@@ -310,19 +369,42 @@ async fn send(
     session: &Session,
     mut output: impl AsyncWrite + Unpin,
     mut replies: mpsc::Receiver<(Reply, Option<Charge>)>,
+    mut early_replies: mpsc::UnboundedReceiver<(Reply, Option<Charge>)>,
+    attached: &OnceLock<Early>,
 ) -> io::Result<()> {
-    while let Some((reply, _charge)) = replies.recv().await {
-        let frame = protocol::encode(&reply);
-        session.count(Traffic { requests: 0, received_bytes: 0, sent_bytes: frame.len() as u64 });
-        within_limit(output.write_all(&frame)).await?;
-        if matches!(reply, Reply::TryAgain(_) | Reply::Failed(_)) {
-            break;
+    let (mut last, mut has_left, mut frames) = (None, false, Vec::new());
+    loop {
+        // The last reply waits for the lanes' last answers.
+        let ready = last.take_if(|_| has_left || attached.get().is_none());
+        let is_last = ready.is_some();
+        let (reply, _charge) = match ready {
+            Some(last) => last,
+            None => tokio::select! {
+                biased;
+                Some(reply) = replies.recv(), if last.is_none() => reply,
+                Some(reply) = early_replies.recv() => reply,
+                else => return Ok(()),
+            },
+        };
+        if !is_last && matches!(reply, Reply::TryAgain(_) | Reply::Failed(_)) {
+            attached.get().into_iter().for_each(|early| early.ended().cancel());
+            last = Some((reply, None));
+            continue;
         }
-        if replies.is_empty() {
+        has_left |= matches!(reply, Reply::Left { .. });
+        protocol::encode_onto(&mut frames, &reply);
+        let has_more = !is_last && replies.len() + early_replies.len() > 0;
+        if !has_more || frames.len() >= GATHERED_BYTES || last.is_some() {
+            session.count(Traffic { requests: 0, received_bytes: 0, sent_bytes: frames.len() as u64 });
+            within_limit(output.write_all(&std::mem::take(&mut frames))).await?;
+        }
+        if !has_more {
             within_limit(output.flush()).await?;
         }
+        if is_last {
+            return Ok(());
+        }
     }
-    within_limit(output.flush()).await
 }
 
 fn spawn<T: Send + 'static, W: Future<Output = Result<T, FileError>> + Send + 'static>(

@@ -4,15 +4,20 @@
 //! may change them. What the rows mean, inodes and directories, is known only to the client in `keelbox run`:
 //! it is the only writer, and can spoil nothing but its own volume.
 
+mod attachment;
 mod catalog;
 mod changes;
 mod connection;
 pub mod holder;
+pub mod lane;
 mod layout;
 pub mod protocol;
+mod switchboard;
 
+pub use attachment::{Guard, Services};
 pub use connection::serve;
 use keelbox_enclave::{Txn, TxnError, files::FileError};
+pub use switchboard::Switchboard;
 
 /// Makes `body` a transaction. The region's errors go to the region, and any other undoes the writes.
 fn transact<T>(

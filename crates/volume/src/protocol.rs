@@ -2,19 +2,20 @@
 //!
 //! A client logs in on the `records` port and sends `KEELBOX.VOLUMES` with its release's level. The owner answers `+OK` and
 //! the fleet's level, which the client keeps to. A reply of a later level only answers a request of that level. Each side then sends frames:
-//! a length in four bytes, big-endian, and one message in postcard. Every reply but [`Reply::Fetched`] waits at the
-//! tenant's gate, and they come in the order of the requests.
+//! a length in four bytes, big-endian, and one message in postcard. Every reply waits at the tenant's gate, and they come in
+//! the order of the requests. The exceptions are [`Reply::Fetched`] and what an [attached](Request::Attach) run hears early.
 
-use std::{fmt, marker::PhantomData, ops::Range};
+use std::{fmt, marker::PhantomData, ops::Range, time::Duration};
 
 use bytes::Bytes;
+pub use keelbox_enclave::Generation;
 use keelbox_machine::level::{Level, RELEASE};
 use serde::{
     Deserialize, Deserializer, Serialize,
     de::{self, DeserializeOwned, SeqAccess, Visitor},
 };
 
-use crate::holder::SessionId;
+use crate::{holder::SessionId, lane::Piece};
 
 /// Tenants upgrade their runs when they choose, so a host serves those of the levels before and after its own, whatever
 /// the fleet's level is.
@@ -50,6 +51,8 @@ pub const MAX_PUNCH_BYTES: u64 = 64 << 20;
 pub const WINDOW_BYTES: u64 = 96 << 20;
 /// Room under the quota is reported exactly only below this.
 pub const AMPLE_BYTES: u64 = 4 << 30;
+/// A run that is attached gives up a peer that it has not heard for this long. A failover takes less.
+pub const PEER_PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {
@@ -84,6 +87,35 @@ pub enum Request {
     },
     /// Has the owner free what deleted volumes held, and asks whether it is done.
     Collect,
+    /// Binds the connection to the owner's generation, for early answers. It follows the volume's opening, if the run has one.
+    /// Each change and confirmation after it also covers all that the run had heard.
+    Attach {
+        run: SessionId,
+        /// The generation from which the run has heard something that it does not know to be covered.
+        position: Option<Generation>,
+        /// The session from which it has taken its volume.
+        replaces: Option<SessionId>,
+    },
+    /// A piece of a lane to the records, which follows every change up to `needs`.
+    Records {
+        needs: u64,
+        lane: u64,
+        piece: Piece,
+    },
+    /// Bytes for another run of the tenant's. They are dropped if that is not attached.
+    Packet {
+        /// `None` if they say nothing of the program.
+        needs: Option<u64>,
+        to: Address,
+        packet: Bytes,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Address {
+    Run(SessionId),
+    /// The run that holds it.
+    Volume(String),
 }
 
 /// Applied whole or not at all.
@@ -166,6 +198,21 @@ pub enum Reply {
     Failed(Failure),
     /// Whether all that deleted volumes held is free.
     Collected(bool),
+    Attached(Generation),
+    Records {
+        lane: u64,
+        piece: Piece,
+    },
+    Packet {
+        from: SessionId,
+        packet: Bytes,
+    },
+    /// That run has been replaced, or has heard what is lost.
+    Gone(SessionId),
+    /// The attachment is over. If it `is_whole`, every lane that the owner has acted on has had its end.
+    Left {
+        is_whole: bool,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -184,14 +231,22 @@ pub enum Failure {
     UnknownFormat,
     #[error("{0}")]
     BadRequest(String),
+    #[error("the tenant's owner failed before it had anchored what the command had been told")]
+    AnswersLost,
 }
 
 /// A whole frame.
 pub fn encode(message: &impl Serialize) -> Vec<u8> {
+    let mut frame = Vec::new();
+    encode_onto(&mut frame, message);
+    frame
+}
+
+pub fn encode_onto(frames: &mut Vec<u8>, message: &impl Serialize) {
     let len = postcard::experimental::serialized_size(message).expect("messages are plain data");
-    let mut frame = Vec::with_capacity(4 + len);
-    frame.extend_from_slice(&(len as u32).to_be_bytes());
-    postcard::to_io(message, frame).expect("messages are plain data")
+    frames.reserve(4 + len);
+    frames.extend_from_slice(&(len as u32).to_be_bytes());
+    postcard::to_io(message, frames).expect("messages are plain data");
 }
 
 /// The message in a frame's body.
@@ -228,6 +283,9 @@ impl Request {
             }
             Self::Fetch { fetch: Fetch::Usage | Fetch::NextData { .. }, .. }
             | Self::Confirm { .. }
+            | Self::Attach { .. }
+            | Self::Records { .. }
+            | Self::Packet { .. }
             | Self::List
             | Self::Collect => {}
         }

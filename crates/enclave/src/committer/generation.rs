@@ -68,6 +68,8 @@ pub(super) struct Generation {
     sealed_key: Bytes,
     pipeline: Pipeline,
     is_sealing: bool,
+    /// The ledger has answered after a moment that an early answer had presumed, so no more of its answers count.
+    is_too_late: bool,
     /// It has something to seal, or is to end, as soon as the holders or the ledger allow.
     is_held_up: bool,
     /// The commits that are not yet durable, oldest first, each with its number and when it was sealed.
@@ -88,6 +90,7 @@ impl Generation {
             sealed_key,
             pipeline: Pipeline::new(fence, key),
             is_sealing: false,
+            is_too_late: false,
             is_held_up: false,
             batches: VecDeque::new(),
             syncs: VecDeque::new(),
@@ -181,8 +184,12 @@ impl Generation {
     /// Starts a commit on its way to the mirrors and to this host's disk, side by side.
     fn persist(&mut self, sealed: Sealed, io: &mut Io) {
         let (serving, now) = (self.serving.clone(), Instant::now());
-        let applied = serving.replies.lock().admission.first_applied(sealed.version.number).unwrap_or(now);
-        let (version, bytes, deadline) = (sealed.version, sealed.buffered.bytes(), sealed.deadline);
+        let state = serving.replies.lock();
+        let applied = state.admission.first_applied(sealed.version.number).unwrap_or(now);
+        let deadline =
+            sealed.deadline.into_iter().chain(state.presumed_until().map(LedgerTime::as_millis)).min();
+        drop(state);
+        let (version, bytes) = (sealed.version, sealed.buffered.bytes());
         io.env.metrics.sealed(bytes);
         io.env.metrics.waited(Wait::Queue, now - applied);
         let cargo = self.cargo(&sealed, io, now.into_std());
@@ -279,6 +286,12 @@ impl Generation {
     /// No later moment than `latest` had come when that was sent.
     pub fn on_ledger(&mut self, outcome: Outcome, latest: LedgerTime, io: &mut Io) {
         let serving = self.serving.clone();
+        // An early answer cannot be taken back, so nothing may cover one that has not been proved in time.
+        self.is_too_late |= serving.replies.lock().presumed_until().is_some_and(|until| until < latest);
+        if self.is_too_late {
+            serving.fail(Error::try_again("the ledger answered too long after a key was taken for alive"));
+            return serving.replies.advance(Gate::abandon);
+        }
         let verdict = match outcome {
             Outcome::Verdict(verdict) => verdict,
             Outcome::Confirmed(is_newest) => return self.on_confirmation(is_newest, latest),

@@ -143,6 +143,9 @@ impl Lifecycle {
                 Some(Order::Publish { .. } | Order::Notice(_) | Order::Recheck) => {}
                 _ => _ = serving.retired.run_until_cancelled(self.prepare_to_drain(&serving)).await,
             }
+            if !matches!(order, Some(Order::Publish { .. } | Order::Notice(_))) {
+                serving.end_early_answers().await;
+            }
             let head = self.retire(&mut running).await;
             return match order {
                 Some(order) => {

@@ -1,10 +1,13 @@
 //! What can be learned without waiting at the gate.
 
+use std::sync::Arc;
+
 use keelbox_region::{Error as RegionError, Txn};
+use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
 use super::{Arrived, Session};
-use crate::Error;
+use crate::{Early, Error};
 
 impl Session {
     /// Cancelled once this generation takes no more requests. Any key may then change with no [`Watch`](keelbox_region::Watch) told.
@@ -16,6 +19,15 @@ impl Session {
             token.cancel();
             token
         })
+    }
+
+    /// The right to early answers from the generation that is being served.
+    pub async fn early(&self) -> Result<Early, Error> {
+        let without_seat = || {
+            let seat = Arc::new(Semaphore::new(1)).try_acquire_owned().expect("it is new");
+            Self { _seat: Arc::new(seat), ..self.clone() }
+        };
+        self.serving().await?.answer_early(without_seat)
     }
 
     /// Reads one consistent state of the tenant at once, and drops any writes. That state may be stale, or may never

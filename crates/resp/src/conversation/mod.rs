@@ -177,6 +177,16 @@ impl Conversation {
         }
     }
 
+    /// For a client that needs no login.
+    pub fn bound_to(tenant: TenantName, number: u64, now: Instant) -> Self {
+        Self {
+            tenant: Some((tenant, bytes::Bytes::new())),
+            parser: Parser::logged_in(),
+            owner: Owner::Lost { since: now, searched: None },
+            ..Self::new(number, now, now)
+        }
+    }
+
     /// Takes the requests that had to wait. Says whether anything has happened.
     pub fn begin_turn(&mut self, around: Surroundings) -> bool {
         (self.around, self.clock) = (around, Clock::at(around.now));

@@ -151,6 +151,8 @@ pub struct Keyspace<'a, 'txn> {
     /// How long a key must have left for the running command to presume that it is alive. `None` for a write that could
     /// outlive the key, which needs the whole [`COMMIT_WINDOW`].
     pub margin_millis: Option<u64>,
+    /// No key is presumed alive with less than this left, whatever the command.
+    pub least_margin_millis: u64,
     /// The running command only reads, so it must not fail for want of a write.
     pub is_reading: bool,
     /// The replies hold only if the ledger's time at the gate is no later than this.
@@ -179,6 +181,7 @@ impl<'a, 'txn> Keyspace<'a, 'txn> {
             moment,
             has_meta: HasMeta::Unknown,
             margin_millis: None,
+            least_margin_millis: 0,
             is_reading: false,
             presumed_until: None,
             agenda: Agenda::default(),
@@ -538,7 +541,10 @@ impl<'a, 'txn> Keyspace<'a, 'txn> {
             _ if self.moment.now.is_some_and(|now| time < now) => return Err(Wait::Time.into()),
             None if self.moment.now.is_some() => _ = self.txn.date(),
             _ if self.moment.now.is_some() || planted::is_on(Bug::AliveByTimeLastHeard) => {}
-            margin if left_millis >= margin.unwrap_or(COMMIT_WINDOW.as_millis() as u64) => {
+            margin
+                if left_millis
+                    >= margin.unwrap_or(COMMIT_WINDOW.as_millis() as u64).max(self.least_margin_millis) =>
+            {
                 if margin.is_none() {
                     // So it takes effect while the key is alive, or never.
                     self.txn.date();

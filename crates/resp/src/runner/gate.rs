@@ -87,6 +87,12 @@ impl Gate {
         self.entries.back_mut().and_then(|entry| entry.answer.as_mut().err()).expect("it has just been added")
     }
 
+    /// Early replies, which hold so many `bytes`.
+    pub fn push_early(&mut self, replies: Vec<Reply>, may_write: bool, bytes: usize, now: Instant) {
+        self.add(Ok(Answer::Replies(replies)), may_write, bytes);
+        self.renewed = Some(now);
+    }
+
     pub fn push_messages(&mut self, messages: Vec<Arc<Message>>) {
         let (before, bytes) = (self.bytes, messages.iter().map(|message| message.bytes()).sum());
         self.add(Ok(Answer::Messages(messages)), false, bytes);

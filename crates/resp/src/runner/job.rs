@@ -3,6 +3,7 @@
 use std::{ops::Range, sync::Arc};
 
 use keelbox_enclave::{Charge, KEY_WORK, LedgerTime, SLICE_WORK, Session, Space, Txn, TxnError};
+use keelbox_volume::Guard;
 use parking_lot::Mutex;
 
 use crate::{
@@ -31,6 +32,8 @@ pub struct Job {
     pub session: Session,
     pub shared: Arc<Shared>,
     pub stay: Arc<Stay>,
+    /// That of a run, which gets early answers.
+    pub guard: Option<Guard>,
     /// The ticket of the step under way, and how far its body's last run got. That says nothing of what it found.
     progress: Mutex<Option<(u64, Option<Progress>)>>,
 }
@@ -52,6 +55,8 @@ pub enum Progress {
         generation: u64,
         agenda: Agenda,
     },
+    /// The guard has admitted nothing.
+    Barred,
     /// The requests before this one would have run.
     Waits {
         at: usize,
@@ -71,6 +76,7 @@ pub struct Step {
 }
 
 /// What a transaction gives back.
+#[derive(Default)]
 pub struct Ran {
     pub replies: Vec<Reply>,
     /// The replies that hold only if the ledger's time is no later than this: their index, and whether they may write.
@@ -79,9 +85,9 @@ pub struct Ran {
 }
 
 impl Job {
-    pub fn new(server: &Arc<Server>, session: Session) -> Arc<Self> {
+    pub fn new(server: &Arc<Server>, session: Session, guard: Option<Guard>) -> Arc<Self> {
         let (shared, stay) = server.tenants.join(&session);
-        Arc::new(Self { server: server.clone(), session, shared, stay, progress: Mutex::default() })
+        Arc::new(Self { server: server.clone(), session, shared, stay, guard, progress: Mutex::default() })
     }
 
     /// `now` is a time of the ledger's that is no earlier than the step's requests.
@@ -105,9 +111,16 @@ impl Job {
     pub fn run(&self, txn: &mut Txn, step: &Step) -> Result<Ran, TxnError> {
         // An earlier run's replies are gone, and their charge must go too.
         self.report(step, None);
+        if let Some(guard) = &self.guard
+            && !guard.admits(txn)?
+        {
+            self.report(step, Some(Progress::Barred));
+            return Ok(Ran::default());
+        }
+        let early = self.guard.as_ref().map(|guard| &guard.early);
         loop {
             txn.select(step.batch.database);
-            let call = Call {
+            let mut call = Call {
                 keys: Keyspace::new(txn, &self.shared.timeline, step.moment),
                 room: Room::new(self.session.share(), step.free_bytes),
                 cursors: &self.shared.cursors,
@@ -118,6 +131,8 @@ impl Job {
                 sandboxes: &self.shared.sandboxes,
                 has_raised: false,
             };
+            call.keys.least_margin_millis =
+                early.map_or(0, |it| it.margin().as_millis().try_into().unwrap_or(u64::MAX));
             let mut ran =
                 Ran { replies: Vec::with_capacity(step.range.len()), presumed: Vec::new(), post: None };
             let progress = match step.run(call, &mut ran) {
@@ -132,6 +147,9 @@ impl Job {
                     Progress::Waits { at: ran.replies.len(), wait }
                 }
             };
+            if let Some((early, until)) = early.zip(ran.presumed.iter().map(|(until, ..)| *until).min()) {
+                early.presume(LedgerTime::from_millis(until));
+            }
             if !self.report(step, Some(progress)) {
                 txn.rollback();
             }

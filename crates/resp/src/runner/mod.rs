@@ -3,6 +3,7 @@
 //! A batch's commands go many to a transaction. The next one runs without waiting for the last one's anchor, for as long
 //! as the answers that have not been taken have room. It knows nothing of RESP's requests, of `MULTI` or of the client.
 
+mod early;
 mod gate;
 mod job;
 mod mail;
@@ -17,6 +18,7 @@ use std::{
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use keelbox_enclave::{Arrived, Charge, Error, Exhausted, FREE_BYTES, LedgerTime, Pending, Session, Shed};
+use keelbox_volume::Guard;
 use tokio::time::Instant;
 use tokio_util::sync::{ReusableBoxFuture, WaitForCancellationFutureOwned};
 
@@ -105,6 +107,7 @@ struct Head {
     waiting_since: Option<Instant>,
     awaits_start: Option<AwaitsStart>,
     has_asked_early: bool,
+    is_covered: bool,
 }
 
 #[derive(Default)]
@@ -128,9 +131,20 @@ pub struct Means<'a> {
 
 impl Runner {
     pub fn new(server: &Arc<Server>, session: Session, client: ClientId) -> Box<Self> {
+        Self::guarded(server, session, client, None)
+    }
+
+    /// With a `guard`, its answers are early, and it ends with that.
+    pub fn guarded(
+        server: &Arc<Server>,
+        session: Session,
+        client: ClientId,
+        guard: Option<Guard>,
+    ) -> Box<Self> {
+        let ending = guard.as_ref().map_or_else(|| session.ending(), |guard| guard.early.ended().clone());
         Box::new(Self {
-            closed: [session.ending().cancelled_owned()].into_iter().collect(),
-            job: Job::new(server, session),
+            closed: [ending.cancelled_owned()].into_iter().collect(),
+            job: Job::new(server, session, guard),
             queue: VecDeque::new(),
             queued_bytes: 0,
             task: ReusableBoxFuture::new(std::future::pending()),
@@ -144,6 +158,10 @@ impl Runner {
             checked_pause: None,
             must_check: false,
         })
+    }
+
+    pub fn server(&self) -> Arc<Server> {
+        self.job.server.clone()
     }
 
     pub fn session(&self) -> &Session {
@@ -247,9 +265,11 @@ impl Runner {
         true
     }
 
-    /// Whether the tenant has left this host, or has another secret.
+    /// Whether the tenant has left this host, has another secret, or gives a run no more early answers.
     fn has_ended(&self) -> bool {
-        self.session().has_left() || self.session().is_closed()
+        self.session().has_left()
+            || self.session().is_closed()
+            || self.job.guard.as_ref().is_some_and(|guard| guard.early.ended().is_cancelled())
     }
 
     fn start(&mut self, task: Task, requests: usize) {
@@ -283,6 +303,15 @@ impl Runner {
                 1,
                 Error::try_again("it has waited too long, behind an earlier request or for a paused host"),
             ),
+            Kind::Volumes if self.job.guard.is_some() => {
+                self.fail(1, Error::TooLarge("a program cannot open volumes".into()))
+            }
+            // Any client can list the subscriptions.
+            Kind::Subscribe | Kind::Unsubscribe
+                if self.job.guard.is_some() && !std::mem::replace(&mut self.head.is_covered, true) =>
+            {
+                self.start(Task::Cover, 1)
+            }
             Kind::Volumes => {
                 let level = self.session().machine().levels.standing().in_force();
                 self.answer(1, Answer::one(Reply::Encoded(format!("+OK {level}\r\n").into())))
@@ -326,6 +355,7 @@ impl Runner {
         // Until a later command has run, reads can be run again in their place. Their watches would not last. Amid a
         // pipeline, each such wait would cost the commands behind it a whole commit.
         let may_run_again = watched.is_none()
+            && self.job.guard.is_none()
             && !matches!(batch.kind, Kind::Watch(_))
             && (self.queue.len() == 1 || !self.gate.is_waiting());
         let (moment, ticket) = (self.job.begin_step(*now), self.waiter.as_ref().map(|it| it.standing.ticket));
@@ -390,18 +420,24 @@ impl Runner {
             Some(Progress::Ran { requests, reply_bytes, agenda, ticket, charge, has_published }) => {
                 self.job.schedule(agenda);
                 let order = &self.queue[0].order;
-                if order.batch.may_write(order.done..order.done + requests) {
+                let may_write = order.batch.may_write(order.done..order.done + requests);
+                if may_write {
                     self.job.shared.sweeper.note_write();
                 }
                 let ticket = agenda.unstarted.map(|_| ticket);
-                self.gate.push_pending(pending, order, requests, ticket, reply_bytes).has_published =
-                    has_published;
+                match self.answer_early(pending, ticket) {
+                    Ok(ran) => self.gate.push_early(ran.replies, may_write, reply_bytes, means.clock.now),
+                    Err(pending) => {
+                        self.gate.push_pending(pending, order, requests, ticket, reply_bytes).has_published =
+                            has_published
+                    }
+                }
                 means.charge.merge(charge);
                 self.advance(requests);
             }
             Some(Progress::Lacks { lacks, blocked, generation, agenda }) => {
                 self.job.schedule(agenda);
-                if blocked.starts.is_empty() {
+                if blocked.starts.is_empty() || self.job.guard.is_some() {
                     self.gate.push(Answer::Blocked(blocked), false);
                 } else {
                     self.gate.push_pending(pending, &self.queue[0].order, 1, None, 0).blocked =
@@ -409,6 +445,7 @@ impl Runner {
                 }
                 self.stand_in_line(lacks, generation);
             }
+            Some(Progress::Barred) => _ = self.leave(),
             // Its `OK` says nothing about the records, so it need not pass the gate: `EXEC` does.
             Some(Progress::Watched(keys)) => self.keep_watching(keys),
             Some(Progress::Waits {

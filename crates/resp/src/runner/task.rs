@@ -25,6 +25,8 @@ pub enum Task {
     Arrive,
     /// Makes sure of the tenant. If that fails, the next request finds out why.
     Check,
+    /// Waits until all that a run has heard is covered.
+    Cover,
     AskTime,
     AwaitTime(LedgerTime),
     /// With how long the request has waited so far.
@@ -65,11 +67,18 @@ impl Task {
         Outcome::Submitted(pending)
     }
 
-    async fn perform_other(self, Job { session, shared, .. }: &Job) -> Result<Outcome, Error> {
+    async fn perform_other(self, Job { session, shared, guard, .. }: &Job) -> Result<Outcome, Error> {
         match self {
             Self::Submit { .. } | Self::Wait(Wait::Nothing | Wait::Alone | Wait::Time, _) => {}
             Self::Arrive => return Ok(Outcome::Asked(session.arrived().await, None)),
             Self::Check => _ = session.check().await,
+            Self::Cover => {
+                let guard = guard.clone().expect("only a run hears anything early");
+                let ended = guard.early.ended().clone();
+                if session.transact(move |txn| guard.admits(txn)).await != Ok(true) {
+                    ended.cancel();
+                }
+            }
             Self::AskTime => {
                 let arrived = session.arrived().await;
                 return Ok(Outcome::Asked(arrived, Some(shared.timeline.now(session).await?)));

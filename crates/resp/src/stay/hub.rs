@@ -109,6 +109,10 @@ impl Hub {
 }
 
 impl Post {
+    pub fn bytes(&self) -> usize {
+        self.publications.iter().flatten().map(|publication| publication.message.bytes()).sum()
+    }
+
     /// Its transaction has passed the gate.
     pub fn release(mut self) {
         let state = &mut *self.hub.0.lock();

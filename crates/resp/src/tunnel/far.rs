@@ -9,8 +9,12 @@ use std::{
 };
 
 use bytes::Buf;
-use keelbox_enclave::{Charge, Client, Error, Exhausted, FREE_BYTES, Relayer, Session, Traffic, pause};
+use keelbox_chain::RunId;
+use keelbox_enclave::{
+    Charge, Client, Error, Exhausted, FREE_BYTES, PATIENCE, Relayer, Session, Traffic, pause,
+};
 use keelbox_machine::Stream;
+use keelbox_volume::{Guard, lane::Lane};
 use tokio::{io::AsyncWriteExt, time::Instant};
 
 use super::{Admission, BUFFER_BYTES, Login, ToOwner, ToRelay, Wire, gathering::Gathering};
@@ -28,7 +32,8 @@ use crate::{
 
 struct Far {
     wire: Wire,
-    relayer: Relayer,
+    /// `None` on a run's lane, whose other end is the tenant's own.
+    relayer: Option<Relayer>,
     runner: Box<Runner>,
     gathering: Gathering,
     /// What is left of the answer that is being sent, and its memory.
@@ -79,7 +84,7 @@ pub async fn serve(server: Arc<Server>, stream: Stream, client: Client, relayer:
         let (Ok(session), Some(ticket)) = (session, ticket) else { return Ok(()) };
         // A host that is stopping waits for its last replies to leave.
         let claim = server.enclave.env().relayed_clients.token();
-        let mut far = Far::new(wire, relayer, Runner::new(&server, session, ticket.client));
+        let mut far = Far::new(wire, Some(relayer), Runner::new(&server, session, ticket.client));
         // The requests that follow take the tenant's time.
         tokio::task::yield_now().await;
         while !poll_fn(|context| far.turn(context)).await? {
@@ -93,8 +98,29 @@ pub async fn serve(server: Arc<Server>, stream: Stream, client: Client, relayer:
     server.seats.in_turn(ticket, served).await.unwrap_or(Ok(()))
 }
 
+/// Serves a run's lane until it ends.
+///
+/// Its deadlines count from when they come, and need be no more exact. All that the run sends later, its barriers too, comes
+/// behind the lane's end, or on a connection that has ended this one.
+pub fn serve_lane(
+    server: &Arc<Server>,
+    session: Session,
+    guard: Guard,
+    client: u64,
+    lane: Lane,
+) -> impl Future<Output = ()> + use<> {
+    let client = (RunId(guard.run.0), client);
+    let mut far =
+        Far::new(Wire::new(Box::new(lane)), None, Runner::guarded(server, session, client, Some(guard)));
+    async move {
+        while let Ok(false) = poll_fn(|context| far.turn(context)).await {
+            pause().await;
+        }
+    }
+}
+
 impl Far {
-    fn new(wire: Wire, relayer: Relayer, runner: Box<Runner>) -> Box<Self> {
+    fn new(wire: Wire, relayer: Option<Relayer>, runner: Box<Runner>) -> Box<Self> {
         Box::new(Self {
             charge: runner.session().share().empty_charge(),
             wire,
@@ -120,10 +146,10 @@ impl Far {
 
     async fn finish(self: Box<Self>) -> io::Result<()> {
         let volumes = (self.stage == Stage::Switching)
-            .then(|| (self.runner.session().clone(), self.wire.input.to_vec()));
+            .then(|| (self.runner.server(), self.runner.session().clone(), self.wire.input.to_vec()));
         let mut stream = { self }.wire.stream;
-        if let Some((session, unread)) = volumes {
-            crate::serve_volumes(session, &mut stream, unread).await;
+        if let Some((server, session, unread)) = volumes {
+            crate::serve_volumes(server, session, &mut stream, unread).await;
         }
         stream.shutdown().await
     }
@@ -140,7 +166,7 @@ impl Far {
             charge: &mut self.charge,
             unsent_bytes: self.encoding_bytes + self.wire.output.len(),
             is_out_of_touch: (!self.runner.has_run_all() || self.runner.is_in_line())
-                && !self.relayer.has_stayed(),
+                && !self.relayer.as_ref().is_none_or(Relayer::has_stayed),
         };
         has_moved |= self.runner.poll(context, means);
         self.encode();
@@ -202,6 +228,7 @@ impl Far {
             ToOwner::Command => self.gathering.end_command()?,
             ToOwner::Answered { is_error } => self.gathering.end_answered(is_error)?,
             ToOwner::Forget => self.gathering = Gathering::default(),
+            ToOwner::Bill(_) if self.relayer.is_none() => {}
             ToOwner::Bill(traffic) => {
                 self.runner.session().count(traffic);
                 self.bills += traffic;
@@ -210,7 +237,7 @@ impl Far {
                 let Gathering { commands, bytes, is_dropped, .. } = std::mem::take(&mut self.gathering);
                 let batch = Batch { number: 0, kind, dialect, database, commands };
                 self.dialect = dialect;
-                self.billed_requests += if terms.is_billed { requests } else { 0 };
+                self.billed_requests += if terms.is_billed && self.relayer.is_some() { requests } else { 0 };
                 match kind {
                     Kind::Exec(_) if is_dropped => self.runner.refuse(Answer::one(discarded())),
                     Kind::Subscribe | Kind::Unsubscribe | Kind::Resubscribe if is_dropped => {
@@ -220,12 +247,18 @@ impl Far {
                     _ if is_dropped => {
                         self.runner.refuse(Answer::Failed { error: Exhausted.into(), requests })
                     }
-                    _ if batch.requests() != requests => return Err(io::ErrorKind::InvalidData.into()),
+                    _ if batch.requests() != requests || !batch.is_well_formed() => {
+                        return Err(io::ErrorKind::InvalidData.into());
+                    }
                     _ => {
-                        let (bytes, deadline) =
-                            (bytes + size_of::<(Batch, Order)>(), self.relayer.moment(deadline));
+                        let bytes = bytes + size_of::<(Batch, Order)>();
+                        let deadline = match &self.relayer {
+                            Some(relayer) => relayer.moment(deadline),
+                            None => Instant::now() + deadline.min(PATIENCE),
+                        };
                         self.runner.push(Order { batch: Arc::new(batch), done: 0, bytes, deadline, terms });
-                        self.stage = if kind == Kind::Volumes { Stage::Switching } else { Stage::Open };
+                        let switches = kind == Kind::Volumes && self.relayer.is_some();
+                        self.stage = if switches { Stage::Switching } else { Stage::Open };
                     }
                 }
             }
@@ -259,7 +292,7 @@ impl Far {
         } else if !self.wire.output.is_empty() && clock.is_past(self.stall.note_full(clock.now)) {
             // A relay takes replies in bursts, and only it can tell whether its client is reading.
             // It may have paused just now, so it must be unheard twice in a row.
-            let is_unheard = !self.relayer.is_waiting();
+            let is_unheard = !self.relayer.as_ref().is_none_or(Relayer::is_waiting);
             if std::mem::replace(&mut self.was_relay_unheard, is_unheard) && is_unheard {
                 return Err(io::ErrorKind::TimedOut.into());
             }
@@ -355,6 +388,8 @@ impl Far {
         let billed_requests = self.billed_requests.min(requests);
         self.billed_requests -= billed_requests;
         let (requests, sent_bytes) = ((requests - billed_requests) as u64, (out.bytes.len() - start) as u64);
+        // A lane's bytes are counted with its connection's.
+        let sent_bytes = if self.relayer.is_some() { sent_bytes } else { 0 };
         self.runner.session().count(Traffic { requests, received_bytes: 0, sent_bytes });
     }
 }

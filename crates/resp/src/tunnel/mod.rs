@@ -24,7 +24,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 pub use self::{
-    far::serve,
+    far::{serve, serve_lane},
     join::join,
     near::Link,
     seats::{ClientId, Seats, Ticket},

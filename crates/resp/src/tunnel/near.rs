@@ -9,7 +9,7 @@ use bytes::{Buf, Bytes, BytesMut};
 use keelbox_chain::{Owner, TenantName};
 use keelbox_enclave::{Charge, Error, OwnersClock, Traffic};
 use keelbox_machine::Stream;
-use tokio::io::AsyncWriteExt;
+use tokio::{io::AsyncWriteExt, time::Instant};
 
 use super::{Admission, BUFFER_BYTES, Login, Ticket, ToOwner, ToRelay, Wire};
 use crate::{
@@ -22,9 +22,10 @@ use crate::{
 
 /// A tunnel on which an owner has accepted the client.
 pub struct Link {
-    pub owner: Owner,
+    /// A lane has neither an owner that it knows by name, nor that owner's clock.
+    pub owner: Option<Owner>,
     wire: Wire,
-    clock: OwnersClock,
+    clock: Option<OwnersClock>,
     /// The batch that is being sent.
     order: Option<Order>,
     /// How much the owner has been sent of that, or of a draft.
@@ -60,21 +61,28 @@ impl Link {
         let mut wire = Wire::new(stream);
         wire.put(&Login { ticket, name, secret });
         wire.send_all().await?;
-        Ok(wire.receive::<Admission>().await?.map(|()| {
-            Box::new(Self {
-                owner,
-                wire,
-                clock,
-                order: None,
-                position: Position::default(),
-                rest: Default::default(),
-                is_lagging: false,
-                is_catching_up: true,
-                is_finished: false,
-                unsent: Traffic::default(),
-                sent: Traffic::default(),
-            })
-        }))
+        Ok(wire.receive::<Admission>().await?.map(|()| Self::new(wire, Some(owner), Some(clock))))
+    }
+
+    /// A run's lane, which needs no login.
+    pub fn on_lane(lane: Stream) -> Box<Self> {
+        Self::new(Wire::new(lane), None, None)
+    }
+
+    fn new(wire: Wire, owner: Option<Owner>, clock: Option<OwnersClock>) -> Box<Self> {
+        Box::new(Self {
+            owner,
+            wire,
+            clock,
+            order: None,
+            position: Position::default(),
+            rest: Default::default(),
+            is_lagging: false,
+            is_catching_up: true,
+            is_finished: false,
+            unsent: Traffic::default(),
+            sent: Traffic::default(),
+        })
     }
 
     pub fn held_bytes(&self) -> usize {
@@ -145,7 +153,7 @@ impl Link {
             self.order = Some(order);
             return false;
         }
-        let deadline = self.clock.at(*deadline);
+        let deadline = self.clock.as_ref().map_or_else(|| *deadline - Instant::now(), |it| it.at(*deadline));
         self.wire.put(&ToOwner::Run {
             kind,
             dialect,
@@ -154,7 +162,8 @@ impl Link {
             deadline,
             terms: *terms,
         });
-        (self.position, self.is_finished) = (Position::default(), kind == Kind::Volumes);
+        (self.position, self.is_finished) =
+            (Position::default(), kind == Kind::Volumes && self.owner.is_some());
         true
     }
 

@@ -5,6 +5,7 @@
 //! slowed. When too much is held, reading stops, and the command blocks as it would on any slow reader.
 
 mod hold;
+mod inward;
 mod locks;
 mod pipes;
 mod places;

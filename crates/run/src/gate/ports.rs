@@ -25,16 +25,16 @@ use tokio_util::{sync::CancellationToken, task::TaskTracker};
 /// Connections that wait to be accepted. The kernel caps it at `somaxconn`.
 pub const BACKLOG: u32 = 65_535;
 /// A client that comes while the command is starting waits this long for it to listen.
-const STARTUP_PATIENCE: Duration = Duration::from_secs(30);
+pub const STARTUP_PATIENCE: Duration = Duration::from_secs(30);
 const RETRY_PAUSE: Duration = Duration::from_millis(10);
 
 #[derive(Clone)]
 pub struct Ports {
-    command: Arc<Command>,
+    pub(super) command: Arc<Command>,
     /// Why we have dropped output, if we have.
     dropped: Arc<Mutex<Option<anyhow::Error>>>,
-    pool: Pool,
-    tasks: TaskTracker,
+    pub(super) pool: Pool,
+    pub(super) tasks: TaskTracker,
 }
 
 impl Ports {
@@ -70,12 +70,7 @@ impl Ports {
 
     /// Passes each connection from outside to this port of the command's, from the client's own address.
     pub fn publish(&self, listener: OwnedFd, port: u16) -> io::Result<()> {
-        let started = CancellationToken::new();
-        let deadline = started.clone();
-        tokio::spawn(async move {
-            sleep(STARTUP_PATIENCE).await;
-            deadline.cancel();
-        });
+        let started = Self::startup();
         self.accept(listener, move |ports, outer| {
             let started = started.clone();
             async move {
@@ -116,7 +111,18 @@ impl Ports {
         self.dropped.lock().take().map_or(Ok(()), Err)
     }
 
-    fn accept<F>(
+    /// Cancelled once the command is no longer waited for to listen on a port.
+    pub(super) fn startup() -> CancellationToken {
+        let started = CancellationToken::new();
+        let deadline = started.clone();
+        tokio::spawn(async move {
+            sleep(STARTUP_PATIENCE).await;
+            deadline.cancel();
+        });
+        started
+    }
+
+    pub(super) fn accept<F>(
         &self,
         listener: OwnedFd,
         serve: impl Fn(Self, Arc<Source>) -> F + Send + 'static,
@@ -128,20 +134,23 @@ impl Ports {
         let places = self.pool.for_a_port();
         self.tasks.spawn(async move {
             while let Some((socket, place)) = ports.next_connection(&listener, &places).await {
-                let connection = serve(ports.clone(), socket);
-                let dropped = ports.dropped.clone();
-                ports.tasks.spawn(async move {
-                    // Any other failure is the doing of one end, and the other learns of it from the reset.
-                    if let Err(error) = connection.await
-                        && (error.is::<Lost>() || error.is::<Undelivered>())
-                    {
-                        dropped.lock().get_or_insert(error);
-                    }
-                    drop(place);
-                });
+                ports.follow(place, serve(ports.clone(), socket));
             }
         });
         Ok(())
+    }
+
+    pub(super) fn follow(&self, place: Place, connection: impl Future<Output = Result<()>> + Send + 'static) {
+        let dropped = self.dropped.clone();
+        self.tasks.spawn(async move {
+            // Any other failure is the doing of one end, and the other learns of it from the reset.
+            if let Err(error) = connection.await
+                && (error.is::<Lost>() || error.is::<Undelivered>())
+            {
+                dropped.lock().get_or_insert(error);
+            }
+            drop(place);
+        });
     }
 
     async fn next_connection(
@@ -169,7 +178,7 @@ impl Ports {
         }
     }
 
-    async fn reach_command(
+    pub(super) async fn reach_command(
         &self,
         client: IpAddr,
         port: u16,

@@ -57,8 +57,8 @@ impl Command {
 
 /// Our end of a connection with the command.
 pub struct Relay {
-    command: Arc<Command>,
-    inner: Arc<Source>,
+    pub command: Arc<Command>,
+    pub inner: Arc<Source>,
     flow: Option<Flow>,
     /// It may be too new for [`Command::last_connections`].
     is_late: bool,
@@ -123,6 +123,11 @@ impl Relay {
         // The close counts as one.
         self.patiently(outer, taken(outer, 1)).await?;
         reset_on_close(outer, false)?;
+        Ok(self.probe_inner()?)
+    }
+
+    /// Has the command's end, which it has closed for writing, fail once it has let go of it.
+    pub fn probe_inner(&self) -> io::Result<()> {
         sockopt::set_tcp_keepidle(&self.inner, PROBE_PERIOD)?;
         sockopt::set_tcp_keepintvl(&self.inner, PROBE_PERIOD)?;
         Ok(sockopt::set_socket_keepalive(&self.inner, true)?)
@@ -153,7 +158,7 @@ impl Relay {
     }
 
     /// Whether the close that we have read is the command's own, and not the kernel's for a process that we killed.
-    fn was_closed_by_command(&self) -> bool {
+    pub fn was_closed_by_command(&self) -> bool {
         match self.command.last_connections.get() {
             Some(last) => self.flow.is_none_or(|flow| last.is_closed(flow).unwrap_or(!self.is_late)),
             None => self.command.sandbox.is_alive(),
@@ -161,7 +166,7 @@ impl Relay {
     }
 
     /// Whether the command will learn of a reset.
-    async fn can_be_told(&self) -> bool {
+    pub async fn can_be_told(&self) -> bool {
         let now = self.command.connections().await;
         let has_owner = |flow| now.is_ok_and(|now| now.has_owner(flow));
         self.inner.was_reset() || (self.flow.is_some_and(has_owner) && !self.command.ending.is_cancelled())
@@ -180,7 +185,7 @@ impl Relay {
     }
 
     /// Resolves once the command has ended, and `progress` has then stood still for too long.
-    async fn stalled(&self, progress: impl Fn() -> usize) {
+    pub async fn stalled(&self, progress: impl Fn() -> usize) {
         self.command.ended.cancelled().await;
         let (mut last, mut since) = (progress(), Instant::now());
         while since.elapsed() < PARTING_PATIENCE {

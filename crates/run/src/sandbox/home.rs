@@ -19,6 +19,8 @@ const INSTALLERS: [(&str, &str, &str); 5] = [
     ("RBENV_ROOT", ".rbenv", "versions"),
     ("RUSTUP_HOME", ".rustup", "toolchains"),
 ];
+/// The home folder of a run with no volume.
+const SCRATCH_HOME: &str = "/tmp";
 /// Parts of a home folder that programs expect to write.
 const PARTS: [&str; 4] = ["XDG_CACHE_HOME", "XDG_CONFIG_HOME", "XDG_DATA_HOME", "XDG_STATE_HOME"];
 
@@ -38,8 +40,9 @@ pub fn mount_later() -> io::Result<impl FnOnce() -> io::Result<()>> {
 }
 
 /// Sends the command's state here, and leaves its installed programs in the user's own home folder.
-pub fn move_in(command: &mut Command) {
-    command.env("HOME", HOME);
+pub fn move_in(command: &mut Command, has_volume: bool) {
+    let home = if has_volume { HOME } else { SCRATCH_HOME };
+    command.env("HOME", home);
     let Some(users) = env::home_dir().filter(|home| home.is_absolute()) else { return };
     for (variable, folder, sign) in INSTALLERS {
         if env::var_os(variable).is_none() && users.join(folder).join(sign).is_dir() {
@@ -51,7 +54,7 @@ pub fn move_in(command: &mut Command) {
         if let Ok(part) = path.strip_prefix(&users)
             && !super::lasts(&path)
         {
-            command.env(variable, Path::new(HOME).join(part));
+            command.env(variable, Path::new(home).join(part));
         }
     }
 }

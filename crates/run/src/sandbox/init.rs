@@ -6,7 +6,7 @@ use super::{
     sync_calls, syncer,
 };
 use crate::SECRET_VARIABLE;
-use crate::sys;
+use crate::{restart, sys};
 use anyhow::{Context, Result, bail, ensure};
 use rustix::process::{self, DumpableBehavior, Pid, Resource, Rlimit, Signal, WaitOptions};
 use std::fs::File;
@@ -55,12 +55,14 @@ fn run(plan: &Plan, orders: Channel, events: &Channel, syncs: [Channel; 4]) -> R
     let (probe_fuse, rehearsal_fuse) = (root::open_fuse()?, root::open_fuse()?);
     // These look at the machine's folders. In the sandbox a path could lead to the volume, which nobody serves yet.
     let (understudy, mut command) = (command(plan), command(plan));
-    let (fuse, machine, guard) = root::build()?;
-    let mount_home = home::mount_later()?;
+    let (fuse, machine, guard) = root::build(plan.has_volume)?;
+    let mount_home = plan.has_volume.then(home::mount_later).transpose()?;
     let left_out = machine.keep_fresh()?;
     let explain = |error: &io::Error| cannot_run(plan, error, &left_out, &callers_folder);
-    probe::probe(probe_fuse, events)?;
-    rehearsal::rehearse(understudy, rehearsal_fuse, guard, events, explain)?;
+    if plan.is_rehearsed {
+        probe::probe(probe_fuse, events)?;
+        rehearsal::rehearse(understudy, rehearsal_fuse, guard, events, explain)?;
+    }
     let listeners = network::set_up(plan)?;
     let streams = streams::create(&plan.wiring, &mut command)?;
     privileges::drop_for_good()?;
@@ -70,8 +72,13 @@ fn run(plan: &Plan, orders: Channel, events: &Channel, syncs: [Channel; 4]) -> R
 
     proceed()?;
     std::env::set_current_dir(VOLUME).context("cannot enter the volume")?;
-    let back_door = syncer::BackDoor::open().context("cannot enter the volume")?;
-    mount_home().context("cannot mount the home folder")?;
+    let back_door =
+        plan.has_volume.then(syncer::BackDoor::open).transpose().context("cannot enter the volume")?;
+    mount_home.map_or(Ok(()), |mount| mount()).context("cannot mount the home folder")?;
+    if !plan.has_volume {
+        let folder = if callers_folder.is_dir() { &callers_folder } else { Path::new("/tmp") };
+        command.current_dir(folder).env("PWD", folder);
+    }
     guard.raise().context("cannot close the machine's sockets and pipes")?;
     let spawned = command.spawn();
     // The command must be alone in holding its streams, so that its closing them is seen.
@@ -100,6 +107,7 @@ fn run(plan: &Plan, orders: Channel, events: &Channel, syncs: [Channel; 4]) -> R
     events.send(&Event::Ended, None)?;
     may_proceed.recv()?;
     end_the_others()?;
+    let Some(back_door) = back_door else { return Ok(status) };
     back_door.collect_for_the_last_time().context("cannot collect the command's last stores")?;
     let mut arguments = plan.command[1..].iter().map(Path::new);
     if status != 0
@@ -112,9 +120,13 @@ fn run(plan: &Plan, orders: Channel, events: &Channel, syncs: [Channel; 4]) -> R
 
 fn command(plan: &Plan) -> Command {
     let mut command = Command::new(&plan.command[0]);
-    command.args(&plan.command[1..]).env_remove(SECRET_VARIABLE).process_group(0);
+    command
+        .args(&plan.command[1..])
+        .env_remove(SECRET_VARIABLE)
+        .env_remove(restart::VARIABLE)
+        .process_group(0);
     command.current_dir(VOLUME).env("PWD", VOLUME);
-    home::move_in(&mut command);
+    home::move_in(&mut command, plan.has_volume);
     scratch::take_temporary_files(&mut command);
     command
 }

@@ -68,6 +68,9 @@ pub struct Plan {
     pub listen: Vec<u16>,
     /// Whether any port is published.
     pub has_clients: bool,
+    pub has_volume: bool,
+    /// Whether a command that cannot start would take the volume from another, and so is tried first.
+    pub is_rehearsed: bool,
     pub wiring: Wiring,
 }
 
@@ -129,8 +132,10 @@ impl Sandbox {
         let ([syncer, dropper], flusher) = ([syncs, drops].map(Syncer), Flusher::start(flushes)?);
         let sandbox = Self { pid, init, orders: orders.into(), events };
         sandbox.orders.lock().send(&Order::Proceed, None)?;
-        serve_probe(sandbox.next_descriptor()?)?;
-        sandbox.check_command(preview)?;
+        if plan.is_rehearsed {
+            serve_probe(sandbox.next_descriptor()?)?;
+            sandbox.check_command(preview)?;
+        }
         let mut next = || sandbox.next_descriptor();
         let (fuse, processes) = (next()?, next()?);
         let tables = Tables::open(&processes).context("cannot list its connections")?;
@@ -140,7 +145,7 @@ impl Sandbox {
         let locks = Sorter { calls, init: pid.as_raw_pid() as u32 };
         let sync_calls = match sandbox.events.receive()? {
             Some((Event::Descriptor, listener)) => {
-                SyncCalls::new(listener, sandbox.volume_device().ok(), locks)
+                SyncCalls::new(listener, sandbox.volume_device().ok().filter(|_| plan.has_volume), locks)
             }
             other => return Err(failure(other)),
         };

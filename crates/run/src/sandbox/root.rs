@@ -31,7 +31,7 @@ pub fn open_fuse() -> Result<fs::File> {
 }
 
 /// Builds a new root and moves into it. Gives the volume's `/dev/fuse`, which nobody serves yet.
-pub fn build() -> Result<(OwnedFd, Machine, Guard)> {
+pub fn build(has_volume: bool) -> Result<(OwnedFd, Machine, Guard)> {
     let fuse = open_fuse()?;
     mount::mount_change("/", MountPropagationFlags::PRIVATE | MountPropagationFlags::REC)
         .context("this machine allows no mounts in a new namespace")?;
@@ -66,7 +66,9 @@ pub fn build() -> Result<(OwnedFd, Machine, Guard)> {
     network::keep_closed_sockets(&inside("/proc")).context("cannot configure its network")?;
     sys::restrict_mount(processes.root.as_fd(), READ_ONLY, false).context("it needs Linux 6.6 or later")?;
     mounts::bind(Path::new("/sys"), READ_ONLY, &inside("/sys")).context("cannot show /sys")?;
-    mount_fuse(&fuse, &inside(VOLUME)).context("this machine refuses a FUSE mount")?;
+    if has_volume {
+        mount_fuse(&fuse, &inside(VOLUME)).context("this machine refuses a FUSE mount")?;
+    }
 
     sys::restrict_mount(top.as_fd(), READ_ONLY, false).context("it needs Linux 6.6 or later")?;
     process::fchdir(&top)?;

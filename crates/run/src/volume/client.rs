@@ -86,6 +86,21 @@ impl<Change: Default, Fetch> Client<Change, Fetch> {
         self.sealed.extend(self.open.take());
     }
 
+    /// Seals the open change, and returns the number of the newest.
+    pub fn seal_all(&mut self) -> u64 {
+        self.seal();
+        self.last_sealed()
+    }
+
+    /// Whether this connection has been given every change up to `number`.
+    pub fn has_sent(&self, number: u64) -> bool {
+        self.connection.as_ref().is_some_and(|connection| connection.sent.change >= number)
+    }
+
+    pub fn barriers_made(&self) -> u64 {
+        self.barriers_made
+    }
+
     /// Starts a barrier. It has passed once [`Self::barriers_passed`] has reached the number returned.
     pub fn barrier(&mut self) -> u64 {
         self.barriers_made += 1;

@@ -7,10 +7,11 @@
 
 use std::{collections::BTreeSet, io, thread, time::Duration};
 
-use tokio::sync::oneshot;
+use parking_lot::MutexGuard;
+use tokio::{sync::oneshot, time::Instant};
 
 use super::{
-    Lost, Pass, Volume,
+    Lost, Pass, State, Volume,
     tree::{Access, EdgeId, SetInode, Tree, format::Time},
 };
 use crate::sandbox::{
@@ -36,6 +37,8 @@ pub struct Collection {
 enum Waiting {
     /// It gets its number after the round.
     Barrier(Pass),
+    /// So many of the pieces that the program has said early.
+    Pieces(u64),
     Call(SyncCall),
     End(oneshot::Sender<()>),
 }
@@ -52,17 +55,40 @@ pub fn start(volume: Volume, syncer: Syncer, sync_calls: SyncCalls) -> io::Resul
     thread::Builder::new().name("collector".into()).spawn(run).map(drop)
 }
 
+impl State {
+    fn must_collect(&self) -> bool {
+        // Only a mounted volume has a kernel to collect from, and a collector. A simulated one has neither.
+        let is_mounted = self.clock.is_some();
+        is_mounted && self.mounted.handles.has_any_to_collect() && !self.collection.is_over
+    }
+
+    fn note_collected(&mut self, count: u64) {
+        self.exchange.collected(count, &mut self.store.client);
+    }
+}
+
 impl Volume {
     /// Starts a barrier once all that is dirty now has been collected.
     pub(super) fn collect_for(&self, pass: Pass) {
         let mut state = self.shared.state.lock();
-        // Only a mounted volume has a kernel to collect from, and a collector. A simulated one has neither.
-        let is_mounted = state.clock.is_some();
-        if is_mounted && state.mounted.handles.has_any_to_collect() && !state.collection.is_over {
+        if state.must_collect() {
             drop(state);
             self.await_round(Waiting::Barrier(pass));
         } else {
             state.start_barrier(pass);
+            drop(state);
+            self.shared.has_news.notify_one();
+        }
+    }
+
+    /// The same for the first `count` pieces that the program has said early.
+    pub(super) fn collect_for_pieces(&self, mut state: MutexGuard<State>, count: u64) {
+        if state.must_collect() {
+            state.collection.waiting.push(Waiting::Pieces(count));
+            drop(state);
+            self.shared.wants_round.notify_one();
+        } else {
+            state.note_collected(count);
             drop(state);
             self.shared.has_news.notify_one();
         }
@@ -108,7 +134,7 @@ impl Volume {
         if state.collection.waiting.is_empty() && !has_closed {
             self.shared.wants_round.wait_for(&mut state, INTERVAL);
         }
-        let waiting = std::mem::take(&mut state.collection.waiting);
+        let (waiting, began) = (std::mem::take(&mut state.collection.waiting), Instant::now());
         let (files, is_over) = (state.mounted.handles.writable(), state.collection.is_over);
         let held = std::mem::replace(&mut state.collection.held, files.clone());
         // A sync waits for the file's lock, so these punches will have ended.
@@ -123,13 +149,18 @@ impl Volume {
                 self.shared.lose(Lost(format!("cannot collect the times of the program's files: {error}")));
             }
         }
-        let mut has_barriers = false;
+        let mut rest = None;
         let mut state = self.shared.state.lock();
         for waiting in waiting {
             match waiting {
                 Waiting::Barrier(pass) => {
                     state.start_barrier(pass);
-                    has_barriers = true;
+                    rest = Some(REST);
+                }
+                // Its peer waits for each of these, so the break is only as long as the round.
+                Waiting::Pieces(count) => {
+                    state.note_collected(count);
+                    rest = rest.max(Some(REST.min(began.elapsed())));
                 }
                 Waiting::Call(call) => call.resume(),
                 Waiting::End(end) => {
@@ -139,9 +170,9 @@ impl Volume {
             }
         }
         drop(state);
-        if has_barriers {
+        if let Some(rest) = rest {
             self.shared.has_news.notify_one();
-            thread::sleep(REST);
+            thread::sleep(rest);
         }
     }
 

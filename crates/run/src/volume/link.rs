@@ -14,15 +14,17 @@ use futures::{FutureExt, poll};
 use keelbox_machine::{Machine, Stream};
 use keelbox_volume::{
     holder::SessionId,
-    protocol::{self, Reply, Request},
+    lane::Piece,
+    protocol::{self, Failure, PEER_PATIENCE, Reply, Request},
 };
+use parking_lot::Mutex;
 use tokio::{
     io::{AsyncWriteExt, WriteHalf},
-    time::sleep,
+    time::{sleep, timeout},
 };
 
 use super::{
-    Lost, Shared,
+    Lost, Shared, State, Terms,
     client::{Diverged, Outgoing},
     dial::{Connection, Dialer, End, Replies},
 };
@@ -38,8 +40,10 @@ const PIECE_BYTES: usize = 256 << 10;
 pub struct Link {
     shared: Arc<Shared>,
     dialer: Dialer,
-    name: String,
-    session: SessionId,
+    terms: Terms,
+    pub session: SessionId,
+    /// The session that it has taken the volume from, until an owner has been told.
+    replaces: Option<SessionId>,
 }
 
 impl From<Diverged> for End {
@@ -49,43 +53,66 @@ impl From<Diverged> for End {
 }
 
 impl Link {
-    /// Anchors a new session in the volume.
+    /// Anchors a new session in the volume, if there is one.
     pub async fn open(
         shared: Arc<Shared>,
         mut dialer: Dialer,
-        name: &str,
+        terms: Terms,
     ) -> Result<(Self, Connection), Lost> {
-        let session = std::sync::Mutex::new(SessionId([0; 16]));
-        let open = |machine: &Machine, replaces| {
-            let mut session = session.lock().expect("nothing panics here");
-            *session = SessionId(machine.random());
-            Request::Open { name: name.into(), session: *session, replaces }
+        if terms.succeeds.is_some() {
+            dialer.never_give_up();
+        }
+        let mut link = Self { shared, dialer, session: SessionId([0; 16]), replaces: terms.succeeds, terms };
+        let connection = match link.terms.volume.clone() {
+            Some(name) => link.take_over(&name).await?,
+            None => {
+                link.session = SessionId(link.dialer.machine.random());
+                link.connect().await?
+            }
         };
-        let mut replaces = None;
+        link.dialer.never_give_up();
+        Ok((link, connection))
+    }
+
+    async fn take_over(&mut self, name: &str) -> Result<Connection, Lost> {
+        let tried = Mutex::new(Vec::from_iter(self.terms.succeeds));
+        let open = |machine: &Machine, replaces| {
+            let session = SessionId(machine.random());
+            tried.lock().push(session);
+            Request::Open { name: name.into(), session, replaces }
+        };
         loop {
-            let (mut connection, mut reply) = dialer.connect(|machine| open(machine, replaces)).await?;
+            let replaces = self.replaces;
+            let (mut connection, mut reply) = self.dialer.connect(|machine| open(machine, replaces)).await?;
             let end = loop {
                 let Reply::HeldBy(current) = reply else {
-                    let session = *session.lock().expect("nothing panics here");
-                    let mut link = Self { shared, dialer, name: name.into(), session };
-                    link.dialer.never_give_up();
-                    link.bind(&reply).or_else(|end| link.dialer.note_end(end).map(drop))?;
-                    return Ok((link, connection));
+                    self.session = *tried.lock().last().expect("one has been opened");
+                    self.dialer.never_give_up();
+                    return match self.prepare(&mut connection, &reply).await {
+                        Ok(()) => Ok(connection),
+                        Err(end) => self.connect_after(end).await,
+                    };
                 };
-                replaces = current;
-                // The request may evict that session whenever it arrives, so we must not say that we have taken nothing.
-                if replaces.is_some() {
-                    dialer.never_give_up();
+                if self.terms.succeeds.is_some() && !current.is_some_and(|it| tried.lock().contains(&it)) {
+                    return Err(if current.is_some() { Failure::TakenOver } else { Failure::Deleted }.into());
                 }
-                let request = open(&dialer.machine, replaces);
-                match tokio::time::timeout(dialer.patience(), connection.ask(&request)).await {
-                    Ok(Ok(next)) => reply = next,
-                    Ok(Err(end)) => break end,
-                    Err(_) => break End::Silent,
+                self.replaces = current;
+                // The request may evict that session whenever it arrives, so we must not say that we have taken nothing.
+                if current.is_some() {
+                    self.dialer.never_give_up();
+                }
+                let request = open(&self.dialer.machine, current);
+                match self.ask(&mut connection, &request).await {
+                    Ok(next) => reply = next,
+                    Err(end) => break end,
                 }
             };
-            dialer.note_end(end)?;
+            self.dialer.note_end(end)?;
         }
+    }
+
+    async fn ask(&self, connection: &mut Connection, request: &Request) -> Result<Reply, End> {
+        timeout(self.dialer.patience(), connection.ask(request)).await.unwrap_or(Err(End::Silent))
     }
 
     /// Runs until the volume is lost.
@@ -95,22 +122,68 @@ impl Link {
     }
 
     async fn keep(&mut self, mut connection: Connection) -> Result<Infallible, Lost> {
-        let mut bound = Ok(());
         loop {
-            let end = match bound {
-                Ok(()) => self.converse(connection).await,
-                Err(end) => end,
-            };
-            self.shared.state.lock().store.client.disconnected();
-            let why = self.dialer.note_end(end)?;
-            tracing::debug!("connecting again: {why}");
-            // An owner that keeps turning writes away must not be asked in a tight loop.
-            sleep(self.dialer.machine.jitter(TICK / 10)).await;
-            let reply;
-            let resume = |_: &Machine| Request::Resume { name: self.name.clone(), session: self.session };
-            (connection, reply) = self.dialer.connect(resume).await?;
-            bound = self.bind(&reply);
+            let end = self.converse(connection).await;
+            connection = self.connect_after(end).await?;
         }
+    }
+
+    async fn connect_after(&mut self, end: End) -> Result<Connection, Lost> {
+        self.note_end(end).await?;
+        self.connect().await
+    }
+
+    async fn note_end(&mut self, end: End) -> Result<(), Lost> {
+        {
+            let state = &mut *self.shared.state.lock();
+            state.store.client.disconnected();
+            state.exchange.detached(Piece::End);
+        }
+        let why = self.dialer.note_end(end)?;
+        tracing::debug!("connecting again: {why}");
+        // An owner that keeps turning writes away must not be asked in a tight loop.
+        sleep(self.dialer.machine.jitter(TICK / 10)).await;
+        Ok(())
+    }
+
+    /// A connection for the session that has been opened.
+    async fn connect(&mut self) -> Result<Connection, Lost> {
+        loop {
+            let request = match self.terms.volume.clone() {
+                Some(name) => Request::Resume { name, session: self.session },
+                None => self.attach(),
+            };
+            let (mut connection, reply) = self.dialer.connect(|_| request.clone()).await?;
+            match self.prepare(&mut connection, &reply).await {
+                Ok(()) => return Ok(connection),
+                Err(end) => self.note_end(end).await?,
+            }
+        }
+    }
+
+    /// Takes a connection's first reply. No change may be sent until the owner has accepted all that it rests on.
+    async fn prepare(&mut self, connection: &mut Connection, reply: &Reply) -> Result<(), End> {
+        let attached = if self.terms.volume.is_none() {
+            self.bind(&Reply::Anchored { applied: 0, room_bytes: 0 })?;
+            reply.clone()
+        } else {
+            self.bind(reply)?;
+            if !self.terms.is_early {
+                return Ok(());
+            }
+            self.ask(connection, &self.attach()).await?
+        };
+        let Reply::Attached(generation) = attached else { return Err(Diverged.into()) };
+        self.replaces = None;
+        self.shared.state.lock().exchange.attached(generation);
+        self.shared.has_company.notify_waiters();
+        Ok(())
+    }
+
+    fn attach(&self) -> Request {
+        let state = self.shared.state.lock();
+        let position = state.exchange.position(&state.store.client);
+        Request::Attach { run: self.session, position, replaces: self.replaces }
     }
 
     fn bind(&self, reply: &Reply) -> Result<(), End> {
@@ -139,18 +212,34 @@ async fn receive(shared: &Shared, mut replies: Replies, silent_ticks: &AtomicU32
         let reply = replies.next().await?;
         silent_ticks.store(0, Relaxed);
         let mut state = shared.state.lock();
+        let barriers = state.store.client.barriers_made();
         match reply {
             Reply::Anchored { room_bytes, .. } => {
                 let batches = state.store.client.handle_anchored()?;
                 state.store.handle_anchored(&batches, room_bytes);
                 shared.note_room(&mut state);
                 state.pass_barriers();
+                let State { exchange, store, .. } = &mut *state;
+                exchange.seek_cover(&mut store.client);
+                if store.client.barriers_made() > barriers {
+                    shared.has_news.notify_one();
+                }
                 // Before the batches are freed.
                 drop(state);
                 shared.has_answered.notify_waiters();
             }
             Reply::Fetched { id, fetched } => state.store.handle_fetched(id, fetched)?,
-            _ => return Err(Diverged.into()),
+            early => {
+                let is_from_peer = matches!(early, Reply::Packet { .. });
+                let State { exchange, store, .. } = &mut *state;
+                exchange.handle(early, &mut store.client)?;
+                let has_news = is_from_peer || store.client.barriers_made() > barriers;
+                drop(state);
+                if has_news {
+                    shared.has_news.notify_one();
+                    shared.has_company.notify_waiters();
+                }
+            }
         }
     }
 }
@@ -178,7 +267,12 @@ async fn send(
 }
 
 fn next_request(shared: &Shared) -> Option<Request> {
-    let (number, batch) = match shared.state.lock().store.client.poll_send()? {
+    let mut state = shared.state.lock();
+    let State { exchange, store, .. } = &mut *state;
+    if let Some(request) = exchange.poll_send(&store.client) {
+        return Some(request);
+    }
+    let (number, batch) = match store.client.poll_send()? {
         Outgoing::Change { number, change } => (number, change.clone()),
         Outgoing::Confirm { number } => return Some(Request::Confirm { number }),
         Outgoing::Fetch { id, needs, fetch } => {
@@ -186,20 +280,26 @@ fn next_request(shared: &Shared) -> Option<Request> {
         }
     };
     // It copies bytes, so the lock is not held.
+    drop(state);
     Some(Request::Change { number, change: batch.into_change() })
 }
 
 /// Seals and asks on a timer, and gives up on an owner that is silent. It counts ticks, so that a pause of this
 /// process does not look like silence.
 async fn watch(shared: &Shared, dialer: &mut Dialer, silent_ticks: &AtomicU32) -> Result<Infallible, End> {
-    let mut idle_ticks = 0;
+    let (mut idle_ticks, mut ticks) = (0, 0_u32);
     loop {
         let (answered, waited) = (shared.has_answered.notified(), TICK * silent_ticks.load(Relaxed));
         sleep(TICK).await;
         if answered.now_or_never().is_some() {
             dialer.note_answer(waited);
         }
-        let client = &mut shared.state.lock().store.client;
+        let State { exchange, store, .. } = &mut *shared.state.lock();
+        let client = &mut store.client;
+        ticks = ticks.wrapping_add(1);
+        if ticks % HEARTBEAT_TICKS == 0 && exchange.is_attached() {
+            exchange.peers.tick(PEER_PATIENCE.div_duration_f32(TICK * HEARTBEAT_TICKS) as u32);
+        }
         if !client.is_waiting() {
             idle_ticks += 1;
             silent_ticks.store(0, Relaxed);

@@ -9,6 +9,7 @@ pub mod client;
 mod clock;
 mod collector;
 mod dial;
+mod early;
 mod fuse;
 mod link;
 mod preview;
@@ -16,7 +17,7 @@ pub mod store;
 pub mod tree;
 
 use std::{
-    collections::VecDeque,
+    collections::{BTreeSet, VecDeque},
     io,
     pin::Pin,
     sync::Arc,
@@ -26,7 +27,10 @@ use std::{
 
 use futures::FutureExt;
 use keelbox_machine::Machine;
-use keelbox_volume::protocol::{Failure, check_name};
+use keelbox_volume::{
+    holder::SessionId,
+    protocol::{Failure, check_name},
+};
 use parking_lot::{Condvar, Mutex};
 use rustix::{io::Errno, process};
 use tokio::{
@@ -36,11 +40,15 @@ use tokio::{
 };
 use tokio_util::task::AbortOnDropHandle;
 
-pub use self::catalog::{delete, delete_on, list};
+pub use self::{
+    catalog::{delete, delete_on, list},
+    early::PeerLane,
+};
 use self::{
     clock::KernelsClock,
     collector::Collection,
     dial::Dialer,
+    early::Exchange,
     link::Link,
     store::{Limits, Stop, Store},
     tree::{Mounted, Tree},
@@ -66,12 +74,30 @@ pub struct Login {
     pub secret: String,
 }
 
+/// What a run asks of its tenant.
+#[derive(Clone, Default)]
+pub struct Terms {
+    /// A run with none can only speak early, and to the outside.
+    pub volume: Option<String>,
+    /// Whether it has lanes to the records or to other runs.
+    pub is_early: bool,
+    /// The ports that those runs may call.
+    pub served: BTreeSet<u16>,
+    /// It takes the volume only from this session.
+    pub succeeds: Option<SessionId>,
+}
+
 /// Why a volume could not be opened, or is gone for good. The text is for the user.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{0}")]
 pub struct Lost(pub String);
 
 impl Lost {
+    /// Whether the program has heard something that an owner has taken with it.
+    pub fn is_of_answers(&self) -> bool {
+        *self == Failure::AnswersLost.into()
+    }
+
     /// Whether somebody has ended a session that was open.
     pub(crate) fn is_end_of_session(&self) -> bool {
         [Failure::TakenOver, Failure::Restored, Failure::Deleted].map(Self::from).contains(self)
@@ -88,6 +114,8 @@ impl From<Failure> for Lost {
 #[derive(Clone)]
 pub struct Volume {
     shared: Arc<Shared>,
+    session: SessionId,
+    has_files: bool,
     _link: Arc<AbortOnDropHandle<()>>,
 }
 
@@ -99,6 +127,8 @@ struct Shared {
     has_news: Notify,
     /// Notified whenever the fleet has anchored or confirmed something.
     has_answered: Notify,
+    /// Notified whenever an owner or a peer has been found, or a peer has called.
+    has_company: Notify,
     /// Wakes the collector.
     wants_round: Condvar,
     is_room_short: watch::Sender<bool>,
@@ -112,6 +142,7 @@ struct State {
     mounted: Mounted,
     /// Each with its number, in order. Their holders bound them.
     barriers: VecDeque<(u64, Pass)>,
+    exchange: Exchange,
     collection: Collection,
     /// While it is mounted.
     clock: Option<KernelsClock>,
@@ -123,19 +154,20 @@ struct State {
 type Pass = oneshot::Sender<Result<(), Lost>>;
 
 impl Volume {
-    /// Takes the volume over, or makes it. Its tasks run on the current tokio runtime.
-    pub async fn open(login: Login, name: &str) -> Result<Self, Lost> {
-        Self::open_on(Machine::os(), login, name, Limits::default()).await
+    pub async fn open_on(machine: Machine, login: Login, name: &str, limits: Limits) -> Result<Self, Lost> {
+        Self::open(machine, login, Terms { volume: Some(name.into()), ..Terms::default() }, limits).await
     }
 
-    pub async fn open_on(machine: Machine, login: Login, name: &str, limits: Limits) -> Result<Self, Lost> {
-        check_name(name)?;
+    /// Takes the volume over, or makes it. Its tasks run on the current tokio runtime.
+    pub async fn open(machine: Machine, login: Login, terms: Terms, limits: Limits) -> Result<Self, Lost> {
+        terms.volume.as_deref().map(check_name).transpose()?;
         let dialer = Dialer::new(machine.clone(), login)?;
         let (store, mounted) = (Store::new(limits), Mounted::new(machine.random()));
         let state = Mutex::new(State {
             store,
             mounted,
             barriers: VecDeque::new(),
+            exchange: Exchange::new(terms.served.clone()),
             collection: Collection::default(),
             clock: None,
             was_room_short: false,
@@ -147,20 +179,30 @@ impl Volume {
             state,
             has_news: Notify::new(),
             has_answered: Notify::new(),
+            has_company: Notify::new(),
             wants_round: Condvar::new(),
             is_room_short: watch::Sender::default(),
             lost: watch::Sender::default(),
             calls: Arc::default(),
         });
-        let (link, connection) = Link::open(shared.clone(), dialer, name).await?;
-        let volume =
-            Self { shared, _link: Arc::new(AbortOnDropHandle::new(tokio::spawn(link.run(connection)))) };
+        let has_files = terms.volume.is_some();
+        let (link, connection) = Link::open(shared.clone(), dialer, terms).await?;
+        let session = link.session;
+        let _link = Arc::new(AbortOnDropHandle::new(tokio::spawn(link.run(connection))));
+        let volume = Self { shared, session, has_files, _link };
+        if !has_files {
+            return Ok(volume);
+        }
         let (uid, gid) = (process::geteuid().as_raw(), process::getegid().as_raw());
         if volume.call(|tree| tree.mount(uid, gid)).await.is_err() {
             return Err(volume.shared.lost.borrow().clone().unwrap_or(Failure::UnknownFormat.into()));
         }
         tokio::spawn(volume.clone().reap_orphans());
         Ok(volume)
+    }
+
+    pub fn session(&self) -> SessionId {
+        self.session
     }
 
     /// Serves a mount on threads of its own, until it is unmounted.
@@ -173,7 +215,12 @@ impl Volume {
     /// Starts a barrier now, whether or not the result is polled. It covers all that the program can see.
     pub fn barrier(&self) -> Barrier {
         let (pass, passed) = oneshot::channel();
-        self.collect_for(pass);
+        let rests_on_nothing = |state: &State| state.lost.is_none() && !state.has_position();
+        if !self.has_files && rests_on_nothing(&self.shared.state.lock()) {
+            let _ = pass.send(Ok(()));
+        } else {
+            self.collect_for(pass);
+        }
         Barrier(passed)
     }
 
@@ -311,6 +358,7 @@ impl Shared {
         self.lost.send_replace(Some(lost.clone()));
         state.barriers.drain(..).for_each(|(_, pass)| drop(pass.send(Err(lost.clone()))));
         state.store.abandon();
+        state.exchange.abandon();
     }
 }
 
@@ -334,7 +382,7 @@ impl State {
 }
 
 /// Resolves once every change made before it is anchored, and a ledger operation sent after it has confirmed
-/// the generation and the session.
+/// the generation and the session. That covers all that the program had heard early too.
 pub struct Barrier(oneshot::Receiver<Result<(), Lost>>);
 
 impl Future for Barrier {

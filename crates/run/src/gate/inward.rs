@@ -1,0 +1,154 @@
+//! The connections that stay behind the gate: to the records (`--records`), and between runs (`--link` and `--serve`).
+//!
+//! As through the gate, a peer sees an orderly close only if the command made one. Every other end is a reset.
+
+use super::Ports;
+use super::ports::STARTUP_PATIENCE;
+use super::relay::{Relay, Undelivered, reset_on_close};
+use super::source::Source;
+use crate::volume::{PeerLane, Volume};
+use anyhow::{Result, bail};
+use keelbox_resp::Port;
+use keelbox_volume::lane::Lane;
+use rustix::net::{self, Shutdown};
+use std::collections::BTreeMap;
+use std::io;
+use std::net::Ipv4Addr;
+use std::os::fd::{AsFd, OwnedFd};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, ReadHalf, WriteHalf};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
+
+const READ_BYTES: usize = 32 << 10;
+
+impl Ports {
+    /// Serves the tenant's records to each connection that the command makes to this listener.
+    pub fn records(&self, listener: OwnedFd, volume: Volume, port: Port) -> io::Result<()> {
+        let clients = AtomicU64::new(0);
+        self.accept(listener, move |_, inner| {
+            let (volume, port, number) = (volume.clone(), port.clone(), clients.fetch_add(1, Relaxed) + 1);
+            async move {
+                let stream = TcpStream::from_std(inner.as_fd().try_clone_to_owned()?.into())?;
+                drop(inner);
+                Ok(port.serve(Box::new(stream), number, || volume.clone().open_records(number)).await?)
+            }
+        })
+    }
+
+    /// Passes each connection that the command makes to this listener on to a `port` of the run that holds the volume `name`.
+    pub fn link(&self, listener: OwnedFd, volume: Volume, name: String, port: u16) -> io::Result<()> {
+        self.accept(listener, move |ports, inner| {
+            let (relay, volume, name) = (Relay::new(ports.command, inner), volume.clone(), name.clone());
+            async move {
+                reset_on_close(&relay.inner, true)?;
+                let called = tokio::select! {
+                    called = timeout(STARTUP_PATIENCE, volume.call_peer(&name, port)) => called.ok(),
+                    () = relay.stalled(|| 0) => None,
+                };
+                match called {
+                    Some(peer) => relay.join(peer).await,
+                    None => relay.give_up(format!("no run holds the volume {name:?}")).await,
+                }
+            }
+        })
+    }
+
+    /// Passes the connections of other runs to these ports of the command's.
+    pub fn serve(&self, volume: Volume, served: &[u16]) {
+        let ports = self.clone();
+        let served: BTreeMap<_, _> = served.iter().map(|&port| (port, Self::startup())).collect();
+        let places = self.pool.for_a_port();
+        let accept = async move {
+            loop {
+                let (place, (port, peer)) = (places.take().await, volume.accept_peer().await);
+                let (inner_ports, started) = (ports.clone(), served[&port].clone());
+                ports.follow(place, async move {
+                    let inner = inner_ports.reach_command(Ipv4Addr::LOCALHOST.into(), port, &started).await?;
+                    reset_on_close(&inner, true)?;
+                    Relay::new(inner_ports.command, inner).join(peer).await
+                });
+            }
+        };
+        self.tasks.spawn(self.command.ending.clone().run_until_cancelled_owned(accept));
+    }
+}
+
+impl Relay {
+    /// Lasts until the peer's run has taken every byte.
+    async fn join(self, PeerLane { lane, receipt }: PeerLane) -> Result<()> {
+        let (from_peer, to_peer) = tokio::io::split(lane);
+        let (closed, sent_bytes) = (CancellationToken::new(), AtomicU64::new(0));
+        let outward = async { self.send(to_peer, &sent_bytes).await.map(|()| closed.cancel()) };
+        let inward = async {
+            let command_left = async {
+                closed.cancelled().await;
+                tokio::select! {
+                    () = self.inner.failed() => {}
+                    () = self.command.ended.cancelled() => {}
+                }
+            };
+            tokio::select! {
+                received = receive(from_peer, &self.inner) => received,
+                () = command_left => Ok(()),
+            }
+        };
+        let joined = async {
+            let joined = tokio::try_join!(outward, inward);
+            // A run that has ended sends nothing again.
+            if joined.is_ok() || self.command.ending.is_cancelled() {
+                receipt.delivered().await;
+            }
+            joined.map(drop)
+        };
+        tokio::select! {
+            joined = joined => joined,
+            () = self.stalled(|| sent_bytes.load(Relaxed) as usize) => {
+                self.give_up("the run at the other end of a link stopped taking bytes".into()).await
+            }
+        }
+    }
+
+    async fn send(&self, mut to_peer: WriteHalf<Lane>, sent_bytes: &AtomicU64) -> Result<()> {
+        loop {
+            let bytes = self.inner.read().await?;
+            if bytes.is_empty() {
+                break;
+            }
+            to_peer.write_all(&bytes).await?;
+            sent_bytes.fetch_add(bytes.len() as u64, Relaxed);
+        }
+        if !self.was_closed_by_command() {
+            bail!("the process that had the connection was killed");
+        }
+        to_peer.shutdown().await?;
+        Ok(self.probe_inner()?)
+    }
+
+    async fn give_up(&self, why: String) -> Result<()> {
+        if self.inner.has_spoken() && !self.can_be_told().await {
+            bail!(Undelivered(why));
+        }
+        bail!(why)
+    }
+}
+
+/// Copies until the peer closes, or the command takes no more.
+async fn receive(from_peer: ReadHalf<Lane>, inner: &Source) -> Result<()> {
+    let mut from_peer = BufReader::with_capacity(READ_BYTES, from_peer);
+    loop {
+        let bytes = from_peer.fill_buf().await?;
+        let count = bytes.len();
+        if count == 0 {
+            reset_on_close(inner, false)?;
+            let _ = net::shutdown(inner, Shutdown::Write);
+            return Ok(());
+        }
+        // The other direction may still hold an answer.
+        if inner.write(bytes).await.is_err() {
+            return Ok(());
+        }
+        from_peer.consume(count);
+    }
+}

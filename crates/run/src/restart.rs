@@ -1,0 +1,62 @@
+//! `--restart`: a run that has heard what is lost becomes a new one.
+//!
+//! A sandbox can be built only by a process with one thread, so this executes `keelbox` again. It keeps its process id, its
+//! standard streams and its published ports, at which clients wait meanwhile.
+
+use crate::sys;
+use anyhow::{Context, Result};
+use keelbox_volume::holder::SessionId;
+use rustix::io::{FdFlags, fcntl_setfd};
+use rustix::process::{self, Resource, Rlimit};
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::unix::process::CommandExt;
+use std::{env, process::Command};
+
+/// The session that has ended, and the descriptors of its listeners. The command does not get it.
+pub const VARIABLE: &str = "KEELBOX_RESTARTED";
+
+/// What a run has from the one before it.
+pub struct Inheritance {
+    pub session: SessionId,
+    pub listeners: Vec<OwnedFd>,
+}
+
+/// What the command inherits, and this process changes for itself once the sandbox is built.
+pub struct Settings {
+    open_files: Rlimit,
+    has_no_huge_pages: bool,
+}
+
+impl Settings {
+    pub fn read() -> Self {
+        let has_no_huge_pages = rustix::thread::transparent_huge_pages_are_disabled().unwrap_or_default();
+        Self { open_files: process::getrlimit(Resource::Nofile), has_no_huge_pages }
+    }
+}
+
+impl Inheritance {
+    /// Call it once, before any file is opened.
+    pub fn take() -> Result<Option<Self>> {
+        let Ok(text) = env::var(VARIABLE) else { return Ok(None) };
+        let mut words = text.split(' ');
+        let session = words.next().and_then(|word| word.parse().ok()).map(u128::to_be_bytes).map(SessionId);
+        let listeners: Option<_> = words.map(|word| sys::inherit(word.parse().ok()?).ok()).collect();
+        let (session, listeners) = session.zip(listeners).with_context(|| format!("unset {VARIABLE}"))?;
+        Ok(Some(Self { session, listeners }))
+    }
+
+    /// Returns only if it fails.
+    pub fn pass_on(self, settings: &Settings) -> Result<u8> {
+        let mut text = u128::from_be_bytes(self.session.0).to_string();
+        for listener in &self.listeners {
+            fcntl_setfd(listener, FdFlags::empty())?;
+            text += &format!(" {}", listener.as_raw_fd());
+        }
+        process::setrlimit(Resource::Nofile, settings.open_files)?;
+        let _ = rustix::thread::disable_transparent_huge_pages(settings.has_no_huge_pages);
+        let mut words = env::args_os();
+        let mut again = Command::new("/proc/self/exe");
+        again.arg0(words.next().unwrap_or_default()).args(words).env(VARIABLE, text);
+        Err(again.exec()).context("cannot start again")
+    }
+}

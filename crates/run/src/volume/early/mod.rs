@@ -1,0 +1,124 @@
+//! A run's lanes: to its tenant's records, and to the tenant's other runs. They pass through the owner, and wait for no ledger.
+//!
+//! What the program hears on them may yet be lost. Its barriers wait until that is covered, and if an owner fails first, the
+//! run is lost too.
+
+mod exchange;
+mod peers;
+
+use std::time::Duration;
+
+use keelbox_volume::lane::{Inlet, Lane, Piece};
+use tokio::time::{sleep, timeout};
+
+pub(super) use self::exchange::Exchange;
+use self::{
+    exchange::Way,
+    peers::{Call, ChannelId},
+};
+use super::{Lost, State, Volume};
+
+/// How often a run that has not been found is called again.
+const CALL_PERIOD: Duration = Duration::from_millis(20);
+const DELIVERY_POLL: Duration = Duration::from_millis(5);
+
+/// A lane to another run.
+pub struct PeerLane {
+    pub lane: Lane,
+    pub receipt: Receipt,
+}
+
+/// Tells whether that run has taken what was written.
+pub struct Receipt(Volume, ChannelId);
+
+impl Volume {
+    /// A lane to the records for the Redis client with this number, once there is an owner.
+    pub async fn open_records(self, client: u64) -> Lane {
+        let open = |state: &mut State| {
+            let lane = state.exchange.next_lane();
+            Some((lane, state.exchange.open_records(lane)?))
+        };
+        let (lane, inlet) = self.once(open).await;
+        self.say(Way::Records, lane, Piece::Open(client));
+        self.lane(Way::Records, lane, &inlet)
+    }
+
+    /// A lane to a port of the run that holds `volume`, once one does. It is reset if that run does not serve the port.
+    pub async fn call_peer(&self, volume: &str, port: u16) -> PeerLane {
+        let open = |state: &mut State| {
+            let lane = state.exchange.next_lane();
+            Some((lane, state.exchange.peers.open(volume, lane)?))
+        };
+        let mut found = open(&mut self.shared.state.lock());
+        let (lane, (channel, inlet)) = loop {
+            if let Some(found) = found {
+                break found;
+            }
+            self.shared.state.lock().exchange.peers.call(volume);
+            self.shared.has_news.notify_one();
+            found = timeout(CALL_PERIOD, self.once(open)).await.ok();
+        };
+        self.say(Way::Peer(channel), lane, Piece::Open(port.into()));
+        self.peer_lane(channel, lane, &inlet)
+    }
+
+    /// The next lane that another run opens, with its port.
+    pub async fn accept_peer(&self) -> (u16, PeerLane) {
+        let Call { port, channel, lane, inlet } =
+            self.once(|state| state.exchange.peers.calls.pop_front()).await;
+        (port, self.peer_lane(channel, lane, &inlet))
+    }
+
+    /// Waits until all that the program has heard is covered.
+    pub async fn cover(&self) -> Result<(), Lost> {
+        let has_position = self.shared.state.lock().has_position();
+        if has_position { self.barrier().await } else { Ok(()) }
+    }
+
+    /// Tries again whenever an owner or a peer has been found, or a peer has called.
+    async fn once<T>(&self, mut attempt: impl FnMut(&mut State) -> Option<T>) -> T {
+        loop {
+            let news = self.shared.has_company.notified();
+            if let Some(done) = attempt(&mut self.shared.state.lock()) {
+                return done;
+            }
+            news.await;
+        }
+    }
+
+    fn peer_lane(&self, channel: ChannelId, lane: u64, inlet: &Inlet) -> PeerLane {
+        PeerLane { lane: self.lane(Way::Peer(channel), lane, inlet), receipt: Receipt(self.clone(), channel) }
+    }
+
+    fn lane(&self, way: Way, lane: u64, inlet: &Inlet) -> Lane {
+        let volume = self.clone();
+        inlet.lane(move |piece| volume.say(way, lane, piece))
+    }
+
+    fn say(&self, way: Way, lane: u64, piece: Piece) {
+        let mut state = self.shared.state.lock();
+        let count = state.exchange.say(way, lane, piece);
+        self.collect_for_pieces(state, count);
+    }
+}
+
+impl Receipt {
+    /// Waits until that run has all that has been written so far, or is lost.
+    pub async fn delivered(&self) {
+        let (state, channel) = (&self.0.shared.state, self.1);
+        let count = state.lock().exchange.said();
+        while !state.lock().exchange.has_collected(count) {
+            sleep(DELIVERY_POLL).await;
+        }
+        let end = state.lock().exchange.peers.untaken(channel).end;
+        while state.lock().exchange.peers.untaken(channel).start < end {
+            sleep(DELIVERY_POLL).await;
+        }
+    }
+}
+
+impl State {
+    pub(super) fn has_position(&self) -> bool {
+        self.exchange.position(&self.store.client).is_some()
+    }
+}

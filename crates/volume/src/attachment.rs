@@ -1,0 +1,201 @@
+//! A connection that has been attached to one generation, for early answers.
+//!
+//! It guarantees that
+//!
+//! - a run is attached only if all that it has heard is this generation's, or is covered by the chain;
+//! - nothing that it sends takes effect in another generation, or after its next connection has been attached;
+//! - a command or a packet takes effect only in a transaction that finds its session current, with the changes before it.
+
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
+    time::Duration,
+};
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use keelbox_enclave::{Arrived, Charge, Early, Error, Generation, Session, Txn, TxnError, files::FileError};
+use keelbox_machine::planted::{self, Bug};
+use parking_lot::Mutex;
+use tokio::{sync::mpsc, time::timeout};
+use tokio_util::task::TaskTracker;
+
+use crate::{
+    changes::Bound,
+    holder::SessionId,
+    lane::{Inlet, Lane, Piece, WINDOW_BYTES},
+    protocol::{Address, Failure, Reply},
+    switchboard::{Line, Switchboard},
+};
+
+/// How long the lanes of a connection that is ending have to give their last answers.
+const LAST_ANSWERS: Duration = Duration::from_secs(1);
+
+/// The replies that wait for no gate. Their charges bound them.
+pub type Outlet = mpsc::UnboundedSender<(Reply, Option<Charge>)>;
+
+/// What a host offers to attached connections.
+#[derive(Clone)]
+pub struct Services {
+    pub switchboard: Arc<Switchboard>,
+    /// Serves a lane to the records, for the Redis client with that number.
+    pub records: Arc<dyn Fn(Guard, u64, Lane) -> BoxFuture<'static, ()> + Send + Sync>,
+}
+
+/// What each transaction of an attached run's must ask first.
+#[derive(Clone)]
+pub struct Guard {
+    pub early: Early,
+    pub run: SessionId,
+    volume: Option<Arc<Bound>>,
+    /// The last change that the run made before anything that it has sent.
+    needs: Arc<AtomicU64>,
+}
+
+impl Guard {
+    /// If it does not, the connection ends, and the run's next one finds out why.
+    pub fn admits(&self, txn: &mut Txn) -> Result<bool, TxnError> {
+        let is_early = self.early.admits(txn);
+        let has_changes = match self.volume.as_ref().map(|volume| volume.id.holder(txn)) {
+            None => true,
+            Some(Ok(Some(holder))) => holder.has(self.run, self.needs.load(SeqCst)).is_ok(),
+            Some(Err(FileError::Region(error))) => return Err(error),
+            Some(_) => false,
+        };
+        if !has_changes {
+            self.early.ended().cancel();
+        }
+        Ok(is_early && has_changes)
+    }
+}
+
+pub struct Attachment {
+    pub guard: Guard,
+    session: Session,
+    services: Services,
+    outlet: Outlet,
+    lanes: Arc<Mutex<BTreeMap<u64, Inlet>>>,
+    tasks: TaskTracker,
+    /// With it, a packet asks the ledger nothing.
+    arrived: Option<Arrived>,
+    _line: Line,
+}
+
+impl Attachment {
+    /// The reply goes to the `outlet`, ahead of all that the run hears early. The inner error has passed the gate.
+    pub async fn new(
+        session: &Session,
+        (services, outlet): (Services, Outlet),
+        volume: Option<Arc<Bound>>,
+        (run, position, replaces): (SessionId, Option<Generation>, Option<SessionId>),
+    ) -> Result<Result<Self, Failure>, Error> {
+        let (early, arrived) = (session.early().await?, session.arrived().await);
+        let (generation, switchboard) = (early.generation(), &services.switchboard);
+        if let Some(old) =
+            position.filter(|it| *it != generation && !planted::is_on(Bug::OwnerTakesAnyPosition))
+        {
+            let early = early.clone();
+            let covers = move |txn: &mut Txn| Ok((Early::covers(txn, old)?, early.admits(txn)));
+            // A mark came with this generation's fence. But an owner that has been replaced would lack one too.
+            if session.read_ungated(arrived.as_ref(), covers.clone()).await? != (true, true) {
+                let (false, true) = session.transact(covers).await? else { return Err(ending()) };
+                switchboard.bury(session, generation, run);
+                return Ok(Err(Failure::AnswersLost));
+            }
+        }
+        replaces.into_iter().for_each(|replaced| switchboard.bury(session, generation, replaced));
+        let name = volume.as_ref().map(|volume| volume.name.clone());
+        let _ = outlet.send((Reply::Attached(generation), None));
+        let _line = switchboard.connect(&early, run, name, outlet.clone());
+        let guard = Guard { early, run, volume, needs: Arc::default() };
+        let (session, lanes, tasks) = (session.clone(), Arc::default(), TaskTracker::new());
+        let attachment = Self { guard, session, services, outlet, lanes, tasks, arrived, _line };
+        attachment.session.share().spawn(attachment.see_off());
+        Ok(Ok(attachment))
+    }
+
+    /// Waits for the end, and says [`Reply::Left`] behind the lanes' last answers.
+    fn see_off(&self) -> impl Future<Output = ()> + use<> {
+        let (ended, outlet) = (self.guard.early.ended().clone(), self.outlet.clone());
+        let (lanes, tasks) = (self.lanes.clone(), self.tasks.clone());
+        async move {
+            ended.cancelled().await;
+            lanes.lock().values().for_each(Inlet::lift_limit);
+            tasks.close();
+            let is_whole = timeout(LAST_ANSWERS, tasks.wait()).await.is_ok();
+            let _ = outlet.send((Reply::Left { is_whole }, None));
+            lanes.lock().values().for_each(|inlet| inlet.take(Piece::End));
+        }
+    }
+
+    /// Takes a piece of a lane to the records.
+    pub fn take(&self, needs: u64, lane: u64, piece: Piece) -> Result<(), Failure> {
+        self.guard.needs.fetch_max(needs, SeqCst);
+        let Piece::Open(client) = piece else {
+            let Some(inlet) = self.lanes.lock().get(&lane).cloned() else { return Ok(()) };
+            inlet.take(piece);
+            let is_within_credit = inlet.unread_bytes() <= WINDOW_BYTES;
+            return is_within_credit
+                .then_some(())
+                .ok_or_else(|| Failure::BadRequest("a lane is past its credit".into()));
+        };
+        let (inlet, mut lanes) = (Inlet::default(), self.lanes.lock());
+        let is_welcome = !self.guard.early.ended().is_cancelled() && !lanes.contains_key(&lane);
+        let send = self.sender(lane);
+        let (Ok(charge), true) = (self.session.share().connection_charge(WINDOW_BYTES), is_welcome) else {
+            send(Piece::Unheard);
+            return Ok(());
+        };
+        lanes.insert(lane, inlet.clone());
+        let served = (self.services.records)(self.guard.clone(), client, inlet.lane(send));
+        let lanes = self.lanes.clone();
+        self.session.share().spawn(self.tasks.track_future(async move {
+            served.await;
+            lanes.lock().remove(&lane);
+            drop(charge);
+        }));
+        Ok(())
+    }
+
+    fn sender(&self, lane: u64) -> impl Fn(Piece) + Send + Sync + use<> {
+        let (outlet, share) = (self.outlet.clone(), self.session.share().clone());
+        move |piece| {
+            let mut charge = share.empty_charge();
+            charge.force(piece.bytes());
+            let _ = outlet.send((Reply::Records { lane, piece }, Some(charge)));
+        }
+    }
+
+    /// Passes a packet to another run. One that says nothing of the program `needs` no change.
+    pub async fn pass(
+        &self,
+        needs: Option<u64>,
+        to: Address,
+        packet: Bytes,
+        charge: Charge,
+    ) -> Result<(), Error> {
+        if let Some(needs) = needs.filter(|_| !planted::is_on(Bug::BytesSkipSessionCheck)) {
+            self.guard.needs.fetch_max(needs, SeqCst);
+            let guard = self.guard.clone();
+            if !self.session.read_ungated(self.arrived.as_ref(), move |txn| guard.admits(txn)).await? {
+                return Err(ending());
+            }
+        }
+        let Guard { early, run, .. } = &self.guard;
+        self.services.switchboard.pass(early.generation(), *run, &to, packet, charge);
+        Ok(())
+    }
+}
+
+impl Drop for Attachment {
+    fn drop(&mut self) {
+        self.guard.early.ended().cancel();
+    }
+}
+
+pub fn ending() -> Error {
+    Error::try_again("the generation gives this connection no more early answers")
+}
