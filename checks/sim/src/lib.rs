@@ -15,6 +15,7 @@ mod programs;
 mod queues;
 mod records;
 mod recovery;
+pub mod roll;
 mod shape;
 mod slips;
 pub mod stock;

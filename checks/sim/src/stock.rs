@@ -49,11 +49,11 @@ pub struct Told {
 }
 
 #[derive(Clone)]
-struct Dialler {
-    machine: Machine,
-    tls: TlsConnector,
-    ports: Vec<String>,
-    login: String,
+pub(crate) struct Dialler {
+    pub machine: Machine,
+    pub tls: TlsConnector,
+    pub ports: Vec<String>,
+    pub login: String,
 }
 
 type Link = BufReader<Stream>;
@@ -64,7 +64,7 @@ fn any_host() -> Peer {
 
 impl Dialler {
     /// The first port that takes the connection, from `first` on.
-    async fn connect(&self, first: usize) -> io::Result<(Link, String)> {
+    pub async fn connect(&self, first: usize) -> io::Result<(Link, String)> {
         for port in self.ports.iter().cycle().skip(first).take(self.ports.len()) {
             if let Ok(stream) = self.machine.net.connect(port).await {
                 let stream = self.tls.connect(any_host().server_name(), stream).await?;
@@ -110,7 +110,11 @@ impl Dialler {
 }
 
 /// Writes all the requests, in pieces, and then reads the first line of each reply.
-async fn exchange(link: &mut Link, requests: &[String], piece_bytes: usize) -> io::Result<Vec<String>> {
+pub(crate) async fn exchange(
+    link: &mut Link,
+    requests: &[String],
+    piece_bytes: usize,
+) -> io::Result<Vec<String>> {
     let encode = |request: &String| {
         let words = request.split(' ').map(|word| format!("${}\r\n{word}\r\n", word.len()));
         format!("*{}\r\n{}", request.split(' ').count(), String::from_iter(words))
@@ -245,7 +249,16 @@ async fn keep_streaming(dialler: Dialler, told: Arc<Mutex<Told>>, client: usize,
 
 /// A fleet with its ports open, the clients' machine, and a way to open a restarted host's port.
 fn stage(seed: u64) -> (Fleet, Site, Dialler, impl Fn(&mut Fleet, Site)) {
-    let mut fleet = Fleet::start(seed, Shape { hosts: 4, copies: 3, tenants: 1, ..Shape::default() });
+    stage_fleet(Fleet::start(seed, Shape { hosts: 4, copies: 3, tenants: 1, ..Shape::default() }))
+}
+
+pub(crate) fn login(fleet: &mut Fleet, tenant: usize) -> String {
+    let head = fleet.head(tenant).expect("the tenant exists");
+    let secret = fleet.authority.fleet_key().unseal_secret(head.tenant(), &head.descriptor().sealed_secret);
+    format!("AUTH {} {}", fleet.names[tenant], secret.expect("the fleet has sealed it").as_str())
+}
+
+pub(crate) fn stage_fleet(mut fleet: Fleet) -> (Fleet, Site, Dialler, impl Fn(&mut Fleet, Site)) {
     let site = fleet.world.add_site("customers", None);
     let machine = fleet.world.boot(site);
     // Unlike the certificate for stock clients, a node's has signatures of one length, so a seed replays.
@@ -260,15 +273,13 @@ fn stage(seed: u64) -> (Fleet, Site, Dialler, impl Fn(&mut Fleet, Site)) {
             keelbox_resp::serve(enclave, listener, tls).await;
         });
     };
-    let (hosts, name) = (fleet.hosts.clone(), fleet.names[0].clone());
+    let hosts = fleet.hosts.clone();
     hosts.iter().for_each(|host| open_port(&mut fleet, *host));
-    let head = fleet.head(0).expect("the tenant exists");
-    let secret = fleet.authority.fleet_key().unseal_secret(head.tenant(), &head.descriptor().sealed_secret);
     let dialler = Dialler {
         machine,
         tls: client_tls_config(identity.ca.into()).into(),
         ports: hosts.iter().map(|host| port(&fleet, *host)).collect(),
-        login: format!("AUTH {name} {}", secret.expect("the fleet has sealed it").as_str()),
+        login: login(&mut fleet, 0),
     };
     fleet.run_for(1000);
     (fleet, site, dialler, open_port)

@@ -214,6 +214,7 @@ impl Fleet {
                             biased;
                             error = replica.failed() => error,
                             outdated = levels.outdated() => std::io::Error::other(outdated),
+                            None = inbox.recv() => return Arc::into_inner(replica).expect("nobody shares it").stop().await,
                         }
                     }
                     Err(error) => error,
@@ -252,7 +253,7 @@ impl Fleet {
         }
     }
 
-    /// Has an enclave answer what is under way, and exit.
+    /// Has a node hand its work over and exit, as SIGTERM does.
     pub fn drain(&mut self, site: Site) {
         self.nodes.get_mut(&site).expect("the site is a node's").jobs = None;
     }

@@ -62,6 +62,16 @@ impl Fleet {
         self.nodes.get_mut(&site).expect("the site is a node's").release = release;
     }
 
+    /// What `keelbox can-stop` says.
+    pub fn can_stop(&mut self, site: Site) -> Result<(), String> {
+        let (name, is_host) = (self.host_name(site), self.hosts.contains(&site));
+        let asked = self.administer(async move |admin| match is_host {
+            true => admin.may_stop_host(&name).await,
+            false => admin.may_stop_replica(name.as_str(), |_| true).await,
+        });
+        self.wait(asked).expect("the administrator lives").expect("the ledger answers")
+    }
+
     pub fn install_commands(&mut self, release: Release) {
         (self.admin, self.ledger) = self.office.connect(&mut self.world, release);
     }

@@ -18,22 +18,10 @@ const OLD: Release = Release(0);
 const NEW: Release = Release(1);
 const NEXT: Release = Release(2);
 
-/// `Err` has the cause.
-fn can_stop(fleet: &mut Fleet, site: Site) -> Result<(), String> {
-    let (name, is_host) = (fleet.host_name(site), fleet.hosts.contains(&site));
-    let asked = fleet.administer(async move |admin| match is_host {
-        true => admin.may_stop_host(&name).await,
-        false => admin.may_stop_replica(name.as_str(), |_| true).await,
-    });
-    fleet.wait(asked).unwrap().unwrap()
-}
-
 fn swap(fleet: &mut Fleet, site: Site, release: Release) {
-    assert!(fleet.run_until(|fleet| can_stop(fleet, site).is_ok()), "{:?}", can_stop(fleet, site));
-    if fleet.hosts.contains(&site) {
-        fleet.drain(site);
-        assert!(fleet.run_until(|fleet| !fleet.world.is_up(site)));
-    }
+    assert!(fleet.run_until(|fleet| fleet.can_stop(site).is_ok()), "{:?}", fleet.can_stop(site));
+    fleet.drain(site);
+    assert!(fleet.run_until(|fleet| !fleet.world.is_up(site)));
     fleet.install(site, release);
     fleet.restart(site);
 }
@@ -131,7 +119,7 @@ fn an_old_program_exits_on_a_disk_or_a_fleet_that_has_finished() {
     play(mirrored(), |fleet, _| {
         upgrade(fleet);
         for site in [fleet.hosts[1], fleet.replicas[1]] {
-            assert!(fleet.run_until(|fleet| can_stop(fleet, site).is_ok()));
+            assert!(fleet.run_until(|fleet| fleet.can_stop(site).is_ok()));
             fleet.world.cut_power(site, Loss::All);
             let before = fleet.world.disk(site).snapshot();
             assert_exits(fleet, site, OLD);
@@ -216,7 +204,7 @@ fn fences_give_the_level_back_to_a_ledger_that_has_lost_it() {
 fn a_node_cannot_be_stopped_while_another_that_it_needs_is_down_stopping_or_behind() {
     play(mirrored(), |fleet, host| {
         for (first, second) in [(fleet.hosts[1], host), (fleet.replicas[0], fleet.replicas[1])] {
-            assert!(fleet.run_until(|fleet| can_stop(fleet, second).is_ok()));
+            assert!(fleet.run_until(|fleet| fleet.can_stop(second).is_ok()));
             match fleet.hosts.contains(&first) {
                 true => fleet.drain(first),
                 false => fleet.world.kill(first),
@@ -224,12 +212,12 @@ fn a_node_cannot_be_stopped_while_another_that_it_needs_is_down_stopping_or_behi
             fleet.run_for(5);
             for _ in 0..20 {
                 let name = fleet.host_name(first);
-                assert!(can_stop(fleet, second).unwrap_err().contains(name.as_str()));
+                assert!(fleet.can_stop(second).unwrap_err().contains(name.as_str()));
                 fleet.run_for(100);
             }
             fleet.restart(first);
-            assert!(fleet.run_until(|fleet| can_stop(fleet, second).is_ok()));
+            assert!(fleet.run_until(|fleet| fleet.can_stop(second).is_ok()));
         }
     });
-    play(Shape::default(), |fleet, host| assert!(can_stop(fleet, host).unwrap_err().contains("host drain")));
+    play(Shape::default(), |fleet, host| assert!(fleet.can_stop(host).unwrap_err().contains("host drain")));
 }

@@ -17,7 +17,7 @@ use crate::{clock::Clock, reply::Reply};
 /// Less than this fits in a client's first TLS record, so it cannot be the start of a longer write.
 const WHOLE_BYTES: usize = 1 << 10;
 /// Clients write less than this at one go.
-const SHORT_BYTES: usize = 4 << 10;
+pub const SHORT_BYTES: usize = 4 << 10;
 /// The silence that ends a short flight, and a long one. The second outlasts a lost packet.
 const LULL: (Duration, Duration) = (Duration::from_millis(50), Duration::from_millis(400));
 /// How long a reply is held back at least, and at most, before it is given up for `UNKNOWN`.

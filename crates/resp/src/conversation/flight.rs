@@ -48,6 +48,8 @@ pub struct Flight {
     /// The socket was empty, and has been watched since.
     pub is_listening: bool,
     listening_since: Instant,
+    /// What has been read since the socket was last found empty before it.
+    pub burst_bytes: usize,
     /// How much of the newest input counts as having waited through a long pause.
     stale_bytes: usize,
 }
@@ -62,6 +64,7 @@ impl Flight {
             active: now,
             is_listening: false,
             listening_since: now,
+            burst_bytes: 0,
             stale_bytes: 0,
         }
     }
@@ -92,6 +95,7 @@ impl Flight {
     ) {
         self.has_written &= is_owed || now < self.active + PATIENCE;
         self.active = now;
+        self.burst_bytes = if self.is_listening { bytes } else { self.burst_bytes.saturating_add(bytes) };
         if std::mem::take(&mut self.is_listening) {
             let is_draining = self.stale_bytes >= BACKED_UP_BYTES
                 && now < (self.listening_since + DRAINED).min(woke + PATIENCE);

@@ -29,6 +29,8 @@ pub struct Habits {
     pub resends_after_tryagain: bool,
     /// After a close, it never sends again a request that has had its reply.
     pub keeps_its_replies: bool,
+    /// After a close, it sends again whatever has had no reply, so its caller sees no error.
+    pub resumes: bool,
     /// It goes on writing for a moment after a close, and rejects what it wrote. After an error that it has not asked for,
     /// it keeps new commands for its next connection.
     pub needs_last_word: bool,
@@ -42,7 +44,7 @@ pub struct Habits {
 #[rustfmt::skip]
 const LIBRARIES: [(&str, i64, Habits); 5] = [
     ("go-redis", 0, Habits { has_one_time_out: true, resends_after_tryagain: true, ..Habits::NONE }),
-    ("ioredis", 0, Habits { keeps_its_replies: true, heeds_notices: true, ..Habits::NONE }),
+    ("ioredis", 0, Habits { keeps_its_replies: true, resumes: true, heeds_notices: true, ..Habits::NONE }),
     ("node-redis", 5, Habits { keeps_its_replies: true, needs_last_word: true, ..Habits::NONE }),
     ("node-redis", 0, Habits { keeps_its_replies: true, ..Habits::NONE }),
     ("redis-py", 0, Habits { may_count: true, ..Habits::NONE }),
@@ -53,6 +55,7 @@ impl Habits {
         has_one_time_out: false,
         resends_after_tryagain: false,
         keeps_its_replies: false,
+        resumes: false,
         needs_last_word: false,
         heeds_notices: false,
         may_count: false,

@@ -3,13 +3,15 @@
 //! A stock client connects again after a close, and sends again all of a pipeline that it has not had every reply to. So
 //! the moment must lie between two flights. A client that is owed nothing may still be writing one, and a client that has
 //! its replies begins the next at once. So its last reply is kept back: once it has stopped sending, it is waiting for that.
+//!
+//! A library that sends again only what has had no reply needs none of that, and is closed between any two of its writes.
 
 use std::time::Duration;
 
 use keelbox_enclave::PATIENCE;
 use tokio::time::Instant;
 
-use super::{Conversation, Stage, library::MIGRATING, lull::Lull};
+use super::{Conversation, Stage, first::SHORT_BYTES, library::MIGRATING, lull::Lull};
 use crate::reply::Dialect;
 
 /// A close that comes too early cannot be made good, so it takes this many times the silence that ends a flight.
@@ -20,6 +22,8 @@ const IDLE: Duration = Duration::from_secs(2);
 const TAIL_BYTES: usize = 8;
 /// At first all replies are kept back, up to this much, which brings callers that share a connection to rest together.
 const GATHERING: (Duration, usize) = (Duration::from_secs(1), 128 << 10);
+/// A client that resumes is given this long to be owed nothing, so that few of its requests cross the close.
+const OVERLAPPING: Duration = Duration::from_secs(1);
 /// A client that never rests is served for this long. The host waits a little longer, for its last replies.
 const LIMIT: Duration = Duration::from_secs(15);
 
@@ -63,12 +67,25 @@ impl Conversation {
 
     /// Whether a request awaits its reply, or a `WATCH` or a transaction its end.
     fn is_busy(&self) -> bool {
-        !self.asked.is_empty() || self.multi.is_unfinished() || !matches!(self.stage, Stage::Open)
+        !self.asked.is_empty() || self.is_within_exchange()
+    }
+
+    fn is_within_exchange(&self) -> bool {
+        self.multi.is_unfinished() || !matches!(self.stage, Stage::Open)
+    }
+
+    /// Whether the client carries on by itself after a close that follows what has been read. It would fail the rest of a
+    /// pipeline that was cut in two, but the first piece of one is never short.
+    fn would_resume(&self) -> bool {
+        self.habits.resumes && self.flight.burst_bytes < SHORT_BYTES
     }
 
     /// How much of the end of the replies is kept back.
     pub(super) fn kept_bytes(&self) -> usize {
-        let Some(parting) = self.parting.as_ref().filter(|_| self.is_reading()) else { return 0 };
+        let Some(parting) = self.parting.as_ref().filter(|_| self.is_reading() && !self.would_resume())
+        else {
+            return 0;
+        };
         let has_time =
             self.clock.now < (self.outbox.first.heard + PATIENCE / 2).min(parting.began + GATHERING.0);
         if has_time && self.unread_bytes() < GATHERING.1 {
@@ -83,14 +100,17 @@ impl Conversation {
     /// Stops reading if the moment has come, and says whether it has.
     pub(super) fn judge_parting(&mut self, socket_bytes: u64) -> bool {
         let Some(Parting { began, lull, .. }) = &mut self.parting else { return false };
-        let (began, Some(lull)) = (*began, lull.measure(&mut self.clock, socket_bytes)) else { return false };
-        let has_ended = if self.is_owed() {
-            lull >= CAUTION * self.outbox.first.ending_lull()
-        } else {
-            lull.min(self.clock.now - self.flight.active) >= IDLE
-        };
-        let is_at_rest = has_ended && self.is_listening_between_requests() && !self.is_busy();
-        let is_due = self.is_reading() && (is_at_rest || self.clock.now >= began + LIMIT);
+        let (began, lull) = (*began, lull.measure(&mut self.clock, socket_bytes));
+        let has_ended = lull.is_some_and(|lull| match self.is_owed() {
+            true => lull >= CAUTION * self.outbox.first.ending_lull(),
+            false => lull.min(self.clock.now - self.flight.active) >= IDLE,
+        });
+        let may_overlap = self.would_resume() && self.clock.now >= began + OVERLAPPING;
+        let is_at_rest = (has_ended || self.would_resume())
+            && self.is_listening_between_requests()
+            && !self.is_within_exchange()
+            && (self.asked.is_empty() || may_overlap);
+        let is_due = self.is_reading() && (is_at_rest || lull.is_some() && self.clock.now >= began + LIMIT);
         if is_due {
             self.inbox.last_words = Some(self.last_words());
             // They must leave with the last reply, or the client begins its next flight in between.

@@ -257,6 +257,21 @@ fn a_host_that_stops_closes_with_the_last_reply_or_once_idle_or_at_its_limit() {
 }
 
 #[test]
+fn ioredis_is_closed_at_once_unless_it_is_owed_a_reply_or_may_be_within_a_pipeline_or_a_watch() {
+    let long = "PING\n".repeat(4 << 10);
+    for (requests, millis) in [("PING\n", 0), ("INCR a\n", 1000), (&long[..], 2000), ("MULTI\n", 15_000)] {
+        let mut driver = Driver::asking("CLIENT SETINFO LIB-NAME ioredis\n");
+        driver.send(requests.as_bytes());
+        driver.conversation.see_off();
+        driver.settle();
+        driver.wait(MOMENT * (millis.max(50) - 50));
+        assert!(millis == 0 || driver.conversation.readable_bytes(false) > 0, "{millis}");
+        driver.wait(MOMENT * 100);
+        assert_eq!(driver.conversation.readable_bytes(false), 0, "{millis}");
+    }
+}
+
+#[test]
 fn node_redis_is_sent_its_last_word_in_one_write_with_its_last_reply() {
     let mut driver = Driver::asking("CLIENT SETINFO LIB-NAME node-redis\nCLIENT SETINFO LIB-VER 5.0.0\n");
     driver.conversation.see_off();

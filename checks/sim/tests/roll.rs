@@ -1,0 +1,42 @@
+//! What clients wait while a fleet is rolled. `ROLL=9,133,1200` sets the hosts, and each one's tenants and writes a second.
+
+use std::collections::BTreeMap;
+
+use keelbox_sim::roll::{Plan, Rolled, run};
+
+fn roll(library: Option<&'static str>) -> Rolled {
+    let size = std::env::var("ROLL").unwrap_or("3,8,100".into());
+    let size = Vec::from_iter(size.split(',').map(|it| it.parse::<usize>().expect("ROLL has three numbers")));
+    let rolled = run(0, Plan { hosts: size[0], tenants_per_host: size[1], writes: size[2] as f64, library });
+    let mut seconds = BTreeMap::<_, [u64; 4]>::new();
+    for write in &rolled.writes {
+        let (second, at) =
+            (seconds.entry(write.due / 1000).or_default(), 2 * usize::from(rolled.met_a_stop(write)));
+        (second[at], second[at + 1]) =
+            (second[at] + u64::from(write.wait > 70), second[at + 1].max(write.wait));
+    }
+    println!("second: over 70 ms, longest; the same through a stopping host");
+    seconds.iter().for_each(|(second, waits)| println!("{second}: {waits:?}"));
+    let [p50, p99, longest] = [0.5, 0.99, 1.0].map(|share| rolled.percentile(share));
+    let (writes, cut_off, stops) = (rolled.writes.len(), rolled.cut_off, &rolled.stops);
+    let slow = rolled.writes.iter().filter(|it| it.wait > 70).count();
+    println!(
+        "{writes} writes, {slow} over 70 ms, {cut_off} cut off; p50 {p50}, p99 {p99}, longest {longest}; stops {stops:?}"
+    );
+    assert_eq!(rolled.wrong, [""; 0]);
+    rolled
+}
+
+#[test]
+fn only_replies_that_a_stopping_host_keeps_back_wait_over_a_quarter_of_a_second() {
+    let rolled = roll(None);
+    let slow = rolled.writes.iter().find(|write| write.wait > 250 && !rolled.met_a_stop(write));
+    assert!(slow.is_none(), "{slow:?}");
+}
+
+#[test]
+fn clients_that_resume_hold_no_stop_up_and_have_no_reply_kept_back() {
+    let rolled = roll(Some("ioredis"));
+    assert!(rolled.percentile(1.0) <= 250);
+    assert!(rolled.stops.values().all(|(began, ended)| ended - began < 2000));
+}
