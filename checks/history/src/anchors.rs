@@ -66,9 +66,10 @@ fn leads_to(before: &Published, record: &Published) -> bool {
 
 fn check_published(receipt: &Receipt, chain: &[Published], report: &mut Report) {
     // The ledger had lost what a reinstatement kept, so that is in none of its slots.
-    let Published { slot, fence, .. } = receipt.record;
+    let Published { slot, fence, version, .. } = receipt.record;
     let mut kept = chain.iter().take_while(|record| record.slot <= slot).flat_map(|record| &record.kept);
-    if kept.any(|kept| kept.fence == fence && slot <= kept.last_slot) {
+    if kept.any(|kept| kept.fence == fence && (slot <= kept.last_slot || Some(version) <= kept.last_version))
+    {
         return report.count(Promise::Anchored, 1);
     }
     let found = match chain.binary_search_by_key(&receipt.record.slot, |record| record.slot) {

@@ -92,16 +92,21 @@ pub struct Kept {
     pub generation: u64,
     pub fence: [u8; 32],
     pub last_slot: u64,
+    /// If its later commits were kept too, the number of the last.
+    pub last_version: Option<u64>,
 }
 
 impl Published {
     pub fn of(record: &Record) -> Self {
         let kind = record.fence().map(|fence| fence.kind);
         let kept = if matches!(kind, Some(FenceKind::Reinstate { .. })) { record.ancestors() } else { &[] };
+        let (version, is_unbroken) = (record.version(), record.departure().is_some_and(|it| it.is_unbroken));
         let kept = kept.iter().map(|span| Kept {
             generation: span.generation.number,
             fence: span.generation.fence.0,
             last_slot: span.last.0,
+            last_version: (is_unbroken && version.segment.generation == span.generation.number)
+                .then_some(version.number),
         });
         Self {
             slot: record.slot().0,

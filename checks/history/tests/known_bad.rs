@@ -180,6 +180,7 @@ fn reinstated(generation: u64) -> Vec<Published> {
         generation,
         fence: [generation as u8; 32],
         last_slot,
+        last_version: None,
     });
     let fence = Published { kept: kept.into(), ..record(2, generation, 8, true) };
     vec![record(0, 1, 0, true), record(1, 1, 1, false), fence, record(3, generation, 9, false)]

@@ -6,6 +6,7 @@ use keelbox_model::{
     Search,
     chain::{self, Chain},
     eras::{self, Eras},
+    forcing,
     mirrors::{self, Mirrors},
     replicas::{self, Replicas},
     riding::{self, Riding, Setting},
@@ -17,8 +18,8 @@ use keelbox_model::{
     witnesses::{Bounds, Fault, Witnesses},
 };
 
-const MODELS: [&str; 9] =
-    ["chain", "eras", "mirrors", "replicas", "riding", "starts", "time", "volumes", "witnesses"];
+const MODELS: [&str; 10] =
+    ["chain", "eras", "forcing", "mirrors", "replicas", "riding", "starts", "time", "volumes", "witnesses"];
 
 fn main() -> ExitCode {
     let threads = thread::available_parallelism().map_or(1, usize::from);
@@ -51,6 +52,15 @@ fn main() -> ExitCode {
                     reinstatements: 2,
                 };
                 report(format!("eras {budget:?}"), search(Eras { budget, flaws: &[] }, threads));
+            }
+            "forcing" => {
+                for (commits, fences, losses, wipes) in [(4, 2, 1, 1), (3, 2, 2, 1)] {
+                    let budget = forcing::Budget { commits, fences, losses, wipes };
+                    report(
+                        format!("forcing {budget:?}"),
+                        search(forcing::Forcing { budget, flaw: None }, threads),
+                    );
+                }
             }
             "mirrors" => {
                 for (hosts, mirrors, commits, fences, power_cuts, lost_disks) in

@@ -7,6 +7,7 @@
 mod chains;
 mod clients;
 mod copies;
+mod disasters;
 mod expiry;
 mod faults;
 mod fleet;
@@ -25,6 +26,7 @@ pub mod world;
 use std::{collections::BTreeMap, panic};
 
 pub use clients::Request;
+pub use disasters::run_with_lost_ledger;
 pub use faults::inject as inject_faults;
 pub use fleet::{Fleet, Release};
 use keelbox_history::Report;

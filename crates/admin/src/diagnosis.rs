@@ -9,7 +9,7 @@ use serde::Serialize;
 
 use crate::{
     Admin, ORDER, Place,
-    rewind::{LEDGER_WENT_BACK, WENT_BACK_ADVICE},
+    rewind::{AWAITS_HOLDERS, LEDGER_WENT_BACK, WENT_BACK_ADVICE},
     survey::{Claim, State, TenantStatus, judge},
 };
 
@@ -141,6 +141,9 @@ fn advice(status: &TenantStatus, holders: &[Holder]) -> String {
              Otherwise they are added once enough hosts are up."
         ),
         (State::Serving, None) => "Wait: the copies are catching up.".into(),
+        (State::Booting, _) if status.reason.contains(AWAITS_HOLDERS) => format!(
+            "Start that host. If it is gone for good, `keelbox reinstate {name} --without HOST` goes on without it."
+        ),
         (State::Booting, _) => {
             format!("Wait. If it lasts, check the ledger in `keelbox status`, and the log of {host}.")
         }

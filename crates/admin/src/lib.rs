@@ -10,6 +10,7 @@ pub mod backup;
 mod code;
 pub mod diagnosis;
 mod hosts;
+pub mod ledger;
 pub mod leftovers;
 mod recover;
 mod restore;
@@ -336,7 +337,8 @@ impl Admin {
                 }
             }
         }
-        Ok(audit.finish()?)
+        let forcings = ledger::forcings(&self.ledger.group_status(self.ledger.group_of(name)).await);
+        Ok(Findings { forcings, ..audit.finish()? })
     }
 
     /// On many threads, and keeping the order.

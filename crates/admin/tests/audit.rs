@@ -162,6 +162,7 @@ fn a_reinstatement_that_loses_nothing_leaves_every_receipt_good() {
         let chain = old.clone().then(1, in_ledger).reinstate(&lost, 10).then(0, "afa");
         assert!(lost.records.iter().all(|receipt| chain.standing(receipt) == Standing::Descends));
         let expected = Reinstatement {
+            departure: None,
             slot: Slot(4 + in_ledger.len() as u64),
             era: Era(1),
             kept_generation: 9,

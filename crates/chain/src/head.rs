@@ -9,8 +9,8 @@ use keelbox_machine::planted::{self, Bug};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BootId, Descriptor, Digest, Era, Fence, FenceKind, Generation, Invalid, Lineage, Record, SigningKey,
-    Slot, Span, TenantId, Version,
+    BootId, Departure, Descriptor, Digest, Era, Fence, FenceKind, Generation, Invalid, Lineage, Record,
+    SigningKey, Slot, Span, TenantId, Version,
     record::{Ancestry, Body, Kind},
 };
 
@@ -70,6 +70,21 @@ impl TryFrom<Unchecked> for Head {
     fn try_from(Unchecked { fence, last }: Unchecked) -> Result<Self, Invalid> {
         let head = Self { fence, last };
         head.check_related().map(|()| head)
+    }
+}
+
+/// What a reinstatement may change of the head that it keeps.
+pub struct Terms {
+    pub descriptor: Descriptor,
+    /// The time, if it gives writes up.
+    pub undone_at: Option<u64>,
+    /// Another version, and whether that is proved to be on one line with the head's.
+    pub version: Option<(Version, bool)>,
+}
+
+impl Terms {
+    pub fn of(head: &Head) -> Self {
+        Self { descriptor: head.descriptor().clone(), undone_at: None, version: None }
     }
 }
 
@@ -198,7 +213,7 @@ impl Head {
         let spans = [&earlier[earlier.len().saturating_sub(NAMED_ANCESTORS - 1)..], &[self.span()]].concat();
         let kind = Kind::Fence(
             Box::new(fence),
-            Some(Box::new(Ancestry { era: self.era(), spans, undone_at: self.undone_at() })),
+            Some(Box::new(Ancestry { era: self.era(), spans, undone_at: self.undone_at(), departure: None })),
         );
         self.next(self.generation().number.saturating_add(1), version, kind, key)
             .at_level(self.fence.level(), key)
@@ -213,31 +228,33 @@ impl Head {
         boot_id: BootId,
         key: &SigningKey,
     ) -> Record {
-        Self::reinstate_as(kept.head().descriptor().clone(), in_ledger, kept, rank, None, boot_id, key)
+        Self::reinstate_as(Terms::of(kept.head()), in_ledger, kept, rank, boot_id, key)
     }
 
-    /// As [`reinstate`](Self::reinstate), with another descriptor than that of `kept`, and the time if it gives writes up.
+    /// As [`reinstate`](Self::reinstate), on other terms than those of `kept`.
     pub fn reinstate_as(
-        descriptor: Descriptor,
+        Terms { descriptor, undone_at, version }: Terms,
         in_ledger: Option<&Self>,
         kept: &Lineage,
         (era, generation): (Era, u64),
-        undone_at: Option<u64>,
         boot_id: BootId,
         key: &SigningKey,
     ) -> Record {
         let head = kept.head();
         let kind = FenceKind::Reinstate { kept: head.last.hash(), is_tombstone: head.is_deleted() };
         let fence = Fence { kind, boot_id, descriptor };
+        let departure =
+            version.map(|(_, is_unbroken)| Departure { from: head.version().number, is_unbroken });
+        let version = version.map_or(head.version(), |(version, _)| version);
         let undone_at = undone_at.max(head.undone_at()).max(in_ledger.and_then(Self::undone_at));
         let kind = Kind::Fence(
             Box::new(fence),
-            Some(Box::new(Ancestry { era, spans: kept.newest_spans(), undone_at })),
+            Some(Box::new(Ancestry { era, spans: kept.newest_spans(), undone_at, departure })),
         );
         let (slot, previous) =
             in_ledger.map_or((Slot(0), Digest::ZERO), |it| (it.slot().next(), it.last.hash()));
         Record::sign(
-            Body { tenant: head.tenant(), slot, generation, previous, version: head.version(), kind },
+            Body { tenant: head.tenant(), slot, generation, previous, version, kind },
             key,
         )
         .at_level(head.fence.level().max(in_ledger.map(|it| it.fence.level()).unwrap_or_default()), key)

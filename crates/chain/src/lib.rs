@@ -19,10 +19,10 @@ mod record;
 
 pub use anchor::{Anchor, MAX_ANCHOR_BYTES};
 pub use descriptor::{Descriptor, Fence, FenceKind, Owner, Placement};
-pub use head::{Head, Rejection};
+pub use head::{Head, Rejection, Terms};
 pub use id::{BootId, Digest, Era, Extent, Generation, RunId, SegmentId, Slot, TenantId, Version};
 pub use key::{PublicKey, SigningKey};
 pub use lineage::{Lineage, Span};
 pub use name::{HostName, InvalidName, MAX_NAME_BYTES, TenantName};
 pub use point::Point;
-pub use record::{Invalid, MAX_RECORD_BYTES, Record, Sequel};
+pub use record::{Departure, Invalid, MAX_RECORD_BYTES, Record, Sequel};

@@ -18,13 +18,14 @@ pub struct Span {
     /// The fence's slot.
     pub first: Slot,
     pub last: Slot,
-    /// The fence is a restore, which gave up the writes before it.
+    /// The fence is a restore or a [departure](crate::Departure), so its version is not that of the record before it.
     pub is_restore: bool,
 }
 
 impl Span {
     pub(crate) fn of(fence: &Record, last: Slot) -> Self {
-        let is_restore = fence.fence().is_some_and(|it| matches!(it.kind, FenceKind::Restore { .. }));
+        let is_restore = fence.fence().is_some_and(|it| matches!(it.kind, FenceKind::Restore { .. }))
+            || fence.departure().is_some();
         Self { generation: fence.generation(), first: fence.slot(), last, is_restore }
     }
 }

@@ -1,7 +1,8 @@
 //! One record of a chain: a format byte, a postcard body and an Ed25519 signature over both.
 //!
 //! Format 2 is format 1 with an [`Ancestry`] after the body. Format 3 adds when writes were given up. Format 4 is a fence's
-//! level, and then the fence in one of the other formats. A record has the lowest format that holds it.
+//! level, and then the fence in one of the other formats. Format 5 is format 3 with a [`Departure`].
+//! A record has the lowest format that holds it.
 
 use std::{fmt, hash::Hash, sync::Arc};
 
@@ -18,6 +19,7 @@ pub(crate) const PLAIN: u8 = 1;
 const WITH_ANCESTRY: u8 = 2;
 const WITH_UNDOING: u8 = 3;
 const WITH_LEVEL: u8 = 4;
+const WITH_DEPARTURE: u8 = 5;
 pub const MAX_RECORD_BYTES: usize = 16 << 10;
 /// Room for any anchor, so that signing one allocates once.
 const ANCHOR_BYTES: usize = 224;
@@ -60,6 +62,17 @@ pub(crate) struct Ancestry {
     /// See [`Head::undone_at`](crate::Head::undone_at).
     #[serde(skip)]
     pub undone_at: Option<u64>,
+    #[serde(skip)]
+    pub departure: Option<Departure>,
+}
+
+/// Marks a reinstatement whose version is not that of the head which it kept, but one that was found on the holders.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Departure {
+    /// The number of the head's own version.
+    pub from: u64,
+    /// The two versions are proved to be on one line of commits.
+    pub is_unbroken: bool,
 }
 
 impl Body {
@@ -76,11 +89,17 @@ impl Body {
             (PLAIN, Kind::Fence(fence, _)) if matches!(fence.kind, FenceKind::Reinstate { .. }) => None,
             (PLAIN, _) => rest.is_empty().then_some(body),
             (_, Kind::Anchor { .. }) => None,
-            (_, Kind::Fence(_, place)) => {
+            (_, Kind::Fence(fence, place)) => {
                 let (mut ancestry, mut rest) = postcard::take_from_bytes::<Ancestry>(rest).ok()?;
                 if format == WITH_UNDOING {
                     (ancestry.undone_at, rest) =
                         postcard::take_from_bytes(rest).ok().map(|(time, rest)| (Some(time), rest))?;
+                }
+                if format == WITH_DEPARTURE {
+                    let departure;
+                    ((ancestry.undone_at, departure), rest) = postcard::take_from_bytes(rest).ok()?;
+                    ancestry.departure =
+                        Some(matches!(fence.kind, FenceKind::Reinstate { .. }).then_some(departure)?);
                 }
                 let numbers =
                     ancestry.spans.iter().map(|span| span.generation.number).chain([body.generation]);
@@ -164,6 +183,9 @@ impl Record {
     fn message(body: &Body) -> Vec<u8> {
         let bytes = Vec::with_capacity(ANCHOR_BYTES);
         match body.ancestry().map(|ancestry| (ancestry, ancestry.undone_at)) {
+            Some((ancestry @ Ancestry { departure: Some(departure), .. }, time)) => {
+                postcard::to_extend(&(WITH_DEPARTURE, body, ancestry, time, departure), bytes)
+            }
             Some((ancestry, Some(time))) => postcard::to_extend(&(WITH_UNDOING, body, ancestry, time), bytes),
             Some((ancestry, None)) => postcard::to_extend(&(WITH_ANCESTRY, body, ancestry), bytes),
             None => postcard::to_extend(&(PLAIN, body), bytes),
@@ -189,7 +211,7 @@ impl Record {
         }
         let (level, message) = split_level(&bytes).ok_or(Invalid::Malformed)?;
         let (&format, body) = message.split_first().ok_or(Invalid::Malformed)?;
-        if !matches!(format, PLAIN | WITH_ANCESTRY | WITH_UNDOING) {
+        if !matches!(format, PLAIN | WITH_ANCESTRY | WITH_UNDOING | WITH_DEPARTURE) {
             return Err(Invalid::Format(format));
         }
         let is_sound = |body: &Body| level == Level::FIRST || matches!(body.kind, Kind::Fence(..));
@@ -287,6 +309,10 @@ impl Record {
 
     pub(crate) fn undone_at(&self) -> Option<u64> {
         self.0.body.ancestry()?.undone_at
+    }
+
+    pub fn departure(&self) -> Option<Departure> {
+        self.0.body.ancestry()?.departure
     }
 
     /// The generations that a fence names as having led to it, oldest first. A reinstatement's end in the head that

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use keelbox_chain::{
     Descriptor, Digest, Era, FenceKind, Head, Invalid, Lineage, Owner, Record, Rejection, RunId, SegmentId,
-    SigningKey, Slot, TenantId, TenantName, Version,
+    SigningKey, Slot, TenantId, TenantName, Terms, Version,
 };
 use keelbox_machine::level::Level;
 
@@ -247,8 +247,8 @@ fn the_golden_chain_is_what_this_release_writes() {
 #[test]
 fn the_time_at_which_writes_were_given_up_is_passed_on() {
     let (old, time) = (grown(&created(), "a"), Some(1_800_000_000_000));
-    let undoing =
-        Head::reinstate_as(descriptor(), Some(&old), &Lineage::of(&old), (Era(1), 7), time, [11; 16], &key());
+    let terms = Terms { descriptor: descriptor(), undone_at: time, version: None };
+    let undoing = Head::reinstate_as(terms, Some(&old), &Lineage::of(&old), (Era(1), 7), [11; 16], &key());
     let booted = grown(&then(old.clone(), undoing.clone()), "1");
     let records = [undoing, booted.last.clone(), reinstated(&booted, &old, 2, 9)];
     let stored = golden(include_str!("golden/v3.hex"));
@@ -277,4 +277,27 @@ fn a_level_is_signed_and_passed_on_and_never_falls() {
     assert!(relabelled(&created().fence, 7).unwrap().verify(&descriptor().public_key).is_err());
     assert_eq!(relabelled(&created().fence, 6), Err(Invalid::Malformed));
     assert_eq!(relabelled(&grown(&created(), "a").last, 7), Err(Invalid::Malformed));
+}
+
+/// Two reinstatements that take a version from the holders, the second giving writes up, and a boot.
+#[test]
+fn a_departure_is_marked_in_its_own_fence_and_counts_as_writes() {
+    let (old, ahead) = (grown(&created(), "a"), grown(&created(), "aaa").version());
+    let departed = |from: &Head, era, undone_at, is_unbroken| {
+        let terms = Terms { undone_at, version: Some((ahead, is_unbroken)), ..Terms::of(from) };
+        let (kept, rank) = (Lineage::of(from), (Era(era), 6 + era));
+        then(from.clone(), Head::reinstate_as(terms, Some(from), &kept, rank, [11; 16], &key()))
+    };
+    let first = departed(&old, 1, None, true);
+    let second = departed(&first, 2, Some(1_800_000_000_000), false);
+    let records = [first.last.clone(), second.last.clone(), grown(&second, "1").last];
+    std::fs::write("tests/golden/v5.hex", records.iter().map(|it| hex::encode(it.bytes()) + "\n").collect::<String>()).unwrap();
+    let stored = golden(include_str!("golden/v5.hex"));
+    assert_eq!(stored, records);
+    let marks = Vec::from_iter(
+        stored.iter().map(|it| (it.bytes()[0], it.departure().map(|it| (it.from, it.is_unbroken)))),
+    );
+    assert_eq!(marks, [(5, Some((1, true))), (5, Some((3, false))), (3, None)]);
+    let plain = then(old.clone(), reinstated(&old, &old, 1, 7));
+    assert!(!Lineage::of(&plain).covers(&Lineage::of(&first)));
 }

@@ -195,7 +195,7 @@ impl<'a> Boot<'a> {
     /// Appends a fence. It waits for the verdict however long that takes, since the fence may land at any time.
     pub async fn fence(&self, fence: &Record, after: Option<TenantId>) -> Result<(), BootError> {
         let env = &self.entry.env;
-        match env.append_fence(fence, after).await {
+        match env.append_fence(fence, after).await? {
             Verdict::Published => {
                 env.metrics.fences.inc();
                 Ok(())
@@ -206,7 +206,7 @@ impl<'a> Boot<'a> {
             }
             Verdict::Rejected { head: None, why } => Err(BootError::Failed(Error::try_again(why))),
             Verdict::Forbidden => Err(BootError::Failed(Error::try_again("the ledger forbids this enclave"))),
-            Verdict::Forced(_) => Err(BootError::Failed(Error::try_again("the ledger has been forced"))),
+            Verdict::Forced(_) => unreachable!("the holders have been heard instead"),
             Verdict::Full => Err(BootError::Failed(Error::try_again("the ledger's disk is full"))),
         }
     }

@@ -106,6 +106,7 @@ impl Enclave {
             pulse: Default::default(),
             reports: Default::default(),
             inquiry: Default::default(),
+            checks: crate::rewind::Checks::new(&node),
             events: broadcast::Sender::new(EVENT_QUEUE_EVENTS),
             started: tokio::time::Instant::now(),
             ledger_full_until: Mutex::default(),

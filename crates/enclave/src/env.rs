@@ -24,7 +24,7 @@ use tokio_util::sync::CancellationToken;
 use crate::{
     Condition, Error, Limits, Pulse,
     metrics::Metrics,
-    rewind::{Inquiry, Reports},
+    rewind::{Checks, Inquiry, Reports},
     signal::Signals,
     usage::Usage,
 };
@@ -65,6 +65,7 @@ pub struct Env {
     pub(crate) conditions: Mutex<Vec<Condition>>,
     pub(crate) reports: Reports,
     pub(crate) inquiry: Inquiry,
+    pub(crate) checks: Checks,
     pub(crate) events: broadcast::Sender<Event>,
     /// When this enclave started.
     pub(crate) started: Instant,
@@ -132,18 +133,18 @@ impl Env {
     }
 
     /// Appends a fence, and remembers it if it is published. A creation lands only if `after` is still the last tenant to have
-    /// had the name.
-    pub async fn append_fence(&self, fence: &Record, after: Option<TenantId>) -> Verdict {
+    /// had the name. It fails, and the fence has no effect, if the ledger has been forced and the holders do not bear it out.
+    pub async fn append_fence(&self, fence: &Record, after: Option<TenantId>) -> Result<Verdict, Error> {
         let head = Head { fence: fence.clone(), last: fence.clone() };
         let group = self.layout.group_of(&head.descriptor().name);
         let verdict = match fence.fence().map(|it| it.kind) {
             Some(FenceKind::Create) => self.ledger.create(group, fence.clone(), after).await,
-            _ => self.ledger.append(group, fence.clone()).await,
+            _ => self.append_after_check(group, fence).await?,
         };
         if matches!(verdict, Verdict::Published) {
             self.mirrors.seen().note_own(&head);
         }
-        verdict
+        Ok(verdict)
     }
 
     /// In milliseconds. The ledger tells the time with a head, so no write of that head, or lost before it, has a later date.

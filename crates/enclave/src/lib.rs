@@ -71,7 +71,7 @@ pub use pulse::{PATIENCE, Pulse, Vigil};
 pub use relay::{Protocol, Route};
 pub use replies::Pending;
 pub use report::{Report, Served, State};
-pub use rewind::LEDGER_WENT_BACK;
+pub use rewind::{AWAITS_HOLDERS, LEDGER_WENT_BACK};
 pub use session::{Arrived, SLICE_WORK, Session};
 pub use tenant::Tenant;
 pub use trunk::{OwnersClock, Relayer};

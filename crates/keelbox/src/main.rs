@@ -58,8 +58,8 @@ enum Command {
     Init(init::Args),
     /// Run one host's enclave
     Enclave(keelbox_node::enclave::Args),
-    /// Run one replica of the ledger
-    Ledger(replica::Args),
+    /// Run one replica of the ledger, or mend the ledger after it has lost machines or disks
+    Ledger(replica::Invocation),
     /// Prepare a replica's disk for a new ledger; never for a replacement
     #[command(after_help = "\
 Example:
@@ -102,9 +102,12 @@ fn run(cli: Cli) -> Result<ExitCode> {
         Command::Delay(args) => dev::delays::run(&args)?,
         Command::Init(args) => init::run(args)?,
         Command::Enclave(args) => keelbox_node::enclave::run(args)?,
-        Command::Ledger(args) => {
+        Command::Ledger(replica::Invocation::Order(command)) => {
+            return operate::ledger::run(&cli.fleet, command);
+        }
+        Command::Ledger(replica::Invocation::Replica(args)) => {
             allocator::keep_freed_memory()?;
-            replica::run(args)?
+            replica::run(*args)?
         }
         Command::FormatLedger(files) => replica::format(&files)?,
         Command::Completions { shell } => {

@@ -3,11 +3,43 @@
 use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
+use clap::{ArgMatches, FromArgMatches, Subcommand};
 use keelbox_ledger::{Replica, ReplicaConfig};
 use keelbox_ledger_client::{ReplicaState, ReplicaStatus, protocol::lost_disks_advice};
 use keelbox_machine::Machine;
 use keelbox_node::{Common, Files, listen_if_given, monitor, process, registry};
 use keelbox_seal::Role;
+
+use crate::operate::ledger::Command;
+
+/// A replica's flags are required only when no command follows, which clap cannot derive.
+pub enum Invocation {
+    Replica(Box<Args>),
+    Order(Command),
+}
+
+impl clap::Args for Invocation {
+    fn augment_args(command: clap::Command) -> clap::Command {
+        Command::augment_subcommands(Args::augment_args(command)).subcommand_negates_reqs(true)
+    }
+
+    fn augment_args_for_update(command: clap::Command) -> clap::Command {
+        Self::augment_args(command)
+    }
+}
+
+impl FromArgMatches for Invocation {
+    fn from_arg_matches(matches: &ArgMatches) -> Result<Self, clap::Error> {
+        match matches.subcommand() {
+            Some(_) => Command::from_arg_matches(matches).map(Self::Order),
+            None => Args::from_arg_matches(matches).map(|args| Self::Replica(Box::new(args))),
+        }
+    }
+
+    fn update_from_arg_matches(&mut self, matches: &ArgMatches) -> Result<(), clap::Error> {
+        Self::from_arg_matches(matches).map(|parsed| *self = parsed)
+    }
+}
 
 #[derive(clap::Args)]
 #[command(after_help = "\

@@ -199,7 +199,7 @@ pub struct ReplicaStatus {
 pub fn lost_disks_advice(group: usize, members: &[String]) -> String {
     format!(
         "group {group} has lost most of its disks ({}), and waits rather than lose acknowledged writes: \
-         see \"The ledger has lost its disks\" in docs/operators.md",
+         put them back or run `keelbox ledger force`, and see \"The ledger has lost its disks\" in docs/operators.md",
         members.join(", ")
     )
 }

@@ -19,6 +19,7 @@ use attacks::Attack;
 use keelbox_machine::memory::{Loss, Snapshot};
 use orders::Order;
 use rand::{Rng, seq::IndexedRandom};
+pub(crate) use tamper::wipe;
 use witnesses::Trap;
 
 use crate::{

@@ -83,6 +83,8 @@ fn no_order_reinstates_a_head_that_the_chain_has_passed() {
                 rank: (Era(1), head.generation().number + 1),
                 expected: Some(head),
                 gives_up_writes: false,
+                version: None,
+                force: None,
             };
             let obeyed = fleet.in_enclave(host, async move |enclave| enclave.env().reinstate(&order).await);
             let answer = fleet.answer(obeyed);

@@ -13,10 +13,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hashes::Hashes;
 use keelbox_chain::{
-    Digest, Era, FenceKind, Generation, Head, Lineage, PublicKey, Record, Rejection, Slot, TenantId,
-    TenantName,
+    Departure, Digest, Era, FenceKind, Generation, Head, Lineage, PublicKey, Record, Rejection, Slot,
+    TenantId, TenantName,
 };
 use serde::Serialize;
+
+use crate::ledger::Forced;
 
 /// The chain breaks its rules: the ledger, or what was read from it, cannot be trusted.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -62,7 +64,9 @@ pub struct Reinstatement {
     pub kept_generation: u64,
     pub kept_slot: Slot,
     pub kept_version: u64,
-    /// That head was the ledger's own, so all that the ledger had lost was given up.
+    /// Set if that version was found on the holders, and is not the head's own.
+    pub departure: Option<Departure>,
+    /// That head was the ledger's own, so all that the ledger had lost was given up, but for what a departure kept.
     pub kept_the_ledger: bool,
     /// How many of the ledger's own anchors were on another branch, and so were given up.
     pub anchors_given_up: u64,
@@ -92,6 +96,8 @@ pub struct Findings {
     /// With each reinstatement that brought back a restore which the ledger had lost.
     pub restores: Vec<Slot>,
     pub reinstatements: Vec<Reinstatement>,
+    /// Each time that the chain's group went on without most of its disks, perhaps before the tenant was created.
+    pub forcings: Vec<Forced>,
     pub receipt: Option<Standing>,
 }
 
@@ -136,6 +142,7 @@ impl Audit {
             lost: Vec::new(),
             restores: Vec::new(),
             reinstatements: Vec::new(),
+            forcings: Vec::new(),
             receipt: None,
         };
         let (fences, last, hashes, oldest_anchor, strays) = Default::default();
@@ -256,6 +263,7 @@ impl Audit {
             kept_generation: kept.generation.number,
             kept_slot: kept.last,
             kept_version: fence.version().number,
+            departure: fence.departure(),
             kept_the_ledger,
             anchors_given_up,
             known_from_generation: (!is_joined).then_some(oldest.generation.number),
@@ -329,7 +337,13 @@ impl Audit {
         }
         let (lineage, generation) = (Lineage::read(&self.fences, &self.head), receipt.generation());
         let is_later = |number: u64| number > generation.number;
-        let has = lineage.has(receipt);
+        let departures =
+            || self.fences.iter().filter(|it| it.departure().is_some() && lineage.has(it) == Some(true));
+        let has = if departures().any(|it| keeps_commit_of(it, receipt)) {
+            Some(true)
+        } else {
+            lineage.has(receipt)
+        };
         if has == Some(false) {
             // A reinstatement has a higher generation than every head that its operator was told of.
             let is_reinstatement =
@@ -350,10 +364,13 @@ impl Audit {
                 None => Standing::Contradicted { cause: "its generation never owned the chain" },
             };
         }
-        if let Some(restore) =
-            lineage.spans().find(|span| span.is_restore && is_later(span.generation.number))
-        {
-            return Standing::GivenUp { slot: restore.first, by: "a restore" };
+        for span in lineage.spans().filter(|span| span.is_restore && is_later(span.generation.number)) {
+            // Numbers fall only at a restore or at a departure, and an earlier one of those has been judged already.
+            match departures().find(|it| it.generation() == span.generation) {
+                Some(it) if is_unbroken(it) && receipt.version().number <= it.version().number => {}
+                Some(_) => return Standing::GivenUp { slot: span.first, by: "a reinstatement" },
+                None => return Standing::GivenUp { slot: span.first, by: "a restore" },
+            }
         }
         match has {
             _ if findings.deleted => Standing::GivenUp { slot: findings.anchor, by: "the tenant's deletion" },
@@ -361,4 +378,17 @@ impl Audit {
             None => Standing::Unprovable,
         }
     }
+}
+
+fn is_unbroken(fence: &Record) -> bool {
+    fence.departure().is_some_and(|it| it.is_unbroken)
+}
+
+/// Whether `fence` has kept the commit that `anchor` names, though the anchor itself was lost. One generation's commits are one line.
+fn keeps_commit_of(fence: &Record, anchor: &Record) -> bool {
+    let (generation, kept) = (anchor.generation(), fence.version());
+    is_unbroken(fence)
+        && fence.ancestors().last().is_some_and(|span| span.generation == generation)
+        && kept.segment.generation == generation.number
+        && anchor.version().number <= kept.number
 }

@@ -1,12 +1,19 @@
 //! Which head a reinstatement keeps. No I/O.
 //!
 //! There is a default only where it gives nothing up: every holder has answered, and one head is proved to have the
-//! writes of all the others. Anything else is the operator's to choose.
+//! writes of all the others. Commits beyond that head, whose anchors may be lost, are kept if they are one unbroken line of its
+//! own generation. The longest line will not do, since that may be a fenced clone's. Anything else is the operator's to choose.
 
-use std::collections::BTreeSet;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Deref,
+};
 
-use keelbox_chain::{Era, Head, HostName, Lineage, TenantId, TenantName};
+use keelbox_chain::{Digest, Era, Head, HostName, Lineage, TenantId, TenantName, Version};
+use keelbox_ledger_client::ForceId;
+use keelbox_region::Beyond;
 
+use super::{Tail, TailKind};
 use crate::Place;
 
 /// The tenants of one name that have heads which the ledger lacks.
@@ -20,8 +27,13 @@ pub struct Disputed {
 pub struct Dispute {
     pub tenant: TenantId,
     pub in_ledger: Option<Lineage>,
-    /// Never empty. The ledger's head descends from none of them, and none from another, unless its history is missing.
+    /// Empty only if the ledger has been forced. The ledger's head descends from none of them, and none from another, unless its history is missing.
     pub lost: Vec<Branch>,
+    pub tails: Vec<Tail>,
+    /// The forcing since which the ledger's head has had no fence.
+    pub(super) force: Option<ForceId>,
+    /// Some holder has a commit beyond a head, whether or not its version is whole anywhere.
+    is_ahead: bool,
     /// The hosts that some head names, and that have not answered.
     silent: BTreeSet<HostName>,
     /// The hosts that have seen the tenant.
@@ -36,6 +48,48 @@ pub struct Branch {
     pub hosts: BTreeSet<HostName>,
 }
 
+/// A head to go on from, and the version to take in place of its own, if any.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Kept<'a> {
+    pub lineage: &'a Lineage,
+    pub tail: Option<&'a Tail>,
+}
+
+impl<'a> From<&'a Lineage> for Kept<'a> {
+    fn from(lineage: &'a Lineage) -> Self {
+        Self { lineage, tail: None }
+    }
+}
+
+impl Kept<'_> {
+    pub fn hash(&self) -> Digest {
+        self.tail.map_or(self.head().last.hash(), Tail::hash)
+    }
+
+    /// Whether going on from this is proved to give up nothing of `other`.
+    pub fn has_all_of(&self, other: Kept) -> bool {
+        let kind = |it: &Kept| it.tail.map(|tail| tail.kind);
+        let has_its_version = match (kind(self), kind(&other)) {
+            (None | Some(TailKind::Unbroken), None | Some(TailKind::Earlier)) => true,
+            (Some(TailKind::Earlier), None) => other.version().number <= self.version().number,
+            _ => self.version() == other.version(),
+        };
+        has_its_version && self.covers(&other)
+    }
+
+    pub fn version(&self) -> Version {
+        self.tail.map_or(self.head().version(), |tail| tail.version)
+    }
+}
+
+impl Deref for Kept<'_> {
+    type Target = Lineage;
+
+    fn deref(&self) -> &Lineage {
+        self.lineage
+    }
+}
+
 /// What the operator asks for.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub enum Keep {
@@ -43,7 +97,7 @@ pub enum Keep {
     #[default]
     All,
     Ledger,
-    /// The head whose hash, in hex, begins so. Any other tenant of its name gets the default.
+    /// The head or tail whose hash, in hex, begins so. Any other tenant of its name gets the default.
     Head(String),
 }
 
@@ -55,6 +109,10 @@ pub enum Obstacle {
     Silent(Vec<HostName>),
     /// No head is proved to have all the others' writes, and their secret and quota.
     Forked,
+    /// The holders have commits beyond the heads, which are not one unbroken line of the newest proved generation.
+    Tangled,
+    /// No holder has the newest head's version.
+    Unheld,
     /// The ledger has no head to keep.
     NotInLedger,
     NameTaken(TenantId),
@@ -63,17 +121,18 @@ pub enum Obstacle {
 }
 
 impl Dispute {
-    /// `None` if the ledger has deleted the tenant, or lacks nothing that matters of what the hosts have `seen`.
+    /// `None` if the ledger has deleted the tenant, or nobody knows of it.
     ///
     /// Without its history, a host refuses a head that `in_ledger` does not reach, whatever the other hosts could prove.
     pub(super) fn new(
         mut in_ledger: Option<Lineage>,
         has_history: bool,
         seen: Vec<(Place, Lineage)>,
-        answered: &BTreeSet<HostName>,
+        answered: &BTreeMap<HostName, Place>,
+        force: Option<ForceId>,
     ) -> Option<Self> {
         let (places, mut seen): (Vec<_>, Vec<_>) = seen.into_iter().unzip();
-        let tenant = seen.first()?.head().tenant();
+        let tenant = seen.first().or(in_ledger.as_ref())?.head().tenant();
         match &in_ledger {
             Some(lineage) if lineage.head().is_deleted() => return None,
             None if seen.iter().all(|lineage| lineage.head().is_deleted()) => return None,
@@ -89,7 +148,7 @@ impl Dispute {
 
         let heads = || known.iter().map(Lineage::head);
         let holders = heads().flat_map(|head| head.descriptor().holders());
-        let silent = holders.filter(|host| !answered.contains(*host)).cloned().collect();
+        let silent = holders.filter(|host| !answered.contains_key(*host)).cloned().collect();
         let next_rank = (Era(heads().map(Head::era).max()?.0 + 1), known[0].head().generation().number + 1);
 
         let mut lost = Vec::<Branch>::new();
@@ -108,7 +167,57 @@ impl Dispute {
             }
         }
         let places = places.into_iter().collect();
-        (!lost.is_empty()).then_some(Self { tenant, in_ledger, lost, silent, places, next_rank })
+        Some(Self {
+            tenant,
+            in_ledger,
+            lost,
+            tails: Vec::new(),
+            force,
+            is_ahead: false,
+            silent,
+            places,
+            next_rank,
+        })
+    }
+
+    /// The heads that may have lost later anchors: those that no other descends from, but for the head of a trusted ledger.
+    pub(super) fn open_ends(&self) -> Vec<Head> {
+        let is_passed =
+            |head: &Head| self.heads().any(|it| it.head() != head && it.has(&head.last) == Some(true));
+        let doubted = self.heads().skip(usize::from(self.in_ledger.is_some() && self.force.is_none()));
+        doubted.map(Lineage::head).filter(|head| !head.is_deleted() && !is_passed(head)).cloned().collect()
+    }
+
+    /// The hosts that some head names, and that have answered so far.
+    pub(super) fn holders(&self) -> BTreeSet<HostName> {
+        let holders = self.heads().flat_map(|it| it.head().descriptor().holders());
+        holders.filter(|host| !self.silent.contains(*host)).cloned().collect()
+    }
+
+    /// Takes what the [holders](Self::holders) have beyond one of the [open ends](Self::open_ends).
+    pub(super) fn hear(&mut self, head: &Head, answers: Vec<(HostName, Beyond)>) {
+        let mut unheard = self.holders();
+        unheard.retain(|host| answers.iter().all(|(answered, _)| answered != host));
+        self.silent.extend(unheard);
+        for newest in answers.iter().filter_map(|(_, beyond)| beyond.newest) {
+            self.is_ahead = true;
+            self.next_rank.1 = self.next_rank.1.max(newest.segment.generation + 1);
+        }
+        let mut tails = Tail::all(head, &answers, self.heads().filter(|it| it.head() != head));
+        // The ledger keeps the cargo of its own version.
+        if self.in_ledger.as_ref().is_none_or(|it| it.head().version() != head.version()) {
+            tails.extend(Tail::earlier(head, &answers));
+        }
+        self.tails.extend(tails);
+    }
+
+    /// Whether the ledger's own head cannot be booted, though no later one may be known.
+    fn fails_its_check(&self) -> bool {
+        self.force.is_some() && (self.is_ahead || !self.silent.is_empty())
+    }
+
+    pub(super) fn stands(&self) -> bool {
+        !self.lost.is_empty() || self.fails_its_check()
     }
 
     /// The ledger's head, and then the lost ones.
@@ -117,20 +226,29 @@ impl Dispute {
     }
 
     /// Whether another head, or one that a silent host has seen, may have writes that `kept` lacks.
-    pub(super) fn may_give_up_writes(&self, kept: &Lineage) -> bool {
+    pub(super) fn may_give_up_writes(&self, kept: Kept) -> bool {
         // The dates that an earlier reinstatement gave are as good as writes.
         let has_more = |other: &Lineage| {
             !kept.has_writes_of(other) || other.head().undone_at() > kept.head().undone_at()
         };
-        !self.silent.is_empty() || self.heads().any(has_more)
+        let is_left_out = |tail: &Tail| tail.kind != TailKind::Unbroken || Some(tail) != kept.tail;
+        !self.silent.is_empty() || self.heads().any(has_more) || self.tails.iter().any(is_left_out)
     }
 
-    pub fn find(&self, hash: &str) -> Option<&Lineage> {
-        self.heads().find(|lineage| lineage.head().last.hash().to_string().starts_with(hash))
+    /// Each head, followed by its tails.
+    pub fn options(&self) -> impl Iterator<Item = Kept<'_>> {
+        self.heads().flat_map(|lineage| {
+            let tails = self.tails.iter().filter(|tail| tail.is_of(lineage)).map(Some);
+            [None].into_iter().chain(tails).map(move |tail| Kept { lineage, tail })
+        })
+    }
+
+    pub fn find(&self, hash: &str) -> Option<Kept<'_>> {
+        self.options().find(|kept| kept.hash().to_string().starts_with(hash))
     }
 
     /// `gone` are hosts that the operator does not wait for.
-    fn choose(&self, keep: &Keep, gone: &[HostName]) -> Result<&Lineage, Obstacle> {
+    fn choose(&self, keep: &Keep, gone: &[HostName]) -> Result<Kept<'_>, Obstacle> {
         if let Keep::Head(hash) = keep
             && let Some(chosen) = self.find(hash)
         {
@@ -138,11 +256,11 @@ impl Dispute {
         }
         let era = self.in_ledger.as_ref().map_or(Era(0), |lineage| lineage.head().era());
         let rivals = self.heads().filter(|lineage| lineage.head().era() >= era);
-        if self.in_ledger.is_some() && rivals.clone().count() == 1 {
+        if self.in_ledger.is_some() && rivals.clone().count() == 1 && !self.fails_its_check() {
             return Err(Obstacle::Settled);
         }
         if *keep == Keep::Ledger {
-            return self.in_ledger.as_ref().ok_or(Obstacle::NotInLedger);
+            return self.in_ledger.as_ref().map(Kept::from).ok_or(Obstacle::NotInLedger);
         }
         let silent: Vec<_> = self.silent.iter().filter(|host| !gone.contains(host)).cloned().collect();
         if !silent.is_empty() {
@@ -153,25 +271,34 @@ impl Dispute {
             rivals.clone().filter(|it| lineage.has(&it.head().last) != Some(true)).count()
         };
         let fit = rivals.clone().filter(|lineage| rivals.clone().all(|other| lineage.covers(other)));
-        fit.min_by_key(unrelated).ok_or(Obstacle::Forked)
+        let lineage = fit.min_by_key(unrelated).ok_or(Obstacle::Forked)?;
+        let tail = self.tails.iter().find(|tail| tail.is_of(lineage));
+        let is_another =
+            |it: &&Tail| it.kind != TailKind::Earlier && tail.is_none_or(|own| own.version != it.version);
+        if self.tails.iter().filter(is_another).any(|other| rivals.clone().any(|it| other.is_of(it))) {
+            return Err(Obstacle::Tangled);
+        }
+        match tail.map(|tail| tail.kind) {
+            None | Some(TailKind::Unbroken) => Ok(Kept { lineage, tail }),
+            Some(TailKind::Broken | TailKind::Unproved) => Err(Obstacle::Tangled),
+            Some(TailKind::Earlier) => Err(Obstacle::Unheld),
+        }
     }
 
     /// The running hosts that only the other heads name. On their branch the tenant may have moved, and taken with it the
     /// bytes that `kept` needs.
     pub(super) fn other_holders(&self, kept: &Lineage) -> Vec<HostName> {
-        let mut holders = BTreeSet::from_iter(self.heads().flat_map(|it| it.head().descriptor().holders()));
-        holders.retain(|host| !self.silent.contains(*host));
-        holders.retain(|host| kept.head().descriptor().holders().all(|holder| holder != *host));
-        holders.into_iter().cloned().collect()
+        let is_other = |host: &HostName| kept.head().descriptor().holders().all(|holder| holder != host);
+        self.holders().into_iter().filter(is_other).collect()
     }
 }
 
 impl Disputed {
     /// What to keep of each tenant, in the order in which the ledger can take the fences. No tenant is ever deleted to
     /// free the name, unless its own tombstone is what is kept.
-    pub fn choose(&self, keep: &Keep, gone: &[HostName]) -> Vec<(&Dispute, Result<&Lineage, Obstacle>)> {
+    pub fn choose(&self, keep: &Keep, gone: &[HostName]) -> Vec<(&Dispute, Result<Kept<'_>, Obstacle>)> {
         let mut choices: Vec<_> = self.tenants.iter().map(|it| (it, it.choose(keep, gone))).collect();
-        let is_deleted = |kept: &Result<&Lineage, _>| kept.as_ref().is_ok_and(|it| it.head().is_deleted());
+        let is_deleted = |kept: &Result<Kept, _>| kept.as_ref().is_ok_and(|it| it.head().is_deleted());
         let is_named = |dispute: &Dispute| matches!(keep, Keep::Head(hash) if dispute.find(hash).is_some());
         choices.sort_by_key(|(dispute, kept)| {
             (dispute.in_ledger.is_none(), !is_deleted(kept), !is_named(dispute))

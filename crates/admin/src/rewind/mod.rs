@@ -4,6 +4,7 @@
 //! is never applied to a chain that has had a write since the choice was made.
 
 mod choice;
+mod tails;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -13,13 +14,16 @@ use std::{
 use anyhow::{Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use keelbox_chain::{FenceKind, Head, HostName, Lineage, Record, TenantId, TenantName};
-pub use keelbox_enclave::LEDGER_WENT_BACK;
 use keelbox_enclave::admin::{Lost, Order, Outcome, Reinstatement, Sighting};
-use keelbox_ledger_client::HistoryError;
+pub use keelbox_enclave::{AWAITS_HOLDERS, LEDGER_WENT_BACK};
+use keelbox_ledger_client::{ForceId, HistoryError};
 use keelbox_seal::Role;
 use keelbox_wire::rpc;
 
-pub use self::choice::{Branch, Dispute, Disputed, Keep, Obstacle};
+pub use self::{
+    choice::{Branch, Dispute, Disputed, Keep, Kept, Obstacle},
+    tails::{Tail, TailKind},
+};
 use crate::{
     Admin, Failure, ORDER, Place, QUESTION,
     survey::{State, Survey, TenantStatus},
@@ -37,11 +41,24 @@ pub struct Rewind {
     pub names: Vec<Disputed>,
     /// These may have seen more.
     pub silent_hosts: BTreeSet<HostName>,
+    /// The tenants that have had no fence since the ledger was forced.
+    pub unchecked: BTreeSet<TenantName>,
+}
+
+/// What is known before the holders are asked for their commits.
+struct Evidence {
+    /// The hosts that have answered.
+    places: BTreeMap<HostName, Place>,
+    unchecked: BTreeMap<TenantId, (Head, ForceId)>,
 }
 
 impl Admin {
     /// Has every host check its heads of these names, or of all, and gathers what they saw of each that the ledger has lost.
+    /// The holders of those, and of the tenants that a forced ledger has yet to check, are asked for their later commits.
     pub async fn rewind(&self, names: Option<&[TenantName]>) -> Result<Rewind> {
+        let groups = (0..self.ledger.groups()).map(|group| self.ledger.unchecked(group, None));
+        let mut unchecked = self.of_ledger(join_all(groups)).await?.concat();
+        unchecked.retain(|(head, _)| names.is_none_or(|names| names.contains(&head.descriptor().name)));
         let heard = self.of_ledger(self.ledger.hosts()).await?;
         let places = self.places(std::iter::empty(), &heard);
         let lost = self.lost(&places, names, ORDER).await;
@@ -51,27 +68,35 @@ impl Admin {
         let lost = || lost.iter().flat_map(|(_, lost)| lost).map(|lost| &lost.head);
         let tenants: BTreeSet<_> =
             lost().map(|head| (head.descriptor().name.clone(), head.tenant())).collect();
-        let names: BTreeSet<_> = tenants.iter().map(|(name, _)| name.clone()).collect();
+        let unchecked_names: BTreeSet<_> =
+            unchecked.iter().map(|(head, _)| head.descriptor().name.clone()).collect();
+        let names: BTreeSet<_> =
+            tenants.iter().map(|(name, _)| name).chain(&unchecked_names).cloned().collect();
         let read = async |name: TenantName| anyhow::Ok((self.any_head(&name).await?, name));
         let heads: Vec<_> =
             stream::iter(names.clone()).map(read).buffered(NAMES_AT_ONCE).try_collect().await?;
 
-        let places = self.places(lost(), &heard);
+        let places = self.places(lost().chain(unchecked.iter().map(|(head, _)| head)), &heard);
         let places = places.iter().filter(|_| !names.is_empty());
         let answers = self.ask_all(places, Order::Seen(tenants.into_iter().collect()), ORDER).await;
-        let (mut answered, mut seen) = (BTreeSet::new(), BTreeMap::<_, BTreeMap<TenantId, Vec<_>>>::new());
+        let (mut answered, mut seen) = (BTreeMap::new(), BTreeMap::<_, BTreeMap<TenantId, Vec<_>>>::new());
         for (place, outcome) in answers {
             let Outcome::Seen(lineages) = outcome else { continue };
-            answered.insert(place.host.clone());
+            answered.insert(place.host.clone(), place.clone());
             for lineage in lineages {
                 let tenants = seen.entry(lineage.head().descriptor().name.clone()).or_default();
                 tenants.entry(lineage.head().tenant()).or_default().push((place.clone(), lineage));
             }
         }
-        let weigh = |(head, name)| self.weigh(seen.remove(&name).unwrap_or_default(), name, head, &answered);
+        for (head, _) in &unchecked {
+            seen.entry(head.descriptor().name.clone()).or_default().entry(head.tenant()).or_default();
+        }
+        let unchecked = unchecked.iter().map(|it| (it.0.tenant(), it.clone())).collect();
+        let evidence = Evidence { places: answered, unchecked };
+        let weigh = |(head, name)| self.weigh(seen.remove(&name).unwrap_or_default(), name, head, &evidence);
         let mut names: Vec<_> = stream::iter(heads).map(weigh).buffered(NAMES_AT_ONCE).try_collect().await?;
         names.retain(|disputed| !disputed.tenants.is_empty());
-        Ok(Rewind { names, silent_hosts })
+        Ok(Rewind { names, silent_hosts, unchecked: unchecked_names })
     }
 
     /// Sets what was `seen` under one name against the ledger, whose head of that name is `head`.
@@ -80,7 +105,7 @@ impl Admin {
         seen: BTreeMap<TenantId, Vec<(Place, Lineage)>>,
         name: TenantName,
         head: Option<Head>,
-        answered: &BTreeSet<HostName>,
+        Evidence { places, unchecked }: &Evidence,
     ) -> Result<Disputed> {
         let mut tenants = Vec::new();
         for (tenant, seen) in seen {
@@ -93,7 +118,23 @@ impl Admin {
                 has_history = fences != Err(HistoryError::Missing);
                 *lineage = Lineage::read(&fences.unwrap_or_default(), lineage.head());
             }
-            tenants.extend(Dispute::new(in_ledger, has_history, seen, answered));
+            let force = unchecked
+                .get(&tenant)
+                .filter(|(head, _)| end.as_ref() == Some(head))
+                .map(|(_, force)| *force);
+            let Some(mut dispute) = Dispute::new(in_ledger, has_history, seen, places, force) else {
+                continue;
+            };
+            for head in dispute.open_ends() {
+                let holders = Vec::from_iter(dispute.holders().iter().filter_map(|host| places.get(host)));
+                let answers = self.ask_all(holders, Order::Beyond(head.clone()), ORDER).await;
+                let beyond = |(place, outcome): (&Place, _)| match outcome {
+                    Outcome::Beyond(beyond) => Some((place.host.clone(), beyond)),
+                    _ => None,
+                };
+                dispute.hear(&head, answers.into_iter().filter_map(beyond).collect());
+            }
+            tenants.extend(dispute.stands().then_some(dispute));
         }
         Ok(Disputed {
             name,
@@ -116,12 +157,14 @@ impl Admin {
     }
 
     /// Starts a new era of a tenant at `kept`. It succeeds only once the ledger shows that.
-    pub async fn reinstate(&self, dispute: &Dispute, kept: &Lineage) -> Result<()> {
+    pub async fn reinstate(&self, dispute: &Dispute, kept: Kept<'_>) -> Result<()> {
         let (name, deadline) = (&kept.head().descriptor().name, self.deadline());
         let expected = dispute.in_ledger.as_ref().map(|lineage| lineage.head().clone());
-        let former = dispute.other_holders(kept);
+        let former = dispute.other_holders(&kept);
         let choice = Reinstatement {
-            kept: kept.clone(),
+            kept: kept.lineage.clone(),
+            version: kept.tail.map(|tail| tail.version),
+            force: dispute.force,
             former,
             expected,
             rank: dispute.next_rank,
@@ -141,7 +184,8 @@ impl Admin {
         let kind =
             FenceKind::Reinstate { kept: kept.head().last.hash(), is_tombstone: kept.head().is_deleted() };
         let is_ours = |it: &Record| {
-            it.fence().is_some_and(|fence| fence.kind == kind) && it.generation().number == choice.rank.1
+            it.fence().is_some_and(|fence| fence.kind == kind)
+                && (it.generation().number, it.version()) == (choice.rank.1, kept.version())
         };
         let is_in = match &end {
             Some(end) if is_ours(&end.fence) => true,

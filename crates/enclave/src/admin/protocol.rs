@@ -5,8 +5,9 @@ use std::time::Duration;
 use keelbox_chain::{
     Digest, Era, Generation, Head, HostName, Lineage, Owner, Point, Slot, TenantId, TenantName, Version,
 };
+use keelbox_ledger_client::ForceId;
 use keelbox_mirror::{Leftover, Lost};
-use keelbox_region::{Chunk, Mismatch};
+use keelbox_region::{Beyond, Chunk, Mismatch};
 use keelbox_seal::Secret;
 use serde::{Deserialize, Serialize};
 
@@ -59,6 +60,8 @@ pub enum Order {
     Recheck(Option<Vec<TenantName>>),
     /// All that was seen of these tenants, whatever the ledger has.
     Seen(Vec<(TenantName, TenantId)>),
+    /// The commits that this host has beyond a head.
+    Beyond(Head),
     /// The living tenants of these names that this host has seen or been told of, whatever the ledger has.
     Sightings(Vec<TenantName>),
     /// The lost tenants that this other host has reported.
@@ -94,6 +97,10 @@ pub struct Reinstatement {
     pub rank: (Era, u64),
     /// Another head may have writes that the kept one lacks, and clients may have their dates.
     pub gives_up_writes: bool,
+    /// A version that the holders have, to go on from in place of the kept head's own.
+    pub version: Option<Version>,
+    /// The forcing since which `expected` had had no fence, before the hosts were asked.
+    pub force: Option<ForceId>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -115,6 +122,7 @@ pub enum Outcome {
     Lost(Vec<Lost>),
     Leftover(Option<Leftover>),
     Seen(Vec<Lineage>),
+    Beyond(Beyond),
     Sightings(Vec<Sighting>),
 }
 

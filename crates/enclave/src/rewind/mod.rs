@@ -5,6 +5,7 @@
 //! operator raises the tenant's era.
 
 mod alarm;
+mod forced;
 mod holders;
 mod inquiry;
 mod missing;
@@ -19,8 +20,8 @@ use keelbox_mirror::{Lost, Reading};
 use keelbox_wire::Services;
 use tokio::{sync::Notify, time::timeout};
 
-pub use self::missing::Sighting;
-pub(crate) use self::{inquiry::Inquiry, missing::Reports};
+pub use self::{forced::AWAITS_HOLDERS, missing::Sighting};
+pub(crate) use self::{forced::Checks, inquiry::Inquiry, missing::Reports};
 use crate::{Enclave, Env, Error, ledger_out_of_reach, lifecycle::Order};
 
 /// How every refusal for this cause begins.
@@ -29,6 +30,7 @@ pub const LEDGER_WENT_BACK: &str = "the ledger has gone back";
 pub(crate) fn start(enclave: &Enclave, services: &mut Services) {
     enclave.env.mirrors.lend_lineages(services);
     alarm::register(&enclave.env, services);
+    forced::register(&enclave.env, services);
     inquiry::register(&enclave.env, services);
     missing::register(&enclave.env, services);
     tokio::spawn(saved::keep(enclave.env.clone()));
@@ -36,6 +38,7 @@ pub(crate) fn start(enclave: &Enclave, services: &mut Services) {
     tokio::spawn(inquiry::note_links(enclave.env.clone()));
     tokio::spawn(missing::follow_up(enclave.env.clone()));
     tokio::spawn(holders::tell_holders(enclave.env.clone()));
+    tokio::spawn(forced::end_generations(enclave.clone()));
     tokio::spawn(refuse_disputed(enclave.clone()));
 }
 

@@ -1,6 +1,6 @@
 //! The way out when the right ledger is gone for good: one fence, which starts an era at the head that the operator chose.
 
-use keelbox_chain::{Head, Lineage};
+use keelbox_chain::{Descriptor, Head, Lineage, Terms, Version};
 use keelbox_ledger_client::Verdict;
 
 use crate::{Env, Error, admin::Reinstatement, checked};
@@ -9,7 +9,7 @@ impl Env {
     /// Appends the fence, unless the ledger has moved from the head that was expected. Its holders then boot the tenant as after any other.
     pub async fn reinstate(
         &self,
-        Reinstatement { kept, former, expected, rank, gives_up_writes }: &Reinstatement,
+        Reinstatement { kept, former, expected, rank, gives_up_writes, version, force }: &Reinstatement,
     ) -> Result<(), Error> {
         let head = checked(kept.head().clone())?;
         let name = &head.descriptor().name;
@@ -35,29 +35,66 @@ impl Env {
         descriptor
             .former
             .extend(former.iter().filter(|host| head.descriptor().holders().all(|it| it != *host)).cloned());
+        let version = match version {
+            Some(version) => {
+                Some((*version, self.vouch_for(version, &head, &descriptor, expected.as_ref()).await?))
+            }
+            None => None,
+        };
         let undone_at = if *gives_up_writes {
             self.ledger.head(name).await;
             Some(self.latest_date(name))
         } else {
             None
         };
-        let fence = Head::reinstate_as(
-            descriptor,
-            expected.as_ref(),
-            kept,
-            *rank,
-            undone_at,
-            self.machine.random(),
-            &key,
-        );
-        match self.append_fence(&self.stamped(fence, &key), None).await {
+        let (terms, group) = (Terms { descriptor, undone_at, version }, self.ledger.group_of(name));
+        let fence = Head::reinstate_as(terms, expected.as_ref(), kept, *rank, self.machine.random(), &key);
+        let fence = self.stamped(fence, &key);
+        let verdict = match force {
+            Some(force) => self.ledger.append_checked(group, fence.clone(), *force).await,
+            None => self.ledger.append(group, fence.clone()).await,
+        };
+        match verdict {
             Verdict::Published => {
-                let (era, version) = (rank.0, head.version().number);
+                self.mirrors.seen().note_own(&Head { fence: fence.clone(), last: fence.clone() });
+                let (era, version) = (rank.0, fence.version().number);
                 tracing::warn!(tenant = %name, %era, version, "reinstated in a ledger that had gone back");
                 Ok(())
             }
             Verdict::Rejected { why, .. } => Err(Error::try_again(why)),
+            Verdict::Forced(_) => {
+                Err(Error::try_again("the ledger has been forced since the hosts were asked"))
+            }
             _ => Err(Error::try_again("the ledger did not take the fence")),
+        }
+    }
+
+    /// Fails unless the holders themselves offer `version` in place of `head`'s, since the administrator may not choose just
+    /// any. Returns whether the two are proved to be on one line.
+    async fn vouch_for(
+        &self,
+        version: &Version,
+        head: &Head,
+        descriptor: &Descriptor,
+        in_ledger: Option<&Head>,
+    ) -> Result<bool, Error> {
+        let name = &descriptor.name;
+        // The ledger confirms its newest generation unless it has been forced. What lies beyond a trusted head was never acknowledged.
+        let group = self.ledger.group_of(name);
+        if in_ledger == Some(head) && self.ledger.confirm(group, head.tenant(), head.generation()).await {
+            return Err(Error::Refused(format!("the ledger has lost no anchor of that head of {name}")));
+        }
+        let answers = self.hear_holders(head, descriptor.holders()).await;
+        let answers = Vec::from_iter(answers.into_iter().filter_map(|(_, beyond)| beyond.ok()));
+        let lines = || answers.iter().flat_map(|beyond| &beyond.lines);
+        if let Some(line) = lines().find(|line| line.version == *version) {
+            return Ok(lines().any(|part| part.is_unbroken && line.passes(&part.version)));
+        }
+        let is_lost = in_ledger.is_none_or(|it| it.version() != head.version())
+            && answers.iter().all(|it| !it.has_head);
+        match answers.iter().filter_map(|beyond| beyond.earlier).max_by_key(|it| it.number) {
+            Some(earlier) if is_lost && earlier == *version => Ok(earlier.segment == head.version().segment),
+            _ => Err(Error::try_again(format!("no holder of {name} offers version {}", version.number))),
         }
     }
 }

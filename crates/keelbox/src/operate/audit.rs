@@ -6,11 +6,12 @@ use anyhow::{Context, Result, anyhow, ensure};
 use keelbox_admin::{
     Code,
     audit::{Findings, Reinstatement, Slots, Standing},
+    ledger::Forced,
 };
-use keelbox_chain::{PublicKey, Record, TenantName};
+use keelbox_chain::{Departure, PublicKey, Record, TenantName};
 use keelbox_ledger_client::Forbidden;
 
-use super::Fleet;
+use super::{Fleet, moment};
 use crate::output::{self, Progress, progress, say};
 
 /// The chain is sound, and the receipt is neither proved nor contradicted.
@@ -126,6 +127,10 @@ fn describe(findings: &Findings) {
             false => say!("Slot {slot} is a restore from a backup."),
         }
     }
+    for Forced { time, lost_disks } in &findings.forcings {
+        let (time, lost) = (moment::show(*time), lost_disks.join(", "));
+        say!("At {time} the chain's group was forced to go on without the disks of {lost}.");
+    }
     findings.reinstatements.iter().for_each(describe_reinstatement);
     if findings.deleted {
         say!("Slot {anchor} deleted the tenant.");
@@ -150,7 +155,9 @@ fn describe(findings: &Findings) {
 
 fn describe_reinstatement(it: &Reinstatement) {
     let Reinstatement { slot, era, kept_generation, kept_slot, kept_version, .. } = it;
+    let head_version = it.departure.map_or(*kept_version, |departure| departure.from);
     let source = match (it.kept_the_ledger, it.anchors_given_up) {
+        (true, _) if it.departure.is_some() => "the ledger's own head".into(),
         (true, _) => "the ledger's own head, and gave up any write that the ledger had lost".into(),
         (false, 0) => "a head that the ledger had lost, and gave up none of the ledger's anchors".into(),
         (false, count) => {
@@ -158,9 +165,20 @@ fn describe_reinstatement(it: &Reinstatement) {
         }
     };
     say!(
-        "Slot {slot} began era {era}, after the ledger had gone back. It kept version {kept_version} (slot {kept_slot} of \
+        "Slot {slot} began era {era}, after the ledger had gone back. It kept version {head_version} (slot {kept_slot} of \
          generation {kept_generation}), {source}."
     );
+    match it.departure {
+        None => {}
+        Some(_) if *kept_version < head_version => {
+            say!("No holder had that version, so it went back to version {kept_version}.")
+        }
+        Some(Departure { is_unbroken, .. }) => say!(
+            "It went on to version {kept_version}, which the holders had and no known anchor names{}. Writes that were \
+             reported as failed may have appeared.",
+            if is_unbroken { "" } else { ", and which is not proved to descend from it" }
+        ),
+    }
     if let Some(generation) = it.known_from_generation {
         say!("What led to generation {generation} of that branch is not known, and may hold a restore.");
     }

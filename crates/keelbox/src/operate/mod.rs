@@ -6,6 +6,7 @@ mod audit;
 mod backup;
 pub mod bulk;
 mod host;
+pub mod ledger;
 mod leftovers;
 mod moment;
 mod recover;

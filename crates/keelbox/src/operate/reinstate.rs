@@ -6,10 +6,10 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, stream};
 use keelbox_admin::{
     Admin,
-    rewind::{Dispute, Keep, Obstacle, Rewind},
+    rewind::{Dispute, Keep, Kept, Obstacle, Rewind, TailKind},
     survey::TenantStatus,
 };
-use keelbox_chain::{HostName, Lineage, TenantName};
+use keelbox_chain::{HostName, TenantName};
 
 use crate::output::{self, say};
 
@@ -18,6 +18,10 @@ const NAMES_AT_ONCE: usize = 64;
 const UNDECIDED: u8 = 3;
 /// How much of a head's hash is shown, and the least that `--keep` takes.
 const HASH_DIGITS: usize = 12;
+const TAILS_WARNING: &str = "\
+Commits with no anchor are kept, since theirs may be lost. So writes that were reported as failed may appear.";
+const REPEAT_WARNING: &str = "\
+The ledger's last changes may be known to no host: repeat any recent rotation of a secret, revocation, restore, deletion or `host drain`.";
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -55,7 +59,7 @@ fn parse_keep(text: &str) -> Result<Keep> {
     }
 }
 
-type Choice<'a> = (&'a Dispute, Result<&'a Lineage, Obstacle>);
+type Choice<'a> = (&'a Dispute, Result<Kept<'a>, Obstacle>);
 
 pub async fn run(admin: &Admin, args: &Args) -> Result<ExitCode> {
     let rewind = admin.rewind((!args.names.is_empty()).then_some(&args.names)).await?;
@@ -68,7 +72,7 @@ pub async fn run(admin: &Admin, args: &Args) -> Result<ExitCode> {
     if rewind.names.is_empty() {
         say!("No host that answers has seen anything that the ledger lacks.");
         ensure!(keep == Keep::All, "there is nothing to choose, so nothing was done");
-        return conclude(admin, args, &[], 0, &unheard).await;
+        return conclude(admin, args, &rewind, &[], 0, &unheard).await;
     }
     let plan: Vec<_> = rewind.names.iter().map(|it| (&it.name, it.choose(&keep, &args.without))).collect();
     let choices = || plan.iter().flat_map(|(name, choices)| choices.iter().map(|choice| (*name, choice)));
@@ -86,6 +90,13 @@ pub async fn run(admin: &Admin, args: &Args) -> Result<ExitCode> {
         }
     }
     let ready = choices().filter(|(_, (_, choice))| choice.is_ok()).count();
+    let mut kept = choices().filter_map(|(_, (_, choice))| choice.as_ref().ok()?.tail);
+    if kept.any(|tail| tail.kind != TailKind::Earlier) {
+        say!("{TAILS_WARNING}");
+    }
+    if ready > 0 {
+        say!("{REPEAT_WARNING}");
+    }
     if ready > 0 && !args.yes {
         say!("Nothing has changed. Add --yes to carry on from the heads that are marked as kept.");
         return Ok(UNDECIDED.into());
@@ -95,7 +106,7 @@ pub async fn run(admin: &Admin, args: &Args) -> Result<ExitCode> {
         for (dispute, kept) in
             choices.iter().filter_map(|(dispute, kept)| Some((dispute, kept.as_ref().ok()?)))
         {
-            admin.reinstate(dispute, kept).await.with_context(|| format!("cannot reinstate {name}"))?;
+            admin.reinstate(dispute, *kept).await.with_context(|| format!("cannot reinstate {name}"))?;
         }
         anyhow::Ok(())
     };
@@ -104,9 +115,9 @@ pub async fn run(admin: &Admin, args: &Args) -> Result<ExitCode> {
         outcomes.iter().filter_map(|it| Some(format!("{:#}", it.as_ref().err()?))).collect();
     ensure!(failures.is_empty(), "{}", failures.join("\n"));
     if ready > 0 {
-        say!("Reinstated: {ready}. Repeat any `host drain` that the ledger has lost.");
+        say!("Reinstated: {ready}.");
     }
-    conclude(admin, args, &plan, undecided, &unheard).await
+    conclude(admin, args, &rewind, &plan, undecided, &unheard).await
 }
 
 /// The silent hosts that may know of a loss which no other has reported, but for those that the operator goes on without.
@@ -121,16 +132,18 @@ async fn unheard<'a>(admin: &Admin, args: &Args, rewind: &'a Rewind) -> Result<V
     Ok(rewind.silent_hosts.iter().filter(|host| !args.without.contains(host)).filter(matters).collect())
 }
 
-/// Waits for the tenants that were reinstated, and for any other that is refused, as an earlier run may have left it.
+/// Waits for the tenants that were reinstated, and for any other that is refused or has yet to boot after a forcing, as an earlier run may have left it.
 async fn conclude(
     admin: &Admin,
     args: &Args,
+    rewind: &Rewind,
     plan: &[(&TenantName, Vec<Choice<'_>>)],
     undecided: usize,
     unheard: &[&HostName],
 ) -> Result<ExitCode> {
     let mut awaited = admin.refused().await;
     awaited.retain(|name| args.names.is_empty() || args.names.contains(name));
+    awaited.extend(rewind.unchecked.iter().cloned());
     for (name, choices) in plan {
         if choices.iter().any(|(_, kept)| kept.as_ref().is_ok_and(|it| !it.head().is_deleted())) {
             awaited.insert((*name).clone());
@@ -150,33 +163,44 @@ async fn conclude(
     Ok(UNDECIDED.into())
 }
 
-/// One for each head.
+/// One for each head, and for each version that the holders offer in its place.
 fn rows(name: &TenantName, (dispute, kept): &Choice) -> Vec<[String; 8]> {
-    let seers = dispute.lost.iter().map(|branch| list(&branch.hosts));
-    let seers = dispute.in_ledger.iter().map(|_| "the ledger".to_owned()).chain(seers);
-    let row = |(lineage, seers): (&Lineage, String)| {
-        let head = lineage.head();
+    let row = |option: Kept| {
+        let head = option.head();
         let outcome = match kept {
-            Ok(kept) if kept.head() == head && head.is_deleted() => "kept: deleted again",
-            Ok(kept) if kept.head() == head => "kept",
-            Ok(kept) if kept.covers(lineage) => "has no other writes",
+            Ok(kept) if *kept == option && head.is_deleted() => "kept: deleted again",
+            Ok(kept) if *kept == option => "kept",
+            Ok(kept) if kept.has_all_of(option) => "has no other writes",
             Ok(_) => "GIVEN UP",
-            Err(Obstacle::Settled) if dispute.in_ledger.as_ref() == Some(lineage) => "served",
+            Err(Obstacle::Settled) if dispute.in_ledger.as_ref() == Some(&option) => "served",
             Err(Obstacle::Settled) => "left out earlier",
             Err(_) => "undecided",
+        };
+        let branch = dispute.lost.iter().find(|branch| branch.lineage.head() == head);
+        let (generation, seers) = match option.tail {
+            None => (head.generation().number, branch.map_or("the ledger".into(), |it| list(&it.hosts))),
+            Some(tail) => {
+                let kind = match tail.kind {
+                    TailKind::Unbroken => "no anchor",
+                    TailKind::Broken => "no anchor, and a gap before it",
+                    TailKind::Unproved => "no anchor or fence",
+                    TailKind::Earlier => "the newest that is left",
+                };
+                (tail.version.segment.generation, format!("{} ({kind})", list(&tail.hosts)))
+            }
         };
         [
             name.to_string(),
             dispute.tenant.to_string(),
-            format!("{:.HASH_DIGITS$}", head.last.hash()),
+            format!("{:.HASH_DIGITS$}", option.hash()),
             head.era().to_string(),
-            head.generation().number.to_string(),
-            if head.is_deleted() { "deleted".into() } else { head.version().number.to_string() },
+            generation.to_string(),
+            if head.is_deleted() { "deleted".into() } else { option.version().number.to_string() },
             seers,
             outcome.into(),
         ]
     };
-    dispute.heads().zip(seers).map(row).collect()
+    dispute.options().map(row).collect()
 }
 
 fn advice(name: &TenantName, dispute: &Dispute, obstacle: &Obstacle) -> String {
@@ -194,6 +218,12 @@ fn advice(name: &TenantName, dispute: &Dispute, obstacle: &Obstacle) -> String {
         Obstacle::Forked => {
             format!("no head is proved to have all that the others have, so choose with {choose}")
         }
+        Obstacle::Tangled => format!(
+            "the commits with no anchor are not one unbroken line of the newest proved generation, so choose with {choose}"
+        ),
+        Obstacle::Unheld => format!(
+            "no holder has the newest head's version. Put back any disk that may have it, or choose with {choose}"
+        ),
         Obstacle::NotInLedger => format!("the ledger has no head of it; {discard} gives it up"),
         Obstacle::Deleted => {
             format!("an earlier tenant of this name was deleted; {discard} removes what is left of it")

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::Result;
 use keelbox_admin::{
     Admin,
+    ledger::{forcings, lost_disks},
     rewind::{LEDGER_WENT_BACK, WENT_BACK_ADVICE},
     survey::{Cell, HostStatus, State, Survey, TenantStatus},
     upgrade::Releases,
@@ -14,7 +15,7 @@ use keelbox_fleet::{Access, Node, port};
 use keelbox_ledger_client::{GroupStatus, ReplicaState, ReplicaStatus, protocol::lost_disks_advice};
 use keelbox_machine::level::{Level, RELEASE};
 
-use super::leftovers;
+use super::{leftovers, moment};
 use crate::output::{self, say};
 
 /// Without `--all`, the table is cut here.
@@ -23,6 +24,7 @@ const SHOWN_NODES: usize = 8;
 pub const UNLISTED: &str = "running, and not in the fleet file";
 const BLANK_LEDGER: &str = "\
 No replica's disk holds the ledger. If this fleet has ever had a tenant, put those disks back, and format nothing.
+If they are gone for good, run `keelbox ledger force`.
 If it is new, stop the replicas, empty their folders, run `keelbox format-ledger` on each, and start them.";
 
 #[derive(clap::Args)]
@@ -80,7 +82,9 @@ pub async fn run(admin: &Admin, access: &Access, args: &Args) -> Result<()> {
         for group in survey.ledger.iter().filter(|group| !lost_disks(group).is_empty()) {
             say!("\nLedger {}.", lost_disks_advice(group.group, lost_disks(group)));
         }
-    } else if survey.hosts.iter().any(|host| host.conditions.contains(LEDGER_WENT_BACK)) {
+    } else if survey.hosts.iter().any(|host| host.conditions.contains(LEDGER_WENT_BACK))
+        || survey.tenants.iter().any(|tenant| tenant.reason.starts_with(LEDGER_WENT_BACK))
+    {
         say!("\n{WENT_BACK_ADVICE}");
     } else if let Some(tenant) = survey.tenants.first().filter(|tenant| tenant.state != State::Serving) {
         say!("\n`keelbox tenant show {}` says what to do next.", tenant.name);
@@ -129,10 +133,20 @@ fn is_blank(group: &GroupStatus) -> bool {
     group.replicas.iter().all(|(_, status)| status.as_ref().is_some_and(is_blank))
 }
 
-/// The replicas whose disks are empty or damaged, if they are too many for the group to go on.
-fn lost_disks(group: &GroupStatus) -> &[String] {
-    let statuses = group.replicas.iter().filter_map(|(_, status)| status.as_ref());
-    statuses.map(|status| &status.lost_disks[..]).max_by_key(|lost| lost.len()).unwrap_or_default()
+/// Nothing in a fleet that has never been forced.
+fn forced_line(groups: &[GroupStatus]) -> String {
+    let times = groups.iter().flat_map(|group| forcings(group).into_iter().map(|it| (it.time, group.group)));
+    let mut times = Vec::from_iter(times);
+    times.sort_by_key(|&(time, group)| (std::cmp::Reverse(time), group));
+    let times =
+        Vec::from_iter(times.iter().map(|&(time, group)| format!("group {group} at {}", moment::show(time))));
+    if times.is_empty() {
+        return String::new();
+    }
+    let leaders = groups.iter().flat_map(|group| &group.replicas).filter_map(|(_, status)| status.as_ref());
+    let unchecked: u64 = leaders.filter(|it| it.state == ReplicaState::Leader).map(|it| it.unchecked).sum();
+    let times = names("without most disks", times.iter().map(String::as_str).collect());
+    format!("\nForced   tenants that have not booted since: {unchecked}{times}")
 }
 
 fn lacks_copies(tenant: &TenantStatus) -> bool {
@@ -170,7 +184,7 @@ fn summary(survey: &Survey) -> String {
         _ if survey.cells_forming => "\nCells    not known until every host has reached the ledger".into(),
         cells => format!("\nCells    {}", cells_summary(cells)),
     };
-    format!("Tenants  {tenants}\nHosts    {hosts}{cells}\nLedger   {ledger}{}", archive_line(&survey.hosts))
+    format!("Tenants  {tenants}\nHosts    {hosts}{cells}\nLedger   {ledger}{}{}", forced_line(&survey.ledger), archive_line(&survey.hosts))
 }
 
 /// Nothing in a fleet that no archiver calls.

@@ -77,6 +77,7 @@ pub(super) async fn obey(
             let seen = tenants.iter().flat_map(|(name, tenant)| env.mirrors.seen().of_tenant(name, *tenant));
             return Ok(Outcome::Seen(seen.collect()));
         }
+        Order::Beyond(head) => return env.look_beyond(head).await.map(Outcome::Beyond),
         Order::Sightings(names) => return Ok(Outcome::Sightings(env.sightings(&names))),
         Order::ReportedBy(keeper) => return Ok(Outcome::Sightings(env.reported_by(&keeper))),
         Order::Reinstate(choice) => env.reinstate(&choice).await?,
@@ -170,7 +171,7 @@ async fn amend_from_outside(
     apply(change, env, generation, &head, &mut descriptor)?;
     let key = env.keys.unseal_key(tenant, &descriptor.sealed_key).map_err(unsealable)?;
     let fence = head.next_fence(kind_of(change), descriptor, env.machine.random(), &key.signing_key());
-    match env.append_fence(&fence, None).await {
+    match env.append_fence(&fence, None).await? {
         Verdict::Published => Ok(()),
         _ => Err(Error::try_again("the ledger did not take the fence")),
     }

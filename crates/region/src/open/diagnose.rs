@@ -58,24 +58,36 @@ impl Folder {
         segments.sort_unstable_by(|a, b| b.cmp(a));
         segments.truncate(MAX_SEGMENTS);
         for generation in segments.chunk_by(|a, b| a.generation == b.generation) {
-            let firsts = generation.iter().filter_map(|&segment| self.commits(segment).next());
+            let firsts = generation.iter().filter_map(|&segment| self.commits(segment, 0).next()?.ok());
             if let Some(first) = firsts.max() {
-                return Ok(self.commits(first.segment).last());
+                return Ok(self.commits(first.segment, 0).map_while(Result::ok).last());
             }
         }
         Ok(None)
     }
 
-    /// The commits in a segment's authentic prefix.
-    fn commits(&self, segment: SegmentId) -> impl Iterator<Item = Version> {
-        let (cipher, mut offset, mut max_bytes) = (self.cipher(segment), 0, 4096);
+    /// The commits in a segment's authentic frames from `offset` on. A failure to read comes last.
+    pub(super) fn commits(
+        &self,
+        segment: SegmentId,
+        offset: u64,
+    ) -> impl Iterator<Item = Result<Version, Error>> {
+        let (cipher, mut next, mut max_bytes) = (self.cipher(segment), Some(offset), 4096);
         let chunks = std::iter::from_fn(move || {
-            let chunk = self.read(segment, offset, max_bytes).ok()?;
-            (offset, max_bytes) = (chunk.end(), MAX_FRAME_BYTES.min(4 * max_bytes));
+            let chunk = match self.read(segment, next.take()?, max_bytes).map_err(Error::from) {
+                Ok(chunk) => chunk,
+                Err(Error::Mismatch(_)) => return None,
+                Err(error) => return Some(Err(error)),
+            };
             frame::header(&chunk.bytes).filter(|(kind, _)| matches!(kind, Kind::Commit | Kind::Logged))?;
-            Some(chunk)
+            (next, max_bytes) = (Some(chunk.end()), MAX_FRAME_BYTES.min(4 * max_bytes));
+            Some(Ok(chunk))
         });
         chunks.flat_map(move |chunk| {
+            let chunk = match chunk {
+                Ok(chunk) => chunk,
+                Err(error) => return vec![Err(error)],
+            };
             let version = |(at, _, frame): (usize, Kind, &[u8])| {
                 let offset = chunk.offset + at as u64;
                 let (pieces, last) = commit::parse_ending(&cipher.open(offset, frame.to_vec())?)?;
@@ -92,6 +104,7 @@ impl Folder {
             frame::frames(&chunk.bytes)
                 .filter(|it| it.1 == Kind::Commit)
                 .filter_map(version)
+                .map(Ok)
                 .collect::<Vec<_>>()
         })
     }

@@ -3,6 +3,7 @@
 //! It reads the version's commit, the commits back to the newest tree, and its levels' roots, and checks that
 //! every listed segment is there and long enough. Whatever lies past the version is ignored.
 
+mod beyond;
 mod copy;
 mod diagnose;
 mod gaps;
@@ -15,8 +16,11 @@ use keelbox_chain::{SegmentId, Version};
 use keelbox_machine::planted::{self, Bug};
 use parking_lot::Mutex;
 
-pub use self::copy::Copying;
 use self::log::LogReader;
+pub use self::{
+    beyond::{Beyond, Line},
+    copy::Copying,
+};
 use crate::{
     DATABASES, Error, Extent, Folder, Pins, Region, Space,
     format::{

@@ -1,0 +1,359 @@
+//! A ledger that is forced to go on without its newest anchors, the check at the next fence, and the commits that a
+//! reinstatement keeps.
+//!
+//! One tenant has three holders. Commits form a tree, and a generation can go on adding to it after it has been fenced.
+//! Anchors ride, so the ledger has the bytes of its own head, and loses them with it. Hosts remember any of the published
+//! records, or none but the first. `eras` covers names, silent hosts and stale orders, and the ledger's own tests cover
+//! the record of a forcing.
+
+use stateright::{Model, Property};
+
+use crate::{Set, members, require, spend, within};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Flaw {
+    /// A forced ledger takes any fence.
+    NoCheck,
+    /// The check hears two holders of the three, since one of those has each acknowledged write.
+    TwoHoldersAreEnough,
+    /// An administrator's fence opens no version, so it is not checked.
+    OnlyBootsAreChecked,
+    /// The check looks only at the commits of the head's own generation.
+    OwnGenerationOnly,
+    /// A reinstatement keeps only a head.
+    HeadsOnly,
+    /// The default is the commit with the highest number.
+    LongestTail,
+    /// There is a default although no holder has the head's version.
+    KeepsWhatNobodyHas,
+    /// A generation that nobody asks outlasts the loss. No rule covers this, and the manual says so.
+    CloneOutlastsTheLoss,
+}
+
+/// How much may happen.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Budget {
+    pub commits: u8,
+    pub fences: u8,
+    pub losses: u8,
+    /// Of holders' disks.
+    pub wipes: u8,
+}
+
+pub struct Forcing {
+    pub budget: Budget,
+    pub flaw: Option<Flaw>,
+}
+
+pub const KEPT: &str = "no fence but by the operator's choice lacks an acknowledged write";
+pub const OPENS: &str = "a default reinstatement names a version that somebody has";
+pub const OFFERED: &str = "the operator is offered a version that opens and has every acknowledged write";
+
+/// A version is the set of its commits.
+type Version = Set;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
+struct Head {
+    /// Its place in [`State::generations`].
+    generation: usize,
+    version: Version,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Generation {
+    number: u8,
+    era: u8,
+    /// Itself, and those that led to it.
+    lineage: Set,
+    /// While its owner runs.
+    tip: Option<Version>,
+    published: Version,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct State {
+    left: Budget,
+    /// The number of each one's generation, and the version that it makes.
+    commits: Vec<(u8, Version)>,
+    generations: Vec<Generation>,
+    /// The commits that each holder has synced. Holders are alike, so they are kept in order.
+    holders: [Set; 3],
+    ledger: Option<Head>,
+    /// What the disk that is left will have.
+    saved: Option<Head>,
+    is_unchecked: bool,
+    seen: Vec<Head>,
+    acknowledged: Set,
+    has_kept_a_tail: bool,
+    broken: Option<&'static str>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Step {
+    Commit(usize),
+    Sync(usize, usize),
+    Anchor,
+    /// The hosts note the ledger's head, if that is a fence or is durable.
+    Remember,
+    Boot(usize),
+    /// By a host that holds nothing.
+    Amend,
+    Save,
+    /// Most of the ledger's disks or all, with every owner. The group is then forced.
+    Lose {
+        is_whole: bool,
+    },
+    Wipe(usize),
+    Reinstate,
+    /// The operator takes whichever version on offer has every acknowledged write.
+    Choose,
+}
+
+impl State {
+    fn generation(&self, head: Head) -> Generation {
+        self.generations[head.generation]
+    }
+
+    fn copies(&self, version: Version) -> usize {
+        self.holders.iter().filter(|&&held| within(version, held)).count()
+    }
+
+    fn opens(&self, version: Version) -> bool {
+        self.copies(version) > 0 || self.ledger.is_some_and(|head| head.version == version)
+    }
+
+    fn descends(&self, head: Head, from: Head) -> bool {
+        self.generation(head).lineage & 1 << from.generation != 0 && within(from.version, head.version)
+    }
+
+    /// The commits of `held` that lie beyond `head`, as a holder tells by numbers alone.
+    fn beyond(&self, head: Head, held: Set) -> impl Iterator<Item = (u8, Version)> + Clone {
+        let own = self.generation(head).number;
+        let commits =
+            (0..self.commits.len()).filter(move |it| held & 1 << it != 0).map(|it| self.commits[it]);
+        // A generation that has written nothing can be forgotten, and its number used again.
+        let has_written = members(head.version).any(|it| self.commits[it].0 == own);
+        commits.filter(move |&(number, version)| {
+            number > own
+                || (number == own && (!has_written || version.count_ones() > head.version.count_ones()))
+        })
+    }
+
+    fn all_held(&self) -> Set {
+        self.holders.iter().fold(0, |all, held| all | held)
+    }
+
+    /// The heads that no other descends from, of the ledger's era or a later one.
+    fn rivals(&self) -> Vec<Head> {
+        let era = self.ledger.map_or(0, |head| self.generation(head).era);
+        let heads =
+            self.seen.iter().chain(&self.ledger).copied().filter(|&it| self.generation(it).era >= era);
+        heads.clone().filter(|&head| !heads.clone().any(|it| it != head && self.descends(it, head))).collect()
+    }
+
+    /// The end of each line beyond `head`.
+    fn tails(&self, head: Head) -> Vec<(u8, Version)> {
+        let all = self.beyond(head, self.all_held());
+        all.clone().filter(|&(_, end)| !all.clone().any(|(_, it)| it != end && within(end, it))).collect()
+    }
+
+    fn is_disputed(&self) -> bool {
+        self.rivals().iter().any(|&head| Some(head) != self.ledger)
+            || self.ledger.is_some_and(|head| self.is_unchecked && !self.tails(head).is_empty())
+    }
+
+    /// Each head, its tails, and the newest version that is left of one that nobody has.
+    fn offers(&self) -> Vec<(Head, Version)> {
+        let of = |head: Head| {
+            let earlier = self.holders.iter().map(|held| held & head.version).max();
+            let tails = self.tails(head).into_iter().map(|(_, version)| version);
+            tails.chain(earlier).chain([head.version]).map(move |version| (head, version))
+        };
+        self.rivals().into_iter().flat_map(of).filter(|&(_, version)| self.opens(version)).collect()
+    }
+
+    fn fence(&mut self, parent: Head, (era, number): (u8, u8), version: Version, is_served: bool) {
+        let generation = self.generations.len();
+        let (lineage, tip) =
+            (self.generation(parent).lineage | 1 << generation, is_served.then_some(version));
+        self.generations.push(Generation { number, era, lineage, tip, published: 0 });
+        (self.ledger, self.is_unchecked) = (Some(Head { generation, version }), false);
+        if !within(self.acknowledged, version) {
+            self.broken = Some(KEPT);
+        }
+    }
+
+    fn reinstate(&mut self, kept: Head, version: Version) {
+        let heads = Vec::from_iter(self.seen.iter().chain(&self.ledger).map(|&head| self.generation(head)));
+        let numbers =
+            heads.iter().map(|it| it.number).chain(members(self.all_held()).map(|it| self.commits[it].0));
+        let rank = (heads.iter().map(|it| it.era).max().unwrap_or(0) + 1, numbers.max().unwrap_or(0) + 1);
+        self.has_kept_a_tail |= !within(version, kept.version);
+        let opens = self.opens(version);
+        self.fence(kept, rank, version, false);
+        if !opens {
+            self.broken = Some(OPENS);
+        }
+        // The owner heals, and the mirrors catch up.
+        self.holders.iter_mut().for_each(|held| *held |= version);
+    }
+}
+
+impl Forcing {
+    fn has(&self, flaw: Flaw) -> bool {
+        self.flaw == Some(flaw)
+    }
+
+    fn passes_the_check(&self, state: &State, head: Head) -> bool {
+        let heard = state.holders.iter().take(if self.has(Flaw::TwoHoldersAreEnough) { 2 } else { 3 });
+        let counts = |number| number == state.generation(head).number || !self.has(Flaw::OwnGenerationOnly);
+        let is_ahead = heard.flat_map(|&held| state.beyond(head, held)).any(|(number, _)| counts(number));
+        !state.is_unchecked || !is_ahead || self.has(Flaw::NoCheck)
+    }
+
+    fn default_choice(&self, state: &State) -> Option<(Head, Version)> {
+        let rivals = state.rivals();
+        let covers = |head: &&Head| rivals.iter().all(|other| within(other.version, head.version));
+        let head = *rivals.iter().filter(covers).max_by_key(|&&head| Some(head) != state.ledger)?;
+        if self.has(Flaw::LongestTail) {
+            let versions = members(state.all_held()).map(|it| state.commits[it].1).chain([head.version]);
+            return Some((head, versions.max_by_key(|it| it.count_ones())?)).filter(|it| state.opens(it.1));
+        }
+        let is_doubted = |rival: &&Head| Some(**rival) != state.ledger || state.is_unchecked;
+        let mut tails =
+            Vec::from_iter(rivals.iter().filter(is_doubted).flat_map(|&rival| state.tails(rival)));
+        tails.retain(|&(_, tail)| !within(tail, head.version) && !self.has(Flaw::HeadsOnly));
+        tails.dedup();
+        match tails[..] {
+            [] => (state.opens(head.version) || self.has(Flaw::KeepsWhatNobodyHas))
+                .then_some((head, head.version)),
+            [(number, tail)] => (number == state.generation(head).number && within(head.version, tail))
+                .then_some((head, tail)),
+            _ => None,
+        }
+    }
+
+    fn take(&self, state: &mut State, step: Step) -> Option<()> {
+        match step {
+            Step::Commit(generation) => {
+                spend(&mut state.left.commits)?;
+                let Generation { number, tip, .. } = &mut state.generations[generation];
+                *tip.as_mut()? |= 1 << state.commits.len();
+                state.commits.push((*number, (*tip)?));
+            }
+            Step::Sync(generation, holder) => state.holders[holder] |= state.generations[generation].tip?,
+            Step::Anchor => {
+                let head = state.ledger.filter(|_| !state.is_unchecked)?;
+                let version = state.generation(head).tip?;
+                // A generation's first anchor is bare.
+                require(state.generation(head).published != 0 || state.copies(version) >= 2)?;
+                require(version != head.version)?;
+                state.generations[head.generation].published = version;
+                state.ledger = Some(Head { version, ..head });
+            }
+            Step::Remember => {
+                let head = state.ledger.filter(|_| !state.is_unchecked)?;
+                require(state.generation(head).published == 0 || state.copies(head.version) >= 2)?;
+                let mut seen = state.seen.clone();
+                seen.retain(|&it| !state.descends(head, it));
+                state.seen = seen.into_iter().chain([head]).collect();
+            }
+            Step::Boot(_) | Step::Amend => {
+                spend(&mut state.left.fences)?;
+                let head = state.ledger?;
+                let is_excepted = step == Step::Amend && self.has(Flaw::OnlyBootsAreChecked);
+                require(is_excepted || self.passes_the_check(state, head))?;
+                if let Step::Boot(holder) = step {
+                    state.holders[holder] |= head.version;
+                }
+                let Generation { era, number, .. } = state.generation(head);
+                state.fence(head, (era, number + 1), head.version, step != Step::Amend);
+            }
+            Step::Save => state.saved = state.ledger.filter(|_| state.left.losses > 0),
+            Step::Lose { is_whole } => {
+                spend(&mut state.left.losses)?;
+                state.ledger = state.saved.filter(|_| !is_whole);
+                (state.saved, state.is_unchecked) = (state.ledger, true);
+                if !self.has(Flaw::CloneOutlastsTheLoss) {
+                    state.generations.iter_mut().for_each(|generation| generation.tip = None);
+                }
+            }
+            Step::Wipe(holder) => {
+                // An earlier wipe has been made good by the time that the ledger is lost, as `mirrors` shows.
+                spend(&mut state.left.wipes).filter(|_| state.is_unchecked)?;
+                state.holders[holder] = 0;
+            }
+            Step::Reinstate => {
+                let (head, version) = self.default_choice(state).filter(|_| state.is_disputed())?;
+                state.reinstate(head, version);
+            }
+            Step::Choose => {
+                require(state.is_disputed() && self.default_choice(state).is_none())?;
+                match state.offers().into_iter().find(|&(_, version)| within(state.acknowledged, version)) {
+                    Some((head, version)) => state.reinstate(head, version),
+                    None => state.broken = Some(OFFERED),
+                }
+            }
+        }
+        for Generation { published, .. } in
+            state.generations.clone().into_iter().filter(|it| it.tip.is_some())
+        {
+            let durable = members(published).filter(|&it| state.copies(state.commits[it].1) >= 2);
+            state.acknowledged |= durable.map(|it| 1 << it).sum::<Set>();
+        }
+        state.holders.sort_unstable();
+        if state.ledger.is_some_and(|head| !state.is_unchecked && !within(state.acknowledged, head.version)) {
+            state.broken = Some(KEPT);
+        }
+        Some(())
+    }
+}
+
+impl Model for Forcing {
+    type State = State;
+    type Action = Step;
+
+    fn init_states(&self) -> Vec<State> {
+        let first = Head { generation: 0, version: 0 };
+        vec![State {
+            left: self.budget,
+            commits: Vec::new(),
+            generations: vec![Generation { number: 1, era: 0, lineage: 1, tip: Some(0), published: 0 }],
+            holders: [0; 3],
+            ledger: Some(first),
+            saved: Some(first),
+            is_unchecked: false,
+            seen: vec![first],
+            acknowledged: 0,
+            has_kept_a_tail: false,
+            broken: None,
+        }]
+    }
+
+    fn actions(&self, state: &State, steps: &mut Vec<Step>) {
+        steps.extend([Step::Anchor, Step::Remember, Step::Amend, Step::Save, Step::Reinstate, Step::Choose]);
+        steps.extend([false, true].map(|is_whole| Step::Lose { is_whole }));
+        steps.extend((0..3).flat_map(|holder| [Step::Boot(holder), Step::Wipe(holder)]));
+        for generation in 0..state.generations.len() {
+            steps.extend(
+                (0..3).map(|holder| Step::Sync(generation, holder)).chain([Step::Commit(generation)]),
+            );
+        }
+    }
+
+    fn next_state(&self, state: &State, step: Step) -> Option<State> {
+        let mut next = state.clone();
+        self.take(&mut next, step).map(|()| next)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(KEPT, |_, state: &State| state.broken != Some(KEPT)),
+            Property::always(OPENS, |_, state: &State| state.broken != Some(OPENS)),
+            Property::always(OFFERED, |_, state: &State| state.broken != Some(OFFERED)),
+            Property::sometimes("a write with no anchor comes back", |_, state: &State| {
+                state.has_kept_a_tail && state.acknowledged != 0
+            }),
+        ]
+    }
+}

@@ -1,0 +1,162 @@
+//! A ledger that loses most of its disks or all of them under load, drawn from a seed, and an operator who follows the runbook.
+//!
+//! The disks that are left are behind, and the hosts may lose power, their memory of the last heads, and one disk. After
+//! `ledger force` and `reinstate` the run ends with the checks of any other, so no acknowledged write may be missing.
+
+use std::time::Duration;
+
+use keelbox_admin::rewind::{Keep, Obstacle};
+use keelbox_history::Outcome;
+use keelbox_machine::memory::Loss;
+use rand::{Rng, SeedableRng, rngs::SmallRng, seq::SliceRandom};
+
+use crate::{
+    Fleet, Request, Run, Shape,
+    faults::wipe,
+    fleet::DISK,
+    shape::pick,
+    world::{Millis, Site},
+};
+
+/// By then the hosts have synced the tenants' creations, and fail over at full speed.
+const AGE: Millis = 8500;
+
+pub fn run_with_lost_ledger(seed: u64) -> Run {
+    let rng = &mut SmallRng::seed_from_u64(!seed);
+    let (hosts, copies) = pick(rng, &[(1, 1), (2, 2), (3, 3), (3, 3), (3, 3), (4, 3)]);
+    let (replicas, groups) = pick(rng, &[(3, 1), (3, 1), (3, 2), (5, 1)]);
+    let mut shape = Shape {
+        hosts,
+        copies,
+        replicas,
+        groups,
+        clients: 2,
+        think: pick(rng, &[40, 400]),
+        ..Shape::default()
+    };
+    if rng.random() {
+        shape.region = Default::default();
+    }
+    let mut fleet = Fleet::start(seed, shape);
+    fleet.run_for(AGE);
+    fleet.exposed.extend(fleet.names.clone());
+    fleet.start_load();
+    for _ in 0..rng.random_range(1..=2) {
+        fleet.run_for(rng.random_range(200..1500));
+        let began = fleet.log.lock().now();
+        fleet.lose_the_ledger(rng);
+        fleet.force_the_ledger();
+        fleet.run_for(pick(rng, &[0, 300, 3000]));
+        fleet.start_all();
+        fleet.reinstate_all(began);
+        for tenant in 0..fleet.names.len() {
+            assert!(
+                fleet.run_until(|fleet| fleet.ask_owner(tenant, &[Request::Put(0)]).is_ok()),
+                "t{tenant} is not served"
+            );
+        }
+        assert!(copies == 1 || fleet.await_lasting_repair());
+    }
+    fleet.finish()
+}
+
+impl Fleet {
+    fn lose_the_ledger(&mut self, rng: &mut SmallRng) {
+        let (mut replicas, mut hosts) = (self.replicas.clone(), self.hosts.clone());
+        replicas.shuffle(rng);
+        hosts.shuffle(rng);
+        let (behind, ahead) = replicas.split_at(replicas.len() / 2);
+        behind.iter().for_each(|&replica| self.world.kill(replica));
+        // The ledger loses fences too.
+        if rng.random_ratio(1, 3) {
+            self.restart(hosts[0]);
+        }
+        self.run_for(pick(rng, &[5, 300, 1500]));
+        let (dark, loss) =
+            (pick(rng, &[0, 1, hosts.len(), hosts.len()]), pick(rng, &[Loss::All, Loss::Random]));
+        replicas.iter().chain(&hosts[..dark]).for_each(|&site| self.world.cut_power(site, loss));
+        let mut wiped: Vec<Site> = if rng.random_ratio(1, 4) { replicas.clone() } else { ahead.to_vec() };
+        wiped.extend((self.shape.copies == 3 && dark > 0 && rng.random_ratio(1, 3)).then_some(hosts[0]));
+        wiped.iter().for_each(|&site| wipe(self.world.disk(site), DISK.as_ref()));
+        let names = Vec::from_iter(wiped.iter().map(|&site| self.world.name(site)));
+        self.log.lock().tell(format!("{dark} hosts lose power, and {names:?} their disks"));
+        // The tenants' next boots must wait for a holder that is late.
+        let late = hosts[..dark].last().copied().filter(|_| rng.random());
+        for site in self.sites().into_iter().filter(|&site| Some(site) != late) {
+            if !self.world.is_up(site) {
+                self.restart(site);
+            }
+        }
+        self.run_for(pick(rng, &[0, 1000, 6000]));
+    }
+
+    /// Does what `keelbox ledger force --yes` does.
+    pub fn force_the_ledger(&mut self) {
+        let forced = self.administer(async |admin| {
+            for group in admin.settled_ledger(None).await? {
+                admin.force(&group).await?;
+            }
+            anyhow::Ok(())
+        });
+        self.wait(forced).expect("the administrator lives").expect("every replica runs");
+        // A receipt may be a fence that nobody remembers. The stories judge receipts with an audit.
+        self.log.lock().receipts.clear();
+    }
+
+    /// Takes the default where there is one, and else the last commit of the newest generation. Until it is done, a tenant
+    /// may boot by itself, so it looks again. A write that has failed `since` then may appear, if commits with no anchor are kept.
+    pub fn reinstate_all(&mut self, since: Duration) {
+        let is_done = self.run_until(|fleet| {
+            let log = fleet.log.clone();
+            let pass = fleet.administer(async move |admin| {
+                let rewind = admin.rewind(None).await.expect("the ledger answers");
+                for disputed in &rewind.names {
+                    let (dispute, default) = disputed.choose(&Keep::All, &[]).remove(0);
+                    let newest = dispute.options().max_by_key(|it| {
+                        (
+                            it.head().era(),
+                            it.version().segment.generation,
+                            it.version().number,
+                            it.head().rank(),
+                        )
+                    });
+                    let kept = match &default {
+                        Ok(kept) => *kept,
+                        Err(Obstacle::Tangled) => newest.expect("there is a tail"),
+                        Err(Obstacle::Unheld) => {
+                            dispute.options().last().expect("there is an earlier version")
+                        }
+                        Err(Obstacle::Silent(_)) => continue,
+                        Err(obstacle) => panic!("{}: {obstacle:?}", disputed.name),
+                    };
+                    let outcome = admin.reinstate(dispute, kept).await;
+                    let (mut log, tail) = (log.lock(), kept.tail.map(|it| it.kind));
+                    log.tell(format!(
+                        "{} goes on from {:?} with {:?}: {outcome:?}",
+                        disputed.name,
+                        kept.head().last,
+                        kept.tail
+                    ));
+                    log.count(
+                        format!("reinstated with {tail:?}, by default: {}", default.is_ok()),
+                        outcome.is_ok().into(),
+                    );
+                    let tenant = log.number(&disputed.name, dispute.tenant);
+                    for operation in
+                        log.operations.iter_mut().filter(|it| it.tenant == tenant && it.returned >= since)
+                    {
+                        if tail.is_some() && matches!(operation.outcome, Outcome::Fenced | Outcome::TryAgain)
+                        {
+                            operation.outcome = Outcome::Unknown;
+                        }
+                    }
+                }
+                rewind.names.is_empty() && rewind.unchecked.is_empty() && rewind.silent_hosts.is_empty()
+            });
+            let is_done = fleet.wait(pass).expect("the administrator lives");
+            fleet.run_for(if is_done { 0 } else { 200 });
+            is_done
+        });
+        assert!(is_done, "some tenant is never reinstated");
+    }
+}

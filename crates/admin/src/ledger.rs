@@ -1,0 +1,84 @@
+//! Orders to a ledger group that waits for the operator.
+
+use anyhow::{Result, ensure};
+use keelbox_ledger_client::{GroupStatus, ReplicaStatus, Waiver};
+use serde::Serialize;
+
+use crate::{Admin, Code};
+
+/// One time that a group went on without most of its disks.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Forced {
+    /// In milliseconds since 1970.
+    pub time: u64,
+    pub lost_disks: Vec<String>,
+}
+
+/// Oldest first, as the replica that has applied most knows them.
+pub fn forcings(group: &GroupStatus) -> Vec<Forced> {
+    let furthest =
+        group.replicas.iter().filter_map(|(_, status)| status.as_ref()).max_by_key(|it| it.applied);
+    let forcings = furthest.iter().flat_map(|status| &status.forcings).map(|forcing| {
+        let lost = group.replicas.iter().enumerate().filter(|(member, _)| forcing.lost.contains(*member));
+        Forced {
+            time: forcing.time.as_millis(),
+            lost_disks: lost.map(|(_, (name, _))| name.clone()).collect(),
+        }
+    });
+    forcings.collect()
+}
+
+/// The replicas whose disks are empty or damaged, if they are too many for the group to go on.
+pub fn lost_disks(group: &GroupStatus) -> &[String] {
+    let statuses = group.replicas.iter().filter_map(|(_, status)| status.as_ref());
+    statuses.map(|status| &status.lost_disks[..]).max_by_key(|lost| lost.len()).unwrap_or_default()
+}
+
+impl Admin {
+    /// All groups, or `only` one, once each has a leader or has counted its lost disks. That takes every replica's answer.
+    pub async fn settled_ledger(&self, only: Option<usize>) -> Result<Vec<GroupStatus>> {
+        let deadline = self.deadline();
+        loop {
+            let mut groups = self.ledger.status().await;
+            groups.retain(|it| only.is_none_or(|only| only == it.group));
+            match groups.iter().find(|it| it.leader.is_none() && lost_disks(it).is_empty()) {
+                Some(group) => deadline.retry_after(why_waiting(group)).await?,
+                None => return Ok(groups),
+            }
+        }
+    }
+
+    /// Has a group go on without the disks that `shown` names as lost, and no others. It succeeds once the group has a leader.
+    pub async fn force(&self, shown: &GroupStatus) -> Result<()> {
+        let (group, deadline) = (shown.group, self.deadline());
+        loop {
+            let status = self.ledger.group_status(group).await;
+            let lost = lost_disks(&status);
+            if status.leader.is_some() && lost.is_empty() {
+                return Ok(());
+            }
+            ensure!(
+                lost.iter().all(|name| lost_disks(shown).contains(name)),
+                Code::Unavailable
+                    .saying(format!("group {group} has lost another disk meanwhile; run the command again"))
+            );
+            // An order dies with the starts that it names, so it is given for as long as any replica waits.
+            if !lost.is_empty() && silent(&status).is_none() {
+                self.ledger.order(&status, Waiver::Force).await?;
+            }
+            deadline.retry_after(why_waiting(&status)).await?;
+        }
+    }
+}
+
+fn silent(group: &GroupStatus) -> Option<&String> {
+    let has_no_start = |status: &Option<ReplicaStatus>| status.as_ref().is_none_or(|it| it.start.is_none());
+    group.replicas.iter().find(|(_, status)| has_no_start(status)).map(|(name, _)| name)
+}
+
+fn why_waiting(group: &GroupStatus) -> String {
+    match silent(group) {
+        Some(name) => format!("{name} does not answer: start it, on an empty folder if need be"),
+        None => format!("group {} has no leader yet", group.group),
+    }
+}

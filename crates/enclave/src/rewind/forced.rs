@@ -1,0 +1,154 @@
+//! A tenant's first fence after its ledger group has been forced to go on without most of its disks.
+//!
+//! The ledger may then lack anchors that no host remembers. But an acknowledged write is on two holders. So whoever makes
+//! that fence hears every holder first, and makes none if any has a commit past the ledger's head. The fence would cut
+//! those commits off, and only the operator may decide that. The ledger takes no fence without this check.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use futures::future::join_all;
+use keelbox_chain::{FenceKind, Generation, Head, HostName, Record, TenantId};
+use keelbox_ledger_client::{ForceId, Verdict};
+use keelbox_region::Beyond;
+use keelbox_seal::{Peer, Role};
+use keelbox_wire::{Node, Services, rpc};
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+
+use super::LEDGER_WENT_BACK;
+use crate::{Enclave, Env, Error, checked, chores::contained, phase::Phase};
+
+const SERVICE: &str = "commits-beyond";
+const HOLDER_DEADLINE: Duration = Duration::from_secs(5);
+/// Every tenant of a group is checked at once, which must not take a thread each.
+const LOOKS_AT_ONCE: usize = 8;
+
+/// How the cause begins for a tenant that waits for a holder.
+pub const AWAITS_HOLDERS: &str = "the ledger has been forced, so every holder must answer";
+
+pub(crate) struct Checks {
+    links: rpc::Clients<Head, Result<Beyond, Error>>,
+    looks: Semaphore,
+    /// The generations that the ledger has turned a fence after away. Another try would cost it a close for nothing.
+    failed: Mutex<BTreeMap<TenantId, (Generation, ForceId)>>,
+}
+
+impl Checks {
+    pub fn new(node: &Node) -> Self {
+        let (links, looks) = (rpc::Clients::new(node, SERVICE), Semaphore::new(LOOKS_AT_ONCE));
+        Self { links, looks, failed: Mutex::default() }
+    }
+}
+
+pub(super) fn register(env: &Arc<Env>, services: &mut Services) {
+    let env = env.clone();
+    services.add(SERVICE, &[Role::Enclave], move |_, link| {
+        let env = env.clone();
+        rpc::serve(link, move |head: Head| {
+            let env = env.clone();
+            async move { env.look_beyond(head).await }
+        })
+    });
+}
+
+/// Boots the idle tenants of a forced group again. One that waited for its next failover would need its dead owner to answer.
+pub(super) async fn end_generations(enclave: Enclave) {
+    let env = &enclave.env;
+    let watch = async |group| {
+        let mut relinked = env.ledger.relinked(group);
+        // A group is forced only after replicas have started again, and its leader answers only once it has the record.
+        while relinked.changed().await.is_ok() {
+            for (head, _) in env.ledger.unchecked(group, Some(&env.me.host)).await {
+                let phase = enclave.known(&head.descriptor().name).map(|it| it.0.phase.borrow().clone());
+                if let Some(Phase::Serving(serving)) = phase
+                    && serving.generation == head.generation()
+                {
+                    serving.fail(Error::try_again("the ledger has been forced"));
+                }
+            }
+        }
+    };
+    join_all((0..env.ledger.groups()).map(watch)).await;
+}
+
+impl Env {
+    /// Appends a fence that is no creation or reinstatement, after hearing the holders if the ledger asks for that.
+    pub(crate) async fn append_after_check(&self, group: usize, fence: &Record) -> Result<Verdict, Error> {
+        let (tenant, failed) = (fence.tenant(), &self.checks.failed);
+        let parent = fence.ancestors().last().map(|span| span.generation);
+        let is_deletion = fence.fence().is_some_and(|it| it.kind == FenceKind::Tombstone);
+        let known = failed.lock().remove(&tenant).filter(|(after, _)| Some(*after) == parent && !is_deletion);
+        let mut verdict = match known {
+            // The right disks may have been put back since.
+            Some((after, force)) if !self.ledger.confirm(group, tenant, after).await => {
+                Verdict::Forced(force)
+            }
+            _ => self.ledger.append(group, fence.clone()).await,
+        };
+        while let Verdict::Forced(force) = verdict {
+            let heard = self.require_nothing_beyond(fence).await;
+            heard.inspect_err(|_| failed.lock().extend(parent.map(|it| (tenant, (it, force)))))?;
+            verdict = self.ledger.append_checked(group, fence.clone(), force).await;
+        }
+        Ok(verdict)
+    }
+
+    async fn require_nothing_beyond(&self, fence: &Record) -> Result<(), Error> {
+        let name = &fence.fence().expect("it is a fence").descriptor.name;
+        let head = self.head(name).await?;
+        // The ledger will reject the fence, and say what has taken its slot.
+        if head.admits(fence).is_err() {
+            return Ok(());
+        }
+        let answers = self.hear_holders(&head, head.descriptor().holders()).await;
+        let ahead = answers.iter().filter_map(|(host, beyond)| Some((beyond.as_ref().ok()?.newest?, host)));
+        if let Some((newest, host)) = ahead.max_by_key(|(it, _)| (it.segment.generation, it.number)) {
+            return Err(Error::Refused(format!(
+                "{LEDGER_WENT_BACK}: it was forced to go on from version {}, and {host} has version {}",
+                head.version().number,
+                newest.number
+            )));
+        }
+        match answers.into_iter().find_map(|(host, beyond)| Some((host, beyond.err()?))) {
+            Some((host, why)) => Err(Error::TryAgain(format!("{AWAITS_HOLDERS}, and {host} has not: {why}"))),
+            None => Ok(()),
+        }
+    }
+
+    /// What each of `holders` has beyond `head`.
+    pub(super) async fn hear_holders<'a>(
+        &self,
+        head: &Head,
+        holders: impl Iterator<Item = &'a HostName>,
+    ) -> Vec<(&'a HostName, Result<Beyond, Error>)> {
+        let ask = async |host: &HostName| {
+            if *host == self.me.host {
+                return self.look_beyond(head.clone()).await;
+            }
+            let address = self.mirrors.address_of(host).await;
+            let address = address.ok_or_else(|| Error::try_again("its address is not known"))?;
+            let link = self.checks.links.at(&address, &Peer::new(Role::Enclave, host.as_str()));
+            let answer = link.call(head.clone(), HOLDER_DEADLINE).await;
+            answer.inspect_err(|_| self.mirrors.doubt_addresses()).map_err(Error::try_again)?
+        };
+        let holders = Vec::from_iter(holders);
+        let answers = join_all(holders.iter().map(|host| ask(host)).collect::<Vec<_>>()).await;
+        holders.into_iter().zip(answers).collect()
+    }
+
+    /// What this host has beyond `head`, in its folder or in the log of any process on its disk.
+    pub async fn look_beyond(&self, head: Head) -> Result<Beyond, Error> {
+        let head = checked(head)?;
+        let (name, tenant) = (head.descriptor().name.clone(), head.tenant());
+        let key = self.keys.unseal_key(tenant, &head.descriptor().sealed_key);
+        let key =
+            key.map_err(|_| Error::Refused(format!("that head of {name} was not made by this fleet")))?;
+        self.log.first_replay().await;
+        if !self.log.replay().await {
+            return Err(Error::try_again("the host's log cannot be read"));
+        }
+        let (_turn, folder) = (self.checks.looks.acquire().await, self.store.folder(&name, tenant, &key));
+        let beyond = self.machine.blocking(|| contained(move || folder.beyond(&head))).await;
+        beyond.map_err(|error| self.disk_error(&name, error))
+    }
+}
