@@ -113,7 +113,7 @@ fn a_chain_keeps_its_name_and_key_and_ends_at_a_tombstone() {
 #[test]
 fn other_formats_and_trailing_bytes_are_refused() {
     let bytes = created().fence.bytes().to_vec();
-    assert_eq!(Record::parse([&[5], &bytes[1..]].concat().into()), Err(Invalid::Format(5)));
+    assert_eq!(Record::parse([&[6], &bytes[1..]].concat().into()), Err(Invalid::Format(6)));
     assert_eq!(Record::parse([&[2], &bytes[1..]].concat().into()), Err(Invalid::Malformed));
     let boot = fence(&created(), FenceKind::Boot, 0).bytes().to_vec();
     assert_eq!(Record::parse([&[1], &boot[1..]].concat().into()), Err(Invalid::Malformed));
@@ -291,7 +291,6 @@ fn a_departure_is_marked_in_its_own_fence_and_counts_as_writes() {
     let first = departed(&old, 1, None, true);
     let second = departed(&first, 2, Some(1_800_000_000_000), false);
     let records = [first.last.clone(), second.last.clone(), grown(&second, "1").last];
-    std::fs::write("tests/golden/v5.hex", records.iter().map(|it| hex::encode(it.bytes()) + "\n").collect::<String>()).unwrap();
     let stored = golden(include_str!("golden/v5.hex"));
     assert_eq!(stored, records);
     let marks = Vec::from_iter(

@@ -73,6 +73,7 @@ pub enum Fault {
     RollingRestart,
     CutSingleReplicas,
     OutrunMirrors,
+    ForceLedger,
 }
 
 impl Fault {
@@ -146,6 +147,7 @@ impl Fault {
             Fault::OtherLedger => links::other_ledger(episode).await,
             Fault::ReplicaOutage => ledger::outage(episode).await,
             Fault::ReplicaDiskLoss => ledger::lose_disk(episode).await,
+            Fault::ForceLedger => ledger::force(episode).await,
             Fault::RestartLedger => ledger::restart_all(episode).await,
             Fault::Move => tenants::relocate(episode).await,
             Fault::DrainHost => tenants::drain_host(episode).await,

@@ -6,6 +6,7 @@
 
 mod creation;
 mod first_draft;
+mod forced_ledger;
 mod large_tenants;
 mod leftovers;
 mod log;

@@ -19,7 +19,7 @@ use crate::{
 /// By then a host has synced the heads that it has seen, and emptied its log.
 pub const SAVED: Millis = 6000;
 /// By then a host has removed whatever it takes for strays and leftovers.
-const TIDIED: Millis = 25_000;
+pub const TIDIED: Millis = 25_000;
 
 pub fn mirrored() -> Shape {
     Shape { hosts: 3, copies: 3, tenants: 1, ..Shape::default() }
@@ -51,7 +51,7 @@ fn cut_hosts_power(fleet: &mut Fleet) {
     fleet.hosts.clone().into_iter().for_each(|host| fleet.world.cut_power(host, Loss::All));
 }
 
-fn segments(fleet: &Fleet) -> Vec<(Site, std::path::PathBuf)> {
+pub fn segments(fleet: &Fleet) -> Vec<(Site, std::path::PathBuf)> {
     let of = |&host: &Site| {
         fleet.world.disk(host).files(Path::new("/disk/tenants")).into_iter().map(move |it| (host, it))
     };

@@ -225,3 +225,38 @@ fn an_operator_can_knowingly_keep_the_old_ledger() {
     assert!(!fleet.run("status").ok().contains("has left out"));
     assert_eq!(get(&fleet, "t00000", &first), "new");
 }
+
+#[test]
+fn a_ledger_that_lost_its_disks_is_forced_and_gets_back_writes_that_no_host_remembers() {
+    let mut fleet = Fleet::start(3, 1, 3);
+    let (tenant, secret) = ("t00000", fleet.secret("t00000").to_owned());
+    set(&fleet, tenant, &secret, "old");
+    assert!(fleet.run("ledger force --yes").ok().contains("nothing was done"));
+    save_ledger(&mut fleet, "old");
+    set(&fleet, tenant, &secret, "new");
+    let newest = receipt(&fleet, tenant, &secret);
+    fleet.kill_all();
+    let (hosts, replicas) = (fleet.cluster.hosts.clone(), fleet.cluster.ledger.clone());
+    hosts.iter().for_each(|host| drop(fs::remove_file(host.disk.join("heads"))));
+    replicas.iter().for_each(|replica| fs::remove_dir_all(&replica.disk).unwrap());
+    fs::rename(replicas[0].disk.with_extension("old"), &replicas[0].disk).unwrap();
+    hosts.iter().chain(&replicas).for_each(|node| fleet.restart(&node.name));
+
+    let shown = fleet.run("ledger force").exits(3).stdout;
+    assert!(shown.contains("lost the disks of ledger-1, ledger-2") && shown.contains("Nothing has changed"), "{shown}");
+    assert!(fleet.run("status").ok().contains("run `keelbox ledger force`"));
+    fleet.run("ledger force --yes").ok();
+    fleet.await_state(tenant, "refused");
+    let status = fleet.run("status").ok();
+    assert!(status.contains("Forced   tenants that have not booted since: 1") && status.contains("`keelbox reinstate`"), "{status}");
+
+    let shown = fleet.run("reinstate").exits(3).stdout;
+    for text in ["(no anchor)", "reported as failed may appear", "repeat any recent rotation"] {
+        assert!(shown.contains(text), "{shown}");
+    }
+    fleet.run("reinstate --yes").ok();
+    assert_eq!(get(&fleet, tenant, &secret), "new");
+    let audit = fleet.run(&format!("audit {tenant} --receipt {newest}")).ok();
+    assert!(audit.contains("was forced to go on") && audit.contains("no known anchor names"), "{audit}");
+    assert!(fleet.run("status").ok().contains("Forced   tenants that have not booted since: 0"));
+}
