@@ -180,6 +180,15 @@ impl Recorder {
         result.map_err(|error| self.find(promise, None, format!("{error:#}"))).ok()
     }
 
+    /// A reinstatement keeps commits whose anchors are lost, and warns that writes which were reported as failed may appear.
+    pub fn doubt_failures_since(&self, since: Duration) {
+        for operation in self.history.lock().operations.iter_mut().filter(|it| it.returned >= since) {
+            if matches!(operation.outcome, Outcome::Fenced | Outcome::TryAgain) {
+                operation.outcome = Outcome::Unknown;
+            }
+        }
+    }
+
     pub fn with_history<T>(&self, read: impl FnOnce(&mut History) -> T) -> T {
         read(&mut self.history.lock())
     }

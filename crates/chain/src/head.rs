@@ -253,11 +253,8 @@ impl Head {
         );
         let (slot, previous) =
             in_ledger.map_or((Slot(0), Digest::ZERO), |it| (it.slot().next(), it.last.hash()));
-        Record::sign(
-            Body { tenant: head.tenant(), slot, generation, previous, version, kind },
-            key,
-        )
-        .at_level(head.fence.level().max(in_ledger.map(|it| it.fence.level()).unwrap_or_default()), key)
+        Record::sign(Body { tenant: head.tenant(), slot, generation, previous, version, kind }, key)
+            .at_level(head.fence.level().max(in_ledger.map(|it| it.fence.level()).unwrap_or_default()), key)
     }
 
     fn next(&self, generation: u64, version: Version, kind: Kind, key: &SigningKey) -> Record {

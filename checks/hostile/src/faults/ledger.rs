@@ -2,8 +2,12 @@
 
 use super::{hosts, links, stage::Episode};
 use crate::host::disk::{self, Tampering};
+use crate::host::processes::Node;
+use crate::wait::{PATIENCE, persist};
 use anyhow::Result;
-use rand::{Rng, SeedableRng, rngs::StdRng};
+use keelbox_history::{Expect, Promise};
+use rand::{Rng, SeedableRng, rngs::StdRng, seq::SliceRandom};
+use std::collections::BTreeMap;
 
 /// The other two must carry on.
 pub async fn outage(episode: &mut Episode<'_>) -> Result<()> {
@@ -94,4 +98,55 @@ pub async fn lose_disk(episode: &mut Episode<'_>) -> Result<()> {
 pub async fn restart_all(episode: &mut Episode<'_>) -> Result<()> {
     episode.strike("every replica").await;
     hosts::restart(episode, episode.stage.fleet.replicas.iter().collect()).await
+}
+
+/// Most replicas lose their disks, or all do, while the rest are behind. Often every host is killed too. The operator then
+/// follows the runbook, and no acknowledged write may be missing.
+pub async fn force(episode: &mut Episode<'_>) -> Result<()> {
+    let (stage, began) = (episode.stage, episode.stage.recorder.now());
+    let (fleet, mut replicas) = (&stage.fleet, Vec::from_iter(&stage.fleet.replicas));
+    replicas.shuffle(&mut episode.rng);
+    // A group has three of the replicas, so it loses at least two.
+    let left = usize::from(episode.rng.random_ratio(2, 3));
+    let hosts = if episode.rng.random() { &fleet.hosts[..] } else { &[] };
+    replicas[..left].iter().for_each(|replica| replica.pause());
+    episode.wait(100..600).await;
+    episode
+        .strike(format!("{} disks are emptied, and {} hosts killed", replicas.len() - left, hosts.len()))
+        .await;
+    episode.allow_refusals(stage.recorder.tenants());
+    fleet.replicas.iter().chain(hosts).for_each(Node::kill);
+    for replica in &replicas[left..] {
+        Tampering::begin(replica.disk(), &stage.scratch)?.remove(disk::whole())?;
+    }
+    fleet.replicas.iter().chain(hosts).try_for_each(Node::start)?;
+    stage.operator.run(&["ledger", "force", "--yes"]).await?;
+    // A receipt may be a fence that nobody remembers.
+    stage.recorder.with_history(|history| history.receipts.retain(|it| !it.record.is_fence));
+    let reinstated = persist(PATIENCE, async || {
+        let Err(undecided) = stage.operator.run(&["reinstate", "--yes"]).await else { return Ok(()) };
+        for (name, head) in newest_undecided(&undecided.to_string()) {
+            stage.operator.run(&["reinstate", name, "--keep", head, "--yes"]).await?;
+        }
+        Err(undecided)
+    });
+    stage.recorder.require(Promise::Live, reinstated.await);
+    stage.served(&stage.recorder.tenants(), Expect::Served, "after `reinstate`").await;
+    stage.recorder.doubt_failures_since(began);
+    Ok(())
+}
+
+/// Each tenant that `reinstate` has left undecided, with the last commit of its newest generation.
+fn newest_undecided(table: &str) -> BTreeMap<&str, &str> {
+    let row = |line| {
+        let [name, _, head, _, generation, version, ..] = Vec::from_iter(str::split_whitespace(line))[..]
+        else {
+            return None;
+        };
+        Some(((generation.parse::<u64>().ok()?, version.parse::<u64>().ok()?), name, head))
+    };
+    let mut rows =
+        Vec::from_iter(table.lines().filter(|line| line.trim_end().ends_with("undecided")).filter_map(row));
+    rows.sort_unstable();
+    rows.into_iter().map(|(_, name, head)| (name, head)).collect()
 }

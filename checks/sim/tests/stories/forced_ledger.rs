@@ -56,7 +56,9 @@ fn cut_power_and_forget(fleet: &mut Fleet, past: &Past) {
 
 fn receipt(fleet: &mut Fleet, owner: Site) -> Record {
     let name = fleet.names[0].clone();
-    let receipt = fleet.in_enclave(owner, async move |enclave| enclave.tenant(&name).await?.session().await?.receipt().await);
+    let receipt = fleet.in_enclave(owner, async move |enclave| {
+        enclave.tenant(&name).await?.session().await?.receipt().await
+    });
     fleet.wait(receipt).flatten().unwrap().unwrap().last
 }
 
@@ -92,7 +94,10 @@ fn a_tenant_with_commits_past_the_head_is_refused_and_untouched_until_they_are_r
             fleet.start_all();
             fleet.run_for(TIDIED);
             let answer = fleet.ask(host, 0, Request::Get(1));
-            assert!(matches!(&answer, Err(Error::Refused(why)) if why.contains(LEDGER_WENT_BACK)), "{answer:?}");
+            assert!(
+                matches!(&answer, Err(Error::Refused(why)) if why.contains(LEDGER_WENT_BACK)),
+                "{answer:?}"
+            );
             let name = fleet.names[0].clone();
             let rotated = fleet.administer(async move |admin| admin.rotate_secret(&name).await.map(drop));
             assert!(fleet.wait(rotated).unwrap().is_err(), "that fence would cut the commits off");
@@ -105,7 +110,10 @@ fn a_tenant_with_commits_past_the_head_is_refused_and_untouched_until_they_are_r
                 let found = audit(fleet, receipt);
                 let departure = Departure { from: earlier.version().number, is_unbroken: true };
                 assert_eq!((found.receipt, found.forcings.len()), (Some(Standing::Descends), 1));
-                assert_eq!((found.reinstatements[0].departure, found.restores), (Some(departure), Vec::new()));
+                assert_eq!(
+                    (found.reinstatements[0].departure, found.restores),
+                    (Some(departure), Vec::new())
+                );
             }
         });
     }

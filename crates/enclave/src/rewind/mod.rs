@@ -12,20 +12,26 @@ mod missing;
 mod reinstate;
 mod saved;
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use keelbox_chain::{Head, TenantName};
 use keelbox_mirror::{Lost, Reading};
 use keelbox_wire::Services;
-use tokio::{sync::Notify, time::timeout};
+use tokio::{
+    sync::Notify,
+    time::{sleep, timeout},
+};
 
 pub use self::{forced::AWAITS_HOLDERS, missing::Sighting};
 pub(crate) use self::{forced::Checks, inquiry::Inquiry, missing::Reports};
-use crate::{Enclave, Env, Error, ledger_out_of_reach, lifecycle::Order};
+use crate::{Enclave, Env, Error, Tenant, ledger_out_of_reach, lifecycle::Order, phase::Phase};
 
 /// How every refusal for this cause begins.
 pub const LEDGER_WENT_BACK: &str = "the ledger has gone back";
+
+/// How long an owner goes on for the sake of its next anchor, before it refuses a chain that such an anchor would repair.
+const REPAIR_PATIENCE: Duration = Duration::from_secs(1);
 
 pub(crate) fn start(enclave: &Enclave, services: &mut Services) {
     enclave.env.mirrors.lend_lineages(services);
@@ -48,10 +54,29 @@ async fn refuse_disputed(enclave: Enclave) {
     tokio::spawn(alarm::sound(env.clone(), alarm.clone()));
     loop {
         for name in env.mirrors.seen().newly_disputed().await {
-            enclave.entry(&name).order(Order::Recheck);
+            let tenant = enclave.entry(&name);
+            if can_repair(&tenant) {
+                tokio::spawn(async move {
+                    sleep(REPAIR_PATIENCE).await;
+                    drop(tenant.0.env.read_head(&name).await);
+                    tenant.order(Order::Recheck);
+                });
+            } else {
+                tenant.order(Order::Recheck);
+            }
         }
         alarm.notify_one();
     }
+}
+
+/// Whether the ledger has lost only anchors of the generation that is being served. That has all their writes, and its
+/// next anchor stands for them.
+fn can_repair(tenant: &Tenant) -> bool {
+    let entry = &tenant.0;
+    let Phase::Serving(serving) = entry.phase.borrow().clone() else { return false };
+    let is_ours = |head: &Head| head.generation() == serving.generation;
+    let mut lost = entry.env.mirrors.seen().lost_named(&entry.name).into_iter().filter(|lost| lost.refuses);
+    lost.all(|lost| is_ours(&lost.head) && lost.in_ledger.as_ref().is_some_and(is_ours))
 }
 
 impl Env {

@@ -184,7 +184,11 @@ fn summary(survey: &Survey) -> String {
         _ if survey.cells_forming => "\nCells    not known until every host has reached the ledger".into(),
         cells => format!("\nCells    {}", cells_summary(cells)),
     };
-    format!("Tenants  {tenants}\nHosts    {hosts}{cells}\nLedger   {ledger}{}{}", forced_line(&survey.ledger), archive_line(&survey.hosts))
+    format!(
+        "Tenants  {tenants}\nHosts    {hosts}{cells}\nLedger   {ledger}{}{}",
+        forced_line(&survey.ledger),
+        archive_line(&survey.hosts)
+    )
 }
 
 /// Nothing in a fleet that no archiver calls.

@@ -243,12 +243,19 @@ fn a_ledger_that_lost_its_disks_is_forced_and_gets_back_writes_that_no_host_reme
     hosts.iter().chain(&replicas).for_each(|node| fleet.restart(&node.name));
 
     let shown = fleet.run("ledger force").exits(3).stdout;
-    assert!(shown.contains("lost the disks of ledger-1, ledger-2") && shown.contains("Nothing has changed"), "{shown}");
+    assert!(
+        shown.contains("lost the disks of ledger-1, ledger-2") && shown.contains("Nothing has changed"),
+        "{shown}"
+    );
     assert!(fleet.run("status").ok().contains("run `keelbox ledger force`"));
     fleet.run("ledger force --yes").ok();
     fleet.await_state(tenant, "refused");
     let status = fleet.run("status").ok();
-    assert!(status.contains("Forced   tenants that have not booted since: 1") && status.contains("`keelbox reinstate`"), "{status}");
+    assert!(
+        status.contains("Forced   tenants that have not booted since: 1")
+            && status.contains("`keelbox reinstate`"),
+        "{status}"
+    );
 
     let shown = fleet.run("reinstate").exits(3).stdout;
     for text in ["(no anchor)", "reported as failed may appear", "repeat any recent rotation"] {
