@@ -29,7 +29,7 @@ use crate::{
 };
 
 /// A region that takes longer than this to open gives its place in the queue to the next.
-const BOOT_TURN: Duration = Duration::from_secs(1);
+pub(crate) const BOOT_TURN: Duration = Duration::from_secs(1);
 /// Each round of healing fetches what one look at the region found wanting.
 const MAX_HEALING_ROUNDS: usize = 256;
 
@@ -254,6 +254,7 @@ impl<'a> Boot<'a> {
             turns: Arc::default(),
             signal,
             published: Notify::new(),
+            written: Notify::new(),
             retired: CancellationToken::new(),
             answering: Mutex::default(),
             began: Instant::now(),

@@ -34,6 +34,9 @@ pub(crate) async fn run(serving: Arc<Serving>) {
             () = serving.shipper.finds_unreadable() => false,
         };
         let idle = !has_published && Instant::now() >= idle_at;
+        if has_published {
+            serving.written.notify_one();
+        }
         remove_dead(&serving).await;
         let is_full = serving.note_room();
         // Not at once, so that a fleet's boot does not share the disks with this.
@@ -60,7 +63,9 @@ pub(crate) async fn run(serving: Arc<Serving>) {
             sleep_until(next_beat(env.started, LOOK_GAP.max(env.limits.idle / 200))).await;
         }
         if has_published || idle {
-            idle_at = Instant::now() + env.machine.jitter(env.limits.idle);
+            let is_at_rest = idle && may_begin && !is_waiting && busy_until < idle_at;
+            let rounds = if is_at_rest { env.store.files().quiet_rounds() } else { 1 };
+            idle_at = Instant::now() + env.machine.jitter(env.limits.idle * rounds);
         }
     }
 }

@@ -109,6 +109,8 @@ pub struct Limits {
     pub unwritten_bytes_per_tenant: u64,
     /// Tenants that verify their regions at once. One with a waiting client does not queue.
     pub boots_at_once: usize,
+    /// The same for the whole of a first boot, which also waits for the ledger and the other holders.
+    pub starts_at_once: usize,
     /// Steps of checkpoints and cleaning that run at once on the host.
     pub chores_at_once: usize,
     /// How long into a boot requests wait for it, rather than being told to try again.
@@ -137,6 +139,7 @@ impl Default for Limits {
             disk_jobs_per_tenant: 16,
             unwritten_bytes_per_tenant: 16 << 20,
             boots_at_once: 32,
+            starts_at_once: 256,
             chores_at_once: 3,
             boot_wait: Duration::from_secs(3),
             hold_wait: Duration::from_secs(2),

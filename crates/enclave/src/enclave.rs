@@ -80,6 +80,7 @@ impl Enclave {
         check_space(&machine, &store).await;
         tokio::spawn(watch_space(machine.clone(), store.clone()));
         tokio::spawn(store.files().check_up());
+        tokio::spawn(store.files().note_quiet_folders());
         tokio::spawn(store.files().resume_scrub(limits.scrub_share).await);
         let log = Log::new(store.files(), keys.clone(), me.run);
         tokio::spawn(log.clone().run());
@@ -98,6 +99,8 @@ impl Enclave {
             metrics: Metrics::register(registry),
             shares: keelbox_shares::Shares::new(machine.clone(), limits.client_memory_bytes),
             boots: Semaphore::new(limits.boots_at_once),
+            starts: Semaphore::new(limits.starts_at_once),
+            begun: Mutex::default(),
             chores: Semaphore::new(limits.chores_at_once),
             signals: Arc::default(),
             leaving: stopping.child_token(),
@@ -171,6 +174,12 @@ impl Enclave {
     /// The tenants that this enclave serves, or is trying to.
     pub fn tenants(&self) -> Vec<Tenant> {
         self.tenants.read().values().filter(|tenant| !tenant.is_elsewhere()).cloned().collect()
+    }
+
+    /// The tenants that have begun a generation since the last call, for the one task that sees to their keys.
+    pub fn take_begun(&self) -> Vec<Tenant> {
+        let names = std::mem::take(&mut *self.env.begun.lock());
+        names.iter().filter_map(|name| self.known(name)).collect()
     }
 
     /// Takes no more requests, and returns once those under way have their replies.

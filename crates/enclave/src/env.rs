@@ -1,7 +1,7 @@
 //! What all the tenants of one enclave share. It knows nothing of any one tenant's state.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::{Arc, OnceLock},
     time::Duration,
 };
@@ -60,6 +60,9 @@ pub struct Env {
     pub(crate) verify_full: bool,
     pub(crate) metrics: Metrics,
     pub(crate) boots: Semaphore,
+    pub(crate) starts: Semaphore,
+    /// See [`crate::Enclave::take_begun`].
+    pub(crate) begun: Mutex<BTreeSet<TenantName>>,
     pub(crate) chores: Semaphore,
     pub(crate) signals: Arc<Signals>,
     pub(crate) conditions: Mutex<Vec<Condition>>,
@@ -77,8 +80,21 @@ pub struct Env {
 pub enum Event {
     /// A read, write, sync or open of this tenant's folder has failed or hung.
     DiskFault(TenantName),
-    /// A client could not be relayed to the owner that this head names.
+    /// A client is waiting, and cannot be relayed to the owner that this head names.
     OwnerUnreachable(Box<Head>),
+}
+
+/// Reports [`Event::OwnerUnreachable`] for one wait: at once, and then once a second.
+#[derive(Default)]
+pub(crate) struct Alarm(Option<Instant>);
+
+impl Alarm {
+    pub fn raise(&mut self, env: &Env, head: &Head) {
+        if self.0.is_none_or(|raised| raised.elapsed() >= Duration::from_secs(1)) {
+            self.0 = Some(Instant::now());
+            env.report(Event::OwnerUnreachable(Box::new(head.clone())));
+        }
+    }
 }
 
 impl Env {

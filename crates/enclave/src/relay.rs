@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
 use futures::FutureExt;
-use keelbox_chain::{Head, Owner, TenantName};
+use keelbox_chain::{Descriptor, Head, Owner, TenantName};
 use keelbox_machine::Stream;
 use keelbox_seal::Role;
 use keelbox_wire::Services;
@@ -18,7 +18,7 @@ use tokio::{
 
 use crate::{
     Condition, Enclave, Error, Tenant,
-    env::{Env, Event, stopping},
+    env::{Alarm, Env, Event, stopping},
     phase::Phase,
     trunk::{self, OwnersClock, Relayer, Trunks},
     tunnel::Tunnels,
@@ -103,6 +103,7 @@ impl Enclave {
         stale: Option<&Owner>,
     ) -> Result<Route, Error> {
         let (began, mut stale) = (Instant::now(), stale.cloned());
+        let mut alarm = Alarm::default();
         loop {
             let head = match self.find(name, Hint::Except(stale.as_ref())).await? {
                 Place::Here(tenant) => return Ok(Route::Local(tenant)),
@@ -123,7 +124,7 @@ impl Enclave {
             let dialled = tokio::select! {
                 biased;
                 dialled = timeout_at(began + DIAL_LIMIT, dial) => dialled.unwrap_or_else(|late| Err(late.into())),
-                () = self.owner_replaced(name, &owner, began) => Err(io::ErrorKind::Interrupted.into()),
+                () = self.owner_replaced(&head, began, &mut alarm) => Err(io::ErrorKind::Interrupted.into()),
             };
             match dialled {
                 Ok((stream, (run, clock))) => {
@@ -132,7 +133,10 @@ impl Enclave {
                 }
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
                 // A mirror is about to take over. Turned away now, every client would come back again and again.
-                Err(_) if self.env.copies > 1 && began.elapsed() < DIAL_LIMIT => pause_since(began).await,
+                Err(_) if self.env.copies > 1 && began.elapsed() < DIAL_LIMIT => {
+                    alarm.raise(&self.env, &head);
+                    pause_since(began).await;
+                }
                 Err(error) => {
                     self.env.report(Event::OwnerUnreachable(head));
                     let host = owner.host;
@@ -166,12 +170,14 @@ impl Enclave {
     }
 
     /// Returns once a fence names another owner, which ends the wait for one that hangs.
-    async fn owner_replaced(&self, name: &TenantName, owner: &Owner, began: Instant) {
+    async fn owner_replaced(&self, dialled: &Head, began: Instant, alarm: &mut Alarm) {
+        let Descriptor { name, owner, .. } = dialled.descriptor();
         sleep(SLOW_DIAL).await;
         while let Some(head) = self.env.ledger.head(name).await {
             if head.descriptor().owner != *owner {
                 return self.env.watch_if_mirror(&head);
             }
+            alarm.raise(&self.env, &head);
             pause_since(began).await;
         }
     }

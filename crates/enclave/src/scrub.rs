@@ -13,15 +13,25 @@ pub(crate) async fn run(entry: Arc<Entry>, serving: Arc<Serving>) {
 }
 
 async fn check_presence(serving: &Arc<Serving>) {
-    let env = &serving.env;
+    let (env, store) = (&serving.env, serving.env.store.files());
+    let (interval, mut losses) = (env.limits.presence_interval, store.losses());
     loop {
-        sleep(env.machine.jitter(env.limits.presence_interval)).await;
+        if let rounds @ 2.. = store.quiet_rounds() {
+            tokio::select! {
+                biased;
+                () = serving.written.notified() => {}
+                _ = losses.changed() => {}
+                () = sleep(env.machine.jitter(interval * (rounds - 1))) => {}
+            }
+        }
+        sleep(env.machine.jitter(interval)).await;
         let region = serving.region.clone();
         // Open files may no longer be the ones in the folder, so only a new generation is sure of its bytes.
         let present = env.machine.blocking(move || region.check_presence()).await;
         if let Err(error @ RegionError::Io(_)) = present {
             serving.fail(env.disk_error(serving.folder.name(), error));
         } else if let Err(error) = present.and_then(|()| Ok(serving.shipper.check_faults()?)) {
+            store.note_loss();
             serving.fail(Error::TryAgain(format!("the region changed under the enclave: {error}")));
         }
     }

@@ -67,6 +67,8 @@ pub(crate) struct Serving {
     pub signal: Signal,
     /// Wakes the chores.
     pub published: Notify,
+    /// Passes that on to the look for missing files.
+    pub written: Notify,
     /// Cancelled when the generation takes no more requests.
     pub retired: CancellationToken,
     pub answering: Mutex<Answering>,

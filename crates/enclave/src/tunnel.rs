@@ -24,7 +24,7 @@ use tokio::{
 };
 use tokio_util::sync::{CancellationToken, WaitForCancellationFutureOwned};
 
-use crate::env::Env;
+use crate::env::{Alarm, Env};
 
 const TICK: Duration = Duration::from_millis(50);
 /// The ticks between two questions to the ledger about the owners that tunnels lead to.
@@ -48,6 +48,7 @@ struct Bundle {
     /// The ledger has stopped hearing the process.
     is_silent: AtomicBool,
     is_being_checked: AtomicBool,
+    alarm: Mutex<Alarm>,
 }
 
 struct Watched {
@@ -73,6 +74,7 @@ impl Tunnels {
                 has_answered: false.into(),
                 is_silent: false.into(),
                 is_being_checked: false.into(),
+                alarm: Mutex::default(),
             });
             bundles.insert(key, Watched { bundle: Arc::downgrade(&bundle), doubted_since: None });
             bundle
@@ -121,6 +123,12 @@ async fn check(env: Arc<Env>, bundle: Arc<Bundle>, doubt: Duration) {
     // A host that is cut off from the ledger still hears of the fences of the tenants that it mirrors.
     let (head, silence) =
         answers.unwrap_or_else(|_| (env.mirrors.held(&bundle.name).pop().map(|held| held.head), Vec::new()));
+    if let Some(head) = &head
+        && bundle.is_silent.load(Relaxed)
+        && bundle.is_waiting.load(Relaxed)
+    {
+        bundle.alarm.lock().raise(&env, head);
+    }
     if head.is_some_and(|head| ![bundle.run, bundle.named].contains(&head.descriptor().owner.run))
         || silence.iter().any(|it| *it > SILENT_OWNER)
     {

@@ -11,13 +11,11 @@ use keelbox_store::{Folder, Log};
 use keelbox_wire::Node;
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
-use tokio::{
-    sync::{Semaphore, watch},
-    time::timeout,
-};
+use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
 use crate::{
+    comparisons::Comparisons,
     directory::Directory,
     metrics::Metrics,
     pace::Pace,
@@ -26,10 +24,6 @@ use crate::{
 
 /// The rate at which a host sends copies that no write is waiting for, and at which it takes them in.
 const BACKGROUND_BYTES_PER_SECOND: u64 = 260_000_000;
-/// After a restart every copy is compared at once, which must not take a thread each.
-const COMPARISONS_AT_ONCE: usize = 8;
-/// A folder that is busy or hung for this long gives its turn to the next comparison.
-const COMPARISON_TURN: Duration = Duration::from_millis(100);
 
 /// How long it takes at best to send `bytes` that no write is waiting for.
 pub fn refill_time(bytes: u64) -> Duration {
@@ -47,11 +41,13 @@ pub(crate) struct Host {
     pub metrics: Metrics,
     pub outgoing: Pace,
     pub incoming: Pace,
-    comparisons: Semaphore,
+    pub comparisons: Comparisons,
     /// Heads that have superseded generations of this host, until the enclave takes them.
     pub successors: Mutex<Vec<Head>>,
     /// The tenants whose standing may have changed, until placement takes them. Each is here once.
     pub changes: Mutex<BTreeSet<(TenantName, TenantId)>>,
+    /// The tenants whose copies have been written to, until placement takes them.
+    pub written: Mutex<BTreeSet<TenantName>>,
     pub keys: FleetKey,
     /// Tenants of which the disk may have something that is no longer needed.
     pub suspects: watch::Sender<BTreeSet<(TenantName, TenantId)>>,
@@ -81,8 +77,9 @@ impl Host {
             incoming: Pace::new(BACKGROUND_BYTES_PER_SECOND),
             successors: Mutex::default(),
             changes: Mutex::default(),
+            written: Mutex::default(),
             suspects: watch::Sender::default(),
-            comparisons: Semaphore::new(COMPARISONS_AT_ONCE),
+            comparisons: Comparisons::default(),
             keys,
             stopped: CancellationToken::new(),
         });
@@ -110,17 +107,6 @@ impl Host {
 
     pub fn note_change(&self, name: &TenantName, tenant: TenantId) {
         self.changes.lock().insert((name.clone(), tenant));
-    }
-
-    /// Runs a blocking job that compares a folder, when its turn has come.
-    pub async fn compare<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
-        let turn = self.comparisons.acquire().await;
-        let mut job = std::pin::pin!(self.machine.blocking(job));
-        if let Ok(done) = timeout(COMPARISON_TURN, &mut job).await {
-            return done;
-        }
-        drop(turn);
-        job.await
     }
 
     pub fn until_stopped<F: Future<Output = ()>>(&self, work: F) -> impl Future<Output = ()> + use<F> {

@@ -8,6 +8,7 @@
 //! [holds](Mirrors::hold) copies for others, and [heals](Mirrors::heal) a folder from whoever has the bytes.
 //! `docs/mirrors.md` has the protocol.
 
+mod comparisons;
 mod directory;
 mod heal;
 mod hold;
@@ -201,6 +202,12 @@ impl Mirrors {
         let changes = std::mem::take(&mut *self.host.changes.lock());
         let standing = |id| self.shipping.standing(id).or_else(|| self.holder.standing(id));
         changes.into_iter().map(move |(name, id)| ((name, id), standing(id)))
+    }
+
+    /// The tenants whose copies here have been written to since the last call. One that goes on being written to is
+    /// named about once a second.
+    pub fn take_written(&self) -> impl Iterator<Item = TenantName> + use<> {
+        std::mem::take(&mut *self.host.written.lock()).into_iter()
     }
 
     /// This host's copy of the tenant with this name. A reused name may briefly have two.

@@ -71,6 +71,8 @@ pub(crate) enum Order {
     Remove(Ticket, Vec<SegmentId>),
     /// The generation has ended, and claims the tenant no longer.
     Detach(Ticket),
+    /// A write is being held back until the copy has been compared.
+    Hurry(Ticket),
 }
 
 /// From the mirror, on the live link.

@@ -7,7 +7,9 @@ use keelbox_seal::{Peer, Role};
 use keelbox_wire::rpc;
 use serde::{Deserialize, Serialize};
 
-use crate::{Placer, view::SETTLED};
+use tokio::time::Instant;
+
+use crate::{Placer, planner::Event, view::SETTLED};
 use keelbox_enclave::Error;
 
 pub(crate) const SERVICE: &str = "placement";
@@ -105,6 +107,8 @@ impl Placer {
                 Response::Fenced(self.hand_over_by_order(&name, &to, generation).await)
             }
             Request::Notice(name) => {
+                let wanted = Event::Wanted(name.clone());
+                self.ask(|planner| planner.handle(wanted, Instant::now())).await;
                 if let Ok(head) = self.env.head(&name).await {
                     self.env.watch_if_mirror(&head);
                 }
@@ -114,7 +118,7 @@ impl Placer {
         }
     }
 
-    /// Has the mirrors that `head` names watch its owner, which may have died before they heard of the tenant.
+    /// Has the mirrors that `head` names see to this tenant first. Its owner may even have died before they heard of it.
     pub(crate) fn alert_mirrors(&self, head: &Head) {
         let descriptor = head.descriptor();
         for mirror in descriptor.mirrors.iter().filter(|&mirror| *mirror != self.env.me.host) {

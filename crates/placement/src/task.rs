@@ -109,7 +109,10 @@ impl Task {
     fn hear_of(&mut self, trouble: keelbox_enclave::Event) {
         match trouble {
             keelbox_enclave::Event::DiskFault(name) => self.tell(Event::DiskFault(name)),
-            keelbox_enclave::Event::OwnerUnreachable(head) => self.placer.alert_mirrors(&head),
+            keelbox_enclave::Event::OwnerUnreachable(head) => {
+                self.placer.alert_mirrors(&head);
+                self.tell(Event::Wanted(head.descriptor().name.clone()));
+            }
         }
     }
 
@@ -130,6 +133,7 @@ impl Task {
             let standing = standing.map(|standing| (standing, env.layout.group_of(&tenant.0)));
             self.tell(Event::Changed(tenant, standing));
         }
+        env.mirrors.take_written().for_each(|name| self.tell(Event::Wanted(name)));
         env.mirrors.successors().into_iter().for_each(|head| self.placer.enclave.take_up(head));
         if self.planner.tick_due() <= Instant::now() {
             self.tick();

@@ -77,19 +77,18 @@ pub fn schedule(shared: &Arc<Shared>, session: &Session, work: Agenda) {
 }
 
 pub async fn watch_for_new_generations(enclave: &Enclave, tenants: &Tenants) {
-    let mut seen = BTreeMap::new();
+    let mut put_off = BTreeMap::new();
     loop {
         sleep(NEW_GENERATION_POLL).await;
-        let mut serving = BTreeMap::new();
-        for tenant in enclave.tenants() {
-            let Some(generation) = tenant.generation() else { continue };
-            if seen.get(tenant.name()) != Some(&generation) {
-                let Ok(session) = tenant.session().await else { continue };
-                schedule(&tenants.shared(&session), &session, Agenda::EVERYTHING);
+        put_off.extend(enclave.take_begun().into_iter().map(|tenant| (tenant.name().clone(), tenant)));
+        for (name, tenant) in
+            std::mem::take(&mut put_off).into_iter().filter(|it| it.1.generation().is_some())
+        {
+            match tenant.session().await {
+                Ok(session) => schedule(&tenants.shared(&session), &session, Agenda::EVERYTHING),
+                Err(_) => _ = put_off.insert(name, tenant),
             }
-            serving.insert(tenant.name().clone(), generation);
         }
-        seen = serving;
     }
 }
 

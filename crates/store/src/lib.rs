@@ -12,6 +12,7 @@ mod blocks;
 mod cargo;
 mod checkup;
 mod config;
+mod crowd;
 mod error;
 mod folder;
 pub mod frame;

@@ -18,6 +18,7 @@ use tokio::sync::watch;
 
 use crate::{
     Ailments, Config, Error, Folder, Headroom,
+    crowd::Crowd,
     folder::{self, names},
     scrub::{Bookmarks, Turns},
 };
@@ -33,6 +34,7 @@ pub(crate) struct Shared {
     pub ailments: watch::Sender<Ailments>,
     pub bookmarks: Bookmarks,
     pub scrub_turns: Turns,
+    pub crowd: Crowd,
     pub config: Config,
     pub tenants_dir: PathBuf,
     pub headroom: Arc<Headroom>,
@@ -55,6 +57,7 @@ impl Store {
             gauge,
             bookmarks: Bookmarks::default(),
             scrub_turns: Turns::default(),
+            crowd: Crowd::default(),
             ailments: watch::Sender::default(),
             tenants_dir: disk.join("tenants"),
             headroom: Arc::new(Headroom::new(machine.disk.clone(), disk, &config)),

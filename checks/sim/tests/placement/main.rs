@@ -4,6 +4,7 @@
 
 mod capacity;
 mod cells;
+mod crowds;
 mod delays;
 mod disks;
 mod failover;

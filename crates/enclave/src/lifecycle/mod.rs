@@ -22,7 +22,8 @@ use tokio::{
 pub(crate) use self::orders::{Answer, Order};
 use crate::{
     Error,
-    boot::{Boot, BootError},
+    boot::{BOOT_TURN, Boot, BootError},
+    chores::in_turn,
     committer::Committer,
     env::{Env, checked},
     phase::{Entry, Phase},
@@ -36,6 +37,8 @@ const SOUND_GENERATION: Duration = Duration::from_secs(3);
 const LAST_VERDICTS: Duration = Duration::from_millis(100);
 /// How long a generation that is about to be drained goes on for the sake of its background work.
 const SETTLING: Duration = Duration::from_millis(500);
+/// Longer than any boot waits for its turn.
+const IN_LINE: Duration = Duration::from_secs(3600);
 const WRITE_POLL: Duration = Duration::from_millis(5);
 
 enum Next {
@@ -105,6 +108,7 @@ impl Lifecycle {
                 Next::Serve(running) => self.serve(running).await,
                 Next::Stop => break,
                 _ if self.env.stopping.is_cancelled() => break,
+                Next::Boot(Some(head)) if self.served.is_none() => self.start(head).await,
                 Next::Boot(head) => self.boot(head).await,
                 Next::Retry(delay) => self.wait(Some(delay)).await,
                 Next::Rest => self.wait(None).await,
@@ -220,6 +224,25 @@ impl Lifecycle {
         drained.ok().map(|()| serving.head.lock().clone())
     }
 
+    /// A host that starts has all its tenants to boot. They take turns, so that one with a client waits for few others.
+    async fn start(&mut self, head: Head) -> Next {
+        let (env, entry) = (self.env.clone(), self.entry.clone());
+        let mut turn = env.starts.try_acquire().ok();
+        if turn.is_none() {
+            // A client that comes meanwhile starts the boot, and so has the whole of its wait ahead.
+            self.set_patience(IN_LINE);
+            turn = tokio::select! {
+                biased;
+                () = env.stopping.cancelled() => return Next::Stop,
+                turn = env.starts.acquire() => turn.ok(),
+                () = entry.wanted.notified() => { entry.wanted.notify_one(); None }
+            };
+            self.set_patience(env.limits.boot_wait);
+        }
+        // What is boxed takes no room in the task of an idle tenant.
+        Box::pin(in_turn(turn, BOOT_TURN, self.boot(Some(head)))).await
+    }
+
     async fn boot(&mut self, head: Option<Head>) -> Next {
         let read = tokio::select! {
             biased;
@@ -330,6 +353,7 @@ impl Lifecycle {
         tokio::spawn(serving.retired.clone().run_until_cancelled_owned(scrub));
         tracing::debug!(tenant = %self.entry.name, generation = serving.generation.number, "serving");
         self.entry.phase.send_replace(Phase::Serving(serving.clone()));
+        self.env.begun.lock().insert(self.entry.name.clone());
         Ok(Next::Serve(Running { serving, ended, began: Instant::now() }))
     }
 

@@ -21,6 +21,15 @@ impl Lifecycle {
         }
     }
 
+    /// Has requests wait so much longer for the boot that has been announced.
+    pub(super) fn set_patience(&self, wait: Duration) {
+        self.entry.phase.send_modify(|phase| {
+            if let Phase::Booting { patience, .. } = phase {
+                *patience = Instant::now() + wait;
+            }
+        });
+    }
+
     pub(super) fn set_back(&mut self, setback: BootError, at_least: Duration) -> Next {
         let error = setback.error();
         let why = error.to_string();

@@ -9,6 +9,7 @@
 use std::{
     collections::{BTreeSet, VecDeque},
     sync::Arc,
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -16,7 +17,10 @@ use keelbox_chain::{Generation, Head, SegmentId, TenantId, TenantName};
 use keelbox_commit::Ranges;
 use keelbox_store::{Buffered, Chunk, Error, Extent, Faults, Folder, ScrubCursor, SetAside};
 use parking_lot::Mutex;
-use tokio::{sync::oneshot, time::Instant};
+use tokio::{
+    sync::{Notify, oneshot},
+    time::Instant,
+};
 
 use super::{Held, threads::Threads};
 use crate::{
@@ -27,15 +31,19 @@ use crate::{
 };
 
 const NOT_KEPT: &str = "this host keeps no copy of the tenant";
+/// How often placement hears of a copy that is being written to.
+const WRITTEN_NEWS: Duration = Duration::from_secs(1);
 
 pub(crate) struct Copy {
-    host: Arc<Host>,
+    pub(super) host: Arc<Host>,
     pub tenant: TenantId,
     pub name: TenantName,
     pub sealed_key: Bytes,
     pub folder: Folder,
     pub(super) bulk_threads: Threads,
     pub(super) unreadable_at: Mutex<Option<ScrubCursor>>,
+    /// Has its comparison go ahead of idle tenants'.
+    pub(super) write_waits: Notify,
     state: Mutex<State>,
 }
 
@@ -51,6 +59,8 @@ struct State {
     /// The bytes that have been put or found for the claim. They are durable, here or in the log, by the
     /// time that it is told.
     promised: Ranges,
+    /// When it was last written to, give or take [`WRITTEN_NEWS`].
+    written: Option<Instant>,
     /// Segments from before this generation that it does not need.
     strays: BTreeSet<SegmentId>,
     jobs: VecDeque<Job>,
@@ -102,6 +112,7 @@ impl Copy {
             was_claimed: false,
             compared: None,
             promised: Ranges::default(),
+            written: None,
             strays: BTreeSet::new(),
             jobs: VecDeque::new(),
             working: false,
@@ -114,6 +125,7 @@ impl Copy {
             folder,
             bulk_threads: Threads::default(),
             unreadable_at: Mutex::default(),
+            write_waits: Notify::new(),
             state: Mutex::new(state),
         })
     }
@@ -274,6 +286,10 @@ impl Copy {
         state.claim.as_ref().map(|_| state.head.clone())
     }
 
+    pub(super) fn was_written_since(&self, then: Instant) -> bool {
+        self.state.lock().written.is_some_and(|at| at + WRITTEN_NEWS >= then)
+    }
+
     /// What the folder should hold, while another host counts on this copy.
     pub(super) fn promised(&self) -> Option<Vec<Extent>> {
         let state = self.state.lock();
@@ -320,6 +336,9 @@ impl Copy {
     pub fn queue_put(&self, ticket: Ticket, chunk: Chunk) {
         let state = &mut *self.state.lock();
         let Some(claim) = state.claim.as_ref().filter(|claim| claim.ticket == ticket) else { return };
+        if state.compared.is_none() {
+            self.write_waits.notify_one();
+        }
         match state.jobs.back_mut() {
             Some(Job::Put(earlier, batch)) if earlier.ticket == ticket => batch.push(chunk),
             _ => state.jobs.push_back(Job::Put(claim.clone(), vec![chunk])),
@@ -352,8 +371,8 @@ impl Copy {
         if !is_comparison {
             return self.host.machine.system.spawn_blocking(Box::new(drain));
         }
-        let host = self.host.clone();
-        self.host.spawn(async move { host.compare(drain).await });
+        let (host, copy) = (self.host.clone(), self.clone());
+        self.host.spawn(async move { host.comparisons.run(&host.machine, &copy.write_waits, drain).await });
     }
 
     fn next_job(&self) -> Option<Job> {
@@ -432,6 +451,11 @@ impl Copy {
         let mut state = self.state.lock();
         if state.is_claimed_by(ticket) {
             state.promised.add(segment, range);
+        }
+        let now = Instant::now();
+        if state.written.is_none_or(|at| now - at >= WRITTEN_NEWS) {
+            state.written = Some(now);
+            self.host.written.lock().insert(self.name.clone());
         }
         Ok(done)
     }

@@ -42,9 +42,18 @@ type Pace = (u64, Duration);
 
 impl Holder {
     pub(super) async fn check_presence(self: Arc<Self>) {
-        loop {
+        let store = self.host.log.store();
+        let (mut losses, mut looked) = (store.losses(), Instant::now());
+        for round in 0.. {
             sleep(self.host.machine.jitter(PRESENCE_EVERY)).await;
-            let (copies, mut ailments) = (self.kept(), self.host.log.store().ailments());
+            let has_lost = losses.borrow_and_update().has_changed();
+            let rounds = if has_lost { 1 } else { store.quiet_rounds() as usize };
+            let since = mem::replace(&mut looked, Instant::now());
+            let is_due = |(number, copy): &(usize, Arc<Copy>)| {
+                (number + round).is_multiple_of(rounds) || copy.was_written_since(since)
+            };
+            let copies = Vec::from_iter(self.kept().into_iter().enumerate().filter(is_due).map(|it| it.1));
+            let mut ailments = store.ailments();
             let check =
                 self.host.machine.blocking(move || copies.iter().for_each(|copy| copy.check_presence()));
             // A copy whose folder hangs loses its claim, and so the next round passes over it.
@@ -167,6 +176,7 @@ impl Copy {
         let check = || self.promised().map_or(Ok(()), |extents| self.folder.check_presence(&extents));
         // The first look can race with the removal of a segment.
         if let Err(error) = check().or_else(|_| check()).and_then(|()| self.check_faults()) {
+            self.host.log.store().note_loss();
             self.fault(&error);
         }
     }

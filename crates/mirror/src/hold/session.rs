@@ -110,6 +110,10 @@ impl Session {
             Order::Remove(ticket, segments) => {
                 self.copies.get(&ticket).inspect(|copy| copy.queue_removal(ticket, segments)).cloned()
             }
+            Order::Hurry(ticket) => {
+                self.copies.get(&ticket)?.write_waits.notify_one();
+                None
+            }
             Order::Detach(ticket) => {
                 self.holder.tickets.lock().remove(&ticket);
                 self.copies.remove(&ticket)?.detach(ticket, "the owner has let go");

@@ -59,6 +59,7 @@ impl Shipment {
         let cost = bytes.min(URGENT_TENANT_BYTES) as u32;
         let mut reserved = self.room_on_a_whole_mirror(cost).await;
         let state = &mut *self.state.lock();
+        self.rouse(state);
         let mut rooms = Vec::new();
         // The bulk link can outrun the attachment, and a mirror turns away a ticket that it has yet to hear of.
         for (index, attachment) in attachments(&mut state.mirrors).filter(|(_, it)| it.compared) {

@@ -24,12 +24,15 @@ use tokio::{
 pub(crate) use self::peer::Peer;
 use self::{
     peer::Used,
-    shipment::{OnDurable, Shipment},
+    shipment::{OnDurable, Restless, Shipment},
 };
 use crate::{Standing, heal::Healer, hold::Holder, host::Host, pair::Pairs, protocol::Span};
 
 /// How often shipments look for something to retry.
 const TICK: Duration = Duration::from_millis(250);
+/// How many shipments at rest attach to a mirror that is back, and the pause before the next so many.
+const REATTACHED_AT_ONCE: usize = 64;
+const REATTACH_GAP: Duration = Duration::from_millis(10);
 /// What a mirror that has just hung can add to the change from one generation to the next.
 const LEVELLING: Duration = Duration::from_millis(100);
 /// How long another holder has to say which heads it has seen.
@@ -144,9 +147,9 @@ impl Shipper {
         self.0.0.has_far_to_go.load(Relaxed)
     }
 
-    /// A write is being held back. If that is for want of a mirror, the tenant is copied before those that are idle.
+    /// A write is being held back. If that is for want of a mirror, the tenant is compared and copied before those that are idle.
     pub fn note_waiting_write(&self) {
-        self.0.0.state.lock().is_write_waiting = true;
+        self.0.0.note_waiting_write();
     }
 
     pub fn progress(&self) -> watch::Receiver<Progress> {
@@ -166,6 +169,7 @@ pub(crate) struct Shipping {
     holder: Arc<Holder>,
     pairs: Arc<Pairs>,
     shipments: Mutex<BTreeMap<TenantId, Weak<Shipment>>>,
+    restless: Restless,
     peers: Mutex<BTreeMap<HostName, Arc<Peer>>>,
     /// Until when each tenant that had no whole mirror when last seen takes writes. A new generation gets no longer,
     /// as a write that stalls would end that one too.
@@ -175,13 +179,14 @@ pub(crate) struct Shipping {
 impl Shipping {
     pub fn start(holder: &Arc<Holder>, healer: &Arc<Healer>, pairs: &Arc<Pairs>) -> Arc<Self> {
         let host = &holder.host;
-        let (shipments, peers, unmirrored) = Default::default();
+        let (shipments, restless, peers, unmirrored) = Default::default();
         let shipping = Arc::new(Self {
             host: host.clone(),
             healer: healer.clone(),
             holder: holder.clone(),
             pairs: pairs.clone(),
             shipments,
+            restless,
             peers,
             unmirrored,
         });
@@ -208,6 +213,7 @@ impl Shipping {
         let shipment = Shipment::new(self, head, folder, &needs, others, writable_until, on_durable);
         self.holder.learn(head);
         self.shipments.lock().insert(head.tenant(), Arc::downgrade(&shipment));
+        self.restless.lock().push((head.tenant(), Arc::downgrade(&shipment)));
         shipment.note_change();
         shipment.tend();
         if shipment.peers.is_empty() || needs.is_empty() {
@@ -270,30 +276,41 @@ impl Shipping {
     }
 
     fn open(&self) -> Vec<Arc<Shipment>> {
-        let mut shipments = Vec::new();
-        self.shipments
-            .lock()
-            .retain(|_, weak| weak.upgrade().map(|shipment| shipments.push(shipment)).is_some());
+        let mut shipments = Vec::from_iter(self.shipments.lock().values().filter_map(Weak::upgrade));
         shipments.retain(|shipment| shipment.is_open());
         shipments
     }
 
+    /// Has every shipment attach over a link that has come up. Those at rest have a whole mirror, and go a few at a time.
+    async fn reattach(&self) {
+        let (resting, restless): (Vec<_>, Vec<_>) = self.open().into_iter().partition(|it| it.is_resting());
+        restless.iter().for_each(Shipment::tend);
+        let resting = Vec::from_iter(resting.into_iter().map(|it| Arc::downgrade(&it)));
+        for some in resting.chunks(REATTACHED_AT_ONCE) {
+            some.iter().filter_map(Weak::upgrade).for_each(|it| it.tend());
+            sleep(REATTACH_GAP).await;
+        }
+    }
+
     fn tick(&self) {
-        let (mut missing, mut unwritable) = (0, 0);
-        for shipment in self.open() {
+        let restless = std::mem::take(&mut *self.restless.lock());
+        for (tenant, weak) in restless {
+            let Some(shipment) = weak.upgrade().filter(|it| it.is_open()) else {
+                self.shipments.lock().extract_if(tenant..=tenant, |_, it| it.ptr_eq(&weak)).for_each(drop);
+                continue;
+            };
             shipment.tend();
+            if !shipment.try_to_rest() {
+                self.restless.lock().push((tenant, weak));
+            }
             let writable_until = shipment.state.lock().writable_until;
             let (progress, mirrors) = (shipment.progress.borrow(), &shipment.head.descriptor().mirrors);
-            missing += mirrors.iter().filter(|mirror| !progress.whole.contains(mirror)).count() as i64;
-            unwritable += i64::from(!progress.writable);
             if mirrors.is_empty() || !progress.whole.is_empty() {
                 self.unmirrored.lock().remove(&shipment.head.tenant());
             } else {
                 self.unmirrored.lock().insert(shipment.head.tenant(), writable_until);
             }
         }
-        self.host.metrics.missing_copies.set(missing);
-        self.host.metrics.unwritable_tenants.set(unwritable);
         self.peers.lock().retain(|_, peer| !peer.retire_if_idle());
     }
 }

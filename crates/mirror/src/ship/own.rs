@@ -30,7 +30,9 @@ impl Shipment {
         let (mut retry, generation) = (RETRY, self.head.generation().number);
         while self.is_open() {
             let (folder, needed) = (self.folder.clone(), needs.clone());
-            if let Ok(held) = self.host.compare(move || folder.compare_needed(generation, &needed)).await {
+            let compare = move || folder.compare_needed(generation, &needed);
+            if let Ok(held) = self.host.comparisons.run(&self.host.machine, &self.write_waits, compare).await
+            {
                 let wants = self.count_own(held.iter(), &needs);
                 if wants.is_empty() {
                     return;

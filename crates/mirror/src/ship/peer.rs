@@ -277,8 +277,11 @@ impl Peer {
                     *link.owner.lock() = Arc::downgrade(self);
                     self.state.lock().connection = Some(connection);
                     self.dialled.notify_waiters();
-                    shipping.open().iter().for_each(Shipment::tend);
-                    link.ended().await;
+                    tokio::select! {
+                        biased;
+                        () = link.ended() => {}
+                        () = shipping.reattach() => link.ended().await,
+                    }
                     let broken = self.state.lock().connection.take().expect("only this task clears it");
                     for (ticket, attachment) in broken.tickets {
                         attachment

@@ -2,16 +2,19 @@
 //!
 //! This is the shell around the [`Tally`]: it turns the generation's commits into orders, the mirrors' notices
 //! into entries in the tally, and the tally into [`Progress`].
+//!
+//! A shipment is tended a few times a second until it comes to **rest**, when only an event can change it. Every event
+//! [rouses](Shipment::rouse) it, so the cost follows the tenants that are busy.
 
 use std::{
     sync::{
-        Arc,
+        Arc, Weak,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     time::Duration,
 };
 
-use keelbox_chain::{Head, HostName, SegmentId};
+use keelbox_chain::{Head, HostName, SegmentId, TenantId};
 use keelbox_commit::{Durable, Quorum, Tally};
 use keelbox_store::{Chunk, Extent, Faults, Folder};
 use parking_lot::Mutex;
@@ -38,6 +41,8 @@ const STUCK: Duration = Duration::from_secs(15);
 const REATTACH: Duration = Duration::from_millis(500);
 
 pub(super) type OnDurable = Box<dyn Fn() + Send + Sync>;
+/// The shipments that are not at rest, each once.
+pub(super) type Restless = Arc<Mutex<Vec<(TenantId, Weak<Shipment>)>>>;
 
 pub(super) struct Shipment {
     pub host: Arc<Host>,
@@ -56,6 +61,10 @@ pub(super) struct Shipment {
     pub changed: Notify,
     /// Wakes the task that cleans [`State::unreadable`] away.
     pub found_unreadable: Notify,
+    /// Has the comparison of this host's own folder go ahead of idle tenants'.
+    pub write_waits: Notify,
+    restless: Restless,
+    me: Weak<Self>,
 }
 
 pub(super) struct State {
@@ -67,6 +76,9 @@ pub(super) struct State {
     /// Segments that no host can read, and that are all that a mirror lacks.
     pub unreadable: Vec<SegmentId>,
     open: bool,
+    is_resting: bool,
+    /// It has had a commit since it was last tended.
+    has_committed: bool,
     /// Some mirror has been whole in this generation, or none is needed.
     was_mirrored: bool,
     /// Until when writes are taken, if no mirror is whole by then.
@@ -150,9 +162,16 @@ pub(super) fn attachments(mirrors: &mut [Mirror]) -> impl Iterator<Item = (usize
     mirrors.iter_mut().enumerate().filter_map(|(index, mirror)| Some((index, mirror.attachment.as_mut()?)))
 }
 
+/// Adds an open shipment to the host's gauges, or with a `sign` of -1 takes it off.
+fn count(host: &Host, head: &Head, progress: &Progress, sign: i64) {
+    let missing = head.descriptor().mirrors.iter().filter(|mirror| !progress.whole.contains(mirror));
+    host.metrics.missing_copies.inc_by(sign * missing.count() as i64);
+    host.metrics.unwritable_tenants.inc_by(sign * i64::from(!progress.writable));
+}
+
 impl Shipment {
     pub fn new(
-        Shipping { host, healer, holder, .. }: &Shipping,
+        Shipping { host, healer, holder, restless, .. }: &Shipping,
         head: &Head,
         folder: Folder,
         needs: &[Extent],
@@ -172,7 +191,9 @@ impl Shipment {
         let mirrors = peers.iter().map(mirror).collect();
         let writable_until = writable_until.unwrap_or(now + WRITABLE_GRACE);
         let writable = now < writable_until;
-        Arc::new(Self {
+        let progress = Progress { writable, ..Progress::default() };
+        count(host, head, &progress, 1);
+        Arc::new_cyclic(|me| Self {
             host: host.clone(),
             healer: healer.clone(),
             head: head.clone(),
@@ -186,14 +207,19 @@ impl Shipment {
                 mirrors,
                 unreadable: Vec::new(),
                 open: true,
+                is_resting: false,
+                has_committed: false,
                 was_mirrored: false,
                 writable_until,
                 is_write_waiting: false,
             }),
-            progress: watch::Sender::new(Progress { writable, ..Progress::default() }),
+            progress: watch::Sender::new(progress),
             has_far_to_go: AtomicBool::new(false),
             changed: Notify::new(),
             found_unreadable: Notify::new(),
+            write_waits: Notify::new(),
+            restless: restless.clone(),
+            me: me.clone(),
         })
     }
 
@@ -224,6 +250,9 @@ impl Shipment {
         let bytes = chunks.iter().map(|chunk| chunk.bytes.len() as u64).sum();
         let state = &mut *self.state.lock();
         state.tally.commit(number, needs, dropped);
+        if !std::mem::replace(&mut state.has_committed, true) {
+            self.write_waits.notify_one();
+        }
         let mut large = Vec::new();
         for (index, attachment) in attachments(&mut state.mirrors) {
             // On the live link, every other tenant's commits would wait behind it. Without room, it leaves a gap.
@@ -282,15 +311,61 @@ impl Shipment {
         let level =
             attachments(&mut state.mirrors).filter(|(index, it)| it.compared && state.tally.is_whole(*index));
         let whole = level.map(|(index, _)| self.peers[index].name.clone()).collect();
-        self.progress.send_replace(Progress { whole, ..Progress::default() });
+        let last = self.progress.send_replace(Progress { whole, ..Progress::default() });
+        count(&self.host, &self.head, &last, -1);
+        self.rouse(state);
         self.note_change();
         (0..self.peers.len()).for_each(|index| self.end_attachment(state, index));
         self.changed.notify_waiters();
     }
 
+    /// A write is being held back, so whoever has yet to compare a folder for it should do that first.
+    pub fn note_waiting_write(&self) {
+        let state = &mut *self.state.lock();
+        if !std::mem::replace(&mut state.is_write_waiting, true) {
+            self.write_waits.notify_one();
+            for (index, attachment) in attachments(&mut state.mirrors).filter(|(_, it)| !it.compared) {
+                self.peers[index].send(Order::Hurry(attachment.ticket));
+            }
+        }
+    }
+
+    /// Ends a rest. All was well until now, so every time-out starts afresh.
+    pub fn rouse(&self, state: &mut State) {
+        if std::mem::take(&mut state.is_resting) {
+            let now = Instant::now();
+            state.writable_until = now + WRITABLE_GRACE;
+            attachments(&mut state.mirrors).for_each(|(_, it)| (it.moved, it.lacked) = (now, None));
+            self.restless.lock().push((self.head.tenant(), self.me.clone()));
+        }
+    }
+
+    /// Comes to rest if it takes writes, and each mirror is level or out of reach. A link that comes up rouses it.
+    pub fn try_to_rest(&self) -> bool {
+        let state = &mut *self.state.lock();
+        let has_committed = std::mem::take(&mut state.has_committed);
+        let is_still = |(index, mirror): (usize, &Mirror)| match &mirror.attachment {
+            Some(it) => {
+                it.current && !it.catching_up && it.under_way.is_empty() && state.tally.is_whole(index)
+            }
+            None => !self.peers[index].is_connected(),
+        };
+        state.is_resting = state.open
+            && !has_committed
+            && state.tally.is_settled()
+            && (state.has_current() || self.head.descriptor().mirrors.is_empty())
+            && state.mirrors.iter().enumerate().all(is_still);
+        state.is_resting
+    }
+
+    pub fn is_resting(&self) -> bool {
+        self.state.lock().is_resting
+    }
+
     /// Attaches to mirrors that can be reached again, and retries what has stalled.
     pub fn tend(self: &Arc<Self>) {
         let (state, now) = (&mut *self.state.lock(), Instant::now());
+        self.rouse(state);
         for (mirror, peer) in state.mirrors.iter_mut().zip(&self.peers) {
             if state.open && mirror.attachment.is_none() && mirror.retry_at <= now && peer.is_connected() {
                 let ticket = Ticket(self.host.machine.random());
@@ -307,6 +382,9 @@ impl Shipment {
                     under_way: Vec::new(),
                 };
                 mirror.attachment = bulk.map(attach);
+                if state.is_write_waiting {
+                    peer.send(Order::Hurry(ticket));
+                }
             }
         }
         state.judge_lag(now);
@@ -392,6 +470,7 @@ impl Shipment {
         if !state.open {
             return;
         }
+        self.rouse(state);
         for (index, Mirror { attachment, dismissed, .. }) in state.mirrors.iter_mut().enumerate() {
             // A mirror that failed on a commit is not whole again merely by holding the ones before it.
             let proved = !*dismissed || state.tally.is_settled();
@@ -432,7 +511,8 @@ impl Shipment {
                 }),
             };
             if *self.progress.borrow() != new {
-                self.progress.send_replace(new);
+                count(&self.host, &self.head, &new, 1);
+                count(&self.host, &self.head, &self.progress.send_replace(new), -1);
                 self.note_change();
             }
         }

@@ -2,13 +2,16 @@
 //!
 //! The ledger is asked about an owner once for all its tenants. Their heads are read meanwhile, so that a takeover
 //! waits for only one answer.
+//!
+//! A host may inherit thousands of tenants, of which few have clients. Those go at once, and the idle ones a few at a
+//! time, so that the outage and the neighbours' waits follow the busy tenants alone.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
 
-use keelbox_chain::{Descriptor, Head, HostName, Placement, RunId};
+use keelbox_chain::{Descriptor, Head, HostName, Placement, RunId, TenantName};
 use keelbox_enclave::State;
 use keelbox_ledger_client::RunState;
 use keelbox_machine::Moment;
@@ -30,6 +33,29 @@ const RECHECK: Duration = Duration::from_secs(1);
 const FRESH: Duration = Duration::from_millis(1500);
 /// The pause after a takeover that failed.
 pub(super) const RETRY: Duration = Duration::from_millis(500);
+
+/// A host with no more copies than this sees to them all at once.
+const FEW_COPIES: usize = 512;
+/// Idle tenants whose heads are being read, and again that are being taken. Each takes a round trip or two to the ledger.
+/// The first is for a cell that has clients to disturb.
+const IDLE_AT_ONCE: (usize, usize) = (32, 256);
+/// One that takes longer than this gives its place to the next.
+const IDLE_TURN: Duration = Duration::from_secs(1);
+
+/// The idle tenants that something is under way for, and since when.
+#[derive(Default)]
+pub(super) struct Window(BTreeMap<TenantName, Moment>);
+
+impl Window {
+    fn has_room(&mut self, view: &View) -> bool {
+        self.0.retain(|_, began| view.now - *began < IDLE_TURN);
+        self.0.len() < if view.tenants.is_any_wanted() { IDLE_AT_ONCE.0 } else { IDLE_AT_ONCE.1 }
+    }
+
+    pub fn end(&mut self, name: &TenantName) {
+        self.0.remove(name);
+    }
+}
 
 /// What is in doubt about the tenants in one situation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -61,6 +87,10 @@ pub(super) struct Failover {
     reading: BTreeSet<Tenant>,
     /// The heads that have been read for the generations that are held, and when.
     heads: BTreeMap<Tenant, (Head, Moment)>,
+    idle_reads: Window,
+    pub idle_takeovers: Window,
+    /// When this host last began to take an idle tenant for which it is first in turn.
+    took_idle: Moment,
 }
 
 fn pause_after(doubt: Duration) -> Duration {
@@ -85,6 +115,10 @@ impl Failover {
         if self.heads.get(tenant).is_some_and(|(head, _)| Some(&head.fence) != held) {
             self.heads.remove(tenant);
         }
+    }
+
+    fn window(&mut self, doubt: Doubt) -> &mut Window {
+        if matches!(doubt, Doubt::Lost { .. }) { &mut self.idle_takeovers } else { &mut self.idle_reads }
     }
 
     fn doubt(&mut self, view: &View, held: &Held) -> Doubt {
@@ -124,7 +158,7 @@ impl Failover {
 impl Planner {
     pub(super) fn fail_over(&mut self, gauges: &dyn Gauges) {
         let (view, failover, now) = (&self.view, &mut self.failover, self.view.now);
-        let doubts = Vec::from_iter(
+        let mut doubts = Vec::from_iter(
             view.tenants.held.iter().map(|(held, _)| (held.clone(), failover.doubt(view, held))),
         );
         failover.inquiries.retain(|&(group, run), inquiry| {
@@ -135,14 +169,33 @@ impl Planner {
             }
             is_needed || inquiry.due == Moment::NEVER
         });
+        doubts.sort_by_key(|(held, doubt)| (!held.is_wanted, *doubt == Doubt::Unclaimed));
         for (held, doubt) in doubts {
             self.view.tenants.held.judge(&held, &doubt, now);
-            while doubt != Doubt::Nothing
-                && let Some((tenant, head)) = self.view.tenants.held.next_due(&held, now)
-            {
-                let due = self.look_into(&tenant, head, &held, doubt, gauges);
-                self.view.tenants.held.look_again(&tenant, due);
+            if doubt != Doubt::Nothing {
+                self.look_into_cohort(&held, doubt, gauges);
             }
+        }
+    }
+
+    fn look_into_cohort(&mut self, held: &Held, doubt: Doubt, gauges: &dyn Gauges) {
+        let (view, now) = (&self.view, self.view.now);
+        let is_paced = !held.is_wanted && view.tenants.held.len() > FEW_COPIES;
+        let turn = Case::new(view, &held.lineup).turn().filter(|_| matches!(doubt, Doubt::Lost { .. }));
+        // An earlier holder needs about as long for its idle tenants as this host does for its own.
+        if is_paced && turn > Some(0) && now - self.failover.took_idle < view.liveness.timeout() {
+            return;
+        }
+        while (!is_paced || self.failover.window(doubt).has_room(&self.view))
+            && let Some((tenant, head)) = self.view.tenants.held.next_due(held, now)
+        {
+            let actions = self.actions.len();
+            let due = self.look_into(&tenant, head, held, doubt, gauges);
+            if is_paced && self.actions.len() > actions {
+                self.failover.window(doubt).0.insert(tenant.0.clone(), now);
+                self.failover.took_idle = if turn == Some(0) { now } else { self.failover.took_idle };
+            }
+            self.view.tenants.held.look_again(&tenant, due);
         }
     }
 
@@ -197,6 +250,7 @@ impl Planner {
 
     pub(super) fn note_head(&mut self, tenant: &Tenant, reading: Reading) {
         assert!(self.failover.reading.remove(tenant), "only a head that was asked for is read");
+        self.failover.idle_reads.end(&tenant.0);
         let (view, now) = (&self.view, self.view.now);
         let Some(held) = view.tenants.held.get(tenant) else { return };
         let pause = match (view.tenants.held.verdict_on(tenant), &reading) {

@@ -25,6 +25,8 @@ pub(crate) enum Event {
     /// How a tenant stands now, with its ledger group. `None` if this host no longer keeps it.
     Changed(Tenant, Option<(Standing, usize)>),
     DiskFault(TenantName),
+    /// The tenant's copy here has been written to, or a client is waiting for its owner.
+    Wanted(TenantName),
     Heard(Endpoint, Heartbeat),
     /// A dial that began then was turned away.
     Refused(Endpoint, Instant),

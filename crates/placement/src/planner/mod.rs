@@ -3,7 +3,7 @@
 //! - A tenant has at most one job or order at a time, and one read of its head. Nothing else that is under way grows
 //!   with the number of tenants.
 //! - No served tenant is drained while its ledger group has no leader.
-//! - Tenants that cannot write go first, and wait for no limit.
+//! - Tenants that cannot write go first, and wait for no limit, unless they are many and have no clients.
 //! - A plan costs in proportion to the [cohorts](crate::view::cohorts), and to the tenants that have changed. Those that
 //!   only wait are looked at again at a fixed rate, however many they are.
 //!
@@ -119,6 +119,7 @@ impl Planner {
                 view.tenants.note(&tenant, standing, &view.me.host, (self.last_round, now));
                 self.failover.forget_stale_head(&tenant, view);
             }
+            Event::Wanted(name) => view.tenants.want(name, now),
             Event::DiskFault(name) => {
                 (view.health.well_since, view.health.last_disk_fault) = (now, Some(now));
                 self.faults.note(name, now);
@@ -192,6 +193,7 @@ impl Planner {
         self.last_round = view.now;
         view.answers.retain(|_, (_, at)| view.now - *at < ANSWER_FRESH);
         self.setbacks.forget_old(view.now);
+        view.tenants.forget_old_wants(view.now);
         let neighbours = view.neighbours();
         if view.liveness.watch(&neighbours, view.at) {
             self.actions.push(Action::Watch(neighbours));
@@ -234,6 +236,7 @@ impl Planner {
     fn end(&mut self, name: TenantName, outcome: Outcome) {
         let (now, has_failed) = (self.view.now, outcome == Outcome::Failed);
         let errand = self.busy.remove(&name).expect("only what has begun ends");
+        self.failover.idle_takeovers.end(&name);
         let next_takeover = if errand == Errand::Takeover { self.in_about(failover::RETRY) } else { now };
         let next_look = if outcome == Outcome::Declined { now + self.between_looks() } else { now };
         self.view.tenants.held.look_again_by_name(&name, next_takeover);

@@ -169,7 +169,7 @@ impl<'a> Case<'a> {
     }
 
     /// How many holders may try before this one. `None` if it is no holder.
-    fn turn(&self) -> Option<u32> {
+    pub fn turn(&self) -> Option<u32> {
         let owner = &self.lineup.owner;
         let place = self.lineup.holders().position(|holder| holder == self.me)?;
         let is_fit = |holder: &&HostName| match self.liveness.opinion_of_host(holder, self.now) {

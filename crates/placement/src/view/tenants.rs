@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use keelbox_chain::{Descriptor, HostName, Owner, Placement};
+use keelbox_chain::{Descriptor, HostName, Owner, Placement, TenantName};
 use keelbox_machine::Moment;
 use keelbox_mirror::{Progress, Standing};
 
@@ -13,6 +13,8 @@ use crate::planner::{Doubt, Remedies};
 const ABSENCE_MEMORY: Duration = Duration::from_secs(20);
 /// Every generation begins with its mirrors absent for less than this.
 pub(crate) const ATTACHING: Duration = Duration::from_secs(1);
+/// How long a tenant is wanted after a sign of its clients. Those come about once a second.
+const WANTED_FOR: Duration = Duration::from_millis(2500);
 
 /// The part of a descriptor that placement goes by.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -46,7 +48,7 @@ impl Lineup {
 }
 
 /// Any copy on this host, as failover sees it.
-#[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Held {
     pub lineup: Lineup,
     /// This process serves it.
@@ -54,6 +56,8 @@ pub(crate) struct Held {
     pub is_claimed: bool,
     /// An owner has claimed it since this process started.
     pub was_claimed: bool,
+    /// A client is using it, or waiting for it.
+    pub is_wanted: bool,
 }
 
 /// A tenant that this process serves, as upkeep sees it.
@@ -86,6 +90,8 @@ pub(crate) struct Tenants {
     rebooting: BTreeMap<Tenant, (Absences, Moment)>,
     /// When each host last took up a copy again that it had been absent from.
     pub resumed: BTreeMap<HostName, Moment>,
+    /// The last sign of each wanted tenant's clients.
+    wanted: BTreeMap<TenantName, Moment>,
 }
 
 impl Tenants {
@@ -105,7 +111,8 @@ impl Tenants {
             return;
         };
         let lineup = Lineup::of(head.descriptor(), group);
-        let held = Held { lineup: lineup.clone(), is_shipped: shipped.is_some(), is_claimed, was_claimed };
+        let (is_shipped, is_wanted) = (shipped.is_some(), self.wanted.contains_key(&tenant.0));
+        let held = Held { lineup: lineup.clone(), is_shipped, is_claimed, was_claimed, is_wanted };
         self.held.put(tenant, head.clone(), held, 0, now);
         let Some((progress, bytes)) = shipped else {
             self.owned.remove(tenant);
@@ -123,6 +130,29 @@ impl Tenants {
             }
         }
         self.owned.put(tenant, head, Owned { lineup, progress, absent }, bytes, now);
+    }
+
+    pub fn want(&mut self, name: TenantName, now: Moment) {
+        if self.wanted.insert(name.clone(), now).is_none() {
+            self.set_wanted(&name, true, now);
+        }
+    }
+
+    pub fn is_any_wanted(&self) -> bool {
+        !self.wanted.is_empty()
+    }
+
+    pub fn forget_old_wants(&mut self, now: Moment) {
+        let old = Vec::from_iter(self.wanted.extract_if(.., |_, at| now - *at > WANTED_FOR));
+        old.iter().for_each(|(name, _)| self.set_wanted(name, false, now));
+    }
+
+    fn set_wanted(&mut self, name: &TenantName, is_wanted: bool, now: Moment) {
+        let named =
+            self.held.named(name).map(|(tenant, it)| (tenant.clone(), it.head.clone(), it.situation.clone()));
+        for (tenant, head, held) in Vec::from_iter(named) {
+            self.held.put(&tenant, head, Held { is_wanted, ..Held::clone(&held) }, 0, now);
+        }
     }
 
     /// The other hosts that more than half of this host's tenants depend on, the most usual mirrors first. One that owns

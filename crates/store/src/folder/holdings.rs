@@ -369,8 +369,17 @@ impl Folder {
         let rested = || holdings.noted_at.is_none_or(|at| at.elapsed() >= config.note_interval);
         let is_due = holdings.unnoted_bytes >= config.note_bytes.1
             || holdings.unnoted_bytes >= config.note_bytes.0 && rested();
+        let lags = holdings.unnoted_bytes > 0;
         drop(holdings);
         if is_due && !self.0.noting.is_locked() {
+            self.note_the_rest();
+        } else if lags {
+            self.store().crowd.add_unnoted(self);
+        }
+    }
+
+    pub(crate) fn note_the_rest(&self) {
+        if self.0.holdings.lock().unnoted_bytes > 0 {
             let _ = self.load_note().and_then(|()| self.write_note());
         }
     }
