@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use futures::{StreamExt, stream};
 use keelbox_enclave::{
-    Enclave, LedgerTime, Session,
+    Enclave, LedgerTime, Session, Tenant,
     files::{Content, Entry, FileError, FileTxn},
 };
 
@@ -13,19 +14,22 @@ use crate::{names, object::credible, ops::multipart::remove_upload};
 pub const ABANDONED_AFTER: Duration = Duration::from_secs(7 * 24 * 3600);
 const FIRST_SWEEP_AFTER: Duration = Duration::from_secs(60);
 const SWEEP_EVERY: Duration = Duration::from_secs(3600);
+/// Their looks share their messages to the ledger.
+const TENANTS_AT_ONCE: usize = 16;
 const UPLOADS_PER_LOOK: usize = 256;
 
 pub async fn run(enclave: &Enclave) {
     tokio::time::sleep(enclave.machine().jitter(FIRST_SWEEP_AFTER)).await;
     loop {
-        for tenant in enclave.tenants() {
+        let visit = async |tenant: Tenant| {
             // A tenant that is unavailable now is swept next time.
-            let Ok(session) = tenant.session().await else { continue };
+            let Ok(session) = tenant.session().await else { return };
             // The last time heard is a lower bound, which is enough to say that an upload is abandoned.
             if let Ok(removed @ 1..) = sweep(&session, session.time()).await {
                 tracing::info!(tenant = %session.name(), removed, "removed abandoned multipart uploads");
             }
-        }
+        };
+        stream::iter(enclave.tenants()).for_each_concurrent(TENANTS_AT_ONCE, visit).await;
         tokio::time::sleep(enclave.machine().jitter(SWEEP_EVERY)).await;
     }
 }

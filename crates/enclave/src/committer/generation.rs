@@ -72,6 +72,8 @@ pub(super) struct Generation {
     is_too_late: bool,
     /// It has something to seal, or is to end, as soon as the holders or the ledger allow.
     is_held_up: bool,
+    /// The committer checks it for stalls.
+    is_watched: bool,
     /// The commits that are not yet durable, oldest first, each with its number and when it was sealed.
     batches: VecDeque<(u64, Instant, Batch)>,
     /// This host's syncs that are under way, oldest first, each with its number and when it began.
@@ -92,6 +94,7 @@ impl Generation {
             is_sealing: false,
             is_too_late: false,
             is_held_up: false,
+            is_watched: false,
             batches: VecDeque::new(),
             syncs: VecDeque::new(),
             syncs_begun: 0,
@@ -364,8 +367,15 @@ impl Generation {
         serving.published.notify_one();
     }
 
-    pub fn is_waiting(&self) -> bool {
-        self.pipeline.is_waiting() || !self.syncs.is_empty()
+    /// Its id, unless it is being watched already.
+    pub fn begin_watch(&mut self) -> Option<SignalId> {
+        (!std::mem::replace(&mut self.is_watched, true)).then(|| self.id())
+    }
+
+    /// Ends the watch, unless it is waiting for something.
+    pub fn keep_watch(&mut self) -> bool {
+        self.is_watched = self.pipeline.is_waiting() || self.pipeline.has_riders() || !self.syncs.is_empty();
+        self.is_watched
     }
 
     /// Fails the generation if its disk, its mirrors or the ledger have taken too long. True if it should

@@ -48,6 +48,7 @@ impl Committer {
             generations: BTreeMap::new(),
             to_seal: Line::default(),
             to_send: Line::default(),
+            watched: Vec::new(),
             signalled: Vec::new(),
             next_tick: None,
             batch_due: None,
@@ -77,6 +78,8 @@ struct Task {
     to_seal: Line,
     /// Those that may have an anchor or a check to send.
     to_send: Line,
+    /// Those that may be waiting for the disk, a mirror or the ledger. Idle ones are not looked at.
+    watched: Vec<SignalId>,
     signalled: Vec<SignalId>,
     /// While it is set, requests do not wake the committer.
     next_tick: Option<BoxFuture<'static, ()>>,
@@ -208,6 +211,7 @@ impl Task {
     fn with(&mut self, id: SignalId, event: impl FnOnce(&mut Generation, &mut Io)) {
         if let Some(generation) = self.generations.get_mut(&id) {
             event(generation, &mut self.io);
+            self.watched.extend(generation.begin_watch());
             if generation.is_held_up() {
                 self.to_seal.push(id);
             }
@@ -223,6 +227,7 @@ impl Task {
             && let Some(id) = self.to_seal.pop()
         {
             let Entry::Occupied(mut generation) = self.generations.entry(id) else { continue };
+            self.watched.extend(generation.get_mut().begin_watch());
             if generation.get_mut().seal_or_finish(&mut self.io) {
                 generation.remove().end(&mut self.io);
             } else if generation.get().has_anchor() {
@@ -250,10 +255,15 @@ impl Task {
     fn end_stalled(&mut self, context: &mut Context, mut is_waiting: bool) {
         if self.stall_check.take_if(|timer| timer.poll_unpin(context).is_ready()).is_some() {
             let now = Instant::now();
-            for (_, stalled) in self.generations.extract_if(.., |_, it| it.fail_if_stalled(now)) {
-                stalled.end(&mut self.io);
-            }
-            is_waiting = self.generations.values().any(Generation::is_waiting);
+            self.watched.retain(|&id| {
+                let Entry::Occupied(mut generation) = self.generations.entry(id) else { return false };
+                if generation.get().fail_if_stalled(now) {
+                    generation.remove().end(&mut self.io);
+                    return false;
+                }
+                generation.get_mut().keep_watch()
+            });
+            is_waiting = !self.watched.is_empty();
         }
         if is_waiting && self.stall_check.is_none() {
             let _ = self.stall_check.insert(Box::pin(sleep(STALL_CHECK))).poll_unpin(context);

@@ -84,7 +84,7 @@ impl Holder {
         let mut scrubs = BTreeMap::new();
         loop {
             self.review(&mut scrubs, &healer);
-            sleep(REVIEW_EVERY).await;
+            sleep(REVIEW_EVERY * self.host.log.store().quiet_rounds()).await;
         }
     }
 
@@ -94,7 +94,8 @@ impl Holder {
         let copies =
             Vec::from_iter(self.kept().into_iter().filter_map(|copy| Some((bytes_of(&copy)?, copy))));
         let time_for = |bytes: u64| Duration::from_secs_f64(bytes as f64 / LOWEST_BYTES_PER_SECOND as f64);
-        let opening = time_for(FOLDER_COST_BYTES * copies.len() as u64);
+        let rounds = self.host.log.store().quiet_rounds();
+        let opening = time_for(FOLDER_COST_BYTES * copies.len() as u64) * rounds;
         let reading = time_for(copies.iter().map(|(bytes, _)| bytes).sum());
         let period = (opening + reading).clamp(SCRUB_REST, SCRUB_PASS);
         let mut earlier = mem::take(scrubs);

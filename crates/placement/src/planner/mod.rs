@@ -195,6 +195,9 @@ impl Planner {
         self.setbacks.forget_old(view.now);
         view.tenants.forget_old_wants(view.now);
         let neighbours = view.neighbours();
+        let since = |host: &HostName| *view.tenants.missed.get(host).unwrap_or(&view.now);
+        let missed = neighbours.iter().map(|port| &port.host).filter(|host| view.missed_for(host).is_some());
+        view.tenants.missed = missed.map(|host| (host.clone(), since(host))).collect();
         if view.liveness.watch(&neighbours, view.at) {
             self.actions.push(Action::Watch(neighbours));
         }

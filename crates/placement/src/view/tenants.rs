@@ -90,6 +90,8 @@ pub(crate) struct Tenants {
     rebooting: BTreeMap<Tenant, (Absences, Moment)>,
     /// When each host last took up a copy again that it had been absent from.
     pub resumed: BTreeMap<HostName, Moment>,
+    /// The date for absences of each host that is missed, which a takeover that lasts many rounds begins.
+    pub missed: BTreeMap<HostName, Moment>,
     /// The last sign of each wanted tenant's clients.
     wanted: BTreeMap<TenantName, Moment>,
 }
@@ -123,7 +125,7 @@ impl Tenants {
         for mirror in &lineup.mirrors {
             match before.get(mirror) {
                 since if progress.is_absent(mirror) => {
-                    _ = absent.insert(mirror.clone(), *since.unwrap_or(&round))
+                    _ = absent.insert(mirror.clone(), *since.or(self.missed.get(mirror)).unwrap_or(&round))
                 }
                 Some(since) if now - *since >= ATTACHING => _ = self.resumed.insert(mirror.clone(), now),
                 _ => {}
