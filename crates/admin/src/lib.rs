@@ -9,6 +9,7 @@ pub mod audit;
 pub mod backup;
 mod code;
 pub mod diagnosis;
+mod give_up;
 mod hosts;
 pub mod ledger;
 pub mod leftovers;

@@ -41,20 +41,7 @@ impl Admin {
         if groups.is_empty() {
             bail!(Code::NoSuchHost.saying(format!("{name} runs no group of the ledger")));
         }
-        Ok(groups.iter().try_for_each(|group| may_stop(group, name)))
-    }
-}
-
-fn may_stop(group: &keelbox_ledger_client::GroupStatus, name: &str) -> Result<(), String> {
-    use keelbox_ledger_client::ReplicaState::{Follower, Leader};
-    if group.replicas.len() < 3 {
-        return Err(format!("group {} has no majority without it", group.group));
-    }
-    let mut others = group.replicas.iter().filter(|(member, _)| member != name);
-    match others.find(|(_, status)| !status.as_ref().is_some_and(|it| matches!(it.state, Follower | Leader)))
-    {
-        Some((member, _)) => Err(format!("{member} of group {} is down or behind", group.group)),
-        None => Ok(()),
+        Ok(groups.iter().try_for_each(|group| group.may_stop(name)))
     }
 }
 

@@ -3,6 +3,7 @@
 //! The ledger keeps one chain of records for each tenant, in the Raft group that the tenant's name picks. A
 //! [`Client`] is one process's way in. Nothing of the replica is in this crate, so an enclave does not link it.
 
+mod absence;
 mod cargo;
 mod claims;
 mod client;
@@ -14,6 +15,7 @@ mod hosts;
 mod inquiry;
 mod link;
 mod majority;
+mod members;
 mod open_calls;
 mod orders;
 mod outbox;
@@ -27,6 +29,7 @@ mod witness_links;
 pub mod witness_protocol;
 mod witnesses;
 
+pub use absence::give_up_advice;
 pub use cargo::{Cargo, Load, MAX_HOST_CARGO, MAX_RIDING_SLOTS, MAX_TENANT_CARGO, Parcels};
 pub use claims::{Claim, Claims};
 pub use client::{Client, ClientConfig};

@@ -23,6 +23,8 @@ pub struct Order {
 pub enum Waiver {
     /// The group goes on however many of its disks are lost.
     Force,
+    /// The starts go on without hearing these members, each of which counts as a lost disk.
+    GiveUp(Members),
 }
 
 impl Order {

@@ -15,6 +15,7 @@ use keelbox_machine::level::{FleetLevel, Level};
 use keelbox_seal::Revocation;
 use serde::{Deserialize, Serialize};
 
+pub use crate::members::Members;
 use crate::{Cargo, ForceId, Forcing, LedgerTime, Order, Reading, StartId, Starts};
 
 /// The service that carries batches.
@@ -113,30 +114,6 @@ pub struct HostChanges {
     pub draining: BTreeSet<HostName>,
 }
 
-/// Some of a group's members, by their positions.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Members(u32);
-
-impl Members {
-    pub fn contains(self, member: usize) -> bool {
-        self.0 >> member & 1 == 1
-    }
-
-    pub fn without(self, member: usize) -> Self {
-        Self(self.0 & !(1 << member))
-    }
-
-    pub fn count(self) -> usize {
-        self.0.count_ones() as usize
-    }
-}
-
-impl FromIterator<usize> for Members {
-    fn from_iter<I: IntoIterator<Item = usize>>(members: I) -> Self {
-        Self(members.into_iter().fold(0, |bits, member| bits | 1 << member))
-    }
-}
-
 /// One group, as its replicas describe themselves.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GroupStatus {
@@ -185,6 +162,10 @@ pub struct ReplicaStatus {
     pub cut_off: Vec<String>,
     /// The members whose disks are empty or damaged, if they are a majority. The group then waits for the operator.
     pub lost_disks: Vec<String>,
+    /// The members that the rest have excused. No start waits for them.
+    pub excused: Vec<String>,
+    /// The silent members that it must hear before it has started or caught up.
+    pub waits_for: Vec<String>,
     /// `None` while it reads its disk.
     pub start: Option<StartId>,
     /// Every time that the group was forced, oldest first.

@@ -32,6 +32,11 @@ impl Starts {
         self.0[member].replace(start)
     }
 
+    /// Names `start` for `member`, or no start of it.
+    pub fn set(&mut self, member: usize, start: Option<StartId>) {
+        self.0[member] = start;
+    }
+
     /// Whether the answers of two members, each with the starts that it names, count together.
     pub fn name_each_other((a, of_a): (usize, &Self), (b, of_b): (usize, &Self)) -> bool {
         [a, b].into_iter().all(|member| of_a.of(member).is_some() && of_a.of(member) == of_b.of(member))

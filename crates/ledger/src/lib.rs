@@ -9,6 +9,7 @@ mod judgement;
 mod raft;
 mod recovery;
 mod replica;
+mod standings;
 mod state;
 mod store;
 mod timeline;
@@ -21,8 +22,9 @@ use keelbox_ledger_client::{
     Cargo, LedgerTime, Load, ReplicaState, ReplicaStatus, Verdict, directory, protocol,
 };
 pub use raft::Position;
-pub use recovery::{Probe, Recovery, Replaced};
+pub use recovery::{Outvoted, Probe, Recovery, Replaced, View};
 pub use replica::{Replica, ReplicaConfig, Retention};
+pub use standings::{Standing, Standings};
 pub use state::{Change, Command, State};
 pub use timeline::Timeline;
 pub use witness::{Anchors, Collected, Collection, Heard, Witness};

@@ -69,6 +69,18 @@ pub enum Bug {
     ForceIsNotRecorded,
     /// A forced group takes a fence whose maker has not heard the holders.
     ForcedFenceHearsNobody,
+    /// A replica goes on talking to a member that it has marked.
+    MarkedIsStillNamed,
+    /// A member is excused once a majority has exchanged, and not all the rest.
+    MajorityExcuses,
+    /// A member is excused although the rest have not taken each other's anchors.
+    ExcusesWithoutAnchors,
+    /// A marked or excused member counts among those that would remember a start's replacement.
+    ExcusedRemembers,
+    /// A replica believes the excuses on a disk of another history.
+    RivalExcuses,
+    /// A member that the operator has given up does not count as a lost disk.
+    GiveUpIsFree,
     /// A host removes any copy whose head does not name it.
     UnnamedCopyIsNeedless,
     /// A host removes a copy whose id is not that of its name's head.

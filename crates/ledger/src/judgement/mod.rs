@@ -14,10 +14,11 @@
 //!
 //! None of these drops an entry that one history has committed, unless a majority is of another.
 
+use keelbox_machine::planted::{self, Bug};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Timeline,
+    Standings, Timeline,
     protocol::{Members, Term},
     raft::Position,
 };
@@ -35,6 +36,7 @@ pub struct Report {
     pub may_lead: bool,
     /// Its disk was found empty or damaged, and it has yet to reach its floor and take its peers' anchors.
     pub is_lost: bool,
+    pub standings: Standings,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -78,9 +80,7 @@ pub(crate) fn judge(me: usize, members: usize, mut reports: Vec<(usize, Report)>
     }
 
     let outvotes = |winner: &Report, loser: &Report| {
-        let fork = winner.timeline.shared(&loser.timeline);
-        let agreeing = reports.iter().filter(|(_, it)| it.timeline.shared(&winner.timeline) > fork);
-        winner.is_rival_of(loser) && is_majority(agreeing.count())
+        winner.is_rival_of(loser) && is_majority(winner.backers_against(loser, &reports))
     };
     let is_outvoted = |it: &Report| {
         it.committed > it.timeline.end() || reports.iter().any(|(_, other)| outvotes(other, it))
@@ -110,6 +110,25 @@ pub(crate) fn judge(me: usize, members: usize, mut reports: Vec<(usize, Report)>
     Judgement::Join(Admission { vote, end: kept(own), committed: own.committed, floor, outvoted })
 }
 
+/// The highest numbers in those reports whose logs agree with `me`'s and with a majority's. `None` if `me` is outvoted.
+///
+/// An excuse holds only in the history that made it. An empty or old disk contradicts no log, so it would pass a rival's
+/// numbers on if its own word were enough. These reports are from no agreed round, so only a fork counts against one.
+pub(crate) fn vetted_standings(me: usize, members: usize, reports: &[(usize, Report)]) -> Option<Standings> {
+    let is_majority = |count: usize| 2 * count > members;
+    let (_, own) = reports.iter().find(|(member, _)| *member == me).expect("its own report is among them");
+    let mut standings = Standings::default();
+    for (_, teller) in reports {
+        let agreeing = reports.iter().filter(|(_, it)| !it.forks_from(teller));
+        if planted::is_on(Bug::RivalExcuses) || !teller.forks_from(own) && is_majority(agreeing.count()) {
+            standings.merge(&teller.standings);
+        } else if teller.forks_from(own) && is_majority(teller.backers_against(own, reports)) {
+            return None;
+        }
+    }
+    Some(standings)
+}
+
 /// A replica hears of a commit a little later, so its last ones are on no disk when a group stops. But a log is
 /// committed if a majority had synced it, in the term of its last entry. A starting replica's log is synced.
 fn note_unheard_commits(reports: &mut [(usize, Report)], is_majority: impl Fn(usize) -> bool) {
@@ -132,13 +151,22 @@ impl Report {
         self.committed.max(self.timeline.end_of_old_formats())
     }
 
+    /// How many of the logs go on as this one does where `other` parts from it.
+    fn backers_against(&self, other: &Self, reports: &[(usize, Self)]) -> usize {
+        let fork = self.timeline.shared(&other.timeline);
+        reports.iter().filter(|(_, it)| it.timeline.shared(&self.timeline) > fork).count()
+    }
+
     fn is_rival_of(&self, other: &Self) -> bool {
+        self.forks_from(other) || self.lacks_own_entries_in(other) || other.lacks_own_entries_in(self)
+    }
+
+    /// Whether the two cannot be of one history, whenever each was read.
+    pub(crate) fn forks_from(&self, other: &Self) -> bool {
         let fork = self.timeline.shared(&other.timeline);
         fork < self.committed.min(other.maybe_committed())
             || fork < other.committed.min(self.maybe_committed())
             || self.timeline.reuses_a_term_of(&other.timeline)
-            || self.lacks_own_entries_in(other)
-            || other.lacks_own_entries_in(self)
     }
 
     /// Whether a starting replica's log has entries of the term that this one leads, and which this one has not written.

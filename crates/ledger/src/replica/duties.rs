@@ -13,7 +13,7 @@ use super::{
 };
 use crate::{protocol::Tier, raft::Raft};
 
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
+pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const DISK_INTERVAL: Duration = Duration::from_millis(200);
 /// For how long a member must have been fit before a leader that is fit too hands it the lead.
 const FIT_FOR: Duration = Duration::from_secs(3);

@@ -17,10 +17,10 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use super::{Process, forcing::Blank, incarnation::Incarnation, metrics::GroupMetrics, rounds::Outvoted};
+use super::{Process, forcing::Blank, incarnation::Incarnation, metrics::GroupMetrics};
 use crate::{
-    ReplicaState, ReplicaStatus,
-    protocol::Tier,
+    Outvoted, ReplicaState, ReplicaStatus, Standing,
+    protocol::{Members, Tier},
     store::{Folder, Store},
 };
 
@@ -55,6 +55,10 @@ impl Group {
 
     pub fn members(&self) -> &[String] {
         self.process.directory.members(self.number)
+    }
+
+    pub fn names(&self, members: Members) -> Vec<String> {
+        members.iter().map(|member| self.members()[member].clone()).collect()
     }
 
     /// The positions of the other members.
@@ -163,8 +167,11 @@ impl Group {
         };
         let missing: BTreeSet<_> = catalogues.iter().flat_map(missing).collect();
         let (forcings, unchecked) = incarnation.store.state.lock().forcings();
+        let needed = if has_joined { Members::default() } else { incarnation.recovery.lock().needed() };
         ReplicaStatus {
             state,
+            excused: self.names(incarnation.members_that_are(Standing::Excused)),
+            waits_for: self.names(needed & incarnation.peers_that(|it, _| it.has_failed)),
             start: Some(incarnation.start),
             forcings,
             unchecked,

@@ -21,6 +21,7 @@ use tokio::{
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 use super::{
+    absence::PeerView,
     admitted::Admitted,
     campaign::Elections,
     clock::Clock,
@@ -28,10 +29,11 @@ use super::{
     election::{HEARTBEAT, LOYALTY},
     group::Group,
     leader::{self, Leader},
-    messages::{self, Health},
+    messages,
     network::Network,
     reach::{self, Reach, Words},
     rounds::ASK_AGAIN,
+    standings::Rumours,
     time::Surveys,
     trail, volumes, witness_loop,
 };
@@ -58,6 +60,9 @@ pub(super) struct Incarnation {
     pub recovery: Mutex<Recovery>,
     /// The starts that `recovery` names, for the witness loop.
     starts: watch::Sender<Starts>,
+    /// Changes with the peers that `recovery` needs to hear.
+    pub needs_changed: watch::Sender<()>,
+    pub rumours: Rumours,
     pub witness: witness_loop::Handle,
     /// Locked before the state, if both are.
     pub clock: Mutex<Clock>,
@@ -91,22 +96,19 @@ pub(super) struct Incarnation {
     pub ended: CancellationToken,
 }
 
-#[derive(Clone, Default)]
-pub(super) struct PeerView {
-    /// Its answer to the last poll.
-    pub health: Option<Health>,
-}
-
 impl Incarnation {
     pub fn new(group: Arc<Group>, store: Arc<Store>) -> io::Result<Arc<Self>> {
         let (start, members) = (StartId(group.process.machine.random()), group.members().len());
-        let (recovery, ended) = (Recovery::new(group.me, members, start), CancellationToken::new());
+        let recovery = Recovery::new(group.me, members, start).with_standings(store.standings.found.clone());
+        let ended = CancellationToken::new();
         let starts = watch::Sender::new(recovery.starts().clone());
         Ok(Arc::new(Self {
             start,
             recovery: Mutex::new(recovery),
             witness: witness_loop::Handle::start(&group, &store, starts.subscribe(), ended.clone())?,
             starts,
+            needs_changed: watch::Sender::new(()),
+            rumours: Rumours::default(),
             clock: Mutex::new(Clock::new(group.me, members, Instant::now(), store.dial.wall_time())),
             surveys: Surveys::new(),
             raft: OnceLock::new(),
@@ -132,11 +134,33 @@ impl Incarnation {
     }
 
     pub async fn run(self: &Arc<Self>) -> io::Result<()> {
-        let superseded = || match self.recovery.lock().is_forgotten() {
-            true => io::Error::other("most of its group has started again, so this replica does too"),
-            false => io::Error::other("a peer names another start of this replica; is it running twice?"),
+        let superseded = || match &*self.recovery.lock() {
+            it if it.is_outdated() => {
+                io::Error::other("its group has gone on without this replica, which now returns")
+            }
+            it if it.is_forgotten() => io::Error::other(
+                "most of its group has started again or is absent, so this replica starts again too",
+            ),
+            _ => io::Error::other("a peer names another start of this replica; is it running twice?"),
         };
-        self.ended.run_until_cancelled(self.recover_and_serve()).await.unwrap_or_else(|| Err(superseded()))
+        let live = async {
+            tokio::select! {
+                biased;
+                outvoted = self.follow_standings() => Err(io::Error::other(outvoted)),
+                ended = self.recover_and_serve() => ended,
+                never = self.show_while_starting() => never,
+            }
+        };
+        self.ended.run_until_cancelled(live).await.unwrap_or_else(|| Err(superseded()))
+    }
+
+    /// Once Raft runs, its duties keep the metrics up to date.
+    async fn show_while_starting(&self) -> ! {
+        while self.raft.get().is_none() {
+            self.group.metrics.show(&self.group.status(), &self.group.members()[self.group.me]);
+            sleep(duties::POLL_INTERVAL).await;
+        }
+        std::future::pending().await
     }
 
     async fn recover_and_serve(self: &Arc<Self>) -> io::Result<()> {
@@ -149,7 +173,7 @@ impl Incarnation {
         let raft = Raft::new(self.group.me as u8, raft_config(), network, log, state_machine).await;
         let raft = raft.map_err(io::Error::other)?;
         let raft = self.raft.get_or_init(|| raft);
-        tracing::info!(group = self.group.number, behind = self.is_behind(), "every peer has answered");
+        tracing::info!(group = self.group.number, behind = self.is_behind(), "its peers have answered");
         // Leading is busy work, so it has a task to itself.
         let leader = AbortOnDropHandle::new(tokio::spawn(leader::hold(self.clone(), raft.clone())));
         tokio::select! {
@@ -159,6 +183,7 @@ impl Incarnation {
             ended = duties::run(self, raft) => ended,
             Err(error) = self.become_witness(raft), if self.has_witnesses() => Err(error),
             Err(error) = self.recover_disk(), if self.store.lost.is_set() => Err(error),
+            ended = self.excuse_the_silent(), if self.has_witnesses() => ended,
             ended = volumes::run(self) => ended,
             ended = trail::run(self, raft), if self.has_witnesses() => ended,
             ended = leader => ended?,

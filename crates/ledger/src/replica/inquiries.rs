@@ -3,6 +3,7 @@
 use std::{io, sync::Arc, time::Duration};
 
 use keelbox_chain::TenantId;
+use keelbox_ledger_client::{Order, Waiver};
 use keelbox_seal::{Peer, Role};
 use keelbox_wire::{Link, rpc};
 use tokio::time::sleep;
@@ -72,6 +73,9 @@ async fn answer(group: &Group, peer: &Peer, inquiry: Inquiry) -> Option<Finding>
         }
         _ if peer.role == Role::Ledger => Some(Finding::Forbidden),
         Inquiry::Order(_) if peer.role != Role::Administrator => Some(Finding::Forbidden),
+        Inquiry::Order(order @ Order { waiver: Waiver::GiveUp(absent), .. }) => {
+            group.incarnation()?.give_up(&order, absent).await.then_some(Finding::Obeyed)
+        }
         Inquiry::Order(order) => group.incarnation()?.obey(order).then_some(Finding::Obeyed),
         Inquiry::InheritedTime { .. } if peer.role != Role::Enclave => Some(Finding::Forbidden),
         Inquiry::InheritedTime { tenant, generation } => {

@@ -13,8 +13,9 @@ use serde::{Deserialize, Serialize};
 
 use super::{clock::Clocks, reach::Reach};
 use crate::{
-    Anchors, Collected, Collection, Probe, Report,
+    Anchors, Collected, Collection, Probe, Report, Standings, View,
     directory::Caller,
+    protocol::{Members, Term},
     raft::{LogId, Position, Types, Vote},
     state::VolumeId,
     witness::Place,
@@ -34,6 +35,7 @@ pub(super) struct Envelope<T> {
     pub start: StartId,
     /// Whether that start has done both of its rounds.
     pub has_agreed: bool,
+    pub standings: Standings,
     pub advertised: Option<String>,
     /// The records that the log must take before the group serves.
     pub owed: Vec<Forcing>,
@@ -42,6 +44,8 @@ pub(super) struct Envelope<T> {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, thiserror::Error)]
 pub(super) enum Refusal {
+    #[error("it has not read its disk")]
+    Unread,
     #[error("it is starting")]
     Starting,
     #[error("it names another start of this replica")]
@@ -59,6 +63,10 @@ pub(super) enum Refusal {
 #[derive(Serialize, Deserialize)]
 pub(super) enum Request {
     Probe(Probe),
+    /// For its report alone. Any start may ask any other.
+    Survey,
+    /// How far it has come in an excusing.
+    Progress,
     Poll,
     /// Only for the clocks, which come with every answer.
     Time,
@@ -87,6 +95,9 @@ pub(super) enum Reply {
         first_retained: [u64; 2],
         addresses: Vec<Option<String>>,
     },
+    Survey(Report),
+    /// `None` until it has caught up.
+    Progress(Option<Progress>),
     Health(Health),
     Time,
     Piece(Bytes),
@@ -106,6 +117,22 @@ pub(super) struct Health {
     pub full: bool,
     pub applied: u64,
     pub reach: Reach,
+    /// It has all that its earlier starts acknowledged.
+    pub is_sound: bool,
+    pub disk_hung: bool,
+    /// The peers that seem to it unable to take part in an excusing.
+    pub absent: Members,
+    pub standings: Standings,
+}
+
+/// What a replica has promised and holds under one view, synced or not.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Progress {
+    pub view: View,
+    pub vote: Term,
+    pub last: Option<Position>,
+    /// It has synced the same of all the rest, and their anchors.
+    pub has_exchanged: bool,
 }
 
 /// What a leader sends on a link of its own.

@@ -69,6 +69,8 @@ metrics! {
     missing_volumes: Gauge, Gauges = Family::default(), "Files of history that have yet to be fetched";
     lost_volumes: Gauge, Gauges = Family::default(), "Files of history that no replica has";
     members: Gauge, Gauges = Family::default(), "The size of the group";
+    excused_peers: Gauge, Gauges = Family::default(), "Members that the rest have excused, and that no start waits for";
+    awaited_peers: Gauge, Gauges = Family::default(), "Silent members that this start cannot finish without";
     cut_off: Gauge, Gauges = Family::default(), "1 if its peers reach this replica and most hosts do not";
     disk_free_bytes: Gauge, Gauges = Family::default(), "Free space on the disk";
     disk_full: Gauge, Gauges = Family::default(), "1 if the disk is down to its reserve";
@@ -99,6 +101,8 @@ metrics! {
 impl GroupMetrics {
     pub fn show(&self, status: &ReplicaStatus, me: &String) {
         self.lost_volumes.set(status.lost_volumes as i64);
+        self.excused_peers.set(status.excused.len() as i64);
+        self.awaited_peers.set(status.waits_for.len() as i64);
         self.cut_off.set(status.cut_off.contains(me).into());
         self.leading.set((status.state == ReplicaState::Leader).into());
         let has_joined = matches!(status.state, ReplicaState::Leader | ReplicaState::Follower);

@@ -1,5 +1,6 @@
 //! One process of the ledger: a replica of each group that names it.
 
+mod absence;
 mod admitted;
 mod campaign;
 mod clients;
@@ -8,6 +9,7 @@ mod collector;
 mod config;
 mod duties;
 mod election;
+mod excusing;
 mod forcing;
 mod group;
 mod incarnation;
@@ -21,6 +23,7 @@ mod presence;
 mod reach;
 mod reads;
 mod rounds;
+mod standings;
 mod stream;
 mod time;
 mod trail;
@@ -163,9 +166,10 @@ impl Replica {
         }
     }
 
-    /// Hands its leaderships over, and stops.
+    /// Has its dead peers excused, hands its leaderships over, and stops.
     pub async fn stop(self) {
         let incarnations: Vec<_> = self.groups.values().filter_map(|group| group.incarnation()).collect();
+        join_all(incarnations.iter().map(|incarnation| incarnation.excuse_before_stopping())).await;
         join_all(incarnations.iter().map(|incarnation| duties::resign(incarnation))).await;
         drop(self.running);
         self.tasks.wait().await;

@@ -20,14 +20,16 @@ use openraft::raft::{AppendError, AppendResult, VoteRequest};
 use tokio::time::Instant;
 
 use super::{
+    absence::PeerView,
     campaign,
     clock::Clocks,
     group::Group,
     incarnation::Incarnation,
     messages::{Calls, Envelope, Health, Outcome, Refusal, Reply, Request, other_start},
+    watchman::is_disk_hung,
 };
 use crate::{
-    Probe, Replaced, Report,
+    Probe, Replaced, Report, Standing,
     raft::{Raft, Types, term_of},
 };
 
@@ -40,8 +42,11 @@ const LARGE_REPLY_BYTES: usize = 2 << 20;
 impl Incarnation {
     pub fn envelope<T>(&self, body: T) -> Envelope<T> {
         let advertised = self.group.process.config.advertise.clone();
-        let has_agreed = self.recovery.lock().has_agreed();
-        Envelope { start: self.start, has_agreed, advertised, owed: self.owed(), body }
+        let (has_agreed, standings) = {
+            let recovery = self.recovery.lock();
+            (recovery.has_agreed(), recovery.standings().clone())
+        };
+        Envelope { start: self.start, has_agreed, standings, advertised, owed: self.owed(), body }
     }
 
     /// Whether `start` is the start of `peer` that this replica talks to.
@@ -50,8 +55,11 @@ impl Incarnation {
     }
 
     /// Unwraps a peer's answer, whichever of its starts gave it.
-    fn unwrap<T>(&self, outcome: Outcome<T>) -> io::Result<(StartId, T)> {
-        if matches!(outcome, Err(Refusal::Superseded)) {
+    fn unwrap<T>(&self, peer: usize, outcome: Outcome<T>) -> io::Result<(StartId, T)> {
+        // A peer that the group has gone on without names the starts that there were then.
+        if matches!(outcome, Err(Refusal::Superseded))
+            && self.members_that_are(Standing::Present).contains(peer)
+        {
             self.ended.cancel();
         }
         outcome.map_err(io::Error::other)
@@ -59,7 +67,7 @@ impl Incarnation {
 
     /// Unwraps a peer's answer, if it counts.
     pub fn accept<T>(&self, peer: usize, outcome: Outcome<T>) -> io::Result<(StartId, T)> {
-        let (start, answer) = self.unwrap(outcome)?;
+        let (start, answer) = self.unwrap(peer, outcome)?;
         if self.knows(peer, start) { Ok((start, answer)) } else { Err(other_start()) }
     }
 
@@ -76,7 +84,11 @@ impl Incarnation {
         };
         let outcome =
             calls.call(directory, (self.group.number, peer), self.envelope(request), deadline).await;
-        self.unwrap(outcome.map_err(io::Error::other)?)
+        match outcome {
+            Err(_) | Ok(Err(Refusal::Unread)) => self.peers.lock()[peer].has_failed = true,
+            Ok(_) => self.peers.lock()[peer].hear(Instant::now()),
+        }
+        self.unwrap(peer, outcome.map_err(io::Error::other)?)
     }
 
     pub async fn call(&self, calls: &Calls, peer: usize, request: Request) -> io::Result<Reply> {
@@ -155,14 +167,21 @@ impl Incarnation {
                 let addresses = self.group.process.directory.advertised(self.group.number);
                 Reply::Report { nonce, starts, report, first_retained: self.first_retained(), addresses }
             }
+            Request::Survey => Reply::Survey(self.recovery.lock().report(self.store.report())),
+            Request::Progress => Reply::Progress(self.progress()),
             Request::Poll => {
                 self.running()?;
+                let standings = self.recovery.lock().standings().clone();
                 let applied = self.store.state.lock().stored.applied.unwrap_or_default().index;
                 Reply::Health(Health {
                     fit: self.is_fit(),
                     full: self.full.load(Relaxed),
                     applied,
                     reach: self.reach(),
+                    is_sound: self.is_sound(),
+                    disk_hung: is_disk_hung(self),
+                    absent: self.peers_that(PeerView::is_absent),
+                    standings,
                 })
             }
             Request::Time => {
@@ -208,18 +227,31 @@ fn stopped<E>(_: E) -> Refusal {
     Refusal::Starting
 }
 
+/// Whom a message may come from.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Sender {
+    /// The start that this replica talks to.
+    Named,
+    /// A start that has not been replaced.
+    Probing(Probe),
+    Any,
+}
+
 /// The start that a message is for, and the sender's position in its group.
 pub(super) fn admit<T>(
     group: &Group,
     from: &Peer,
     envelope: &Envelope<T>,
-    probe: Option<Probe>,
+    sender: Sender,
 ) -> Result<(Arc<Incarnation>, usize), Refusal> {
     let peer = group.peers().find(|&peer| group.members()[peer] == from.name).ok_or(Refusal::Starting)?;
-    let incarnation = group.incarnation().ok_or(Refusal::Starting)?;
-    match probe {
-        Some(probe) => incarnation.check_probe(peer, envelope.start, probe)?,
-        None => incarnation.check_sender(peer, envelope.start)?,
+    let incarnation = group.incarnation().ok_or(Refusal::Unread)?;
+    incarnation.peers.lock()[peer].hear(Instant::now());
+    incarnation.hear_standings(peer, &envelope.standings);
+    match sender {
+        Sender::Named => incarnation.check_sender(peer, envelope.start)?,
+        Sender::Probing(probe) => incarnation.check_probe(peer, envelope.start, probe)?,
+        Sender::Any => return Ok((incarnation, peer)),
     }
     incarnation.owe(&envelope.owed);
     if envelope.has_agreed {
@@ -237,13 +269,17 @@ pub(super) async fn serve(group: Arc<Group>, from: Peer, link: Link) -> io::Resu
         _ => 0,
     };
     rpc::serve_large(link, reply_bytes, |envelope: Envelope<Request>| {
-        let probe = if let Request::Probe(probe) = envelope.body { Some(probe) } else { None };
-        let admitted = admit(&group, &from, &envelope, probe);
+        let sender = match envelope.body {
+            Request::Probe(probe) => Sender::Probing(probe),
+            Request::Survey => Sender::Any,
+            _ => Sender::Named,
+        };
+        let admitted = admit(&group, &from, &envelope, sender);
         async move {
             let (incarnation, peer) = admitted?;
             let reply = (incarnation.answer(envelope.body).await?, incarnation.clocks());
             // What this replica has told a later start may not include what it has just done for this one.
-            if probe.is_none() {
+            if sender == Sender::Named {
                 incarnation.check_sender(peer, envelope.start)?;
             }
             Outcome::Ok((incarnation.start, reply))

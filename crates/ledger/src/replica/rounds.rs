@@ -4,6 +4,7 @@ use std::{io, mem, time::Duration};
 
 use futures::future::join_all;
 use keelbox_ledger_client::Starts;
+use parking_lot::MutexGuard;
 use tokio::time::{Instant, sleep};
 
 use super::{
@@ -11,7 +12,7 @@ use super::{
     messages::{self, Reply, Request},
 };
 use crate::{
-    Admission, Judgement, Probe,
+    Admission, Judgement, Outvoted, Probe, Recovery,
     protocol::{Term, Tier, lost_disks_advice},
 };
 
@@ -23,17 +24,12 @@ const COMPLAINT_INTERVAL: Duration = Duration::from_secs(5);
 /// The oldest volume of each tier that is still locked.
 type FirstRetained = [u64; 2];
 
-#[derive(Debug, thiserror::Error)]
-#[error("this disk is of another history than a majority of its group")]
-pub(super) struct Outvoted;
-
 impl Incarnation {
     /// Takes both rounds of a start, however long that takes, and returns the highest vote and the agreed starts.
     pub async fn agree_with_peers(&self) -> Result<(Term, Starts), Outvoted> {
         let (mut complained, mut is_first) = (Instant::now(), true);
         loop {
-            let retained = self.ask_peers().await;
-            let (judgement, starts) = self.conclude();
+            let (retained, judgement, starts) = self.take_round().await;
             let rivals = match judgement {
                 Some(Judgement::Join(admission)) => {
                     self.expire_as_peers_have(retained, &admission).await;
@@ -66,23 +62,35 @@ impl Incarnation {
 
     /// Runs a round that may lower the floor.
     pub async fn ask_again(&self) {
-        self.ask_peers().await;
-        self.conclude();
+        self.take_round().await;
     }
 
-    /// Asks until every peer has answered.
-    async fn ask_peers(&self) -> Vec<(usize, FirstRetained)> {
+    /// Asks until every peer that is needed has answered, and concludes.
+    async fn take_round(&self) -> (Vec<(usize, FirstRetained)>, Option<Judgement>, Starts) {
         let nonce = u128::from_le_bytes(self.group.process.machine.random());
         {
             let mut recovery = self.recovery.lock();
             let own = recovery.report(self.store.report());
             recovery.ask(nonce, own);
         }
-        join_all(self.group.peers().map(|peer| async move { (peer, self.ask_peer(peer).await) })).await
+        let mut changes = self.needs_changed.subscribe();
+        loop {
+            let asking =
+                join_all(self.group.peers().map(|peer| async move { (peer, self.ask_peer(peer).await) }));
+            let retained = tokio::select! {
+                biased;
+                _ = changes.changed() => continue,
+                retained = asking => retained,
+            };
+            let recovery = self.recovery.lock();
+            if recovery.waiting_for().is_empty() {
+                let (judgement, starts) = self.conclude(recovery);
+                return (retained, judgement, starts);
+            }
+        }
     }
 
-    fn conclude(&self) -> (Option<Judgement>, Starts) {
-        let mut recovery = self.recovery.lock();
+    fn conclude(&self, mut recovery: MutexGuard<Recovery>) -> (Option<Judgement>, Starts) {
         let judgement = recovery.conclude();
         // Under the lock, so that no peer is told of a floor together with a log that has yet to be judged.
         if let Some(Judgement::Join(admission)) = &judgement {
@@ -93,8 +101,7 @@ impl Incarnation {
 
     /// The names of the members with lost disks, if they are too many for the group to go on.
     pub fn lost_majority(&self) -> Vec<String> {
-        let (lost, names) = (self.recovery.lock().lost_majority().unwrap_or_default(), self.group.members());
-        (0..names.len()).filter(|&member| lost.contains(member)).map(|member| names[member].clone()).collect()
+        self.group.names(self.recovery.lock().lost_majority().unwrap_or_default())
     }
 
     /// A replica whose disk is too full to follow the log can still drop what has expired in its own history.
@@ -118,7 +125,7 @@ impl Incarnation {
             if complained.elapsed() >= COMPLAINT_INTERVAL {
                 let (group, peer) = (self.group.number, &self.group.members()[peer]);
                 let cause = failure.unwrap_or_else(messages::other_start);
-                tracing::warn!(group, peer, %cause, "waiting for a peer: start it, or an empty replacement");
+                tracing::warn!(group, peer, %cause, "waiting for a peer: start it, or see `keelbox ledger give-up`");
                 complained = Instant::now();
             }
             sleep(self.group.process.machine.jitter(ASK_AGAIN)).await;
@@ -132,6 +139,7 @@ impl Incarnation {
             return Err(messages::unexpected());
         };
         self.group.process.directory.learn_all(self.group.number, &addresses);
+        self.hear_report(peer, &report);
         let mut recovery = self.recovery.lock();
         recovery.answered(peer, nonce, &starts, report);
         self.note_starts(&recovery);

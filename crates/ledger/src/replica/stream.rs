@@ -5,7 +5,10 @@ use std::{io, pin::pin, sync::Arc, time::Duration};
 use futures::{Stream, StreamExt, stream};
 use keelbox_seal::Peer;
 use keelbox_wire::{Link, Receiver, Sender};
-use openraft::raft::{AppendEntriesRequest, AppendResult};
+use openraft::{
+    async_runtime::WatchReceiver,
+    raft::{AppendEntriesRequest, AppendResult},
+};
 use serde::Serialize;
 use tokio::{
     sync::oneshot,
@@ -16,7 +19,7 @@ use super::{
     group::Group,
     incarnation::Incarnation,
     messages::{Acknowledgement, Streamed, unexpected},
-    peers::admit,
+    peers::{self, admit},
 };
 use crate::raft::{self, Raft, Types};
 
@@ -59,7 +62,7 @@ pub(super) async fn forward<T: Serialize>(
 pub(super) async fn serve(group: Arc<Group>, from: Peer, link: Link) -> io::Result<()> {
     let (mut sender, mut receiver) = link.split::<Acknowledgement, Streamed>();
     let Streamed::Open(envelope) = next(&mut receiver).await? else { return Err(unexpected()) };
-    let admitted = admit(&group, &from, &envelope, None).and_then(|(incarnation, peer)| {
+    let admitted = admit(&group, &from, &envelope, peers::Sender::Named).and_then(|(incarnation, peer)| {
         let raft = incarnation.running()?.clone();
         Ok((incarnation, peer, raft))
     });
@@ -90,7 +93,9 @@ pub(super) async fn serve(group: Arc<Group>, from: Peer, link: Link) -> io::Resu
     incarnation.elections.hung_up();
     // Once Raft reads no more of the stream, a question to it is queued behind every entry that was let in.
     drop(fed.await);
-    drop(raft.with_raft_state(|_| ()).await);
+    if raft.metrics().borrow_watched().running_state.is_ok() {
+        drop(raft.with_raft_state(|_| ()).await);
+    }
     drop(feed);
     ended.unwrap_or(Ok(()))
 }

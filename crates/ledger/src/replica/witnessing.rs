@@ -44,7 +44,8 @@ impl Incarnation {
         }
         let starts = || self.recovery.lock().starts().clone();
         loop {
-            try_join_all(self.group.peers().map(|peer| self.take_over_anchors_of(peer))).await?;
+            let needed = self.recovery.lock().needed();
+            try_join_all(needed.iter().map(|peer| self.take_over_anchors_of(peer))).await?;
             if starts() == counted {
                 return Ok(());
             }
@@ -60,7 +61,7 @@ impl Incarnation {
         }
     }
 
-    async fn take_over_anchors_of(&self, peer: usize) -> io::Result<()> {
+    pub async fn take_over_anchors_of(&self, peer: usize) -> io::Result<()> {
         let mut after = None;
         loop {
             let Ok(Reply::Kept(anchors)) = self.call(&self.anchor_calls, peer, Request::Kept(after)).await

@@ -13,6 +13,7 @@ mod log;
 mod lost;
 mod segments;
 mod snapshot;
+mod standings;
 mod state_machine;
 #[cfg(test)]
 mod tests;
@@ -34,7 +35,7 @@ use prometheus_client::metrics::histogram::Histogram;
 pub(crate) use state_machine::StateMachine;
 pub(crate) use witnessed::Witnessed;
 
-use self::{lost::LostMark, snapshot::Saved, trail::Trail, witnessed::Found};
+use self::{lost::LostMark, snapshot::Saved, standings::StandingsFile, trail::Trail, witnessed::Found};
 use crate::{
     Report, Witness,
     dial::Dial,
@@ -48,6 +49,7 @@ pub(crate) struct Store {
     pub folder: Folder,
     pub log: Log,
     pub lost: LostMark,
+    pub standings: StandingsFile,
     pub archive: Archive,
     pub trail: Arc<Trail>,
     pub state: Mutex<State>,
@@ -108,12 +110,16 @@ impl Store {
             Found::Whole => log.has_no_file() && witness.kept().next().is_some(),
             Found::Damage => true,
         };
+        let (standings, has_bad_standings) = StandingsFile::read(&folder, &names)?;
         let (lost, mut marked) = (LostMark::read(&folder, &names), Ok(()));
         if members == 1 {
             lost.set_in_memory(saved.is_none() || lost.is_set());
-        } else if saved.is_none() || log.is_damaged || is_damaged {
+        } else if saved.is_none() || log.is_damaged || is_damaged || has_bad_standings {
             tracing::warn!(%folder, "the disk is empty or damaged; what it lacks must come from the other replicas");
             marked = lost.set().inspect_err(|_| witnessed.forbid_writes());
+        }
+        if has_bad_standings {
+            marked = marked.and_then(|()| standings.remove_damaged());
         }
         let log = log.repair(marked, syncs);
         let archive = Archive::open(folder.clone(), &names);
@@ -123,6 +129,7 @@ impl Store {
             folder,
             log,
             lost,
+            standings,
             archive,
             trail,
             state,

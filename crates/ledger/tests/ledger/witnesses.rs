@@ -19,8 +19,8 @@ use crate::{
 const PUBLISHED: Outcome = Outcome::Verdict(Verdict::Published);
 
 /// A tenant's owner, which cannot reach some of the replicas.
-struct Owner {
-    writer: Writer,
+pub struct Owner {
+    pub writer: Writer,
     pipe: Tended<()>,
     _client: Client,
 }
@@ -60,7 +60,7 @@ impl Owner {
 }
 
 /// An owner with three acknowledged anchors that only the followers have, and its chain as the leader knows it.
-async fn behind_the_leaders_back(cluster: &Cluster) -> (Owner, Writer) {
+pub async fn behind_the_leaders_back(cluster: &Cluster) -> (Owner, Writer) {
     let mut owner = Owner::cut_off_from(cluster, &[cluster.leader(0).unwrap()]).await;
     let known = owner.writer.clone();
     for _ in 0..3 {

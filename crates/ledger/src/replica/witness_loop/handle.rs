@@ -124,8 +124,11 @@ impl Handle {
             if !it.has_failed() {
                 for (anchor, load) in anchors.loaded() {
                     let load = if planted::is_on(Bug::StartDropsCargo) { Load::default() } else { load };
-                    if it.witness.inherit(&anchor, load) {
-                        it.disk.push_inherited(&anchor, load);
+                    match it.witness.inherit(&anchor, load) {
+                        // Its owner's own message may be on its way, and will find it no news for the trail.
+                        true if it.is_witness => it.disk.push(&anchor, load),
+                        true => it.disk.push_inherited(&anchor, load),
+                        false => {}
                     }
                 }
                 it.owed.push_back((it.disk.needed(), Owed::Done(done)));

@@ -2,16 +2,16 @@
 //!
 //! A replica cannot tell that its disk is old, so it may have forgotten a vote that it gave or
 //! an entry that it acknowledged. Nor can it tell that an earlier start of its own has stopped. So before it
-//! answers any Raft message, it takes two rounds with *all* of its peers:
+//! answers any Raft message, it takes two rounds with *all* of its peers that are not [excused](excusing):
 //!
 //! 1. It introduces itself. Each side notes the other's start, in place of any other of that replica, and never
 //!    returns to a start that it has replaced.
-//! 2. Every peer must name the same starts as it does, for the whole group. If one does not, it repeats this
+//! 2. Every peer must name the same starts and numbers as it does, for the whole group. If one does not, it repeats this
 //!    round. So it cannot join a start that a peer has replaced, though it has itself forgotten which those are.
 //!
 //! That needs a peer which remembers. A peer that is still running need not: it may have been replaced at the same
 //! time, and be just as ignorant. So a start that has agreed goes on only while a majority, itself included, has
-//! agreed and not started again. A majority is never replaced at once, so one of those would know.
+//! agreed, and has neither started again nor been marked. A majority is never replaced at once, so one of those would know.
 //!
 //! Whoever relied on what it has forgotten still knows of it, and the round that agrees brings each peer's vote
 //! and log:
@@ -29,14 +29,18 @@
 //! **lost**, which is to say empty, formatted again, set aside or damaged, no round agrees and none lowers a floor.
 //! Only an administrator's [order](Recovery::obey) waives that count.
 
+mod excusing;
+
 use std::{collections::BTreeSet, sync::Arc};
 
 use keelbox_ledger_client::{Order, StartId, Starts, Waiver};
 use keelbox_machine::planted::{self, Bug};
 use serde::{Deserialize, Serialize};
 
+use self::excusing::Exchange;
+pub use self::excusing::{Outvoted, View};
 use crate::{
-    Admission, Judgement, Position, Report,
+    Admission, Judgement, Position, Report, Standing, Standings,
     judgement::judge,
     protocol::{Members, Term},
 };
@@ -48,6 +52,8 @@ pub struct Probe {
     /// The start of the peer that is to note the asker. A probe may arrive very late, and a later start of the peer
     /// would not know that the asker has been replaced since.
     pub introduces_to: Option<StartId>,
+    /// The asker's own number. It is noted only by a peer that has the same one for it.
+    pub number: u64,
 }
 
 /// A peer has noted another start of the asker in its place. The asker must start again, under a new id.
@@ -60,8 +66,13 @@ pub struct Recovery {
     me: usize,
     starts: Starts,
     replaced: BTreeSet<StartId>,
-    /// Peers that have started again since this start agreed, and are not known to have agreed themselves.
+    /// Once it has agreed, the peers that it names no start of, or one that is not known to have agreed itself.
     newcomers: BTreeSet<usize>,
+    standings: Standings,
+    is_outdated: bool,
+    /// The marked members that the operator has told this start to skip.
+    given_up: Members,
+    exchange: Exchange,
     /// The members whose disks the last round found lost.
     lost: Members,
     order: Option<Order>,
@@ -106,6 +117,10 @@ impl Recovery {
             starts,
             replaced,
             newcomers,
+            standings: Standings::default(),
+            is_outdated: false,
+            given_up: Members::default(),
+            exchange: Exchange::default(),
             lost: Members::default(),
             order: None,
             is_forced: false,
@@ -124,6 +139,10 @@ impl Recovery {
         self.starts.of(peer) == Some(start) || planted::is_on(Bug::ReplicaTrustsItsDisk)
     }
 
+    fn is_named(&self, member: usize) -> bool {
+        self.starts.of(member).is_some() || planted::is_on(Bug::ReplicaTrustsItsDisk)
+    }
+
     /// Whether both rounds are done.
     pub fn has_agreed(&self) -> bool {
         matches!(self.stage, Stage::Agreed { .. })
@@ -132,12 +151,22 @@ impl Recovery {
     /// Begins a round, in place of any other. `nonce` is fresh, and `own` is what the disk says. The floor stays
     /// until the round ends.
     pub fn ask(&mut self, nonce: u128, own: Report) {
-        let asked = |&peer: &usize| peer != self.me && !planted::is_on(Bug::ReplicaTrustsItsDisk);
-        let waiting_for = (0..self.starts.members()).filter(asked).collect();
+        let waiting_for =
+            self.needed().iter().filter(|_| !planted::is_on(Bug::ReplicaTrustsItsDisk)).collect();
         let unanimous = (self.stage == Stage::SecondRound).then(|| self.starts.clone());
         let mut reports = vec![None; self.starts.members()];
         reports[self.me] = Some(Arc::new(own));
         self.asking = Some(Round { nonce, waiting_for, unanimous, reports, order: self.order.clone() });
+    }
+
+    /// Answers count only under the numbers that they were given under.
+    fn repeat_round(&mut self) {
+        if let Some(Round { nonce, mut reports, .. }) = self.asking.take() {
+            self.ask(
+                nonce,
+                Arc::unwrap_or_clone(reports[self.me].take().expect("a round has its own report")),
+            );
+        }
     }
 
     /// The peers that have yet to answer the open round.
@@ -148,7 +177,8 @@ impl Recovery {
     /// What to ask `peer`, if the open round waits for it. A start that has agreed introduces itself to nobody.
     pub fn probe_for(&self, peer: usize) -> Option<Probe> {
         let round = self.asking.as_ref().filter(|round| round.waiting_for.contains(&peer))?;
-        Some(Probe { nonce: round.nonce, introduces_to: self.starts.of(peer).filter(|_| !self.has_agreed()) })
+        let introduces_to = self.starts.of(peer).filter(|_| !self.has_agreed());
+        Some(Probe { nonce: round.nonce, introduces_to, number: self.standings.number(self.me) })
     }
 
     /// Takes a probe from the start `asker` of `peer`. The answer is read afterwards.
@@ -157,34 +187,43 @@ impl Recovery {
             return Err(Replaced);
         }
         if probe.introduces_to == self.starts.of(self.me) {
-            self.note(peer, asker);
+            self.note(peer, asker, probe.number);
         }
         Ok(())
     }
 
-    /// Takes a peer's answer. It counts only in the round that asked, and only if the two name each other.
+    /// Takes a peer's answer. It counts only in the round that asked, and only if the two name each other and have
+    /// the same numbers.
     pub fn answered(&mut self, peer: usize, nonce: u128, named: &Starts, report: Report) {
         if self.probe_for(peer).is_none_or(|probe| probe.nonce != nonce) {
             return;
         }
         if let Some(start) = named.of(peer).filter(|_| !self.has_agreed()) {
-            self.note(peer, start);
+            self.note(peer, start, report.standings.number(peer));
         }
-        let counts = Starts::name_each_other((self.me, &self.starts), (peer, named));
+        let counts = Starts::name_each_other((self.me, &self.starts), (peer, named))
+            && report.standings == self.standings;
         let Some(round) = self.asking.as_mut().filter(|_| counts) else { return };
         round.waiting_for.retain(|&waiting| waiting != peer);
         round.unanimous.take_if(|starts| starts != named);
         round.reports[peer] = Some(Arc::new(report));
     }
 
-    fn note(&mut self, peer: usize, start: StartId) {
-        if self.replaced.contains(&start) {
-            return;
+    fn note(&mut self, peer: usize, start: StartId, number: u64) {
+        let is_present =
+            number == self.standings.number(peer) && self.standings.of(peer) == Standing::Present;
+        if is_present && !self.replaced.contains(&start) {
+            self.name(peer, Some(start));
         }
-        let before = self.starts.replace(peer, start).filter(|&before| before != start);
-        self.replaced.extend(before);
-        if before.is_some() && self.has_agreed() {
-            self.newcomers.insert(peer);
+    }
+
+    fn name(&mut self, peer: usize, start: Option<StartId>) {
+        let before = self.starts.of(peer);
+        if before != start {
+            self.starts.set(peer, start);
+            self.replaced.extend(before);
+            self.newcomers.extend(self.has_agreed().then_some(peer));
+            self.exchange = Exchange::default();
         }
     }
 
@@ -195,10 +234,16 @@ impl Recovery {
         }
     }
 
-    /// Whether this start could have been replaced with no peer left to know it. It must then answer no probe, and
-    /// start again. The others that have agreed are no majority by then, so that stops nothing which worked.
+    /// Whether this start is outdated, or could have been replaced with no peer left to know it. It must then answer no
+    /// probe, and start again. The others that have agreed are no majority by then, so that stops nothing which worked.
     pub fn is_forgotten(&self) -> bool {
-        let (newcomers, members) = (self.newcomers.len(), self.starts.members());
+        if self.is_outdated {
+            return true;
+        }
+        let counts = |&&peer: &&usize| {
+            self.standings.of(peer) == Standing::Present || !planted::is_on(Bug::ExcusedRemembers)
+        };
+        let (newcomers, members) = (self.newcomers.iter().filter(counts).count(), self.starts.members());
         if planted::is_on(Bug::AnyOldPeerRemembers) {
             return newcomers > 0 && newcomers + 1 == members;
         }
@@ -209,7 +254,8 @@ impl Recovery {
     /// makes its admission durable, and only then starts Raft, as a follower. Later rounds only lower the floor, since
     /// the replica has forgotten nothing since it agreed.
     pub fn conclude(&mut self) -> Option<Judgement> {
-        let Round { unanimous, reports, order, .. } = self.asking.take_if(|it| it.waiting_for.is_empty())?;
+        let Round { unanimous, reports, order, .. } =
+            self.asking.take_if(|it| it.waiting_for.is_empty() && !self.is_outdated)?;
         self.is_forced = order.is_some_and(|it| it.waiver == Waiver::Force && it.is_for(&self.starts));
         let highest = reports.iter().flatten().filter_map(|it| it.timeline.last()).max();
         let agrees = unanimous.as_ref() == Some(&self.starts) || planted::is_on(Bug::NoAgreement);
@@ -218,6 +264,9 @@ impl Recovery {
         let is_unused = |it: &Report| it.vote == Term::default() && it.timeline.end() <= 1;
         let is_lost = |it: &Arc<Report>| it.is_lost || (has_commits && is_unused(it));
         self.lost = (0..reports.len()).filter(|&it| reports[it].as_ref().is_some_and(is_lost)).collect();
+        if !planted::is_on(Bug::GiveUpIsFree) {
+            self.lost = self.lost | self.given_up;
+        }
         match self.stage {
             Stage::SecondRound | Stage::Agreed { .. } if self.lost_majority().is_some() => return None,
             Stage::FirstRound if planted::is_on(Bug::OneRound) => {}
@@ -244,6 +293,7 @@ impl Recovery {
         };
         if let Judgement::Join(Admission { floor, .. }) = judgement {
             self.stage = Stage::Agreed { floor, adopted: vote };
+            self.newcomers = (0..self.starts.members()).filter(|&it| !self.is_named(it)).collect();
         }
         Some(judgement)
     }
@@ -254,12 +304,15 @@ impl Recovery {
         (2 * self.lost.count() > self.starts.members() && are_counted).then_some(self.lost)
     }
 
-    /// Keeps an order that names this start and applies to it, for the rounds that begin from now on.
+    /// Whether `order` names this start, and no start of a peer but the one that this talks to.
+    pub fn is_named_by(&self, order: &Order) -> bool {
+        order.starts.of(self.me).is_some() && order.is_for(&self.starts)
+    }
+
+    /// Keeps an order of `force` that names this start and applies to it, for the rounds that begin from now on.
     pub fn obey(&mut self, order: Order) -> bool {
-        let applies = match order.waiver {
-            Waiver::Force => self.lost_majority().is_some(),
-        };
-        let obeys = applies && order.starts.of(self.me).is_some() && order.is_for(&self.starts);
+        let obeys =
+            order.waiver == Waiver::Force && self.lost_majority().is_some() && self.is_named_by(&order);
         if obeys {
             self.order = Some(order);
         }
@@ -273,6 +326,7 @@ impl Recovery {
 
     /// Adds what this start knows of itself to the report of its disk.
     pub fn report(&self, disk: Report) -> Report {
+        let disk = Report { standings: self.standings.clone(), ..disk };
         let Stage::Agreed { floor, adopted } = self.stage else { return disk };
         Report { floor, may_lead: disk.vote > adopted && usize::from(disk.vote.member) == self.me, ..disk }
     }
@@ -387,7 +441,7 @@ mod tests {
     #[test]
     fn a_late_probe_does_not_bring_a_replaced_start_back() {
         let ([mut a, mut b, old], mut new) = (group(), start(2, 3));
-        let late = Probe { nonce: 0, introduces_to: Some(id(&a)) };
+        let late = Probe { nonce: 0, introduces_to: Some(id(&a)), number: 0 };
         empty_round(&mut new, [&mut a, &mut b]);
         assert_eq!(a.probed(2, id(&old), late), Err(Replaced));
         assert!(a.knows(2, id(&new)));
@@ -428,7 +482,7 @@ mod tests {
         empty_round(&mut new, [&mut a, &mut b]);
         let mut restarted = start(0, 4);
         empty_round(&mut restarted, [&mut b, &mut new]);
-        old.probed(0, id(&restarted), Probe { nonce: 0, introduces_to: Some(id(&old)) }).unwrap();
+        old.probed(0, id(&restarted), Probe { nonce: 0, introduces_to: Some(id(&old)), number: 0 }).unwrap();
         old.ask(0, report(0, 0));
         ask(&mut old, &mut restarted, report(0, 0)).unwrap();
         assert!(restarted.knows(2, id(&new)) && old.waiting_for() == [0, 1]);

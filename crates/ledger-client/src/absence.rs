@@ -1,0 +1,82 @@
+//! What a group's status says of its absent members: whether one may stop, and whether the group waits for one.
+
+use crate::{GroupStatus, ReplicaState, ReplicaStatus, protocol::Members};
+
+impl GroupStatus {
+    fn members_whose(&self, status_is: impl Fn(&ReplicaStatus) -> bool) -> Members {
+        let members = self.replicas.iter().enumerate();
+        members
+            .filter(|(_, (_, status))| status.as_ref().is_some_and(&status_is))
+            .map(|(member, _)| member)
+            .collect()
+    }
+
+    fn all(&self) -> Members {
+        (0..self.replicas.len()).collect()
+    }
+
+    pub fn is_majority(&self, members: Members) -> bool {
+        2 * members.count() > self.replicas.len()
+    }
+
+    pub fn names(&self, members: Members) -> Vec<String> {
+        members.iter().map(|member| self.replicas[member].0.clone()).collect()
+    }
+
+    /// The members that vote and witness.
+    pub fn working(&self) -> Members {
+        self.members_whose(|it| {
+            matches!(it.state, ReplicaState::Leader | ReplicaState::Follower) && !it.disk_hung
+        })
+    }
+
+    /// The members that answer, and have read their disks.
+    pub fn answering(&self) -> Members {
+        self.members_whose(|it| it.start.is_some())
+    }
+
+    pub fn absent(&self) -> Members {
+        self.all() - self.answering()
+    }
+
+    /// The members that every working one has excused.
+    pub fn excused(&self) -> Members {
+        let is_excused = |&member: &usize| {
+            let excusing = self.members_whose(|it| it.excused.contains(&self.replicas[member].0));
+            !excusing.is_empty() && (self.working() - excusing).is_empty()
+        };
+        self.absent().iter().filter(is_excused).collect()
+    }
+
+    /// The absent members that keep the group from serving, if giving them up would bring it back.
+    pub fn to_give_up(&self) -> Members {
+        let is_awaited = |&member: &usize| {
+            !self.members_whose(|it| it.waits_for.contains(&self.replicas[member].0)).is_empty()
+        };
+        let would_help = !self.is_majority(self.working()) && self.is_majority(self.answering());
+        self.absent().iter().filter(|_| would_help).filter(is_awaited).collect()
+    }
+
+    /// Whether the group serves on while the member `name` restarts, and takes it back with no operator. Otherwise, why not.
+    /// A replica that is stopped by a signal first has its absent peers excused, so those are no hindrance.
+    pub fn may_stop(&self, name: &str) -> Result<(), String> {
+        let others: Members = self.all().iter().filter(|&member| self.replicas[member].0 != name).collect();
+        let (group, idle) = (self.group, others - self.working());
+        let hindrances = if self.is_majority(others - idle) { idle - self.absent() } else { idle };
+        match hindrances.iter().next() {
+            Some(member) => Err(format!("{} of group {group} is down or behind", self.replicas[member].0)),
+            None if !self.is_majority(others) => Err(format!("group {group} has no majority without it")),
+            None => Ok(()),
+        }
+    }
+}
+
+/// What the operator is told of a group that waits for `members`.
+pub fn give_up_advice(group: usize, members: &[String]) -> String {
+    format!(
+        "group {group} waits for {}, which may have the only good copy of some writes: start it, or if its machine will not \
+         return, run `keelbox ledger give-up {}`",
+        members.join(" and "),
+        members.join(" ")
+    )
+}
