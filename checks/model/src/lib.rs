@@ -5,6 +5,7 @@
 
 pub mod chain;
 pub mod eras;
+pub mod excuses;
 pub mod forcing;
 pub mod mirrors;
 pub mod replicas;

@@ -6,6 +6,7 @@ use keelbox_model::{
     Search,
     chain::{self, Chain},
     eras::{self, Eras},
+    excuses::{self, Excuses, Found},
     forcing,
     mirrors::{self, Mirrors},
     replicas::{self, Replicas},
@@ -18,8 +19,8 @@ use keelbox_model::{
     witnesses::{Bounds, Fault, Witnesses},
 };
 
-const MODELS: [&str; 10] =
-    ["chain", "eras", "forcing", "mirrors", "replicas", "riding", "starts", "time", "volumes", "witnesses"];
+const MODELS: [&str; 11] =
+    ["chain", "eras", "excuses", "forcing", "mirrors", "replicas", "riding", "starts", "time", "volumes", "witnesses"];
 
 fn main() -> ExitCode {
     let threads = thread::available_parallelism().map_or(1, usize::from);
@@ -52,6 +53,16 @@ fn main() -> ExitCode {
                     reinstatements: 2,
                 };
                 report(format!("eras {budget:?}"), search(Eras { budget, flaws: &[] }, threads));
+            }
+            "excuses" => {
+                let budget = excuses::Budget { marks: 1, restarts: 1, ..Default::default() };
+                let three = Excuses { budget, disks: &[Found::Old], ..Excuses::THREE };
+                report(format!("{three:?}"), search(three, threads));
+                for model in
+                    [Excuses::THREE, Excuses::FIVE].into_iter().flat_map(|it| [it, it.with_known_losses()])
+                {
+                    report(format!("stories of {model:?}"), model.stories(0..10_000));
+                }
             }
             "forcing" => {
                 for (commits, fences, losses, wipes) in [(4, 2, 1, 1), (3, 2, 2, 1)] {
