@@ -33,6 +33,8 @@ use keelbox_history::Report;
 pub use shape::Shape;
 pub use slips::{SLIP_KINDS, run_with_slips};
 
+/// Seeds from this one until the next kind's have a ledger of three or five, whose replicas are excused and given up.
+pub const FIRST_ABSENCE_SEED: u64 = 900_000_000;
 /// Seeds from this one on also run programs on volumes.
 pub const FIRST_PROGRAM_SEED: u64 = 1_000_000_000;
 
@@ -50,7 +52,10 @@ pub struct Run {
 
 /// Plays one seed: load and faults, then repair, and then the checks. A panic anywhere is an `Err`.
 pub fn run(seed: u64) -> Result<Run, String> {
-    play(seed, Shape::draw(seed))
+    match seed {
+        FIRST_ABSENCE_SEED..FIRST_PROGRAM_SEED => run_with_absences(seed - FIRST_ABSENCE_SEED),
+        _ => play(seed, Shape::draw(seed)),
+    }
 }
 
 /// [`run`] with clients of keys that expire.
@@ -66,6 +71,13 @@ pub fn run_with_queues(seed: u64) -> Result<Run, String> {
 /// The same with pops that wait.
 pub fn run_with_blocking_pops(seed: u64) -> Result<Run, String> {
     play(seed, Shape { has_queues: true, pops_block: true, ..Shape::draw(seed) })
+}
+
+fn run_with_absences(seed: u64) -> Result<Run, String> {
+    let (shape, replicas) = (Shape::draw(seed), if seed.is_multiple_of(2) { 3 } else { 5 });
+    // One storm in eight is long enough for silence alone to have a replica excused.
+    let storm = if shape.storm > 10_000 { 32_000 } else { 10_000 };
+    play(seed, Shape { has_absences: true, replicas, storm, think: shape.think * 3, ..shape })
 }
 
 fn play(seed: u64, shape: Shape) -> Result<Run, String> {

@@ -35,6 +35,8 @@ pub struct Shape {
     pub has_queues: bool,
     /// Those pops wait for a push, for a while.
     pub pops_block: bool,
+    /// Replicas stay away for long enough to be excused, or are given up.
+    pub has_absences: bool,
     /// Every host's disk is attacked, so tenants may be lost. They still must not be served stale.
     pub is_lawless: bool,
     pub quota_bytes: u64,
@@ -69,6 +71,7 @@ impl Default for Shape {
             has_expiry: false,
             has_queues: false,
             pops_block: false,
+            has_absences: false,
             is_lawless: false,
             quota_bytes: 1 << 30,
             records: 24,

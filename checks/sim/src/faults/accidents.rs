@@ -80,7 +80,7 @@ impl Storm<'_> {
         self.befall(host, accident, lasts).map(|detail| format!("by {accident:?} {detail}"))
     }
 
-    fn befall(&mut self, site: Site, accident: Accident, lasts: Millis) -> Option<String> {
+    pub(super) fn befall(&mut self, site: Site, accident: Accident, lasts: Millis) -> Option<String> {
         let (sites, is_replica) = (self.fleet.sites(), self.fleet.replicas.contains(&site));
         let kinds = [self.fleet.hosts.clone(), self.fleet.replicas.clone()];
         let keeps_time = is_replica && self.fleet.shape.has_expiry;

@@ -4,6 +4,7 @@
 //! Disks lose synced bytes on one host and one replica only, again and again: that is "one disk at a time"
 //! without having to know when a repair has finished. Only that replica ever runs twice.
 
+mod absences;
 mod accidents;
 mod attacks;
 mod orders;
@@ -14,6 +15,7 @@ mod witnesses;
 
 use std::collections::BTreeMap;
 
+use absences::Absence;
 use accidents::Accident;
 use attacks::Attack;
 use keelbox_machine::memory::{Loss, Snapshot};
@@ -34,6 +36,7 @@ const AFTERSHOCK_MILLIS: Millis = 60;
 
 #[derive(Clone, Copy, Debug)]
 enum Fault {
+    Absence(Absence),
     Accident(Accident),
     Attack(Attack),
     Order(Order),
@@ -77,7 +80,11 @@ pub fn inject(fleet: &mut Fleet) {
     if fleet.shape.copies > 1 && fleet.shape.replicas > 1 && rng.random() {
         kinds.extend(vec![Fault::OutrunTheHolders; count.div_ceil(2)]);
     }
-    let gap = pick(rng, &[200, 500, 1000]);
+    if fleet.shape.has_absences {
+        kinds.extend(absences::kinds(kinds.len()));
+    }
+    // Only a group that is otherwise well excuses anybody.
+    let gap = pick(rng, &[200, 500, 1000]) * if fleet.shape.has_absences { 4 } else { 1 };
     let victim = pick(rng, &fleet.hosts);
     // Nothing here can tell when a replica has caught up, so a second storm attacks the same one.
     let victim_replica = *fleet.spoiled_replica.get_or_insert(pick(rng, &fleet.replicas));
@@ -113,6 +120,7 @@ pub fn inject(fleet: &mut Fleet) {
 impl Storm<'_> {
     fn strike(&mut self, fault: Fault) {
         let (kind, detail) = match fault {
+            Fault::Absence(absence) => (format!("{absence:?}"), self.absent(absence)),
             Fault::Accident(accident) => (format!("{accident:?}"), self.suffer(accident)),
             Fault::Attack(attack) => (format!("{attack:?}"), self.attack(attack)),
             Fault::Order(order) => (format!("{order:?}"), Some(self.order(order))),
@@ -178,6 +186,7 @@ impl Storm<'_> {
         good.extend(copies.map(|(clone, _)| fleet.world.disk(*clone).snapshot()));
         fleet.end_clones();
         fleet.end_twin();
+        fleet.await_stops();
         if fleet.shape.copies == 1 && !fleet.exposed.is_empty() {
             // The earliest state goes on last, as later ones may hold the damage.
             good.iter().rev().for_each(|good| tamper::mend(fleet.world.disk(victim), good));

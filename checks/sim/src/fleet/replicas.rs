@@ -19,6 +19,14 @@ impl Fleet {
         self.look_into(replica, |replica| Some(replica.status().into_iter().next()?.1)).unwrap_or_default()
     }
 
+    /// Runs until each replica that was told to stop has exited.
+    pub fn await_stops(&mut self) {
+        let is_stopping =
+            |fleet: &Self, site: &Site| fleet.world.is_up(*site) && fleet.nodes[site].jobs.is_none();
+        let have_exited = self.run_until(|fleet| !fleet.replicas.iter().any(|site| is_stopping(fleet, site)));
+        assert!(have_exited, "a replica that is told to stop exits");
+    }
+
     /// The replica that leads the first group in the highest term.
     pub fn leader(&self) -> Option<Site> {
         let statuses = self.replicas.iter().map(|&site| (site, self.status(site)));
