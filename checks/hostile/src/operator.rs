@@ -99,8 +99,15 @@ impl Operator {
 
     /// The name of the ledger's leader. Fails unless every replica has caught up.
     pub async fn ledger_whole(&self) -> Result<String> {
+        self.ledger_whole_without(None).await
+    }
+
+    /// The same, apart from one replica.
+    pub async fn ledger_whole_without(&self, absent: Option<&str>) -> Result<String> {
         let groups = self.ledger.status().await;
-        for (name, status) in groups.iter().flat_map(|group| &group.replicas) {
+        for (name, status) in
+            groups.iter().flat_map(|group| &group.replicas).filter(|it| absent != Some(&it.0))
+        {
             let status = status.as_ref().with_context(|| format!("{name} does not answer"))?;
             let votes = matches!(status.state, ReplicaState::Follower | ReplicaState::Leader);
             ensure!(votes && status.missing_volumes == 0, "{name} is not whole: {status:?}");

@@ -3,6 +3,7 @@
 //! Each fault is one episode: inject it, hold it, repair what an operator would have to repair, and wait
 //! until the fleet is whole. So only one disk is ever lost at a time, unless the fault says otherwise.
 
+mod absences;
 mod clocks;
 mod clones;
 mod disks;
@@ -74,6 +75,8 @@ pub enum Fault {
     CutSingleReplicas,
     OutrunMirrors,
     ForceLedger,
+    ExcuseReplica,
+    GiveUpReplica,
 }
 
 impl Fault {
@@ -148,6 +151,8 @@ impl Fault {
             Fault::ReplicaOutage => ledger::outage(episode).await,
             Fault::ReplicaDiskLoss => ledger::lose_disk(episode).await,
             Fault::ForceLedger => ledger::force(episode).await,
+            Fault::ExcuseReplica => absences::excuse(episode).await,
+            Fault::GiveUpReplica => absences::give_up(episode).await,
             Fault::RestartLedger => ledger::restart_all(episode).await,
             Fault::Move => tenants::relocate(episode).await,
             Fault::DrainHost => tenants::drain_host(episode).await,

@@ -169,7 +169,7 @@ impl Fleet {
             .with_context(|| format!("no host is named {name:?}"))
     }
 
-    /// Starts a second enclave from the same sealed bundle, on other ports.
+    /// Starts a second enclave or replica from the same sealed bundle, on other ports.
     pub fn clone_host(&self, original: &Node, disk: &Path) -> Result<Node> {
         let mut process = original.process.clone();
         let mut replace = |old: &str, new: &str| {
@@ -180,6 +180,9 @@ impl Fleet {
             let new = format!("127.0.0.1:{}", self.spare_ports.lock().take()?);
             replace(address, &new);
             *address = new;
+        }
+        if original.place >= self.hosts.len() {
+            process.argv.push(format!("--advertise={}", process.address(port::PEERS)));
         }
         (process.disk, process.log) = (disk.into(), process.log.with_extension("clone.log"));
         let clone =
