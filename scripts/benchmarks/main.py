@@ -12,6 +12,7 @@ import statistics
 import subprocess
 import sys
 
+import absences
 import archiving
 import faults
 import full_cell
@@ -58,6 +59,7 @@ CASES: dict[str, Case] = {
     **upkeep.CASES,
     **operations.CASES,
     **rolling.CASES,
+    **absences.CASES,
     **archiving.CASES,
     **volumes.CASES,
 }
