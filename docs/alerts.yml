@@ -144,12 +144,20 @@ groups:
         annotations:
           summary: "No ledger replica answers"
           runbook: A ledger replica is down
+      # A group that has a leader excuses a dead replica by itself.
+      - alert: KeelboxLedgerWaitsForReplica
+        expr: max by (group) (keelbox_ledger_awaited_peers) > 0 unless on (group) keelbox_ledger_leading == 1
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "Ledger group {{ $labels.group }} waits for a replica: start it, or run `keelbox ledger give-up` if its machine will not return"
+          runbook: A ledger group waits for a replica
       - alert: KeelboxLedgerReplicaLost
         expr: sum by (group) (keelbox_ledger_voting) < keelbox:ledger_members
         for: 1m
         labels: { severity: page }
         annotations:
-          summary: "Ledger group {{ $labels.group }} lacks a replica, and another that restarts would wait for it"
+          summary: "Ledger group {{ $labels.group }} lacks a replica, and so has less margin for the next failure"
           runbook: A ledger replica is down
       - alert: KeelboxLedgerReplicaCutOff
         expr: keelbox_ledger_cut_off == 1

@@ -37,6 +37,15 @@ CASES = {
     "one of three": (group(0, 3, range(2, 3)), {"KeelboxLedgerReplicaLost": "0"}),
     "one of five": (group(0, 5, range(4, 5)), {"KeelboxLedgerReplicaLost": "0"}),
     "a whole group": (group(0, 3, range(0)) + group(1, 3, range(3)), {"KeelboxLedgerGroupHasNoLeader": "1"}),
+    "a start waits": (
+        [
+            *group(0, 3, range(1)),
+            {"series": 'keelbox_ledger_awaited_peers{group="0",instance="0-1"}', "values": "1x20"},
+        ],
+        dict.fromkeys(
+            ["KeelboxLedgerGroupHasNoLeader", "KeelboxLedgerReplicaLost", "KeelboxLedgerWaitsForReplica"], "0"
+        ),
+    ),
     "every group": (group(0, 3, range(3)), {"KeelboxLedgerGroupHasNoLeader": "0", "KeelboxLedgerIsGone": ""}),
 }
 

@@ -19,8 +19,19 @@ use keelbox_model::{
     witnesses::{Bounds, Fault, Witnesses},
 };
 
-const MODELS: [&str; 11] =
-    ["chain", "eras", "excuses", "forcing", "mirrors", "replicas", "riding", "starts", "time", "volumes", "witnesses"];
+const MODELS: [&str; 11] = [
+    "chain",
+    "eras",
+    "excuses",
+    "forcing",
+    "mirrors",
+    "replicas",
+    "riding",
+    "starts",
+    "time",
+    "volumes",
+    "witnesses",
+];
 
 fn main() -> ExitCode {
     let threads = thread::available_parallelism().map_or(1, usize::from);

@@ -1,7 +1,7 @@
 //! Orders to a ledger group that waits for the operator.
 
 use anyhow::{Result, ensure};
-use keelbox_ledger_client::{GroupStatus, ReplicaStatus, Waiver};
+use keelbox_ledger_client::{GroupStatus, Waiver, give_up_advice, protocol::Members};
 use serde::Serialize;
 
 use crate::{Admin, Code};
@@ -69,16 +69,54 @@ impl Admin {
             deadline.retry_after(why_waiting(&status)).await?;
         }
     }
+
+    /// Has `group` go on without these members. It succeeds once the group serves, and has excused each that is still absent.
+    pub async fn give_up(&self, group: usize, names: &[String]) -> Result<()> {
+        let deadline = self.deadline();
+        loop {
+            let status = self.ledger.group_status(group).await;
+            let absent: Members =
+                status.absent().iter().filter(|&it| names.contains(&status.replicas[it].0)).collect();
+            let serves = status.leader.is_some() && status.is_majority(status.working());
+            if serves && (absent - status.excused()).is_empty() {
+                return Ok(());
+            }
+            ensure!(
+                lost_disks(&status).is_empty(),
+                Code::Unavailable.saying(format!(
+                    "a replica that is given up counts as a lost disk, so group {group} has lost most of its disks ({}): \
+                     bring one of them back, or see `keelbox ledger force`",
+                    lost_disks(&status).join(", ")
+                ))
+            );
+            // An order dies with the starts that it names, and obeying it makes some of them start again.
+            if !absent.is_empty() {
+                self.ledger.order(&status, Waiver::GiveUp(absent)).await?;
+            }
+            let others = status.to_give_up() - absent;
+            let setback = match others.is_empty() {
+                _ if !status.is_majority(status.answering()) => {
+                    format!("most of group {group} does not answer")
+                }
+                true => format!("group {group} does not serve yet"),
+                false => give_up_advice(group, &status.names(others)),
+            };
+            deadline.retry_after(setback).await?;
+        }
+    }
 }
 
+/// A member that does not answer, and that the group has neither excused nor counted as lost.
 fn silent(group: &GroupStatus) -> Option<&String> {
-    let has_no_start = |status: &Option<ReplicaStatus>| status.as_ref().is_none_or(|it| it.start.is_none());
-    group.replicas.iter().find(|(_, status)| has_no_start(status)).map(|(name, _)| name)
+    let mut silent = (group.absent() - group.excused()).iter().map(|member| &group.replicas[member].0);
+    silent.find(|name| !lost_disks(group).contains(name))
 }
 
 fn why_waiting(group: &GroupStatus) -> String {
     match silent(group) {
-        Some(name) => format!("{name} does not answer: start it, on an empty folder if need be"),
+        Some(name) => {
+            format!("{name} does not answer: start it, on an empty folder if need be, or give it up")
+        }
         None => format!("group {} has no leader yet", group.group),
     }
 }

@@ -9,7 +9,6 @@ pub mod audit;
 pub mod backup;
 mod code;
 pub mod diagnosis;
-mod give_up;
 mod hosts;
 pub mod ledger;
 pub mod leftovers;

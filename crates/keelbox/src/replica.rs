@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use anyhow::{Context, Result};
 use clap::{ArgMatches, FromArgMatches, Subcommand};
 use keelbox_ledger::{Replica, ReplicaConfig};
-use keelbox_ledger_client::{ReplicaState, ReplicaStatus, protocol::lost_disks_advice};
+use keelbox_ledger_client::{ReplicaState, ReplicaStatus, give_up_advice, protocol::lost_disks_advice};
 use keelbox_machine::Machine;
 use keelbox_node::{Common, Files, listen_if_given, monitor, process, registry};
 use keelbox_seal::Role;
@@ -111,6 +111,9 @@ fn health(name: &String, groups: &[(usize, ReplicaStatus)]) -> Result<(), String
     groups.iter().try_for_each(|(group, status)| match status.state {
         _ if !status.lost_disks.is_empty() => Err(lost_disks_advice(*group, &status.lost_disks)),
         _ if status.full => Err("the disk is full".to_owned()),
+        ReplicaState::Starting if !status.waits_for.is_empty() => {
+            Err(give_up_advice(*group, &status.waits_for))
+        }
         ReplicaState::Starting => Err(format!("group {group} is waiting to hear from all its replicas")),
         ReplicaState::CatchingUp => Err(format!("group {group} is catching up")),
         _ if status.disk_hung => Err("the disk hangs".to_owned()),

@@ -1,4 +1,4 @@
-//! `keelbox ledger force`, and the other commands under `keelbox ledger`.
+//! `keelbox ledger give-up` and `keelbox ledger force`.
 
 use std::process::ExitCode;
 
@@ -6,13 +6,23 @@ use anyhow::{Result, ensure};
 use futures::future::try_join_all;
 use keelbox_admin::{Admin, Code, ledger::lost_disks};
 use keelbox_fleet::Access;
+use keelbox_ledger_client::{GroupStatus, protocol::Members};
 use keelbox_node::process;
 
-use super::{Fleet, status::name_machines};
+use super::{
+    Fleet,
+    status::{machine_in, name_machines},
+};
 use crate::output::say;
 
 /// Nothing has changed, since the operator has yet to confirm.
 const UNCONFIRMED: u8 = 3;
+
+const GIVE_UP_RISKS: &str = "\
+Start it instead if you can: the group then needs no order. Giving it up spends the group's margin, as an empty replacement would.
+Nothing is lost if the other replicas have the disks that they last ran on. But if one of those was restored from a backup or a
+snapshot, acknowledged writes that only it and the absent replica had recorded are lost.
+A replica that returns after all catches up and rejoins by itself.";
 
 const FORCE_RISKS: &str = "\
 Look for those disks first: a drive may only be unmounted, and with it nothing is lost.
@@ -23,6 +33,23 @@ Recent rotations of secrets, revocations, restores and deletions may be lost, an
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Have the groups that wait for a replica go on without it, when its machine will not return
+    #[command(after_help = "\
+Examples:
+  keelbox --config admin.toml ledger give-up ledger-2
+  keelbox --config admin.toml ledger give-up ledger-2 --yes
+
+A majority of each group must answer. Afterwards, replace the machine: until then its groups have one replica less.
+
+Exit status: 0 once its groups serve without it, 3 if they wait for --yes, and else 1.")]
+    GiveUp {
+        /// As `status` names them
+        #[arg(required = true, value_name = "REPLICA")]
+        replicas: Vec<String>,
+        /// Confirm; without it, nothing changes
+        #[arg(long)]
+        yes: bool,
+    },
     /// Have a group go on although most of its disks are lost
     #[command(after_help = "\
 Examples:
@@ -46,9 +73,67 @@ pub fn run(fleet: &Fleet, command: Command) -> Result<ExitCode> {
     process::block_on(1, async {
         let (admin, access) = fleet.as_administrator()?;
         match command {
+            Command::GiveUp { replicas, yes } => give_up(&admin, &access, &replicas, yes).await,
             Command::Force { group, yes } => force(&admin, &access, group, yes).await,
         }
     })
+}
+
+async fn give_up(admin: &Admin, access: &Access, nodes: &[String], is_confirmed: bool) -> Result<ExitCode> {
+    let groups = admin.ledger_status().await;
+    let mut named = groups.clone();
+    name_machines(&mut named, &access.replicas);
+    let run_by = |group: &GroupStatus, nodes: &[String]| -> Members {
+        let is_meant =
+            |&member: &usize| nodes.iter().any(|node| node == machine_in(&group.replicas[member].0));
+        (0..group.replicas.len()).filter(is_meant).collect()
+    };
+    for node in nodes.chunks(1) {
+        let (runs, node) = (|group| run_by(group, node), &node[0]);
+        ensure!(
+            named.iter().any(|group| !runs(group).is_empty()),
+            Code::NoSuchHost.saying(format!(
+                "{node} runs no group of the ledger; `keelbox status` names those that are down"
+            ))
+        );
+        ensure!(
+            named.iter().any(|group| !(runs(group) & group.absent()).is_empty()),
+            Code::Usage.saying(format!("{node} answers, so no group waits for it"))
+        );
+    }
+    let mut orders = Vec::new();
+    for (group, named) in groups.iter().zip(&named) {
+        let absent = run_by(named, nodes) & group.absent();
+        if (absent - group.excused()).is_empty() {
+            continue;
+        }
+        ensure!(
+            group.is_majority(group.answering()),
+            Code::Unavailable.saying(format!(
+                "most of group {} does not answer ({}): start replicas until a majority does, on empty folders if need be",
+                group.group,
+                named.names(group.absent()).join(", ")
+            ))
+        );
+        say!("Group {} has not excused {}.", group.group, named.names(absent).join(", "));
+        orders.push((group.group, group.names(absent)));
+    }
+    if orders.is_empty() {
+        say!("No group waits for {}, so nothing was done.", nodes.join(" or "));
+        return Ok(ExitCode::SUCCESS);
+    }
+    say!("\n{GIVE_UP_RISKS}\n");
+    if !is_confirmed {
+        say!("Nothing has changed. Add --yes to go on without {}.", nodes.join(" and "));
+        return Ok(UNCONFIRMED.into());
+    }
+    try_join_all(orders.iter().map(|(group, members)| admin.give_up(*group, members))).await?;
+    say!(
+        "Groups that now serve without {}: {}. Replace the machine soon.",
+        nodes.join(" and "),
+        orders.len()
+    );
+    Ok(ExitCode::SUCCESS)
 }
 
 async fn force(admin: &Admin, access: &Access, only: Option<usize>, is_confirmed: bool) -> Result<ExitCode> {

@@ -12,7 +12,9 @@ use keelbox_admin::{
 };
 use keelbox_chain::HostName;
 use keelbox_fleet::{Access, Node, port};
-use keelbox_ledger_client::{GroupStatus, ReplicaState, ReplicaStatus, protocol::lost_disks_advice};
+use keelbox_ledger_client::{
+    GroupStatus, ReplicaState, ReplicaStatus, give_up_advice, protocol::lost_disks_advice,
+};
 use keelbox_machine::level::{Level, RELEASE};
 
 use super::{leftovers, moment};
@@ -75,6 +77,11 @@ pub async fn run(admin: &Admin, access: &Access, args: &Args) -> Result<()> {
         }
         say!("{}", leftovers::ADVICE);
     }
+    for group in survey.ledger.iter().filter(|group| !group.to_give_up().is_empty()) {
+        let absent =
+            Vec::from_iter(group.names(group.to_give_up()).iter().map(|it| machine_in(it).to_owned()));
+        say!("\nLedger {}.", give_up_advice(group.group, &absent));
+    }
     if survey.ledger.iter().any(is_blank) {
         say!("\n{BLANK_LEDGER}");
     }
@@ -106,9 +113,10 @@ pub fn name_machines(groups: &mut [GroupStatus], nodes: &[Node]) {
         };
         let machines = BTreeMap::from_iter(replicas.iter().zip(&*addresses).map(machine));
         let named = replicas.iter_mut().flat_map(|(name, status)| {
-            [name]
-                .into_iter()
-                .chain(status.iter_mut().flat_map(|it| it.cut_off.iter_mut().chain(&mut it.lost_disks)))
+            let lists = status
+                .iter_mut()
+                .flat_map(|it| [&mut it.cut_off, &mut it.lost_disks, &mut it.excused, &mut it.waits_for]);
+            [name].into_iter().chain(lists.flatten())
         });
         for name in named.chain(leader) {
             *name = machines.get(name).unwrap_or(name).clone();
@@ -123,6 +131,11 @@ fn name_takers(releases: &mut Releases, nodes: &[Node]) {
             |node: &&Node| node.identity().as_str() == it.name && node.advertised(port::PEERS) == it.address;
         it.name = nodes.iter().find(is_it).map_or(it.name.clone(), |node| node.name.to_string());
     }
+}
+
+/// What [`name_machines`] calls a member, without its address.
+pub fn machine_in(shown: &str) -> &str {
+    shown.split_once(' ').map_or(shown, |(name, _)| name)
 }
 
 /// Whether every replica of the group runs on a disk with no ledger. Such a group never starts by itself.
@@ -285,8 +298,11 @@ fn replica_troubles(groups: &[GroupStatus]) -> BTreeMap<&'static str, Vec<&str>>
     let replicas = || groups.iter().flat_map(|group| &group.replicas);
     let cut_off: BTreeSet<_> =
         replicas().filter_map(|(_, status)| status.as_ref()).flat_map(|it| &it.cut_off).collect();
+    let unexcused =
+        BTreeSet::from_iter(groups.iter().flat_map(|group| group.names(group.absent() - group.excused())));
     for (name, status) in replicas() {
         let trouble = match status {
+            None if !unexcused.contains(name) => "down and excused",
             None => "down",
             Some(status) if status.lost_disks.contains(name) => "disk empty or damaged",
             Some(status) if status.disk_hung => "disk hangs",
