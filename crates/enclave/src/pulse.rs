@@ -3,9 +3,10 @@
 //! What a client sends meanwhile lies in its socket, and would look new when it is read. Its client may have given it up
 //! long ago, and have written again at another host.
 
-use std::{pin::Pin, task::Context, time::Duration};
+use std::{future::ready, sync::Arc, task::Context, time::Duration};
 
-use futures::{StreamExt, stream::FuturesUnordered};
+use crossbeam_utils::atomic::AtomicCell;
+use keelbox_machine::Rare;
 use tokio::{
     sync::watch,
     time::{Instant, sleep},
@@ -41,22 +42,29 @@ impl Beats {
     }
 }
 
-/// Its receivers are told only of the end of each aftermath.
-pub struct Pulse(watch::Sender<Beats>);
+pub struct Pulse {
+    /// Every request reads these several times. Reading this cell writes nothing, so threads do not contend for it.
+    beats: Arc<AtomicCell<Beats>>,
+    /// Told of the end of each aftermath.
+    calmed: watch::Sender<()>,
+}
 
 impl Pulse {
     /// It beats for good, since relays go on while the host is stopping.
     pub(crate) fn start() -> Self {
         let now = Instant::now();
-        let beats = watch::Sender::new(Beats { last: now, paused: now, calm: now, woke: now });
-        let pulse = Self(beats.clone());
+        let beats = Arc::new(AtomicCell::new(Beats { last: now, paused: now, calm: now, woke: now }));
+        let calmed = watch::Sender::new(());
+        let pulse = Self { beats: beats.clone(), calmed: calmed.clone() };
         tokio::spawn(async move {
             loop {
                 sleep(BEAT).await;
-                beats.send_if_modified(|beats| {
-                    let before = std::mem::replace(beats, beats.at(Instant::now()));
-                    before.last < beats.calm && beats.calm <= beats.last
-                });
+                let before = beats.load();
+                let after = before.at(Instant::now());
+                beats.store(after);
+                if before.last < after.calm && after.calm <= after.last {
+                    calmed.send_replace(());
+                }
             }
         });
         pulse
@@ -64,56 +72,57 @@ impl Pulse {
 
     /// When this host last ended a pause that no client would have waited out.
     pub fn woke(&self) -> Instant {
-        self.0.borrow().at(Instant::now()).woke
+        self.beats.load().at(Instant::now()).woke
     }
 
     /// When a pause began, if what it has held up is still coming in.
     pub fn recent_pause(&self) -> Option<Instant> {
-        let Beats { last, paused, calm, .. } = self.0.borrow().at(Instant::now());
+        let Beats { last, paused, calm, .. } = self.beats.load().at(Instant::now());
         (last < calm).then_some(paused)
     }
 
     /// For a socket that was `empty` then.
     pub fn vigil(&self, empty: Instant) -> Vigil {
-        Vigil { beats: self.0.subscribe(), empty, calming: FuturesUnordered::new() }
+        let (beats, calmed) = (self.beats.clone(), self.calmed.subscribe());
+        Vigil { beats, calmed, empty, calming: Rare::new(Box::pin(ready(()))) }
     }
 }
 
 /// One connection's view of the pulse.
 pub struct Vigil {
-    beats: watch::Receiver<Beats>,
+    beats: Arc<AtomicCell<Beats>>,
+    calmed: watch::Receiver<()>,
     /// When its socket was last known to be empty.
     empty: Instant,
-    /// One future, which has an idle connection look at its socket after a pause. This container polls it only when it
-    /// has been woken, which saves a lock that all connections share.
-    calming: FuturesUnordered<Pin<Box<dyn Future<Output = ()> + Send + Sync>>>,
+    /// Has an idle connection look at its socket after a pause.
+    calming: Rare<dyn Future<Output = ()> + Send + Sync>,
 }
 
 impl Vigil {
     pub fn note_silence(&mut self, context: &mut Context) {
-        while self.calming.poll_next_unpin(context).is_ready() {
-            self.beats.mark_unchanged();
-            let mut beats = self.beats.clone();
-            self.calming.push(Box::pin(async move {
-                if beats.changed().await.is_err() {
+        while self.calming.poll(context).is_ready() {
+            self.calmed.mark_unchanged();
+            let mut calmed = self.calmed.clone();
+            self.calming = Rare::new(Box::pin(async move {
+                if calmed.changed().await.is_err() {
                     std::future::pending().await
                 }
             }));
         }
         let now = Instant::now();
-        if self.beats.borrow().at(now).calm <= now {
+        if self.beats.load().at(now).calm <= now {
             self.empty = now;
         }
     }
 
     pub fn woke(&self) -> Instant {
-        self.beats.borrow().at(Instant::now()).woke
+        self.beats.load().at(Instant::now()).woke
     }
 
     /// The earliest time at which input can have come that the connection was listening for.
     pub fn earliest_arrival(&self) -> Instant {
         let now = Instant::now();
-        let Beats { paused, calm, .. } = self.beats.borrow().at(now);
+        let Beats { paused, calm, .. } = self.beats.load().at(now);
         if self.empty < calm { self.empty.max(paused) } else { now }
     }
 }

@@ -81,7 +81,9 @@ pub(crate) struct Meter([AtomicU64; 3]);
 impl Meter {
     pub fn add(&self, Traffic { requests, received_bytes, sent_bytes }: Traffic) {
         for (total, more) in self.0.iter().zip([requests, received_bytes, sent_bytes]) {
-            total.fetch_add(more, Relaxed);
+            if more > 0 {
+                total.fetch_add(more, Relaxed);
+            }
         }
     }
 

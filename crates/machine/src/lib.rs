@@ -20,6 +20,7 @@ mod os;
 mod overlap;
 mod peers;
 pub mod planted;
+mod rare;
 mod reaper;
 mod steps;
 
@@ -38,6 +39,7 @@ pub use net::{Io, Listener, Net, Stream};
 pub use os::{LIFELINE, Os};
 pub use overlap::{Append, Overlap};
 pub use peers::PeerWatch;
+pub use rare::Rare;
 pub use steps::{next_step, spawn_paused_steps};
 use tokio::{sync::oneshot, time::Instant};
 

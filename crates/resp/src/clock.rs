@@ -1,7 +1,8 @@
 //! Time as an argument: a machine is told what time it is, and says when it must next be looked at.
 
-use std::{pin::Pin, task::Context, time::Duration};
+use std::{task::Context, time::Duration};
 
+use keelbox_machine::Rare;
 use tokio::time::{Instant, Sleep, sleep_until};
 
 /// How long a request, or its reply, waits for memory before it is refused.
@@ -38,17 +39,17 @@ impl Clock {
 
 /// A connection's one timer. It is left alone if it rings early, so a busy connection sets it once in some seconds.
 #[derive(Default)]
-pub struct Alarm(Option<Pin<Box<Sleep>>>);
+pub struct Alarm(Option<(Instant, Rare<Sleep>)>);
 
 impl Alarm {
     /// Has the task woken no later than `moment`.
     pub fn set(&mut self, moment: Option<Instant>, context: &mut Context) {
         let Some(moment) = moment else { return };
-        let alarm = self.0.get_or_insert_with(|| Box::pin(sleep_until(moment)));
-        if alarm.deadline() > moment || alarm.is_elapsed() {
-            alarm.as_mut().reset(moment);
+        if self.0.as_mut().is_some_and(|(due, timer)| *due <= moment && timer.poll(context).is_pending()) {
+            return;
         }
-        if alarm.as_mut().poll(context).is_ready() {
+        let (_, timer) = self.0.insert((moment, Rare::new(Box::pin(sleep_until(moment)))));
+        if timer.poll(context).is_ready() {
             context.waker().wake_by_ref();
         }
     }

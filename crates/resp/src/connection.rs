@@ -13,7 +13,7 @@ use std::{
 use futures::future::{BoxFuture, OptionFuture, join};
 use keelbox_chain::Owner;
 use keelbox_enclave::{Charge, Client, Error, Shed, Vigil, pause};
-use keelbox_machine::Stream;
+use keelbox_machine::{Rare, Stream};
 use tokio::{
     io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf},
     task::coop::has_budget_remaining,
@@ -61,7 +61,7 @@ struct Bound {
     charge: Charge,
     /// Kept from when a large request or transaction first has to be waited for until it has come.
     shed: Option<Shed>,
-    stopping: Option<Pin<Box<WaitForCancellationFutureOwned>>>,
+    stopping: Option<Rare<WaitForCancellationFutureOwned>>,
     /// A host that is stopping waits for the connection to end.
     _claim: TaskTrackerToken,
 }
@@ -161,7 +161,7 @@ impl Connection {
             self.bound.get_or_insert_with(|| Bound {
                 charge: charge.share().empty_charge(),
                 shed: None,
-                stopping: Some(Box::pin(env.stopping.child_token().cancelled_owned())),
+                stopping: Some(Rare::new(Box::pin(env.stopping.child_token().cancelled_owned()))),
                 _claim: env.relayed_clients.token(),
             });
             (self.route, self.lost) = (Some((route, charge)), None);
@@ -194,7 +194,7 @@ impl Connection {
         };
         // A host that stops ends its own tenants' sessions.
         if !matches!(self.route, Some((Route::Here(_), _)))
-            && stopping.take_if(|stopping| stopping.as_mut().poll(context).is_ready()).is_some()
+            && stopping.take_if(|stopping| stopping.poll(context).is_ready()).is_some()
         {
             conversation.see_off();
         }

@@ -16,8 +16,8 @@ use std::{
     task::{Context, Poll},
 };
 
-use futures::{StreamExt, stream::FuturesUnordered};
 use keelbox_enclave::{Arrived, Charge, Error, Exhausted, FREE_BYTES, LedgerTime, Pending, Session, Shed};
+use keelbox_machine::Rare;
 use keelbox_volume::Guard;
 use tokio::time::Instant;
 use tokio_util::sync::{ReusableBoxFuture, WaitForCancellationFutureOwned};
@@ -57,8 +57,8 @@ pub fn watch_bytes(command: &Command) -> usize {
 pub struct Runner {
     job: Arc<Job>,
     client: ClientId,
-    /// One future, which resolves when the session ends. This container polls it only when it has been woken.
-    closed: FuturesUnordered<WaitForCancellationFutureOwned>,
+    /// The session's end.
+    closed: Rare<WaitForCancellationFutureOwned>,
     queue: VecDeque<Queued>,
     queued_bytes: usize,
     /// Its allocation serves every task.
@@ -143,7 +143,7 @@ impl Runner {
     ) -> Box<Self> {
         let ending = guard.as_ref().map_or_else(|| session.ending(), |guard| guard.early.ended().clone());
         Box::new(Self {
-            closed: [ending.cancelled_owned()].into_iter().collect(),
+            closed: Rare::new(Box::pin(ending.cancelled_owned())),
             job: Job::new(server, session, guard),
             queue: VecDeque::new(),
             queued_bytes: 0,
@@ -236,7 +236,7 @@ impl Runner {
     /// Takes a step, and says whether anything has happened.
     pub fn poll(&mut self, context: &mut Context, mut means: Means) -> bool {
         let mut has_moved = match self.state {
-            State::Idle if self.closed.poll_next_unpin(context).is_ready() => self.leave(),
+            State::Idle if self.closed.poll(context).is_ready() => self.leave(),
             State::Idle => self.begin(&mut means),
             State::Gathering { requests, batches } => {
                 self.state = State::Gathering { requests, batches: self.queue.len() };
