@@ -119,7 +119,9 @@ SIZED_RATES = {
     "ZREVRANGE of the top ten": "ZREVRANGE zset 0 9",
 }
 SIZES = (1000, 10_000_000)
-AT_PEAK = ("SET", "RPUSH", "LPOP", "ZADD", "XADD", "EVAL of ten calls")
+AT_PEAK = {name: SMALL[name][0] for name in ("SET", "RPUSH", "LPOP", "ZADD", "XADD", "EVAL of ten calls")}
+# Each turn's pop leaves the list empty.
+AT_PEAK["RPUSH"] = lambda _: call(ONE, "RPUSH", "list", VALUE)
 
 
 def waits(
@@ -157,10 +159,10 @@ def commands_at_peak(options: Options) -> Figures:
         client, end, turn = server.connect(), time.monotonic() + options.seconds, 0
         assert client.call("SELECT", database) == OK
         while time.monotonic() < end:
-            for name in AT_PEAK:
+            for name, make in AT_PEAK.items():
                 # Or each command would come at the same point of the host's period.
                 time.sleep(random.uniform(0, 0.01))
-                times[name].append(exchange(client, *SMALL[name][0](turn)))
+                times[name].append(exchange(client, *make(turn)))
             turn += 1
 
     with fresh(options, shape(3, 3)) as fleet, ThreadPoolExecutor(8) as pool:
