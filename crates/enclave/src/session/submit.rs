@@ -5,9 +5,9 @@
 //! A long transaction runs on another thread, and its tenant's other transactions wait for it without holding one.
 //! Its length is not known beforehand, so it is tried as brief work before it waits among the longest.
 
-use std::{sync::Arc, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 
-use futures::future::{BoxFuture, try_join_all};
+use futures::future::{BoxFuture, FutureExt, try_join_all};
 use keelbox_region::{
     Allowance, Blob, Error as RegionError, Grant, KEY_WORK, Pins, Shortage, Time, Txn, Upload,
 };
@@ -53,6 +53,8 @@ struct Attempts {
     memory: Arc<Memory>,
     /// It has run out of work.
     long_turn: Option<(Arc<LongTurn>, Length)>,
+    /// It has waited for the tenant's long work, and first tries again as a short transaction.
+    unused_turn: Option<LongTurn>,
     /// When the ledger last told the time for this transaction, and a time that is no earlier than its request.
     timed: Option<(Instant, LedgerTime)>,
 }
@@ -130,7 +132,7 @@ impl Session {
 
     fn new_attempts(&self) -> Attempts {
         let memory = Arc::new(Memory(Mutex::new(self.share.transaction_charge())));
-        Attempts { pins: Pins::default(), memory, long_turn: None, timed: None }
+        Attempts { pins: Pins::default(), memory, long_turn: None, unused_turn: None, timed: None }
     }
 
     async fn prefetch(
@@ -225,24 +227,37 @@ impl Session {
 
     /// Waits for what an attempt ran short of.
     async fn make_up(&self, serving: &Serving, attempts: &mut Attempts, lack: Shortage) -> Result<(), Error> {
+        let unused_turn = attempts.unused_turn.take();
         match lack {
-            Shortage::Work if matches!(attempts.long_turn, Some((_, Length::Brief))) => {
+            Shortage::Work | Shortage::Patience if matches!(attempts.long_turn, Some((_, Length::Brief))) => {
                 attempts.long_turn = attempts.long_turn.take().map(|(turn, _)| (turn, Length::Full));
                 Ok(())
             }
-            Shortage::Work if attempts.long_turn.is_some() => {
+            Shortage::Work | Shortage::Patience if attempts.long_turn.is_some() => {
                 let keys = MAX_WORK / KEY_WORK;
                 Err(Error::TooLarge(format!(
                     "the transaction is over its limit of work: {keys} lookups, or {MAX_WORK} bytes read or matched"
                 )))
             }
-            Shortage::Work => {
+            Shortage::Work | Shortage::Patience => {
                 // It holds nothing while it waits behind the tenant's other long work.
                 *attempts = Attempts { timed: attempts.timed, ..self.new_attempts() };
-                let turn = timeout(serving.env.limits.stall, self.share.long_turn()).await;
-                let turn =
-                    turn.map_err(|_| Error::try_again("overloaded: the tenant has too much long work"))?;
-                attempts.long_turn = Some((Arc::new(turn), Length::Brief));
+                let mut asking = pin!(self.share.long_turn());
+                let (turn, has_waited) = match unused_turn.or_else(|| asking.as_mut().now_or_never()) {
+                    Some(turn) => (turn, false),
+                    None => match timeout(serving.env.limits.stall, asking).await {
+                        Ok(turn) => (turn, true),
+                        Err(_) => {
+                            return Err(Error::try_again("overloaded: the tenant has too much long work"));
+                        }
+                    },
+                };
+                // On a busy host many are late by chance, and a change of threads for each would let their queue grow.
+                if has_waited && lack == Shortage::Patience {
+                    attempts.unused_turn = Some(turn);
+                } else {
+                    attempts.long_turn = Some((Arc::new(turn), Length::Brief));
+                }
                 Ok(())
             }
             Shortage::Time => {

@@ -35,6 +35,8 @@ pub struct Allowance {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Shortage {
     Work,
+    /// Work that is counted by the clock. The host may only have been busy, so another try may need less.
+    Patience,
     /// With the bytes that it asked for.
     Memory(u64),
     /// A time that is no earlier than its request.
@@ -87,9 +89,9 @@ impl Txn<'_> {
         self.meter.allowance.is_alone
     }
 
-    /// Stops a transaction that knows that its allowance of work will not do.
-    pub fn lack_work(&mut self) -> Error {
-        self.lack(Shortage::Work)
+    /// Stops a transaction that has waited for longer than its allowance of work.
+    pub fn lack_patience(&mut self) -> Error {
+        self.lack(Shortage::Patience)
     }
 
     /// The memory that its writes take until they are durable: once as they are, and once sealed.

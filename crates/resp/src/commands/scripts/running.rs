@@ -57,7 +57,7 @@ pub fn run(
         Ok(ending) => ending,
         Err(Interruption::Stop(stop)) => return Err(stop),
         Err(Interruption::Halt(halt)) => match halt {
-            Halt::Late => return Err(call.keys.txn.lack_work().into()),
+            Halt::Late => return Err(call.keys.txn.lack_patience().into()),
             Halt::Lost => return Err(Wait::Nothing.into()),
             Halt::NoRoom(bytes) => return Err(Wait::Room(bytes).into()),
             Halt::NoProcess => return Err(Wait::Sandbox.into()),
@@ -113,6 +113,9 @@ fn converse(
             event => event.map_err(Interruption::Halt)?,
         };
         let waited = began.elapsed();
+        if waited > allowed {
+            return Err(Interruption::Halt(Halt::Late));
+        }
         time_left = time_left.saturating_sub(waited);
         call.keys.txn.spend(waited.as_nanos() as u64 * WORK_PER_NANO)?;
         let is_awaited = !matches!(&event, Event::Call(asked, _) if asked.unawaited_on.is_some());
