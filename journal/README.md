@@ -16,6 +16,7 @@ what is true now, and [the architecture page](../docs/architecture.md#the-rules)
 | [crew](crew.md) | One thread runs the write path until the load needs more. It is a trade |
 | [riding](riding.md) | Small commits ride to the ledger with their anchors, and holders sync in batches that follow the round trip |
 | [riding-on-72-hosts](riding-on-72-hosts.md) | What riding gains on separate machines, with one group and with two |
+| [a-replicas-wait](a-replicas-wait.md) | A witness overlaps any slow sync and answers collections in pages, and why its cores follow the gap |
 | [riding-proof](riding-proof.md) | A boot reads the cargo unless its own copy is known to be synced. What the models, the simulator and the hostile host showed of riding |
 | [two-holders](two-holders.md) | A commit is durable on any two holders, and goes to both mirrors at once |
 | [host-capacity](host-capacity.md) | Tenants' tasks are polled from the fair queue, and each tenant has one lock |
@@ -88,6 +89,7 @@ what is true now, and [the architecture page](../docs/architecture.md#the-rules)
 | [clients-that-retry](clients-that-retry.md) | No answer leads a stock client to apply a write twice |
 | [redis-speed](redis-speed.md) | A pipeline's commands share one transaction, and little is done under the tenant's lock |
 | [collections](collections.md) | Lists, sets, sorted sets and streams: one header, members apart, and no scan behind a pop |
+| [cost-of-a-conversation](cost-of-a-conversation.md) | Trunks join the crew, a turn takes no shared lock, and late scripts try again as short work |
 | [scripts](scripts.md) | Lua runs in a few shared sandboxes, waiting for one counts as work, and random programs showed that its library miscompiled |
 | [expiry](expiry.md) | Keys expire by a clock that the host can delay, mostly with no extra round trip |
 | [file-layout](file-layout.md) | Large extents for streams, with small writes as patches over them |
