@@ -82,7 +82,6 @@ impl Enclave {
 
     /// Takes up whatever the group's heads give this host to do.
     async fn read_group(&self, group: usize) {
-        let heads = self.env.ledger.heads_of(group, &self.env.me.host).await;
-        heads.into_iter().for_each(|head| self.take_up(head));
+        self.env.ledger.visit_heads_of(group, &self.env.me.host, |head| self.take_up(head)).await;
     }
 }

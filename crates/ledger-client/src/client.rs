@@ -136,38 +136,43 @@ impl Client {
     /// The heads in `group` that name `host` as owner, mirror or former holder, tombstones included, in the
     /// order of their names. Each is linearizable.
     pub async fn heads_of(&self, group: usize, host: &HostName) -> Vec<Head> {
-        self.heads(group, Some(host), None, usize::MAX).await
+        let mut heads = Vec::new();
+        self.visit_heads_of(group, host, |head| heads.push(head)).await;
+        heads
+    }
+
+    /// Passes those heads on as they come, since thousands take several round trips.
+    pub async fn visit_heads_of(&self, group: usize, host: &HostName, visit: impl FnMut(Head)) {
+        self.visit_heads(group, Some(host), None, usize::MAX, visit).await;
     }
 
     /// The first `limit` heads in `group` whose names come after `after`, tombstones included.
     pub async fn list(&self, group: usize, after: Option<&TenantName>, limit: usize) -> Vec<Head> {
-        self.heads(group, None, after.cloned(), limit).await
+        let mut heads = Vec::new();
+        self.visit_heads(group, None, after.cloned(), limit, |head| heads.push(head)).await;
+        heads
     }
 
-    async fn heads(
+    async fn visit_heads(
         &self,
         group: usize,
         host: Option<&HostName>,
         mut after: Option<TenantName>,
-        most: usize,
-    ) -> Vec<Head> {
-        let mut heads = Vec::new();
-        while heads.len() < most {
-            let limit = (most - heads.len()).min(MAX_PAGE_HEADS);
+        mut most: usize,
+        mut visit: impl FnMut(Head),
+    ) {
+        while most > 0 {
+            let limit = most.min(MAX_PAGE_HEADS);
             let read = Read::Heads { host: host.cloned(), after, limit };
             let page = self.read(group, read, |answer| match answer {
                 Answer::Heads(page) => Ok(page),
                 other => Err(other),
             });
             let page = page.await;
-            let last_page = page.len() < limit;
+            most = if page.len() < limit { 0 } else { most - limit };
             after = page.last().map(|head| head.descriptor().name.clone());
-            heads.extend(page);
-            if last_page {
-                break;
-            }
+            page.into_iter().for_each(&mut visit);
         }
-        heads
     }
 
     /// Rejects the further anchors of `generation`, if it is still the newest, and returns the head. That

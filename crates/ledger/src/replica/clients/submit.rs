@@ -127,7 +127,10 @@ fn heads_read(state: &State, steps: &[Step]) -> Vec<TenantName> {
     for step in steps {
         match step {
             Step::Read(Read::Head(name) | Read::HeadWithCargo(name)) => names.push(name.clone()),
-            Step::Read(Read::Heads { host: Some(host), .. }) => names.extend(state.names_on(host).cloned()),
+            // Names may leave the host meanwhile, so any later one can come onto this page.
+            Step::Read(Read::Heads { host: Some(host), after, .. }) => {
+                names.extend(state.names_on(host).skip_while(|name| Some(*name) <= after.as_ref()).cloned());
+            }
             // No name is ever dropped, so only a new tenant can come onto this page.
             Step::Read(Read::Heads { host: None, after, limit }) => {
                 let page = state.heads(None, after.as_ref(), MAX_PAGE_HEADS.min(*limit));
