@@ -24,6 +24,7 @@ from local_fleet import (
     kill,
     proc_field,
     shape,
+    since,
 )
 
 HOSTS, HOST_CORES = 3, 4
@@ -201,10 +202,11 @@ def starved(options: Options) -> Figures:
             for host in it.fleet.hosts.values():
                 os.kill(host["pid"], number)
 
-        def fences() -> float:
-            return sum(it.fleet.metrics(host)["fences_total"] for host in it.fleet.hosts.values())
+        def moves() -> Figures:
+            pages = [it.fleet.metrics(host) for host in it.fleet.hosts.values()]
+            return {name: sum(page[f"{name}_total"] for page in pages) for name in ("fences", "takeovers")}
 
-        before, load = fences(), it.start_load(BEFORE_FAULT_SECONDS + 2 * STARVED_SECONDS, it.fleet.hosts)
+        before, load = moves(), it.start_load(BEFORE_FAULT_SECONDS + 2 * STARVED_SECONDS, it.fleet.hosts)
         time.sleep(WARMUP_SECONDS + BEFORE_FAULT_SECONDS)
         began = time.time()
         while time.time() < began + STARVED_SECONDS:
@@ -216,7 +218,7 @@ def starved(options: Options) -> Figures:
         print(f"failures: {report['failures']}", flush=True)
         return {
             "failures": failures(report),
-            "fences": fences() - before,
+            **since(before, moves()),
             "the longest wait ms": report["writes"]["max_ms"],
             "the last second's p99 ms": report["timeline"][-1]["writes"]["p99_ms"],
         }

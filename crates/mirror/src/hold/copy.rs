@@ -104,6 +104,7 @@ impl State {
 
 impl Copy {
     pub(super) fn new(host: &Arc<Host>, head: &Head, folder: Folder) -> Arc<Self> {
+        host.note_change(&head.descriptor().name, head.tenant());
         let state = State {
             head: head.clone(),
             wanted: true,
@@ -136,7 +137,10 @@ impl Copy {
         if seen < known {
             return;
         }
-        self.note_change();
+        // Every head is read again now and then, and placement must not spend a heartbeat's time on those.
+        if seen > known || !state.wanted || !self.host.keeps(&state.head) {
+            self.note_change();
+        }
         self.folder.set_has_other_copies(head.descriptor().holders().count() > 1);
         if seen > known {
             if let Some(Claim { ticket, link }) = state.claim.take() {
