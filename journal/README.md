@@ -52,6 +52,7 @@ what is true now, and [the architecture page](../docs/architecture.md#the-rules)
 | [leftovers](leftovers.md) | A copy is removed only on proof, and a disk names its host |
 | [trunks](trunks.md) | Relayed connections share a few links |
 | [tenants-on-a-host](tenants-on-a-host.md) | A host's memory limits its copies, and a failover's cost grows in proportion |
+| [a-million-tenants](a-million-tenants.md) | Idle tenants stay served, and every loop, takeover and boot follows the busy ones |
 | [failover](failover.md) | A takeover follows evidence from two observers, not a fixed silence |
 
 ## The ledger
