@@ -14,6 +14,7 @@ import sys
 
 import absences
 import archiving
+import early
 import faults
 import full_cell
 import large
@@ -62,6 +63,7 @@ CASES: dict[str, Case] = {
     **absences.CASES,
     **archiving.CASES,
     **volumes.CASES,
+    **early.CASES,
 }
 # The cases that each can run.
 PEERS = {

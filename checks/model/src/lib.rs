@@ -4,6 +4,7 @@
 //! sound design has no counterexample, and that each flaw has one.
 
 pub mod chain;
+pub mod early;
 pub mod eras;
 pub mod excuses;
 pub mod forcing;

@@ -5,6 +5,7 @@ use std::{env, process::ExitCode, thread};
 use keelbox_model::{
     Search,
     chain::{self, Chain},
+    early::Early,
     eras::{self, Eras},
     excuses::{self, Excuses, Found},
     forcing,
@@ -19,8 +20,9 @@ use keelbox_model::{
     witnesses::{Bounds, Fault, Witnesses},
 };
 
-const MODELS: [&str; 11] = [
+const MODELS: [&str; 12] = [
     "chain",
+    "early",
     "eras",
     "excuses",
     "forcing",
@@ -52,6 +54,12 @@ fn main() -> ExitCode {
                 {
                     let budget = chain::Budget { clones, writes, reads, cleanings, uploads };
                     report(format!("chain {budget:?}"), search(Chain::new(budget, None), threads));
+                }
+            }
+            "early" => {
+                for (steps, faults) in [(3, 3), (4, 1)] {
+                    let model = Early { steps, faults, flaw: None };
+                    report(format!("{model:?}"), search(model, threads));
                 }
             }
             "eras" => {

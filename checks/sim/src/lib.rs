@@ -30,6 +30,7 @@ pub use disasters::run_with_lost_ledger;
 pub use faults::inject as inject_faults;
 pub use fleet::{Fleet, Release};
 use keelbox_history::Report;
+pub use programs::early;
 pub use shape::Shape;
 pub use slips::{SLIP_KINDS, run_with_slips};
 
@@ -37,6 +38,8 @@ pub use slips::{SLIP_KINDS, run_with_slips};
 pub const FIRST_ABSENCE_SEED: u64 = 900_000_000;
 /// Seeds from this one on also run programs on volumes.
 pub const FIRST_PROGRAM_SEED: u64 = 1_000_000_000;
+/// From this one on, those programs get early answers instead.
+pub const FIRST_EARLY_SEED: u64 = 2_000_000_000;
 
 /// What happened under one seed.
 pub struct Run {
@@ -82,7 +85,9 @@ fn run_with_absences(seed: u64) -> Result<Run, String> {
 
 fn play(seed: u64, shape: Shape) -> Result<Run, String> {
     panic::catch_unwind(|| {
-        if seed >= FIRST_PROGRAM_SEED {
+        if seed >= FIRST_EARLY_SEED {
+            return early::run(seed);
+        } else if seed >= FIRST_PROGRAM_SEED {
             return programs::run(seed);
         }
         let mut fleet = Fleet::start(seed, shape);

@@ -4,6 +4,7 @@
 //! Programs start, take each other's volume over and are killed at random. Each checks every read against a model
 //! of its own, and the [`Record`] checks what each found against what the one before it was told.
 
+pub mod early;
 mod program;
 mod record;
 mod route;
@@ -37,53 +38,72 @@ pub(crate) struct Programs {
     log: Log,
 }
 
+/// The machine that runs all tenants' programs.
+struct Customers {
+    site: Site,
+    machine: Machine,
+    programs: Arc<Programs>,
+    address: String,
+    ca: Vec<u8>,
+}
+
+impl Customers {
+    /// Also opens the hosts' ports, and starts the usual load.
+    fn arrive(fleet: &mut Fleet) -> Self {
+        let site = fleet.world.add_site("customers", None);
+        let machine = fleet.world.boot(site);
+        // Unlike the certificate for stock clients, a node's has signatures of one length, so a seed replays.
+        let peer = Peer::new(Role::Enclave, "any");
+        let identity = fleet.authority.identity(&machine, peer.clone());
+        let certificate = ServerCertificate { certificate: identity.certificate, key: identity.key };
+        let tls = certificate.tls_config().expect("the identity is whole");
+        let (ports, secrets, record) = Default::default();
+        let (is_stormy, log) = (Mutex::new(true), fleet.log.clone());
+        let programs = Arc::new(Programs { tls, ports, secrets, record, is_stormy, log });
+        fleet.programs = Some(programs.clone());
+        fleet.run_for(fleet.shape.age);
+        fleet.start_load();
+        let address = format!("{}:2", peer.server_name().to_str());
+        let ca = pem::encode(&pem::Pem::new("CERTIFICATE", identity.ca.clone())).into();
+        Self { site, machine: programs.route(machine), programs, address, ca }
+    }
+
+    /// It lacks the secret.
+    fn login(&self, name: &TenantName) -> Login {
+        let (addresses, ca) = (vec![self.address.clone()], self.ca.clone());
+        Login { addresses, ca, tenant: name.to_string(), secret: String::new() }
+    }
+
+    /// Kills every program, once the storm is over.
+    fn restart(&self, fleet: &mut Fleet) -> Machine {
+        fleet.world.kill(self.site);
+        // Clones have ended, and so have the hosts that were destroyed.
+        let living: Vec<_> = fleet.hosts.iter().map(|host| port(fleet, *host)).collect();
+        self.programs.ports.lock().retain(|port| living.contains(port));
+        self.programs.route(fleet.world.boot(self.site))
+    }
+}
+
 /// Plays one seed with programs beside the usual load.
 pub fn run(seed: u64) -> Run {
     let mut fleet = Fleet::start(seed, Shape { clients: 1, ..Shape::draw(seed) });
-    let site = fleet.world.add_site("customers", None);
-    let machine = fleet.world.boot(site);
-    // Unlike the certificate for stock clients, a node's has signatures of one length, so a seed replays.
-    let peer = Peer::new(Role::Enclave, "any");
-    let identity = fleet.authority.identity(&machine, peer.clone());
-    let certificate = ServerCertificate { certificate: identity.certificate, key: identity.key };
-    let tls = certificate.tls_config().expect("the identity is whole");
-    let (ports, secrets, record) = Default::default();
-    let (is_stormy, log) = (Mutex::new(true), fleet.log.clone());
-    let programs = Arc::new(Programs { tls, ports, secrets, record, is_stormy, log });
-    let route = |machine: Machine| {
-        let net = Arc::new(Route { machine: machine.clone(), programs: programs.clone() });
-        Machine { net, ..machine }
-    };
-    let machine = route(machine);
-    fleet.programs = Some(programs.clone());
-    fleet.run_for(fleet.shape.age);
-    fleet.start_load();
-    let login = |name: &TenantName| Login {
-        addresses: vec![format!("{}:2", peer.server_name().to_str())],
-        ca: pem::encode(&pem::Pem::new("CERTIFICATE", identity.ca.clone())).into(),
-        tenant: name.to_string(),
-        secret: String::new(),
-    };
+    let customers = Customers::arrive(&mut fleet);
+    let Customers { site, ref machine, ref programs, .. } = customers;
     for name in fleet.names.clone() {
-        let (seed, login) = (fleet.world.rng.random(), login(&name));
+        let (seed, login) = (fleet.world.rng.random(), customers.login(&name));
         fleet.world.spawn(site, keep_running(programs.clone(), machine.clone(), name, login, seed));
     }
     faults::inject(&mut fleet);
     *programs.is_stormy.lock() = false;
     fleet.world.net.mend_all();
-    await_successors(&mut fleet, &programs);
-    fleet.world.kill(site);
-    // Clones have ended, and so have the hosts that were destroyed.
-    let living: Vec<_> = fleet.hosts.iter().map(|host| port(&fleet, *host)).collect();
-    programs.ports.lock().retain(|port| living.contains(port));
+    await_successors(&mut fleet, programs);
+    let machine = customers.restart(&mut fleet);
     let may_be_refused = fleet.shape.copies == 1 || !fleet.exposed.is_empty();
     programs.record.lock().judge(&fleet.log, may_be_refused);
     // The last checks then find whatever a deleted volume has left on the disks.
-    let machine = route(fleet.world.boot(site));
     for name in fleet.names.clone() {
-        let secrets = programs.secrets.lock().get(&name).cloned().unwrap_or_default();
-        for (secret, _) in secrets.into_iter().rev().take(2) {
-            let (machine, login) = (machine.clone(), Login { secret, ..login(&name) });
+        for (secret, _) in programs.newest_secrets(&name) {
+            let (machine, login) = (machine.clone(), Login { secret, ..customers.login(&name) });
             let deleted = fleet.world.spawn(site, async { delete_on(machine, login, "main").await });
             let deleted = fleet.wait(deleted) == Some(Ok(true));
             fleet.log.lock().count("volumes deleted", deleted.into());
@@ -117,9 +137,7 @@ async fn keep_running(programs: Arc<Programs>, machine: Machine, name: TenantNam
     let (mut running, longest) = (Vec::new(), pick(rng, &[300, 1500, 8000]));
     loop {
         sleep(Duration::from_millis(rng.random_range(20..100))).await;
-        let known = programs.secrets.lock().get(&name).cloned().unwrap_or_default();
-        // Two clones may have been seen in either order.
-        let Some((secret, tenant)) = known.into_iter().rev().take(2).choose(rng) else { continue };
+        let Some((secret, tenant)) = programs.newest_secrets(&name).into_iter().choose(rng) else { continue };
         let program = Program { programs: programs.clone(), name: name.clone(), tenant, seed: rng.random() };
         let newest = tokio::spawn(program.run(machine.clone(), Login { secret, ..login.clone() }));
         let is_stormy = *programs.is_stormy.lock();
@@ -137,6 +155,15 @@ fn port(fleet: &Fleet, site: Site) -> String {
 }
 
 impl Programs {
+    fn route(self: &Arc<Self>, machine: Machine) -> Machine {
+        Machine { net: Arc::new(Route { machine: machine.clone(), programs: self.clone() }), ..machine }
+    }
+
+    /// The last two, since two clones may have been seen in either order.
+    fn newest_secrets(&self, name: &TenantName) -> Vec<(String, TenantId)> {
+        self.secrets.lock().get(name).into_iter().flatten().rev().take(2).cloned().collect()
+    }
+
     /// Opens the `records` port of the enclave that is starting at `site`.
     pub(crate) fn open_port(self: Arc<Self>, fleet: &mut Fleet, site: Site) {
         let (address, names) = (port(fleet, site), fleet.names.clone());
