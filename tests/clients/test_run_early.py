@@ -220,7 +220,7 @@ except ConnectionResetError:
         assert old.wait(PATIENCE) == 75
 
 
-def test_moves_and_a_stopped_host_kill_nobody_and_break_no_connection(labs: Labs) -> None:
+def test_moves_and_a_rolling_restart_kill_nobody_and_break_no_connection(labs: Labs) -> None:
     lab, runner = start_lab(labs)
     script = f"""{CLIENT}{APPEND}
 import select
@@ -228,12 +228,7 @@ count = 0
 while not select.select([sys.stdin], [], [], 0)[0]:
     count += 1
     assert append(count) == count
-    try:
-        assert r.incr("n") == count
-    except redis.ResponseError as error:
-        # Only a relay that stops takes a reply with it.
-        print(str(error).split()[0], file=sys.stderr)
-        r.set("n", count)
+    assert r.incr("n") == count
     open("count", "w").write(str(count))
     if count % 50 == 0:
         print(count)
@@ -249,12 +244,15 @@ while not select.select([sys.stdin], [], [], 0)[0]:
         for _ in range(4):
             goes_on()
             lab.move(runner.tenant, random.choice(lab.others(runner.tenant)))
-        goes_on()
-        assert is_silent(run.stderr)
-        lab.stop(lab.owner(runner.tenant))
-        goes_on()
+        # Each is an owner or a relay when its turn comes.
+        for host in lab.hosts:
+            goes_on()
+            lab.stop(host)
+            goes_on()
+            lab.start(host)
+            lab.settle()
         _, errors = run.communicate(b"stop\n", PATIENCE)
-        assert run.returncode == 0 and server.poll() is None and set(errors.split()) <= {b"UNKNOWN"}, errors
+        assert (run.returncode, errors, server.poll()) == (0, b"", None)
 
 
 @pytest.mark.parametrize("restarts", [False, True], ids=["exits", "restarts"])

@@ -66,11 +66,15 @@ pub struct Args {
     /// Be the program that a round runs behind the gate
     #[arg(long, hide = true)]
     gated_program: bool,
+    /// Be the program that calls that one and the records, with early answers
+    #[arg(long, hide = true)]
+    early_program: bool,
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
     let passed = match &args.cluster {
         _ if args.gated_program => Ok(programs::server::serve().map(|()| true)?),
+        _ if args.early_program => Ok(programs::front::serve().map(|()| true)?),
         Some(cluster) => block_on(watch::run(&args, cluster)),
         None => block_on(wait::unless_interrupted(attack::run(&args))),
     };

@@ -37,7 +37,7 @@ const TUNNEL_BYTES: usize = 8 << 10;
 /// What a tenant must be able to take before a client that reads nothing is given more replies.
 const SPARE_BYTES: usize = 4 << 20;
 /// How long a closing connection goes on reading, since unread input would reset it and destroy the last replies.
-const LINGER: Duration = Duration::from_secs(2);
+pub const LINGER: Duration = Duration::from_secs(2);
 
 struct Connection {
     server: Arc<Server>,
@@ -266,7 +266,11 @@ impl Connection {
     /// There is no `outcome` if the client's stream is broken.
     async fn finish(mut self: Box<Self>, outcome: Option<Outcome>) {
         self.route.iter_mut().for_each(|(route, _)| route.bill(&mut self.conversation));
+        let env = self.server.enclave.env();
+        let (stopping, claim) = (env.stopping.clone(), env.relayed_clients.token());
         let (mut stream, conversation, route) = self.into_parts();
+        let claim = (outcome == Some(Outcome::Volumes) && matches!(route, Some((Route::Away(_), _))))
+            .then_some(claim);
         let unread = (outcome == Some(Outcome::Volumes)).then(|| conversation.into_unparsed());
         let link = match (route, unread) {
             (Some((Route::Here(runner), _)), unread) => {
@@ -279,7 +283,9 @@ impl Connection {
             }
             (Some((Route::Away(link), charge)), Some(unread)) => {
                 let unread = bytes::Bytes::from(unread).into();
-                Box::pin(tunnel::join((&mut stream, unread), link.into_stream(), charge.share())).await;
+                Box::pin(tunnel::join((&mut stream, unread), link.into_stream(), charge.share(), &stopping))
+                    .await;
+                drop(claim);
                 None
             }
             (Some((Route::Away(link), _)), None) => Some(link),
@@ -294,7 +300,7 @@ impl Connection {
         let _ = timeout(LINGER, Box::pin(join(OptionFuture::from(client), OptionFuture::from(owner)))).await;
     }
 
-    /// Drops the rest. `keelbox run` resumes at another host, so a host that is stopping does not wait for volumes.
+    /// Drops the rest.
     fn into_parts(self) -> (Stream, Conversation, Option<(Route, Charge)>) {
         (self.stream, self.conversation, self.route)
     }

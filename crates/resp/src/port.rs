@@ -24,6 +24,7 @@ use tokio::{
 
 use crate::{
     clock::{Alarm, Clock, ROOM_POLL},
+    connection::LINGER,
     conversation::{CHUNK_BYTES, Conversation, Ending, Surroundings},
     route::Route,
     runner::Means,
@@ -84,7 +85,9 @@ impl Port {
         while !poll_fn(|context| client.turn(context)).await? {
             consume_budget().await;
         }
-        client.stream.shutdown().await
+        client.route = None;
+        client.stream.shutdown().await?;
+        timeout(LINGER, tokio::io::copy(&mut client.stream, &mut tokio::io::sink())).await?.map(drop)
     }
 }
 

@@ -3,14 +3,14 @@
 //! It guarantees that
 //!
 //! - a run is attached only if all that it has heard is this generation's, or is covered by the chain;
-//! - nothing that it sends takes effect in another generation, or after its next connection has been attached;
+//! - nothing that it sends takes effect in another generation, after its lane's end, or after its next connection has been attached;
 //! - a command or a packet takes effect only in a transaction that finds its session current, with the changes before it.
 
 use std::{
     collections::BTreeMap,
     sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::SeqCst},
+        Arc, OnceLock,
+        atomic::{AtomicU64, AtomicUsize, Ordering::SeqCst},
     },
     time::Duration,
 };
@@ -21,7 +21,7 @@ use keelbox_enclave::{Arrived, Charge, Early, Error, Generation, Session, Txn, T
 use keelbox_machine::planted::{self, Bug};
 use parking_lot::Mutex;
 use tokio::{sync::mpsc, time::timeout};
-use tokio_util::task::TaskTracker;
+use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 use crate::{
     changes::Bound,
@@ -37,6 +37,14 @@ const LAST_ANSWERS: Duration = Duration::from_secs(1);
 /// The replies that wait for no gate. Their charges bound them.
 pub type Outlet = mpsc::UnboundedSender<(Reply, Option<Charge>)>;
 
+/// What a connection's writer knows of its attachment.
+#[derive(Default)]
+pub struct Standing {
+    pub early: OnceLock<Early>,
+    /// The bytes of lanes that have left this host, and have not been credited.
+    pub uncredited_bytes: AtomicUsize,
+}
+
 /// What a host offers to attached connections.
 #[derive(Clone)]
 pub struct Services {
@@ -50,15 +58,19 @@ pub struct Services {
 pub struct Guard {
     pub early: Early,
     pub run: SessionId,
+    /// It comes with the connection's end, or sooner with a lane's own.
+    pub ended: CancellationToken,
+    /// With it, a read asks the ledger nothing. The run's next barrier does.
+    pub arrived: Option<Arrived>,
     volume: Option<Arc<Bound>>,
     /// The last change that the run made before anything that it has sent.
     needs: Arc<AtomicU64>,
 }
 
 impl Guard {
-    /// If it does not, the connection ends, and the run's next one finds out why.
+    /// If the session or a change is missing, the connection ends, and the run's next one finds out why.
     pub fn admits(&self, txn: &mut Txn) -> Result<bool, TxnError> {
-        let is_early = self.early.admits(txn);
+        let is_early = self.early.admits(txn) && !self.ended.is_cancelled();
         let has_changes = match self.volume.as_ref().map(|volume| volume.id.holder(txn)) {
             None => true,
             Some(Ok(Some(holder))) => holder.has(self.run, self.needs.load(SeqCst)).is_ok(),
@@ -77,10 +89,8 @@ pub struct Attachment {
     session: Session,
     services: Services,
     outlet: Outlet,
-    lanes: Arc<Mutex<BTreeMap<u64, Inlet>>>,
+    lanes: Arc<Mutex<BTreeMap<u64, (Inlet, CancellationToken)>>>,
     tasks: TaskTracker,
-    /// With it, a packet asks the ledger nothing.
-    arrived: Option<Arrived>,
     _line: Line,
 }
 
@@ -110,9 +120,10 @@ impl Attachment {
         let name = volume.as_ref().map(|volume| volume.name.clone());
         let _ = outlet.send((Reply::Attached(generation), None));
         let _line = switchboard.connect(&early, run, name, outlet.clone());
-        let guard = Guard { early, run, volume, needs: Arc::default() };
+        let guard =
+            Guard { ended: early.ended().clone(), early, run, arrived, volume, needs: Arc::default() };
         let (session, lanes, tasks) = (session.clone(), Arc::default(), TaskTracker::new());
-        let attachment = Self { guard, session, services, outlet, lanes, tasks, arrived, _line };
+        let attachment = Self { guard, session, services, outlet, lanes, tasks, _line };
         attachment.session.share().spawn(attachment.see_off());
         Ok(Ok(attachment))
     }
@@ -123,19 +134,28 @@ impl Attachment {
         let (lanes, tasks) = (self.lanes.clone(), self.tasks.clone());
         async move {
             ended.cancelled().await;
-            lanes.lock().values().for_each(Inlet::lift_limit);
+            lanes.lock().values().for_each(|(inlet, _)| inlet.lift_limit());
             tasks.close();
             let is_whole = timeout(LAST_ANSWERS, tasks.wait()).await.is_ok();
             let _ = outlet.send((Reply::Left { is_whole }, None));
-            lanes.lock().values().for_each(|inlet| inlet.take(Piece::End));
+            lanes.lock().values().for_each(|(inlet, _)| inlet.take(Piece::End));
         }
     }
 
     /// Takes a piece of a lane to the records.
-    pub fn take(&self, needs: u64, lane: u64, piece: Piece) -> Result<(), Failure> {
+    pub fn take(&self, needs: u64, lane: u64, piece: Piece, standing: &Standing) -> Result<(), Failure> {
         self.guard.needs.fetch_max(needs, SeqCst);
+        if let Piece::Credit(bytes) = piece {
+            let taken =
+                standing.uncredited_bytes.try_update(SeqCst, SeqCst, |left| left.checked_sub(bytes as usize));
+            taken.map_err(|_| Failure::BadRequest("a lane has credited bytes that it has not had".into()))?;
+        }
         let Piece::Open(client) = piece else {
-            let Some(inlet) = self.lanes.lock().get(&lane).cloned() else { return Ok(()) };
+            let Some((inlet, ended)) = self.lanes.lock().get(&lane).cloned() else { return Ok(()) };
+            // Its client has been told that its writes are in doubt, so none may pass what the run sends next.
+            if piece.is_last() {
+                ended.cancel();
+            }
             inlet.take(piece);
             let is_within_credit = inlet.unread_bytes() <= WINDOW_BYTES;
             return is_within_credit
@@ -149,8 +169,9 @@ impl Attachment {
             send(Piece::Unheard);
             return Ok(());
         };
-        lanes.insert(lane, inlet.clone());
-        let served = (self.services.records)(self.guard.clone(), client, inlet.lane(send));
+        let guard = Guard { ended: self.guard.ended.child_token(), ..self.guard.clone() };
+        lanes.insert(lane, (inlet.clone(), guard.ended.clone()));
+        let served = (self.services.records)(guard, client, inlet.lane(send));
         let lanes = self.lanes.clone();
         self.session.share().spawn(self.tasks.track_future(async move {
             served.await;
@@ -180,7 +201,7 @@ impl Attachment {
         if let Some(needs) = needs.filter(|_| !planted::is_on(Bug::BytesSkipSessionCheck)) {
             self.guard.needs.fetch_max(needs, SeqCst);
             let guard = self.guard.clone();
-            if !self.session.read_ungated(self.arrived.as_ref(), move |txn| guard.admits(txn)).await? {
+            if !self.session.read_ungated(self.guard.arrived.as_ref(), move |txn| guard.admits(txn)).await? {
                 return Err(ending());
             }
         }

@@ -12,7 +12,7 @@
 use std::{
     convert::Infallible,
     io,
-    sync::{Arc, OnceLock},
+    sync::{Arc, atomic::Ordering::SeqCst},
     time::Duration,
 };
 
@@ -34,7 +34,7 @@ use tokio::{
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    attachment::{Attachment, Outlet, Services, ending},
+    attachment::{Attachment, Outlet, Services, Standing, ending},
     catalog,
     changes::{Bound, Staged, fetched_bytes},
     lane::Piece,
@@ -117,7 +117,7 @@ impl From<io::Error> for Last {
 /// Without `services` it gives no early answers.
 pub async fn serve(session: Session, stream: &mut Stream, unread: &[u8], services: Option<Services>) {
     let (outlet, early_replies) = mpsc::unbounded_channel();
-    let early = OnceLock::new();
+    let standing = Standing::default();
     let (input, output) = tokio::io::split(stream);
     let (to_apply, received) = mpsc::channel(READ_AHEAD_REQUESTS);
     let (to_gate, gated) = mpsc::channel(GATED_REPLIES);
@@ -130,7 +130,7 @@ pub async fn serve(session: Session, stream: &mut Stream, unread: &[u8], service
         let Err(last) = tokio::select! {
             biased;
             last = receive(session, unread.chain(input), to_apply) => last,
-            last = apply(session, received, &to_gate, to_fetch, services.zip(Some(outlet)), &early) => last,
+            last = apply(session, received, &to_gate, to_fetch, services.zip(Some(outlet)), &standing) => last,
             () = session.closed() => Err(Error::Fenced("the tenant has moved, or has a new secret".into()).into()),
         };
         // It follows the replies that are owed.
@@ -152,7 +152,7 @@ pub async fn serve(session: Session, stream: &mut Stream, unread: &[u8], service
         () = requests => {}
         () = release(session, gated, &to_send, has_garbage) => {}
         () = fetch => {}
-        _ = send(session, output, replies, early_replies, &early) => {}
+        _ = send(session, output, replies, early_replies, &standing) => {}
     }
 }
 
@@ -208,8 +208,9 @@ async fn apply(
     to_gate: &mpsc::Sender<Owed>,
     to_fetch: mpsc::Sender<(Arc<Bound>, u64, u64, Fetch)>,
     mut services: Option<(Services, Outlet)>,
-    attached: &OnceLock<Early>,
+    standing: &Standing,
 ) -> Result<Infallible, Last> {
+    let attached = &standing.early;
     let mut bound: Option<Arc<Bound>> = None;
     let mut attachment: Option<Attachment> = None;
     loop {
@@ -245,7 +246,7 @@ async fn apply(
                 continue;
             }
             Work::Other(Request::Records { needs, lane, piece }) => {
-                attachment.as_ref().ok_or_else(unattached)?.take(needs, lane, piece)?;
+                attachment.as_ref().ok_or_else(unattached)?.take(needs, lane, piece, standing)?;
                 keelbox_enclave::pause().await;
                 continue;
             }
@@ -370,7 +371,7 @@ async fn send(
     mut output: impl AsyncWrite + Unpin,
     mut replies: mpsc::Receiver<(Reply, Option<Charge>)>,
     mut early_replies: mpsc::UnboundedReceiver<(Reply, Option<Charge>)>,
-    attached: &OnceLock<Early>,
+    Standing { early: attached, uncredited_bytes }: &Standing,
 ) -> io::Result<()> {
     let (mut last, mut has_left, mut frames) = (None, false, Vec::new());
     loop {
@@ -390,6 +391,9 @@ async fn send(
             attached.get().into_iter().for_each(|early| early.ended().cancel());
             last = Some((reply, None));
             continue;
+        }
+        if let Reply::Records { piece: Piece::Bytes(bytes), .. } = &reply {
+            uncredited_bytes.fetch_add(bytes.len(), SeqCst);
         }
         has_left |= matches!(reply, Reply::Left { .. });
         protocol::encode_onto(&mut frames, &reply);

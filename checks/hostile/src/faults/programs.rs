@@ -16,7 +16,9 @@ pub async fn kill(episode: &mut Episode<'_>) -> Result<()> {
         .await;
     for _ in 0..episode.rng.random_range(1..6) {
         let signal = if episode.rng.random_ratio(3, 4) { Signal::KILL } else { Signal::TERM };
-        program.runs().iter().for_each(|run| run.signal(signal));
+        // Of a program with several runs, some are left to find the others gone.
+        let runs = program.runs();
+        runs.iter().filter(|_| runs.len() == 1 || episode.rng.random()).for_each(|run| run.signal(signal));
         if with_host {
             stage.owner(program.tenant)?.start()?;
         }
@@ -31,7 +33,7 @@ pub async fn clone(episode: &mut Episode<'_>) -> Result<()> {
     let Some(program) = stage.programs.all.choose(&mut episode.rng) else { return Ok(()) };
     let (name, paused) = (&stage.recorder.account(program.tenant).name, episode.rng.random_ratio(2, 3));
     episode.strike(format!("{name}'s{}", if paused { ", while it is paused" } else { "" })).await;
-    let originals = program.runs();
+    let originals = program.holders();
     if paused {
         originals.iter().for_each(|run| run.signal(Signal::STOP));
     }
@@ -39,7 +41,7 @@ pub async fn clone(episode: &mut Episode<'_>) -> Result<()> {
     episode.wait(500..2500).await;
     originals.iter().for_each(|run| run.signal(Signal::CONT));
     let settled =
-        persist(2 * PATIENCE, async || (program.runs().len() < 2).then_some(()).context("both live on"));
+        persist(2 * PATIENCE, async || (program.holders().len() < 2).then_some(()).context("both live on"));
     stage.recorder.require(
         Promise::OneGeneration,
         settled.await.with_context(|| format!("{name}'s program was cloned")),

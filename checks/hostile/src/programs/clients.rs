@@ -1,12 +1,12 @@
 //! Clients of a gated program. They call any of its runs, a paused one too, and record what came out of the gate.
 
 use super::server::{ABSENT, DONE};
-use super::{Program, Programs};
+use super::{Program, Programs, Role};
 use crate::load::millis;
 use crate::wait::{PATIENCE, persist};
 use anyhow::{Context, Result, ensure};
 use keelbox_history::{Key, Operation, Outcome, Promise, Step};
-use rand::{Rng, rngs::StdRng, seq::IndexedRandom};
+use rand::{Rng, rngs::StdRng, seq::IteratorRandom};
 use std::net::Ipv4Addr;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -32,14 +32,14 @@ pub(super) async fn client(programs: &Programs, program: &Program, mut rng: StdR
             }
             let burst = (0..rng.random_range(1..=MAX_BURST_REQUESTS)).map(|_| {
                 let (key, stamp) = (rng.random_range(0..CONTENDED_KEYS), Some(programs.recorder.unique()));
+                let record = |key| Key::Record(program.first_key + key);
                 match rng.random_range(0..if only_reads { 1 } else { 20 }) {
-                    0..9 => Step::Read(Key::Record(key), None),
-                    9 if key < CONTENDED_KEYS / 2 => Step::Write(Key::Record(key), None),
-                    9..17 => Step::Write(Key::Record(key), stamp),
-                    _ => Step::Write(
-                        Key::Record(CONTENDED_KEYS + program.fresh_keys.fetch_add(1, Relaxed)),
-                        stamp,
-                    ),
+                    0..9 => Step::Read(record(key), None),
+                    9 if key < CONTENDED_KEYS / 2 => Step::Write(record(key), None),
+                    9..17 => Step::Write(record(key), stamp),
+                    _ => {
+                        Step::Write(record(CONTENDED_KEYS + program.fresh_keys.fetch_add(1, Relaxed)), stamp)
+                    }
                 }
             });
             if !connection.exchange(burst.collect(), patience).await || programs.stop.is_cancelled() {
@@ -54,7 +54,8 @@ pub(super) async fn read_back(programs: &Programs, program: &Program, rng: &mut 
     let end = CONTENDED_KEYS + program.fresh_keys.load(Relaxed);
     for first in (0..end).step_by(READS_AT_ONCE as usize) {
         let read = async || {
-            let reads = (first..end.min(first + READS_AT_ONCE)).map(|key| Step::Read(Key::Record(key), None));
+            let reads = (first..end.min(first + READS_AT_ONCE))
+                .map(|key| Step::Read(Key::Record(program.first_key + key), None));
             let mut connection = Connection::open(programs, program, rng).await?;
             ensure!(connection.exchange(reads.collect(), PATIENCE).await, "it does not answer");
             Ok(())
@@ -73,7 +74,13 @@ struct Connection<'a> {
 
 impl<'a> Connection<'a> {
     async fn open(programs: &'a Programs, program: &'a Program, rng: &mut StdRng) -> Result<Self> {
-        let port = program.runs.lock().choose(rng).context("it does not run")?.port;
+        let port = program
+            .runs()
+            .into_iter()
+            .filter(|run| run.role != Role::Back)
+            .choose(rng)
+            .context("it does not run")?
+            .port;
         let stream = TcpStream::connect((Ipv4Addr::LOCALHOST, port)).await?;
         stream.set_nodelay(true)?;
         Ok(Self { programs, program, stream: BufReader::new(stream), number: programs.recorder.unique() })

@@ -2,10 +2,11 @@
 //! of its own, which the same checker judges.
 
 mod clients;
+pub mod front;
 mod run;
 pub mod server;
 
-pub use run::{Launcher, Run, why_not_here};
+pub use run::{Launcher, Role, Run, why_not_here};
 
 use crate::recorder::Recorder;
 use crate::wait::{PATIENCE, persist};
@@ -22,12 +23,16 @@ use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle, task::TaskTra
 
 const CLIENTS_PER_PROGRAM: usize = 6;
 const RESTART_PAUSE: Duration = Duration::from_millis(100);
+/// An early program shares its tenant, so its keys begin far above the other program's.
+const FIRST_EARLY_KEY: u64 = 1 << 40;
 const LOST: i32 = 75;
 const NEVER_STARTED: i32 = 125;
 
 pub struct Program {
     pub tenant: Tenant,
-    /// More than one only while it is cloned.
+    /// It has a run for each of these, and more only while it is cloned. The first holds its volume.
+    roles: &'static [Role],
+    first_key: u64,
     runs: Mutex<Vec<Arc<Run>>>,
     fresh_keys: AtomicU64,
     /// When its newest acknowledged write was sent.
@@ -45,21 +50,25 @@ pub struct Programs {
 }
 
 impl Programs {
-    /// Runs a program for each of the tenants, until the handle is dropped.
+    /// Runs a program for each of the tenants, and one with early answers for the first, until the handle is dropped.
     pub fn start(
         recorder: &Arc<Recorder>,
         cluster: &Cluster,
         tenants: &[Tenant],
         seed: u64,
     ) -> Result<(Arc<Self>, AbortOnDropHandle<()>)> {
-        let program = |&tenant| Program {
+        let program = |&tenant, roles, first_key| Program {
             tenant,
+            roles,
+            first_key,
             runs: Mutex::default(),
             fresh_keys: 0.into(),
             served: Mutex::default(),
         };
+        let early =
+            tenants.first().map(|it| program(it, &[Role::Back, Role::Front, Role::Front], FIRST_EARLY_KEY));
         let programs = Arc::new(Self {
-            all: tenants.iter().map(program).collect(),
+            all: tenants.iter().map(|it| program(it, &[Role::Alone], 0)).chain(early).collect(),
             recorder: recorder.clone(),
             launcher: Launcher::new(cluster),
             ports: Ports::new()?.into(),
@@ -68,7 +77,7 @@ impl Programs {
             clients: TaskTracker::new(),
         });
         let mut seeds = StdRng::seed_from_u64(seed);
-        for index in (0..tenants.len()).flat_map(|index| [index; CLIENTS_PER_PROGRAM]) {
+        for index in (0..programs.all.len()).flat_map(|index| [index; CLIENTS_PER_PROGRAM]) {
             let (shared, rng) = (programs.clone(), StdRng::from_rng(&mut seeds));
             programs.clients.spawn(async move { clients::client(&shared, &shared.all[index], rng).await });
         }
@@ -82,21 +91,25 @@ impl Programs {
             for program in &self.all {
                 let mut runs = program.runs.lock();
                 runs.retain(|run| !self.has_ended(program, run));
-                if runs.is_empty() {
-                    runs.extend(self.recorder.require(Promise::Interface, self.launch(program)));
+                for &role in program.roles {
+                    if runs.iter().filter(|run| run.role == role).count()
+                        < program.roles.iter().filter(|it| **it == role).count()
+                    {
+                        runs.extend(self.recorder.require(Promise::Interface, self.launch(program, role)));
+                    }
                 }
             }
             sleep(RESTART_PAUSE).await;
         }
     }
 
-    fn launch(&self, program: &Program) -> Result<Arc<Run>> {
+    fn launch(&self, program: &Program, role: Role) -> Result<Arc<Run>> {
         let account = self.recorder.account(program.tenant);
         let (secret, port) = (account.secret.lock().clone(), self.ports.lock().take()?);
-        self.launcher.serve(&account.name, &secret, port, self.recorder.now()).map(Arc::new)
+        self.launcher.serve(role, &account.name, &secret, port, self.recorder.now()).map(Arc::new)
     }
 
-    /// No fault of a host or of the ledger may end a program. A rival, a new secret or a refusal may.
+    /// No fault of a host or of the ledger may end a run, though one with early answers may restart its program. A rival, a new secret or a refusal may.
     fn has_ended(&self, program: &Program, run: &Run) -> bool {
         let Some((status, said)) = run.ended() else { return false };
         let account = self.recorder.account(program.tenant);
@@ -114,8 +127,8 @@ impl Programs {
     /// Starts a second run on the same volume.
     pub fn rival(&self, program: &Program) -> Result<Arc<Run>> {
         let mut runs = program.runs.lock();
-        runs.push(self.launch(program)?);
-        runs.iter().for_each(|run| run.has_rival.store(true, Relaxed));
+        runs.push(self.launch(program, program.roles[0])?);
+        runs.iter().filter(|run| run.role != Role::Front).for_each(|run| run.has_rival.store(true, Relaxed));
         runs.last().cloned().context("it was just added")
     }
 
@@ -170,5 +183,10 @@ impl Programs {
 impl Program {
     pub fn runs(&self) -> Vec<Arc<Run>> {
         self.runs.lock().clone()
+    }
+
+    /// Those on its volume.
+    pub fn holders(&self) -> Vec<Arc<Run>> {
+        self.runs().into_iter().filter(|run| run.role != Role::Front).collect()
     }
 }

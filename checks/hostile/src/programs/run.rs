@@ -1,5 +1,6 @@
 //! One `keelbox run` process.
 
+use super::front::{LINK_PORT, RECORDS_PORT};
 use super::server::PORT;
 use crate::host::processes::keelbox;
 use anyhow::{Context, Result};
@@ -10,6 +11,18 @@ use std::io::{Read, Seek};
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
+
+const BACK_VOLUME: &str = "back";
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Role {
+    /// The [server](super::server), which clients call through its gate.
+    Alone,
+    /// The same, but only fronts call it.
+    Back,
+    /// The [front](super::front).
+    Front,
+}
 
 /// Makes `keelbox run` commands for a fleet.
 pub struct Launcher(Cluster);
@@ -27,14 +40,41 @@ impl Launcher {
         Ok(command)
     }
 
-    /// Runs the [`super::server`], published at this port.
-    pub(super) fn serve(&self, tenant: &str, secret: &str, port: u16, began: Duration) -> Result<Run> {
+    /// Any but a back is published at this port.
+    pub(super) fn serve(
+        &self,
+        role: Role,
+        tenant: &str,
+        secret: &str,
+        port: u16,
+        began: Duration,
+    ) -> Result<Run> {
         let (mut command, errors) = (self.command(tenant, secret)?, tempfile::tempfile()?);
-        command.arg(format!("--publish=127.0.0.1:{port}={PORT}")).arg("--").arg(keelbox()?);
-        command.args(["hostile", "--gated-program"]).stdin(Stdio::piped()).stderr(errors.try_clone()?);
+        let publish = format!("--publish=127.0.0.1:{port}={PORT}");
+        let flags = match role {
+            Role::Alone => publish,
+            Role::Back => format!("--volume={BACK_VOLUME} --serve={PORT} --restart"),
+            Role::Front => {
+                format!(
+                    "{publish} --no-volume --records={RECORDS_PORT} --link={LINK_PORT}={BACK_VOLUME}:{PORT} --restart"
+                )
+            }
+        };
+        let program = if role == Role::Front { "--early-program" } else { "--gated-program" };
+        command.args(flags.split(' ')).arg("--").arg(keelbox()?);
+        command.args(["hostile", program]).stdin(Stdio::piped()).stderr(errors.try_clone()?);
         let child = command.spawn().context("cannot start keelbox run")?;
         let (has_rival, was_stopped) = Default::default();
-        Ok(Run { port, began, secret: secret.into(), has_rival, was_stopped, child: child.into(), errors })
+        Ok(Run {
+            role,
+            port,
+            began,
+            secret: secret.into(),
+            has_rival,
+            was_stopped,
+            child: child.into(),
+            errors,
+        })
     }
 }
 
@@ -49,6 +89,7 @@ pub fn why_not_here(cluster: &Cluster) -> Result<Option<String>> {
 
 /// It is killed when dropped.
 pub struct Run {
+    pub role: Role,
     pub port: u16,
     pub(super) began: Duration,
     pub(super) secret: String,

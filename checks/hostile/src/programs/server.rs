@@ -15,15 +15,24 @@ const FOLDERS: u64 = 4;
 
 pub fn serve() -> io::Result<()> {
     static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
-    let converse = |stream: TcpStream| {
+    listen(|| {
+        Ok(|request: &str| {
+            let _turn = ONE_AT_A_TIME.lock();
+            Ok(answer(request).unwrap_or_else(|error| error.to_string()))
+        })
+    })
+}
+
+/// Has each client's requests answered by what `greet` gives. A failure ends that client's connection.
+pub(super) fn listen<F>(greet: fn() -> io::Result<F>) -> io::Result<()>
+where
+    F: FnMut(&str) -> io::Result<String> + 'static,
+{
+    let converse = move |stream: TcpStream| {
         stream.set_nodelay(true)?;
+        let mut answer = greet()?;
         for request in BufReader::new(&stream).lines() {
-            let request = request?;
-            let reply = {
-                let _turn = ONE_AT_A_TIME.lock();
-                answer(&request).unwrap_or_else(|error| error.to_string())
-            };
-            (&stream).write_all(format!("{reply}\n").as_bytes())?;
+            (&stream).write_all(format!("{}\n", answer(&request?)?).as_bytes())?;
         }
         io::Result::Ok(())
     };
@@ -39,14 +48,19 @@ pub fn serve() -> io::Result<()> {
     Ok(())
 }
 
+/// A request's verb, key and stamp.
+pub(super) fn parse(request: &str) -> io::Result<(&str, u64, Option<u64>)> {
+    let (verb, numbers) = request.split_once(' ').unwrap_or_default();
+    let mut numbers = numbers.split(' ').flat_map(str::parse);
+    Ok((verb, numbers.next().ok_or(ErrorKind::InvalidInput)?, numbers.next()))
+}
+
 /// An even key's file is replaced by a rename. An odd key's is a log, whose last entry counts.
 fn answer(request: &str) -> io::Result<String> {
-    let (verb, numbers) = request.split_once(' ').unwrap_or_default();
-    let numbers: Vec<u64> = numbers.split(' ').flat_map(str::parse).collect();
-    let key = *numbers.first().ok_or(ErrorKind::InvalidInput)?;
+    let (verb, key, stamp) = parse(request)?;
     let (folder, is_log) = ((key / 2 % FOLDERS).to_string(), key % 2 == 1);
     let path = format!("{folder}/{key}");
-    match (verb, numbers.get(1)) {
+    match (verb, stamp) {
         ("get", None) => {
             let stamp = match unless_missing(fs::read(path))? {
                 Some(log) if is_log => log.last_chunk().copied().map(Value::from_le_bytes),
@@ -55,7 +69,7 @@ fn answer(request: &str) -> io::Result<String> {
             return Ok(stamp.map_or(ABSENT.into(), |stamp| stamp.to_string()));
         }
         ("delete", None) => drop(unless_missing(fs::remove_file(path))?),
-        ("put", Some(&stamp)) => {
+        ("put", Some(stamp)) => {
             fs::create_dir_all(folder)?;
             if is_log {
                 File::options().create(true).append(true).open(path)?.write_all(&stamp.to_le_bytes())?;

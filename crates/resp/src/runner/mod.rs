@@ -141,7 +141,7 @@ impl Runner {
         client: ClientId,
         guard: Option<Guard>,
     ) -> Box<Self> {
-        let ending = guard.as_ref().map_or_else(|| session.ending(), |guard| guard.early.ended().clone());
+        let ending = guard.as_ref().map_or_else(|| session.ending(), |guard| guard.ended.clone());
         Box::new(Self {
             closed: Rare::new(Box::pin(ending.cancelled_owned())),
             job: Job::new(server, session, guard),
@@ -185,7 +185,10 @@ impl Runner {
         self.waiter.take_if(|_| !matches!(order.batch.kind, Kind::Blocking(it) if it.waited.is_some()));
         self.queued_bytes += order.bytes;
         let is_urgent = order.terms.is_urgent;
-        self.queue.push_back(Queued { order, arrived: None, now: None });
+        // A message waits for a confirmation of its own.
+        let guard =
+            self.job.guard.as_ref().filter(|_| !order.batch.may_write(order.done..order.batch.requests()));
+        self.queue.push_back(Queued { arrived: guard.and_then(|it| it.arrived.clone()), order, now: None });
         // What it has no room for may hold a write.
         self.gate.is_urgent = is_urgent || !self.takes_orders();
     }
@@ -194,6 +197,11 @@ impl Runner {
     pub fn refuse(&mut self, answer: Answer<'static>) {
         assert!(self.has_run_all(), "answers go in order");
         self.gate.push(answer, false);
+    }
+
+    /// Whether a blocking command has yet to make its attempt. No conversation sends anything behind that.
+    pub fn has_attempt(&self) -> bool {
+        self.queue.back().is_some_and(|last| matches!(last.order.batch.kind, Kind::Blocking(_)))
     }
 
     pub fn has_run_all(&self) -> bool {
@@ -269,7 +277,7 @@ impl Runner {
     fn has_ended(&self) -> bool {
         self.session().has_left()
             || self.session().is_closed()
-            || self.job.guard.as_ref().is_some_and(|guard| guard.early.ended().is_cancelled())
+            || self.job.guard.as_ref().is_some_and(|guard| guard.ended.is_cancelled())
     }
 
     fn start(&mut self, task: Task, requests: usize) {

@@ -74,7 +74,7 @@ impl Task {
             Self::Check => _ = session.check().await,
             Self::Cover => {
                 let guard = guard.clone().expect("only a run hears anything early");
-                let ended = guard.early.ended().clone();
+                let ended = guard.ended.clone();
                 if session.transact(move |txn| guard.admits(txn)).await != Ok(true) {
                     ended.cancel();
                 }

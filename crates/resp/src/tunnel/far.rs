@@ -247,7 +247,10 @@ impl Far {
                     _ if is_dropped => {
                         self.runner.refuse(Answer::Failed { error: Exhausted.into(), requests })
                     }
-                    _ if batch.requests() != requests || !batch.is_well_formed() => {
+                    _ if batch.requests() != requests
+                        || !batch.is_well_formed()
+                        || self.runner.has_attempt() =>
+                    {
                         return Err(io::ErrorKind::InvalidData.into());
                     }
                     _ => {

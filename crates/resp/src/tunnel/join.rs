@@ -13,12 +13,20 @@ use keelbox_enclave::{FREE_BYTES, Share};
 use keelbox_machine::Stream;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio_io_timeout::TimeoutWriter;
+use tokio_util::sync::CancellationToken;
 
 use crate::{conversation::CHUNK_BYTES, stall::STALL_LIMIT};
 
 /// Joins a client of volumes to the owner, until the owner ends. Each comes with what has been read from it.
-pub async fn join(client: (&mut Stream, BytesMut), owner: (Stream, BytesMut), share: &Share) {
-    let ((from_client, to_client), (from_owner, to_owner)) =
+///
+/// A host that is `stopping` passes no more requests on. The owner then says which it has acted on, so none is left in doubt.
+pub async fn join(
+    client: (&mut Stream, BytesMut),
+    owner: (Stream, BytesMut),
+    share: &Share,
+    stopping: &CancellationToken,
+) {
+    let ((from_client, to_client), (from_owner, mut to_owner)) =
         (tokio::io::split(client.0), tokio::io::split(owner.0));
     // Once the owner has dropped a client that takes no replies, no tenant's limit counts its connection.
     let mut to_client = TimeoutWriter::new(to_client);
@@ -26,7 +34,9 @@ pub async fn join(client: (&mut Stream, BytesMut), owner: (Stream, BytesMut), sh
     let to_client = pin!(to_client);
     let requests = async {
         // The owner still sends the replies that it owes, and then closes.
-        let _ = copy(from_client, client.1, to_owner, share).await;
+        if stopping.run_until_cancelled(copy(from_client, client.1, &mut to_owner, share)).await.is_none() {
+            let _ = to_owner.shutdown().await;
+        }
         std::future::pending().await
     };
     tokio::select! {
@@ -79,7 +89,8 @@ mod tests {
         owner.write_all(&[0; 1000]).await.unwrap();
         let share = keelbox_shares::Shares::new(keelbox_machine::Machine::os(), 1 << 20).of("t");
         let mut near: Stream = Box::new(near);
-        let joined = join((&mut near, BytesMut::new()), (Box::new(far), BytesMut::new()), &share);
+        let stopping = CancellationToken::new();
+        let joined = join((&mut near, BytesMut::new()), (Box::new(far), BytesMut::new()), &share, &stopping);
         assert!(timeout(2 * STALL_LIMIT, joined).await.is_ok());
     }
 }
