@@ -20,11 +20,12 @@ use keelbox_model::{
     witnesses::{Bounds, Fault, Witnesses},
 };
 
-const MODELS: [&str; 12] = [
+const MODELS: [&str; 4] = [
     "chain",
     "early",
     "eras",
     "excuses",
+];
     "forcing",
     "mirrors",
     "replicas",

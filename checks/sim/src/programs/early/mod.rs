@@ -9,7 +9,7 @@ use keelbox_chain::{TenantId, TenantName};
 use keelbox_enclave::COMMIT_WINDOW;
 use keelbox_history::Promise;
 use keelbox_machine::Machine;
-use keelbox_run::volume::{Login, Lost, Terms, Volume, store::Limits};
+use keelbox_run::volume::{Login, Lost, Terms, Volume, delete_on, store::Limits};
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IteratorRandom};
 use tokio::{
@@ -108,6 +108,12 @@ fn play(seed: u64, shape: Shape, storm: impl FnOnce(&mut Fleet)) -> Run {
             None if is_settled => {}
             None => fleet.log.lock().violate(Promise::Live, format!("no run of {name} can read its logs")),
         }
+        for (secret, _) in customers.programs.newest_secrets(&name) {
+            let login = Login { secret, ..customers.login(&name) };
+            let deleted = fleet.world.spawn(customers.site, delete_logs(machine.clone(), login));
+            let deleted = fleet.wait(deleted).flatten().is_some();
+            fleet.log.lock().count("logs deleted", deleted.into());
+        }
     }
     fleet.finish()
 }
@@ -131,6 +137,17 @@ async fn read_logs(machine: Machine, login: Login) -> Option<BTreeMap<Store, Vec
         volume.barrier().await.ok()?;
     }
     Some(logs)
+}
+
+/// The last checks then find whatever they have left on the disks.
+async fn delete_logs(machine: Machine, login: Login) -> Option<()> {
+    let run = open(&machine, &login, None).await.ok()?;
+    Records::open(&machine, &run).call("DEL log").await?;
+    run.barrier().await.ok()?;
+    for name in VOLUMES.into_iter().flatten() {
+        delete_on(machine.clone(), login.clone(), name).await.ok()?;
+    }
+    Some(())
 }
 
 #[derive(Clone)]
