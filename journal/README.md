@@ -113,6 +113,7 @@ what is true now, and [the architecture page](../docs/architecture.md#the-rules)
 | [volume-kernels](volume-kernels.md) | Which tests of volumes have run on older kernels |
 | [program-speed](program-speed.md) | Where a program's time goes: each call is a wake-up |
 | [output-gate](output-gate.md) | Output is delayed but not slowed, and a close counts as output |
+| [early-answers](early-answers.md) | A tenant's programs share one gate. A position is only a generation, and a planned end leaves a mark |
 | [held-output](held-output.md) | Room for held output, stopping a stalled run, and deleting a large volume |
 | [sandbox](sandbox.md) | The machine is shown through overlays, so that its sockets and pipes lead nowhere |
 | [home-and-scratch](home-and-scratch.md) | A program's home is a second root of its volume, and the machine's files are read-only, behind Landlock where it works |

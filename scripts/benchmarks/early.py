@@ -1,4 +1,4 @@
-"""Times programs that get early answers, with the ledger 30 ms away and three copies. Each checks its answers."""
+"""Times programs with early answers, with the ledger 30 ms away and three copies, and checks them."""
 
 import http.client
 import random

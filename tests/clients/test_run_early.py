@@ -220,6 +220,42 @@ except ConnectionResetError:
         assert old.wait(PATIENCE) == 75
 
 
+def test_a_server_that_has_ended_is_waited_for_again(runner: Runner) -> None:
+    script = f"{CLIENT}\nfor _ in range(2):\n    exec({APPEND!r})\n    print(append('line'))\n    input()"
+    with runner.start(python(script), *LINKED) as run:
+        with runner.start(python(LOG_SERVER), *SERVER) as old:
+            assert read_line(run.stdout) == "1\n"
+            old.terminate()
+            assert old.wait(PATIENCE) == 143
+        tell(run)
+        with runner.start(python(LOG_SERVER), *SERVER):
+            assert read_line(run.stdout) == "2\n"
+
+
+def test_a_restart_takes_its_volume_from_nobody_else(runner: Runner) -> None:
+    with runner.start(shell("echo up; cat")) as holder:
+        assert read_line(holder.stdout) == "up\n"
+        status, _, errors = runner.finish(["true"], env=runner.environment | {"KEELBOX_RESTARTED": "1"})
+        assert status == 75 and "has taken the volume over" in errors
+        assert holder.communicate(b"alive\n", PATIENCE)[0] == b"alive\n" and holder.returncode == 0
+
+
+def test_a_command_follows_the_stores_before_it(runner: Runner) -> None:
+    script = f"""{CLIENT}
+import mmap
+file = open("mapped", "w+b", 0)
+file.write(bytes(8))
+pages = mmap.mmap(file.fileno(), 8)
+for count in range(1, 1 << 60):
+    pages[:] = b"%8d" % count
+    r.set("count", count)
+"""
+    outside = runner.fleet.redis(runner.tenant)
+    with runner.start(python(script), *RECORDS):
+        eventually(lambda: int(outside.get("count") or 0) > 100)
+    assert int(runner.output(["cat", "mapped"])) - int(outside.get("count") or 0) in (0, 1)
+
+
 def test_moves_and_a_rolling_restart_kill_nobody_and_break_no_connection(labs: Labs) -> None:
     lab, runner = start_lab(labs)
     script = f"""{CLIENT}{APPEND}

@@ -20,12 +20,11 @@ use keelbox_model::{
     witnesses::{Bounds, Fault, Witnesses},
 };
 
-const MODELS: [&str; 4] = [
+const MODELS: [&str; 12] = [
     "chain",
     "early",
     "eras",
     "excuses",
-];
     "forcing",
     "mirrors",
     "replicas",

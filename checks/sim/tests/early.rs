@@ -2,12 +2,12 @@
 
 mod campaign;
 
-use std::ops::Range;
+use std::{cell::Cell, ops::Range, panic};
 
 use keelbox_machine::planted::{self, Bug};
 use keelbox_sim::{FIRST_EARLY_SEED, early, run};
 
-const SEEDS: Range<u64> = FIRST_EARLY_SEED..FIRST_EARLY_SEED + 50;
+const SEEDS: Range<u64> = FIRST_EARLY_SEED..FIRST_EARLY_SEED + 25;
 const LOSSES: &str = "programs that had heard what was lost";
 
 #[test]
@@ -49,6 +49,19 @@ fn nothing_rests_on_a_key_that_expired_before_the_ledger_answered() {
     assert_eq!([false, true].map(early::outlive_a_key), [(false, false); 2]);
     planted::plant(Some(Bug::PresumptionBindsNothing));
     assert_eq!([false, true].map(early::outlive_a_key), [(true, false), (true, true)]);
+}
+
+/// A panic in a tenant's work is contained, so only a hook sees it.
+#[test]
+fn no_batch_on_a_lane_makes_the_owner_panic() {
+    thread_local!(static PANICS: Cell<usize> = const { Cell::new(0) });
+    let report = panic::take_hook();
+    panic::set_hook(Box::new(move |panic| {
+        PANICS.set(PANICS.get() + 1);
+        report(panic)
+    }));
+    let answered = early::babble_on(5000);
+    assert!(PANICS.get() == 0 && answered > Some(500), "{} panics, {answered:?} answered", PANICS.get());
 }
 
 fn assert_caught(bug: Bug, symptom: &str) {

@@ -1,4 +1,4 @@
-"""A Django page that makes six Redis calls and five queries, one after another. It answers with its visit's number."""
+"""A Django page that makes six Redis calls and five queries in turn, and gives its visit's number."""
 
 import importlib
 import os

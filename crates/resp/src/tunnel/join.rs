@@ -6,16 +6,23 @@ use std::{
     mem::MaybeUninit,
     pin::{Pin, pin},
     task::{Context, Poll, ready},
+    time::Duration,
 };
 
 use bytes::BytesMut;
 use keelbox_enclave::{FREE_BYTES, Share};
 use keelbox_machine::Stream;
-use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
+use tokio::{
+    io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf},
+    time::sleep,
+};
 use tokio_io_timeout::TimeoutWriter;
 use tokio_util::sync::CancellationToken;
 
 use crate::{conversation::CHUNK_BYTES, stall::STALL_LIMIT};
+
+/// How long a host that is stopping waits for the owner to end.
+const LAST_WORDS: Duration = Duration::from_secs(2);
 
 /// Joins a client of volumes to the owner, until the owner ends. Each comes with what has been read from it.
 ///
@@ -37,7 +44,8 @@ pub async fn join(
         if stopping.run_until_cancelled(copy(from_client, client.1, &mut to_owner, share)).await.is_none() {
             let _ = to_owner.shutdown().await;
         }
-        std::future::pending().await
+        stopping.cancelled().await;
+        sleep(LAST_WORDS).await
     };
     tokio::select! {
         biased;

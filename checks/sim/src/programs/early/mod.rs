@@ -1,5 +1,6 @@
 //! Programs with early answers: the real lanes, records port and owner, under the same storms or under planned changes alone.
 
+mod babble;
 mod claims;
 mod runs;
 
@@ -199,16 +200,36 @@ impl Keeper {
     }
 }
 
-/// A program hears early that a key is alive, and perhaps writes because of that. Its owner is then frozen until the key has
-/// expired. Says whether a barrier passed, and whether the write is there.
-pub fn outlive_a_key(writes: bool) -> (bool, bool) {
+fn one_host() -> (Fleet, Customers, Login) {
     let mut fleet = Fleet::start(0, Shape { hosts: 1, tenants: 1, clients: 0, ..Shape::default() });
     let customers = Customers::arrive(&mut fleet);
     *customers.programs.is_stormy.lock() = false;
     fleet.run_for(2000);
-    let (name, host, site) = (fleet.names[0].clone(), fleet.hosts[0], customers.site);
-    let login =
-        Login { secret: customers.programs.newest_secrets(&name).remove(0).0, ..customers.login(&name) };
+    let secret = customers.programs.newest_secrets(&fleet.names[0]).remove(0).0;
+    let login = Login { secret, ..customers.login(&fleet.names[0]) };
+    (fleet, customers, login)
+}
+
+/// A run babbles on so many lanes, and is then served as usual. Gives how many of them were answered.
+pub fn babble_on(lanes: usize) -> Option<usize> {
+    let (mut fleet, Customers { site, machine, .. }, login) = one_host();
+    fleet.world.net.steady();
+    let babbled = fleet.world.spawn(site, async move {
+        let (volume, mut answered) = (open(&machine, &login, None).await.ok()?, 0);
+        let rng = &mut SmallRng::seed_from_u64(0);
+        for _ in 0..lanes {
+            answered += usize::from(babble::babble(&volume, rng).await);
+        }
+        Records::open(&machine, &volume).call("INCR last").await.map(|_| answered)
+    });
+    fleet.wait(babbled)?
+}
+
+/// A program hears early that a key is alive, and perhaps writes because of that. Its owner is then frozen until the key has
+/// expired. Says whether a barrier passed, and whether the write is there.
+pub fn outlive_a_key(writes: bool) -> (bool, bool) {
+    let (mut fleet, customers, login) = one_host();
+    let (host, site) = (fleet.hosts[0], customers.site);
     let (machine, first_login) = (customers.machine.clone(), login.clone());
     let prepared = fleet.world.spawn(site, async move {
         let volume = open(&machine, &first_login, Some("db")).await.ok()?;

@@ -69,10 +69,12 @@ impl Volume {
         (port, self.peer_lane(channel, lane, &inlet))
     }
 
-    /// Waits until all that the program has heard is covered.
+    /// Call it once the program's lanes have ended. Waits until all that it has heard is covered, and the owner has passed on
+    /// to its peers that they should call its successor.
     pub async fn cover(&self) -> Result<(), Lost> {
-        let has_position = self.shared.state.lock().has_position();
-        if has_position { self.barrier().await } else { Ok(()) }
+        let had_peers = self.shared.state.lock().exchange.peers.part();
+        let must_wait = had_peers || self.shared.state.lock().has_position();
+        if must_wait { self.barrier_without_collecting().await } else { Ok(()) }
     }
 
     /// Tries again whenever an owner or a peer has been found, or a peer has called.

@@ -80,6 +80,7 @@ pub struct Peers {
     ready: BTreeSet<ChannelId>,
     notes: VecDeque<(Address, Packet)>,
     channels_made: u64,
+    has_parted: bool,
     /// The lanes' credit and the callers' limits bound them.
     pub calls: VecDeque<Call>,
 }
@@ -152,6 +153,7 @@ impl Peers {
     /// Says whether the program may have heard something.
     pub fn handle(&mut self, from: SessionId, packet: Packet) -> bool {
         match packet {
+            Packet::Hello(_) if self.has_parted => {}
             Packet::Hello(volume) => {
                 self.channels_made += 1;
                 let id = ChannelId(from.0, 2 * self.channels_made);
@@ -233,6 +235,16 @@ impl Peers {
             channel.silent_ticks += 1;
             self.notes.push_back(channel.status(id, false));
         }
+    }
+
+    /// Ends every channel, and tells the peers. Says whether there was any.
+    pub fn part(&mut self) -> bool {
+        let had_any = !self.channels.is_empty();
+        self.notes
+            .extend(self.channels.keys().map(|id| (id.peer(), Packet::Unknown { channel: id.theirs() })));
+        self.has_parted = true;
+        self.lose(None);
+        had_any
     }
 
     /// Resets the lanes to one run, or to all.
