@@ -37,6 +37,7 @@ fn only_replies_that_a_stopping_host_keeps_back_wait_over_a_quarter_of_a_second(
 #[test]
 fn clients_that_resume_hold_no_stop_up_and_have_no_reply_kept_back() {
     let rolled = roll(Some("ioredis"));
-    assert!(rolled.percentile(1.0) <= 250);
+    // A round trip each to drain, to fence and to write, and none to find the heir or to log in there.
+    assert!(rolled.percentile(1.0) <= 150);
     assert!(rolled.stops.values().all(|(began, ended)| ended - began < 2000));
 }

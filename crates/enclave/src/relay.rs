@@ -92,20 +92,33 @@ impl Enclave {
 
     /// The way to any tenant of the fleet. During a failover it waits for the new owner.
     pub async fn route(&self, name: &TenantName, protocol: Protocol) -> Result<Route, Error> {
-        self.route_past(name, protocol, None).await
+        self.route_past(name, protocol, None, None).await
     }
 
-    /// As [`route`](Self::route), for a caller that has found the owner in `stale` to be gone or replaced.
+    /// The head that has taken a tenant from this host, for a client that is sent on.
+    pub fn heir(&self, name: &TenantName) -> Option<Head> {
+        let held = self.env.mirrors.held(name).pop().map(|held| held.head);
+        held.filter(|head| head.descriptor().owner.host != self.env.me.host && !head.is_deleted())
+    }
+
+    /// As [`route`](Self::route), for a caller that has found the owner in `stale` to be gone or replaced. If that
+    /// has named its `heir`, the ledger is not asked first.
     pub async fn route_past(
         &self,
         name: &TenantName,
         protocol: Protocol,
         stale: Option<&Owner>,
+        heir: Option<Head>,
     ) -> Result<Route, Error> {
         let (began, mut stale) = (Instant::now(), stale.cloned());
         let mut alarm = Alarm::default();
+        let mut heir = heir.filter(|head| head.descriptor().owner.host != self.env.me.host);
         loop {
-            let head = match self.find(name, Hint::Except(stale.as_ref())).await? {
+            let place = match heir.take() {
+                Some(head) => Place::At(Box::new(head)),
+                None => self.find(name, Hint::Except(stale.as_ref())).await?,
+            };
+            let head = match place {
                 Place::Here(tenant) => return Ok(Route::Local(tenant)),
                 Place::At(head) => head,
             };

@@ -71,6 +71,12 @@ impl Tenant {
 
     /// A session for a client that offers `secret`. The verdict, either way, waits at the gate.
     pub async fn login(&self, secret: &[u8]) -> Result<Session, Error> {
+        let session = self.login_unconfirmed(secret).await?;
+        session.check().await.map(|()| session)
+    }
+
+    /// The same for a client that is not told of it, so that only a refusal waits. Its requests pass the gate as ever.
+    pub async fn login_unconfirmed(&self, secret: &[u8]) -> Result<Session, Error> {
         let session = self.session().await?;
         // A stranger must not hold one of the tenant's seats while it waits to be turned away.
         if !session.secret().matches(secret) {
@@ -78,7 +84,7 @@ impl Tenant {
             drop(session);
             return verdict.await.and(Err(Error::WrongSecret));
         }
-        session.check().await.map(|()| session)
+        Ok(session)
     }
 
     /// Whether this host has no way to the tenant's owner: that is a clone of it, or it has stopped.

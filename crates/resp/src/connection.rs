@@ -52,6 +52,8 @@ struct Connection {
     search: Option<BoxFuture<'static, Result<(Route, Charge), Error>>>,
     /// Where the last route led.
     lost: Option<Owner>,
+    /// Whom that has named to take its place.
+    heir: Option<keelbox_chain::Head>,
     bound: Option<Bound>,
 }
 
@@ -79,6 +81,7 @@ pub async fn serve(server: Arc<Server>, stream: Stream, client: Client) {
         route: None,
         search: None,
         lost: None,
+        heir: None,
         bound: None,
     });
     let outcome = loop {
@@ -170,12 +173,13 @@ impl Connection {
     }
 
     /// Finds a route, and has the tenant pay for the connection. Only a stranger is turned away for want of room.
-    fn find(&self, credentials: Credentials) -> BoxFuture<'static, Result<(Route, Charge), Error>> {
+    fn find(&mut self, credentials: Credentials) -> BoxFuture<'static, Result<(Route, Charge), Error>> {
         let (server, client, stale) = (self.server.clone(), self.client.clone(), self.lost.clone());
+        let heir = self.heir.take().filter(|_| self.conversation.is_search_unseen());
         let (is_stranger, number) = (self.bound.is_none(), self.route.is_none().then(|| client.number()));
         Box::pin(async move {
             let name = tenant_name(&credentials.0);
-            let route = search(&server, number, credentials, stale).await;
+            let route = search(&server, number, credentials, stale, heir).await;
             if is_stranger && matches!(route, Err(Error::WrongSecret | Error::NoSuchTenant)) {
                 client.delay_refusal().await;
             }
@@ -203,12 +207,13 @@ impl Connection {
             Means { clock, charge, unsent_bytes: conversation.unread_bytes(), is_out_of_touch: false };
         route.exchange(context, conversation, || server.enclave.env().pulse().woke(), means).unwrap_or_else(
             |ending| {
-                self.lost = match self.route.take() {
+                (self.lost, self.heir) = match self.route.take() {
                     Some((Route::Away(link), _)) => {
                         *self.conversation.bill() += link.unbilled();
-                        link.owner
+                        (link.owner, link.heir)
                     }
-                    _ => Some(self.server.enclave.me().clone()),
+                    Some((Route::Here(runner), _)) => (Some(self.server.enclave.me().clone()), runner.heir()),
+                    None => (None, None),
                 };
                 self.conversation.lose_owner(ending);
                 true

@@ -65,6 +65,11 @@ impl Conversation {
         Some((name.to_string().into(), secret.clone()))
     }
 
+    /// Whether the search that is under way answers no request, and settles no doubt.
+    pub fn is_search_unseen(&self) -> bool {
+        self.search == Some(Purpose::Outage) && self.doubts == 0
+    }
+
     /// Takes the end of the last search. Says whether the driver is to use the owner that it has found.
     pub fn note_search(&mut self, outcome: Result<(), Error>) -> bool {
         let is_wanted = outcome.is_ok() && self.search != Some(Purpose::Login(false));

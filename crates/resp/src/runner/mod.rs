@@ -164,6 +164,11 @@ impl Runner {
         self.job.server.clone()
     }
 
+    /// The head that has taken its tenant from this host.
+    pub fn heir(&self) -> Option<keelbox_chain::Head> {
+        self.job.server.enclave.heir(self.session().name())
+    }
+
     pub fn session(&self) -> &Session {
         &self.job.session
     }

@@ -70,9 +70,10 @@ enum Stage {
 /// Serves another host's tunnel until it ends.
 pub async fn serve(server: Arc<Server>, stream: Stream, client: Client, relayer: Relayer) -> io::Result<()> {
     let mut wire = Wire::new(stream);
-    let Login { ticket, name, secret } = wire.receive().await?;
+    let Login { ticket, name, secret, is_handed_on } = wire.receive().await?;
     let log_in = async {
-        let session = server.enclave.tenant(&name).await?.login(&secret).await?;
+        let session =
+            crate::search::log_in(&server.enclave.tenant(&name).await?, &secret, is_handed_on).await?;
         client.admit(session.share())?;
         Ok::<Session, Error>(session)
     };
@@ -334,7 +335,9 @@ impl Far {
                 }
                 Some(Answer::MessagesLost) => self.wire.put(&ToRelay::MessagesLost),
                 Some(Answer::Left) => {
-                    self.wire.put(&ToRelay::Left(self.bills));
+                    // A lane's other end is the tenant's, which finds its own way.
+                    let heir = self.relayer.as_ref().and_then(|_| self.runner.heir());
+                    self.wire.put(&ToRelay::Left(self.bills, heir));
                     self.stage = Stage::Left;
                 }
                 Some(Answer::Encoded { .. }) => unreachable!("only a tunnel encodes"),

@@ -17,7 +17,7 @@ use std::{
 };
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
-use keelbox_chain::TenantName;
+use keelbox_chain::{Head, TenantName};
 use keelbox_enclave::{Error, Traffic};
 use keelbox_machine::Stream;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -46,6 +46,8 @@ struct Login {
     ticket: Option<Ticket>,
     name: TenantName,
     secret: Bytes,
+    /// See [`log_in`](crate::search::log_in).
+    is_handed_on: bool,
 }
 
 /// The owner's answer to that. The frames below follow it.
@@ -83,8 +85,8 @@ enum ToRelay {
     MessagesLost,
     /// It answers what needs no answer, since a tunnel that has had none puts its owner in doubt.
     Noted,
-    /// With the sum of the bills that have been taken.
-    Left(Traffic),
+    /// With the sum of the bills that have been taken, and the head that has taken the tenant, if one has.
+    Left(Traffic, Option<Head>),
 }
 
 /// One end of a tunnel.

@@ -6,7 +6,7 @@ use std::{
 };
 
 use bytes::{Buf, Bytes, BytesMut};
-use keelbox_chain::{Owner, TenantName};
+use keelbox_chain::{Head, Owner, TenantName};
 use keelbox_enclave::{Charge, Error, OwnersClock, Traffic};
 use keelbox_machine::Stream;
 use tokio::{io::AsyncWriteExt, time::Instant};
@@ -24,6 +24,8 @@ use crate::{
 pub struct Link {
     /// A lane has neither an owner that it knows by name, nor that owner's clock.
     pub owner: Option<Owner>,
+    /// Whom it named as it left.
+    pub heir: Option<Head>,
     wire: Wire,
     clock: Option<OwnersClock>,
     /// The batch that is being sent.
@@ -57,9 +59,10 @@ impl Link {
         ticket: Option<Ticket>,
         name: TenantName,
         secret: Bytes,
+        is_handed_on: bool,
     ) -> io::Result<Result<Box<Self>, Error>> {
         let mut wire = Wire::new(stream);
-        wire.put(&Login { ticket, name, secret });
+        wire.put(&Login { ticket, name, secret, is_handed_on });
         wire.send_all().await?;
         Ok(wire.receive::<Admission>().await?.map(|()| Self::new(wire, Some(owner), Some(clock))))
     }
@@ -72,6 +75,7 @@ impl Link {
     fn new(wire: Wire, owner: Option<Owner>, clock: Option<OwnersClock>) -> Box<Self> {
         Box::new(Self {
             owner,
+            heir: None,
             wire,
             clock,
             order: None,
@@ -249,7 +253,8 @@ impl Link {
                     let [pattern, channel, payload] = lens.map(|len| bytes.copy_to_bytes(len as usize));
                     (Answer::Messages(vec![Message { scope, pattern, channel, payload }.into()]), end)
                 }
-                Some((ToRelay::Left(billed), len)) => {
+                Some((ToRelay::Left(billed, heir), len)) => {
+                    self.heir = heir;
                     self.unsent += std::mem::take(&mut self.sent) - billed;
                     (Answer::Left, len)
                 }

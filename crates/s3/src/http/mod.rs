@@ -294,7 +294,7 @@ impl Connection {
         let seat = kept.seat.take().filter(|seat| *seat.session.name() == name && !seat.session.is_closed());
         let relay = match Relay::reuse(kept.relay.take(), &name).await {
             Some(relay) => relay,
-            None => match self.enclave.route_past(&name, Protocol::Files, former).await {
+            None => match self.enclave.route_past(&name, Protocol::Files, former, None).await {
                 Ok(Route::Local(tenant)) => {
                     let session = match &seat {
                         Some(seat) => Ok(seat.session.clone()),
