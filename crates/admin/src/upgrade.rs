@@ -109,6 +109,13 @@ impl Admin {
         Releases { level, nodes }
     }
 
+    /// Fails, and names the step, if a command needs a level that the fleet has not reached.
+    pub async fn require_level(&self, level: Level) -> Result<()> {
+        // The ledger says the level before its first answer.
+        self.of_ledger(self.ledger.hosts()).await?;
+        self.machine.levels.require(level).map_err(|unmet| Code::Refused.saying(unmet).into())
+    }
+
     /// Raises the fleet to this program's level, and returns once every node has marked its disk. It says whether the
     /// level has risen.
     pub async fn finish_upgrade(&self) -> Result<bool> {
