@@ -39,17 +39,28 @@ pub use report::{Promise, Report, Violation};
 
 /// Checks every promise. The same history always gives the same report.
 pub fn check(history: &History) -> Report {
-    let mut by_tenant = std::collections::BTreeMap::<Tenant, Vec<&Operation>>::new();
-    for operation in &history.operations {
-        by_tenant.entry(operation.tenant).or_default().push(operation);
-    }
-    let mut report = Report::new(history);
-    for (&tenant, operations) in &mut by_tenant {
-        // Stable, so that requests sent together on one connection keep their order.
-        operations.sort_by_key(|operation| operation.invoked);
+    let (by_tenant, mut report) = (by_tenant(history), Report::new(history));
+    for (&tenant, operations) in &by_tenant {
         order::check(history, tenant, operations, &mut report);
     }
     anchors::check(history, &by_tenant, &mut report);
     service::check(history, &by_tenant, &mut report);
     report
+}
+
+/// The part of [`check`] that needs the chains, for a ledger that is about to be lost.
+pub fn check_receipts(history: &History) -> Report {
+    let mut report = Report::default();
+    anchors::check(history, &by_tenant(history), &mut report);
+    report
+}
+
+fn by_tenant(history: &History) -> std::collections::BTreeMap<Tenant, Vec<&Operation>> {
+    let mut by_tenant = std::collections::BTreeMap::<Tenant, Vec<&Operation>>::new();
+    for operation in &history.operations {
+        by_tenant.entry(operation.tenant).or_default().push(operation);
+    }
+    // Stable, so that requests sent together on one connection keep their order.
+    by_tenant.values_mut().for_each(|operations| operations.sort_by_key(|operation| operation.invoked));
+    by_tenant
 }

@@ -180,6 +180,14 @@ impl Recorder {
         result.map_err(|error| self.find(promise, None, format!("{error:#}"))).ok()
     }
 
+    /// Holds the receipts from before `time` against the chains that have been read since, and then forgets both.
+    pub fn judge_receipts_before(&self, time: Duration) {
+        let mut history = self.history.lock();
+        let later = Vec::from_iter(history.receipts.extract_if(.., |receipt| receipt.returned >= time));
+        self.findings.lock().merge(keelbox_history::check_receipts(&history));
+        (history.receipts, history.chains) = (later, BTreeMap::new());
+    }
+
     /// A reinstatement keeps commits whose anchors are lost, and warns that writes which were reported as failed may appear.
     pub fn doubt_failures_since(&self, since: Duration) {
         for operation in self.history.lock().operations.iter_mut().filter(|it| it.returned >= since) {

@@ -2,6 +2,7 @@
 
 use anyhow::{Result, ensure};
 use keelbox_ledger_client::{GroupStatus, Waiver, give_up_advice, protocol::Members};
+use keelbox_seal::Serial;
 use serde::Serialize;
 
 use crate::{Admin, Code};
@@ -35,6 +36,11 @@ pub fn lost_disks(group: &GroupStatus) -> &[String] {
 }
 
 impl Admin {
+    /// The newest serial of a replica's machines that the ledger knows of. It waits a second at most, and needs no quorum.
+    pub async fn newest_serial(&self, replica: &str) -> Serial {
+        self.ledger.newest_serial(replica).await
+    }
+
     /// All groups, or `only` one, once each has a leader or has counted its lost disks. That takes every replica's answer.
     pub async fn settled_ledger(&self, only: Option<usize>) -> Result<Vec<GroupStatus>> {
         let deadline = self.deadline();

@@ -6,6 +6,7 @@
 //! archiver/        a credential that reads only heads and ciphertext, and a systemd unit
 //! ca.pem           what clients trust
 //! nodes/NAME/      bundle, platform.key and a systemd unit
+//! spares/NAME/     bundles for a replica's later machines
 //! unfinished       only until the first admin.toml is written
 //! ```
 
@@ -19,13 +20,15 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use keelbox_chain::{Head, HostName};
 use keelbox_machine::Machine;
-use keelbox_seal::{Authority, Bundle, Peer, PlatformKey, Role};
+use keelbox_seal::{Authority, Bundle, Peer, PlatformKey, Role, Serial};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Access, Audited, Kind, Node, Plan,
     files::{self, Source, Version1},
-    port, unit,
+    port,
+    spares::Spares,
+    unit,
 };
 
 /// Each node's files take six syncs, which a disk does much faster side by side.
@@ -187,19 +190,43 @@ impl FleetFolder {
     }
 
     fn issue(&self, machine: &Machine, root: &Root, kind: Kind, node: &Node) -> Result<()> {
-        let Root { authority, plan, .. } = root;
         let paths = self.node(&node.name);
         if !paths.platform_key.exists() {
             files::write(&paths.platform_key, PlatformKey::generate(machine).to_file_text().as_bytes())?;
         }
-        let names = [std::slice::from_ref(&node.address), &plan.client_names].concat();
-        let peer = Peer::new(kind.role(), node.identity().as_str());
-        let bundle = authority.bundle(machine, peer, &plan.layout(), plan.copies, &names)?;
+        let serial = if kind == Kind::Replica { Spares::of(self, node).taken()? } else { Serial::default() };
+        let bundle = Self::bundle(machine, root, kind, node, serial)?;
         files::write(&paths.bundle, &bundle.seal(machine, &PlatformKey::read(&paths.platform_key)?))?;
         files::write_public(&self.unit(node), unit::text(kind, node).as_bytes())
     }
 
-    fn unit(&self, node: &Node) -> PathBuf {
+    fn bundle(machine: &Machine, root: &Root, kind: Kind, node: &Node, serial: Serial) -> Result<Bundle> {
+        let Root { authority, plan, .. } = root;
+        let names = [std::slice::from_ref(&node.address), &plan.client_names].concat();
+        let peer = Peer::new(kind.role(), node.identity().as_str());
+        let bundle = authority.bundle(machine, peer.clone(), &plan.layout(), plan.copies, &names)?;
+        Ok(Bundle { identity: authority.identity_with(machine, peer, serial), ..bundle })
+    }
+
+    /// Gives each replica the spare bundles that it lacks. Returns whether it has written any.
+    pub fn top_up_spares(&self) -> Result<bool> {
+        let root = &self.root()?.with_context(|| format!("{} is missing", self.root_file().display()))?;
+        let ca = &Access::read(&self.admin_config())?.credential.ca;
+        let top_up = |node| {
+            let machine = Machine::os();
+            let issue = |serial| Self::bundle(&machine, root, Kind::Replica, node, serial);
+            Spares::of(self, node).top_up(&machine, ca, issue)
+        };
+        thread::scope(|scope| {
+            let members = root.plan.replicas.iter().filter(|node| node.takes.is_none());
+            let threads: Vec<_> = members.map(|node| scope.spawn(move || top_up(node))).collect();
+            threads
+                .into_iter()
+                .try_fold(false, |any, it| Ok(it.join().expect("issuing does not panic")? || any))
+        })
+    }
+
+    pub(crate) fn unit(&self, node: &Node) -> PathBuf {
         self.node(&node.name).bundle.with_file_name(format!("keelbox-{}.service", node.name))
     }
 

@@ -11,6 +11,7 @@ mod local;
 mod plan;
 mod ports;
 mod settings;
+mod spares;
 mod unit;
 
 pub use access::{Access, Audited};
@@ -23,4 +24,5 @@ pub use local::{LocalFleet, Shape, lock};
 pub use plan::{Kind, Node, Objection, Plan};
 pub use ports::Ports;
 pub use settings::Settings;
+pub use spares::Replaced;
 pub use unit::FINAL_STATUS;

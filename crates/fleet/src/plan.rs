@@ -321,15 +321,17 @@ fn count(written: Option<Spanned<usize>>, key: &str, default: usize, most: usize
 }
 
 fn server_name(name: Spanned<String>) -> Checked<String> {
-    let trimmed = name.get_ref().trim();
+    address_of_a_node(name.get_ref()).map_err(|cause| (name.span(), cause))
+}
+
+pub(crate) fn address_of_a_node(text: &str) -> Result<String, String> {
+    let trimmed = text.trim();
     match ServerName::try_from(trimmed) {
         Ok(ServerName::IpAddress(address)) if IpAddr::from(address).is_unspecified() => {
-            Err((name.span(), format!("nobody can reach {trimmed}; it belongs in `listen`")))
+            Err(format!("nobody can reach {trimmed}; it belongs in `listen`"))
         }
         Ok(_) => Ok(trimmed.to_owned()),
-        Err(_) => {
-            Err((name.span(), format!("{trimmed:?} is not a DNS name or IP address (ports go in `ports`)")))
-        }
+        Err(_) => Err(format!("{trimmed:?} is not a DNS name or IP address (ports go in `ports`)")),
     }
 }
 

@@ -62,6 +62,7 @@ pub fn run(args: Args) -> Result<()> {
     let _lock = keelbox_fleet::lock(folder.path(), "another keelbox command")?;
     let is_new = folder.is_new()?;
     let changed = folder.apply(&plan)?;
+    let has_new_spares = folder.top_up_spares()?;
     let out = out.display();
     for name in &changed {
         say!("wrote {out}/nodes/{name}");
@@ -70,6 +71,9 @@ pub fn run(args: Args) -> Result<()> {
         say!(
             "The loss of zone {zone} would stop ledger group {group}. Move one of its replicas to another zone."
         );
+    }
+    if has_new_spares && !is_new {
+        say!("wrote {out}/spares, which `keelbox ledger replace` needs beside admin.toml");
     }
     if changed.is_empty() {
         say!("No node has changed.");
@@ -83,7 +87,7 @@ pub fn run(args: Args) -> Result<()> {
 3. Start each node with the systemd unit in its folder, or with that unit's ExecStart line.
 4. keelbox --config {out}/admin.toml status
 
-Clients trust {out}/ca.pem. Keep {out}/authority.toml offline."
+Clients trust {out}/ca.pem. Keep {out}/authority.toml offline, and {out}/spares beside admin.toml."
         );
     } else {
         say!(

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 use clap::{ArgMatches, FromArgMatches, Subcommand};
-use keelbox_ledger::{Replica, ReplicaConfig};
+use keelbox_ledger::{Replica, ReplicaConfig, Superseded};
 use keelbox_ledger_client::{ReplicaState, ReplicaStatus, give_up_advice, protocol::lost_disks_advice};
 use keelbox_machine::Machine;
 use keelbox_node::{Common, Files, listen_if_given, monitor, process, registry};
@@ -96,7 +96,10 @@ async fn serve(args: &Args) -> Result<()> {
     tokio::spawn(monitor::serve(metrics, tls, registry, health));
     tracing::info!(peers, "the replica has started");
     tokio::select! {
-        cause = replica.failed() => return Err(cause).context("the replica cannot go on"),
+        cause = replica.failed() => return Err(match cause.get_ref().is_some_and(|it| it.is::<Superseded>()) {
+            true => process::Final(cause.to_string()).into(),
+            false => anyhow::Error::new(cause).context("the replica cannot go on"),
+        }),
         outdated = machine.levels.outdated() => return Err(outdated.into()),
         cause = displaced => return Err(cause.into()),
         () = stop => tracing::info!("stopping"),

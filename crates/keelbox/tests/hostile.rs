@@ -50,6 +50,11 @@ fn gated_programs_keep_every_promise() {
 }
 
 #[test]
+fn a_ledger_that_loses_machines_and_disks_loses_no_write() {
+    attack("--seed 1 --copies 3 --duration 10s --only force-ledger,replace-replica");
+}
+
+#[test]
 fn wrong_clocks_decide_no_answer() {
     attack("--seed 4 --copies 3 --duration 8s --only wrong-clock");
 }

@@ -2,19 +2,29 @@
 //!
 //! The sealed layout gives each replica's first address. One that has moved advertises another, which its
 //! peers pass on to clients. Both are only hints, since the certificate decides who answered.
+//!
+//! Serials travel with the addresses. Whoever learns of a later machine shuts out the earlier ones, and ignores hints of them.
 
 use std::{collections::BTreeMap, io, time::Duration};
 
-use keelbox_seal::{LedgerLayout, Peer, Role};
+use keelbox_seal::{LedgerLayout, Peer, Role, Serial};
 use keelbox_wire::{Link, Node, rpc};
 use parking_lot::Mutex;
-use serde::{Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 pub struct Directory {
     node: Node,
     groups: Vec<Vec<String>>,
     /// By group and member, since a replica's groups may run on different machines.
     places: Mutex<Vec<Vec<Place>>>,
+}
+
+/// The newest machine that is known to run one member of one group.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Whereabouts {
+    /// What it has advertised, if anything.
+    pub address: Option<String>,
+    pub serial: Serial,
 }
 
 #[derive(Default)]
@@ -80,13 +90,30 @@ impl Directory {
         }
     }
 
-    /// Takes in what another node knows as [`advertised`](Self::advertised).
-    pub fn learn_all(&self, group: usize, addresses: &[Option<String>]) {
-        for (name, address) in self.members(group).iter().zip(addresses) {
-            if let Some(address) = address {
-                self.learn(group, name, address);
-            }
+    /// [`learn`](Self::learn) from any node but that very machine, which may speak of an earlier one.
+    pub fn learn_of(&self, group: usize, name: &str, Whereabouts { address, serial }: &Whereabouts) {
+        let is_member = self.groups.get(group).is_some_and(|members| members.iter().any(|it| it == name));
+        if is_member
+            && self.node.note_serial(name, &group.to_string(), *serial) == *serial
+            && let Some(address) = address
+        {
+            self.learn(group, name, address);
         }
+    }
+
+    /// Takes in what another node knows as [`whereabouts`](Self::whereabouts).
+    pub fn learn_all(&self, group: usize, whereabouts: &[Whereabouts]) {
+        self.members(group).iter().zip(whereabouts).for_each(|(name, it)| self.learn_of(group, name, it));
+    }
+
+    pub fn whereabouts(&self, group: usize) -> Vec<Whereabouts> {
+        let (scope, addresses) = (group.to_string(), self.advertised(group));
+        let serial = |name| self.node.note_serial(name, &scope, Serial::default());
+        self.members(group)
+            .iter()
+            .zip(addresses)
+            .map(|(name, address)| Whereabouts { address, serial: serial(name) })
+            .collect()
     }
 
     pub fn advertised(&self, group: usize) -> Vec<Option<String>> {

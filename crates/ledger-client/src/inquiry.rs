@@ -9,6 +9,7 @@ use futures::{
 };
 use keelbox_chain::{Generation, Head, Record, Rejection, TenantId};
 use keelbox_machine::{Backoff, Machine};
+use keelbox_seal::Serial;
 use tokio::time::{Instant, sleep};
 
 use crate::{
@@ -68,7 +69,7 @@ impl Inquirer {
                 self.ask((FIRST_GROUP, member), inquiry, STATUS_DEADLINE).await
             {
                 self.directory.learn_all(group, &addresses);
-                if addresses.iter().any(Option::is_some) {
+                if addresses.iter().any(|it| it.address.is_some()) {
                     break;
                 }
             }
@@ -114,6 +115,27 @@ impl Client {
     /// Every group's leader and replicas. It waits a few seconds at most, and needs no quorum.
     pub async fn status(&self) -> Vec<GroupStatus> {
         join_all((0..self.groups()).map(|group| self.group_status(group))).await
+    }
+
+    /// The newest serial of `replica`, in any group, that any member which answers knows of.
+    pub async fn newest_serial(&self, replica: &str) -> Serial {
+        let inquirer = &self.0.around.inquirer;
+        let ask = async |(group, members): (usize, &Vec<String>)| {
+            let place = members.iter().position(|name| name == replica)?;
+            let ask = |member| {
+                inquirer.ask((group, member), Inquiry::Addresses { group, mine: Vec::new() }, STATUS_DEADLINE)
+            };
+            let serial = |finding| {
+                if let Some(Finding::Addresses(all)) = finding { Some(all.get(place)?.serial) } else { None }
+            };
+            join_all((0..members.len()).map(ask)).await.into_iter().filter_map(serial).max()
+        };
+        join_all(self.0.layout.groups.iter().enumerate().map(ask))
+            .await
+            .into_iter()
+            .flatten()
+            .max()
+            .unwrap_or_default()
     }
 
     pub async fn group_status(&self, group: usize) -> GroupStatus {

@@ -16,7 +16,7 @@ use keelbox_seal::Revocation;
 use serde::{Deserialize, Serialize};
 
 pub use crate::members::Members;
-use crate::{Cargo, ForceId, Forcing, LedgerTime, Order, Reading, StartId, Starts};
+use crate::{Cargo, ForceId, Forcing, LedgerTime, Order, Reading, StartId, Starts, directory::Whereabouts};
 
 /// The service that carries batches.
 pub const BATCH_SERVICE: &str = "ledger";
@@ -273,8 +273,8 @@ pub enum ToClient {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Notice {
     pub leading: Option<Tenure>,
-    /// For each member, the address that it has advertised, if any.
-    pub addresses: Vec<Option<String>>,
+    /// For each member.
+    pub addresses: Vec<Whereabouts>,
     /// A living tenant of the group has a copy on the client's host.
     pub is_holder: bool,
     pub revoked: BTreeSet<HostName>,
@@ -492,7 +492,7 @@ pub struct Cursor {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Finding {
     Status(ReplicaStatus),
-    Addresses(Vec<Option<String>>),
+    Addresses(Vec<Whereabouts>),
     History {
         records: Vec<Record>,
         next: Option<Cursor>,

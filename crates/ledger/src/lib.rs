@@ -23,7 +23,7 @@ use keelbox_ledger_client::{
 };
 pub use raft::Position;
 pub use recovery::{Outvoted, Probe, Recovery, Replaced, View};
-pub use replica::{Replica, ReplicaConfig, Retention};
+pub use replica::{Replica, ReplicaConfig, Retention, Superseded};
 pub use standings::{Standing, Standings};
 pub use state::{Change, Command, State};
 pub use timeline::Timeline;

@@ -15,7 +15,7 @@ use rustls::ClientConfig;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Bundle, Error, FleetKey, Identity, LedgerLayout, Peer, Role, ServerCertificate, client_tls_config,
+    Bundle, Error, FleetKey, Identity, LedgerLayout, Peer, Role, Serial, ServerCertificate, client_tls_config,
 };
 
 /// A fleet's root of trust. Whoever holds it can make an enclave, and so read every tenant.
@@ -42,9 +42,17 @@ impl Authority {
     /// # Panics
     /// If the peer's name is not ASCII.
     pub fn identity(&self, machine: &Machine, peer: Peer) -> Identity {
+        self.identity_with(machine, peer, Serial::default())
+    }
+
+    /// [`identity`](Self::identity) for a later machine of a replica.
+    pub fn identity_with(&self, machine: &Machine, peer: Peer, serial: Serial) -> Identity {
         let key = ed25519_key(machine);
         let mut params = CertificateParams::new([peer.dns_name()]).expect("a peer's DNS name is valid");
-        params.subject_alt_names.push(SanType::URI(peer.uri().try_into().expect("names are ASCII")));
+        let uris = [peer.uri()].into_iter().chain(serial.uri());
+        params
+            .subject_alt_names
+            .extend(uris.map(|uri| SanType::URI(uri.try_into().expect("names are ASCII"))));
         params.extended_key_usages.push(ExtendedKeyUsagePurpose::ClientAuth);
         let certificate =
             self.links.sign(params, &peer.to_string(), &key).expect("the authority's key signs");

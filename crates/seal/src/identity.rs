@@ -51,6 +51,26 @@ pub struct Peer {
 }
 
 const URI_SCHEME: &str = "keelbox://";
+const SERIAL_SCHEME: &str = "keelbox-serial:";
+
+/// Orders the machines that have run one replica. A later one shuts out those before it. It is in the certificate, so
+/// only the authority can give one out.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Serial(pub u32);
+
+impl Serial {
+    /// From a certificate **that TLS has already verified**. The first machine's names none.
+    pub fn from_certificate(certificate: &CertificateDer<'_>) -> Self {
+        let parse = |uri: &str| uri.strip_prefix(SERIAL_SCHEME)?.parse().ok();
+        let certificate = webpki::EndEntityCert::try_from(certificate).ok();
+        Self(certificate.and_then(|it| it.valid_uri_names().find_map(parse)).unwrap_or(0))
+    }
+
+    #[cfg(feature = "issuer")]
+    pub(crate) fn uri(self) -> Option<String> {
+        (self.0 > 0).then(|| format!("{SERIAL_SCHEME}{}", self.0))
+    }
+}
 
 impl Peer {
     pub fn new(role: Role, name: impl Into<String>) -> Self {
@@ -120,6 +140,10 @@ impl Identity {
         let mut roots = RootCertStore::empty();
         roots.add_parsable_certificates([CertificateDer::from(self.ca.as_slice())]);
         roots
+    }
+
+    pub fn serial(&self) -> Serial {
+        Serial::from_certificate(&self.certificate.as_slice().into())
     }
 
     pub fn chain(&self) -> Vec<CertificateDer<'static>> {

@@ -22,7 +22,7 @@ mod tagged;
 pub use authority::Authority;
 pub use bundle::Bundle;
 pub use files::FileError;
-pub use identity::{FixedDate, Identity, Peer, Role, ServerCertificate, client_tls_config};
+pub use identity::{FixedDate, Identity, Peer, Role, Serial, ServerCertificate, client_tls_config};
 pub use keys::{FleetKey, HostKey, Secret, TenantKey};
 pub use label::Label;
 pub use layout::{LedgerLayout, ReplicaAddress};

@@ -15,6 +15,7 @@ mod refusals;
 mod room;
 mod round_trip;
 pub mod rpc;
+mod serials;
 mod tls;
 
 pub use accept::{Admission, Limits, accept_clients};

@@ -4,6 +4,7 @@ use std::{io, marker::PhantomData, time::Duration};
 
 use bytes::{Buf, BytesMut};
 use keelbox_machine::Stream;
+use keelbox_seal::Serial;
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf},
@@ -26,12 +27,14 @@ pub struct Link {
     max_incoming_bytes: usize,
     /// The room for replies, if it shares that with its peer's other links.
     pub(crate) shared_room: Option<Room>,
+    /// On a link that was accepted, the serial in the dialler's certificate.
+    pub serial: Serial,
 }
 
 impl Link {
     /// Frames on `stream`, which the caller has authenticated.
     pub fn new(stream: Stream) -> Self {
-        Self { stream, max_incoming_bytes: MAX_FRAME_BYTES, shared_room: None }
+        Self { stream, max_incoming_bytes: MAX_FRAME_BYTES, shared_room: None, serial: Serial::default() }
     }
 
     /// A longer message is then an error.

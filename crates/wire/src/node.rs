@@ -1,10 +1,15 @@
 //! Dialling and serving named services.
 
-use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use futures::{FutureExt, future::BoxFuture};
 use keelbox_machine::{Listener, Machine, Stream, level::Level};
-use keelbox_seal::{Identity, Peer, Role};
+use keelbox_seal::{Identity, Peer, Role, Serial};
 use rustls::ServerConfig;
 use tokio::{io::BufReader, time::timeout};
 use tokio_rustls::TlsConnector;
@@ -15,6 +20,7 @@ use crate::{
     greeting::{GREETING_SERVICE, Greeter, Greeting, Hello, MAX_GREETING_BYTES, Welcome, before_levels},
     link::{Link, read_one, write_two},
     refusals::{NO_SUCH_SERVICE, Refusals},
+    serials::{Place, REPLACED, Serials},
     tls,
 };
 
@@ -30,6 +36,7 @@ type Handler = Box<dyn Fn(Peer, Link) -> BoxFuture<'static, ()> + Send + Sync>;
 #[derive(Default)]
 pub struct Services {
     by_name: BTreeMap<String, (Vec<Role>, Handler)>,
+    among_members: BTreeSet<String>,
     auditors: Auditors,
 }
 
@@ -50,6 +57,11 @@ impl Services {
         self
     }
 
+    /// Says that only a replica which runs the service's own group dials it. Its earlier machines are then turned away.
+    pub fn set_among_members(&mut self, name: String) {
+        self.among_members.insert(name);
+    }
+
     fn find(&self, peer: &Peer, hello: &Hello) -> Result<&Handler, String> {
         match self.by_name.get(&hello.service) {
             Some((roles, handler)) if roles.contains(&peer.role) => Ok(handler),
@@ -60,7 +72,7 @@ impl Services {
 
     async fn greet(
         &self,
-        peer: &Peer,
+        (peer, serial): (&Peer, Serial),
         mut stream: Stream,
         node: &Inner,
     ) -> io::Result<(&Handler, Allowance, Stream)> {
@@ -69,7 +81,11 @@ impl Services {
             true => Ok(read_one::<Greeting>(&mut stream, MAX_GREETING_BYTES).await?.standing),
             false => Err(before_levels()),
         };
+        let place = self.among_members.get(&hello.service).and_then(|it| node.serials.meet(peer, serial, it));
         let found = node.refusals.admit(peer).and(theirs).and_then(|theirs| {
+            if place.as_ref().is_some_and(Place::is_replaced) {
+                return Err(REPLACED.to_owned());
+            }
             node.greeter.meet(peer, &theirs)?;
             Ok((self.find(peer, &hello)?, self.auditors.allow(peer)?, theirs))
         });
@@ -80,6 +96,7 @@ impl Services {
         }
         write_two(&mut stream, &welcome, &node.greeter.greeting(peer)).await?;
         let (handler, allowance, theirs) = found.map_err(io::Error::other)?;
+        let stream = Place::guard(place, stream);
         Ok((handler, allowance, node.refusals.guard(peer, node.greeter.guard(peer, theirs, stream))))
     }
 }
@@ -95,6 +112,7 @@ struct Inner {
     server: Arc<ServerConfig>,
     via: BTreeMap<String, String>,
     refusals: Refusals,
+    serials: Serials,
     greeter: Greeter,
 }
 
@@ -112,6 +130,7 @@ impl Node {
             server,
             via,
             refusals: Refusals::default(),
+            serials: Serials::default(),
         })))
     }
 
@@ -127,6 +146,17 @@ impl Node {
     /// Refuses this host's links from now on, in both directions. Those that are open carry nothing more.
     pub fn revoke(&self, host: &str) {
         self.0.refusals.revoke(host);
+    }
+
+    /// Notes that a machine with this serial runs `scope` for the replica `name`, and returns the newest that is known to.
+    /// No link to or from an earlier one opens, or carries anything more.
+    pub fn note_serial(&self, name: &str, scope: &str, serial: Serial) -> Serial {
+        Serial(self.0.serials.newest(name, scope).fetch_max(serial.0, Relaxed)).max(serial)
+    }
+
+    /// Returns once a peer has turned this node away as an earlier machine.
+    pub async fn replaced(&self) {
+        self.0.serials.replaced.cancelled().await;
     }
 
     /// The peers with which the last try at a link was refused, and why.
@@ -166,15 +196,20 @@ impl Node {
         peer: &Peer,
         service: &str,
     ) -> io::Result<(Greeting, io::Result<Link>)> {
-        let Inner { machine, connector, refusals, greeter, .. } = &*self.0;
+        let Inner { machine, connector, refusals, serials, greeter, .. } = &*self.0;
         let denied = |why| io::Error::new(io::ErrorKind::PermissionDenied, why);
         refusals.admit(peer).map_err(denied)?;
         let socket = BufReader::with_capacity(SOCKET_BUFFER_BYTES, machine.net.connect(address).await?);
-        let mut stream: Stream = Box::new(connector.connect(peer.server_name(), socket).await?);
+        let stream = connector.connect(peer.server_name(), socket).await?;
+        let place = serials.meet(peer, tls::serial_of(stream.get_ref().1), service);
+        let mut stream = Place::guard(place, Box::new(stream));
         let ours = greeter.greeting(peer);
         let hello = Hello { level: ours.standing.newest, service: service.to_owned() };
         write_two(&mut stream, &hello, &ours).await?;
         let welcome: Welcome = read_one(&mut stream, MAX_GREETING_BYTES).await?;
+        if peer.role == Role::Ledger && welcome.as_ref().is_err_and(|why| why == REPLACED) {
+            serials.replaced.cancel();
+        }
         // A release from before levels refuses, and says no more.
         let theirs = read_one::<Greeting>(&mut stream, MAX_GREETING_BYTES).await;
         let welcome = welcome.and(theirs.as_ref().map_or(Ok(()), |it| greeter.meet(peer, &it.standing)));
@@ -202,10 +237,15 @@ impl Node {
             let (services, node) = (services.clone(), node.clone());
             async move {
                 let Some(peer) = tls::peer_of(stream.get_ref().1) else { return };
-                match timeout(CONNECT_DEADLINE, services.greet(&peer, Box::new(stream), &node)).await {
+                let serial = tls::serial_of(stream.get_ref().1);
+                match timeout(CONNECT_DEADLINE, services.greet((&peer, serial), Box::new(stream), &node))
+                    .await
+                {
                     Ok(Ok((handler, allowance, stream))) => {
                         admission.authenticated();
-                        handler(peer, allowance.limit(Link::new(stream))).await;
+                        let mut link = allowance.limit(Link::new(stream));
+                        link.serial = serial;
+                        handler(peer, link).await;
                     }
                     Ok(Err(error)) => tracing::debug!(?peer, %error, "a link was not opened"),
                     Err(_) => tracing::debug!(?peer, "a peer did not say which service it wants"),

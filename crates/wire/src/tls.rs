@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use keelbox_seal::{FixedDate, Identity, Peer};
+use keelbox_seal::{FixedDate, Identity, Peer, Serial};
 use rustls::{
     ClientConfig, CommonState, Error, ServerConfig, client::Resumption, server::WebPkiClientVerifier,
     version::TLS13,
@@ -29,4 +29,8 @@ pub(crate) fn mutual(identity: &Identity) -> Result<(ClientConfig, ServerConfig)
 /// Who is at the other end of a finished handshake.
 pub(crate) fn peer_of(connection: &CommonState) -> Option<Peer> {
     Peer::from_certificate(connection.peer_certificates()?.first()?).ok()
+}
+
+pub(crate) fn serial_of(connection: &CommonState) -> Serial {
+    connection.peer_certificates().and_then(<[_]>::first).map(Serial::from_certificate).unwrap_or_default()
 }

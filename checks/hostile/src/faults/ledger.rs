@@ -4,10 +4,11 @@ use super::{hosts, links, stage::Episode};
 use crate::host::disk::{self, Tampering};
 use crate::host::processes::Node;
 use crate::wait::{PATIENCE, persist};
-use anyhow::Result;
+use anyhow::{Context, Result, anyhow};
+use keelbox_fleet::{Access, FINAL_STATUS, FleetFolder, NodeFiles};
 use keelbox_history::{Expect, Promise};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::SliceRandom};
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, fs};
 
 /// The other two must carry on.
 pub async fn outage(episode: &mut Episode<'_>) -> Result<()> {
@@ -100,12 +101,42 @@ pub async fn restart_all(episode: &mut Episode<'_>) -> Result<()> {
     hosts::restart(episode, episode.stage.fleet.replicas.iter().collect()).await
 }
 
+/// A replica gets a spare bundle and an empty disk. Its old machine then comes back at other ports, and must give up.
+pub async fn replace(episode: &mut Episode<'_>) -> Result<()> {
+    let (stage, replica) = (episode.stage, episode.any_replica());
+    let (access, name) = (Access::read(&stage.fleet.cluster.admin_config)?, replica.name().parse()?);
+    let (folder, old) = (FleetFolder::new(access.folder())?, stage.snapshot_folder()?);
+    folder.top_up_spares()?;
+    let NodeFiles { bundle, platform_key } = folder.node(&name);
+    let files = [(bundle, old.path().join("bundle")), (platform_key, old.path().join("platform.key"))];
+    files.iter().try_for_each(|(from, to)| fs::copy(from, to).map(drop))?;
+    episode.strike(replica.name()).await;
+    replica.kill();
+    fs::rename(replica.disk(), old.path().join("disk"))?;
+    fs::create_dir(replica.disk())?;
+    access.replace(&name, &access.replica(&name)?.address, None, Default::default())?;
+    replica.start()?;
+    episode.wait(0..1000).await;
+    let returned = stage.fleet.clone_with(replica, &old.path().join("disk"), &files)?;
+    let ended =
+        persist(PATIENCE, async || returned.ended().context("a replaced machine keeps running")).await;
+    let ended = ended.and_then(|status| match status.code() == Some(FINAL_STATUS.into()) {
+        true => Ok(()),
+        false => Err(anyhow!("a replaced machine ended with {status}: {}", returned.last_words())),
+    });
+    stage.recorder.require(Promise::Interface, ended);
+    Ok(())
+}
+
 /// Most replicas lose their disks, or all do, while the rest are behind. Often every host is killed too. The operator then
 /// follows the runbook, and no acknowledged write may be missing.
 pub async fn force(episode: &mut Episode<'_>) -> Result<()> {
     let (stage, began) = (episode.stage, episode.stage.recorder.now());
     let (fleet, mut replicas) = (&stage.fleet, Vec::from_iter(&stage.fleet.replicas));
     replicas.shuffle(&mut episode.rng);
+    // Each receipt is judged by the first chain that is read after it, since a later one may lack the proof.
+    stage.operator.read_chains(&stage.recorder).await;
+    stage.recorder.judge_receipts_before(began);
     // A group has three of the replicas, so it loses at least two.
     let left = usize::from(episode.rng.random_ratio(2, 3));
     let hosts = if episode.rng.random() { &fleet.hosts[..] } else { &[] };

@@ -77,6 +77,7 @@ pub enum Fault {
     ForceLedger,
     ExcuseReplica,
     GiveUpReplica,
+    ReplaceReplica,
 }
 
 impl Fault {
@@ -150,6 +151,7 @@ impl Fault {
             Fault::OtherLedger => links::other_ledger(episode).await,
             Fault::ReplicaOutage => ledger::outage(episode).await,
             Fault::ReplicaDiskLoss => ledger::lose_disk(episode).await,
+            Fault::ReplaceReplica => ledger::replace(episode).await,
             Fault::ForceLedger => ledger::force(episode).await,
             Fault::ExcuseReplica => absences::excuse(episode).await,
             Fault::GiveUpReplica => absences::give_up(episode).await,

@@ -171,11 +171,17 @@ impl Fleet {
 
     /// Starts a second enclave or replica from the same sealed bundle, on other ports.
     pub fn clone_host(&self, original: &Node, disk: &Path) -> Result<Node> {
+        self.clone_with(original, disk, &[])
+    }
+
+    /// The same for any node, with each of `files` in place of the one that it is paired with.
+    pub fn clone_with(&self, original: &Node, disk: &Path, files: &[(PathBuf, PathBuf)]) -> Result<Node> {
         let mut process = original.process.clone();
         let mut replace = |old: &str, new: &str| {
             process.argv.iter_mut().filter(|word| *word == old).for_each(|word| *word = new.into());
         };
         replace(&original.disk().display().to_string(), &disk.display().to_string());
+        files.iter().for_each(|(old, new)| replace(&old.display().to_string(), &new.display().to_string()));
         for address in process.listen.values_mut() {
             let new = format!("127.0.0.1:{}", self.spare_ports.lock().take()?);
             replace(address, &new);

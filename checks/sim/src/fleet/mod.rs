@@ -20,7 +20,7 @@ use keelbox_machine::{
     Disk, Machine,
     memory::{Loss, MemoryDisk},
 };
-use keelbox_seal::{Authority, Bundle, LedgerLayout, Peer, ReplicaAddress, Role};
+use keelbox_seal::{Authority, Bundle, LedgerLayout, Peer, ReplicaAddress, Role, Serial};
 use tokio::sync::mpsc;
 
 pub use self::releases::Release;
@@ -287,6 +287,21 @@ impl Fleet {
         self.install(site, self.nodes[&replica].release);
         self.replicas.push(site);
         self.twin = Some(site);
+        self.restart(site);
+        site
+    }
+
+    /// Starts a replica's next machine, at another address and on an empty disk. The old one goes on as its twin.
+    pub fn replace_replica(&mut self, old: Site) -> Site {
+        self.end_twin();
+        let site = self.world.add_site(&format!("machine-{}", self.world.sites().count()), None);
+        let (mut bundle, machine) = (self.nodes[&old].bundle.clone(), self.world.boot(site));
+        let serial = Serial(bundle.identity.serial().0 + 1);
+        bundle.identity = self.authority.identity_with(&machine, bundle.identity.peer, serial);
+        self.nodes.insert(site, Node::new(bundle, false));
+        self.replicas.iter_mut().filter(|it| **it == old).for_each(|it| *it = site);
+        self.replicas.push(old);
+        self.twin = Some(old);
         self.restart(site);
         site
     }

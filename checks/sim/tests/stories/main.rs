@@ -16,6 +16,7 @@ mod orders_at_random;
 mod regressions;
 mod reinstatements;
 mod remembering;
+mod replacements;
 mod restores;
 mod rewinds_at_random;
 mod rewound_ledger;

@@ -1,11 +1,12 @@
-//! `keelbox ledger give-up` and `keelbox ledger force`.
+//! `keelbox ledger give-up`, `force` and `replace`.
 
-use std::process::ExitCode;
+use std::{net::IpAddr, process::ExitCode};
 
 use anyhow::{Result, ensure};
 use futures::future::try_join_all;
 use keelbox_admin::{Admin, Code, ledger::lost_disks};
-use keelbox_fleet::Access;
+use keelbox_chain::HostName;
+use keelbox_fleet::{Access, Replaced};
 use keelbox_ledger_client::{GroupStatus, protocol::Members};
 use keelbox_node::process;
 
@@ -67,6 +68,22 @@ Exit status: 0 once no group waits, 3 if one waits for --yes, and else 1.")]
         #[arg(long)]
         yes: bool,
     },
+    /// Prepare a new machine for a replica, which shuts the old one out for good
+    #[command(after_help = "\
+Example:
+  keelbox --config fleet/admin.toml ledger replace ledger-1 --address 10.0.0.9
+
+It takes a spare bundle from spares/, beside admin.toml, and fills nodes/REPLICA there. It needs no authority.toml.
+The running fleet changes only once the new machine starts.")]
+    Replace {
+        replica: HostName,
+        /// The new machine's DNS name or IP address
+        #[arg(long)]
+        address: String,
+        /// The local IP address to bind [default: every interface, or --address if the old machine bound its own]
+        #[arg(long, value_name = "IP")]
+        listen: Option<IpAddr>,
+    },
 }
 
 pub fn run(fleet: &Fleet, command: Command) -> Result<ExitCode> {
@@ -74,6 +91,9 @@ pub fn run(fleet: &Fleet, command: Command) -> Result<ExitCode> {
         let (admin, access) = fleet.as_administrator()?;
         match command {
             Command::GiveUp { replicas, yes } => give_up(&admin, &access, &replicas, yes).await,
+            Command::Replace { replica, address, listen } => {
+                replace(&admin, &access, &replica, &address, listen).await
+            }
             Command::Force { group, yes } => force(&admin, &access, group, yes).await,
         }
     })
@@ -160,5 +180,30 @@ async fn force(admin: &Admin, access: &Access, only: Option<usize>, is_confirmed
     }
     try_join_all(groups.iter().map(|group| admin.force(group))).await?;
     say!("Groups forced: {}. Start every host, and run `keelbox reinstate`.", groups.len());
+    Ok(ExitCode::SUCCESS)
+}
+
+async fn replace(
+    admin: &Admin,
+    access: &Access,
+    name: &HostName,
+    address: &str,
+    listen: Option<IpAddr>,
+) -> Result<ExitCode> {
+    let known = admin.newest_serial(access.replica(name)?.identity().as_str()).await;
+    let _lock = keelbox_fleet::lock(access.folder(), "another keelbox command")?;
+    let Replaced { node, spares_left } = Access::read(&access.path)?.replace(name, address, listen, known)?;
+    let (folder, address) = (access.folder().display(), &node.address);
+    say!(
+        "wrote {folder}/nodes/{name}
+
+1. Copy it to /etc/keelbox/{name} on {address}, and start its unit on an empty {}. Format nothing.
+   The old machine is shut out from then on, and exits if it runs.
+2. In the fleet file, give {name} its new address. Run `keelbox init` when authority.toml is next at hand, and give
+   the other nodes their new bundles.
+
+Spare bundles left for it: {spares_left}.",
+        node.disk.display()
+    );
     Ok(ExitCode::SUCCESS)
 }

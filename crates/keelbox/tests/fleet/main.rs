@@ -10,6 +10,7 @@ mod hosts;
 mod init;
 mod monitoring;
 mod names;
+mod replace;
 mod rewound_ledger;
 mod slips;
 mod spread;

@@ -128,12 +128,17 @@ impl Group {
     async fn live(self: &Arc<Self>, folder: Folder) -> io::Error {
         let (members, volume_bytes) = (self.members().len(), self.process.config.volume_bytes);
         self.incarnation.send_replace(None);
+        let machines = self.recall_machines(&folder).await;
         let (opened, syncs) = (folder.clone(), self.metrics.sync_seconds.clone());
         let store = folder.blocking(move || Store::open(opened, members, volume_bytes, syncs)).await;
         match store.and_then(|store| Incarnation::new(self.clone(), store)) {
             Ok(incarnation) => {
                 self.incarnation.send_replace(Some(incarnation.clone()));
-                incarnation.run().await.err().unwrap_or_else(|| io::Error::other("Raft has stopped"))
+                tokio::select! {
+                    biased;
+                    ended = incarnation.run() => ended.err().unwrap_or_else(|| io::Error::other("Raft has stopped")),
+                    superseded = self.save_machines(&folder, machines) => superseded,
+                }
             }
             Err(error) => error,
         }

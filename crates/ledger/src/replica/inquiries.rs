@@ -4,13 +4,13 @@ use std::{io, sync::Arc, time::Duration};
 
 use keelbox_chain::TenantId;
 use keelbox_ledger_client::{Order, Waiver};
-use keelbox_seal::{Peer, Role};
+use keelbox_seal::{Peer, Role, Serial};
 use keelbox_wire::{Link, rpc};
 use tokio::time::sleep;
 
 use super::{Process, group::Group, incarnation::Incarnation};
 use crate::{
-    directory::Caller,
+    directory::{Caller, Whereabouts},
     protocol::{FIRST_GROUP, Finding, INQUIRY_SERVICE, Inquiry},
     store::Store,
 };
@@ -44,7 +44,7 @@ pub(super) async fn advertise(process: Arc<Process>, groups: Vec<usize>) {
 }
 
 pub(super) async fn serve(group: Arc<Group>, peer: Peer, link: Link) -> io::Result<()> {
-    let peer = Arc::new(peer);
+    let (peer, serial) = (Arc::new(peer), link.serial);
     // The charge also keeps one tenant from queueing thousands of readings ahead of everybody else's.
     let reply_bytes = |inquiry: &Inquiry| match inquiry {
         Inquiry::History { .. } | Inquiry::Trail { .. } | Inquiry::Holder { .. } => READING_BYTES,
@@ -52,13 +52,13 @@ pub(super) async fn serve(group: Arc<Group>, peer: Peer, link: Link) -> io::Resu
     };
     rpc::serve_large(link, reply_bytes, |inquiry| {
         let (group, peer) = (group.clone(), peer.clone());
-        async move { answer(&group, &peer, inquiry).await.unwrap_or(Finding::NotYet) }
+        async move { answer(&group, &peer, serial, inquiry).await.unwrap_or(Finding::NotYet) }
     })
     .await;
     Ok(())
 }
 
-async fn answer(group: &Group, peer: &Peer, inquiry: Inquiry) -> Option<Finding> {
+async fn answer(group: &Group, peer: &Peer, serial: Serial, inquiry: Inquiry) -> Option<Finding> {
     if group.incarnation().is_some_and(|incarnation| incarnation.has_revoked(peer)) {
         return Some(Finding::Forbidden);
     }
@@ -67,9 +67,13 @@ async fn answer(group: &Group, peer: &Peer, inquiry: Inquiry) -> Option<Finding>
         Inquiry::Addresses { group: asked, mine } => {
             let directory = &group.process.directory;
             for (number, address) in mine.iter().filter(|_| peer.role == Role::Ledger) {
-                directory.learn(*number, &peer.name, address);
+                directory.learn_of(
+                    *number,
+                    &peer.name,
+                    &Whereabouts { address: Some(address.clone()), serial },
+                );
             }
-            (asked < directory.groups()).then(|| Finding::Addresses(directory.advertised(asked)))
+            (asked < directory.groups()).then(|| Finding::Addresses(directory.whereabouts(asked)))
         }
         _ if peer.role == Role::Ledger => Some(Finding::Forbidden),
         Inquiry::Order(_) if peer.role != Role::Administrator => Some(Finding::Forbidden),

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::{clock::Clocks, reach::Reach};
 use crate::{
     Anchors, Collected, Collection, Probe, Report, Standings, View,
-    directory::Caller,
+    directory::{Caller, Whereabouts},
     protocol::{Members, Term},
     raft::{LogId, Position, Types, Vote},
     state::VolumeId,
@@ -93,7 +93,7 @@ pub(super) enum Reply {
         starts: Starts,
         report: Report,
         first_retained: [u64; 2],
-        addresses: Vec<Option<String>>,
+        addresses: Vec<Whereabouts>,
     },
     Survey(Report),
     /// `None` until it has caught up.

@@ -15,6 +15,7 @@ mod group;
 mod incarnation;
 mod inquiries;
 mod leader;
+mod machines;
 mod messages;
 mod metrics;
 mod network;
@@ -52,6 +53,7 @@ use tokio_util::{
     task::TaskTracker,
 };
 
+pub use self::machines::Superseded;
 use self::{group::Group, metrics::Metrics};
 use crate::{
     ReplicaStatus,
@@ -143,6 +145,11 @@ impl Replica {
             let failed = failed.clone();
             tasks.spawn(async move { group.run().await.map_err(|error| failed.send(error)) });
         }
+        let told = node.clone();
+        tasks.spawn(process.stopping.clone().run_until_cancelled_owned(async move {
+            told.replaced().await;
+            failed.send(io::Error::new(io::ErrorKind::Unsupported, Superseded))
+        }));
         let serving = node.serve(listener, services(&groups, &process.stopping));
         tasks.spawn(process.stopping.clone().run_until_cancelled_owned(serving));
         tasks.spawn(process.stopping.clone().run_until_cancelled_owned(inquiries::advertise(
@@ -244,5 +251,8 @@ fn services(groups: &Groups, stopping: &CancellationToken) -> Services {
     );
     serve!(messages::CALL_SERVICE, &[Role::Ledger], peers::serve);
     serve!(messages::STREAM_SERVICE, &[Role::Ledger], stream::serve);
+    for service in [messages::CALL_SERVICE, messages::STREAM_SERVICE] {
+        groups.keys().for_each(|&number| services.set_among_members(service_of(service, number)));
+    }
     services
 }

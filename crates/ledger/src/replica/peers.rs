@@ -164,7 +164,7 @@ impl Incarnation {
         Ok(match request {
             Request::Probe(Probe { nonce, .. }) => {
                 let (starts, report) = self.report_unless_forgotten()?;
-                let addresses = self.group.process.directory.advertised(self.group.number);
+                let addresses = self.group.process.directory.whereabouts(self.group.number);
                 Reply::Report { nonce, starts, report, first_retained: self.first_retained(), addresses }
             }
             Request::Survey => Reply::Survey(self.recovery.lock().report(self.store.report())),

@@ -73,7 +73,7 @@ impl Connection<'_> {
         drop(state);
         Notice {
             leading,
-            addresses: group.process.directory.advertised(group.number),
+            addresses: group.process.directory.whereabouts(group.number),
             is_holder,
             revoked,
             revocations,
