@@ -21,6 +21,7 @@ mod overlap;
 mod peers;
 pub mod planted;
 mod rare;
+mod reactor;
 mod reaper;
 mod steps;
 

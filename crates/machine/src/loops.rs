@@ -17,17 +17,14 @@ use rustix::net::{SendFlags, send};
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     net::TcpStream,
-    runtime::Handle,
     time::{Instant, Sleep, sleep, timeout_at},
 };
 
-use crate::PeerWatch;
+use crate::{PeerWatch, reactor::Reactor};
 
 thread_local! {
     /// On a loop's own thread, what ends its doze.
     static ROUSER: OnceCell<Waker> = const { OnceCell::new() };
-    /// On such a thread, the runtime that watches its sockets.
-    static REACTOR: OnceCell<Handle> = const { OnceCell::new() };
 }
 
 struct Unpark(Thread);
@@ -38,28 +35,22 @@ impl Wake for Unpark {
     }
 }
 
-pub(crate) fn spawn_on_own_thread(name: &str, job: BoxFuture<'static, ()>) -> io::Result<()> {
+/// Returns the reactor that the thread drives.
+pub(crate) fn spawn_on_own_thread(name: &str, job: BoxFuture<'static, ()>) -> io::Result<Arc<Reactor>> {
     let (built, outcome) = std::sync::mpsc::channel();
     let mut builder = tokio::runtime::Builder::new_current_thread();
     builder.enable_all().thread_name(format!("{name}-disk"));
     thread::Builder::new().name(name.to_owned()).spawn(move || match builder.build() {
         Ok(runtime) => {
-            drop(built.send(Ok(())));
+            let reactor = Reactor::new(runtime.handle().clone());
+            reactor.adopt_thread();
+            drop(built.send(Ok(reactor)));
             ROUSER.with(|rouser| _ = rouser.set(Arc::new(Unpark(thread::current())).into()));
-            REACTOR.with(|reactor| _ = reactor.set(runtime.handle().clone()));
             runtime.block_on(job);
         }
         Err(error) => drop(built.send(Err(error))),
     })?;
     outcome.recv().map_err(io::Error::other)?
-}
-
-/// Runs `register`. On a loop's thread, what it registers is watched by that thread, whichever runtime is current.
-pub(crate) fn on_this_thread<T>(register: impl FnOnce() -> T) -> T {
-    REACTOR.with(|reactor| {
-        let _entered = reactor.get().map(Handle::enter);
-        register()
-    })
 }
 
 /// Waits for `event`, or gives `None` at `until`. A loop from [`crate::System::spawn_loop`] is deaf meanwhile to its
@@ -78,7 +69,7 @@ pub async fn doze<T>(until: Instant, event: impl Future<Output = T>) -> Option<T
 }
 
 /// A socket belongs to the reactor that registered it, whose thread would have to wake a loop for every message. This
-/// one moves to the first loop that reads it.
+/// one moves to the first loop that reads it, or to the crew.
 pub(crate) struct Socket {
     /// It borrows the stream's descriptor, so it must be dropped first.
     watch: Option<PeerWatch<'static>>,
@@ -107,9 +98,12 @@ impl Socket {
     }
 
     fn move_here(&mut self) -> io::Result<()> {
-        if !self.has_moved && !self.is_full && REACTOR.with(|reactor| reactor.get().is_some()) {
+        if !self.has_moved
+            && !self.is_full
+            && let Some(reactor) = Reactor::of_this_thread()
+        {
             (self.has_moved, self.watch) = (true, None);
-            let register = |stream: TcpStream| on_this_thread(|| TcpStream::from_std(stream.into_std()?));
+            let register = |stream: TcpStream| reactor.watch(|| TcpStream::from_std(stream.into_std()?));
             self.stream = self.stream.take().map(register).transpose()?;
             self.watch_peer()?;
         }

@@ -10,14 +10,12 @@ use std::{
 
 use futures::{FutureExt, future::BoxFuture};
 use rustix::net::sockopt;
-use rustix::time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
 use tokio::{
-    io::{Interest, unix::AsyncFd},
     net::{TcpListener, TcpSocket, TcpStream},
     time::Instant,
 };
 
-use crate::{Listener, Net, Stream, System, loops, names::resolve};
+use crate::{Listener, Net, Stream, System, loops, names::resolve, reactor};
 
 /// Connections that may wait for `accept`: a restarted host's clients all come back at once.
 const BACKLOG_CONNECTIONS: u32 = 4096;
@@ -35,7 +33,7 @@ impl System for Os {
     }
 
     fn spawn_loop(&self, name: &str, job: BoxFuture<'static, ()>) -> io::Result<()> {
-        loops::spawn_on_own_thread(name, job)
+        loops::spawn_on_own_thread(name, job).map(drop)
     }
 
     fn fill_random(&self, bytes: &mut [u8]) {
@@ -49,30 +47,12 @@ impl System for Os {
     fn sleep_exact(&self, until: Instant) -> BoxFuture<'static, ()> {
         async move {
             // Out of descriptors, a coarse sleep is still never early.
-            if timer(until).await.is_err() {
+            if reactor::sleep_exact(until).await.is_err() {
                 tokio::time::sleep_until(until).await;
             }
         }
         .boxed()
     }
-}
-
-async fn timer(until: Instant) -> io::Result<()> {
-    let wait = until.saturating_duration_since(Instant::now());
-    if wait.is_zero() {
-        return Ok(());
-    }
-    let flags = TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC;
-    let timer = rustix::time::timerfd_create(TimerfdClockId::Monotonic, flags)?;
-    let it_value = Timespec::try_from(wait).map_err(io::Error::other)?;
-    let once = Itimerspec { it_interval: Timespec::default(), it_value };
-    rustix::time::timerfd_settime(&timer, TimerfdTimerFlags::empty(), &once)?;
-    // SAFETY: an `OwnedFd` stays open, and the same descriptor, until it is dropped.
-    #[allow(unsafe_code)]
-    let timer = crate::loops::on_this_thread(|| unsafe {
-        AsyncFd::register_with_interest(timer, Interest::READABLE)
-    })?;
-    timer.readable().await.map(drop)
 }
 
 /// What a lost packet costs beyond the round trip. A node acknowledges within its own margin, and a client may take 40 ms.

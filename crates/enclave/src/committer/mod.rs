@@ -133,9 +133,9 @@ impl Task {
         let has_ridden = self.speak(false);
         self.send_batch(context);
         let has_spoken = has_ridden || self.speak(is_tick);
-        self.await_batch(context);
         self.end_stalled(context, has_anchored || has_sealed || has_spoken);
         self.sleep(context, has_rung && (has_sealed || has_spoken));
+        self.await_batch(context);
     }
 
     fn send_batch(&mut self, context: &mut Context) {
@@ -146,10 +146,15 @@ impl Task {
         }
     }
 
+    /// A timer of the runtime's wakes its threads when it is set and when it would have rung, even if it has been dropped.
+    /// So none is set while a tick will come about as soon.
     fn await_batch(&mut self, context: &mut Context) {
-        let Some(due) = self.io.tick.batch_due(Instant::now().into_std()).map(Instant::from_std) else {
+        let now = Instant::now().into_std();
+        let Some(due) = self.io.tick.batch_due(now) else { return };
+        if self.next_tick.is_some() && self.io.tick.paused_until(now).is_some_and(|tick| tick <= due) {
             return;
-        };
+        }
+        let due = Instant::from_std(due);
         self.batch_due.take_if(|timer| timer.is_elapsed() || due < timer.deadline());
         let timer = self.batch_due.get_or_insert_with(|| Box::pin(sleep_until(due)));
         if due <= Instant::now() || timer.poll_unpin(context).is_ready() {

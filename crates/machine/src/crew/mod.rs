@@ -4,7 +4,7 @@
 //! most of these tasks' polls, and each thread that takes a turn finds its caches cold. So such tasks wait in one queue,
 //! from which threads called **hands** take them in order.
 //!
-//! The **first hand** watches their sockets too, and at a host's usual load it does everything. Another is called when
+//! The **first hand** watches their sockets and exact timers too, and at a host's usual load it does everything. Another is called when
 //! work has waited for longer than the crew's patience. So that the sockets stay watched, the first leaves to the others
 //! any task that has lately had a long poll, and every task while the load is heavy.
 //!
@@ -85,15 +85,16 @@ impl Crew {
 
     fn start(self: &Arc<Self>) -> io::Result<()> {
         let hands = self.roster.lock().hands();
-        for hand in 0..hands {
-            let work = self.clone().work(hand, Handle::current());
-            if hand == FIRST {
-                // As a task, it is woken from its own thread with no system call.
-                spawn_on_own_thread("crew", Box::pin(async { _ = tokio::spawn(work).await }))?;
-            } else {
-                let runtime = Handle::current();
-                thread::Builder::new().name("crew".into()).spawn(move || runtime.block_on(work))?;
-            }
+        let work = |hand| self.clone().work(hand, Handle::current());
+        let first = work(FIRST);
+        // As a task, it is woken from its own thread with no system call.
+        let reactor = spawn_on_own_thread("crew", Box::pin(async { _ = tokio::spawn(first).await }))?;
+        for hand in FIRST + 1..hands {
+            let (work, runtime, reactor) = (work(hand), Handle::current(), reactor.clone());
+            thread::Builder::new().name("crew".into()).spawn(move || {
+                reactor.adopt_thread();
+                runtime.block_on(work);
+            })?;
         }
         Ok(())
     }

@@ -103,7 +103,7 @@ impl Pairs {
             link.outbox.send_soon(Frame::Hello { run: self.holder.host.me.run, link: proposed });
             links.push(link.clone());
         }
-        Listed::new(self, link).run(receiver).await;
+        keelbox_machine::in_crew(Listed::new(self, link).run(receiver)).await;
     }
 
     /// Writes the commits that are queued, in one message for each link.
