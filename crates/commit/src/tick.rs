@@ -5,6 +5,8 @@
 //!
 //! - Riders leave with their tick, in one message to each witness. Their holders have a round trip's time, and so get
 //!   several ticks' commits as one **batch**, with one sync and one message to each mirror.
+//! - A cell's hosts fall into step. A batch in no hurry **lingers** at each holder, whose own batch then leaves too, so
+//!   that one sync there covers the batches of them all.
 //! - Any other commit sends the batch off at once. Its anchor goes with the next riders. If its tick had none, it goes
 //!   when most of the batch is durable.
 //!
@@ -30,6 +32,11 @@ const SMOOTHING: u32 = 16;
 const TICKS_PER_TRIP: u32 = 16;
 /// Unhurried holders are to be done within this share of a round trip. The rest is for their disks to stall in.
 const HOLDERS_SHARE_OF_TRIP: f32 = 0.4;
+/// A batch lingers for this share of its slack, in which the other hosts' batches come back.
+const LINGERING_SHARE_OF_SLACK: f32 = 0.125;
+/// A batch that has had this share of its slack leaves with another host's. Under a half, so that one of any two hosts
+/// follows the other.
+const FOLLOWING_SHARE_OF_SLACK: f32 = 0.4;
 /// A farther ledger slows the pace no further, so that unhurried holders are still prompt.
 const LONGEST_TRIP: Duration = Duration::from_millis(60);
 /// Once a tick's riders come to so much, only those of [`SMALL_RIDER_BYTES`] join them. A busy witness asks for fewer
@@ -155,19 +162,29 @@ impl Tick {
         (self.commits > 0).then(|| unhurried.unwrap_or(now))
     }
 
-    /// Closes the open batch if it is due, or would be before the next tick. It is then to be sent.
-    pub fn close_batch(&mut self, now: Instant) -> bool {
+    /// Whether the open batch would leave if another host's were lingering here.
+    pub fn would_follow(&self, now: Instant) -> bool {
+        let least_wait = self.slack().mul_f32(FOLLOWING_SHARE_OF_SLACK);
+        self.commits > 0 && self.batch_sent.is_none_or(|sent| now - sent >= least_wait)
+    }
+
+    /// Closes the open batch if it is due, or would be before the next tick, or can follow one that `is_lingering` here.
+    /// It is then to be sent, and may linger at its holders for the time returned.
+    pub fn close_batch(&mut self, is_lingering: bool, now: Instant) -> Option<Duration> {
         while self.undurable.pop_front_if(|oldest| now - oldest.sent > PROMPT_HOLDERS).is_some() {
             self.are_holders_late = true;
         }
-        if self.batch_due(now).is_none_or(|due| now + self.period() / 2 < due) {
-            return false;
+        if now + self.period() / 2 < self.batch_due(now)? && !(is_lingering && self.would_follow(now)) {
+            return None;
         }
+        let is_busy = self.batch_sent.is_some_and(|sent| now - sent < 2 * self.slack());
+        let may_linger = (is_busy || is_lingering) && !self.is_hurried;
+        let linger = if may_linger { self.slack().mul_f32(LINGERING_SHARE_OF_SLACK) } else { Duration::ZERO };
         let (missing, is_awaited) =
             (self.commits / 2 + 1, mem::take(&mut self.is_hurried) && !self.is_riding);
         self.undurable.push_back(Undurable { batch: self.open, sent: now, missing, is_awaited });
         (self.open, self.commits, self.batch_sent) = (Batch(self.open.0 + 1), 0, Some(now));
-        true
+        Some(linger)
     }
 
     /// One commit of `batch` is durable.
@@ -218,7 +235,7 @@ mod tests {
         tick.set_gap(3 * MS);
         assert_eq!(tick.paused_until(now), None);
         let batch = (0..commits).map(|_| tick.add_commit(0)).last().unwrap();
-        assert!(tick.end_sealing(now) && tick.close_batch(now));
+        assert!(tick.end_sealing(now) && tick.close_batch(false, now).is_some());
         (tick, batch, now)
     }
 
@@ -234,7 +251,7 @@ mod tests {
         tick.durable(batch, now + 2 * MS);
         assert!(!tick.is_time_to_speak(false, now + 2 * MS));
         assert_eq!(tick.paused_until(now + 3 * MS), None);
-        assert!(!tick.close_batch(now + 3 * MS));
+        assert!(tick.close_batch(false, now + 3 * MS).is_none());
         assert!(tick.is_time_to_speak(true, now + 3 * MS));
     }
 
@@ -256,7 +273,7 @@ mod tests {
             tick.add_commit(700);
             assert!(tick.end_sealing(now) && tick.is_time_to_speak(false, now));
             tick.spoke(true, now);
-            (spoken, batches) = (spoken + 1, batches + usize::from(tick.close_batch(now)));
+            (spoken, batches) = (spoken + 1, batches + usize::from(tick.close_batch(false, now).is_some()));
             assert!(tick.batch_due(now).is_none_or(|due| due + to_durable < now + trip / 2));
             now = tick.paused_until(now).unwrap();
         }
@@ -275,12 +292,43 @@ mod tests {
         let now = Instant::now();
         let mut tick = Tick { trip: 30 * MS, batch_sent: Some(now), ..Tick::default() };
         let batch = tick.add_commit(700);
-        assert!(tick.end_sealing(now) && !tick.close_batch(now));
+        assert!(tick.end_sealing(now) && tick.close_batch(false, now).is_none());
         assert_eq!([700, 0].map(|cargo| tick.add_commit(cargo)), [batch; 2]);
-        assert!(tick.end_sealing(now) && tick.close_batch(now));
+        assert!(tick.end_sealing(now) && tick.close_batch(false, now).is_some());
         tick.spoke(true, now);
         (0..3).for_each(|_| tick.durable(batch, now + MS));
         assert!(!tick.is_time_to_speak(false, now + MS) && tick.is_time_to_speak(true, now + 2 * MS));
+    }
+
+    #[test]
+    fn a_batch_lingers_only_on_a_busy_host_and_in_no_hurry() {
+        let (mut tick, mut now) = (Tick { trip: 30 * MS, ..Tick::default() }, Instant::now());
+        let lingers = [(0, 700), (12, 700), (12, 0), (30, 700)].map(|(millis, cargo)| {
+            now += millis * MS;
+            tick.add_commit(cargo);
+            tick.end_sealing(now);
+            !tick.close_batch(false, now).unwrap().is_zero()
+        });
+        assert_eq!(lingers, [false, true, false, false]);
+    }
+
+    #[test]
+    fn a_cells_hosts_fall_into_step_from_any_start() {
+        for starts in [[0, 4, 8], [0, 6, 6], [0, 1, 11], [0, 5, 7]] {
+            let began = Instant::now();
+            let mut hosts =
+                starts.map(|it| Tick { trip: 30 * MS, batch_sent: Some(began - it * MS), ..Tick::default() });
+            let mut senders = Vec::new();
+            for now in (0..120).map(|it| began + it * MS) {
+                hosts.iter_mut().for_each(|host| _ = (host.add_commit(700), host.end_sealing(now)));
+                let mut send = |is_lingering| {
+                    hosts.iter_mut().filter_map(|host| host.close_batch(is_lingering, now)).count()
+                };
+                let first = send(false);
+                senders.extend((first > 0).then(|| first + send(true)));
+            }
+            assert!(senders.len() <= 12 && senders[2..].iter().all(|&it| it == 3), "{senders:?}");
+        }
     }
 
     #[test]
@@ -298,7 +346,9 @@ mod tests {
         let now = began + PROMPT_HOLDERS + MS;
         assert!(tick.are_holders_prompt(began + MS) && !tick.are_holders_prompt(now));
         let batch = tick.add_commit(0);
-        assert!(tick.end_sealing(now) && tick.close_batch(now) && !tick.are_holders_prompt(now));
+        assert!(
+            tick.end_sealing(now) && tick.close_batch(false, now).is_some() && !tick.are_holders_prompt(now)
+        );
         tick.durable(batch, now + MS);
         assert!(tick.are_holders_prompt(now + MS));
     }
@@ -310,7 +360,7 @@ mod tests {
             for _ in 0..200 {
                 let batch = tick.add_commit(0);
                 tick.end_sealing(now);
-                tick.close_batch(now);
+                tick.close_batch(false, now);
                 now += took;
                 tick.durable(batch, now);
             }

@@ -253,8 +253,8 @@ impl Mirrors {
     }
 
     /// Sends all that [`Shipper::commit`] has queued, in one message to each mirror. It never waits.
-    pub fn send_commits(&self) {
-        self.pairs.send_commits();
+    pub fn send_commits(&self, linger: std::time::Duration) {
+        self.pairs.send_commits(linger);
     }
 
     /// Makes `needs` durable on `to`. They are of the generation after `head`'s, so no copy drops them before that.

@@ -3,7 +3,7 @@
 //! One live link between two hosts carries the commits of all the tenants that they share, both ways. Large bytes
 //! go by calls on a second link, so that they never queue ahead of a commit.
 
-use std::ops::Range;
+use std::{ops::Range, time::Duration};
 
 use bytes::Bytes;
 use keelbox_chain::{Generation, Head, RunId, SegmentId, TenantId};
@@ -73,6 +73,8 @@ pub(crate) enum Order {
     Detach(Ticket),
     /// A write is being held back until the copy has been compared.
     Hurry(Ticket),
+    /// The puts that follow may wait for so long, to share their sync with other hosts' batches.
+    Linger(Duration),
 }
 
 /// From the mirror, on the live link.

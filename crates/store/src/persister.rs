@@ -3,7 +3,7 @@
 //! A small commit goes into the host's log. A large one is not worth writing twice, and is synced in its folder. So is
 //! any commit that the log cannot take, or whose folder is too far behind.
 
-use std::{mem, sync::Arc};
+use std::{mem, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
@@ -54,11 +54,16 @@ impl<T: Send + 'static> Persister<T> {
 
     /// Hands this turn's commits to the log, for one sync.
     pub fn submit(&mut self) {
+        self.submit_within(Duration::ZERO);
+    }
+
+    /// The same, but the log may `linger` for others to share that sync. [`next`](Self::next) must be polled meanwhile.
+    pub fn submit_within(&mut self, linger: Duration) {
         if self.writes.is_empty() {
             return;
         }
         let (writes, tags) = (Arc::new(mem::take(&mut self.writes)), mem::take(&mut self.tags));
-        let appended = self.log.append(writes.clone());
+        let appended = self.log.append(writes.clone(), linger);
         let ended = |logged| if logged { Ended::Logged(tags) } else { Ended::NotLogged(writes, tags) };
         self.under_way.push(appended.map(ended).boxed());
         self.record_bytes = 0;

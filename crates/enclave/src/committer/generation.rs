@@ -52,13 +52,12 @@ impl Io {
 
     /// Sends the open batch to the mirrors and the log, if it is due, and says whether it was.
     pub fn send_batch(&mut self) -> bool {
-        let has_batch = self.tick.close_batch(Instant::now().into_std());
-        if has_batch {
-            // Theirs is the longer way.
-            self.env.mirrors.send_commits();
-            self.persister.submit();
-        }
-        has_batch
+        let closed = self.tick.close_batch(self.env.log.is_lingering(), Instant::now().into_std());
+        let Some(linger) = closed else { return false };
+        // Theirs is the longer way.
+        self.env.mirrors.send_commits(linger);
+        self.persister.submit_within(linger);
+        true
     }
 }
 

@@ -151,6 +151,7 @@ impl Task {
     fn await_batch(&mut self, context: &mut Context) {
         let now = Instant::now().into_std();
         let Some(due) = self.io.tick.batch_due(now) else { return };
+        self.io.env.log.wake_at_lingering(context.waker());
         if self.next_tick.is_some() && self.io.tick.paused_until(now).is_some_and(|tick| tick <= due) {
             return;
         }

@@ -1,6 +1,6 @@
 //! This host as a mirror on one live link.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::FutureExt;
 use keelbox_store::Persister;
@@ -25,6 +25,10 @@ pub(crate) struct Session {
     /// The copies that have been given work since it was last started.
     touched: Vec<Arc<Copy>>,
     persister: Persister<(Arc<Copy>, Ticket, Span)>,
+    /// What the owner allows its next puts.
+    linger: Duration,
+    /// The least that it has allowed any of those since work was last started.
+    least_linger: Duration,
 }
 
 impl Session {
@@ -38,6 +42,8 @@ impl Session {
             copies: BTreeMap::new(),
             touched: Vec::new(),
             persister: Persister::new(log),
+            linger: Duration::ZERO,
+            least_linger: Duration::MAX,
         }
     }
 
@@ -68,7 +74,7 @@ impl Session {
 
     pub fn start_work(&mut self) {
         self.touched.drain(..).for_each(|copy| copy.work());
-        self.persister.submit();
+        self.persister.submit_within(std::mem::replace(&mut self.least_linger, Duration::MAX));
     }
 
     /// Returns the copy that has been given work.
@@ -99,12 +105,17 @@ impl Session {
                     return Some(copy);
                 }
                 let span = span(&chunk);
+                self.least_linger = self.least_linger.min(self.linger);
                 match copy.accept(ticket, chunk) {
                     Ok(buffered) => {
                         self.persister.push(buffered, &copy.sealed_key, (copy.clone(), ticket, span))
                     }
                     Err(error) => copy.fault(&error),
                 }
+                None
+            }
+            Order::Linger(linger) => {
+                self.linger = linger;
                 None
             }
             Order::Remove(ticket, segments) => {

@@ -106,10 +106,10 @@ impl Pairs {
         keelbox_machine::in_crew(Listed::new(self, link).run(receiver)).await;
     }
 
-    /// Writes the commits that are queued, in one message for each link.
-    pub fn send_commits(&self) {
+    /// Writes the commits that are queued, in one message for each link. A mirror may `linger` before it syncs them.
+    pub fn send_commits(&self, linger: Duration) {
         let links = self.links.lock().clone();
-        links.iter().for_each(|link| link.outbox.send_batch());
+        links.iter().for_each(|link| link.outbox.send_batch(linger));
     }
 
     /// Sends a heartbeat on every link.

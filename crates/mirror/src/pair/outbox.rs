@@ -76,15 +76,15 @@ impl Outbox {
         self.queue.lock().unbatched.extend(chunks.iter().map(|chunk| Order::Put(ticket, chunk.clone())));
     }
 
-    pub fn send_batch(&self) {
-        self.queue.lock().close_batch();
+    pub fn send_batch(&self, linger: Duration) {
+        self.queue.lock().close_batch(linger);
         self.flush();
     }
 
     /// Has the link's task send an order at once, behind the commits so far.
     pub fn order(&self, order: Order) {
         let mut queue = self.queue.lock();
-        queue.close_batch();
+        queue.close_batch(Duration::ZERO);
         queue.orders.push_back(order);
         queue.waker.wake_by_ref();
     }
@@ -182,7 +182,10 @@ impl Outbox {
 }
 
 impl Queue {
-    fn close_batch(&mut self) {
+    fn close_batch(&mut self, linger: Duration) {
+        if !self.unbatched.is_empty() {
+            self.orders.push_back(Order::Linger(linger));
+        }
         self.orders.append(&mut self.unbatched);
     }
 

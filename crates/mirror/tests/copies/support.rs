@@ -354,7 +354,7 @@ impl Writer {
     pub fn ship(&self) -> Option<Sealed> {
         let sealed = self.region.seal()?;
         self.shipper.commit(sealed.version.number, sealed.chunks(), &sealed.needs, &sealed.dropped);
-        self.mirrors.send_commits();
+        self.mirrors.send_commits(Duration::ZERO);
         Some(sealed)
     }
 

@@ -12,12 +12,13 @@
 
 mod file;
 mod names;
+mod queue;
 mod reader;
 mod replay;
 mod rotation;
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet},
     io,
     ops::Range,
     path::{Path, PathBuf},
@@ -25,10 +26,12 @@ use std::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
+    task::Waker,
     time::Duration,
 };
 
 use bytes::Bytes;
+use futures::future::{Either, select};
 use keelbox_chain::{RunId, TenantId, TenantName};
 use keelbox_machine::{
     Append, Load, Overlap,
@@ -43,6 +46,7 @@ use tokio::{
 
 use self::{
     file::{Entry, LogFile, MAX_RECORD_BYTES, Unsynced},
+    queue::{Place, Queue},
     replay::{Found, Replays},
     rotation::Fill,
 };
@@ -53,6 +57,8 @@ const DIR: &str = "log";
 pub(crate) const INTERVAL: Duration = Duration::from_secs(2);
 /// With this many files waiting for their folders, the log takes nothing more.
 const MAX_CLOSED_FILES: usize = 5;
+/// No caller has its own commits, and so those behind them, wait for longer.
+const MAX_LINGER: Duration = Duration::from_millis(4);
 /// What a commit takes in a record besides its bytes, at most.
 const ENTRY_BYTES: u64 = 512;
 
@@ -138,7 +144,7 @@ struct Shared {
     keys: FleetKey,
     /// Starts the name of each file that this process writes or has replayed.
     run: RunId,
-    queue: Mutex<VecDeque<Batch>>,
+    queue: Mutex<Queue<Batch>>,
     /// What is queued or being written. The folders' buffers do not bound it, as they can be synced without the log.
     unsynced_bytes: AtomicU64,
     overlap: Overlap,
@@ -209,14 +215,66 @@ impl Log {
             && !buffered.folder.is_backed_up()
     }
 
-    /// Appends `writes`, and says whether they are durable. Whatever is queued meanwhile shares the next sync.
-    pub(crate) fn append(&self, writes: Arc<Vec<Write>>) -> impl Future<Output = bool> + Send + use<> {
-        let (done, outcome) = oneshot::channel();
+    /// Whether commits are waiting for others to share their sync.
+    pub fn is_lingering(&self) -> bool {
+        self.0.queue.lock().is_lingering()
+    }
+
+    /// Wakes `waker` when commits next begin to linger, for a task that has some of its own to add.
+    pub fn wake_at_lingering(&self, waker: &Waker) {
+        self.0.queue.lock().follow(waker);
+    }
+
+    /// Appends `writes`, and says whether they are durable. Whatever is queued meanwhile shares the next sync, which may
+    /// `linger` for that. The first to linger keeps the time, until its future is dropped.
+    pub(crate) fn append(
+        &self,
+        writes: Arc<Vec<Write>>,
+        linger: Duration,
+    ) -> impl Future<Output = bool> + Send + use<> {
+        let (done, mut outcome) = oneshot::channel();
         self.0.unsynced_bytes.fetch_add(writes.iter().map(Write::record_bytes).sum(), Relaxed);
-        self.0.queue.lock().push_back(Batch { writes, done });
-        if let Some(first) = self.0.begin() {
-            let log = self.0.clone();
-            self.0.store.machine().system.spawn_steps(Box::pin(async move {
+        let place = self.0.queue.lock().push(Batch { writes, done }, !linger.is_zero());
+        let lingering = match place {
+            Place::Due => {
+                self.0.start();
+                None
+            }
+            Place::Behind => None,
+            Place::First(round, follower) => {
+                follower.into_iter().for_each(Waker::wake);
+                let timer = self.0.store.machine().sleep_exact(Instant::now() + linger.min(MAX_LINGER));
+                Some((timer, Lingering(self.0.clone(), round)))
+            }
+        };
+        async move {
+            if let Some((timer, _lingering)) = lingering
+                && let Either::Left((logged, _)) = select(&mut outcome, timer).await
+            {
+                return logged.unwrap_or(false);
+            }
+            outcome.await.unwrap_or(false)
+        }
+    }
+}
+
+/// Ends one round of lingering when it is dropped.
+struct Lingering(Arc<Shared>, u64);
+
+impl Drop for Lingering {
+    fn drop(&mut self) {
+        if self.0.queue.lock().end_lingering(self.1) && tokio::runtime::Handle::try_current().is_ok() {
+            self.0.start();
+        }
+    }
+}
+
+impl Shared {
+    /// Starts a job for what is due, unless one that is under way will see to it.
+    fn start(self: &Arc<Self>) {
+        if let Some(first) = self.begin() {
+            let log = self.clone();
+            self.store.machine().system.spawn_steps(Box::pin(async move {
                 let mut next = Some(first);
                 while let Some(append) = next {
                     log.write(append).await;
@@ -224,11 +282,8 @@ impl Log {
                 }
             }));
         }
-        async { outcome.await.unwrap_or(false) }
     }
-}
 
-impl Shared {
     fn dir(&self) -> PathBuf {
         self.store.disk_dir().join(DIR)
     }
@@ -253,16 +308,16 @@ impl Shared {
         }
     }
 
-    /// `None` if nothing is waiting, or a job that is under way will see to it.
+    /// `None` if nothing is due, or a job that is under way will see to it.
     fn begin(&self) -> Option<Append> {
         let queue = self.queue.lock();
-        if queue.is_empty() { None } else { self.overlap.begin().ok() }
+        if queue.is_due() { self.overlap.begin().ok() } else { None }
     }
 
     /// Blocking. Makes the next batches durable as one record.
     async fn write(&self, append: Append) {
         let (mut batches, mut bytes) = (Vec::new(), 0);
-        while let Some(batch) = self.queue.lock().pop_front_if(|_| bytes < MAX_RECORD_BYTES as u64 / 2) {
+        while let Some(batch) = self.queue.lock().pop_if(bytes < MAX_RECORD_BYTES as u64 / 2) {
             bytes += batch.writes.iter().map(Write::record_bytes).sum::<u64>();
             batches.push(batch);
         }
