@@ -26,6 +26,8 @@ use crate::{Error, kept::Kept, store::unless_absent};
 
 /// A shorter chunk is copied onto the one before, so that many commits take one write.
 const JOINED_BYTES: usize = 32 << 10;
+/// Joined chunks make runs of at most this length. A longer one would be copied each time that it grew, to new pages.
+const RUN_BYTES: usize = 64 << 10;
 
 /// Stands for all that a folder had buffered at some moment.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -95,6 +97,7 @@ impl Buffer {
         match &mut self.open {
             Some((segment, offset, bytes))
                 if is_short
+                    && bytes.as_ref().len() + chunk.bytes.len() <= RUN_BYTES
                     && (*segment, *offset + bytes.as_ref().len() as u64) == (chunk.segment, chunk.offset) =>
             {
                 bytes.extend(&chunk.bytes);
@@ -102,8 +105,16 @@ impl Buffer {
             _ => {
                 self.close();
                 if is_short {
-                    self.open =
-                        Some((chunk.segment, chunk.offset, Kept::new(chunk.bytes.to_vec(), kept_bytes)));
+                    // A buffer that has filled one run will probably fill another.
+                    let is_busy =
+                        self.closed.last().is_some_and(|last| last.bytes.len() > RUN_BYTES - JOINED_BYTES);
+                    let mut run = Vec::with_capacity(if is_busy {
+                        RUN_BYTES
+                    } else {
+                        chunk.bytes.len().next_power_of_two()
+                    });
+                    run.extend_from_slice(&chunk.bytes);
+                    self.open = Some((chunk.segment, chunk.offset, Kept::new(run, kept_bytes)));
                 } else {
                     self.closed.push(chunk.clone());
                 }

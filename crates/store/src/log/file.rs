@@ -22,6 +22,7 @@ use std::{
 
 use keelbox_chain::{SegmentId, TenantId, TenantName};
 use keelbox_machine::{Append, File, Machine, Open};
+use postcard::experimental::serialized_size;
 use serde::{Deserialize, Serialize};
 
 use crate::Store;
@@ -136,6 +137,7 @@ impl LogFile {
     pub fn append(&mut self, store: &Store, entries: &[Entry]) -> io::Result<Unsynced> {
         let (machine, growth_bytes) = (store.machine(), store.config().log_step_bytes());
         let mut bytes = if self.used_bytes == 0 { header(self.epoch) } else { Vec::new() };
+        bytes.reserve(RECORD_HEADER_BYTES + serialized_size(entries).map_err(io::Error::other)?);
         bytes.extend(self.epoch.into_iter().chain([0; 4]));
         let start = bytes.len();
         postcard::to_io(entries, &mut bytes).map_err(io::Error::other)?;
