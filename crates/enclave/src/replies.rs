@@ -236,27 +236,27 @@ impl<T> Pending<T> {
     }
 
     /// Whether this is a read that saw a write which this generation has given up. The same read can then be submitted
-    /// again. It waits only until what the read saw is durable, and hurries the holders for that.
-    pub fn saw_undone_write(&self) -> impl Future<Output = bool> + Send + use<T> {
-        self.rests_on_undone_write(true)
+    /// again. It is ready once what the read saw is durable. A caller that holds other work up meanwhile `hurries` that.
+    pub fn poll_undone(&self, context: &Context, hurries: bool) -> Poll<bool> {
+        self.place_of_read().map_or(Poll::Ready(false), |(replies, ticket)| {
+            replies.poll_undone(ticket, hurries, context.waker())
+        })
     }
 
-    /// The same, for a caller that waits for the reply anyway, and so gains nothing by a hurry.
+    /// The same, for a caller that waits for the reply anyway.
     pub(crate) fn must_run_again(&self) -> impl Future<Output = bool> + Send + use<T> {
-        self.rests_on_undone_write(false)
-    }
-
-    fn rests_on_undone_write(&self, hurries: bool) -> impl Future<Output = bool> + Send + use<T> {
-        let place = match &self.0 {
-            Some(Held::AtGate { replies, ticket, .. }) if ticket.is_read() => {
-                Some((replies.clone(), *ticket))
-            }
-            _ => None,
-        };
+        let place = self.place_of_read().map(|(replies, ticket)| (replies.clone(), ticket));
         poll_fn(move |context| match &place {
-            Some((replies, ticket)) => replies.poll_undone(*ticket, hurries, context.waker()),
+            Some((replies, ticket)) => replies.poll_undone(*ticket, false, context.waker()),
             None => Poll::Ready(false),
         })
+    }
+
+    fn place_of_read(&self) -> Option<(&Arc<Replies>, Ticket)> {
+        match &self.0 {
+            Some(Held::AtGate { replies, ticket, .. }) if ticket.is_read() => Some((replies, *ticket)),
+            _ => None,
+        }
     }
 
     /// The transaction was turned away, and has had no effect.

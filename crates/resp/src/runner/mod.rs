@@ -13,7 +13,7 @@ mod turn;
 use std::{
     collections::VecDeque,
     sync::Arc,
-    task::{Context, Poll},
+    task::{Context, Poll, ready},
 };
 
 use keelbox_enclave::{Arrived, Charge, Error, Exhausted, FREE_BYTES, LedgerTime, Pending, Session, Shed};
@@ -63,6 +63,8 @@ pub struct Runner {
     queued_bytes: usize,
     /// Its allocation serves every task.
     task: ReusableBoxFuture<'static, Outcome>,
+    /// What the task has submitted, while that may have to run again.
+    provisional: Option<Pending<Ran>>,
     state: State,
     head: Head,
     gate: Gate,
@@ -148,6 +150,7 @@ impl Runner {
             queue: VecDeque::new(),
             queued_bytes: 0,
             task: ReusableBoxFuture::new(std::future::pending()),
+            provisional: None,
             state: State::Idle,
             head: Head::default(),
             gate: Gate::default(),
@@ -365,12 +368,9 @@ impl Runner {
         }
         let watched =
             self.watching.keys.clone().filter(|_| matches!(batch.kind, Kind::Exec(it) if it.count > 0));
-        // Until a later command has run, reads can be run again in their place. Their watches would not last. Amid a
-        // pipeline, each such wait would cost the commands behind it a whole commit.
-        let may_run_again = watched.is_none()
-            && self.job.guard.is_none()
-            && !matches!(batch.kind, Kind::Watch(_))
-            && (self.queue.len() == 1 || !self.gate.is_waiting());
+        // Until a later command has run, reads can be run again in their place. Their watches would not last.
+        let may_run_again =
+            watched.is_none() && self.job.guard.is_none() && !matches!(batch.kind, Kind::Watch(_));
         let (moment, ticket) = (self.job.begin_step(*now), self.waiter.as_ref().map(|it| it.standing.ticket));
         let step = Step { batch: batch.clone(), range, watched, moment, free_bytes, ticket };
         self.start(Task::Submit { step, arrived: arrived.clone(), may_run_again }, requests);
@@ -387,7 +387,7 @@ impl Runner {
             self.give_up(requests, is_overdue);
             return true;
         }
-        let Poll::Ready(outcome) = self.task.poll(context) else { return false };
+        let Poll::Ready(outcome) = self.poll_task(context, requests) else { return false };
         self.state = State::Idle;
         match outcome {
             Outcome::Again => {}
@@ -396,7 +396,9 @@ impl Runner {
                     (queued.arrived, queued.now) = (arrived.clone(), now.or(queued.now));
                 }
             }
-            Outcome::Submitted(pending) => self.follow(pending, requests, means),
+            Outcome::Submitted(pending) | Outcome::Provisional(pending) => {
+                self.follow(pending, requests, means)
+            }
             Outcome::Reply(reply) => self.answer(1, Answer::one(reply)),
             Outcome::Failed(_) if self.has_ended() => _ = self.leave(),
             // They had no effect, whatever became of the ledger's answer.
@@ -407,10 +409,34 @@ impl Runner {
         true
     }
 
+    /// Keeps a provisional outcome back until it cannot be undone. Amid a pipeline it does not, since each such wait would
+    /// cost the commands behind it a whole commit.
+    fn poll_task(&mut self, context: &mut Context, requests: usize) -> Poll<Outcome> {
+        let pending = match self.provisional.take() {
+            Some(pending) => pending,
+            None => match ready!(self.task.poll(context)) {
+                Outcome::Provisional(pending) => pending,
+                outcome => return Poll::Ready(outcome),
+            },
+        };
+        let (Order { batch, done, .. }, has_later_batch) = (&self.queue[0].order, self.queue.len() > 1);
+        if has_later_batch && self.gate.is_waiting() {
+            return Poll::Ready(Outcome::Submitted(pending));
+        }
+        match pending.poll_undone(context, has_later_batch || done + requests < batch.requests()) {
+            Poll::Ready(true) => Poll::Ready(Outcome::Again),
+            Poll::Ready(false) => Poll::Ready(Outcome::Submitted(pending)),
+            Poll::Pending => {
+                self.provisional = Some(pending);
+                Poll::Pending
+            }
+        }
+    }
+
     /// Drops the task. A transaction's body may be running on another thread, and undoes itself unless it has got to its end.
     fn give_up(&mut self, requests: usize, is_overdue: bool) {
         self.task.set(std::future::pending());
-        self.state = State::Idle;
+        (self.provisional, self.state) = (None, State::Idle);
         match self.job.end_step() {
             Some(Progress::Ran { requests, agenda, .. }) => {
                 self.job.schedule(agenda);

@@ -40,6 +40,8 @@ pub enum Outcome {
     /// The same, and this holds for all the batches that had come when the task began.
     Asked(Option<Arrived>, Option<LedgerTime>),
     Submitted(Pending<Ran>),
+    /// The same, but if they only read, and saw a write that is then given up, they can be tried again.
+    Provisional(Pending<Ran>),
     Reply(Reply),
     Failed(Error),
 }
@@ -61,10 +63,7 @@ impl Task {
         let pending =
             job.session.submit_many(move |txn| owned.run(txn, &step), arrived.as_ref(), parts).await;
         let is_leaving = pending.is_failed() && job.session.is_closed();
-        if may_run_again && !is_leaving && pending.saw_undone_write().await {
-            return Outcome::Again;
-        }
-        Outcome::Submitted(pending)
+        if may_run_again && !is_leaving { Outcome::Provisional(pending) } else { Outcome::Submitted(pending) }
     }
 
     async fn perform_other(self, Job { session, shared, guard, .. }: &Job) -> Result<Outcome, Error> {
