@@ -83,7 +83,7 @@ impl Enclave {
         tokio::spawn(store.files().note_quiet_folders());
         tokio::spawn(store.files().resume_scrub(limits.scrub_share).await);
         let log = Log::new(store.files(), keys.clone(), me.run);
-        tokio::spawn(log.clone().run());
+        tokio::spawn(keelbox_machine::in_crew(log.clone().run()));
         let mirrors = Mirrors::new(
             machine.clone(),
             node.clone(),

@@ -26,6 +26,8 @@ use crate::{Folder, folder::Mark};
 
 /// Folders that are synced at once, when the pace asks for more than one at a time can do.
 const FOLDERS_AT_ONCE: usize = 8;
+/// Folders that are begun together, so that they share a wake-up and a commit of the filesystem's journal.
+const FOLDERS_IN_STEP: usize = 4;
 /// A folder that takes longer than this gives its place to the next.
 const FOLDER_TURN: Duration = Duration::from_millis(250);
 /// The share of a file's time, or of its bytes, in which the folders of the one before are synced.
@@ -150,7 +152,7 @@ impl Shared {
         let count = owing.len() as f64;
         let pace = |(place, owed): (usize, (Folder, Mark))| async move {
             if round.is_some() {
-                let share = SWEEP_SHARE * place as f64 / count;
+                let share = SWEEP_SHARE * (place - place % FOLDERS_IN_STEP) as f64 / count;
                 let filled = self.fill.reach((self.file_bytes() as f64 * share) as u64);
                 let _ = timeout_at(began + INTERVAL.mul_f64(share), filled).await;
             }
