@@ -40,9 +40,11 @@ const FOLLOWING_SHARE_OF_SLACK: f32 = 0.4;
 /// A farther ledger slows the pace no further, so that unhurried holders are still prompt.
 const LONGEST_TRIP: Duration = Duration::from_millis(60);
 /// Once a tick's riders come to so much, only those of [`SMALL_RIDER_BYTES`] join them. A busy witness asks for fewer
-/// ticks, and so also gets fewer large riders.
+/// ticks, and so also gets fewer large riders. A tick of a burst may add what the mean tick has left over.
 const MAX_TICK_CARGO_BYTES: usize = 64 << 10;
 const SMALL_RIDER_BYTES: usize = 4 << 10;
+/// That mean is over about this many ticks, which is longer than a burst.
+const CARGO_SMOOTHING: usize = 256;
 
 /// The commits that were sent to the holders together.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -70,6 +72,7 @@ pub struct Tick {
     /// What has been sealed since the last [`end_sealing`](Self::end_sealing).
     cargo_bytes: usize,
     has_bare: bool,
+    mean_cargo_bytes: usize,
     /// The last commits to be sealed had a rider among them.
     is_riding: bool,
     /// The batch that is being filled, and its commits so far.
@@ -129,7 +132,9 @@ impl Tick {
     }
 
     pub fn has_room_for(&self, cargo_bytes: usize) -> bool {
-        cargo_bytes <= SMALL_RIDER_BYTES || self.cargo_bytes < MAX_TICK_CARGO_BYTES
+        cargo_bytes <= SMALL_RIDER_BYTES
+            || self.cargo_bytes
+                < MAX_TICK_CARGO_BYTES + MAX_TICK_CARGO_BYTES.saturating_sub(self.mean_cargo_bytes)
     }
 
     /// Adds a commit to the open batch. One that does not ride has no cargo.
@@ -142,8 +147,11 @@ impl Tick {
 
     /// Starts a period at `began`, if anything has been sealed since the last call, and says whether it has.
     pub fn end_sealing(&mut self, began: Instant) -> bool {
-        let (has_riders, has_bare) = (mem::take(&mut self.cargo_bytes) > 0, mem::take(&mut self.has_bare));
+        let cargo_bytes = mem::take(&mut self.cargo_bytes);
+        let (has_riders, has_bare) = (cargo_bytes > 0, mem::take(&mut self.has_bare));
         if has_riders || has_bare {
+            self.mean_cargo_bytes =
+                (self.mean_cargo_bytes * (CARGO_SMOOTHING - 1) + cargo_bytes).div_ceil(CARGO_SMOOTHING);
             (self.ticked, self.is_riding) = (Some(began), has_riders);
             self.has_news |= has_riders;
             self.is_hurried |= has_bare;
@@ -334,10 +342,24 @@ mod tests {
     #[test]
     fn large_riders_fill_a_tick_but_never_keep_small_ones_out() {
         let mut tick = Tick::default();
+        for _ in 0..CARGO_SMOOTHING {
+            tick.add_commit(2 * MAX_TICK_CARGO_BYTES);
+            tick.end_sealing(Instant::now());
+        }
         tick.add_commit(MAX_TICK_CARGO_BYTES);
         assert!(tick.has_room_for(SMALL_RIDER_BYTES) && !tick.has_room_for(SMALL_RIDER_BYTES + 1));
         tick.end_sealing(Instant::now());
         assert!(tick.has_room_for(SMALL_RIDER_BYTES + 1));
+    }
+
+    #[test]
+    fn a_burst_may_double_a_ticks_cargo_and_no_more() {
+        let mut tick = Tick::default();
+        let has_room = [(); 2].map(|()| {
+            tick.add_commit(MAX_TICK_CARGO_BYTES);
+            tick.has_room_for(SMALL_RIDER_BYTES + 1)
+        });
+        assert_eq!(has_room, [true, false]);
     }
 
     #[test]

@@ -55,9 +55,9 @@ impl Admission {
         self.running == 0 && !self.is_sealing
     }
 
-    /// When the first write into commit `number` was applied.
-    pub fn first_applied(&self, number: u64) -> Option<Instant> {
-        self.unpublished.iter().rfind(|it| it.number == number).map(|it| it.first_applied)
+    /// When the first write into commit `number` was applied, and how many transactions it has so far.
+    pub fn writes(&self, number: u64) -> Option<(Instant, u32)> {
+        self.unpublished.iter().rfind(|it| it.number == number).map(|it| (it.first_applied, it.transactions))
     }
 
     /// When the oldest write that awaits its anchor was applied.

@@ -25,7 +25,8 @@ const MAX_UNSENT_COMMITS: usize = 2;
 /// No commit is sealed while a larger one than this waits to be durable. Its tenant is busy, and gains more from
 /// commits of twice the size than from starting one early.
 const MAX_OVERLAPPED_BYTES: u64 = 64 << 10;
-/// A larger commit does not ride. Every witness would write it, ahead of other hosts' anchors.
+/// A larger transaction does not ride. Every witness would write it, ahead of other hosts' anchors. A commit of several
+/// may be as large as [`MAX_OVERLAPPED_BYTES`], or a busy tenant's would grow behind one bare commit, and all be bare.
 const MAX_RIDING_BYTES: u64 = 16 << 10;
 /// A generation that has failed waits for a rider until that is this old. Its writes are then in doubt.
 const LAST_SYNCS: Duration = Duration::from_millis(500);
@@ -144,9 +145,9 @@ impl Pipeline {
     }
 
     /// Whether the next commit may have cargo, as far as its size and the commits before it go.
-    pub fn may_ride(&self, bytes: u64, now: Instant) -> bool {
+    pub fn may_ride(&self, bytes: u64, transactions: u32, now: Instant) -> bool {
         let is_first = self.tip.last.fence().is_some() && self.commits.is_empty();
-        bytes <= MAX_RIDING_BYTES
+        bytes <= MAX_OVERLAPPED_BYTES.min(MAX_RIDING_BYTES * u64::from(transactions))
             && (!is_first || planted::is_on(Bug::FirstAnchorRides))
             && self.oldest(Stage::Holders).is_none_or(|sealed| now - sealed < PROMPT_HOLDERS)
     }

@@ -43,7 +43,7 @@ impl Rig {
     fn seal(&mut self, bytes: u64, deadline: Option<u64>) {
         self.sealed += 1;
         let version = Version { number: self.sealed, ..Version::EMPTY };
-        let cargo = self.pipeline.may_ride(bytes, self.now).then(Bytes::new);
+        let cargo = self.pipeline.may_ride(bytes, 1, self.now).then(Bytes::new);
         self.pipeline.sealed(Commit { version, bytes, deadline, cargo, sealed: self.now });
     }
 

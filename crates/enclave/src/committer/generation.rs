@@ -187,14 +187,14 @@ impl Generation {
     fn persist(&mut self, sealed: Sealed, io: &mut Io) {
         let (serving, now) = (self.serving.clone(), Instant::now());
         let state = serving.replies.lock();
-        let applied = state.admission.first_applied(sealed.version.number).unwrap_or(now);
+        let (applied, transactions) = state.admission.writes(sealed.version.number).unwrap_or((now, 1));
         let deadline =
             sealed.deadline.into_iter().chain(state.presumed_until().map(LedgerTime::as_millis)).min();
         drop(state);
         let (version, bytes) = (sealed.version, sealed.buffered.bytes());
         io.env.metrics.sealed(bytes);
         io.env.metrics.waited(Wait::Queue, now - applied);
-        let cargo = self.cargo(&sealed, io, now.into_std());
+        let cargo = self.cargo(&sealed, transactions, io, now.into_std());
         self.batches.push_back((
             version.number,
             now,
@@ -220,10 +220,10 @@ impl Generation {
     }
 
     /// What a commit rides with, if it may.
-    fn cargo(&self, sealed: &Sealed, io: &Io, now: std::time::Instant) -> Option<Bytes> {
+    fn cargo(&self, sealed: &Sealed, transactions: u32, io: &Io, now: std::time::Instant) -> Option<Bytes> {
         let Serving { group, tenant, .. } = *self.serving;
         let rides = (sealed.is_self_contained() || planted::is_on(Bug::CheckpointRides))
-            && self.pipeline.may_ride(sealed.buffered.bytes(), now)
+            && self.pipeline.may_ride(sealed.buffered.bytes(), transactions, now)
             && io.tick.are_holders_prompt(now)
             && self.serving.has_ready_holders();
         rides.then(|| pack_cargo(sealed.chunks())).filter(|cargo| {
