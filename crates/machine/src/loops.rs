@@ -35,17 +35,20 @@ impl Wake for Unpark {
     }
 }
 
-/// Returns the reactor that the thread drives.
-pub(crate) fn spawn_on_own_thread(name: &str, job: BoxFuture<'static, ()>) -> io::Result<Arc<Reactor>> {
+/// A waker that unparks this thread.
+pub(crate) fn unparker() -> Waker {
+    Arc::new(Unpark(thread::current())).into()
+}
+
+pub(crate) fn spawn_on_own_thread(name: &str, job: BoxFuture<'static, ()>) -> io::Result<()> {
     let (built, outcome) = std::sync::mpsc::channel();
     let mut builder = tokio::runtime::Builder::new_current_thread();
     builder.enable_all().thread_name(format!("{name}-disk"));
     thread::Builder::new().name(name.to_owned()).spawn(move || match builder.build() {
         Ok(runtime) => {
-            let reactor = Reactor::new(runtime.handle().clone());
-            reactor.adopt_thread();
-            drop(built.send(Ok(reactor)));
-            ROUSER.with(|rouser| _ = rouser.set(Arc::new(Unpark(thread::current())).into()));
+            drop(built.send(Ok(())));
+            Reactor::new(runtime.handle().clone()).adopt_thread();
+            ROUSER.with(|rouser| _ = rouser.set(unparker()));
             runtime.block_on(job);
         }
         Err(error) => drop(built.send(Err(error))),

@@ -33,7 +33,7 @@ impl System for Os {
     }
 
     fn spawn_loop(&self, name: &str, job: BoxFuture<'static, ()>) -> io::Result<()> {
-        loops::spawn_on_own_thread(name, job).map(drop)
+        loops::spawn_on_own_thread(name, job)
     }
 
     fn fill_random(&self, bytes: &mut [u8]) {

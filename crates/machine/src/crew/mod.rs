@@ -4,9 +4,9 @@
 //! most of these tasks' polls, and each thread that takes a turn finds its caches cold. So such tasks wait in one queue,
 //! from which threads called **hands** take them in order.
 //!
-//! The **first hand** watches their sockets and exact timers too, and at a host's usual load it does everything. Another is called when
-//! work has waited for longer than the crew's patience. So that the sockets stay watched, the first leaves to the others
-//! any task that has lately had a long poll, and every task while the load is heavy.
+//! The hands watch the tasks' sockets and exact timers too, one at a time, and the hand that hears an event runs its task.
+//! So at a host's usual load one hand does everything. Another is called when work has waited for longer than the crew's
+//! patience, or to watch while a task is run that has lately had a long poll.
 //!
 //! The crew decides only which thread polls a task. Where there is none, as in the simulator, tokio does.
 #![allow(clippy::disallowed_methods)]
@@ -14,40 +14,38 @@
 mod roster;
 
 use std::{
-    cell::OnceCell,
+    cell::{Cell, OnceCell},
     future::poll_fn,
     io,
     sync::{
         Arc, Once,
         atomic::{AtomicU8, Ordering::Relaxed},
     },
-    task::{Poll, Waker},
+    task::Waker,
     thread,
-    time::{Duration, Instant},
+    time::Instant,
 };
 
 use async_task::Runnable;
 use parking_lot::Mutex;
 use tokio::{
     runtime::{Builder, Handle, Runtime},
-    task::{coop::has_budget_remaining, yield_now},
+    task::yield_now,
 };
 
-use self::roster::{FIRST, Roster};
-use crate::loops::spawn_on_own_thread;
+use self::roster::{LONG_POLL, Roster, Step};
+use crate::{loops::unparker, reactor::Reactor};
 
-/// A poll of this length would keep the first hand from its sockets for too long.
-const LONG_POLL: Duration = Duration::from_millis(1);
 /// A task counts as long for this many polls after a long one. The committer's are long and short by turns.
 const LONG_FOR_POLLS: u8 = 8;
-/// How long the first hand works before it looks at the sockets.
-const STINT: Duration = Duration::from_micros(100);
 
 thread_local! {
     static CREW: OnceCell<Arc<Crew>> = const { OnceCell::new() };
+    /// This thread is the hand that waits for events.
+    static IS_WATCHING: Cell<bool> = const { Cell::new(false) };
 }
 
-/// Builds a runtime of `threads` workers, and a crew of as many hands besides the first. They start when a task joins.
+/// Builds a runtime of `threads` workers, and a crew of as many hands and one to watch. They start when a task joins.
 pub fn runtime_with_crew(builder: &mut Builder, threads: usize) -> io::Result<Runtime> {
     // One worker wakes no other.
     if threads > 1 {
@@ -84,62 +82,59 @@ impl Crew {
     }
 
     fn start(self: &Arc<Self>) -> io::Result<()> {
-        let hands = self.roster.lock().hands();
-        let work = |hand| self.clone().work(hand, Handle::current());
-        let first = work(FIRST);
-        // As a task, it is woken from its own thread with no system call.
-        let reactor = spawn_on_own_thread("crew", Box::pin(async { _ = tokio::spawn(first).await }))?;
-        for hand in FIRST + 1..hands {
-            let (work, runtime, reactor) = (work(hand), Handle::current(), reactor.clone());
+        // It has no thread and no task of its own.
+        let events = Arc::new(Builder::new_current_thread().enable_io().build()?);
+        let (reactor, hands) = (Reactor::new(events.handle().clone()), self.roster.lock().hands());
+        for hand in 0..hands {
+            let (crew, runtime, events, reactor) =
+                (self.clone(), Handle::current(), events.clone(), reactor.clone());
             thread::Builder::new().name("crew".into()).spawn(move || {
+                crew.adopt_thread();
                 reactor.adopt_thread();
-                runtime.block_on(work);
+                crew.work(hand, &runtime, &events)
             })?;
         }
         Ok(())
     }
 
-    async fn work(self: Arc<Self>, hand: usize, runtime: Handle) {
-        self.adopt_thread();
+    fn work(&self, hand: usize, runtime: &Handle, events: &Runtime) -> ! {
+        let (waker, mut now) = (unparker(), Instant::now());
         loop {
-            poll_fn(|context| {
-                // What the tasks spawn belongs to the runtime, and not to this thread.
-                let _entered = runtime.enter();
-                self.stint(hand, context.waker())
-            })
-            .await;
-            yield_now().await;
+            let (step, called) = self.roster.lock().next(hand, &waker, now);
+            called.into_iter().for_each(Waker::wake);
+            let mut polled = None;
+            match step {
+                Step::Run(task) => {
+                    polled = Some(task.metadata().clone());
+                    // That gives it a budget, and what it spawns belongs to the runtime.
+                    runtime.block_on(async { task.run() });
+                }
+                Step::Look => events.block_on(yield_now()),
+                Step::Watch => {
+                    IS_WATCHING.set(true);
+                    events.block_on(poll_fn(|context| self.roster.lock().watch(hand, context.waker())));
+                    IS_WATCHING.set(false);
+                }
+                Step::Rest => thread::park(),
+            }
+            let began = std::mem::replace(&mut now, Instant::now());
+            if let Some(long_for) = polled {
+                let left = long_for.load(Relaxed).saturating_sub(1);
+                long_for.store(if now - began > LONG_POLL { LONG_FOR_POLLS } else { left }, Relaxed);
+            }
         }
     }
 
     fn push(&self, task: Runnable<LongFor>) {
         let is_long = task.metadata().load(Relaxed) > 0;
-        let called = self.roster.lock().push(task, is_long, Instant::now());
+        let called = self.roster.lock().push(task, is_long, IS_WATCHING.get(), Instant::now());
         called.into_iter().for_each(Waker::wake);
-    }
-
-    /// Runs tasks until the hand should yield, or is `Pending` if it has run out of them.
-    fn stint(&self, hand: usize, waker: &Waker) -> Poll<()> {
-        let began = Instant::now();
-        let mut now = began;
-        while now - began < STINT && has_budget_remaining() {
-            let (task, called) = self.roster.lock().next(hand, waker, now);
-            called.into_iter().for_each(Waker::wake);
-            let Some(task) = task else { return Poll::Pending };
-            let long_for = task.metadata().clone();
-            task.run();
-            let polled = std::mem::replace(&mut now, Instant::now());
-            let left = long_for.load(Relaxed).saturating_sub(1);
-            long_for.store(if now - polled > LONG_POLL { LONG_FOR_POLLS } else { left }, Relaxed);
-        }
-        self.roster.lock().look_away(hand, now);
-        Poll::Ready(())
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::sync::mpsc;
+    use std::{sync::mpsc, time::Duration};
 
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -165,8 +160,8 @@ mod tests {
             let many = vec![7; 8 << 20];
             let echoed =
                 tokio::spawn(in_crew(async move { far.read_exact(&mut vec![0; 8 << 20]).await.unwrap() }));
-            machine.sleep_exact(tokio::time::Instant::now() + STINT).await;
-            tokio::time::sleep(STINT).await;
+            machine.sleep_exact(tokio::time::Instant::now() + LONG_POLL).await;
+            tokio::time::sleep(LONG_POLL).await;
             near.write_all(&many).await.unwrap();
             assert_eq!(echoed.await.unwrap(), many.len());
             (thread_name(), tokio::spawn(async { thread_name() }).await.unwrap())
