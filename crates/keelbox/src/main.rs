@@ -42,6 +42,10 @@ enum Command {
     Dev(dev::Args),
     /// Run a program on a tenant's volume, and hold its output until its changes are anchored
     Run(keelbox_run::Args),
+    /// Run a second command in a run's sandbox, such as a shell or a migration
+    Exec(keelbox_run::ExecArgs),
+    /// Restart or replace a run's command, while its clients wait
+    Restart(keelbox_run::RestartArgs),
     /// List or delete a tenant's volumes
     #[command(subcommand)]
     Volume(keelbox_run::VolumeCommand),
@@ -94,6 +98,8 @@ fn run(cli: Cli) -> Result<ExitCode> {
         Command::Bench(args) => return keelbox_bench::run(*args),
         Command::Hostile(args) => return keelbox_hostile::run(args),
         Command::Run(_) => unreachable!("it starts before the process is set up"),
+        Command::Exec(args) => return Ok(args.run()),
+        Command::Restart(args) => return Ok(args.run()),
         Command::Volume(command) => command.run()?.iter().for_each(|line| output::say!("{line}")),
         Command::Records(command) => records::run(&command)?,
         Command::Demo => keelbox_hostile::demo::run()?,

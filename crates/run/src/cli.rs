@@ -47,6 +47,9 @@ pub struct Args {
     /// Start the command afresh, instead of exiting with 75, if an answer that it has had early is lost
     #[arg(long)]
     pub(crate) restart: bool,
+    /// Make a socket here, through which `keelbox exec` and `keelbox restart` reach this run
+    #[arg(long, value_name = "PATH")]
+    pub(crate) control: Option<PathBuf>,
     /// The command and its arguments
     #[arg(value_name = "COMMAND", required = true, trailing_var_arg = true)]
     pub(crate) command: Vec<OsString>,
@@ -65,6 +68,11 @@ impl Args {
             Some((_, port)) => anyhow::bail!("two flags name the command's port {port}"),
             None => Ok(ports),
         }
+    }
+
+    /// The command's ports that others may call.
+    pub(crate) fn offered_ports(&self) -> Vec<u16> {
+        self.publish.iter().map(|route| route.port).chain(self.serve.iter().map(|port| port.get())).collect()
     }
 
     pub(crate) fn terms(&self, succeeds: Option<SessionId>) -> Terms {

@@ -2,11 +2,14 @@
 
 mod cli;
 #[allow(clippy::disallowed_methods, reason = "the simulator runs only the volume")]
+mod control;
+#[allow(clippy::disallowed_methods, reason = "the simulator runs only the volume")]
 mod gate;
 mod headroom;
 mod manage;
 mod restart;
 mod sandbox;
+mod signals;
 #[allow(clippy::disallowed_methods, reason = "the simulator runs only the volume")]
 mod supervisor;
 mod sys;
@@ -14,10 +17,12 @@ mod terminal;
 pub mod volume;
 
 pub use cli::{Args, LoginArgs};
+pub use control::{ExecArgs, RestartArgs};
 pub use manage::VolumeCommand;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::retry_on_intr;
+use rustix::termios::{OutputModes, tcgetattr};
 use std::io::Write;
 use std::process::ExitCode;
 
@@ -46,12 +51,18 @@ fn report(error: anyhow::Error) -> u8 {
     status
 }
 
-/// Our last words. They are left out if standard error takes nothing, since no signal could end that wait.
 fn say(message: &str) {
+    say_as("run", message);
+}
+
+/// Our own words. They are left out if standard error takes nothing, since no signal could end that wait.
+fn say_as(command: &str, message: &str) {
     let errors = std::io::stderr();
     let has_room =
         retry_on_intr(|| poll(&mut [PollFd::new(&errors, PollFlags::OUT)], Some(&SPEAKING_PATIENCE)));
     if has_room != Ok(0) {
-        let _ = (&errors).write_all(format!("keelbox run: {message}\n").as_bytes());
+        let is_raw = tcgetattr(&errors).is_ok_and(|modes| !modes.output_modes.contains(OutputModes::OPOST));
+        let end = if is_raw { "\r\n" } else { "\n" };
+        let _ = (&errors).write_all(format!("keelbox {command}: {message}{end}").as_bytes());
     }
 }

@@ -8,6 +8,7 @@ use anyhow::{Context, Result};
 use keelbox_volume::holder::SessionId;
 use rustix::io::{FdFlags, fcntl_setfd};
 use rustix::process::{self, Resource, Rlimit};
+use std::ffi::OsString;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::process::CommandExt;
 use std::{env, process::Command};
@@ -45,8 +46,8 @@ impl Inheritance {
         Ok(Some(Self { session, listeners }))
     }
 
-    /// Returns only if it fails.
-    pub fn pass_on(self, settings: &Settings) -> Result<u8> {
+    /// Returns only if it fails. Our arguments end with the command as it was `given`, and `latest` takes its place.
+    pub fn pass_on(self, settings: &Settings, given: &[OsString], latest: &[OsString]) -> Result<u8> {
         let mut text = u128::from_be_bytes(self.session.0).to_string();
         for listener in &self.listeners {
             fcntl_setfd(listener, FdFlags::empty())?;
@@ -54,9 +55,9 @@ impl Inheritance {
         }
         process::setrlimit(Resource::Nofile, settings.open_files)?;
         let _ = rustix::thread::disable_transparent_huge_pages(settings.has_no_huge_pages);
-        let mut words = env::args_os();
+        let mut words = env::args_os().take(env::args_os().len() - given.len());
         let mut again = Command::new("/proc/self/exe");
-        again.arg0(words.next().unwrap_or_default()).args(words).env(VARIABLE, text);
+        again.arg0(words.next().unwrap_or_default()).args(words).args(latest).env(VARIABLE, text);
         Err(again.exec()).context("cannot start again")
     }
 }

@@ -1,16 +1,19 @@
 //! One run of a command: connects its sandbox to the gate and the volume, passes signals on, and ends it.
 
 use crate::cli::Args;
-use crate::gate::{self, Gate, Ports};
+use crate::control::ControlSocket;
+use crate::gate::{self, Desk, Gate, Ports};
 use crate::restart::{Inheritance, Settings};
 use crate::sandbox::sync_calls::SyncCall;
 use crate::sandbox::{CannotRun, Ends, Event, Plan, Sandbox, Wiring, killed_by};
+use crate::signals::{self, Arrival, GROUP_SIGNALS, OTHER_SIGNALS, STOP_PATIENCE, STOP_SIGNALS};
 use crate::terminal::Terminal;
 use crate::volume::{Device, Login, Lost, Preview, Volume, store::Limits};
 use anyhow::{Context, Result, anyhow};
-use futures::{Stream, StreamExt, channel::mpsc, future::OptionFuture, stream};
+use futures::{Stream, StreamExt, future::OptionFuture};
 use keelbox_machine::Machine;
 use keelbox_resp::Port;
+use parking_lot::Mutex;
 use rustix::process::{self, Signal};
 use rustix::stdio::{stderr, stdout};
 use std::fmt::Display;
@@ -19,18 +22,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::runtime::Handle;
-use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::Notify;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
-/// A terminal sends these to a whole process group, so we do too.
-const GROUP_SIGNALS: [Signal; 6] =
-    [Signal::HUP, Signal::INT, Signal::QUIT, Signal::TSTP, Signal::CONT, Signal::WINCH];
-const OTHER_SIGNALS: [Signal; 4] = [Signal::TERM, Signal::USR1, Signal::USR2, Signal::ALARM];
-const STOP_SIGNALS: [Signal; 3] = [Signal::INT, Signal::TERM, Signal::QUIT];
-/// Asked to stop while the command runs, we wait this long for a fleet or a reader that has stalled. A failover takes less.
-const STOP_PATIENCE: Duration = Duration::from_secs(5);
 /// Asked to stop when the command has already ended, we wait this much longer for its last changes.
 const LAST_CHANCE: Duration = Duration::from_secs(2);
 /// A killed process that is inside a call to the volume ends only when we do.
@@ -56,6 +51,7 @@ pub fn prepare(args: &Args) -> Result<Prepared> {
         has_clients: !args.publish.is_empty(),
         has_volume: !args.no_volume,
         is_rehearsed: !args.no_volume && inheritance.is_none(),
+        is_controlled: args.control.is_some(),
         wiring: Wiring::like_ours(),
     };
     let (sandbox, ends) = match Sandbox::build(&plan, Preview::new(login.clone(), &args.volume)) {
@@ -70,6 +66,7 @@ pub fn prepare(args: &Args) -> Result<Prepared> {
 pub fn run(args: &Args, prepared: Prepared) -> Result<u8> {
     let Prepared { login, plan, sandbox, ends, inheritance, settings } = prepared;
     let (mut legacy, is_stopping) = (None, AtomicBool::new(false));
+    let command = Arc::new(Mutex::new(args.command.clone()));
     let threads = std::thread::available_parallelism().map_or(1, usize::from).min(MAX_THREADS);
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
     let status = runtime.block_on(async {
@@ -81,10 +78,15 @@ pub fn run(args: &Args, prepared: Prepared) -> Result<u8> {
             published
                 .push((listener.with_context(|| format!("cannot listen on {}", route.address))?, route.port));
         }
+        let control = args.control.as_ref().map(|path| {
+            ControlSocket::listen(path).with_context(|| format!("cannot listen on {}", path.display()))
+        });
+        let (_control_file, control) = control.transpose()?.unzip();
         let Ends {
             fuse,
             processes,
             tables,
+            errands,
             syncer,
             dropper,
             flusher,
@@ -118,10 +120,14 @@ pub fn run(args: &Args, prepared: Prepared) -> Result<u8> {
             gate.clone(),
             sandbox.clone(),
             tables,
-            published.len() + listeners.len() + usize::from(!args.serve.is_empty()),
+            published.len()
+                + listeners.len()
+                + usize::from(!args.serve.is_empty())
+                + usize::from(plan.is_controlled),
         );
         tokio::spawn(gate::hold_locks(gate.clone(), lock_calls));
-        let (signals, terminal) = (signals()?, Terminal::take(plan.wiring.interactive, &streams)?);
+        let (note_key, signals) = signals::listen(GROUP_SIGNALS.into_iter().chain(OTHER_SIGNALS))?;
+        let terminal = Terminal::take(plan.wiring.interactive, streams.windows()?)?;
         let streams = gate::insulate(streams)?;
         sandbox.proceed()?;
         published.into_iter().try_for_each(|(listener, port)| ports.publish(listener, port))?;
@@ -136,13 +142,16 @@ pub fn run(args: &Args, prepared: Prepared) -> Result<u8> {
             ports.records(listener, volume.clone(), Port::new(Machine::os(), &tenant)?)?;
         }
         if !args.serve.is_empty() {
-            ports.serve(volume.clone(), &Vec::from_iter(args.serve.iter().map(|port| port.get())));
+            ports.serve(volume.clone());
         }
-        let (mut keys, typed) = mpsc::channel(STOP_SIGNALS.len());
-        let note_key = move |signal| drop(keys.try_send(Arrival { signal, is_typed: true }));
+        if let Some(listener) = control {
+            let (ports, volume, command) = (ports.clone(), volume.clone(), command.clone());
+            Desk { ports, volume, requests: errands, offered: args.offered_ports(), command }
+                .open(listener)?;
+        }
         let fed = spawn_blocking(move || gate::feed_input(streams.input, note_key));
         let fed = async { fed.await? };
-        let signals = stream::select(signals, typed)
+        let signals = signals
             .inspect(|arrival| _ = is_stopping.fetch_or(STOP_SIGNALS.contains(&arrival.signal), Relaxed));
         let progress = Arc::new(Notify::new());
         let outputs = [Some((streams.output, stdout())), streams.errors.map(|errors| (errors, stderr()))];
@@ -159,7 +168,7 @@ pub fn run(args: &Args, prepared: Prepared) -> Result<u8> {
     match (status, legacy.filter(|_| !is_stopping.into_inner())) {
         (Err(error), Some(legacy)) if error.downcast_ref().is_some_and(Lost::is_of_answers) => {
             crate::say(&format!("{error}; starting the command again"));
-            legacy.pass_on(&settings)
+            legacy.pass_on(&settings, &args.command, &command.lock())
         }
         (status, _) => status,
     }
@@ -171,26 +180,6 @@ fn cannot_open(args: &Args, why: impl Display) -> anyhow::Error {
         true => anyhow!("cannot log in: {why}"),
         false => anyhow!("cannot open the volume {:?}: {why}", args.volume),
     }
-}
-
-struct Arrival {
-    signal: Signal,
-    /// It is a key, which the command's own terminal turns into the signal.
-    is_typed: bool,
-}
-
-fn signals() -> io::Result<impl Stream<Item = Arrival> + Unpin> {
-    let listen = |kind: Signal| {
-        let mut arrivals = signal(SignalKind::from_raw(kind.as_raw()))?;
-        Ok(stream::poll_fn(move |context| arrivals.poll_recv(context))
-            .map(move |()| Arrival { signal: kind, is_typed: false }))
-    };
-    GROUP_SIGNALS
-        .into_iter()
-        .chain(OTHER_SIGNALS)
-        .map(listen)
-        .collect::<io::Result<Vec<_>>>()
-        .map(stream::select_all)
 }
 
 struct Supervisor {
@@ -301,7 +290,7 @@ impl Supervisor {
             tokio::select! {
                 Some(Arrival { signal, is_typed }) = signals.next() => {
                     if !is_typed {
-                        self.pass_on(signal);
+                        self.sandbox.signal(signal, self.terminal.note(signal));
                     }
                     if STOP_SIGNALS.contains(&signal) {
                         if !stops.contains(&signal) {
@@ -319,16 +308,6 @@ impl Supervisor {
                 }
             }
         }
-    }
-
-    fn pass_on(&self, signal: Signal) {
-        if signal == Signal::CONT {
-            self.terminal.make_raw();
-        }
-        if signal == Signal::CONT || signal == Signal::WINCH {
-            self.terminal.copy_size();
-        }
-        self.sandbox.signal(signal, GROUP_SIGNALS.contains(&signal));
     }
 
     /// Whether the command waits in a call to the volume, for a fleet that has stalled.

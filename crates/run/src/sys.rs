@@ -5,7 +5,7 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 use rustix::mm::{self, MapFlags, ProtFlags};
 use rustix::mount::MountAttrFlags;
-use rustix::process::Pid;
+use rustix::process::{Pid, Resource, Rlimit};
 use rustix::thread::UnshareFlags;
 use std::io;
 use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
@@ -256,6 +256,37 @@ pub fn take_foreground(command: &mut Command) {
             let before = libc::signal(libc::SIGTTOU, libc::SIG_IGN);
             check(libc::tcsetpgrp(libc::STDIN_FILENO, libc::getpid()))?;
             libc::signal(libc::SIGTTOU, before);
+            Ok(())
+        });
+    }
+}
+
+/// Starts the command with no signal blocked, and with this limit instead of ours.
+pub fn undo_our_settings(command: &mut Command, open_files: Rlimit) {
+    // SAFETY: between fork and exec, this calls only async-signal-safe functions.
+    unsafe {
+        command.pre_exec(move || {
+            let mut none = std::mem::zeroed();
+            libc::sigemptyset(&mut none);
+            check(libc::sigprocmask(libc::SIG_SETMASK, &none, std::ptr::null_mut()))?;
+            Ok(rustix::process::setrlimit(Resource::Nofile, open_files)?)
+        });
+    }
+}
+
+/// Gives the command a session of its own, and with `has_terminal` its standard input as that session's terminal.
+pub fn lead_session(command: &mut Command, has_terminal: bool) {
+    // SAFETY: between fork and exec, this calls only async-signal-safe functions.
+    unsafe {
+        command.pre_exec(move || {
+            // A shell or `nohup` may have started us with these ignored.
+            for signal in [libc::SIGHUP, libc::SIGINT, libc::SIGQUIT] {
+                libc::signal(signal, libc::SIG_DFL);
+            }
+            rustix::process::setsid()?;
+            if has_terminal {
+                rustix::process::ioctl_tiocsctty(rustix::stdio::stdin())?;
+            }
             Ok(())
         });
     }

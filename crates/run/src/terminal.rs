@@ -1,8 +1,9 @@
 //! Our terminal, while the command has one of its own.
 
-use crate::sandbox::Streams;
+use crate::signals::GROUP_SIGNALS;
+use rustix::process::Signal;
 use rustix::stdio::{stderr, stdin, stdout};
-use rustix::termios::{self, OptionalActions, Termios, isatty};
+use rustix::termios::{self, OptionalActions, OutputModes, Termios, isatty};
 use std::io;
 use std::os::fd::{BorrowedFd, OwnedFd};
 
@@ -12,23 +13,47 @@ pub struct Terminal {
     modes: Option<Termios>,
     /// Each of our terminals, with the command's that stands for it.
     windows: Vec<(BorrowedFd<'static>, OwnedFd)>,
+    /// Those of our streams that were terminals.
+    ours: Vec<BorrowedFd<'static>>,
 }
 
 impl Terminal {
-    pub fn take(interactive: bool, streams: &Streams) -> io::Result<Self> {
-        let mut windows = Vec::new();
-        for (ours, commands) in [(stdout(), Some(&streams.output)), (stderr(), streams.errors.as_ref())] {
-            if let Some(commands) = commands.filter(|stream| isatty(stream)) {
-                windows.push((ours, commands.try_clone()?));
+    /// `windows` has the command's terminal, if any, for its output and then its errors. They are made like ours.
+    pub fn take(interactive: bool, windows: Vec<Option<OwnedFd>>) -> io::Result<Self> {
+        let windows = [stdout(), stderr()].into_iter().zip(windows);
+        let terminal = Self {
+            modes: interactive.then(|| termios::tcgetattr(stdin())).transpose()?,
+            windows: windows.filter_map(|(ours, commands)| Some((ours, commands?))).collect(),
+            ours: [stdin(), stdout(), stderr()].into_iter().filter(|ours| isatty(ours)).collect(),
+        };
+        for (index, (ours, commands)) in terminal.windows.iter().enumerate() {
+            let Ok(mut modes) = termios::tcgetattr(ours) else { continue };
+            if !interactive || index > 0 {
+                // Our terminal is not made raw, and so turns newlines into line ends itself.
+                modes.output_modes.remove(OutputModes::OPOST);
             }
+            termios::tcsetattr(commands, OptionalActions::Now, &modes)?;
         }
-        let terminal = Self { modes: interactive.then(|| termios::tcgetattr(stdin())).transpose()?, windows };
+        terminal.copy_size();
         terminal.make_raw();
         Ok(terminal)
     }
 
+    /// Does our part for a signal that we have been sent, and says whether it is for the command's whole process group.
+    pub fn note(&self, signal: Signal) -> bool {
+        if signal == Signal::CONT {
+            self.make_raw();
+        }
+        if signal == Signal::CONT || signal == Signal::WINCH {
+            self.copy_size();
+        }
+        // Any other SIGHUP asks a server to reload, and would kill its workers.
+        let has_hung_up = || self.ours.iter().any(|ours| !isatty(ours));
+        GROUP_SIGNALS.contains(&signal) && (signal != Signal::HUP || has_hung_up())
+    }
+
     /// Passes every key on untouched, Ctrl-C too.
-    pub fn make_raw(&self) {
+    fn make_raw(&self) {
         self.set(Termios::make_raw);
     }
 
@@ -46,7 +71,7 @@ impl Terminal {
         }
     }
 
-    pub fn copy_size(&self) {
+    fn copy_size(&self) {
         for (ours, commands) in &self.windows {
             let _ = termios::tcgetwinsize(ours).and_then(|size| termios::tcsetwinsize(commands, size));
         }

@@ -11,7 +11,6 @@ use anyhow::{Result, bail};
 use keelbox_resp::Port;
 use keelbox_volume::lane::Lane;
 use rustix::net::{self, Shutdown};
-use std::collections::BTreeMap;
 use std::io;
 use std::net::Ipv4Addr;
 use std::os::fd::{AsFd, OwnedFd};
@@ -45,7 +44,7 @@ impl Ports {
                 reset_on_close(&relay.inner, true)?;
                 let called = tokio::select! {
                     called = timeout(STARTUP_PATIENCE, volume.call_peer(&name, port)) => called.ok(),
-                    () = relay.stalled(|| 0) => None,
+                    () = relay.command.stalled(|| 0) => None,
                 };
                 match called {
                     Some(peer) => relay.join(peer).await,
@@ -55,17 +54,17 @@ impl Ports {
         })
     }
 
-    /// Passes the connections of other runs to these ports of the command's.
-    pub fn serve(&self, volume: Volume, served: &[u16]) {
+    /// Passes the connections of other runs to the ports that the command serves.
+    pub fn serve(&self, volume: Volume) {
         let ports = self.clone();
-        let served: BTreeMap<_, _> = served.iter().map(|&port| (port, Self::startup())).collect();
         let places = self.pool.for_a_port();
         let accept = async move {
             loop {
                 let (place, (port, peer)) = (places.take().await, volume.accept_peer().await);
-                let (inner_ports, started) = (ports.clone(), served[&port].clone());
+                let inner_ports = ports.clone();
                 ports.follow(place, async move {
-                    let inner = inner_ports.reach_command(Ipv4Addr::LOCALHOST.into(), port, &started).await?;
+                    let (inner, _visit) =
+                        inner_ports.reach_command(Ipv4Addr::LOCALHOST.into(), port, None).await?;
                     reset_on_close(&inner, true)?;
                     Relay::new(inner_ports.command, inner).join(peer).await
                 });
@@ -104,7 +103,7 @@ impl Relay {
         };
         tokio::select! {
             joined = joined => joined,
-            () = self.stalled(|| sent_bytes.load(Relaxed) as usize) => {
+            () = self.command.stalled(|| sent_bytes.load(Relaxed) as usize) => {
                 self.give_up("the run at the other end of a link stopped taking bytes".into()).await
             }
         }

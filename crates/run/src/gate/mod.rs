@@ -4,6 +4,8 @@
 //! Each stream keeps reading while its barriers are under way, so it is delayed by one round trip but not
 //! slowed. When too much is held, reading stops, and the command blocks as it would on any slow reader.
 
+mod door;
+mod errands;
 mod hold;
 mod inward;
 mod locks;
@@ -14,9 +16,11 @@ mod relay;
 mod room;
 mod source;
 mod stdio;
+mod sweeps;
 
+pub use errands::Desk;
 pub use hold::Gate;
 pub use locks::hold_locks;
 pub use pipes::insulate;
 pub use ports::{BACKLOG, Ports};
-pub use stdio::{feed_input, pass_output, unread_output};
+pub use stdio::{copy_output, feed_input, pass_output, unread_output};

@@ -16,9 +16,12 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 
 pub fn insulate(Streams { input, output, errors }: Streams) -> io::Result<Streams> {
-    let outward = |pipe| stand_in(pipe, |[pipe, socket]| pump(&pipe, &socket));
     let input = stand_in(input, |[pipe, socket]| pump(&socket, &pipe))?;
-    Ok(Streams { input, output: outward(output)?, errors: errors.map(outward).transpose()? })
+    Ok(Streams { input, output: insulate_output(output)?, errors: errors.map(insulate_output).transpose()? })
+}
+
+pub fn insulate_output(output: OwnedFd) -> io::Result<OwnedFd> {
+    stand_in(output, |[pipe, socket]| pump(&pipe, &socket))
 }
 
 fn stand_in(stream: OwnedFd, work: fn([OwnedFd; 2])) -> io::Result<OwnedFd> {

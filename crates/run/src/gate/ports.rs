@@ -1,5 +1,6 @@
 //! The listeners for TCP connections through the gate, made from outside (`--publish`) or by the command (`--connect`).
 
+use super::door::{Door, Visit};
 use super::hold::Gate;
 use super::places::{Place, Places, Pool};
 use super::relay::{Command, Relay, Undelivered, prepare, reset_on_close};
@@ -45,6 +46,8 @@ impl Ports {
             gate,
             sandbox,
             tables: tables.into(),
+            door: Door::new(),
+            sweeps: Default::default(),
             ending,
             last_connections: OnceLock::new(),
             ended,
@@ -70,12 +73,10 @@ impl Ports {
 
     /// Passes each connection from outside to this port of the command's, from the client's own address.
     pub fn publish(&self, listener: OwnedFd, port: u16) -> io::Result<()> {
-        let started = Self::startup();
         self.accept(listener, move |ports, outer| {
-            let started = started.clone();
             async move {
                 let client = SocketAddr::try_from(net::getpeername(&outer)?.context("it has no peer")?)?;
-                let Ok(inner) = ports.reach_command(client.ip(), port, &started).await else {
+                let Ok((inner, _visit)) = ports.reach_command(client.ip(), port, Some(&outer)).await else {
                     // That it does not listen is news of the command too.
                     return Ok(ports.command.gate.pass().await?);
                 };
@@ -109,17 +110,6 @@ impl Ports {
         self.tasks.close();
         self.tasks.wait().await;
         self.dropped.lock().take().map_or(Ok(()), Err)
-    }
-
-    /// Cancelled once the command is no longer waited for to listen on a port.
-    pub(super) fn startup() -> CancellationToken {
-        let started = CancellationToken::new();
-        let deadline = started.clone();
-        tokio::spawn(async move {
-            sleep(STARTUP_PATIENCE).await;
-            deadline.cancel();
-        });
-        started
     }
 
     pub(super) fn accept<F>(
@@ -182,11 +172,10 @@ impl Ports {
         &self,
         client: IpAddr,
         port: u16,
-        started: &CancellationToken,
-    ) -> Result<Arc<Source>> {
+        outer: Option<&Arc<Source>>,
+    ) -> Result<(Arc<Source>, Visit)> {
         loop {
-            // A refusal is final only if the command had listened before this attempt began.
-            let is_early = !started.is_cancelled();
+            let visit = self.command.door.enter(port, outer).await;
             let sandbox = self.command.sandbox.clone();
             let socket = spawn_blocking(move || sandbox.socket_for(client)).await??;
             let address = SocketAddr::from((Ipv4Addr::LOCALHOST, port));
@@ -194,10 +183,12 @@ impl Ports {
                 // With nobody listening, the kernel may pick this very port for our end, and connect it to itself.
                 Ok(inner) if inner.local_addr()? == address => reset_on_close(&inner, true)?,
                 Ok(inner) => {
-                    started.cancel();
-                    return Ok(prepare(inner.into_std()?.into())?);
+                    let inner = prepare(inner.into_std()?.into())?;
+                    visit.note_connection(&inner);
+                    return Ok((inner, visit));
                 }
-                Err(error) if error.kind() == ErrorKind::ConnectionRefused && is_early => {
+                Err(error) if error.kind() == ErrorKind::ConnectionRefused && visit.may_try_again() => {
+                    drop(visit);
                     sleep(RETRY_PAUSE).await;
                 }
                 Err(error) => return Err(error.into()),

@@ -4,8 +4,10 @@
 //!   Every other end, our own death included, is a reset, so that half an answer cannot pass for a whole one.
 //! - The connection lasts until the peer has taken every byte. If we give up before that, it fails with [`Undelivered`].
 
+use super::door::Door;
 use super::hold::{Gate, Held, Output};
 use super::source::Source;
+use super::sweeps::{Exposure, Sweeps};
 use crate::sandbox::{Connections, Flow, Sandbox, Tables};
 use crate::sys;
 use anyhow::{Result, bail};
@@ -40,6 +42,8 @@ pub struct Command {
     pub gate: Gate,
     pub sandbox: Arc<Sandbox>,
     pub tables: Arc<Tables>,
+    pub door: Arc<Door>,
+    pub sweeps: Sweeps,
     /// Its main process has ended.
     pub ending: CancellationToken,
     /// As they stood after that, and before its other processes were killed.
@@ -53,6 +57,19 @@ impl Command {
         let tables = self.tables.clone();
         spawn_blocking(move || tables.read()).await?
     }
+
+    /// Resolves once the command has ended, and `progress` has then stood still for too long.
+    pub async fn stalled(&self, progress: impl Fn() -> usize) {
+        self.ended.cancelled().await;
+        let (mut last, mut since) = (progress(), Instant::now());
+        while since.elapsed() < PARTING_PATIENCE {
+            sleep(RAREST_LOOK).await;
+            let now = progress();
+            if now != last {
+                (last, since) = (now, Instant::now());
+            }
+        }
+    }
 }
 
 /// Our end of a connection with the command.
@@ -62,11 +79,13 @@ pub struct Relay {
     flow: Option<Flow>,
     /// It may be too new for [`Command::last_connections`].
     is_late: bool,
+    exposure: Exposure,
 }
 
 impl Relay {
     pub fn new(command: Arc<Command>, inner: Arc<Source>) -> Self {
-        Self { flow: Flow::of(&inner), is_late: command.ending.is_cancelled(), command, inner }
+        let (is_late, exposure) = (command.ending.is_cancelled(), command.sweeps.expose());
+        Self { flow: Flow::of(&inner), is_late, exposure, command, inner }
     }
 
     pub async fn answer(self, outer: &Source) -> Result<()> {
@@ -81,7 +100,7 @@ impl Relay {
         let connected = tokio::select! {
             biased;
             connected = TcpStream::connect(address) => connected,
-            () = self.stalled(|| 0) => Err(ErrorKind::TimedOut.into()),
+            () = self.command.stalled(|| 0) => Err(ErrorKind::TimedOut.into()),
         };
         match connected.and_then(|outer| prepare(outer.into_std()?.into())) {
             Ok(outer) => self.run(held, &outer).await,
@@ -160,6 +179,7 @@ impl Relay {
     /// Whether the close that we have read is the command's own, and not the kernel's for a process that we killed.
     pub fn was_closed_by_command(&self) -> bool {
         match self.command.last_connections.get() {
+            _ if self.flow.is_some_and(|flow| self.exposure.has_cut(flow)) => false,
             Some(last) => self.flow.is_none_or(|flow| last.is_closed(flow).unwrap_or(!self.is_late)),
             None => self.command.sandbox.is_alive(),
         }
@@ -176,25 +196,12 @@ impl Relay {
         tokio::select! {
             biased;
             done = work => return Ok(done?),
-            () = self.stalled(|| sys::untaken_bytes(outer.as_fd()).unwrap_or_default()) => {}
+            () = self.command.stalled(|| sys::untaken_bytes(outer.as_fd()).unwrap_or_default()) => {}
         }
         if self.inner.was_reset() {
             bail!("the command had given the connection up");
         }
         bail!(Undelivered(format!("a peer took no bytes for {PARTING_PATIENCE:?} after the command's end")))
-    }
-
-    /// Resolves once the command has ended, and `progress` has then stood still for too long.
-    pub async fn stalled(&self, progress: impl Fn() -> usize) {
-        self.command.ended.cancelled().await;
-        let (mut last, mut since) = (progress(), Instant::now());
-        while since.elapsed() < PARTING_PATIENCE {
-            sleep(RAREST_LOOK).await;
-            let now = progress();
-            if now != last {
-                (last, since) = (now, Instant::now());
-            }
-        }
     }
 }
 

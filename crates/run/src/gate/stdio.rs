@@ -2,7 +2,7 @@
 //! so they are left blocking, and each gets a thread.
 
 use super::hold::{Gate, Output};
-use super::source::Source;
+use super::source::{CHUNK_BYTES, Source};
 use crate::sys;
 use anyhow::{Context, Result};
 use rustix::event::{PollFd, PollFlags, poll};
@@ -96,11 +96,8 @@ pub fn pass_output(
         let written = pieces(&bytes, piece_bytes)
             .try_for_each(|it| write_all(ours, it).map(|()| progress.notify_one()));
         is_writing.store(false, Relaxed);
-        match written {
-            // Closing our end tells the command in the usual way.
-            Err(Errno::PIPE) => return Ok(()),
-            Err(Errno::IO) if rustix::fs::fstat(ours).is_ok_and(is_device) => return Ok(()),
-            written => written.map_err(io::Error::from).context("cannot write the command's output")?,
+        if !is_read(ours, written)? {
+            return Ok(());
         }
     }
     // Standard error stays open, for our own messages.
@@ -108,6 +105,28 @@ pub fn pass_output(
         stdio::dup2_stdout(std::fs::File::options().write(true).open("/dev/null")?)?;
     }
     Ok(())
+}
+
+/// Like [`pass_output`], for what has passed another process's gate.
+pub fn copy_output(gated: OwnedFd, ours: BorrowedFd) -> Result<()> {
+    let mut buffer = vec![0; CHUNK_BYTES];
+    while let length @ 1.. = rustix::io::retry_on_intr(|| rustix::io::read(&gated, &mut buffer[..]))? {
+        if !is_read(ours, write_all(ours, &buffer[..length]))? {
+            break;
+        }
+    }
+    Ok(())
+}
+
+/// Whether anybody still reads `ours`, by how a write to it went. If not, closing our end tells the command in the usual way.
+fn is_read(ours: BorrowedFd, written: Result<(), Errno>) -> Result<bool> {
+    match written {
+        Err(Errno::PIPE) => Ok(false),
+        Err(Errno::IO) if rustix::fs::fstat(ours).is_ok_and(is_device) => Ok(false),
+        written => {
+            written.map(|()| true).map_err(io::Error::from).context("cannot write the command's output")
+        }
+    }
 }
 
 /// How much our standard output and error hold that their readers have yet to take, where Linux tells.

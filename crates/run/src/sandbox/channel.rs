@@ -10,9 +10,10 @@ use std::io::{self, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::time::Duration;
+use tokio::io::{Interest, unix::AsyncFd};
 
 const MAX_COMPLAINT_BYTES: usize = 4000;
-const MAX_MESSAGE_BYTES: usize = super::syncer::MAX_READ_BYTES + 64;
+pub const MAX_MESSAGE_BYTES: usize = super::syncer::MAX_READ_BYTES + 64;
 /// Linux limits the descriptors that are on their way for all programs of a user together, so ours may have to wait.
 const REST: Duration = Duration::from_millis(10);
 const MAX_RESTS: u32 = 1000;
@@ -33,13 +34,19 @@ pub enum Event {
     /// The id of the first process, as seen from outside.
     Forked(i32),
     Descriptor,
-    /// The command could be started in the rehearsal.
+    /// The command could be started, in the rehearsal or at a restart.
     Ready,
     CannotRun(CannotRun),
     /// The command was suspended, as by Ctrl-Z.
     Suspended,
     /// The command has ended. Its other processes are killed at the next [`Order::Proceed`].
     Ended,
+    /// A job has ended, with this status.
+    Exited(u8),
+    /// What an old command has left is killed at the next [`Order::Proceed`].
+    Sweeping,
+    /// It has all gone, and the new command starts at the next.
+    Swept,
     /// Text for the user.
     Complaint(String),
 }
@@ -72,7 +79,43 @@ fn shortened(mut text: String) -> String {
 
 pub struct Channel(pub(super) OwnedFd);
 
+impl From<OwnedFd> for Channel {
+    fn from(socket: OwnedFd) -> Self {
+        Self(socket)
+    }
+}
+
+impl AsFd for Channel {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.as_fd()
+    }
+}
+
+/// A channel for a task. Sending fails, rather than wait for the other end to read.
+pub struct Watched(Channel, AsyncFd<OwnedFd>);
+
+impl Watched {
+    pub fn send(&self, message: &impl Serialize, descriptor: Option<BorrowedFd>) -> io::Result<()> {
+        self.0.send(message, descriptor)
+    }
+
+    pub async fn receive<T: DeserializeOwned>(&self) -> io::Result<Option<(T, Option<OwnedFd>)>> {
+        let receive = |_: &OwnedFd| match self.0.receive() {
+            // The other end has closed with a message of ours unread. Its own come next.
+            Err(error) if error.kind() == io::ErrorKind::ConnectionReset => self.0.receive(),
+            received => received,
+        };
+        self.1.async_io(Interest::READABLE, receive).await
+    }
+}
+
 impl Channel {
+    pub fn watch(self) -> io::Result<Watched> {
+        rustix::io::ioctl_fionbio(&self, true)?;
+        let readiness = crate::sys::watch(self.0.try_clone()?)?;
+        Ok(Watched(self, readiness))
+    }
+
     pub fn pair() -> io::Result<(Self, Self)> {
         let (one, other) =
             net::socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?;

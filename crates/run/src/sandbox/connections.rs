@@ -9,7 +9,7 @@ use rustix::net;
 use std::collections::HashMap;
 use std::fs::File;
 use std::io::{self, Read, Seek};
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::os::fd::{AsFd, OwnedFd};
 
 /// The states in which an end has not been closed for writing: `ESTABLISHED`, `SYN_SENT`, `SYN_RECV` and `CLOSE_WAIT`.
@@ -65,6 +65,14 @@ impl Connections {
     /// `None` if the command's end had gone, or was yet to come.
     pub fn is_closed(&self, flow: Flow) -> Option<bool> {
         self.0.get(&flow).map(|end| end.is_closed)
+    }
+
+    /// Whether the gate could connect to this port.
+    pub fn listens_on(&self, port: u16) -> bool {
+        let is_reached = |ip: IpAddr| ip.is_unspecified() || ip == Ipv4Addr::LOCALHOST;
+        self.0
+            .keys()
+            .any(|it| it.gate.port() == 0 && it.command.port() == port && is_reached(it.command.ip()))
     }
 
     /// Whether a process still has the command's end, if only to read from it.

@@ -6,12 +6,16 @@
 
 mod caller;
 mod channel;
+mod children;
 mod clients;
 mod connections;
 mod direct_calls;
+mod errands;
 pub mod flusher;
 mod home;
 mod init;
+mod launch;
+mod leftovers;
 mod lifeline;
 pub mod lock_calls;
 mod machine;
@@ -29,16 +33,16 @@ pub mod sync_calls;
 pub mod syncer;
 mod write_back;
 
-pub use channel::{CannotRun, Event};
+pub use channel::{CannotRun, Channel, Event, MAX_MESSAGE_BYTES, Order, Watched};
+pub use children::killed_by;
 pub use connections::{Connections, Flow, Tables};
-pub use init::killed_by;
+pub use errands::Errand;
 pub use streams::{Streams, Wiring};
 pub use write_back::copies_pages;
 
 use crate::sys;
 use crate::volume::{Preview, serve_probe};
 use anyhow::{Context, Result, bail};
-use channel::{Channel, Order};
 use flusher::Flusher;
 use lock_calls::{LockCalls, Sorter};
 use parking_lot::Mutex;
@@ -71,6 +75,8 @@ pub struct Plan {
     pub has_volume: bool,
     /// Whether a command that cannot start would take the volume from another, and so is tried first.
     pub is_rehearsed: bool,
+    /// Whether it takes [`Errand`]s.
+    pub is_controlled: bool,
     pub wiring: Wiring,
 }
 
@@ -81,6 +87,8 @@ pub struct Ends {
     /// The sandbox's `/proc`.
     pub processes: OwnedFd,
     pub tables: Tables,
+    /// Takes the channel of each [`Errand`].
+    pub errands: Channel,
     /// A sync can wait for a punch, and that for its pages to be dropped. So each has its own.
     pub syncer: Syncer,
     pub dropper: Syncer,
@@ -137,7 +145,7 @@ impl Sandbox {
             sandbox.check_command(preview)?;
         }
         let mut next = || sandbox.next_descriptor();
-        let (fuse, processes) = (next()?, next()?);
+        let (fuse, processes, errands) = (next()?, next()?, next()?.into());
         let tables = Tables::open(&processes).context("cannot list its connections")?;
         let listeners = plan.listen.iter().map(|_| next()).collect::<Result<_>>()?;
         let streams = Streams::receive(&plan.wiring, &mut next)?;
@@ -155,6 +163,7 @@ impl Sandbox {
                 fuse,
                 processes,
                 tables,
+                errands,
                 syncer,
                 dropper,
                 flusher,

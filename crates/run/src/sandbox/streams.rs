@@ -7,19 +7,25 @@ use rustix::fs::{self, Mode};
 use rustix::pipe::{self, PipeFlags};
 use rustix::pty::{self, OpenptFlags};
 use rustix::stdio::{self, stderr, stdin, stdout};
-use rustix::termios::{self, OptionalActions, OutputModes, isatty};
+use rustix::termios::{self, isatty};
+use serde::{Deserialize, Serialize};
+use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::unix::process::CommandExt;
 use std::process::Command;
 
 /// A larger pipe means fewer switches between the command and the gate.
 const PIPE_BYTES: usize = 1 << 20;
 
 /// Which of our own streams are the same, and which are terminals.
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Wiring {
     /// A person is typing: all input goes to the command's terminal, which does the echoing and editing.
     pub interactive: bool,
     /// Output and errors go to one place, so they share a stream to stay in order.
     pub merged: bool,
+    /// Whether output, and errors, go to a terminal.
+    pub terminals: [bool; 2],
 }
 
 impl Wiring {
@@ -29,7 +35,13 @@ impl Wiring {
             identity(one) == identity(other)
         };
         let in_foreground = termios::tcgetpgrp(stdin()) == Ok(rustix::process::getpgrp());
-        Self { interactive: in_foreground && isatty(stdout()), merged: same(stdout(), stderr()) }
+        let terminals = [stdout(), stderr()].map(isatty);
+        Self { interactive: in_foreground && terminals[0], merged: same(stdout(), stderr()), terminals }
+    }
+
+    /// For each of the command's separate outputs, whether it is a terminal.
+    pub fn outputs(&self) -> impl Iterator<Item = bool> + use<> {
+        self.terminals.into_iter().take(if self.merged { 1 } else { 2 })
     }
 }
 
@@ -43,38 +55,71 @@ pub struct Streams {
 
 impl Streams {
     /// Takes what [`create`] gave, in its order.
-    pub(super) fn receive(wiring: &Wiring, mut next: impl FnMut() -> Result<OwnedFd>) -> Result<Self> {
+    pub fn receive(wiring: &Wiring, mut next: impl FnMut() -> Result<OwnedFd>) -> Result<Self> {
         Ok(Self { input: next()?, output: next()?, errors: (!wiring.merged).then(next).transpose()? })
+    }
+
+    /// The terminal behind each output, if it has one.
+    pub fn windows(&self) -> io::Result<Vec<Option<OwnedFd>>> {
+        let outputs = [Some(&self.output), self.errors.as_ref()].into_iter().flatten();
+        outputs.map(|output| isatty(output).then(|| output.try_clone()).transpose()).collect()
     }
 }
 
-/// Gives the command its streams, lets go of the ones that we inherited, and gives the outer ends.
-pub(super) fn create(wiring: &Wiring, command: &mut Command) -> Result<Vec<OwnedFd>> {
-    let output = output_like(stdout(), wiring.interactive)?;
+/// The inner ends: input, output and errors.
+pub(super) struct Inner(pub [OwnedFd; 3]);
+
+impl Inner {
+    pub fn try_clone(&self) -> io::Result<Self> {
+        let [input, output, errors] = &self.0;
+        Ok(Self([input.try_clone()?, output.try_clone()?, errors.try_clone()?]))
+    }
+
+    pub fn give_to(self, command: &mut Command) {
+        let [input, output, errors] = self.0;
+        command.stdin(input).stdout(output).stderr(errors);
+    }
+}
+
+/// Also gives the outer ends. Whoever has the real terminal sets the modes and size of one that stands for it.
+pub(super) fn create(wiring: &Wiring) -> Result<(Inner, Vec<OwnedFd>)> {
+    let output = new_output(wiring.terminals[0])?;
     let input = if wiring.interactive {
-        rustix::process::ioctl_tiocsctty(&output.inner)?;
-        sys::take_foreground(command);
-        // A terminal seems to end when nobody has it open, yet `/dev/tty` can open this one again until we exit.
-        std::mem::forget(output.inner.try_clone()?);
         Pair { inner: output.inner.try_clone()?, outer: output.outer.try_clone()? }
     } else {
         let (inner, outer) = pipe()?;
         Pair { inner, outer }
     };
     let mut ends = vec![input.outer, output.outer];
-    if wiring.merged {
-        command.stderr(output.inner.try_clone()?);
+    let errors = if wiring.merged {
+        output.inner.try_clone()?
     } else {
-        let errors = output_like(stderr(), false)?;
-        command.stderr(errors.inner);
+        let errors = new_output(wiring.terminals[1])?;
         ends.push(errors.outer);
+        errors.inner
+    };
+    Ok((Inner([input.inner, output.inner, errors]), ends))
+}
+
+/// Makes the command's terminal that of our session, and lets go of the streams that we inherited.
+pub(super) fn adopt(Inner([input, ..]): &Inner, wiring: &Wiring) -> Result<()> {
+    if wiring.interactive {
+        rustix::process::ioctl_tiocsctty(input)?;
+        // A terminal seems to end when nobody has it open, yet `/dev/tty` can open this one again until we exit.
+        std::mem::forget(input.try_clone()?);
     }
-    command.stdin(input.inner).stdout(output.inner);
     let null = std::fs::File::options().read(true).write(true).open("/dev/null")?;
-    [stdio::dup2_stdin, stdio::dup2_stdout, stdio::dup2_stderr]
+    Ok([stdio::dup2_stdin, stdio::dup2_stdout, stdio::dup2_stderr]
         .iter()
-        .try_for_each(|replace| replace(&null))?;
-    Ok(ends)
+        .try_for_each(|replace| replace(&null))?)
+}
+
+/// Gives the command a process group of its own in our session.
+pub(super) fn lead_group(command: &mut Command, wiring: &Wiring) {
+    command.process_group(0);
+    if wiring.interactive {
+        sys::take_foreground(command);
+    }
 }
 
 struct Pair {
@@ -82,21 +127,15 @@ struct Pair {
     outer: OwnedFd,
 }
 
-fn output_like(ours: BorrowedFd, interactive: bool) -> Result<Pair> {
-    let Ok(mut modes) = termios::tcgetattr(ours) else {
+fn new_output(is_terminal: bool) -> Result<Pair> {
+    if !is_terminal {
         let (outer, inner) = pipe()?;
         return Ok(Pair { inner, outer });
-    };
+    }
     let flags = OpenptFlags::RDWR | OpenptFlags::NOCTTY | OpenptFlags::CLOEXEC;
     let outer = pty::openpt(flags).context("cannot open a terminal")?;
     pty::unlockpt(&outer)?;
     let inner = pty::ioctl_tiocgptpeer(&outer, flags)?;
-    if !interactive {
-        // Our terminal is not made raw, and so turns newlines into line ends itself.
-        modes.output_modes.remove(OutputModes::OPOST);
-    }
-    termios::tcsetattr(&inner, OptionalActions::Now, &modes)?;
-    termios::tcsetwinsize(&inner, termios::tcgetwinsize(ours)?)?;
     open_to_all(&inner)?;
     Ok(Pair { inner, outer })
 }

@@ -1,0 +1,260 @@
+//! The run's side of `keelbox exec` and `keelbox restart`. Whatever they hear of the sandbox has passed the gate.
+
+use super::Ports;
+use super::hold::Output;
+use super::ports::STARTUP_PATIENCE;
+use super::source::Source;
+use crate::control::{Reply, Request, VERSION};
+use crate::sandbox::{CannotRun, Channel, Errand, Event, Order, Streams, Watched, Wiring};
+use crate::signals::STOP_PATIENCE;
+use crate::volume::{Lost, Volume};
+use crate::{FAILED, LOST, sys};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use futures::future::{OptionFuture, try_join_all};
+use parking_lot::Mutex;
+use rustix::net::{self, SocketFlags};
+use rustix::termios::isatty;
+use std::ffi::OsString;
+use std::io;
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::net::UnixStream;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+use tokio::io::Interest;
+use tokio::time::{Instant, sleep};
+use tokio_util::sync::CancellationToken;
+
+/// An errand takes as many descriptors as this many connections.
+const PLACES_PER_ERRAND: usize = 4;
+const LOOK_PERIOD: Duration = Duration::from_millis(25);
+
+/// What every errand needs.
+pub struct Desk {
+    pub ports: Ports,
+    pub volume: Volume,
+    /// Leads to the sandbox's first process.
+    pub requests: Channel,
+    /// The command's ports that others may call.
+    pub offered: Vec<u16>,
+    /// What the command was last started as.
+    pub command: Arc<Mutex<Vec<OsString>>>,
+}
+
+impl Desk {
+    pub fn open(self, listener: OwnedFd) -> io::Result<()> {
+        let (listener, places) = (sys::watch(listener)?, self.ports.pool.for_a_port());
+        let Ports { tasks, command, .. } = self.ports.clone();
+        let desk = Arc::new(self);
+        let accept = async move {
+            loop {
+                let mut taken = Vec::new();
+                while taken.len() < PLACES_PER_ERRAND {
+                    taken.push(places.take().await);
+                }
+                let accept = |listener: &OwnedFd| Ok(net::accept_with(listener, SocketFlags::CLOEXEC)?);
+                let accepted = listener.async_io(Interest::READABLE, accept).await;
+                let Ok(client) = accepted.and_then(|socket| Channel::from(socket).watch()) else {
+                    sleep(LOOK_PERIOD).await;
+                    continue;
+                };
+                let serving = desk.clone();
+                desk.ports.tasks.spawn(async move {
+                    serving.serve(client).await;
+                    drop(taken);
+                });
+            }
+        };
+        tasks.spawn(command.ending.clone().run_until_cancelled_owned(accept));
+        Ok(())
+    }
+
+    async fn serve(&self, client: Watched) {
+        let outcome = match self.run(&client).await {
+            Err(error) if !error.is::<Lost>() && !error.is::<Stopped>() => {
+                self.ports.command.gate.pass().await.map_err(anyhow::Error::from).and(Err(error))
+            }
+            outcome => outcome,
+        };
+        let (status, complaint) = match outcome {
+            Ok(status) => (status, None),
+            Err(error) if error.is::<Lost>() => (LOST, Some(format!("the run has lost its volume: {error}"))),
+            Err(error) if error.is::<Stopped>() => (LOST, Some(error.to_string())),
+            Err(error) => {
+                (error.downcast_ref::<CannotRun>().map_or(FAILED, |it| it.status), Some(format!("{error:#}")))
+            }
+        };
+        let _ = client.send(&Reply::Ended { status, complaint }, None);
+    }
+
+    /// A status has passed the gate, and a failure has yet to.
+    async fn run(&self, client: &Watched) -> Result<u8> {
+        let ending = &self.ports.command.ending;
+        let asked = async {
+            let version = client.receive::<u8>().await?.map(|it| it.0);
+            ensure!(
+                version == Some(VERSION),
+                "the run is of another release; use the `keelbox` that started it"
+            );
+            Ok(client.receive().await?.context("nothing was asked")?.0)
+        };
+        let errand = ending.run_until_cancelled(asked).await.context("the run is ending")??;
+        match &errand {
+            Errand::Job { wiring, .. } => self.run_job(client, &self.send(&errand)?, wiring).await,
+            Errand::Restart { command } => self.restart(&errand, command).await.map(|()| 0),
+        }
+    }
+
+    fn send(&self, errand: &Errand) -> Result<Watched> {
+        let (ours, theirs) = Channel::pair()?;
+        ours.send(errand, None)?;
+        // An empty message would look like the end.
+        self.requests.send(&true, Some(theirs.as_fd())).context("the run is ending")?;
+        Ok(ours.watch()?)
+    }
+
+    async fn run_job(&self, client: &Watched, job: &Watched, wiring: &Wiring) -> Result<u8> {
+        let mut ends = Vec::new();
+        while ends.len() < 1 + wiring.outputs().count() {
+            match job.receive().await? {
+                Some((Event::Descriptor, Some(end))) => ends.push(end),
+                other => return Err(failure(other.map(|it| it.0))),
+            }
+        }
+        let mut ends = ends.into_iter();
+        let Streams { input, output, errors } =
+            Streams::receive(wiring, || ends.next().context("it has no end"))?;
+        let hand_over = |end: OwnedFd| client.send(&Reply::Descriptor, Some(end.as_fd()));
+        hand_over(input)?;
+        let mut outputs = Vec::new();
+        for output in [Some(output), errors].into_iter().flatten() {
+            let (ours, theirs) = UnixStream::pair()?;
+            hand_over(theirs.into())?;
+            isatty(&output).then(|| hand_over(output.try_clone()?)).transpose()?;
+            outputs.push((source(super::pipes::insulate_output(output)?)?, source(ours.into())?));
+        }
+
+        let (has_ended, written_bytes) = (CancellationToken::new(), AtomicUsize::new(0));
+        let status = async {
+            let last = job.receive().await.ok().flatten().map(|it| it.0);
+            has_ended.cancel();
+            let Some(Event::Exited(status)) = last else { return Err(failure(last)) };
+            self.ports.command.gate.pass().await?;
+            Ok(status)
+        };
+        let written = try_join_all(outputs.into_iter().map(|(from, to)| self.pass(from, to, &written_bytes)));
+        let stalled = async {
+            self.ports.command.ended.cancelled().await;
+            self.ports.command.gate.pass().await?;
+            self.ports.command.stalled(|| written_bytes.load(Relaxed)).await;
+            bail!("the run has ended, and some of the command's output was not read in time")
+        };
+        tokio::select! {
+            done = async { tokio::try_join!(status, written) } => Ok(done?.0),
+            stopped = self.forward(client, job, &has_ended) => Err(stopped.into()),
+            failure = stalled => failure,
+        }
+    }
+
+    async fn pass(&self, from: Arc<Source>, to: Arc<Source>, written_bytes: &AtomicUsize) -> Result<()> {
+        let mut held = self.ports.command.gate.hold(from);
+        // If nobody reads, closing our end tells the job in the usual way.
+        while let Output::Bytes(bytes) = held.release().await?
+            && to.write(&bytes).await.is_ok()
+        {
+            written_bytes.fetch_add(bytes.len(), Relaxed);
+        }
+        Ok(())
+    }
+
+    /// Passes the client's wishes on. Returns if it has gone, or has asked for a stop and is kept waiting.
+    async fn forward(&self, client: &Watched, job: &Watched, has_ended: &CancellationToken) -> Stopped {
+        let is_stuck = async || {
+            let had_ended = has_ended.is_cancelled();
+            self.volume.is_silent_for(STOP_PATIENCE).await || had_ended
+        };
+        let (mut check, mut must_stop) = (None, false);
+        loop {
+            tokio::select! {
+                request = client.receive() => {
+                    let order = match request {
+                        Ok(Some((Request::Start, _))) => Order::Proceed,
+                        Ok(Some((Request::Signal { number, group }, _))) => Order::Signal { number, group },
+                        Ok(Some((Request::Stop { is_final }, _))) => {
+                            must_stop |= is_final;
+                            check.get_or_insert_with(|| Box::pin(is_stuck()));
+                            continue;
+                        }
+                        _ => return Stopped,
+                    };
+                    // It fails if the job has ended.
+                    let _ = job.send(&order, None);
+                }
+                Some(was_stuck) = OptionFuture::from(check.as_mut()) => {
+                    if was_stuck {
+                        return Stopped;
+                    }
+                    check = must_stop.then(|| Box::pin(is_stuck()));
+                }
+            }
+        }
+    }
+
+    /// It goes on if its client leaves.
+    async fn restart(&self, errand: &Errand, replacement: &[OsString]) -> Result<()> {
+        let command = &self.ports.command;
+        let closed = command.door.close().await;
+        let before = command.connections().await?;
+        let mut awaited =
+            Vec::from_iter(self.offered.iter().copied().filter(|&port| before.listens_on(port)));
+        if awaited.is_empty() {
+            awaited = self.offered.clone();
+        }
+        let inside = self.send(errand)?;
+        loop {
+            match inside.receive().await?.map(|it| it.0) {
+                Some(Event::Sweeping) => {
+                    command.sweeps.begin(async { command.connections().await.ok() }).await
+                }
+                Some(Event::Swept) => command.sweeps.end(command.connections().await.ok()),
+                Some(Event::Ready) => break,
+                other => return Err(failure(other)),
+            }
+            inside.send(&Order::Proceed, None)?;
+        }
+        if !replacement.is_empty() {
+            *self.command.lock() = replacement.to_vec();
+        }
+        drop(closed);
+        let began = Instant::now();
+        loop {
+            let now = command.connections().await?;
+            ensure!(!command.ending.is_cancelled(), "the new command has ended, and the run with it");
+            awaited.retain(|&port| !now.listens_on(port));
+            let Some(port) = awaited.first() else { return Ok(command.gate.pass().await?) };
+            ensure!(
+                began.elapsed() < STARTUP_PATIENCE,
+                "the new command runs, but has not listened on its port {port} within {STARTUP_PATIENCE:?}"
+            );
+            sleep(LOOK_PERIOD).await;
+        }
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("stopped before the command's last changes or output were confirmed")]
+struct Stopped;
+
+fn source(stream: OwnedFd) -> io::Result<Arc<Source>> {
+    rustix::io::ioctl_fionbio(&stream, true)?;
+    Source::new(stream)
+}
+
+fn failure(event: Option<Event>) -> anyhow::Error {
+    match event {
+        Some(Event::CannotRun(failure)) => failure.into(),
+        Some(Event::Complaint(why)) => anyhow!(why),
+        Some(_) => anyhow!("the run has too many open files"),
+        None => anyhow!("the run is ending, or can start no more threads"),
+    }
+}

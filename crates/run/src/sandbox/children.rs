@@ -1,0 +1,184 @@
+//! The children of the sandbox's first process: the command, the jobs of `keelbox exec`, and orphans.
+//!
+//! One thread reaps them all. No child is started once the command has ended for good.
+
+use super::channel::{Channel, Event};
+use anyhow::{Result, ensure};
+use parking_lot::{Condvar, Mutex};
+use rustix::io::retry_on_intr;
+use rustix::process::{self, Pid, PidfdFlags, Signal, WaitId, WaitIdOptions, WaitOptions, WaitStatus};
+use std::collections::HashMap;
+use std::io;
+use std::os::fd::OwnedFd;
+use std::process::Command;
+use std::sync::mpsc;
+
+pub(super) const ENDING: &str = "the run is ending";
+
+pub fn killed_by(signal: i32) -> u8 {
+    128 + signal as u8
+}
+
+pub(super) struct Children {
+    /// Held while a child is started or reaped, so that none is reaped before it is known. Starting one may wait for the volume.
+    births: Mutex<Births>,
+    lead: Mutex<Lead>,
+    has_restarted: Condvar,
+}
+
+#[derive(Default)]
+struct Births {
+    is_over: bool,
+    jobs: HashMap<Pid, mpsc::Sender<u8>>,
+}
+
+/// The command itself.
+struct Lead {
+    /// `None` once it has been reaped.
+    pid: Option<Pid>,
+    is_restarting: bool,
+    /// The run has been asked to stop, so the command gets no successor.
+    is_stopping: bool,
+}
+
+pub(super) struct Job {
+    pub pid: Pid,
+    /// Readable once it has ended.
+    pub handle: OwnedFd,
+    pub status: mpsc::Receiver<u8>,
+}
+
+/// While this lives, the command's end is not the run's.
+pub(super) struct Succession<'a> {
+    children: &'a Children,
+    /// Readable once the old command has ended.
+    pub old: OwnedFd,
+}
+
+impl Children {
+    pub fn new(command: Pid) -> Self {
+        let lead = Lead { pid: Some(command), is_restarting: false, is_stopping: false };
+        Self { births: Mutex::default(), lead: lead.into(), has_restarted: Condvar::new() }
+    }
+
+    pub fn signal_command(&self, signal: Signal, group: bool) {
+        let mut lead = self.lead.lock();
+        lead.is_stopping |=
+            signal == Signal::TERM || (lead.is_restarting && [Signal::INT, Signal::QUIT].contains(&signal));
+        lead.pid.into_iter().for_each(|pid| send(pid, signal, group));
+    }
+
+    pub fn start_job(&self, mut command: Command) -> io::Result<Job> {
+        let mut births = self.births.lock();
+        if births.is_over {
+            return Err(io::Error::other(ENDING));
+        }
+        let (pid, (tell, status)) = (Pid::from_child(&command.spawn()?), mpsc::channel());
+        births.jobs.insert(pid, tell);
+        let handle =
+            process::pidfd_open(pid, PidfdFlags::empty()).inspect_err(|_| send(pid, Signal::KILL, true));
+        Ok(Job { pid, handle: handle?, status })
+    }
+
+    /// Gives `look` the jobs that run. None starts meanwhile, and no process id is freed by us.
+    pub fn with_jobs<T>(&self, look: impl FnOnce(&[Pid]) -> T) -> T {
+        let births = self.births.lock();
+        look(&Vec::from_iter(births.jobs.keys().copied()))
+    }
+
+    /// Sends the command SIGTERM.
+    pub fn begin_restart(&self) -> Result<Succession<'_>> {
+        let (_births, mut lead) = (self.births.lock(), self.lead.lock());
+        let Some(pid) = lead.pid.filter(|_| !lead.is_stopping) else { anyhow::bail!(ENDING) };
+        ensure!(!lead.is_restarting, "another restart is under way");
+        let old = process::pidfd_open(pid, PidfdFlags::empty())?;
+        lead.is_restarting = true;
+        send(pid, Signal::TERM, false);
+        Ok(Succession { children: self, old })
+    }
+
+    /// Reaps until the command has ended with no successor, and gives its status.
+    pub fn reap(&self, events: &Channel) -> Result<u8> {
+        let any_news = WaitIdOptions::EXITED | WaitIdOptions::STOPPED | WaitIdOptions::NOWAIT;
+        loop {
+            retry_on_intr(|| process::waitid(WaitId::All, any_news))?;
+            let mut births = self.births.lock();
+            let Some((pid, status)) = process::wait(WaitOptions::UNTRACED | WaitOptions::NOHANG)? else {
+                continue;
+            };
+            births.note(pid, status);
+            let mut lead = self.lead.lock();
+            drop(births);
+            if lead.pid != Some(pid) {
+                continue;
+            } else if let Some(status) = as_a_shell_gives(status) {
+                lead.pid = None;
+                self.has_restarted.wait_while(&mut lead, |lead| lead.is_restarting);
+                if lead.pid.is_none() {
+                    return Ok(status);
+                }
+            } else if status.stopping_signal() == Some(Signal::TSTP.as_raw()) {
+                events.send(&Event::Suspended, None)?;
+            }
+        }
+    }
+
+    /// The kernel would kill them when we end, but then take the mount away while their pages are still being written back.
+    pub fn end_all(&self) -> Result<()> {
+        ensure!(process::getpid().is_init(), "the sandbox has no namespace of its own");
+        let mut births = self.births.lock();
+        births.is_over = true;
+        // The group of the first process stands for all others in the namespace.
+        send(Pid::INIT, Signal::KILL, true);
+        while let Ok(Some((pid, status))) = retry_on_intr(|| process::wait(WaitOptions::empty())) {
+            births.note(pid, status);
+        }
+        Ok(())
+    }
+}
+
+impl Births {
+    fn note(&mut self, pid: Pid, status: WaitStatus) {
+        if let Some(status) = as_a_shell_gives(status)
+            && let Some(tell) = self.jobs.remove(&pid)
+        {
+            let _ = tell.send(status);
+        }
+    }
+}
+
+impl Succession<'_> {
+    pub fn is_called_off(&self) -> bool {
+        self.children.lead.lock().is_stopping
+    }
+
+    pub fn start(&self, mut command: Command) -> io::Result<()> {
+        let _births = self.children.births.lock();
+        if self.is_called_off() {
+            return Err(io::Error::other(ENDING));
+        }
+        let pid = Pid::from_child(&command.spawn()?);
+        let mut lead = self.children.lead.lock();
+        lead.pid = Some(pid);
+        if lead.is_stopping {
+            send(pid, Signal::TERM, false);
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Succession<'_> {
+    fn drop(&mut self) {
+        self.children.lead.lock().is_restarting = false;
+        self.children.has_restarted.notify_one();
+    }
+}
+
+pub(super) fn send(pid: Pid, signal: Signal, group: bool) {
+    // It may have ended just now.
+    let _ = if group { process::kill_process_group(pid, signal) } else { process::kill_process(pid, signal) };
+}
+
+fn as_a_shell_gives(status: WaitStatus) -> Option<u8> {
+    status.exit_status().map(|code| code as u8).or(status.terminating_signal().map(killed_by))
+}

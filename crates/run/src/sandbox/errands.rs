@@ -1,0 +1,162 @@
+//! Starts commands in a sandbox that is already running: a job beside the command, or the command's successor.
+//!
+//! These threads descend from the one that started the command, so every restriction on it binds them too. They have a
+//! table of descriptors of their own, since a fork would otherwise copy, and then flush, the files that the syncer holds.
+
+use super::channel::{CannotRun, Channel, Event, Order};
+use super::children::{self, Children, Job};
+use super::launch::Launch;
+use super::leftovers;
+use super::streams::{self, Inner, Wiring};
+use crate::sys;
+use anyhow::{Context, Result, ensure};
+use parking_lot::Mutex;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::io::retry_on_intr;
+use rustix::process::{self, Resource, Rlimit, Signal};
+use serde::{Deserialize, Serialize};
+use std::ffi::OsString;
+use std::fs::File;
+use std::os::fd::AsFd;
+use std::process::Command;
+use std::sync::Arc;
+use std::{io, thread};
+
+/// A command that is to be restarted is killed if it has not ended this long after SIGTERM.
+const GRACE: Timespec = Timespec { tv_sec: 30, tv_nsec: 0 };
+
+/// Each comes with a channel of its own, and may end with [`Event::CannotRun`] or [`Event::Complaint`].
+#[derive(Serialize, Deserialize)]
+pub enum Errand {
+    /// It sends the job's streams, and starts it at [`Order::Proceed`]. It ends with [`Event::Exited`].
+    Job { command: Vec<OsString>, wiring: Wiring, terminal_type: Option<OsString> },
+    /// With no words, the command stays the same. It ends with [`Event::Ready`].
+    Restart { command: Vec<OsString> },
+}
+
+pub(super) struct Errands {
+    pub launch: Launch,
+    pub children: Arc<Children>,
+    /// What the command was last started as.
+    pub command: Mutex<Vec<OsString>>,
+    pub wiring: Wiring,
+}
+
+struct Runner {
+    errands: Errands,
+    streams: Inner,
+    open_files: Rlimit,
+}
+
+impl Errands {
+    /// Call it before any file of the volume is opened, and before our own limits are raised. `streams` are the command's.
+    pub fn start(self, requests: Channel, Inner([input, output, errors]): Inner) -> io::Result<()> {
+        let open_files = process::getrlimit(Resource::Nofile);
+        sys::spawn_with_only([requests.0, input, output, errors], move |[requests, streams @ ..]| {
+            // No other descriptor may get the number of a standard stream.
+            let _standard = [(); 3].map(|()| File::open("/dev/null"));
+            let runner = Arc::new(Runner { errands: self, streams: Inner(streams), open_files });
+            let requests = Channel(requests);
+            while let Ok(Some((_, channel))) = requests.receive::<bool>() {
+                let (runner, Some(channel)) = (runner.clone(), channel.map(Channel)) else { continue };
+                // If it fails, the channel is closed.
+                let _ = thread::Builder::new().spawn(move || {
+                    let _ = channel.send(&runner.run(&channel).unwrap_or_else(Event::complaint), None);
+                });
+            }
+        })
+    }
+}
+
+impl Runner {
+    fn run(&self, channel: &Channel) -> Result<Event> {
+        match channel.receive()?.context("it was called off")?.0 {
+            Errand::Job { command, wiring, terminal_type } => {
+                self.run_job(channel, &command, &wiring, terminal_type)
+            }
+            Errand::Restart { command } => self.restart(channel, command),
+        }
+    }
+
+    fn command(&self, words: &[OsString]) -> Command {
+        let mut command = self.errands.launch.command(words);
+        self.errands.launch.choose_folder(&mut command);
+        sys::undo_our_settings(&mut command, self.open_files);
+        command
+    }
+
+    fn run_job(
+        &self,
+        channel: &Channel,
+        words: &[OsString],
+        wiring: &Wiring,
+        terminal_type: Option<OsString>,
+    ) -> Result<Event> {
+        ensure!(!words.is_empty(), "no command was given");
+        let (inner, outer) = streams::create(wiring)?;
+        outer.into_iter().try_for_each(|end| channel.send(&Event::Descriptor, Some(end.as_fd())))?;
+        await_order(channel)?;
+        let mut command = self.command(words);
+        command.envs(terminal_type.map(|it| ("TERM", it)));
+        // A terminal seems to end when nobody has it open, yet `/dev/tty` can open it again.
+        let _terminal = wiring.interactive.then(|| inner.0[0].try_clone());
+        inner.give_to(&mut command);
+        sys::lead_session(&mut command, wiring.interactive);
+        match self.errands.children.start_job(command) {
+            Ok(job) => follow(channel, &job).map(Event::Exited),
+            Err(error) => Ok(Event::CannotRun(self.errands.launch.cannot_run(words, &error))),
+        }
+    }
+
+    fn restart(&self, channel: &Channel, replacement: Vec<OsString>) -> Result<Event> {
+        let Errands { launch, children, command, wiring } = &self.errands;
+        let mut command = command.lock();
+        let succession = children.begin_restart()?;
+        retry_on_intr(|| poll(&mut [PollFd::new(&succession.old, PollFlags::IN)], Some(&GRACE)))?;
+        if leftovers::are_there(children)? {
+            // The gate must learn which connections the kill will close.
+            channel.send(&Event::Sweeping, None)?;
+            await_order(channel)?;
+            leftovers::kill(children)?;
+            channel.send(&Event::Swept, None)?;
+            await_order(channel)?;
+        }
+        let start = |words: &[OsString]| {
+            let mut next = self.command(words);
+            streams::lead_group(&mut next, wiring);
+            self.streams.try_clone()?.give_to(&mut next);
+            succession.start(next)
+        };
+        let words = if replacement.is_empty() { command.clone() } else { replacement };
+        let Err(error) = start(&words) else {
+            *command = words;
+            return Ok(Event::Ready);
+        };
+        ensure!(!succession.is_called_off(), children::ENDING);
+        let failure = launch.cannot_run(&words, &error);
+        let sequel = if start(&command).is_ok() { "; the old command has been started again" } else { "" };
+        Ok(Event::CannotRun(CannotRun::new(failure.status, format!("{failure}{sequel}"))))
+    }
+}
+
+fn await_order(channel: &Channel) -> Result<()> {
+    ensure!(matches!(channel.receive()?, Some((Order::Proceed, _))), "it was called off");
+    Ok(())
+}
+
+/// Passes signals on until the job has ended, and gives its status.
+fn follow(channel: &Channel, job: &Job) -> Result<u8> {
+    loop {
+        let mut watched = [PollFd::new(&job.handle, PollFlags::IN), PollFd::new(&channel.0, PollFlags::IN)];
+        retry_on_intr(|| poll(&mut watched, None))?;
+        if !watched[0].revents().is_empty() {
+            return Ok(job.status.recv()?);
+        }
+        let Ok(Some((Order::Signal { number, group }, _))) = channel.receive() else {
+            // As when a terminal hangs up.
+            [Signal::HUP, Signal::CONT].into_iter().for_each(|signal| children::send(job.pid, signal, true));
+            anyhow::bail!("it was called off");
+        };
+        Signal::from_named_raw(number).into_iter().for_each(|signal| children::send(job.pid, signal, group));
+    }
+}

@@ -1,0 +1,35 @@
+//! The signals that we pass on to a command, and how long one that asks for a stop is kept waiting.
+
+use futures::{Stream, StreamExt, channel::mpsc, stream};
+use rustix::process::Signal;
+use std::io;
+use std::time::Duration;
+use tokio::signal::unix::{SignalKind, signal};
+
+/// A terminal sends these to a whole process group, so we do too. SIGHUP goes there only if our terminal has hung up.
+pub const GROUP_SIGNALS: [Signal; 6] =
+    [Signal::HUP, Signal::INT, Signal::QUIT, Signal::TSTP, Signal::CONT, Signal::WINCH];
+pub const OTHER_SIGNALS: [Signal; 4] = [Signal::TERM, Signal::USR1, Signal::USR2, Signal::ALARM];
+pub const STOP_SIGNALS: [Signal; 3] = [Signal::INT, Signal::TERM, Signal::QUIT];
+/// Asked to stop while the command runs, we wait this long for a fleet or a reader that has stalled. A failover takes less.
+pub const STOP_PATIENCE: Duration = Duration::from_secs(5);
+
+pub struct Arrival {
+    pub signal: Signal,
+    /// It is a key, which the command's own terminal turns into the signal.
+    pub is_typed: bool,
+}
+
+/// Also gives a function that adds a key to the arrivals.
+pub fn listen(
+    kinds: impl Iterator<Item = Signal>,
+) -> io::Result<(impl FnMut(Signal) + Send + 'static, impl Stream<Item = Arrival> + Unpin)> {
+    let listen = |kind: Signal| {
+        let mut arrivals = signal(SignalKind::from_raw(kind.as_raw()))?;
+        Ok(stream::poll_fn(move |context| arrivals.poll_recv(context))
+            .map(move |()| Arrival { signal: kind, is_typed: false }))
+    };
+    let sent = stream::select_all(kinds.map(listen).collect::<io::Result<Vec<_>>>()?);
+    let (mut keys, typed) = mpsc::channel(STOP_SIGNALS.len());
+    Ok((move |signal| drop(keys.try_send(Arrival { signal, is_typed: true })), stream::select(sent, typed)))
+}

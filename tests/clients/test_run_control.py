@@ -1,0 +1,395 @@
+"""`keelbox exec` works beside a run's command, and `keelbox restart` replaces it."""
+
+import http.client
+import os
+import random
+import shlex
+import signal
+import socket
+import stat
+import subprocess
+import sys
+import threading
+import time
+from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+
+import pytest
+from fleet import KEELBOX, Fleet, running
+from lab import Labs
+from programs import (
+    PATIENCE,
+    Process,
+    Runner,
+    dial,
+    eventually,
+    free_port,
+    is_silent,
+    ledger_paused,
+    python,
+    read_line,
+    shell,
+)
+from test_run_wrapper import login_shell
+
+IDLE = shell("echo ready; exec sleep 600")
+# It answers each request with its version and its process, after adding the request to a file.
+APPLICATION = """
+import os, time
+def make(version):
+    def application(request, respond):
+        time.sleep(0.01)
+        with open("requests", "a") as log:
+            log.write(request["PATH_INFO"] + "\\n")
+        respond("200 OK", [])
+        return [f"{version} {os.getpid()}".encode()]
+    return application
+"""
+
+
+@pytest.fixture(scope="module")
+def fleet(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Fleet]:
+    """These tests pause the ledger, so they keep off the shared fleet."""
+    with running(tmp_path_factory.mktemp("control"), "--tenants", "1", "--ledger-rtt", "30ms") as started:
+        yield started
+
+
+@dataclass
+class Control:
+    path: Path
+
+    @property
+    def flag(self) -> str:
+        return f"--control={self.path}"
+
+    def argv(self, verb: str, command: Sequence[str]) -> list[str]:
+        return [str(KEELBOX), verb, self.flag, *["--"] * bool(command), *command]
+
+    @contextmanager
+    def start(self, command: Sequence[str], verb: str = "exec") -> Iterator[Process]:
+        pipe = subprocess.PIPE
+        with subprocess.Popen(
+            self.argv(verb, command), stdin=pipe, stdout=pipe, stderr=pipe, bufsize=0
+        ) as it:
+            try:
+                yield it
+            finally:
+                it.kill()
+
+    def finish(
+        self, command: Sequence[str], verb: str = "exec", given: bytes = b""
+    ) -> tuple[int, bytes, str]:
+        with self.start(command, verb) as process:
+            output, errors = process.communicate(given, timeout=PATIENCE)
+            return process.returncode, output, errors.decode()
+
+    def output(self, command: Sequence[str]) -> str:
+        status, output, errors = self.finish(command)
+        assert status == 0, errors
+        return output.decode()
+
+    def restart(self, command: Sequence[str] = ()) -> None:
+        assert self.finish(command, "restart") == (0, b"", "")
+
+
+@pytest.fixture
+def control(tmp_path: Path) -> Control:
+    """Its path is too long for a socket's address."""
+    (folder := tmp_path / ("long" * 30)).mkdir()
+    return Control(folder / "run.sock")
+
+
+@pytest.fixture
+def idle(runner: Runner, control: Control) -> Iterator[Process]:
+    with runner.start(IDLE, control.flag, wrapper=["prlimit", "--nofile=999:"]) as run:
+        assert read_line(run.stdout) == "ready\n"
+        yield run
+
+
+def test_a_job_has_streams_and_a_status_and_leaves_the_run_alone(
+    runner: Runner, control: Control, idle: Process
+) -> None:
+    data = random.Random(1).randbytes(5 << 20)
+    assert control.finish(shell("tee kept; echo oops >&2; exit 3"), given=data) == (3, data, "oops\n")
+    assert control.finish(shell("kill -KILL $$"))[0] == 137
+    for command, expected in [("no-such-program", 127), ("/volume/kept", 126)]:
+        status, _, errors = control.finish([command])
+        assert status == expected and f"keelbox exec: cannot run {command}" in errors
+    status, _, errors = control.finish(["echo", "x" * 70_000])
+    assert status == 125 and "limited to 64 KiB" in errors
+    piped = subprocess.run(
+        f"{shlex.join(control.argv('exec', ['yes']))} | head -1",
+        shell=True,
+        capture_output=True,
+        check=True,
+        timeout=PATIENCE,
+    )
+    assert piped.stdout == b"y\n"
+    with ThreadPoolExecutor(20) as pool:
+        assert list(pool.map(lambda it: int(control.output(["echo", str(it)])), range(60))) == list(range(60))
+    assert idle.poll() is None
+    idle.terminate()
+    assert idle.wait(PATIENCE) == 128 + signal.SIGTERM and not control.path.exists()
+    assert runner.finish(["cat", "kept"]) == (0, data, "")
+    status, _, errors = control.finish(["true"])
+    assert status == 125 and "no run can be reached" in errors
+
+
+def test_a_job_and_a_successor_are_confined_as_the_command_is(
+    runner: Runner, control: Control, tmp_path: Path
+) -> None:
+    script = f"""
+import os, resource, socket, sys, time
+def error(attempt):
+    try:
+        attempt()
+    except OSError as error:
+        return error.errno
+os.chdir({str(control.path.parent)!r})
+reached = error(lambda: socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET).connect("run.sock"))
+facts = [bool(reached), error(lambda: open({str(tmp_path / "new")!r}, "w")), "KEELBOX_SECRET" in os.environ]
+facts += [os.environ["PWD"], os.environ["HOME"], os.listdir("/proc/self/fd"), resource.getrlimit(resource.RLIMIT_NOFILE)]
+facts += [os.readlink("/proc/self/ns/" + kind) for kind in ["net", "mnt", "pid", "ipc"]]
+print(facts + [it for it in open("/proc/self/status") if it.startswith(("Cap", "Seccomp", "NoNew", "SigBlk"))])
+time.sleep(int(sys.argv[1]))
+"""
+    with runner.start([*python(script), "600"], control.flag, wrapper=["prlimit", "--nofile=999:"]) as run:
+        facts = read_line(run.stdout)
+        assert facts.startswith("[True, 30, False, '/volume', '/keelbox-home', ['0', '1', '2', '3'], (999,")
+        assert control.output([*python(script), "0"]) == facts
+        control.restart()
+        assert read_line(run.stdout) == facts
+        assert stat.S_IMODE(control.path.stat().st_mode) == 0o600
+
+
+@pytest.mark.usefixtures("idle")
+def test_all_that_a_client_hears_waits_for_the_ledger(fleet: Fleet, control: Control) -> None:
+    control.output(["touch", "warm"])
+    commands = [shell("echo 1 >a; echo out"), shell("echo err >&2"), ["false"], ["no-such-program"]]
+    with ledger_paused(fleet), ThreadPoolExecutor() as pool, control.start([], "restart") as restart:
+        with control.start(commands[0]) as speaker, control.start(commands[1]) as complainer:
+            assert is_silent(speaker.stdout, 1.5) and is_silent(complainer.stderr)
+        waiting = [pool.submit(control.finish, command) for command in commands]
+        time.sleep(1.5)
+        assert not any(it.done() for it in waiting) and restart.poll() is None
+        for replica in fleet.cluster["ledger"]:
+            os.kill(replica["pid"], signal.SIGCONT)
+        assert [it.result()[:2] for it in waiting] == [(0, b"out\n"), (0, b""), (1, b""), (127, b"")]
+        assert restart.wait(PATIENCE) == 0
+
+
+@pytest.mark.usefixtures("idle")
+def test_signals_reach_a_job_and_end_its_wait_for_the_fleet(fleet: Fleet, control: Control) -> None:
+    script = (
+        'for s in HUP INT USR1; do trap "echo $s" $s; done; echo ready; while :; do sleep 0.05 || :; done'
+    )
+    with control.start(shell(script)) as job:
+        assert read_line(job.stdout) == "ready\n"
+        for name in ["HUP", "INT", "USR1"]:
+            job.send_signal(signal.Signals[f"SIG{name}"])
+            assert read_line(job.stdout) == f"{name}\n"
+        job.terminate()
+        assert job.wait(PATIENCE) == 128 + signal.SIGTERM
+    with control.start(shell("trap 'touch hung-up; exit' HUP; echo ready; sleep 600 & wait")) as job:
+        assert read_line(job.stdout) == "ready\n"
+    eventually(lambda: control.output(["ls"]) == "hung-up\n")
+    with control.start(IDLE) as job:
+        assert read_line(job.stdout) == "ready\n"
+        with ledger_paused(fleet):
+            job.terminate()
+            assert job.wait(PATIENCE) == 75
+
+
+@pytest.mark.usefixtures("idle")
+def test_a_job_has_a_terminal_and_job_control(runner: Runner, control: Control) -> None:
+    with login_shell(runner) as terminal:
+        terminal.resize(30, 100)
+        terminal.type("before=$(stty -g)\n", "outer> ")
+        inner = control.argv("exec", ["env", "PS1=in\\145r> ", "bash", "--norc"])
+        terminal.type(shlex.join(inner) + "\n", "iner> ")
+        terminal.type("pwd; stty size\n", "/volume\r\n30 100\r\n")
+        terminal.resize(40, 120)
+        terminal.type("until stty size | grep 40; do :; done\n", "40 120")
+        terminal.type("sh -c 'echo $((6*7)); exec sleep 600'\n", "42")
+        terminal.type("\x03", "iner> ")
+        terminal.type("sh -c 'echo $((6*8)); exec sleep 600'\n", "48")
+        terminal.type("\x1a", "Stopped")
+        terminal.type("kill -KILL %1; while kill -0 %1; do sleep 0.1; done; echo $((6*9))x\n", "54x")
+        terminal.type("exit 9\n", "outer> ")
+        terminal.type('echo "status $?"; test $before = $(stty -g); echo "same $?"\n', "status 9\r\nsame 0")
+
+
+@pytest.mark.parametrize("ending", ["taken over", "killed", "stopped"])
+def test_a_job_ends_with_its_run(runner: Runner, control: Control, idle: Process, ending: str) -> None:
+    with control.start(IDLE) as job:
+        assert read_line(job.stdout) == "ready\n"
+        if ending == "taken over":
+            runner.output(["true"])
+        else:
+            idle.send_signal(signal.SIGKILL if ending == "killed" else signal.SIGTERM)
+        assert job.wait(PATIENCE) == (137 if ending == "stopped" else 75)
+    idle.wait(PATIENCE)
+    assert runner.output(["echo", "again"], control.flag) == "again\n"
+
+
+def test_a_path_that_is_in_use_takes_nothing_over(runner: Runner, control: Control, idle: Process) -> None:
+    (notes := control.path.with_name("notes")).write_text("mine")
+    for path, why in [(control.path, "use `keelbox exec`"), (notes, "not a socket")]:
+        status, _, errors = runner.finish(["true"], f"--control={path}")
+        assert status == 125 and why in errors
+    assert (
+        control.output(["echo", "alive"]) == "alive\n" and notes.read_text() == "mine" and idle.poll() is None
+    )
+
+
+class Clients:
+    """Eight of them, each of which sends its next request as soon as it has an answer."""
+
+    def __init__(self, port: int) -> None:
+        self.port, self.is_done = port, threading.Event()
+        self.answers: dict[str, str] = {}
+
+    def work(self, client: int) -> None:
+        while not self.is_done.is_set():
+            path, connection = (
+                f"/{client}/{time.monotonic_ns()}",
+                http.client.HTTPConnection("127.0.0.1", self.port, PATIENCE),
+            )
+            connection.request("GET", path)
+            answer = connection.getresponse()
+            assert answer.status == 200
+            self.answers[path] = answer.read().decode()
+            connection.close()
+
+    @contextmanager
+    def busy(self) -> Iterator[None]:
+        dial(self.port).close()
+        with ThreadPoolExecutor(8) as pool:
+            self.workers = [pool.submit(self.work, client) for client in range(8)]
+            try:
+                yield
+            finally:
+                self.is_done.set()
+            for worker in self.workers:
+                worker.result()
+
+    def await_new(self, prefix: str, known: set[str]) -> set[str]:
+        """Waits until the last twenty answers are all unknown and start so. Gives all that have come."""
+
+        def are_new() -> bool:
+            assert not [worker.result() for worker in self.workers if worker.done()]
+            last = list(self.answers.values())[-20:]
+            return len(last) == 20 and all(it.startswith(prefix) and it not in known for it in last)
+
+        eventually(are_new)
+        return set(self.answers.values())
+
+
+def gunicorn(folder: Path, version: str) -> list[str]:
+    (folder / "application.py").write_text(APPLICATION)
+    flags = ["--workers=2", "--log-level=warning", f"--pythonpath={folder}"]
+    return [sys.executable, "-m", "gunicorn", *flags, f"application:make({version!r})"]
+
+
+def abrupt_server(_: Path, version: str) -> list[str]:
+    """SIGTERM kills it wherever it is, and it listens only after a while."""
+    return python(f"""{APPLICATION}
+from wsgiref.simple_server import WSGIRequestHandler, WSGIServer, make_server
+WSGIRequestHandler.log_message, WSGIServer.request_queue_size = lambda *_: None, 64
+time.sleep(0.3)
+make_server("127.0.0.1", 8000, make({version!r})).serve_forever()
+""")
+
+
+@pytest.mark.parametrize("kind", ["gunicorn", "abrupt"])
+def test_a_restart_loses_no_request(runner: Runner, control: Control, tmp_path: Path, kind: str) -> None:
+    server, clients = gunicorn if kind == "gunicorn" else abrupt_server, Clients(free_port())
+    with runner.start(
+        server(tmp_path, "one"), control.flag, f"--publish=127.0.0.1:{clients.port}=8000"
+    ) as run:
+        with clients.busy():
+            known = clients.await_new("one", set())
+            for version, replacement in [("one", []), ("two", server(tmp_path, "two")), ("two", [])]:
+                control.restart(replacement)
+                known = clients.await_new(version, known)
+            status, _, errors = control.finish(["no-such-program"], "restart")
+            assert status == 127 and "the old command has been started again" in errors
+            clients.await_new("two", known)
+        assert run.poll() is None
+    assert sorted(runner.output(["cat", "requests"]).split()) == sorted(clients.answers)
+
+
+def test_gunicorn_reloads_gracefully(runner: Runner, tmp_path: Path) -> None:
+    clients = Clients(free_port())
+    with (
+        runner.start(gunicorn(tmp_path, "one"), f"--publish=127.0.0.1:{clients.port}=8000") as run,
+        clients.busy(),
+    ):
+        known = clients.await_new("one", set())
+        for _ in range(3):
+            run.send_signal(signal.SIGHUP)
+            known = clients.await_new("one", known)
+
+
+def test_a_restart_spares_jobs_and_resets_what_it_cuts(runner: Runner, control: Control) -> None:
+    half_answer = """
+import os, socket, time
+client = socket.create_server(("127.0.0.1", 8000)).accept()[0]
+if os.fork() == 0:
+    os.setsid()
+    client.sendall(b"half")
+time.sleep(600)
+"""
+    caller = "import socket; it = socket.create_connection(('127.0.0.1', 9000)); print('ready'); it.sendall(input().encode())"
+    port = free_port()
+    with socket.create_server(("127.0.0.1", 0)) as outside:
+        flags = [f"--publish=127.0.0.1:{port}=8000", f"--connect=9000=127.0.0.1:{outside.getsockname()[1]}"]
+        with runner.start(python(half_answer), control.flag, *flags), dial(port) as client:
+            assert client.recv(100) == b"half"
+            with control.start(python(caller)) as job, outside.accept()[0] as called:
+                assert read_line(job.stdout) == "ready\n"
+                control.restart()
+                with pytest.raises(ConnectionResetError):
+                    client.recv(100)
+                assert job.communicate(b"whole\n", PATIENCE) == (b"", b"") and job.returncode == 0
+                assert called.makefile("rb").read() == b"whole"
+            with dial(port) as again:
+                assert again.recv(100) == b"half"
+
+
+def test_a_restart_that_fails_or_is_overtaken_ends_the_run(runner: Runner, control: Control) -> None:
+    with runner.start(IDLE, control.flag, f"--publish=127.0.0.1:{free_port()}=8000") as run:
+        assert read_line(run.stdout) == "ready\n"
+        status, _, errors = control.finish(shell("exit 4"), "restart")
+        assert status == 125 and "the new command has ended" in errors and run.wait(PATIENCE) == 4
+    slow = shell("trap 'trap \"exit 5\" TERM; echo stopping' TERM; echo ready; while :; do sleep 0.05; done")
+    with runner.start(slow, control.flag) as run:
+        assert read_line(run.stdout) == "ready\n"
+        with control.start([], "restart") as restart:
+            assert read_line(run.stdout) == "stopping\n"
+            run.terminate()
+            assert restart.wait(PATIENCE) == 125 and run.wait(PATIENCE) == 5
+            assert run.communicate()[0] == b""
+
+
+def test_a_replacement_stays_when_the_run_starts_afresh(labs: Labs, control: Control) -> None:
+    lab = labs.start(hosts=3, rtt="30ms")
+    runner = Runner(lab, lab.tenants[0])
+    second = python(
+        "import redis; r = redis.Redis(); print('second', r.get('n')); input(); print(r.incr('n')); input()"
+    )
+    with runner.start(IDLE, control.flag, "--records=6379", "--restart") as run:
+        assert read_line(run.stdout) == "ready\n" and run.stdin is not None
+        control.restart(second)
+        assert read_line(run.stdout) == "second None\n"
+        owner = lab.owner(runner.tenant)
+        with lab.paused(*lab.replicas):
+            time.sleep(1.2)
+            run.stdin.write(b"go\n")
+            assert is_silent(run.stdout, 1)
+            lab.kill(owner, *lab.replicas)
+        lab.start(*lab.replicas)
+        assert read_line(run.stdout) == "second None\n" and control.output(["echo", "here"]) == "here\n"
