@@ -151,9 +151,10 @@ def error(attempt):
 os.chdir({str(control.path.parent)!r})
 reached = error(lambda: socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET).connect("run.sock"))
 facts = [bool(reached), error(lambda: open({str(tmp_path / "new")!r}, "w")), "KEELBOX_SECRET" in os.environ]
-facts += [os.environ["PWD"], os.environ["HOME"], os.listdir("/proc/self/fd"), resource.getrlimit(resource.RLIMIT_NOFILE)]
+facts += [os.environ["PWD"], os.environ["HOME"], os.listdir("/proc/self/fd")]
+facts += [resource.getrlimit(resource.RLIMIT_NOFILE)]
 facts += [os.readlink("/proc/self/ns/" + kind) for kind in ["net", "mnt", "pid", "ipc"]]
-print(facts + [it for it in open("/proc/self/status") if it.startswith(("Cap", "Seccomp", "NoNew", "SigBlk"))])
+print(facts + [it for it in open("/proc/self/status") if it.startswith(("Cap", "Seccomp", "NoN", "SigBlk"))])
 time.sleep(int(sys.argv[1]))
 """
     with runner.start([*python(script), "600"], control.flag, wrapper=["prlimit", "--nofile=999:"]) as run:
@@ -343,7 +344,8 @@ if os.fork() == 0:
     client.sendall(b"half")
 time.sleep(600)
 """
-    caller = "import socket; it = socket.create_connection(('127.0.0.1', 9000)); print('ready'); it.sendall(input().encode())"
+    caller = "import socket; it = socket.create_connection(('127.0.0.1', 9000))\n"
+    caller += "print('ready'); it.sendall(input().encode())"
     port = free_port()
     with socket.create_server(("127.0.0.1", 0)) as outside:
         flags = [f"--publish=127.0.0.1:{port}=8000", f"--connect=9000=127.0.0.1:{outside.getsockname()[1]}"]
