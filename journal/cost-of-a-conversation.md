@@ -47,7 +47,7 @@ A late script that has had to wait for its turn now first tries again as short w
 | After | 18.6, 15.4, 5.0 | 80, 123, 2,791 |
 
 Retrying only those that found no sandbox ready was the first try, and gained nothing. **Scripts on random keys still have long tails** on so busy a machine. The likely cause is that a read from the disk needs a dry run,
-and a tenant has one sandbox for those, so they too go through long work.
+and a tenant has one sandbox for those, so they too go through long work. These runs were also before the fix of [B390](bugs/B390-sandboxes-died-of-freed-memory.md), which may have had a part.
 
 ## Against Valkey
 

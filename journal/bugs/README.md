@@ -265,3 +265,4 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B456](B456-a-replaced-tenant-counts-as-living.md) | A lost tenant counted as living for an hour after its name was used again | fixed |
 | [B370](B370-old-cargo-stops-healing.md) | An old head's cargo keeps a reinstated tenant from healing | fixed |
 | [B360](B360-counts-walked-every-write.md) | Each `DBSIZE` in a transaction walked all its earlier writes | fixed |
+| [B390](B390-sandboxes-died-of-freed-memory.md) | Shared sandboxes died of memory that they had freed | fixed |

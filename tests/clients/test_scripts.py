@@ -43,7 +43,12 @@ def sha(script: str) -> str:
 
 def sandboxes(lab: Lab, host: str) -> list[int]:
     threads = Path(f"/proc/{lab.process_status(host)['Pid']}/task").iterdir()
-    return [int(pid) for thread in threads for pid in (thread / "children").read_text().split()]
+    children = []
+    for thread in threads:
+        # A thread for the disk may have ended.
+        with suppress(FileNotFoundError, ProcessLookupError):
+            children += (thread / "children").read_text().split()
+    return [int(pid) for pid in children]
 
 
 @pytest.mark.needs("valkey-server")
@@ -186,6 +191,7 @@ def test_a_script_may_outgrow_a_small_sandbox(fleet: Fleet, tenant: Tenant) -> N
     assert client("EVAL", CALL, 0, "LRANGE", "list", 0, -1) == values
 
 
+@pytest.mark.bug("B390")
 def test_many_tenants_share_few_sandboxes_and_nothing_in_them(labs: Labs) -> None:
     lab = labs.start(hosts=1, tenants=120)
     clients, host = [lab.connect(it) for it in lab.tenants], lab.owner(lab.tenants[0])
@@ -195,12 +201,15 @@ def test_many_tenants_share_few_sandboxes_and_nothing_in_them(labs: Labs) -> Non
         + "function() end," * 300
         + "} return redis.call('append', 'k', ARGV[1]) and redis.call('get', 'k')"
     )
+    started = set[int]()
     for number, client in enumerate(clients):
         assert client("EVALSHA", sha(script), 0, number).startswith("NOSCRIPT")
         assert client("EVAL", script, 0, number) == b"%d" % number
+        started.update(sandboxes(lab, host))
     for number, client in enumerate(clients):
         assert client("EVALSHA", sha(script), 0, "!") == b"%d!" % number
-    assert 1 <= len(sandboxes(lab, host)) <= 8
+        started.update(sandboxes(lab, host))
+    assert sandboxes(lab, host) and len(started) <= 8
 
 
 @pytest.mark.flood

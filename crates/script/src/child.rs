@@ -10,12 +10,13 @@ use std::{
     process::exit,
     rc::Rc,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::Instant,
 };
 
 use crate::{
     confinement::confine,
     link::Link,
-    lua::{self, Host, Vm},
+    lua::{self, Host, Vm, WEIGH_AFTER},
     message::{self, Order, Report},
 };
 
@@ -99,7 +100,8 @@ fn serve(memory_bytes: u64) -> Result<(), Box<dyn Error>> {
             }
         };
         let (end, text) = vm.run(start);
-        if vm.has_been_weighed() {
+        // Many states can each grow a little between their weighings.
+        if vm.has_been_weighed() || states.trimmed.is_none_or(|at| at.elapsed() >= WEIGH_AFTER) {
             states.trim(tenant, text.capacity())?;
         }
         enclave.borrow_mut().tell(Report::End(end), &mut [&text[..]].into_iter());
@@ -111,6 +113,7 @@ fn serve(memory_bytes: u64) -> Result<(), Box<dyn Error>> {
 struct States {
     all: BTreeMap<u64, (u64, Vm)>,
     turn: u64,
+    trimmed: Option<Instant>,
 }
 
 impl States {
@@ -124,7 +127,7 @@ impl States {
     /// Drops those that have kept the most bytes idle for longest. One that takes half of all goes first.
     ///
     /// Weights are only estimates. So if the next script would still lack room, the state of the tenant that ran `last` goes too,
-    /// and then the sandbox, while it is still that tenant's to lose.
+    /// and then the others, stalest first. Only if none of that helps does the sandbox go, which counts against that tenant.
     fn trim(&mut self, last: u64, reply_bytes: usize) -> Result<(), &'static str> {
         self.all.retain(|_, (_, vm)| vm.bytes() <= KEPT_BYTES / 2);
         while self.all.values().map(|(_, vm)| vm.bytes()).sum::<usize>() > KEPT_BYTES {
@@ -133,6 +136,11 @@ impl States {
         }
         let has_room =
             || black_box(&mut Vec::<u8>::new()).try_reserve(SPARE_BYTES.saturating_sub(reply_bytes)).is_ok();
-        (has_room() || self.all.remove(&last).is_some() && has_room()).then_some(()).ok_or("it is full")
+        while !has_room() {
+            let next = self.all.iter().min_by_key(|(tenant, (used, _))| (**tenant != last, *used));
+            self.all.remove(&next.map(|(tenant, _)| *tenant).ok_or("it is full")?);
+        }
+        self.trimmed = Some(Instant::now());
+        Ok(())
     }
 }

@@ -21,7 +21,7 @@ const START_PATIENCE: Duration = Duration::from_secs(2);
 /// dies at once. Each start is placed afresh.
 const START_TRIES: usize = 5;
 /// Or else jemalloc keeps what is freed, and that would count toward the limit.
-const ALLOCATOR_SETTINGS: &str = "narenas:1,retain:false,background_thread:false";
+const ALLOCATOR_SETTINGS: &str = "narenas:1,retain:false,dirty_decay_ms:0,background_thread:false";
 
 pub struct Process {
     pub link: Link,

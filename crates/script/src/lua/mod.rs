@@ -34,7 +34,7 @@ use crate::{
 /// A script looks whether it has been cancelled after so many instructions: a few microseconds.
 const STEPS_PER_LOOK: i32 = 1000;
 /// A state is weighed once it has run for so long, in which it cannot have grown by much.
-const WEIGH_AFTER: Duration = Duration::from_millis(2);
+pub const WEIGH_AFTER: Duration = Duration::from_millis(2);
 /// What a script takes once compiled, for each byte of its text, and what any object takes besides its contents.
 const COMPILED_BYTES: usize = 4;
 const OBJECT_BYTES: usize = 80;
