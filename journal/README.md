@@ -123,6 +123,8 @@ what is true now, and [the architecture page](../docs/architecture.md#the-rules)
 | Page | Decision |
 |---|---|
 | [operator-commands](operator-commands.md) | A command names the generation that it was asked against, so it is safe to repeat |
+| [levels](levels.md) | Two releases share a fleet by one number that only the operator raises, and a test reads the source for changed shapes |
+| [rolling-restarts](rolling-restarts.md) | What a roll costs clients, and why only a library that names itself is closed at once |
 | [archive](archive.md) | Segments are archived as they are, and a recovery seals each frame again under a new key |
 | [restore-and-backup](restore-and-backup.md) | A backup is the region's ciphertext, and a restore needs the tenant's consent and two copies |
 | [wrong-ports-and-old-bundles](wrong-ports-and-old-bundles.md) | What stops a host that swaps its ports, keeps an old bundle, or returns after it is revoked |
