@@ -35,19 +35,19 @@ which is what lets another owner run it: freeing cold words, and filling those s
 ## Late scripts
 
 200 connections that sent scripts flat out got `UNKNOWN` after 4 s. A script's 2 ms are on the clock, so on a busy host it is often late by chance. Its sandbox is then frozen, and the tenant's other scripts are late too.
-They all queued for long work, where each changes threads several times, and that queue filled faster than it drained.
+They all queued for long work. **That queue passes its turn on once for each round of the tenant's tasks,** since the next holder is woken at the back of them. So it filled until few connections were left outside it.
 
-A late script that has had to wait for its turn now first tries again as short work. One that really is long loses another 2 ms, but only if its tenant has a queue.
+A late script now takes the turn only if it is free, and otherwise tries again as short work, up to three times. One that really is long loses up to 6 ms more, but only while its tenant has other long work.
 
-| 24,000 scripts of ten calls, three times in turn | Thousands a second | The longest wait, ms |
+| 16,000 scripts of ten calls in the tests' build, three times in turn | Thousands a second | The longest wait, ms |
 |---|---|---|
-| Before, on keys in memory | 11.5, 8.4, 13.3 | 289, 1,656, 415 |
-| After | 18.1, 11.7, 22.9 | 138, 373, 59 |
-| Before, on random keys | 18.5, 13.3, 6.7 | 91, 239, 1,841 |
-| After | 18.6, 15.4, 5.0 | 80, 123, 2,791 |
+| Trying again with the turn, on keys in memory | 4.7, 4.5, 3.5 | 2,243, 1,753, 1,691 |
+| Without it | 4.4, 4.5, 5.2 | 449, 406, 322 |
+| With the turn, on random keys | 3.5, 3.1, 4.4 | 3,000 or more twice, 1,989 |
+| Without it | 3.5, 3.5, 3.5 | 624, 497, 545 |
 
-Retrying only those that found no sandbox ready was the first try, and gained nothing. **Scripts on random keys still have long tails** on so busy a machine. The likely cause is that a read from the disk needs a dry run,
-and a tenant has one sandbox for those, so they too go through long work. These runs were also before the fix of [B390](bugs/B390-sandboxes-died-of-freed-memory.md), which may have had a part.
+The wrong guess was that the changes of thread made the queue slow. So the first two tries still queued, and then ran as short work: those that had found no sandbox ready, and then all that were late. Neither ended the waits of seconds.
+Their tests did turn up [B390](bugs/B390-sandboxes-died-of-freed-memory.md).
 
 ## Against Valkey
 

@@ -5,7 +5,7 @@
 //! A long transaction runs on another thread, and its tenant's other transactions wait for it without holding one.
 //! Its length is not known beforehand, so it is tried as brief work before it waits among the longest.
 
-use std::{pin::pin, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use futures::future::{BoxFuture, FutureExt, try_join_all};
 use keelbox_region::{
@@ -31,6 +31,9 @@ pub const SLICE_WORK: u64 = 2048 * KEY_WORK;
 const BRIEF_WORK: u64 = 64 * SLICE_WORK;
 /// The work of the longest transaction: a second or two.
 const MAX_WORK: u64 = 1024 * SLICE_WORK;
+/// On a busy host many transactions are late by chance. The queue for long work takes one of them for each round of the
+/// tenant's tasks, and would grow. So while the turn is taken, each tries again this often before it queues.
+const MAX_LATE_TRIES: u32 = 3;
 /// An older time than this is heard afresh before it dates a write, which would otherwise risk its deadline.
 const RECENT: Duration = Duration::from_secs(1);
 
@@ -53,8 +56,8 @@ struct Attempts {
     memory: Arc<Memory>,
     /// It has run out of work.
     long_turn: Option<(Arc<LongTurn>, Length)>,
-    /// It has waited for the tenant's long work, and first tries again as a short transaction.
-    unused_turn: Option<LongTurn>,
+    /// How often it has been late, and has tried again as short work.
+    late_tries: u32,
     /// When the ledger last told the time for this transaction, and a time that is no earlier than its request.
     timed: Option<(Instant, LedgerTime)>,
 }
@@ -132,7 +135,7 @@ impl Session {
 
     fn new_attempts(&self) -> Attempts {
         let memory = Arc::new(Memory(Mutex::new(self.share.transaction_charge())));
-        Attempts { pins: Pins::default(), memory, long_turn: None, unused_turn: None, timed: None }
+        Attempts { pins: Pins::default(), memory, long_turn: None, late_tries: 0, timed: None }
     }
 
     async fn prefetch(
@@ -227,7 +230,6 @@ impl Session {
 
     /// Waits for what an attempt ran short of.
     async fn make_up(&self, serving: &Serving, attempts: &mut Attempts, lack: Shortage) -> Result<(), Error> {
-        let unused_turn = attempts.unused_turn.take();
         match lack {
             Shortage::Work | Shortage::Patience if matches!(attempts.long_turn, Some((_, Length::Brief))) => {
                 attempts.long_turn = attempts.long_turn.take().map(|(turn, _)| (turn, Length::Full));
@@ -241,22 +243,17 @@ impl Session {
             }
             Shortage::Work | Shortage::Patience => {
                 // It holds nothing while it waits behind the tenant's other long work.
-                *attempts = Attempts { timed: attempts.timed, ..self.new_attempts() };
-                let mut asking = pin!(self.share.long_turn());
-                let (turn, has_waited) = match unused_turn.or_else(|| asking.as_mut().now_or_never()) {
-                    Some(turn) => (turn, false),
-                    None => match timeout(serving.env.limits.stall, asking).await {
-                        Ok(turn) => (turn, true),
-                        Err(_) => {
-                            return Err(Error::try_again("overloaded: the tenant has too much long work"));
-                        }
-                    },
-                };
-                // On a busy host many are late by chance, and a change of threads for each would let their queue grow.
-                if has_waited && lack == Shortage::Patience {
-                    attempts.unused_turn = Some(turn);
+                let (timed, late_tries) = (attempts.timed, attempts.late_tries + 1);
+                *attempts = Attempts { timed, late_tries, ..self.new_attempts() };
+                let turn = if lack == Shortage::Patience && late_tries <= MAX_LATE_TRIES {
+                    self.share.long_turn().now_or_never()
                 } else {
-                    attempts.long_turn = Some((Arc::new(turn), Length::Brief));
+                    let turn = timeout(serving.env.limits.stall, self.share.long_turn()).await;
+                    Some(turn.map_err(|_| Error::try_again("overloaded: the tenant has too much long work"))?)
+                };
+                match turn {
+                    Some(turn) => attempts.long_turn = Some((Arc::new(turn), Length::Brief)),
+                    None => yield_now().await,
                 }
                 Ok(())
             }
