@@ -12,6 +12,7 @@ mod drive;
 mod file;
 mod gauge;
 pub mod level;
+mod lock;
 mod loops;
 pub mod memory;
 mod names;
@@ -35,6 +36,7 @@ pub use disk::{Disk, File, Open, Space, is_bad_block, is_foreign_dir, is_out_of_
 pub use drive::Drive;
 use futures::future::BoxFuture;
 pub use gauge::{Call, Gauge, Load, is_fault};
+pub use lock::QueueLock;
 pub use loops::doze;
 pub use net::{Io, Listener, Net, Stream};
 pub use os::{LIFELINE, Os};

@@ -27,14 +27,13 @@ use std::{
 };
 
 use async_task::Runnable;
-use parking_lot::Mutex;
 use tokio::{
     runtime::{Builder, Handle, Runtime},
     task::yield_now,
 };
 
 use self::roster::{LONG_POLL, Roster, Step};
-use crate::{loops::unparker, reactor::Reactor};
+use crate::{QueueLock, loops::unparker, reactor::Reactor};
 
 /// A task counts as long for this many polls after a long one. The committer's are long and short by turns.
 const LONG_FOR_POLLS: u8 = 8;
@@ -45,12 +44,12 @@ thread_local! {
     static IS_WATCHING: Cell<bool> = const { Cell::new(false) };
 }
 
-/// Builds a runtime of `threads` workers, and a crew of as many hands and one to watch. They start when a task joins.
+/// Builds a runtime of `threads` workers, and a crew of as many hands. They start when a task joins.
 pub fn runtime_with_crew(builder: &mut Builder, threads: usize) -> io::Result<Runtime> {
     // One worker wakes no other.
     if threads > 1 {
         let crew = Arc::new(Crew {
-            roster: Mutex::new(Roster::new(1 + threads, Instant::now())),
+            roster: QueueLock::new(Roster::new(threads, Instant::now())),
             started: Once::new(),
         });
         builder.on_thread_start(move || crew.adopt_thread());
@@ -72,7 +71,7 @@ pub async fn in_crew<F: Future<Output: Send> + Send + 'static>(work: F) -> F::Ou
 type LongFor = Arc<AtomicU8>;
 
 struct Crew {
-    roster: Mutex<Roster<Runnable<LongFor>>>,
+    roster: QueueLock<Roster<Runnable<LongFor>>>,
     started: Once,
 }
 

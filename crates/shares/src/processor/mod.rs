@@ -17,7 +17,7 @@ use std::{
 };
 
 use futures::{FutureExt, future::BoxFuture};
-use keelbox_machine::in_crew;
+use keelbox_machine::{QueueLock, in_crew};
 use parking_lot::Mutex;
 use tokio::{
     sync::oneshot,
@@ -64,7 +64,7 @@ pub async fn pause() {
 
 /// Cheap to clone.
 #[derive(Clone)]
-pub(crate) struct Processor(Arc<Mutex<State>>);
+pub(crate) struct Processor(Arc<QueueLock<State>>);
 
 struct State {
     /// `None` once the runtime has shut down.
@@ -76,7 +76,7 @@ struct State {
 impl Processor {
     /// Starts the runners on the current runtime.
     pub fn start(workers: usize) -> Self {
-        let processor = Self(Arc::new(Mutex::new(State { ready: Some(Queue::new()), idle: Vec::new() })));
+        let processor = Self(Arc::new(QueueLock::new(State { ready: Some(Queue::new()), idle: Vec::new() })));
         for _ in 0..(workers - 1).max(1) {
             let runner = Runner { processor: processor.clone(), used_nanos: 0, busy: Duration::ZERO };
             tokio::spawn(in_crew(runner.run()));
