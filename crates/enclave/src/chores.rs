@@ -161,7 +161,11 @@ async fn remove_dead(serving: &Arc<Serving>) {
 
 /// Gives up what older generations left and this one's first version does not need.
 async fn remove_strays(serving: &Arc<Serving>) {
-    remove(serving, |serving, head| serving.env.mirrors.release_strays(head, &serving.first_needs)).await;
+    // Tenants that booted together come here together, and would each start a thread.
+    let turn = serving.env.chores.acquire().await;
+    let removal =
+        remove(serving, |serving, head| serving.env.mirrors.release_strays(head, &serving.first_needs));
+    in_turn(turn, STEP_TURN, removal).await;
 }
 
 async fn remove(
