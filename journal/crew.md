@@ -31,6 +31,23 @@ worse than tokio's, for a cause that was not found. It is kept for hosts that ru
 Considered and not built: holding tokio's spare workers in a blocking task or in its hook for parking. The first can strand a task that has yielded on
 that worker, and the second counts as a searching worker, which stops all wake-ups.
 
+## Taking turns at the reactor
+
+The cause of that trade was found later: under load, every request woke the first hand, which then woke another. [The host's cost](host-cost.md) has the method, and says why only the counts hold.
+
+| At 10,000 writes a second, with reads, on four cores | Switches a write, in three runs |
+|---|---|
+| The first hand stops work under load | 1.55; 1.57; 1.04 |
+| The same, with a patience of 300 µs there | 1.11; 1.31; 1.28 |
+| It never stops work | 0.82; 0.86; 0.80 |
+| The same, with a patience of 200 µs and long polls from 300 | 1.21; 1.11; 1.22 |
+
+A first hand that never stops is what had cost `GET` 23%, since only it could look at the sockets. But a single-threaded runtime can be driven by any thread, one at a time. So the reactor now belongs to no hand.
+One that runs out of work watches, and runs what it hears. Busy hands look every 100 µs. The first hand and the measure of load are both gone, and patience halves with each hand at work.
+
+The first form let any idle hand watch. It had as few switches, 0.9, and was no cheaper: the work wandered over all five threads, and the busiest did a quarter of it. A hand now leaves the watch to an earlier one that
+is nearly free, and the busiest does a third to a half.
+
 ## Two smaller changes
 
 **Regions look for chores on one beat.** Each had slept 50 ms from its own last anchor, which is hundreds of timers a second. By itself this took 950 µs to 885 in one
