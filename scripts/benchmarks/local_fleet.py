@@ -127,7 +127,7 @@ class Fleet(launcher.Fleet):
         self.ending.callback(process.kill)
 
     def confine_hosts(self, cores_each: int) -> None:
-        """Gives each host cores of its own. The ledger and the load share the rest."""
+        """Gives each host cores of its own. The ledger, its delay and the load share the rest."""
         if len(self.spare_cores) <= cores_each * len(self.hosts):
             sys.exit(f"this case needs more than {cores_each * len(self.hosts)} cores")
         for host in self.hosts.values():
@@ -135,6 +135,8 @@ class Fleet(launcher.Fleet):
             del self.spare_cores[:cores_each]
         for replica in self.cluster["ledger"]:
             confine(replica["pid"], self.spare_cores)
+        # `keelbox dev` itself relays to the ledger. It is woken by a committer, and would take its core.
+        confine(proc_field(self.cluster["ledger"][0]["pid"], "status", "PPid"), self.spare_cores)
 
     def start_load(self, *flags: str, tenants: list[Json] | None = None) -> Load:
         """Starts `keelbox bench` on those tenants or on all, and returns when its warm-up begins."""
