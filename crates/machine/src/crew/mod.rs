@@ -29,7 +29,7 @@ use std::{
 use async_task::Runnable;
 use tokio::{
     runtime::{Builder, Handle, Runtime},
-    task::yield_now,
+    task::{coop::has_budget_remaining, yield_now},
 };
 
 use self::roster::{LONG_POLL, Roster, Step};
@@ -69,9 +69,10 @@ pub async fn in_crew<F: Future<Output: Send> + Send + 'static>(work: F) -> F::Ou
 
 /// For how many more polls a task counts as long.
 type LongFor = Arc<AtomicU8>;
+type Task = Runnable<LongFor>;
 
 struct Crew {
-    roster: QueueLock<Roster<Runnable<LongFor>>>,
+    roster: QueueLock<Roster<Task>>,
     started: Once,
 }
 
@@ -97,16 +98,19 @@ impl Crew {
     }
 
     fn work(&self, hand: usize, runtime: &Handle, events: &Runtime) -> ! {
-        let (waker, mut now) = (unparker(), Instant::now());
-        loop {
+        let waker = unparker();
+        let next = |now| {
             let (step, called) = self.roster.lock().next(hand, &waker, now);
             called.into_iter().for_each(Waker::wake);
-            let mut polled = None;
+            step
+        };
+        let mut step = next(Instant::now());
+        loop {
             match step {
                 Step::Run(task) => {
-                    polled = Some(task.metadata().clone());
-                    // That gives it a budget, and what it spawns belongs to the runtime.
-                    runtime.block_on(async { task.run() });
+                    // That gives the tasks a budget, and what they spawn belongs to the runtime.
+                    step = runtime.block_on(async { run(task, next) });
+                    continue;
                 }
                 Step::Look => events.block_on(yield_now()),
                 Step::Watch => {
@@ -116,18 +120,30 @@ impl Crew {
                 }
                 Step::Rest => thread::park(),
             }
-            let began = std::mem::replace(&mut now, Instant::now());
-            if let Some(long_for) = polled {
-                let left = long_for.load(Relaxed).saturating_sub(1);
-                long_for.store(if now - began > LONG_POLL { LONG_FOR_POLLS } else { left }, Relaxed);
-            }
+            step = next(Instant::now());
         }
     }
 
-    fn push(&self, task: Runnable<LongFor>) {
+    fn push(&self, task: Task) {
         let is_long = task.metadata().load(Relaxed) > 0;
         let called = self.roster.lock().push(task, is_long, IS_WATCHING.get(), Instant::now());
         called.into_iter().for_each(Waker::wake);
+    }
+}
+
+/// Polls tasks until the budget is spent or the next step is another kind, and returns that step.
+fn run(mut task: Task, next: impl Fn(Instant) -> Step<Task>) -> Step<Task> {
+    let mut now = Instant::now();
+    loop {
+        let long_for = task.metadata().clone();
+        task.run();
+        let began = std::mem::replace(&mut now, Instant::now());
+        let left = long_for.load(Relaxed).saturating_sub(1);
+        long_for.store(if now - began > LONG_POLL { LONG_FOR_POLLS } else { left }, Relaxed);
+        match next(now) {
+            Step::Run(another) if has_budget_remaining() => task = another,
+            step => return step,
+        }
     }
 }
 
