@@ -106,7 +106,7 @@ impl Pairs {
         keelbox_machine::in_crew(Listed::new(self, link).run(receiver)).await;
     }
 
-    /// Writes the commits that are queued, in one message for each link. A mirror may `linger` before it syncs them.
+    /// Sends the commits that are queued, in one message for each link. A mirror may `linger` before it syncs them.
     pub fn send_commits(&self, linger: Duration) {
         let links = self.links.lock().clone();
         links.iter().for_each(|link| link.outbox.send_batch(linger));

@@ -1,7 +1,7 @@
 //! The sending end of a pair's link.
 //!
 //! Whoever has something to send writes it to the socket, and never waits. The link's own task is woken only for
-//! what could not go then. The link has no pace of its own: commits come once a batch, and answers once a sync.
+//! what could not go then, or is in no hurry. The link has no pace of its own: commits come once a batch, and answers once a sync.
 
 use std::{
     collections::VecDeque,
@@ -76,9 +76,16 @@ impl Outbox {
         self.queue.lock().unbatched.extend(chunks.iter().map(|chunk| Order::Put(ticket, chunk.clone())));
     }
 
+    /// A batch that may `linger` is left to the link's task, which in a burst runs beside the caller.
     pub fn send_batch(&self, linger: Duration) {
-        self.queue.lock().close_batch(linger);
-        self.flush();
+        let mut queue = self.queue.lock();
+        queue.close_batch(linger);
+        if linger.is_zero() {
+            drop(queue);
+            self.flush();
+        } else if !queue.orders.is_empty() {
+            queue.waker.wake_by_ref();
+        }
     }
 
     /// Has the link's task send an order at once, behind the commits so far.
