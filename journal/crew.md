@@ -48,6 +48,8 @@ One that runs out of work watches, and runs what it hears. Busy hands look every
 The first form let any idle hand watch. It had as few switches, 0.9, and was no cheaper: the work wandered over all five threads, and the busiest did a quarter of it. A hand now leaves the watch to an earlier one that
 is nearly free, and the busiest does a third to a half.
 
+On a quiet machine that took the p99 of `small-hosts` from 54 to 61 ms down to 50 to 58, and cost 5 to 10% more at the peak. The old crew is `crates/machine/src/crew` at `6d767480`.
+
 ## Two smaller changes
 
 **Regions look for chores on one beat.** Each had slept 50 ms from its own last anchor, which is hundreds of timers a second. By itself this took 950 µs to 885 in one

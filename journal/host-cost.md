@@ -6,7 +6,7 @@ At the peak a host spent 458 to 582 µs on a write and its read, where the piece
 
 ## How it was measured
 
-All figures under "The steps" are from six cores of a busy virtual machine, with a fleet's data in memory and syncs of 0.3 ms. **The same build cost 105 to 190 µs a write from one minute to the next,**
+Unless a section says otherwise, figures are from six cores of a busy virtual machine, with a fleet's data in memory and syncs of 0.3 ms. **The same build cost 105 to 190 µs a write from one minute to the next,**
 so waits and processor times there are only hints. Counts of syncs and switches hold. At 10,000 writes a second only one host of the three took load, on three or four cores.
 
 There were three tools: `perf record` for processor time, the same on `sched_switch` for who slept and why, and a log of each stage of each commit, read in slices of 20 ms.
@@ -50,6 +50,28 @@ Each host synced three times in a batch's interval: once for itself, and once fo
 The owner says how long its commits may linger, because a mirror cannot know that one is bare. A batch follows another only after two fifths of its own interval. With less, hosts could drive one another
 ever faster. With over a half, two hosts could stay opposite for good.
 
+## On a quiet machine
+
+`scripts/bench peak small-hosts --seconds 7` ran three times on each build in turn, on 32 cores that ran nothing else. The last two rows of the table of steps came later, and are not in these.
+
+| Build | `peak`: p99 | A host's µs | `small-hosts`: p99 | A host's µs |
+|---|---|---|---|---|
+| `6d767480` | 35.0; 35.4; 35.4 | 505; 515; 538 | 65.1; 64.6; 66.3 | 254; 252; 256 |
+| With the first six steps | 35.2; 35.2; 35.8 | 462; 469; 503 | 57.4; 60.7; 54.1 | 231; 245; 236 |
+| And any hand watches | 35.5; 35.7; 36.7 | 489; 492; 552 | 51.1; 57.7; 50.0 | 215; 235; 211 |
+
+**Both aims are missed:** 400 µs at the peak, and a p99 of 40 on small hosts. The new crew is a trade too, the other way round: it gains under load, and costs 5 to 10% at the peak.
+
+A trace there had a p99 of 49.3 on the disk and 48.4 in memory, so the guess that the shared disk makes the tail was wrong. The first guess holds: in a burst the committer's turns filled 0.92 to 1.0 of the time. Commits then waited up to
+9 ms to be sealed, and the witnesses' answers up to 5 ms more than usual. A queue of tenants drains much faster as it shortens, so a quarter off the committer's work might be enough.
+
+Three changes followed from that, and **none has been timed:**
+
+- A hand enters the runtime once for a run of tasks, and not for each. That is a guess at the crew's cost at the peak.
+- An unhurried batch is encoded and written by its link's task. That was a sixteenth of the committer's work.
+- The benchmark keeps the ledger's delay off the hosts' cores. That relay stands in for the network, took 0.3 cores for each loaded host, and had run on any core. On the busy machine the change showed nothing above the noise.
+  Figures of confined hosts from before it do not compare with later ones.
+
 ## What was tried and dropped
 
 - **Hearing the sockets only once a tick.** A request waits for its tick anyway, so the crew slept deaf for up to 1.9 ms. Side by side on crowded cores that took 351 µs against 391, and 381 against 374 with 0.5 ms.
@@ -61,7 +83,7 @@ ever faster. With over a half, two hosts could stay opposite for good.
 
 - **A committer that owns the gate.** Polling the gate is 0.5% of the profile, lock and all.
 - **One scheduler.** The crew's tasks still set the runtime's timers, and whatever they spawn is the runtime's. Its workers now take under 4% of a host. One thread with no crew at all [saved only 5% more](crew.md#the-options).
-- **Sealing in parallel.** Sealing and signing are a third of the committer's work, and a tenth of the host's. On four cores a burst leaves no core to do it on. It is still the next step for a host with more.
+- **Sealing in parallel.** Sealing and signing are a third of the committer's work, and a tenth of the host's. It is the next step, since the committer is what a burst exhausts. The simulator's clock stands still while a tick seals, so it would need a way to cut ticks short first.
 
 ## What is left
 
