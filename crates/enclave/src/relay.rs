@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
 use futures::FutureExt;
-use keelbox_chain::{Descriptor, Head, Owner, TenantName};
+use keelbox_chain::{Descriptor, Generation, Head, Owner, TenantName};
 use keelbox_machine::Stream;
 use keelbox_seal::Role;
 use keelbox_wire::Services;
@@ -49,8 +49,8 @@ impl Protocol {
 pub enum Route {
     Local(Tenant),
     /// A connection to the owner's front end, on which nothing has been said yet, and the process at its far end.
-    /// Writes must be flushed.
-    Relay(Stream, Owner, OwnersClock),
+    /// Writes must be flushed. Last comes the newest generation, if the ledger was asked for that on the way.
+    Relay(Stream, Owner, OwnersClock, Option<Generation>),
 }
 
 pub(crate) struct Relays {
@@ -71,6 +71,8 @@ enum Place {
     Here(Tenant),
     /// With the owner that this head names.
     At(Box<Head>),
+    /// The same, by a read of the ledger that began during the search.
+    Read(Box<Head>),
 }
 
 /// Whether a mirror's own head may say who the owner is, which needs no ledger. An owner that is wrongly chosen refuses.
@@ -84,7 +86,7 @@ impl Enclave {
     pub async fn tenant(&self, name: &TenantName) -> Result<Tenant, Error> {
         match self.find(name, Hint::None).await? {
             Place::Here(tenant) => Ok(tenant),
-            Place::At(head) => {
+            Place::At(head) | Place::Read(head) => {
                 Err(Error::Fenced(format!("{} owns the tenant", head.descriptor().owner.host)))
             }
         }
@@ -118,9 +120,10 @@ impl Enclave {
                 Some(head) => Place::At(Box::new(head)),
                 None => self.find(name, Hint::Except(stale.as_ref())).await?,
             };
-            let head = match place {
+            let (confirmed, head) = match place {
                 Place::Here(tenant) => return Ok(Route::Local(tenant)),
-                Place::At(head) => head,
+                Place::At(head) => (None, head),
+                Place::Read(head) => (Some(head.generation()), head),
             };
             // An S3 client tries again by itself after an error, and a Redis client does not.
             if self.env.stopping.is_cancelled() && protocol == Protocol::Files {
@@ -142,7 +145,7 @@ impl Enclave {
             match dialled {
                 Ok((stream, (run, clock))) => {
                     let tunnel = self.relays.tunnels.open(stream, name, run, owner.run);
-                    return Ok(Route::Relay(tunnel, Owner { run, ..owner }, clock));
+                    return Ok(Route::Relay(tunnel, Owner { run, ..owner }, clock, confirmed));
                 }
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
                 // A mirror is about to take over. Turned away now, every client would come back again and again.
@@ -228,7 +231,7 @@ impl Enclave {
             Ok(Place::Here(tenant))
         } else {
             env.watch_if_mirror(&head);
-            Ok(Place::At(Box::new(head)))
+            Ok(Place::Read(Box::new(head)))
         }
     }
 }

@@ -188,7 +188,7 @@ impl Session {
     }
 
     /// Uses the generation that takes this session's requests, if there is one right now.
-    fn if_serving<T>(&self, call: impl FnOnce(&Arc<Serving>) -> T) -> Option<T> {
+    pub(crate) fn if_serving<T>(&self, call: impl FnOnce(&Arc<Serving>) -> T) -> Option<T> {
         match &*self.tenant.0.phase.borrow() {
             Phase::Serving(serving) if Arc::ptr_eq(&serving.access, &self.access) => Some(call(serving)),
             _ => None,

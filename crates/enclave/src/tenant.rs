@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use keelbox_chain::{Head, TenantName};
+use keelbox_chain::{Generation, Head, TenantName};
 use tokio::{
     sync::{Notify, Semaphore, mpsc, watch},
     time::{Instant, sleep, timeout_at},
@@ -71,8 +71,17 @@ impl Tenant {
 
     /// A session for a client that offers `secret`. The verdict, either way, waits at the gate.
     pub async fn login(&self, secret: &[u8]) -> Result<Session, Error> {
+        self.login_after(secret, None).await
+    }
+
+    /// The same, where another enclave has asked the ledger since the login arrived, and found a generation to be the
+    /// `newest`. If that is the one whose secret matches, the ledger has confirmed it, and is not asked again.
+    pub async fn login_after(&self, secret: &[u8], newest: Option<Generation>) -> Result<Session, Error> {
         let session = self.login_unconfirmed(secret).await?;
-        session.check().await.map(|()| session)
+        if newest.is_none() || session.if_serving(|serving| serving.generation) != newest {
+            session.check().await?;
+        }
+        Ok(session)
     }
 
     /// The same for a client that is not told of it, so that only a refusal waits. Its requests pass the gate as ever.

@@ -5,8 +5,9 @@ use std::{
     time::Duration,
 };
 
-use keelbox_chain::{Head, Owner, TenantName};
+use keelbox_chain::{Generation, Head, Owner, TenantName};
 use keelbox_enclave::{Error, Protocol, Session, Tenant};
+use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
@@ -28,10 +29,20 @@ pub fn tenant_name(name: &[u8]) -> Result<TenantName, Error> {
     str::from_utf8(name).ok().and_then(|name| name.parse().ok()).ok_or(Error::NoSuchTenant)
 }
 
-/// A client that `is_handed_on` from the last owner is told nothing of this login, and has no write in doubt. So the ledger
-/// need not confirm the new owner before its requests.
-pub async fn log_in(tenant: &Tenant, secret: &[u8], is_handed_on: bool) -> Result<Session, Error> {
-    if is_handed_on { tenant.login_unconfirmed(secret).await } else { tenant.login(secret).await }
+/// Why a login may need no trip to the ledger of its own.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum Assurance {
+    /// The client comes from the last owner. It is told nothing of this login, and has no write in doubt.
+    HandedOn,
+    /// The newest generation, if the client's host has read it from the ledger since the login arrived.
+    Read(Option<Generation>),
+}
+
+pub async fn log_in(tenant: &Tenant, secret: &[u8], assurance: Assurance) -> Result<Session, Error> {
+    match assurance {
+        Assurance::HandedOn => tenant.login_unconfirmed(secret).await,
+        Assurance::Read(newest) => tenant.login_after(secret, newest).await,
+    }
 }
 
 /// Finds the tenant, past an owner that is `stale`, and first at any `heir` that this has named. An error may be its owner's own.
@@ -50,19 +61,25 @@ pub async fn search(
     let client = client.map(|number| (run, number));
     loop {
         let is_handed_on = heir.is_some();
+        let assure = |newest| if is_handed_on { Assurance::HandedOn } else { Assurance::Read(newest) };
         let route = server.enclave.route_past(&name, Protocol::Records, stale.as_ref(), heir.take());
         let error = match route.await? {
-            keelbox_enclave::Route::Local(tenant) => match log_in(&tenant, &secret, is_handed_on).await {
+            keelbox_enclave::Route::Local(tenant) => match log_in(&tenant, &secret, assure(None)).await {
                 // An idle owner may learn only from this login that it has been replaced.
                 Err(error @ Error::Fenced(_)) if !tenant.is_dead_end() => error,
                 session => return Ok(Route::Here(Runner::new(server, session?, client.unwrap_or((run, 0))))),
             },
-            keelbox_enclave::Route::Relay(stream, owner, clock) => {
+            keelbox_enclave::Route::Relay(stream, owner, clock, newest) => {
                 stale = Some(owner.clone());
                 let number = server.tunnels_opened.fetch_add(1, Relaxed);
                 let ticket = client.map(|client| Ticket { client, number });
-                let login =
-                    Link::log_in((stream, owner, clock), ticket, name.clone(), secret.clone(), is_handed_on);
+                let login = Link::log_in(
+                    (stream, owner, clock),
+                    ticket,
+                    name.clone(),
+                    secret.clone(),
+                    assure(newest),
+                );
                 match timeout(OWNER_ANSWER_LIMIT, login).await.unwrap_or_else(|late| Err(late.into())) {
                     Ok(Err(error @ Error::Fenced(_))) => error,
                     Ok(link) => return link.map(Route::Away),

@@ -1,10 +1,12 @@
 //! Hosts with many tenants, of which few have clients.
 
-use std::path::Path;
+use std::{path::Path, time::Duration};
 
-use keelbox_enclave::{Protocol, State};
+use keelbox_chain::Generation;
+use keelbox_enclave::{Protocol, Route, State};
 use keelbox_machine::memory::Snapshot;
 use keelbox_sim::{Fleet, Request, Shape, world::Site};
+use tokio::time::timeout;
 
 use crate::{SECOND, owned_by, owner, segments, until, write, zoned};
 
@@ -57,4 +59,41 @@ fn an_idle_tenants_lost_files_are_still_noticed_on_its_owner_and_on_a_mirror() {
         fleet.world.disk(host).rewind(&Snapshot::default(), &folder);
         assert!(until(&mut fleet, |fleet| segments(fleet, host) > 0) < 20 * SECOND);
     }
+}
+
+#[test]
+fn a_relay_that_has_read_the_head_spares_the_login_its_trip_but_only_for_that_generation() {
+    let mut fleet = Fleet::start(1, zoned(4, 3, 1));
+    let (hosts, name) = (fleet.hosts.clone(), fleet.names[0].clone());
+    write(&mut fleet, 0);
+    let mut newest_by = |host| {
+        let name = name.clone();
+        let routed = fleet.in_enclave(host, async move |enclave| {
+            let Ok(Route::Relay(.., newest)) = enclave.route(&name, Protocol::Records).await else {
+                panic!()
+            };
+            newest
+        });
+        fleet.wait(routed).flatten().unwrap()
+    };
+    assert_eq!(newest_by(hosts[1]), None, "a mirror does not ask the ledger");
+    let newest = newest_by(hosts[3]).unwrap();
+
+    fleet.replicas.clone().into_iter().for_each(|replica| fleet.world.kill(replica));
+    let admitted = fleet.in_enclave(hosts[0], async move |enclave| {
+        let tenant = enclave.tenant(&name).await.unwrap();
+        let secret = tenant.session().await.unwrap().secret().as_str().to_owned();
+        let admits = async |secret: &str, newest| {
+            let login = timeout(Duration::from_millis(500), tenant.login_after(secret.as_bytes(), newest));
+            matches!(login.await, Ok(Ok(_)))
+        };
+        let later = Generation { number: newest.number + 1, ..newest };
+        [
+            admits(&secret, Some(newest)).await,
+            admits(&secret, Some(later)).await,
+            admits(&secret, None).await,
+            admits("wrong", Some(newest)).await,
+        ]
+    });
+    assert_eq!(fleet.wait(admitted).flatten(), Some([true, false, false, false]));
 }

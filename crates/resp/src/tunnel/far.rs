@@ -70,10 +70,9 @@ enum Stage {
 /// Serves another host's tunnel until it ends.
 pub async fn serve(server: Arc<Server>, stream: Stream, client: Client, relayer: Relayer) -> io::Result<()> {
     let mut wire = Wire::new(stream);
-    let Login { ticket, name, secret, is_handed_on } = wire.receive().await?;
+    let Login { ticket, name, secret, assurance } = wire.receive().await?;
     let log_in = async {
-        let session =
-            crate::search::log_in(&server.enclave.tenant(&name).await?, &secret, is_handed_on).await?;
+        let session = crate::search::log_in(&server.enclave.tenant(&name).await?, &secret, assurance).await?;
         client.admit(session.share())?;
         Ok::<Session, Error>(session)
     };

@@ -46,8 +46,7 @@ struct Login {
     ticket: Option<Ticket>,
     name: TenantName,
     secret: Bytes,
-    /// See [`log_in`](crate::search::log_in).
-    is_handed_on: bool,
+    assurance: crate::search::Assurance,
 }
 
 /// The owner's answer to that. The frames below follow it.

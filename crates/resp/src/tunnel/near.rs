@@ -59,10 +59,10 @@ impl Link {
         ticket: Option<Ticket>,
         name: TenantName,
         secret: Bytes,
-        is_handed_on: bool,
+        assurance: crate::search::Assurance,
     ) -> io::Result<Result<Box<Self>, Error>> {
         let mut wire = Wire::new(stream);
-        wire.put(&Login { ticket, name, secret, is_handed_on });
+        wire.put(&Login { ticket, name, secret, assurance });
         wire.send_all().await?;
         Ok(wire.receive::<Admission>().await?.map(|()| Self::new(wire, Some(owner), Some(clock))))
     }

@@ -322,7 +322,7 @@ impl Connection {
                     return Ok(send_back(id));
                 }
                 Err(error) => return Err(error.into()),
-                Ok(Route::Relay(stream, owner, _)) => {
+                Ok(Route::Relay(stream, owner, ..)) => {
                     kept.owner = Some(owner);
                     Relay::over(stream, self.enclave.share(&name), name.clone(), self.ending.clone()).await?
                 }
