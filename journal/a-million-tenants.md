@@ -69,6 +69,20 @@ A client's 3 s of patience now begin with its tenant's boot, and not with the ho
 
 What is left is flat. Parsing heads is the largest part, at 9%: each is read twice from the ledger, and several times from the other holders.
 
+## An idle tenant's first write
+
+Within a cell it is a handshake and two round trips to the ledger, one for the login and one for the write. The least seen was 66 ms. But a fleet's balancer nearly always picks a host that holds no copy,
+and that read the head first: three trips, which cannot be under 90 ms.
+
+| Option | Verdict |
+|---|---|
+| Each host remembers owners | A host sees one in 300 of a tenant's logins, so it would not know an idle one |
+| The login skips its confirmation | A replaced owner would accept a secret that has been changed |
+| **The relay's read is the confirmation** | It is linearizable and begins after the login arrived, which is all that R8 asks. The relay names the generation, and the owner skips its own question only if it serves that very one and the secret matches |
+
+With four hosts, one copy and a development build, so that three logins in four are relayed that way, the median first write went from 116 ms to 88, beside plain writes of 40 and 42. The second run's tail was three to five times as long for all writes, with a
+build running beside it. No model covers the argument. `million-peak` has one cell, and so does not time this path.
+
 ## Overload
 
 `million-starved` pauses all three hosts for 75 ms of every 100, for 10 s.
