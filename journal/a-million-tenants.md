@@ -21,6 +21,16 @@ with the `quick` profile, 1,000 writes a second a host, and tenants of 20 KB. Ea
 
 The runs in the first column, but for the idle one and the ledger's, ended in wrong answers that were the benchmark's own. A value names its tenant's place in `cluster.json`, and the case had cut that list down. It now uses `--tenants-of`.
 
+On an idle machine, at the full 10,000 writes a second a host, one run of each case gave these. The build also had changes to the committer and the crew that were being timed.
+
+| | Measured | Aim |
+|---|---|---|
+| A write's p50 / p99, ms, with 2.1 cores and 477 MiB a host | 35.5 / 43.5 | 40 |
+| An idle tenant's first write with its login, p50 / p99 | 72.9 / 83.8 | 80 |
+| A killed host's tenants' longest outage. Its idle tenants were all served after 4 s, and no other tenant's request failed | 495 | 500 |
+| The others' worst second's p99: before, meanwhile, and from its return on | 45.5; 65.5; 97.2 | 40 |
+| Its own tenants' from its return on | 134 | |
+
 ## Whether to put idle tenants to sleep
 
 | Option | Verdict |
@@ -112,6 +122,8 @@ These are by arithmetic. [The manual](../docs/performance.md) has the same for r
 
 ## Not done
 
+- The others' p99 during a failover and a return misses its aim, and the cause has not been found. By reading, a link's end still detaches thousands of copies in one step on the thread that the committer shares,
+  and two hosts carry three hosts' load. At the return, each busy tenant's missed bytes are read and sent at once.
 - The waits for an absent host still assume 260 MB/s. That is the cap on refills, so they are too short on a slower link, which wastes copying and risks nothing. A link's speed is known only once something has been copied, which is what the wait puts off.
 - Tenants go home 80 a second from each heir, so a host has its 3,333 back after half a minute.
 - Several links still count their own ticks in place of a `Clock`.
