@@ -21,25 +21,43 @@ fn a_group_of_five_is_sound() {
     FIVE.with_known_losses().stories(0..50).assert_sound();
 }
 
+/// A story that merely ends with the group stuck does not count.
+fn assert_found(flaw: Flaw, model: Excuses) {
+    let found = Excuses { flaw: Some(flaw), ..model }.stories(0..20_000);
+    let broken = found.counterexample.map(|(property, _)| property);
+    println!("{flaw:?} in a group of {}: {broken:?} after {} steps", model.members, found.states);
+    assert!(broken.is_some_and(|it| it != COMES_BACK));
+}
+
+#[test]
+fn each_planted_bug_is_found() {
+    for (bug, model) in [
+        (Bug::MarkedIsStillNamed, THREE),
+        (Bug::MajorityExcuses, FIVE),
+        (Bug::ExcusesWithoutAnchors, THREE),
+        (Bug::ExcusedRemembers, THREE),
+        (Bug::RivalExcuses, THREE),
+        (Bug::RivalExcuses, FIVE),
+        (Bug::GiveUpIsFree, THREE.with_known_losses()),
+    ] {
+        assert_found(Flaw::Planted(bug), model);
+    }
+}
+
 #[test]
 fn each_shortcut_is_found() {
-    for (flaw, model) in [
-        (Flaw::Planted(Bug::MarkedIsStillNamed), THREE),
-        (Flaw::Planted(Bug::MajorityExcuses), FIVE),
-        (Flaw::Planted(Bug::ExcusesWithoutAnchors), THREE),
-        (Flaw::Planted(Bug::ExcusedRemembers), THREE),
-        (Flaw::Planted(Bug::RivalExcuses), THREE),
-        (Flaw::Planted(Bug::RivalExcuses), FIVE),
-        (Flaw::Planted(Bug::GiveUpIsFree), THREE.with_known_losses()),
-        (Flaw::ExcusesWithoutLog, THREE),
-        (Flaw::ExchangeDropsCargo, THREE),
-        (Flaw::ExcusesWhileBehind, THREE),
-        (Flaw::NumbersInMemory, THREE),
-    ] {
-        let found = Excuses { flaw: Some(flaw), ..model }.stories(0..3000);
-        let broken = found.counterexample.map(|(property, _)| property);
-        println!("{flaw:?}: {broken:?} after {} steps", found.states);
-        assert!(broken.is_some_and(|it| it != COMES_BACK));
+    for flaw in
+        [Flaw::ExcusesWithoutLog, Flaw::ExchangeDropsCargo, Flaw::ExcusesWhileBehind, Flaw::NumbersInMemory]
+    {
+        assert_found(flaw, THREE);
+    }
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn twins_in_a_group_of_five_are_found_out() {
+    for bug in [Bug::AnyOldPeerRemembers, Bug::ExcusedRemembers] {
+        assert_found(Flaw::Planted(bug), FIVE);
     }
 }
 

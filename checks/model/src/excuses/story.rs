@@ -30,6 +30,8 @@ struct Story<'a> {
     random: SmallRng,
     /// One time in so many, the members that are not present are awake.
     rarity_of_returns: u32,
+    /// Which side of a split the network mostly keeps to: the twins', or that of the processes which they replace.
+    favours_twins: bool,
     properties: &'a mut Vec<Property<Excuses>>,
 }
 
@@ -41,8 +43,15 @@ impl Excuses {
         for mut random in seeds.map(SmallRng::seed_from_u64) {
             let (state, properties) = (first.clone(), &mut properties);
             let rarity_of_returns = if random.random() { 3 } else { 30 };
-            let mut story =
-                Story { model: self, state, steps: Vec::new(), random, rarity_of_returns, properties };
+            let mut story = Story {
+                model: self,
+                state,
+                steps: Vec::new(),
+                random,
+                rarity_of_returns,
+                favours_twins: true,
+                properties,
+            };
             let told = (0..TURNS).try_for_each(|_| story.turn()).and_then(|()| story.end());
             states += story.steps.len();
             if let Err(broken) = told {
@@ -136,8 +145,14 @@ impl Story<'_> {
             12..14 => self.happen(Mark(0, any), 1),
             14 => self.happen(BackUp(0), 1),
             15..17 => self.happen(Restart(0, found), 1),
-            17 => self.restart_awake(),
-            18 => self.happen(StartTwin(0, found), 1),
+            17 => {
+                self.favours_twins ^= true;
+                self.restart_awake()
+            }
+            18 => {
+                self.favours_twins = true;
+                self.happen(StartTwin(0, found), majority - 1)
+            }
             19 => self.restart_awake().and_then(|()| self.give_up()),
             _ => self.mark_one_that_has_just_answered(),
         }?;
@@ -167,7 +182,10 @@ impl Story<'_> {
     }
 
     fn restart_awake(&mut self) -> Result<(), &'static str> {
-        self.choose_awake().iter().try_for_each(|me| {
+        let (twins, spares_twins) =
+            (self.state.all() - (0..self.model.members).collect(), self.random.random::<bool>());
+        let spared = if spares_twins { twins | self.state.members_of(twins) } else { Members::default() };
+        (self.choose_awake() - spared).iter().try_for_each(|me| {
             let may_be_bad = self.random.random_ratio(1, 3);
             self.happen_if(|it| {
                 matches!(*it, Action::Restart(at, found) if at == me && (may_be_bad || found == Found::AllItWrote))
@@ -221,8 +239,15 @@ impl Story<'_> {
             awake = awake.iter().filter(|&at| !is_away(state.processes[at].member)).collect();
         }
         for twin in self.model.members..state.processes.len() {
-            if random.random_ratio(4, 5) {
-                awake = awake.without(if random.random() { twin } else { state.processes[twin].member });
+            let [mostly, seldom] = if self.favours_twins {
+                [state.processes[twin].member, twin]
+            } else {
+                [twin, state.processes[twin].member]
+            };
+            match random.random_range(0..10) {
+                0 => {}
+                1 => awake = awake.without(seldom),
+                _ => awake = awake.without(mostly),
             }
         }
         let is_leader_meant = random.random::<bool>();

@@ -1,6 +1,7 @@
 //! The command, tested from the outside: real processes, real sockets and a stock Redis client.
 #![allow(clippy::disallowed_methods)]
 
+mod absences;
 mod backup;
 mod bundles;
 mod dev;
