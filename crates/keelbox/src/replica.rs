@@ -117,7 +117,7 @@ fn health(name: &String, groups: &[(usize, ReplicaStatus)]) -> Result<(), String
         ReplicaState::Starting if !status.waits_for.is_empty() => {
             Err(give_up_advice(*group, &status.waits_for))
         }
-        ReplicaState::Starting => Err(format!("group {group} is waiting to hear from all its replicas")),
+        ReplicaState::Starting => Err(format!("group {group} is waiting to hear from its other replicas")),
         ReplicaState::CatchingUp => Err(format!("group {group} is catching up")),
         _ if status.disk_hung => Err("the disk hangs".to_owned()),
         _ if status.cut_off.contains(name) => Err("most hosts cannot reach it".to_owned()),

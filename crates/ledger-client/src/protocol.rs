@@ -128,7 +128,7 @@ pub struct GroupStatus {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum ReplicaState {
-    /// It is reading its disk, or waiting to hear from all of its peers.
+    /// It is reading its disk, or waiting to hear from its peers.
     #[default]
     Starting,
     /// Its log is behind what its peers had when it started.

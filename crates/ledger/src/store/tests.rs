@@ -327,6 +327,16 @@ async fn check_golden(files: &str, millis: [u64; 2]) {
     }
 }
 
+/// Only a group that has marked a member has this file, so it is kept apart from the folder.
+#[tokio::test]
+async fn the_golden_standings_open() {
+    let (disk, path) = (golden_disk(), format!("{GOLDEN}-standings"));
+    let mut expected = crate::Standings::default();
+    [(0, 3), (2, 200)].into_iter().for_each(|(member, number)| expected.lift(member, number));
+    open(&disk).unwrap().folder.replace("standings", &fs::read(path).unwrap()).unwrap();
+    assert_eq!(open(&disk).unwrap().standings.found, expected);
+}
+
 /// Run it once for a new format, with `GOLDEN` pointing at a new folder. The old folders stay as they are.
 #[tokio::test]
 #[ignore = "writes the golden files"]
