@@ -63,6 +63,7 @@ what is true now, and [the architecture page](../docs/architecture.md#the-rules)
 | [ledger-recovery](ledger-recovery.md) | How a replica that distrusts its disk fits on a Raft library that trusts it |
 | [ledger-groups-of-five](ledger-groups-of-five.md) | A starting replica waits for all its peers in a group of five too |
 | [ledger-twins](ledger-twins.md) | A start takes two rounds, since a replica and its replacement could each form a majority |
+| [excusing](excusing.md) | The running members excuse a dead one, so that no start waits for it. After a power cut the operator gives it up |
 | [witnesses](witnesses.md) | Anchors are published without the leader. The first build lost to Raft, and why the last one wins |
 | [witness-model](witness-model.md) | What a model of witnesses covers, and why the code may differ from the first design |
 | [witness-loop](witness-loop.md) | A witness has a thread, a table and files of its own, and asks for a gap by what it measures |

@@ -50,3 +50,5 @@ look at the leader's state instead.
 
 The rule trades a promise about data for a shorter outage in a rarer case. The cost of keeping the wait is that a replica which never returns
 from a power cut needs an operator, in a group of five as in one of three.
+
+A member that dies while the others run is now [excused](excusing.md), which this argument allows.
