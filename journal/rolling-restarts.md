@@ -12,7 +12,7 @@ and 300 writes a second each, and one open-loop connection for each tenant. The 
 
 ## Where the time went
 
-- **Replicas cost next to nothing.** Two witnesses go on, and only fences wait for the lead to pass.
+- **Replicas cost little.** Two witnesses go on. Restarting all three delayed about 25 writes past 70 ms, and none past 97, so that was left alone and its cause not traced.
 - **Copying was already right.** On real processes a returning host was sent 0.6 to 0.8 s of its cell's writes, and none of the data that was loaded before.
 - **A move took five round trips:** the drain, the fence, the relay's read of the head, the login's confirmation, and the write.
 - **Most of it was the parting.** A stopping host keeps the end of each reply back until its client has been silent for 0.2 or 1.6 s. A client that sends whatever its replies do is never silent. So for 15 s each of its replies
