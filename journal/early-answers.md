@@ -41,17 +41,19 @@ that rests on the records too, so it would spare only the database.
 
 ## What was wrong at first
 
-All were found by reading, before any release.
+All were found before any release, and all but one by reading.
 
 - **A lane's end was only a reset of its stream.** Requests that the owner had buffered could still run, after their client had been told `UNKNOWN` and had written again. Each lane now has a token that its transactions check.
 - **A relay that stopped cut its runs' connections.** No program was killed, but a busy one got `UNKNOWN`. The relay now closes its way to the owner first, and the owner's last word says what has run.
 - **The tunnel trusted its peer,** which had always been another enclave. A run is the tenant's own, so the owner now checks each batch's shape, ignores its bills, and refuses credit for bytes that have not left. A test sends it random batches.
+- **Each lane was charged its whole window.** So 2,000 idle connections did not fit in a share. This one was found by `valkey-benchmark`. A lane is now charged what it holds.
 - **A `SUBSCRIBE` showed in `PUBSUB CHANNELS` at once,** with a name that might rest on a lost answer. It now waits to be covered.
 
 ## The checks
 
 The simulator's programs append unique numbers to a list and two files, and keep account of all that each has heard, directly or not. Whatever passed a barrier or is in the final logs must rest only on those logs.
 Each of five planted bugs is caught. The first harness left its logs on the disks, and under one seed of 97 they passed the size that the last check allows a folder. It now deletes them, as the other programs' does.
+With that, 120 seeds of planned changes lost no program.
 
 ## Figures
 

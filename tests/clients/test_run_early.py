@@ -134,6 +134,19 @@ except redis.ResponseError as error:
     assert runner.output(python(script), *RECORDS) == "a program cannot open volumes\n"
 
 
+def test_the_port_takes_thousands_of_connections(runner: Runner) -> None:
+    script = """
+import resource, socket
+resource.setrlimit(resource.RLIMIT_NOFILE, (4000, 4000))
+clients = []
+for count in range(1, 2501):
+    clients.append(socket.create_connection(("127.0.0.1", 6379)))
+    clients[-1].sendall(b"INCR n\\r\\n")
+    assert clients[-1].recv(100) == b":%d\\r\\n" % count
+"""
+    runner.output(python(script), "--no-volume", *RECORDS)
+
+
 def test_a_command_that_nobody_waited_for_is_anchored_by_the_exit(runner: Runner) -> None:
     script = "import socket; socket.create_connection(('127.0.0.1', 6379)).sendall(b'SET left behind\\r\\n')"
     runner.output(python(script), "--no-volume", *RECORDS)

@@ -12,14 +12,14 @@ use std::{
 
 use futures::{FutureExt, future::BoxFuture};
 use keelbox_chain::TenantName;
-use keelbox_enclave::{Charge, Error, Share, Traffic};
+use keelbox_enclave::{Charge, Error, Exhausted, Share, Traffic};
 use keelbox_machine::{Machine, Stream};
 use keelbox_shares::Shares;
-use keelbox_volume::lane::{Inlet, Lane};
+use keelbox_volume::lane::{Inlet, Lane, Piece};
 use tokio::{
     io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf},
     task::coop::{consume_budget, has_budget_remaining},
-    time::{Instant, timeout},
+    time::{Instant, sleep, timeout},
 };
 
 use crate::{
@@ -47,9 +47,9 @@ struct Client<Dial> {
     dial: Dial,
     conversation: Conversation,
     route: Option<(Route, Inlet)>,
-    search: Option<BoxFuture<'static, Option<Lane>>>,
-    /// The owner has turned the last lane away.
-    was_unheard: bool,
+    search: Option<BoxFuture<'static, Result<Lane, Error>>>,
+    /// How the owner ended the last lane.
+    last: Option<Piece>,
     charge: Charge,
     alarm: Alarm,
     began: Instant,
@@ -76,7 +76,7 @@ impl Port {
             conversation: Conversation::bound_to(self.tenant.clone(), number, began),
             route: None,
             search: None,
-            was_unheard: false,
+            last: None,
             charge: self.share.empty_charge(),
             alarm: Alarm::default(),
             began,
@@ -132,21 +132,24 @@ impl<Dial: Fn() -> BoxFuture<'static, Lane>> Client<Dial> {
 
     fn seek(&mut self, context: &mut Context) -> bool {
         if self.conversation.next_search().is_some() {
-            let (lane, was_unheard) = ((self.dial)(), std::mem::take(&mut self.was_unheard));
+            let (lane, last) = ((self.dial)(), self.last.take());
             self.search = Some(Box::pin(async move {
-                if was_unheard {
-                    tokio::time::sleep(ROOM_POLL).await;
+                match last {
+                    // A conversation gives no search's error for a shorter outage.
+                    Some(Piece::NoRoom) => return sleep(SEARCH_LIMIT).map(|()| Err(Exhausted.into())).await,
+                    Some(Piece::Unheard) => sleep(ROOM_POLL).await,
+                    _ => {}
                 }
-                timeout(SEARCH_LIMIT, lane).await.ok()
+                timeout(SEARCH_LIMIT, lane).await.map_err(|_| Error::try_again("the fleet is out of reach"))
             }));
         }
         let Some(Poll::Ready(lane)) = self.search.as_mut().map(|search| search.as_mut().poll(context)) else {
             return false;
         };
         self.search = None;
-        let outcome = lane.as_ref().map(drop).ok_or_else(|| Error::try_again("the fleet is out of reach"));
+        let outcome = lane.as_ref().map(drop).map_err(Error::clone);
         if self.conversation.note_search(outcome)
-            && let Some(lane) = lane
+            && let Ok(lane) = lane
         {
             let inlet = lane.inlet();
             self.route = Some((Route::Away(Link::on_lane(Box::new(lane))), inlet));
@@ -165,9 +168,10 @@ impl<Dial: Fn() -> BoxFuture<'static, Lane>> Client<Dial> {
         match route.exchange(context, conversation, || *began, means) {
             Ok(has_moved) => has_moved,
             Err(ending) => {
-                self.was_unheard = inlet.is_unheard();
+                self.last = inlet.last();
+                let was_unheard = matches!(self.last, Some(Piece::Unheard | Piece::NoRoom));
                 self.route = None;
-                self.conversation.lose_owner(if self.was_unheard { Ending::Orderly } else { ending });
+                self.conversation.lose_owner(if was_unheard { Ending::Orderly } else { ending });
                 true
             }
         }

@@ -17,7 +17,9 @@ use std::{
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use keelbox_enclave::{Arrived, Charge, Early, Error, Generation, Session, Txn, TxnError, files::FileError};
+use keelbox_enclave::{
+    Arrived, Charge, Early, Error, FREE_BYTES, Generation, Session, Txn, TxnError, files::FileError,
+};
 use keelbox_machine::planted::{self, Bug};
 use parking_lot::Mutex;
 use tokio::{sync::mpsc, time::timeout};
@@ -31,6 +33,8 @@ use crate::{
     switchboard::{Line, Switchboard},
 };
 
+/// A lane's task and runner, with what any connection may hold without a charge.
+const LANE_BYTES: usize = 2 * FREE_BYTES;
 /// How long the lanes of a connection that is ending have to give their last answers.
 const LAST_ANSWERS: Duration = Duration::from_secs(1);
 
@@ -84,12 +88,28 @@ impl Guard {
     }
 }
 
+/// The owner's end of a lane to the records.
+struct End {
+    inlet: Inlet,
+    ended: CancellationToken,
+    charge: Mutex<Charge>,
+}
+
+impl End {
+    /// Says how much that is.
+    fn charge_unread(&self) -> usize {
+        let bytes = self.inlet.unread_bytes();
+        self.charge.lock().force(bytes.saturating_sub(FREE_BYTES / 4));
+        bytes
+    }
+}
+
 pub struct Attachment {
     pub guard: Guard,
     session: Session,
     services: Services,
     outlet: Outlet,
-    lanes: Arc<Mutex<BTreeMap<u64, (Inlet, CancellationToken)>>>,
+    lanes: Arc<Mutex<BTreeMap<u64, Arc<End>>>>,
     tasks: TaskTracker,
     _line: Line,
 }
@@ -134,11 +154,11 @@ impl Attachment {
         let (lanes, tasks) = (self.lanes.clone(), self.tasks.clone());
         async move {
             ended.cancelled().await;
-            lanes.lock().values().for_each(|(inlet, _)| inlet.lift_limit());
+            lanes.lock().values().for_each(|end| end.inlet.lift_limit());
             tasks.close();
             let is_whole = timeout(LAST_ANSWERS, tasks.wait()).await.is_ok();
             let _ = outlet.send((Reply::Left { is_whole }, None));
-            lanes.lock().values().for_each(|(inlet, _)| inlet.take(Piece::End));
+            lanes.lock().values().for_each(|end| end.inlet.take(Piece::End));
         }
     }
 
@@ -151,32 +171,37 @@ impl Attachment {
             taken.map_err(|_| Failure::BadRequest("a lane has credited bytes that it has not had".into()))?;
         }
         let Piece::Open(client) = piece else {
-            let Some((inlet, ended)) = self.lanes.lock().get(&lane).cloned() else { return Ok(()) };
+            let Some(end) = self.lanes.lock().get(&lane).cloned() else { return Ok(()) };
             // Its client has been told that its writes are in doubt, so none may pass what the run sends next.
             if piece.is_last() {
-                ended.cancel();
+                end.ended.cancel();
             }
-            inlet.take(piece);
-            let is_within_credit = inlet.unread_bytes() <= WINDOW_BYTES;
+            end.inlet.take(piece);
+            let is_within_credit = end.charge_unread() <= WINDOW_BYTES;
             return is_within_credit
                 .then_some(())
                 .ok_or_else(|| Failure::BadRequest("a lane is past its credit".into()));
         };
-        let (inlet, mut lanes) = (Inlet::default(), self.lanes.lock());
-        let is_welcome = !self.guard.early.ended().is_cancelled() && !lanes.contains_key(&lane);
-        let send = self.sender(lane);
-        let (Ok(charge), true) = (self.session.share().connection_charge(WINDOW_BYTES), is_welcome) else {
-            send(Piece::Unheard);
+        let (send, mut lanes) = (self.sender(lane), self.lanes.lock());
+        let is_welcome = !self.guard.ended.is_cancelled() && !lanes.contains_key(&lane);
+        let (Ok(seat), true) = (self.session.share().connection_charge(LANE_BYTES), is_welcome) else {
+            send(if is_welcome { Piece::NoRoom } else { Piece::Unheard });
             return Ok(());
         };
         let guard = Guard { ended: self.guard.ended.child_token(), ..self.guard.clone() };
-        lanes.insert(lane, (inlet.clone(), guard.ended.clone()));
-        let served = (self.services.records)(guard, client, inlet.lane(send));
-        let lanes = self.lanes.clone();
+        let charge = Mutex::new(self.session.share().empty_charge());
+        let end = Arc::new(End { inlet: Inlet::default(), ended: guard.ended.clone(), charge });
+        lanes.insert(lane, end.clone());
+        // An answer or a credit follows whatever has been read.
+        let stream = end.inlet.clone().lane(move |piece| {
+            end.charge_unread();
+            send(piece)
+        });
+        let (served, lanes) = ((self.services.records)(guard, client, stream), self.lanes.clone());
         self.session.share().spawn(self.tasks.track_future(async move {
             served.await;
             lanes.lock().remove(&lane);
-            drop(charge);
+            drop(seat);
         }));
         Ok(())
     }

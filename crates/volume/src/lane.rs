@@ -32,6 +32,8 @@ pub enum Piece {
     End,
     /// The same, from an owner that has acted on none of the lane's bytes.
     Unheard,
+    /// The same, since the tenant's share has no room for another lane.
+    NoRoom,
 }
 
 /// The side of a lane that takes the other end's pieces.
@@ -47,8 +49,7 @@ struct State {
     written_bytes: usize,
     is_unlimited: bool,
     is_closed: bool,
-    has_ended: bool,
-    is_unheard: bool,
+    last: Option<Piece>,
     reader: Option<Waker>,
     writer: Option<Waker>,
 }
@@ -61,7 +62,7 @@ pub struct Lane {
 
 impl Piece {
     pub fn is_last(&self) -> bool {
-        matches!(self, Self::End | Self::Unheard)
+        matches!(self, Self::End | Self::Unheard | Self::NoRoom)
     }
 
     /// Roughly the memory that it holds.
@@ -84,12 +85,11 @@ impl Inlet {
     pub fn take(&self, piece: Piece) {
         let state = &mut *self.0.lock();
         match piece {
-            _ if state.has_ended => {}
+            _ if state.last.is_some() => {}
             Piece::Bytes(bytes) => state.unread.extend_from_slice(&bytes),
             Piece::Credit(bytes) => state.written_bytes = state.written_bytes.saturating_sub(bytes as usize),
             Piece::Close => state.is_closed = true,
-            Piece::Open(_) | Piece::End => state.has_ended = true,
-            Piece::Unheard => (state.has_ended, state.is_unheard) = (true, true),
+            Piece::Open(_) | Piece::End | Piece::Unheard | Piece::NoRoom => state.last = Some(piece),
         }
         state.wake();
     }
@@ -101,9 +101,9 @@ impl Inlet {
         state.wake();
     }
 
-    /// Whether it has ended with [`Piece::Unheard`].
-    pub fn is_unheard(&self) -> bool {
-        self.0.lock().is_unheard
+    /// The piece that has ended it.
+    pub fn last(&self) -> Option<Piece> {
+        self.0.lock().last.clone()
     }
 }
 
@@ -123,7 +123,7 @@ impl AsyncRead for Lane {
     fn poll_read(self: Pin<&mut Self>, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
         let mut state = self.inlet.0.lock();
         if state.unread.is_empty() && !state.is_closed {
-            if state.has_ended {
+            if state.last.is_some() {
                 return Poll::Ready(Err(io::ErrorKind::ConnectionReset.into()));
             }
             state.reader = Some(context.waker().clone());
@@ -149,7 +149,7 @@ impl AsyncWrite for Lane {
     fn poll_write(self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
         let mut state = self.inlet.0.lock();
         let room = if state.is_unlimited { PIECE_BYTES } else { WINDOW_BYTES - state.written_bytes };
-        if state.has_ended {
+        if state.last.is_some() {
             return Poll::Ready(Err(io::ErrorKind::BrokenPipe.into()));
         } else if room == 0 {
             state.writer = Some(context.waker().clone());
