@@ -119,6 +119,7 @@ what is true now, and [the architecture page](../docs/architecture.md#the-rules)
 | [held-output](held-output.md) | Room for held output, stopping a stalled run, and deleting a large volume |
 | [sandbox](sandbox.md) | The machine is shown through overlays, so that its sockets and pipes lead nowhere |
 | [home-and-scratch](home-and-scratch.md) | A program's home is a second root of its volume, and the machine's files are read-only, behind Landlock where it works |
+| [exec-restart-and-names](exec-restart-and-names.md) | Jobs are forked inside the sandbox, a restart waits at the gate, and each name has a loopback address |
 
 ## Operating
 

@@ -1,10 +1,13 @@
 //! The command line of `keelbox run`.
 
 use crate::SECRET_VARIABLE;
+use crate::sandbox::Names;
 use crate::volume::{Login, Terms};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use keelbox_volume::{holder::SessionId, protocol::check_name};
+use rustls::pki_types::ServerName;
 use std::ffi::OsString;
+use std::net::{Ipv4Addr, SocketAddrV4};
 use std::num::NonZeroU16;
 use std::path::PathBuf;
 
@@ -32,9 +35,9 @@ pub struct Args {
     /// Pass connections to this address on to a port of the command's 127.0.0.1
     #[arg(long, value_name = "LISTEN_ADDRESS=PORT", value_parser = parse_publish)]
     pub(crate) publish: Vec<Route>,
-    /// Let the command reach an address, at a port of its own 127.0.0.1
-    #[arg(long, value_name = "PORT=ADDRESS", value_parser = parse_connect)]
-    pub(crate) connect: Vec<Route>,
+    /// Let the command reach a server under its own name, or an address at a port of the command's 127.0.0.1
+    #[arg(long, value_name = "NAME:PORT[=ADDRESS] | PORT=ADDRESS", value_parser = parse_connect)]
+    pub(crate) connect: Vec<Call>,
     /// Give the command its tenant's records at this port of its own 127.0.0.1, with no TLS or login
     #[arg(long, value_name = "PORT")]
     pub(crate) records: Option<NonZeroU16>,
@@ -56,18 +59,21 @@ pub struct Args {
 }
 
 impl Args {
-    /// The ports inside the sandbox on which the run listens: those of `--connect`, then `--link`, then `--records`.
-    pub(crate) fn inner_ports(&self) -> Result<Vec<u16>> {
-        let routes =
-            self.connect.iter().map(|route| route.port).chain(self.link.iter().map(|link| link.port));
-        let ports: Vec<_> = routes.chain(self.records.map(NonZeroU16::get)).collect();
-        let is_taken = |at: usize, port: u16| {
-            ports[..at].contains(&port) || self.serve.iter().any(|it| it.get() == port)
-        };
-        match ports.iter().enumerate().find(|(at, port)| is_taken(*at, **port)) {
-            Some((_, port)) => anyhow::bail!("two flags name the command's port {port}"),
-            None => Ok(ports),
+    /// Where the run listens inside the sandbox: for `--connect`, then `--link`, then `--records`. Also gives the names of those places.
+    pub(crate) fn inner_addresses(&self) -> Result<(Vec<SocketAddrV4>, Names)> {
+        let calls = self.connect.iter().map(|call| (call.name.as_deref(), call.route.port));
+        let ports = self.link.iter().map(|link| link.port).chain(self.records.map(NonZeroU16::get));
+        let (mut addresses, mut names) = (Vec::new(), Names::default());
+        for (name, port) in calls.chain(ports.map(|port| (None, port))) {
+            let address = SocketAddrV4::new(name.map_or(Ipv4Addr::LOCALHOST, |name| names.add(name)), port);
+            let is_served = name.is_none() && self.serve.iter().any(|it| it.get() == port);
+            match name {
+                _ if !is_served && !addresses.contains(&address) => addresses.push(address),
+                Some(name) => bail!("two flags name {name}:{port}"),
+                None => bail!("two flags name the command's port {port}"),
+            }
         }
+        Ok((addresses, names))
     }
 
     /// The command's ports that others may call.
@@ -117,6 +123,14 @@ pub(crate) struct Route {
     pub port: u16,
 }
 
+/// What `--connect` allows.
+#[derive(Clone)]
+pub(crate) struct Call {
+    /// What the command calls, if not its own 127.0.0.1.
+    pub name: Option<String>,
+    pub route: Route,
+}
+
 /// Joins a port inside the sandbox and one that another run serves.
 #[derive(Clone)]
 pub(crate) struct Link {
@@ -142,9 +156,22 @@ fn parse_publish(text: &str) -> Result<Route> {
     route.context("write it like 127.0.0.1:8443=8080: where to listen, then the command's port")
 }
 
-fn parse_connect(text: &str) -> Result<Route> {
-    let route = text.split_once('=').and_then(|(port, address)| route(address, port));
-    route.context("write it like 5432=db.example.com:5432: the command's port, then where it leads")
+fn parse_connect(text: &str) -> Result<Call> {
+    const FORMS: &str = "write it like api.example.com:443, or like 5432=db.example.com:5432: \
+                         what the command calls, then where that leads";
+    let (called, address) = text.split_once('=').unwrap_or((text, text));
+    let (name, port) = called.rsplit_once(':').unwrap_or(("localhost", called));
+    let route = route(address, port).context(FORMS)?;
+    let name = name.trim().trim_end_matches('.').to_ascii_lowercase();
+    match ServerName::try_from(name.trim_matches(['[', ']'])).ok().context(FORMS)? {
+        _ if ["localhost", "127.0.0.1"].contains(&&*name) => Ok(Call { name: None, route }),
+        ServerName::DnsName(_) => Ok(Call { name: Some(name), route }),
+        _ => bail!(
+            "the command can call only names, and its own 127.0.0.1; write it like {}={}",
+            route.port,
+            route.address
+        ),
+    }
 }
 
 fn route(address: &str, port: &str) -> Option<Route> {

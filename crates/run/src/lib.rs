@@ -7,6 +7,8 @@ mod control;
 mod gate;
 mod headroom;
 mod manage;
+#[allow(clippy::disallowed_methods, reason = "the simulator runs only the volume")]
+mod notices;
 mod restart;
 mod sandbox;
 mod signals;

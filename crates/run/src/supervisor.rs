@@ -45,9 +45,11 @@ pub struct Prepared {
 pub fn prepare(args: &Args) -> Result<Prepared> {
     let (inheritance, settings) = (Inheritance::take()?, Settings::read());
     let login = args.login.read()?;
+    let (listen, names) = args.inner_addresses()?;
     let plan = Plan {
         command: args.command.clone(),
-        listen: args.inner_ports()?,
+        listen,
+        names,
         has_clients: !args.publish.is_empty(),
         has_volume: !args.no_volume,
         is_rehearsed: !args.no_volume && inheritance.is_none(),
@@ -93,6 +95,7 @@ pub fn run(args: &Args, prepared: Prepared) -> Result<u8> {
             sync_calls,
             lock_calls,
             listeners,
+            lookups,
             streams,
         } = ends;
         let device = plan.has_volume.then(|| Device::new(fuse, processes, dropper, flusher));
@@ -103,6 +106,12 @@ pub fn run(args: &Args, prepared: Prepared) -> Result<u8> {
             Err(why) if !why.is_end_of_session() => return Err(cannot_open(args, why)),
             opened => opened?,
         };
+        if volume.has_evicted_a_run() {
+            crate::say(&format!(
+                "took the volume {:?} from a run that was using it; to work beside a run, use `keelbox exec`",
+                args.volume
+            ));
+        }
         if let Some(device) = device {
             volume.serve(device, syncer, sync_calls).context("cannot serve the volume")?;
             // Without it, large files are only read more slowly.
@@ -132,9 +141,10 @@ pub fn run(args: &Args, prepared: Prepared) -> Result<u8> {
         sandbox.proceed()?;
         published.into_iter().try_for_each(|(listener, port)| ports.publish(listener, port))?;
         let mut listeners = listeners.into_iter();
-        for (route, listener) in args.connect.iter().zip(&mut listeners) {
-            ports.connect(listener, route.address.clone())?;
+        for (call, listener) in args.connect.iter().zip(&mut listeners) {
+            ports.connect(listener, call.route.address.clone())?;
         }
+        lookups.map(|socket| ports.answer_lookups(socket, plan.names.clone())).transpose()?;
         for (link, listener) in args.link.iter().zip(&mut listeners) {
             ports.link(listener, volume.clone(), link.volume.clone(), link.served)?;
         }
@@ -161,7 +171,8 @@ pub fn run(args: &Args, prepared: Prepared) -> Result<u8> {
         });
         let outputs = futures::future::join_all(outputs);
         let written = async { outputs.await.into_iter().try_for_each(|passed| passed?) };
-        Supervisor { sandbox, volume, terminal, ports, progress }.supervise(signals, fed, written).await
+        let supervisor = Supervisor { sandbox, volume, terminal, ports, progress };
+        crate::notices::during(&supervisor.volume, supervisor.supervise(signals, fed, written)).await
     });
     // Our input may never end.
     runtime.shutdown_background();

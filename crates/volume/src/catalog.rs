@@ -29,7 +29,7 @@ pub fn open(
     let current = found.map(|id| id.holder(txn)).transpose()?.flatten();
     let holder = match Holder::open(current, session, replaces) {
         Ok(holder) => holder,
-        Err(current) => return Ok((Reply::HeldBy(current), None)),
+        Err(session) => return Ok((Reply::HeldBy { session, is_connected: false }, None)),
     };
     let id = match found {
         // A program must be able to delete files when the quota is used up.

@@ -213,6 +213,8 @@ async fn apply(
     let attached = &standing.early;
     let mut bound: Option<Arc<Bound>> = None;
     let mut attachment: Option<Attachment> = None;
+    let presences = services.as_ref().map(|(it, _)| it.switchboard.presences.clone()).unwrap_or_default();
+    let mut presence = None;
     loop {
         let next = match attached.get() {
             Some(early) => early.ended().run_until_cancelled(received.recv()).await.ok_or_else(ending)?,
@@ -225,6 +227,12 @@ async fn apply(
         let volume = bound.clone().ok_or_else(unbound);
         let unattached = || Failure::BadRequest("attach once, before any early request".into());
         let early = attached.get().cloned();
+        // Another run's rehearsal resumes the session too, but only reads.
+        if let (None, Some(volume), Work::Change(..) | Work::Other(Request::Confirm { .. })) =
+            (&presence, &bound, &work)
+        {
+            presence = Some(presences.add(session, volume.session));
+        }
         let gated = match work {
             Work::Change(number, staged) => {
                 submit_change(session, volume?, early, number, staged.await?).await?
@@ -261,7 +269,10 @@ async fn apply(
             }
             Work::Other(_) if bound.is_some() || early.is_some() => return Err(unbound().into()),
             Work::Other(request) => {
-                let (reply, volume) = manage(session, request).await?;
+                let (mut reply, volume) = manage(session, request).await?;
+                if let Reply::HeldBy { session: Some(holder), is_connected } = &mut reply {
+                    *is_connected = presences.has(session, *holder);
+                }
                 bound = volume.map(Arc::new);
                 // A crash may have cut the last collection short.
                 let collects =

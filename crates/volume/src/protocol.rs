@@ -184,7 +184,11 @@ pub enum Reply {
         room_bytes: u64,
     },
     /// The volume was not opened, as this is its session.
-    HeldBy(Option<SessionId>),
+    HeldBy {
+        session: Option<SessionId>,
+        /// Whether its run has a connection to this host. It is only for the user to read.
+        is_connected: bool,
+    },
     Fetched {
         id: u64,
         fetched: Fetched,

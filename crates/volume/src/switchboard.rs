@@ -13,6 +13,7 @@ use tokio_util::sync::CancellationToken;
 use crate::{
     attachment::Outlet,
     holder::SessionId,
+    presence::Presences,
     protocol::{Address, PEER_PATIENCE, Reply},
 };
 
@@ -20,7 +21,11 @@ use crate::{
 const MOURNING: Duration = PEER_PATIENCE;
 
 #[derive(Default)]
-pub struct Switchboard(Mutex<BTreeMap<Key, Seat>>);
+pub struct Switchboard {
+    seats: Mutex<BTreeMap<Key, Seat>>,
+    /// Of all runs with a volume, attached or not.
+    pub(crate) presences: Arc<Presences>,
+}
 
 type Key = (Generation, [u8; 16]);
 
@@ -47,14 +52,14 @@ impl Switchboard {
     ) -> Line {
         let key = (early.generation(), run.0);
         let seat = Seat::Attached { volume, outlet: outlet.clone(), ended: early.ended().clone() };
-        self.0.lock().insert(key, seat).into_iter().for_each(Seat::vacate);
+        self.seats.lock().insert(key, seat).into_iter().for_each(Seat::vacate);
         Line { switchboard: self.clone(), key, outlet }
     }
 
     /// Tells the others that a run has been replaced or given up, so that they need not wait for it.
     pub fn bury(self: &Arc<Self>, session: &Session, generation: Generation, run: SessionId) {
         let Ok(charge) = session.share().connection_charge(size_of::<(Key, Seat)>()) else { return };
-        let (key, mut seats) = ((generation, run.0), self.0.lock());
+        let (key, mut seats) = ((generation, run.0), self.seats.lock());
         seats.insert(key, Seat::Gone).into_iter().for_each(Seat::vacate);
         seats
             .range(all_of(generation))
@@ -62,7 +67,7 @@ impl Switchboard {
         let switchboard = self.clone();
         tokio::spawn(async move {
             tokio::time::sleep(MOURNING).await;
-            let mut seats = switchboard.0.lock();
+            let mut seats = switchboard.seats.lock();
             if matches!(seats.get(&key), Some(Seat::Gone)) {
                 seats.remove(&key);
             }
@@ -71,7 +76,7 @@ impl Switchboard {
     }
 
     pub fn pass(&self, generation: Generation, from: SessionId, to: &Address, packet: Bytes, charge: Charge) {
-        let seats = self.0.lock();
+        let seats = self.seats.lock();
         let seat = match to {
             Address::Run(run) => seats.get(&(generation, run.0)),
             Address::Volume(name) => seats
@@ -104,7 +109,7 @@ impl Seat {
 
 impl Drop for Line {
     fn drop(&mut self) {
-        let mut seats = self.switchboard.0.lock();
+        let mut seats = self.switchboard.seats.lock();
         if matches!(seats.get(&self.key), Some(Seat::Attached { outlet, .. }) if outlet.same_channel(&self.outlet))
         {
             seats.remove(&self.key);

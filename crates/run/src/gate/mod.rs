@@ -9,6 +9,7 @@ mod errands;
 mod hold;
 mod inward;
 mod locks;
+mod lookups;
 mod pipes;
 mod places;
 mod ports;

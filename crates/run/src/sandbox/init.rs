@@ -50,7 +50,7 @@ fn run(plan: &Plan, orders: Channel, events: &Channel, syncs: [Channel; 4]) -> R
     // These look at the machine's folders. In the sandbox a path could lead to the volume, which nobody serves yet.
     let [mut understudy, mut command] = [(); 2].map(|()| launch.command(&plan.command));
     understudy.process_group(0);
-    let (fuse, machine, guard) = root::build(plan.has_volume)?;
+    let (fuse, machine, guard) = root::build(plan)?;
     let mount_home = plan.has_volume.then(home::mount_later).transpose()?;
     launch.left_out = machine.keep_fresh()?;
     let explain = |error: &io::Error| launch.cannot_run(&plan.command, error);

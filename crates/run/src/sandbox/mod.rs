@@ -20,6 +20,7 @@ mod lifeline;
 pub mod lock_calls;
 mod machine;
 mod mounts;
+mod names;
 mod network;
 mod outlets;
 mod privileges;
@@ -37,6 +38,7 @@ pub use channel::{CannotRun, Channel, Event, MAX_MESSAGE_BYTES, Order, Watched};
 pub use children::killed_by;
 pub use connections::{Connections, Flow, Tables};
 pub use errands::Errand;
+pub use names::Names;
 pub use streams::{Streams, Wiring};
 pub use write_back::copies_pages;
 
@@ -68,8 +70,9 @@ pub fn lasts(path: &Path) -> bool {
 
 pub struct Plan {
     pub command: Vec<OsString>,
-    /// Loopback ports inside the sandbox on which the gate listens.
-    pub listen: Vec<u16>,
+    /// Loopback addresses inside the sandbox on which the gate listens.
+    pub listen: Vec<SocketAddrV4>,
+    pub names: Names,
     /// Whether any port is published.
     pub has_clients: bool,
     pub has_volume: bool,
@@ -98,6 +101,8 @@ pub struct Ends {
     pub lock_calls: LockCalls,
     /// In the order of [`Plan::listen`].
     pub listeners: Vec<OwnedFd>,
+    /// The name server's socket, if there are any [`Plan::names`].
+    pub lookups: Option<OwnedFd>,
     pub streams: Streams,
 }
 
@@ -148,6 +153,7 @@ impl Sandbox {
         let (fuse, processes, errands) = (next()?, next()?, next()?.into());
         let tables = Tables::open(&processes).context("cannot list its connections")?;
         let listeners = plan.listen.iter().map(|_| next()).collect::<Result<_>>()?;
+        let lookups = (!plan.names.is_empty()).then(next).transpose()?;
         let streams = Streams::receive(&plan.wiring, &mut next)?;
         let (calls, lock_calls) = tokio::sync::mpsc::unbounded_channel();
         let locks = Sorter { calls, init: pid.as_raw_pid() as u32 };
@@ -170,6 +176,7 @@ impl Sandbox {
                 sync_calls,
                 lock_calls,
                 listeners,
+                lookups,
                 streams,
             },
         ))

@@ -5,7 +5,7 @@ use crate::sys;
 use anyhow::{Context, Result};
 use rustix::net::{self, AddressFamily, SocketFlags, SocketType};
 use std::io;
-use std::net::{Ipv4Addr, SocketAddrV4};
+use std::net::SocketAddrV4;
 use std::os::fd::{AsFd, OwnedFd};
 use std::path::Path;
 
@@ -20,20 +20,21 @@ pub fn keep_closed_sockets(processes: &Path) -> io::Result<()> {
     std::fs::write(processes.join("sys/net/ipv4/tcp_orphan_retries"), u8::MAX.to_string())
 }
 
-/// Gives a listener for each of [`Plan::listen`].
+/// Gives a listener for each of [`Plan::listen`], and then any name server's socket.
 pub fn set_up(plan: &Plan) -> Result<Vec<OwnedFd>> {
     sys::raise_loopback(socket()?.as_fd()).context("cannot bring up its loopback interface")?;
     if plan.has_clients {
         routes::add_return_route().context("--publish needs policy routing, CONFIG_IP_MULTIPLE_TABLES")?;
     }
-    let listen = |port: u16| {
+    let listen = |address: &SocketAddrV4| {
         let listener = socket()?;
-        net::bind(&listener, &SocketAddrV4::new(Ipv4Addr::LOCALHOST, port))?;
+        net::bind(&listener, address)?;
         net::listen(&listener, crate::gate::BACKLOG as i32)?;
         io::Result::Ok(listener)
     };
-    plan.listen
+    let listeners = plan
+        .listen
         .iter()
-        .map(|&port| listen(port).with_context(|| format!("cannot listen on its port {port}")))
-        .collect()
+        .map(|it| listen(it).with_context(|| format!("cannot listen on its port {}", it.port())));
+    listeners.chain(plan.names.listen().context("cannot start its name server").transpose()).collect()
 }

@@ -3,7 +3,7 @@
 use super::machine::Machine;
 use super::mounts::{self, DEVICES, READ_ONLY, WRITABLE, path_of};
 use super::outlets::Guard;
-use super::{HOME, VOLUME, network, scratch};
+use super::{HOME, Plan, VOLUME, network, scratch};
 use crate::sys;
 use anyhow::{Context, Result};
 use rustix::mount::{self, MountAttrFlags, MountPropagationFlags, UnmountFlags};
@@ -31,7 +31,7 @@ pub fn open_fuse() -> Result<fs::File> {
 }
 
 /// Builds a new root and moves into it. Gives the volume's `/dev/fuse`, which nobody serves yet.
-pub fn build(has_volume: bool) -> Result<(OwnedFd, Machine, Guard)> {
+pub fn build(plan: &Plan) -> Result<(OwnedFd, Machine, Guard)> {
     let fuse = open_fuse()?;
     mount::mount_change("/", MountPropagationFlags::PRIVATE | MountPropagationFlags::REC)
         .context("this machine allows no mounts in a new namespace")?;
@@ -48,7 +48,6 @@ pub fn build(has_volume: bool) -> Result<(OwnedFd, Machine, Guard)> {
     let workshop = mounts::create("tmpfs", &[], WRITABLE, &inside("/dev"))?.root;
     let guard = Guard::probe(&inside("/dev")).context("cannot try Landlock")?;
     fs::create_dir(inside("/dev/empty"))?;
-    sys::restrict_mount(workshop.as_fd(), READ_ONLY, false).context("it needs Linux 6.6 or later")?;
     let mut machine = Machine::new(mount_points, &root, mounts::locate(&inside("/dev/empty"))?);
     for entry in fs::read_dir("/")? {
         let path = entry?.path();
@@ -56,6 +55,8 @@ pub fn build(has_volume: bool) -> Result<(OwnedFd, Machine, Guard)> {
             machine.show(&path, guard)?;
         }
     }
+    plan.names.cover_files(&inside("/dev"), &inside("/etc")).context("cannot give it its names")?;
+    sys::restrict_mount(workshop.as_fd(), READ_ONLY, false).context("it needs Linux 6.6 or later")?;
     devices(&inside("/dev")).context("cannot make its /dev")?;
     for folder in scratch::FOLDERS {
         machine.show_as_scratch(Path::new(folder)).with_context(|| format!("cannot show {folder}"))?;
@@ -66,7 +67,7 @@ pub fn build(has_volume: bool) -> Result<(OwnedFd, Machine, Guard)> {
     network::keep_closed_sockets(&inside("/proc")).context("cannot configure its network")?;
     sys::restrict_mount(processes.root.as_fd(), READ_ONLY, false).context("it needs Linux 6.6 or later")?;
     mounts::bind(Path::new("/sys"), READ_ONLY, &inside("/sys")).context("cannot show /sys")?;
-    if has_volume {
+    if plan.has_volume {
         mount_fuse(&fuse, &inside(VOLUME)).context("this machine refuses a FUSE mount")?;
     }
 

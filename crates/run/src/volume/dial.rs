@@ -8,6 +8,7 @@ use keelbox_machine::{
     level::{Level, Mismatch},
 };
 use keelbox_volume::protocol::{self, MAX_FRAME_BYTES, Reply, Request};
+use parking_lot::Mutex;
 use rustls::{
     ClientConfig, RootCertStore,
     pki_types::{CertificateDer, ServerName, pem::PemObject},
@@ -78,6 +79,8 @@ impl Connection {
 
 pub struct Dialer {
     pub machine: Machine,
+    /// Why the last connection or attempt ended, unless the fleet has answered since.
+    pub trouble: Arc<Mutex<Option<String>>>,
     login: Login,
     tls: TlsConnector,
     /// Attempts that have failed. It picks the address.
@@ -107,6 +110,7 @@ impl Dialer {
                 .with_no_client_auth();
         Ok(Self {
             machine,
+            trouble: Arc::default(),
             widths: vec![1; login.addresses.len()],
             login,
             tls: Arc::new(config).into(),
@@ -123,6 +127,7 @@ impl Dialer {
 
     /// The owner has answered after this long a silence. One that needs no more than the least patience gets no more.
     pub fn note_answer(&mut self, waited: Duration) {
+        *self.trouble.lock() = None;
         if waited < LEAST_PATIENCE {
             self.silences = 0;
         }
@@ -140,6 +145,7 @@ impl Dialer {
             }
         };
         let why = format!("{}: {why}", self.address());
+        *self.trouble.lock() = Some(why.clone());
         self.failures += 1;
         Ok(why)
     }
@@ -150,7 +156,7 @@ impl Dialer {
         &mut self,
         request: impl Fn(&Machine) -> Request,
     ) -> Result<(Connection, Reply), Lost> {
-        let (began, mut pause, mut untrusted, mut has_warned) = (Instant::now(), LEAST_PAUSE, 0, false);
+        let (began, mut pause, mut untrusted) = (Instant::now(), LEAST_PAUSE, 0);
         loop {
             let patience = self.patience();
             let attempt = async {
@@ -172,8 +178,6 @@ impl Dialer {
                 if began.elapsed() > FIRST_CONTACT_LIMIT {
                     return Err(Lost(format!("the fleet is out of reach: {why}")));
                 }
-            } else if began.elapsed() > FIRST_CONTACT_LIMIT && !std::mem::replace(&mut has_warned, true) {
-                tracing::warn!("the fleet is out of reach, so output waits: {why}");
             }
             sleep(self.machine.jitter(pause)).await;
             pause = MOST_PAUSE.min(pause * 2);

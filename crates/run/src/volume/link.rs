@@ -44,6 +44,7 @@ pub struct Link {
     pub session: SessionId,
     /// The session that it has taken the volume from, until an owner has been told.
     replaces: Option<SessionId>,
+    pub has_evicted_a_run: bool,
 }
 
 impl From<Diverged> for End {
@@ -62,7 +63,14 @@ impl Link {
         if terms.succeeds.is_some() {
             dialer.never_give_up();
         }
-        let mut link = Self { shared, dialer, session: SessionId([0; 16]), replaces: terms.succeeds, terms };
+        let mut link = Self {
+            shared,
+            dialer,
+            session: SessionId([0; 16]),
+            replaces: terms.succeeds,
+            has_evicted_a_run: false,
+            terms,
+        };
         let connection = match link.terms.volume.clone() {
             Some(name) => link.take_over(&name).await?,
             None => {
@@ -85,7 +93,7 @@ impl Link {
             let replaces = self.replaces;
             let (mut connection, mut reply) = self.dialer.connect(|machine| open(machine, replaces)).await?;
             let end = loop {
-                let Reply::HeldBy(current) = reply else {
+                let Reply::HeldBy { session: current, is_connected } = reply else {
                     self.session = *tried.lock().last().expect("one has been opened");
                     self.dialer.never_give_up();
                     return match self.prepare(&mut connection, &reply).await {
@@ -96,6 +104,8 @@ impl Link {
                 if self.terms.succeeds.is_some() && !current.is_some_and(|it| tried.lock().contains(&it)) {
                     return Err(if current.is_some() { Failure::TakenOver } else { Failure::Deleted }.into());
                 }
+                self.has_evicted_a_run |=
+                    is_connected && current.is_some_and(|it| !tried.lock().contains(&it));
                 self.replaces = current;
                 // The request may evict that session whenever it arrives, so we must not say that we have taken nothing.
                 if current.is_some() {

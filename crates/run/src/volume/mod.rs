@@ -116,6 +116,8 @@ pub struct Volume {
     shared: Arc<Shared>,
     session: SessionId,
     has_files: bool,
+    has_evicted_a_run: bool,
+    trouble: Arc<Mutex<Option<String>>>,
     _link: Arc<AbortOnDropHandle<()>>,
 }
 
@@ -185,11 +187,11 @@ impl Volume {
             lost: watch::Sender::default(),
             calls: Arc::default(),
         });
-        let has_files = terms.volume.is_some();
+        let (has_files, trouble) = (terms.volume.is_some(), dialer.trouble.clone());
         let (link, connection) = Link::open(shared.clone(), dialer, terms).await?;
-        let session = link.session;
+        let (session, has_evicted_a_run) = (link.session, link.has_evicted_a_run);
         let _link = Arc::new(AbortOnDropHandle::new(tokio::spawn(link.run(connection))));
-        let volume = Self { shared, session, has_files, _link };
+        let volume = Self { shared, session, has_files, has_evicted_a_run, trouble, _link };
         if !has_files {
             return Ok(volume);
         }
@@ -203,6 +205,21 @@ impl Volume {
 
     pub fn session(&self) -> SessionId {
         self.session
+    }
+
+    /// Whether the session that had the volume before was still connected to the owner.
+    pub fn has_evicted_a_run(&self) -> bool {
+        self.has_evicted_a_run
+    }
+
+    /// Resolves when the fleet next anchors or confirms anything, counting from this call.
+    pub fn next_answer(&self) -> impl Future<Output = ()> {
+        self.shared.has_answered.notified()
+    }
+
+    /// What was last wrong with the link, unless the fleet has answered since.
+    pub fn trouble(&self) -> Option<String> {
+        self.trouble.lock().clone()
     }
 
     /// Serves a mount on threads of its own, until it is unmounted.

@@ -182,7 +182,7 @@ impl Reader {
             let nobody = SessionId(machine.random());
             Request::Open { name: name.into(), session: nobody, replaces: Some(nobody) }
         };
-        let (_, Reply::HeldBy(Some(session))) = dialer.connect(attempt).await? else {
+        let (_, Reply::HeldBy { session: Some(session), .. }) = dialer.connect(attempt).await? else {
             return Err(Unknown::Vacant);
         };
         let resume = Request::Resume { name: name.into(), session };
