@@ -50,7 +50,7 @@ def test_mistakes_are_named(runner: Runner) -> None:
         address = f"127.0.0.1:{taken.getsockname()[1]}"
         for flag, secret, status, message in [
             ("--publish=8443:8080", runner.tenant.secret, 2, "like 127.0.0.1:8443=8080"),
-            ("--connect=db:5432", runner.tenant.secret, 2, "like 5432=db.example.com:5432"),
+            ("--connect=5432:db", runner.tenant.secret, 2, "like 5432=db.example.com:5432"),
             (f"--publish={address}=80", runner.tenant.secret, 125, f"cannot listen on {address}"),
             ("--volume=main", "", 125, "set KEELBOX_SECRET"),
             ("--volume=main", "wrong", 125, "cannot open the volume"),

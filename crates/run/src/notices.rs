@@ -3,8 +3,10 @@
 //! These words do not pass the gate, so they must not depend on the command. The link asks the fleet every second even if
 //! there is no output, and only that is watched.
 
+use crate::signals::STOP_PATIENCE;
 use crate::volume::Volume;
 use std::pin::pin;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
@@ -15,22 +17,33 @@ const REMINDER_SECONDS: u64 = 60;
 /// The run's other work waits for a notice to be written, but no longer than this.
 const WRITE_PATIENCE: Duration = Duration::from_millis(500);
 
-/// Keeps watch until `work` is done.
-pub async fn during<T, E>(volume: &Volume, work: impl Future<Output = Result<T, E>>) -> Result<T, E> {
+/// Keeps watch until `work` is done. `wants_stop` is set at each signal that asks for one.
+pub async fn during<T, E>(
+    volume: &Volume,
+    wants_stop: &AtomicBool,
+    work: impl Future<Output = Result<T, E>>,
+) -> Result<T, E> {
     let (mut work, mut answer) = (pin!(work), Box::pin(volume.next_answer()));
-    let mut silent_seconds = 0;
+    let (mut silent_seconds, mut due, mut has_spoken) = (0, FIRST_NOTICE_SECONDS, false);
     loop {
         let done = tokio::select! {
             biased;
             done = &mut work => Some(done?),
             // A busy link answers thousands of times a second, so it is looked at only once in each.
-            () = &mut answer, if silent_seconds >= FIRST_NOTICE_SECONDS => None,
+            () = &mut answer, if has_spoken => None,
             () = sleep(Duration::from_secs(1)) => {
+                let wants_stop = wants_stop.swap(false, Relaxed);
                 if futures::poll!(&mut answer).is_pending() {
                     silent_seconds += 1;
-                    if silent_seconds == FIRST_NOTICE_SECONDS || silent_seconds % REMINDER_SECONDS == 0 {
+                    // The wait will most likely be cut short, with a message of its own.
+                    if wants_stop {
+                        due = due.max(silent_seconds + 2 * STOP_PATIENCE.as_secs());
+                    }
+                    if silent_seconds >= due {
+                        (due, has_spoken) = (silent_seconds + REMINDER_SECONDS, true);
                         let why = volume.trouble().unwrap_or_else(|| "its host is slow to answer".into());
-                        say(format!("output is held, as the fleet has confirmed nothing for {silent_seconds} s: {why}")).await;
+                        let what = "output is held, as the fleet has confirmed nothing";
+                        say(format!("{what} for {silent_seconds} s: {why}")).await;
                     }
                     continue;
                 }
@@ -38,10 +51,10 @@ pub async fn during<T, E>(volume: &Volume, work: impl Future<Output = Result<T, 
             }
         };
         answer.set(volume.next_answer());
-        if silent_seconds >= FIRST_NOTICE_SECONDS {
+        if has_spoken {
             say(format!("output is no longer held, after {silent_seconds} s")).await;
         }
-        silent_seconds = 0;
+        (silent_seconds, due, has_spoken) = (0, FIRST_NOTICE_SECONDS, false);
         if let Some(done) = done {
             return Ok(done);
         }

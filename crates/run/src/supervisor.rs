@@ -161,8 +161,12 @@ pub fn run(args: &Args, prepared: Prepared) -> Result<u8> {
         }
         let fed = spawn_blocking(move || gate::feed_input(streams.input, note_key));
         let fed = async { fed.await? };
-        let signals = signals
-            .inspect(|arrival| _ = is_stopping.fetch_or(STOP_SIGNALS.contains(&arrival.signal), Relaxed));
+        let wants_stop = AtomicBool::new(false);
+        let signals = signals.inspect(|arrival| {
+            if STOP_SIGNALS.contains(&arrival.signal) {
+                [&is_stopping, &wants_stop].iter().for_each(|flag| flag.store(true, Relaxed));
+            }
+        });
         let progress = Arc::new(Notify::new());
         let outputs = [Some((streams.output, stdout())), streams.errors.map(|errors| (errors, stderr()))];
         let outputs = outputs.into_iter().flatten().map(|(commands, ours)| {
@@ -172,7 +176,8 @@ pub fn run(args: &Args, prepared: Prepared) -> Result<u8> {
         let outputs = futures::future::join_all(outputs);
         let written = async { outputs.await.into_iter().try_for_each(|passed| passed?) };
         let supervisor = Supervisor { sandbox, volume, terminal, ports, progress };
-        crate::notices::during(&supervisor.volume, supervisor.supervise(signals, fed, written)).await
+        crate::notices::during(&supervisor.volume, &wants_stop, supervisor.supervise(signals, fed, written))
+            .await
     });
     // Our input may never end.
     runtime.shutdown_background();
