@@ -72,6 +72,8 @@ what is true now, and [the architecture page](../docs/architecture.md#the-rules)
 | [majority-time](majority-time.md) | The time is what a majority says, so lifetimes need no leader |
 | [eras](eras.md) | Only the operator ends a dispute with the ledger, by raising the tenant's era |
 | [rewound-ledger](rewound-ledger.md) | Hosts remember published heads, which proves that a ledger has gone back |
+| [forcing](forcing.md) | A forced ledger makes each tenant's next fence hear every holder, and `reinstate` keeps the commits that it finds |
+| [spare-bundles](spare-bundles.md) | A higher serial in a spare's certificate shuts a replica's old machine out, with no order and no quorum |
 | [deadlines](deadlines.md) | An anchor's deadline bounds the gap between dating a write and deciding it |
 | [ledger-history](ledger-history.md) | Locked history is kept in sorted files that are written once |
 | [ledger-log-gap](ledger-log-gap.md) | Each file of the Raft log names the length of the one before, and the simulator interleaves syncs |

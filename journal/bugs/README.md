@@ -256,6 +256,7 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B325](B325-heavy-overwrites-grew-without-limit.md) | Heavy overwrites grew a region without limit | fixed |
 | [B359](B359-json-failures-printed-text.md) | With `--json`, a failure printed only text | fixed |
 | [B358](B358-a-dropped-relay-closed-its-client.md) | A busy S3 relay could close its client as it dropped its link | fixed |
+| [B420](B420-a-check-outruns-the-repair.md) | A busy tenant was refused, where its next anchor would have repaired the ledger | fixed |
 | [B450](B450-a-copy-misses-keys-after-a-restart.md) | `records import` and `export` missed keys if the other server restarted | fixed |
 | [B451](B451-an-export-drops-a-hash-at-a-move.md) | `records export` left out a large hash if the tenant moved | fixed |
 | [B452](B452-recovery-skips-a-deleted-name.md) | `archive recover` silently skipped a name that had been deleted | fixed |
