@@ -105,7 +105,7 @@ pub enum Step {
     },
     Wipe(usize),
     Reinstate,
-    /// The operator takes whichever version on offer has every acknowledged write.
+    /// The operator takes a version on offer that has every acknowledged write, and all that a trusted ledger has published.
     Choose,
 }
 
@@ -289,7 +289,12 @@ impl Forcing {
             }
             Step::Choose => {
                 require(state.is_disputed() && self.default_choice(state).is_none())?;
-                match state.offers().into_iter().find(|&(_, version)| within(state.acknowledged, version)) {
+                let trusted = state.ledger.filter(|_| !state.is_unchecked).map_or(0, |head| head.version);
+                match state
+                    .offers()
+                    .into_iter()
+                    .find(|&(_, version)| within(state.acknowledged | trusted, version))
+                {
                     Some((head, version)) => state.reinstate(head, version),
                     None => state.broken = Some(OFFERED),
                 }

@@ -84,7 +84,7 @@ fn main() -> ExitCode {
                 }
             }
             "forcing" => {
-                for (commits, fences, losses, wipes) in [(4, 2, 1, 1), (3, 2, 2, 1)] {
+                for (commits, fences, losses, wipes) in [(3, 2, 2, 1), (4, 2, 1, 1)] {
                     let budget = forcing::Budget { commits, fences, losses, wipes };
                     report(
                         format!("forcing {budget:?}"),

@@ -134,7 +134,10 @@ impl Admin {
                 };
                 dispute.hear(&head, answers.into_iter().filter_map(beyond).collect());
             }
-            tenants.extend(dispute.stands().then_some(dispute));
+            // A tenant that has passed its check meanwhile has new commits, which are nothing to choose among.
+            let has_booted =
+                dispute.lost.is_empty() && dispute.stands() && self.any_head(&name).await? != head;
+            tenants.extend((dispute.stands() && !has_booted).then_some(dispute));
         }
         Ok(Disputed {
             name,

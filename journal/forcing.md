@@ -1,0 +1,83 @@
+# Forcing a ledger, and keeping the commits that have no anchor
+
+## The problem
+
+A group that had lost most of its disks waited (R38), and the only way on was to copy a surviving folder by hand. The hosts then noticed what they remembered, and a host's disk remembers a head up to 2 s late. So a power cut that took two ledger disks
+lost the last seconds of acknowledged writes, and nothing said which. Yet each of those writes was on two holders, since a reply waits for the holders even when its anchor rides.
+
+In one trial with 399 tenants at 1,200 writes a second, every process was killed and two of three ledger disks were emptied. Of 343 tenants that needed `reinstate`, 172 had commits past every head that a host remembered.
+
+## Where the check lives
+
+| Option | Outcome |
+|---|---|
+| Each boot reads whether its group has been forced since the head's fence | Every boot pays. It also misses the fences that open nothing, such as a new secret, and those cut the commits off just as well |
+| Heads carry a flag | Heads pass between hosts and lie in files, so a stale one would say "checked" |
+| **The ledger turns the fence away** | Chosen. An ordinary boot pays nothing, and no path that makes a fence can forget the check |
+
+The verdict names the forcing by a hash of the starts that were ordered. A count could be lost with the disks, and used again.
+
+The record must come before any answer. The first design had only a start that obeyed write it, as leader. But a member that never got the order can lead, and a lost disk could be made good before the record was committed, so that the next restart saw nothing wrong.
+So the debt travels in every message, a round counts as forced only if it began after the order, and a disk stays lost until the record is applied.
+
+The record bars every generation. That drops the rows that the surviving witness had and Raft had not, so a few more tenants need `reinstate`. In return, an owner whose successor's fence was lost can no longer have its reads confirmed.
+
+Checking at the next boot alone was a trap. That boot may be a failover weeks later, which would wait for the dead owner to answer. So owners boot their idle tenants at once.
+
+## The amended rules
+
+R14 gains the check, and R34 the default for commits past a head. `checks/model/src/forcing.rs` has one tenant on three holders, riding anchors, fenced owners that keep writing, hosts that remember any part of what was published, a ledger that goes back or is lost whole, and a lost holder's disk.
+
+| Search | Result |
+|---|---|
+| 3 commits, 1 fence, 1 loss, 1 wiped holder | No counterexample in 65,278 states |
+| 3 commits, 2 fences, 2 losses, 1 wiped holder | None in 2,435,371 |
+
+| Shortcut | What the model found |
+|---|---|
+| No check | A boot lacks an acknowledged write |
+| Two holders of three are enough | The same, once one of them has lost its disk |
+| Only boots are checked | An administrator's fence cuts the write off |
+| Only the head's own generation counts | The write was in a generation whose fence was lost |
+| `reinstate` keeps only heads | The write had no remembered anchor |
+| The longest tail wins | It is a fenced owner's |
+| A head is kept though nobody has its version | Its last commits were cargo, and an administrator fenced while the holders were down |
+| A clone outlasts the loss | It acknowledges a write after the check. No rule covers this, and the manual says so |
+
+The model found one hole in the code as first written. A holder ignored commits with numbers up to the head's. But a generation that wrote nothing can be forgotten, and its number used again from an earlier version. A second loss then hid that generation's writes.
+Now every commit of the head's generation counts, unless the head's own version is of that generation.
+
+A search with four commits found a fault in the model's operator, who gave up an anchor of a trusted ledger while its write was still on its way to the holders. The command offers no such version, and the model's operator now takes none.
+
+Dropping the demand that a tail be unbroken had no counterexample in 1.3 million states. It takes an unnoticed rewind, which this model lacks. The demand stays, and it has a price: see below.
+
+## The head that nobody has
+
+Going back to the newest version that is left gives up only writes that were never acknowledged, provided that no holder has lost a disk. Nothing can prove that, and a missing version is also what lost disks look like. So it is offered, and is never the default.
+
+## The fence
+
+Signing anchors for the kept commits was rejected: a generation never signs two for one slot, and nobody knows which slots were used. Stretching the ancestors' last slot would have made the published proof of descent false.
+So a reinstatement names the version itself, in format 5, and `audit` judges later receipts by their versions' numbers.
+
+## What the simulator showed
+
+`checks/sim/tests/disasters.rs` loses the ledger under load, once or twice for each seed. Seeds 0 to 399 all pass. Of the 1,551 reinstatements in seeds 24 to 399:
+
+| What was kept | Count | Default |
+|---|---|---|
+| An unbroken line past the head | 1,327 | Yes |
+| Only a head | 123 | Yes |
+| A line with a gap | 61 | No |
+| A generation whose fence nobody remembered | 40 | No |
+
+So one in 15 needed the operator. Half of those seeds have tiny segments, so cleaning soon leaves a gap, and a busy tenant's will too. Choosing the last commit of the newest generation lost nothing in any of them, but there is no flag that does so for many tenants at once.
+
+## With real processes
+
+The trial above, followed by `ledger force --yes` and `reinstate --yes`, served all 399 tenants with no wrong answer in about 53,000, in each of eight runs. On a busy machine, as a hint, the first command took under a second and the second about 4 s.
+
+In two of the first four runs, `reinstate` exited with 3 and called some tenants undecided. Those had passed their check and taken new writes between its reading of their heads and its asking the holders. It now reads such a head again. Four runs since have exited with 0.
+No test forces that race.
+
+The hostile host's checker first objected that slots had gone back with no reinstatement. There had been one, and a second loss of the whole ledger had taken it. The fault now judges the receipts so far before each loss.
