@@ -31,7 +31,8 @@ R14 gains the check, and R34 the default for commits past a head. `checks/model/
 | Search | Result |
 |---|---|
 | 3 commits, 1 fence, 1 loss, 1 wiped holder | No counterexample in 65,278 states |
-| 3 commits, 2 fences, 2 losses, 1 wiped holder | None in 2,435,371 |
+| 3 commits, 2 fences, 2 losses, 1 wiped holder | None in 2,435,374 |
+| 4 commits, 2 fences, 1 loss, 1 wiped holder | None in 5,742,557 |
 
 | Shortcut | What the model found |
 |---|---|
