@@ -10,9 +10,9 @@ from typing import Any
 Event = dict[str, Any]
 # Tenants whose names begin so ask for too much, or an operator keeps changing them.
 GREEDY, HANDLED = "greedy", "handled"
-# Only these may be refused, and only in that fault. Their ledger goes back, or all hosts have wrong disks.
-REWOUND, MISPLACED = "rewound", "misplaced"
-REFUSING = {"rewind_the_ledger": REWOUND, "shuffle_disks_with_no_labels": MISPLACED}
+# Only these may be refused, and only in that fault. Their ledger goes back or is lost, or disks are mixed up.
+REWOUND, FORCED, MISPLACED = "rewound", "forced", "misplaced"
+REFUSING = {"rewind_the_ledger": REWOUND, "force": FORCED, "shuffle_disks_with_no_labels": MISPLACED}
 # Service goes on while these last.
 SURVIVED = {"kill", "pause", "cut_from_hosts", "cut_from_all"}
 # These give no error at all.

@@ -22,9 +22,14 @@ NEVER_STARTED = 125
 PATIENCE = 90
 
 
-def exchange(client: Client, subject: str, kind: str, ask: Callable[[str], str]) -> None:
+def exchange(
+    client: Client, subject: str, kind: str, ask: Callable[[str], str], is_of_program: bool = True
+) -> None:
+    """`is_of_program` excuses a broken connection, for a program that the recorder itself kills."""
     name = new_id() if kind == "write" else ""
-    with client.request(subject, kind, is_of_program=True, **({"id": name} if name else {})) as event:
+    with client.request(
+        subject, kind, is_of_program=is_of_program, **({"id": name} if name else {})
+    ) as event:
         reply = ask(name)
         if not reply.endswith("\n"):
             raise ConnectionResetError

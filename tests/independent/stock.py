@@ -72,11 +72,11 @@ class Client:
             self._connection.disconnect()
         self._connection, self.host = None, random.choice(self.cluster["hosts"])
         self._connection_id: str | None = None
-        self._opened = 0.0
+        self.opened = 0.0
 
     def begin(self, subject: str, kind: str, **fields: Any) -> Event:
         where = {"tenant": self.login.name, "host": self.host["name"], "connection": self._connection_id}
-        times = {"opened": self._opened, "sent": time.monotonic()}
+        times = {"opened": self.opened, "sent": time.monotonic()}
         return {**where, "subject": subject, "kind": kind, **times, **fields}
 
     def end(self, event: Event, error: Exception | None = None) -> None:
@@ -103,7 +103,7 @@ class Client:
         options |= {"username": self.login.name, "password": self.login.secret, "decode_responses": True}
         options |= {"ssl_ca_certs": self.cluster["ca"], "protocol": random.choice([2, 3])}
         pool: Any = redis.ConnectionPool(redis.SSLConnection, host=address, port=int(port), **options)
-        self._opened = time.monotonic()
+        self.opened = time.monotonic()
         with self.request("connection", "open"):
             self._connection = pool.get_connection()
         self._connection_id = secrets.token_hex(6)
