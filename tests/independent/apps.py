@@ -25,6 +25,7 @@ from stock import Client, Command, Login
 
 sys.path.append(str(HERE.parent / "clients"))
 from disks import Disk
+from namespaces import LIBC, MOUNTS
 
 # The three accounts are of three kinds. The stream `transfers` gives the scripts' order.
 LOOK = """return {redis.call('xlen', 'transfers'), tonumber(redis.call('get', 'a') or 0),
@@ -153,6 +154,9 @@ def load(run: Run, login: Login) -> None:
 
 
 def move_to_an_image(fleet: Fleet, stack: ExitStack) -> Disk:
+    # A sandbox that starts elsewhere on the machine would copy the mount, and keep it dead after a power cut.
+    assert LIBC.unshare(MOUNTS) == 0, "it takes root"
+    subprocess.run(["mount", "--make-rprivate", "/"], check=True)
     disk, nodes = Disk("ext4", 8192), fleet.hosts + fleet.replicas
     disk.install(fleet.folder / "disks")
     stack.callback(disk.unmount)
