@@ -246,6 +246,18 @@ def test_a_ledger_that_stops(tmp_path: Path) -> None:
         it.fires("LedgerIsGone")
 
 
+def test_a_power_cut_that_leaves_a_replica_dead(tmp_path: Path) -> None:
+    with Watched(tmp_path, "--hosts", "1", "--tenants", "1") as it:
+        assert it.fleet.redis(it.fleet.tenants[0]).set("key", "kept")
+        assert "LedgerWaitsForReplica" not in it.firing()
+        it.kill(*it.replicas)
+        it.start(*it.replicas[:2])
+        it.fires("LedgerWaitsForReplica")
+        it.fleet.admin("ledger", "give-up", "ledger-2", "--yes")
+        eventually(lambda: not it.firing() & {"LedgerWaitsForReplica", "LedgerGroupHasNoLeader"}, it.firing)
+        assert it.fleet.redis(it.fleet.tenants[0]).get("key") == b"kept"
+
+
 def test_a_replica_that_the_hosts_cannot_reach(tmp_path: Path) -> None:
     with Watched(tmp_path, "--tenants", "3") as it, socket.socket() as closed:
         closed.bind(("127.0.0.1", 0))
