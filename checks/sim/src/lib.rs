@@ -30,7 +30,7 @@ pub use disasters::run_with_lost_ledger;
 pub use faults::inject as inject_faults;
 pub use fleet::{Fleet, Release};
 use keelbox_history::Report;
-pub use programs::early;
+pub use programs::{early, resend::run_with_resends};
 pub use shape::Shape;
 pub use slips::{SLIP_KINDS, run_with_slips};
 

@@ -5,7 +5,7 @@ mod campaign;
 use std::ops::Range;
 
 use keelbox_machine::planted::{self, Bug};
-use keelbox_sim::{FIRST_PROGRAM_SEED, run};
+use keelbox_sim::{FIRST_PROGRAM_SEED, run, run_with_resends};
 
 const SEEDS: Range<u64> = FIRST_PROGRAM_SEED..FIRST_PROGRAM_SEED + 100;
 
@@ -31,7 +31,19 @@ fn assert_caught(bug: Bug, symptoms: &[&str]) {
 
 #[test]
 fn a_change_applied_twice_is_caught() {
-    assert_caught(Bug::ChangeAppliedTwice, &["wrong answer", "no prefix", "lacks calls"]);
+    let (seeds, symptoms) = (0..2, ["wrong answer", "no prefix", "lacks calls"]);
+    for seed in seeds.clone() {
+        let run = run_with_resends(seed);
+        assert!(run.report.passed(), "seed {seed}:\n{}\n{}", run.story.join("\n"), run.report);
+    }
+    planted::plant(Some(Bug::ChangeAppliedTwice));
+    for seed in seeds {
+        let violations = run_with_resends(seed).report.violations;
+        let caught =
+            violations.iter().filter(|it| symptoms.iter().any(|symptom| it.what.contains(symptom))).count();
+        println!("seed {seed} caught it {caught} times");
+        assert!(caught > 0);
+    }
 }
 
 #[test]

@@ -7,6 +7,7 @@
 pub mod early;
 mod program;
 mod record;
+pub mod resend;
 mod route;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
