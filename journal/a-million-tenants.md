@@ -104,7 +104,7 @@ build running beside it. No model covers the argument. `million-peak` has one ce
 | 6,000 | 6.9 s | 0; 0 |
 | 3,000, with only one host paused | 1.8 s | 0; 0 |
 
-**The first run is not explained,** as its logs were not kept, and the others were attempts to see it again. 242 is about one host's wanted tenants, so a host may have been silent for a whole time-out and been taken for hung.
+**The first run is [not explained](bugs/B501-starved-hosts-fenced-tenants.md),** as its logs were not kept, and the others were attempts to see it again. 242 is about one host's wanted tenants, so a host may have been silent for a whole time-out and been taken for hung.
 One cause of that was found by reading: each reading of the ledger had the planner, which also sends the heartbeats, note all 10,000 copies again. Now it hears only of news. The case also counts takeovers now.
 
 ## How each cost grows from here

@@ -208,17 +208,20 @@ def starved(options: Options) -> Figures:
 
         before, load = moves(), it.start_load(BEFORE_FAULT_SECONDS + 2 * STARVED_SECONDS, it.fleet.hosts)
         time.sleep(WARMUP_SECONDS + BEFORE_FAULT_SECONDS)
-        began = time.time()
-        while time.time() < began + STARVED_SECONDS:
+        began, longest_pause = time.time(), 0.0
+        while (paused := time.time()) < began + STARVED_SECONDS:
             signal_all(signal.SIGSTOP)
             time.sleep(0.1 * (1 - STARVED_SHARE))
             signal_all(signal.SIGCONT)
+            # This script can be late too, and a host that it wakes long after the others counts as hung.
+            longest_pause = max(longest_pause, time.time() - paused)
             time.sleep(0.1 * STARVED_SHARE)
         report = load.report()
         print(f"failures: {report['failures']}", flush=True)
         return {
             "failures": failures(report),
             **since(before, moves()),
+            "the longest pause ms": longest_pause * 1000,
             "the longest wait ms": report["writes"]["max_ms"],
             "the last second's p99 ms": report["timeline"][-1]["writes"]["p99_ms"],
         }

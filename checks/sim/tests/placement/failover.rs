@@ -249,6 +249,22 @@ fn a_fleet_that_is_short_of_processor_moves_nothing() {
     });
 }
 
+/// As under a processor quota. Each pause is too short to stretch the time-out.
+#[test]
+fn hosts_that_run_for_a_quarter_of_each_heartbeat_fence_nothing() {
+    play_seed(1, 3, 3, 6, |fleet, hosts| {
+        let before = generations(fleet);
+        for _ in 0..100 {
+            hosts.iter().for_each(|&host| fleet.world.pause(host));
+            fleet.run_for(75);
+            hosts.iter().for_each(|&host| fleet.world.resume(host, true));
+            fleet.run_for(25);
+        }
+        fleet.run_for(SECOND);
+        assert_eq!(generations(fleet), before);
+    });
+}
+
 #[test]
 fn a_slow_disk_loses_its_tenants_unless_every_disk_is_as_slow() {
     play(3, |fleet, hosts| {

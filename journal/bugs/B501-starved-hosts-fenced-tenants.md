@@ -1,0 +1,37 @@
+# B501: starved hosts once fenced 242 tenants, and 67 writes got `UNKNOWN`
+
+**Open.** Overload should cost only waiting. `UNKNOWN` is a true answer, so no promise about data was broken.
+
+## Found by
+
+One run of `scripts/bench million-starved`, which pauses all three hosts for 75 ms of every 100. They shared eight cores of a machine at a load of 70 to 90. Its logs were not kept, and
+[three more runs](../a-million-tenants.md#overload) had no failure and no fence.
+
+## Cause
+
+It is not known. Two paths give both fences and `UNKNOWN`, and 242 is about one host's busy tenants, which fits either.
+
+| Path | For it | Against it |
+|---|---|---|
+| One host was silent for a time-out, and its mirrors took its tenants | Pauses of 75 ms are too short to stretch the time-out or to stop a `Clock`, so it stays at 400 ms. That is only four turns of 25 ms. A host can miss those in the machine's run queue, or because the script that wakes it is late | Nothing |
+| Commits waited 5 s for their holders or the ledger, so their owner ended those generations and fenced again | `fail_if_stalled` goes by the machine's time, which runs on during a pause | A later run had three times the load and a wait of 6.9 s, and no failure |
+
+That run's longest wait of 3.7 s does not rule the second out, since a request that fails has no wait counted.
+
+In the simulator, three hosts were paused in the same rhythm, and one of them was left paused for some turns. With up to three missed turns, nothing was fenced. With four to seven, exactly that host's tenants were.
+Simulated work takes no time, so this shows that the first path is open, and not that it was taken.
+
+## What has been done
+
+The planner, which sends the heartbeats, no longer notes all 10,000 copies again at each reading of the ledger. That was one way to miss four turns.
+
+The case now tells the paths apart. Takeovers with `the longest pause ms` over 400 mean that the script hung a host, which is rightly taken over. Takeovers without that mean that a host was starved into silence. Fences without takeovers point to the second path.
+
+## What was not tried
+
+A `Clock` could count only the time for which its process was not stopped, so that a watcher that runs a quarter of the time waits four times as long. It would need far finer ticks, or the scheduler's figures.
+The limit of 5 s could go by a `Clock` too. Neither was built, since each slows a real failover or error, for a cause that is only a guess.
+
+## Test
+
+`hosts_that_run_for_a_quarter_of_each_heartbeat_fence_nothing` holds for the even rhythm. No test shows the bug.
