@@ -267,3 +267,5 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B370](B370-old-cargo-stops-healing.md) | An old head's cargo keeps a reinstated tenant from healing | fixed |
 | [B360](B360-counts-walked-every-write.md) | Each `DBSIZE` in a transaction walked all its earlier writes | fixed |
 | [B390](B390-sandboxes-died-of-freed-memory.md) | Shared sandboxes died of memory that they had freed | fixed |
+| [B500](B500-room-to-grow-was-kept-twice.md) | A host with volumes open refused moves that fitted | fixed |
+| [B501](B501-starved-hosts-fenced-tenants.md) | Starved hosts once fenced 242 tenants, and 67 writes got `UNKNOWN` | open |

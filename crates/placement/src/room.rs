@@ -8,6 +8,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use keelbox_chain::{Descriptor, HostName, TenantName};
 use keelbox_enclave::Error;
+use keelbox_region::Room;
 use tokio::time::{Instant, sleep};
 
 use crate::{
@@ -54,15 +55,23 @@ impl Bookings {
     }
 }
 
+fn largest_copy_bytes(room: Room, disk_bytes: u64, buffer_bytes: u64) -> u64 {
+    let margin_bytes = disk_bytes / MARGIN_SHARE;
+    // What volumes have been promised is room to grow too, so it is kept only once.
+    let growth_bytes = margin_bytes.max(room.promised.bytes);
+    // The host's log comes and goes, and may be small just now.
+    let log_bytes = margin_bytes.min(buffer_bytes);
+    [room.booked_bytes, room.reserve_bytes, growth_bytes, log_bytes]
+        .into_iter()
+        .fold(room.free_bytes, u64::saturating_sub)
+}
+
 impl Placer {
     /// The largest copy that this host would take now.
     pub(crate) fn room_bytes(&self) -> u64 {
         let headroom = self.env.store.headroom();
-        let room = headroom.room().unclaimed();
-        let growth_bytes = headroom.total_bytes() / MARGIN_SHARE;
-        // The host's log comes and goes, and may be small just now.
-        let margin_bytes = growth_bytes + growth_bytes.min(self.env.store.files().config().buffer_bytes());
-        room.free_bytes.saturating_sub(room.reserve_bytes + margin_bytes)
+        let buffer_bytes = self.env.store.files().config().buffer_bytes();
+        largest_copy_bytes(headroom.room(), headroom.total_bytes(), buffer_bytes)
     }
 
     /// Enters the copies in the host's one total, which uploads and volumes go by too.
@@ -141,5 +150,33 @@ impl Placer {
             ))),
             _ => Err(Error::TryAgain(format!("{host} is out of reach"))),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use keelbox_region::Promised;
+
+    use super::*;
+
+    const GIB: u64 = 1 << 30;
+
+    /// B500.
+    #[test]
+    fn a_copy_leaves_the_margin_or_the_promises_and_not_their_sum() {
+        let largest_gib = |free, booked, promised| {
+            let room = Room {
+                free_bytes: free * GIB,
+                spare_bytes: free * GIB,
+                reserve_bytes: GIB,
+                floor_bytes: 0,
+                booked_bytes: booked * GIB,
+                promised: Promised { bytes: promised * GIB, tenants: 3 },
+            };
+            largest_copy_bytes(room, 256 * GIB, GIB).div_ceil(GIB)
+        };
+        // The margin is 16 GiB, and the reserve and the log take one each.
+        assert_eq!([0, 6, 16, 20, 30].map(|promised| largest_gib(24, 0, promised)), [6, 6, 6, 2, 0]);
+        assert_eq!([largest_gib(24, 2, 6), largest_gib(18, 0, 0)], [4, 0]);
     }
 }

@@ -35,7 +35,7 @@ pub use error::Error;
 pub use folder::Folder;
 pub use format::{records, shelf::DATABASES, space::Space};
 pub use keelbox_store::{
-    Chunk, Extent, Lag, MAX_CHUNK_BYTES, Mismatch, MismatchKind, Promised, ScrubCursor, Scrubbed, Want,
+    Chunk, Extent, Lag, MAX_CHUNK_BYTES, Mismatch, MismatchKind, Promised, Room, ScrubCursor, Scrubbed, Want,
 };
 pub use open::{Beyond, Copying, Line, Opened};
 pub use region::{Hold, Region, Sealed, Stats, uploads::Upload};
