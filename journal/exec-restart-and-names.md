@@ -27,7 +27,7 @@ Passing the listener to the new command, as systemd does, needs the program's he
 - **What the old command leaves is killed,** or a server behind a wrapper script would keep its port. Process groups do not find it, since PostgreSQL's backends and any daemon leave theirs. So everything dies but the sessions of live jobs, and their descendants.
 - **That kill closes sockets in order,** so half an answer would look whole. The run's end has the same problem, and lists the connections before the kill. A restart lists them after it too, because a job's must live on.
   Each connection keeps a pointer into the chain of those lists. A set of cut connections would have been smaller, but its stale entries would reset a later connection with the same ports.
-  One gap is known: an outgoing connection that is still in the gate's backlog when the kill is over, which takes a port at its limit of connections, is not seen as cut.
+  An outgoing connection that was still in the gate's backlog when the kill was over was at first not seen as cut ([B490](bugs/B490-a-restart-closes-a-waiting-call-in-order.md)).
 - **`--restart` executes `keelbox` again,** with its first command line. That would have undone a deploy at the next failover, so the latest command replaces the first.
 
 gunicorn's reload is SIGHUP to its master. The run sent SIGHUP to the whole process group, as a terminal does, and a worker dies of it. It now goes to the group only if a terminal has hung up.

@@ -257,6 +257,11 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B359](B359-json-failures-printed-text.md) | With `--json`, a failure printed only text | fixed |
 | [B358](B358-a-dropped-relay-closed-its-client.md) | A busy S3 relay could close its client as it dropped its link | fixed |
 | [B420](B420-a-check-outruns-the-repair.md) | A busy tenant was refused, where its next anchor would have repaired the ledger | fixed |
+| [B490](B490-a-restart-closes-a-waiting-call-in-order.md) | A restart closed a waiting outgoing connection in order | fixed |
+| [B491](B491-a-quick-reset-counts-as-no-connection.md) | A peer's quick reset gave status 125 | fixed |
+| [B492](B492-the-control-socket-tells-of-an-end.md) | The control socket told of a program's end before the gate | fixed |
+| [B493](B493-a-subscriber-leaves-before-the-gate.md) | A subscriber's leaving showed before the gate | fixed |
+| [B494](B494-a-killed-job-loses-its-status.md) | A job that the program's end killed could lose its status | fixed |
 | [B450](B450-a-copy-misses-keys-after-a-restart.md) | `records import` and `export` missed keys if the other server restarted | fixed |
 | [B451](B451-an-export-drops-a-hash-at-a-move.md) | `records export` left out a large hash if the tenant moved | fixed |
 | [B452](B452-recovery-skips-a-deleted-name.md) | `archive recover` silently skipped a name that had been deleted | fixed |

@@ -1,13 +1,16 @@
 """Early answers: a program hears from the records and other runs at once, and its output waits instead."""
 
 import random
+import socket
+import subprocess
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 from fleet import LEVEL, Fleet, running
-from lab import Lab, Labs
+from lab import Lab, Labs, via
 from programs import (
     PATIENCE,
     Process,
@@ -21,6 +24,7 @@ from programs import (
     read_line,
     shell,
 )
+from test_run_control import Control
 
 RECORDS = ["--records", "6379"]
 CLIENT = "import redis, redis.retry, redis.backoff, socket, sys, time\n"
@@ -342,3 +346,70 @@ server.accept()[0].sendall(b"hello")
         else:
             assert run.communicate(timeout=PATIENCE)[0] == b"" and run.returncode == 75
         assert idle.communicate(b"go\n", PATIENCE)[0] == b"2\n" and idle.returncode == 0
+
+
+def test_no_way_out_carries_an_answer_that_is_lost(labs: Labs, tmp_path: Path) -> None:
+    lab, runner = start_lab(labs)
+    server = """
+import socket
+peer = socket.create_server(("127.0.0.1", 7000)).accept()[0]
+while line := peer.recv(100):
+    open("heard", "ab").write(line)
+    print(line.decode(), end="")
+    peer.sendall(b"ok")
+"""
+    script = f"""{CLIENT}
+import contextlib
+client = socket.create_server(("127.0.0.1", 8080)).accept()[0]
+link = socket.create_connection(("127.0.0.1", 7000))
+link.sendall(b"first\\n"), link.recv(2), r.ping()
+print("ready")
+input()
+lost = b"lost-%d\\n" % r.incr("n")
+r.publish("news", lost), r.rpush("jobs", lost), link.sendall(lost), link.recv(2)
+client.sendall(lost), client.close()
+socket.create_connection(("outside.test", 9000)).sendall(lost)
+with contextlib.suppress(OSError):
+    socket.gethostbyname(lost.decode().strip() + ".test")
+open("/tmp/lost", "wb").write(lost)
+input()
+"""
+    job = shell("echo ready; until test -s /tmp/lost; do sleep 0.05; done; cat /tmp/lost; exit 3")
+    control, port = Control(tmp_path / "run.sock"), free_port()
+    outside = labs.enter_context(socket.create_server(("127.0.0.1", 0)))
+    flags = [*LINKED, *RECORDS, control.flag, f"--publish=127.0.0.1:{port}=8080"]
+    flags.append(f"--connect=outside.test:9000=127.0.0.1:{outside.getsockname()[1]}")
+    relayed = via(runner.tenant, lab.others(runner.tenant)[0])
+    with (
+        runner.start(python(server), *SERVER) as database,
+        runner.start(python(script), *flags) as run,
+        dial(port) as client,
+        lab.redis(relayed).pubsub() as listener,
+        ThreadPoolExecutor() as pool,
+    ):
+        assert read_line(run.stdout) == "ready\n" and read_line(database.stdout) == "first\n"
+        listener.subscribe("news")
+        assert listener.get_message(timeout=PATIENCE)["type"] == "subscribe"
+        with control.start(job) as reader:
+            assert read_line(reader.stdout) == "ready\n"
+            waiter, owner = lab.connect(relayed), lab.owner(runner.tenant)
+            popped = pool.submit(waiter, "BLPOP", "jobs", 0)
+            time.sleep(0.3)
+            sandbox = int(subprocess.check_output(["ps", "-o", "pid=", "--ppid", str(run.pid)]))
+            with lab.paused(*lab.replicas):
+                time.sleep(1.2)
+                tell(run)
+                eventually(Path(f"/proc/{sandbox}/root/tmp/lost").exists)
+                assert is_silent(reader.stdout, 0.5)
+                lab.kill(owner, *lab.replicas)
+            lab.start(*lab.replicas)
+            for process in [run, database, reader]:
+                output, errors = process.communicate(timeout=PATIENCE)
+                assert (process.returncode, output, b"lost-" in errors) == (75, b"", False)
+        with pytest.raises(ConnectionResetError):
+            client.recv(100)
+        assert is_silent(outside) and listener.get_message(timeout=0.2) is None
+        lab.insist(relayed, "RPUSH", "jobs", "kept")
+        assert "lost-" not in str(popped.result(PATIENCE))
+    assert lab.insist(relayed, "GET", "n") is None
+    assert runner.output(["cat", "heard"], "--volume=db") == "first\n"

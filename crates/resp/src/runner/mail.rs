@@ -1,9 +1,9 @@
 //! A runner's part in pub/sub: it keeps its client's subscriptions, and puts their messages among its answers.
 
-use std::{task::Context, time::Duration};
+use std::{sync::Arc, task::Context, time::Duration};
 
-use keelbox_enclave::{FREE_BYTES, Traffic};
-use tokio::time::Instant;
+use keelbox_enclave::{Early, FREE_BYTES, Session, Traffic, Txn};
+use tokio::time::{Instant, sleep};
 
 use super::{Means, Runner, State};
 use crate::{
@@ -24,10 +24,33 @@ const MODEST_BYTES: usize = 4 * FREE_BYTES;
 const LAST_POST: Duration = Duration::from_millis(250);
 
 pub struct Mail {
-    subscriber: Subscriber,
+    subscriber: Arc<Subscriber>,
+    /// Those of a run.
+    early: Option<(Session, Early)>,
     pub bytes: usize,
     leaving_since: Option<Instant>,
     _lookout: Lookout,
+}
+
+/// Any client can count the subscribers, and a program may have left because of an early answer. So its subscriptions stand
+/// until all that it has heard is covered.
+impl Drop for Mail {
+    fn drop(&mut self) {
+        let Some((session, early)) = self.early.take() else { return };
+        let (subscriber, mut charge) = (self.subscriber.clone(), session.share().empty_charge());
+        subscriber.mailbox.refuse_messages();
+        charge.force(self.bytes);
+        tokio::spawn(async move {
+            let cover = move |txn: &mut Txn| Ok(early.admits(txn));
+            while session.transact(cover.clone()).await.is_err()
+                && !session.has_left()
+                && !session.is_closed()
+            {
+                sleep(ROOM_POLL).await;
+            }
+            drop((subscriber, charge));
+        });
+    }
 }
 
 impl Runner {
@@ -36,8 +59,9 @@ impl Runner {
         let stay = &self.job.stay;
         let mail = self.mail.get_or_insert_with(|| {
             let (subscriber, _lookout) =
-                (Subscriber::new(&stay.hub, self.client), stay.lookout(&self.job.session));
-            Box::new(Mail { subscriber, bytes: 0, leaving_since: None, _lookout })
+                (Arc::new(Subscriber::new(&stay.hub, self.client)), stay.lookout(&self.job.session));
+            let early = self.job.guard.as_ref().map(|guard| (self.job.session.clone(), guard.early.clone()));
+            Box::new(Mail { subscriber, early, bytes: 0, leaving_since: None, _lookout })
         });
         let changes = batch.commands.iter().filter_map(|command| match command {
             Command::Keys(spec, words) if let Role::Subscription { scope, is_on } = spec.role => {

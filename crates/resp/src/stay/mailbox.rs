@@ -88,6 +88,11 @@ impl Mailbox {
         }
     }
 
+    /// Drops its messages, and any that come later.
+    pub fn refuse_messages(&self) {
+        self.0.lock().close();
+    }
+
     pub(super) fn close(&self) -> Subscriptions {
         let state = &mut *self.0.lock();
         state.close();

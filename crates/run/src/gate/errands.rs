@@ -65,7 +65,8 @@ impl Desk {
                 });
             }
         };
-        tasks.spawn(command.ending.clone().run_until_cancelled_owned(accept));
+        // A closed socket would tell of the command's end, so it stays open until that has passed the gate.
+        tasks.spawn(command.ended.clone().run_until_cancelled_owned(accept));
         Ok(())
     }
 

@@ -26,7 +26,7 @@ impl Ports {
     /// Serves the tenant's records to each connection that the command makes to this listener.
     pub fn records(&self, listener: OwnedFd, volume: Volume, port: Port) -> io::Result<()> {
         let clients = AtomicU64::new(0);
-        self.accept(listener, move |_, inner| {
+        self.accept(listener, move |_, inner, _| {
             let (volume, port, number) = (volume.clone(), port.clone(), clients.fetch_add(1, Relaxed) + 1);
             async move {
                 let stream = TcpStream::from_std(inner.as_fd().try_clone_to_owned()?.into())?;
@@ -38,8 +38,9 @@ impl Ports {
 
     /// Passes each connection that the command makes to this listener on to a `port` of the run that holds the volume `name`.
     pub fn link(&self, listener: OwnedFd, volume: Volume, name: String, port: u16) -> io::Result<()> {
-        self.accept(listener, move |ports, inner| {
-            let (relay, volume, name) = (Relay::new(ports.command, inner), volume.clone(), name.clone());
+        self.accept(listener, move |ports, inner, origin| {
+            let (relay, volume, name) =
+                (Relay::new(ports.command, inner, origin), volume.clone(), name.clone());
             async move {
                 reset_on_close(&relay.inner, true)?;
                 let called = tokio::select! {
@@ -63,10 +64,10 @@ impl Ports {
                 let (place, (port, peer)) = (places.take().await, volume.accept_peer().await);
                 let inner_ports = ports.clone();
                 ports.follow(place, async move {
-                    let (inner, _visit) =
+                    let (relay, _visit) =
                         inner_ports.reach_command(Ipv4Addr::LOCALHOST.into(), port, None).await?;
-                    reset_on_close(&inner, true)?;
-                    Relay::new(inner_ports.command, inner).join(peer).await
+                    reset_on_close(&relay.inner, true)?;
+                    relay.join(peer).await
                 });
             }
         };

@@ -2,22 +2,22 @@
 
 use super::door::{Door, Visit};
 use super::hold::Gate;
-use super::places::{Place, Places, Pool};
+use super::places::{Place, Pool};
 use super::relay::{Command, Relay, Undelivered, prepare, reset_on_close};
 use super::source::Source;
+use super::sweeps::{Moment, Origin};
 use crate::sandbox::{Sandbox, Tables};
 use crate::sys;
 use crate::volume::Lost;
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
-use rustix::io::Errno;
 use rustix::net::{self, SocketFlags};
 use std::io::{self, ErrorKind};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs};
 use std::os::fd::OwnedFd;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
-use tokio::io::{Interest, unix::AsyncFd};
+use tokio::io::unix::AsyncFd;
 use tokio::net::TcpSocket;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
@@ -73,22 +73,22 @@ impl Ports {
 
     /// Passes each connection from outside to this port of the command's, from the client's own address.
     pub fn publish(&self, listener: OwnedFd, port: u16) -> io::Result<()> {
-        self.accept(listener, move |ports, outer| {
+        self.accept(listener, move |ports, outer, _| {
             async move {
                 let client = SocketAddr::try_from(net::getpeername(&outer)?.context("it has no peer")?)?;
-                let Ok((inner, _visit)) = ports.reach_command(client.ip(), port, Some(&outer)).await else {
+                let Ok((relay, _visit)) = ports.reach_command(client.ip(), port, Some(&outer)).await else {
                     // That it does not listen is news of the command too.
                     return Ok(ports.command.gate.pass().await?);
                 };
-                Relay::new(ports.command, inner).answer(&outer).await
+                relay.answer(&outer).await
             }
         })
     }
 
     /// Passes each connection that the command makes to this listener on to `address`.
     pub fn connect(&self, listener: OwnedFd, address: String) -> io::Result<()> {
-        self.accept(listener, move |ports, inner| {
-            let (relay, address) = (Relay::new(ports.command, inner), address.clone());
+        self.accept(listener, move |ports, inner, origin| {
+            let (relay, address) = (Relay::new(ports.command, inner, origin), address.clone());
             async move { relay.call(&address).await }
         })
     }
@@ -115,16 +115,18 @@ impl Ports {
     pub(super) fn accept<F>(
         &self,
         listener: OwnedFd,
-        serve: impl Fn(Self, Arc<Source>) -> F + Send + 'static,
+        serve: impl Fn(Self, Arc<Source>, Origin) -> F + Send + 'static,
     ) -> io::Result<()>
     where
         F: Future<Output = Result<()>> + Send + 'static,
     {
         let (ports, listener) = (self.clone(), sys::watch(listener)?);
-        let places = self.pool.for_a_port();
+        let (places, mut empty_at) = (self.pool.for_a_port(), self.command.sweeps.now());
         self.tasks.spawn(async move {
-            while let Some((socket, place)) = ports.next_connection(&listener, &places).await {
-                ports.follow(place, serve(ports.clone(), socket));
+            while let place = places.take().await
+                && let Some((socket, origin)) = ports.next_connection(&listener, &mut empty_at).await
+            {
+                ports.follow(place, serve(ports.clone(), socket, origin));
             }
         });
         Ok(())
@@ -143,25 +145,30 @@ impl Ports {
         });
     }
 
+    /// `empty_at` is when the listener's backlog was last seen empty.
     async fn next_connection(
         &self,
         listener: &AsyncFd<OwnedFd>,
-        places: &Places,
-    ) -> Option<(Arc<Source>, Place)> {
-        let place = places.take().await;
-        let accept =
-            |listener: &OwnedFd| net::accept_with(listener, SocketFlags::CLOEXEC | SocketFlags::NONBLOCK);
+        empty_at: &mut Moment,
+    ) -> Option<(Arc<Source>, Origin)> {
         loop {
-            let accepted = tokio::select! {
-                accepted = listener.async_io(Interest::READABLE, |it| Ok(accept(it)?)) => accepted,
-                // The command may have connected and written just before it ended.
-                () = self.command.ended.cancelled() => match accept(listener.get_ref()) {
-                    Err(Errno::AGAIN) => return None,
-                    accepted => accepted.map_err(io::Error::from),
-                },
-            };
-            match accepted.and_then(prepare) {
-                Ok(socket) => return Some((socket, place)),
+            // The command may have connected and written just before it ended.
+            let (has_ended, now) = (self.command.ended.is_cancelled(), self.command.sweeps.now());
+            let accepted = net::accept_with(listener, SocketFlags::CLOEXEC | SocketFlags::NONBLOCK);
+            match accepted.map_err(io::Error::from).and_then(prepare) {
+                Ok(socket) => {
+                    return Some((socket, Origin { made_after: empty_at.clone(), taken_after: now }));
+                }
+                Err(error) if error.kind() == ErrorKind::WouldBlock && has_ended => return None,
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                    *empty_at = now;
+                    tokio::select! {
+                        Ok(mut ready) = listener.readable() => ready.clear_ready(),
+                        () = self.command.ended.cancelled() => {}
+                        // An idle listener must not keep every sweep's lists.
+                        () = empty_at.passed() => {}
+                    }
+                }
                 // Out of descriptors, most likely.
                 Err(_) => sleep(RETRY_PAUSE).await,
             }
@@ -173,19 +180,21 @@ impl Ports {
         client: IpAddr,
         port: u16,
         outer: Option<&Arc<Source>>,
-    ) -> Result<(Arc<Source>, Visit)> {
+    ) -> Result<(Relay, Visit)> {
         loop {
             let visit = self.command.door.enter(port, outer).await;
             let sandbox = self.command.sandbox.clone();
             let socket = spawn_blocking(move || sandbox.socket_for(client)).await??;
             let address = SocketAddr::from((Ipv4Addr::LOCALHOST, port));
+            let now = self.command.sweeps.now();
             match TcpSocket::from_std_stream(socket.into()).connect(address).await {
                 // With nobody listening, the kernel may pick this very port for our end, and connect it to itself.
                 Ok(inner) if inner.local_addr()? == address => reset_on_close(&inner, true)?,
                 Ok(inner) => {
                     let inner = prepare(inner.into_std()?.into())?;
                     visit.note_connection(&inner);
-                    return Ok((inner, visit));
+                    let origin = Origin { made_after: now.clone(), taken_after: now };
+                    return Ok((Relay::new(self.command.clone(), inner, origin), visit));
                 }
                 Err(error) if error.kind() == ErrorKind::ConnectionRefused && visit.may_try_again() => {
                     drop(visit);

@@ -7,7 +7,7 @@
 use super::door::Door;
 use super::hold::{Gate, Held, Output};
 use super::source::Source;
-use super::sweeps::{Exposure, Sweeps};
+use super::sweeps::{Exposure, Origin, Sweeps};
 use crate::sandbox::{Connections, Flow, Sandbox, Tables};
 use crate::sys;
 use anyhow::{Result, bail};
@@ -83,9 +83,9 @@ pub struct Relay {
 }
 
 impl Relay {
-    pub fn new(command: Arc<Command>, inner: Arc<Source>) -> Self {
-        let (is_late, exposure) = (command.ending.is_cancelled(), command.sweeps.expose());
-        Self { flow: Flow::of(&inner), is_late, exposure, command, inner }
+    pub fn new(command: Arc<Command>, inner: Arc<Source>, origin: Origin) -> Self {
+        let (is_late, flow) = (command.ending.is_cancelled(), Flow::of(&inner));
+        Self { flow, is_late, exposure: Exposure::new(origin, flow), command, inner }
     }
 
     pub async fn answer(self, outer: &Source) -> Result<()> {
@@ -104,6 +104,10 @@ impl Relay {
         };
         match connected.and_then(|outer| prepare(outer.into_std()?.into())) {
             Ok(outer) => self.run(held, &outer).await,
+            // The peer had accepted it, and has reset it before we looked. A refusal has another error.
+            Err(error) if [ErrorKind::ConnectionReset, ErrorKind::BrokenPipe].contains(&error.kind()) => {
+                Err(error.into())
+            }
             Err(error) if self.inner.has_spoken() && !self.can_be_told().await => {
                 bail!(Undelivered(format!("cannot connect to {address}: {error}")))
             }

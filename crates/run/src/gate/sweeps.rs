@@ -5,6 +5,7 @@ use crate::sandbox::{Connections, Flow};
 use parking_lot::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
+use tokio_util::sync::CancellationToken;
 
 /// It holds the sweep that is under way, or else the next.
 #[derive(Default)]
@@ -16,6 +17,19 @@ struct Sweep {
     /// `None` if they could not be listed.
     before: OnceLock<Option<Connections>>,
     after: OnceLock<(Option<Connections>, Arc<Sweep>)>,
+    has_ended: CancellationToken,
+}
+
+/// A point in the chain of sweeps.
+#[derive(Clone)]
+pub struct Moment(Arc<Sweep>);
+
+/// When a connection came to the gate.
+pub struct Origin {
+    /// It was made after this, and may then have waited in a backlog.
+    pub made_after: Moment,
+    /// The gate took it after this.
+    pub taken_after: Moment,
 }
 
 /// The sweeps that a connection lives through.
@@ -23,12 +37,13 @@ pub struct Exposure {
     first: Arc<Sweep>,
     /// It may be too new for that sweep's first list.
     is_late: bool,
+    /// An earlier sweep cut it while it waited in a backlog.
+    came_cut: bool,
 }
 
 impl Sweeps {
-    pub fn expose(&self) -> Exposure {
-        let first = self.0.lock().clone();
-        Exposure { is_late: first.has_begun.load(SeqCst), first }
+    pub fn now(&self) -> Moment {
+        Moment(self.0.lock().clone())
     }
 
     /// Call it before the kill.
@@ -41,13 +56,39 @@ impl Sweeps {
     /// `left` is listed once the killed have all gone.
     pub fn end(&self, left: Option<Connections>) {
         let next = Arc::<Sweep>::default();
-        let _ = std::mem::replace(&mut *self.0.lock(), next.clone()).after.set((left, next));
+        let mut current = self.0.lock();
+        let _ = current.after.set((left, next.clone()));
+        std::mem::replace(&mut *current, next).has_ended.cancel();
+    }
+}
+
+impl Moment {
+    /// Resolves once a sweep has ended since.
+    pub async fn passed(&self) {
+        self.0.has_ended.cancelled().await;
     }
 }
 
 impl Exposure {
+    /// Call it once the connection has been taken.
+    pub fn new(Origin { made_after, taken_after: Moment(first) }: Origin, flow: Option<Flow>) -> Self {
+        let (mut sweep, mut came_cut) = (&made_after.0, false);
+        while !Arc::ptr_eq(sweep, &first)
+            && let (Some(flow), Some(before), Some((after, next))) =
+                (flow, sweep.before.get(), sweep.after.get())
+        {
+            let was_closed = before.as_ref().is_some_and(|it| it.is_closed(flow) == Some(true));
+            came_cut |= !was_closed && after.as_ref().is_none_or(|it| it.is_abandoned_in_backlog(flow));
+            sweep = next;
+        }
+        Self { is_late: first.has_begun.load(SeqCst), first, came_cut }
+    }
+
     /// Whether a close that has been read may be a kill's. In doubt, it is.
     pub fn has_cut(&self, flow: Flow) -> bool {
+        if self.came_cut {
+            return true;
+        }
         let (mut sweep, mut is_late) = (&self.first, self.is_late);
         while let Some(before) = sweep.before.get() {
             let was_closed = before.as_ref().is_some_and(|it| it.is_closed(flow).unwrap_or(!is_late));

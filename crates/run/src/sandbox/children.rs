@@ -4,7 +4,7 @@
 
 use super::channel::{Channel, Event};
 use anyhow::{Result, ensure};
-use parking_lot::{Condvar, Mutex};
+use parking_lot::{Condvar, Mutex, RwLock, RwLockReadGuard};
 use rustix::io::retry_on_intr;
 use rustix::process::{self, Pid, PidfdFlags, Signal, WaitId, WaitIdOptions, WaitOptions, WaitStatus};
 use std::collections::HashMap;
@@ -24,6 +24,8 @@ pub(super) struct Children {
     births: Mutex<Births>,
     lead: Mutex<Lead>,
     has_restarted: Condvar,
+    /// Each [`Job`] holds it for reading, so that we do not end before its status has been sent.
+    followed: RwLock<()>,
 }
 
 #[derive(Default)]
@@ -41,11 +43,12 @@ struct Lead {
     is_stopping: bool,
 }
 
-pub(super) struct Job {
+pub(super) struct Job<'a> {
     pub pid: Pid,
     /// Readable once it has ended.
     pub handle: OwnedFd,
     pub status: mpsc::Receiver<u8>,
+    _followed: RwLockReadGuard<'a, ()>,
 }
 
 /// While this lives, the command's end is not the run's.
@@ -58,7 +61,12 @@ pub(super) struct Succession<'a> {
 impl Children {
     pub fn new(command: Pid) -> Self {
         let lead = Lead { pid: Some(command), is_restarting: false, is_stopping: false };
-        Self { births: Mutex::default(), lead: lead.into(), has_restarted: Condvar::new() }
+        Self {
+            births: Mutex::default(),
+            lead: lead.into(),
+            has_restarted: Condvar::new(),
+            followed: RwLock::default(),
+        }
     }
 
     pub fn signal_command(&self, signal: Signal, group: bool) {
@@ -68,7 +76,7 @@ impl Children {
         lead.pid.into_iter().for_each(|pid| send(pid, signal, group));
     }
 
-    pub fn start_job(&self, mut command: Command) -> io::Result<Job> {
+    pub fn start_job(&self, mut command: Command) -> io::Result<Job<'_>> {
         let mut births = self.births.lock();
         if births.is_over {
             return Err(io::Error::other(ENDING));
@@ -77,7 +85,7 @@ impl Children {
         births.jobs.insert(pid, tell);
         let handle =
             process::pidfd_open(pid, PidfdFlags::empty()).inspect_err(|_| send(pid, Signal::KILL, true));
-        Ok(Job { pid, handle: handle?, status })
+        Ok(Job { pid, handle: handle?, status, _followed: self.followed.read() })
     }
 
     /// Gives `look` the jobs that run. None starts meanwhile, and no process id is freed by us.
@@ -133,6 +141,7 @@ impl Children {
         while let Ok(Some((pid, status))) = retry_on_intr(|| process::wait(WaitOptions::empty())) {
             births.note(pid, status);
         }
+        drop(self.followed.write());
         Ok(())
     }
 }

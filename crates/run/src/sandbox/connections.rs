@@ -13,7 +13,8 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::os::fd::{AsFd, OwnedFd};
 
 /// The states in which an end has not been closed for writing: `ESTABLISHED`, `SYN_SENT`, `SYN_RECV` and `CLOSE_WAIT`.
-const OPEN_STATES: [&str; 4] = ["01", "02", "03", "08"];
+const OPEN_STATES: [&str; 4] = ["01", "02", "03", CLOSE_WAIT];
+const CLOSE_WAIT: &str = "08";
 
 /// A TCP connection between the gate and the command.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -28,12 +29,18 @@ impl Flow {
         let command = net::getpeername(&gates_end).ok()??.try_into().ok()?;
         Some(Self { command, gate: net::getsockname(&gates_end).ok()?.try_into().ok()? })
     }
+
+    /// The table lists the gate's end under this.
+    fn reversed(self) -> Self {
+        Self { command: self.gate, gate: self.command }
+    }
 }
 
 pub struct Connections(HashMap<Flow, End>);
 
 struct End {
     is_closed: bool,
+    has_had_close: bool,
     has_owner: bool,
 }
 
@@ -64,7 +71,15 @@ impl Tables {
 impl Connections {
     /// `None` if the command's end had gone, or was yet to come.
     pub fn is_closed(&self, flow: Flow) -> Option<bool> {
-        self.0.get(&flow).map(|end| end.is_closed)
+        // Linux forgets a closed end after a minute, and the gate's may wait longer in its backlog.
+        let has_had_close = || self.0.get(&flow.reversed()).and_then(|end| end.has_had_close.then_some(true));
+        self.0.get(&flow).map(|end| end.is_closed).or_else(has_had_close)
+    }
+
+    /// Whether the connection was there, though the gate had yet to accept it and no process had the command's end.
+    pub fn is_abandoned_in_backlog(&self, flow: Flow) -> bool {
+        let ends = [flow, flow.reversed()].map(|it| self.0.get(&it));
+        ends.iter().any(Option::is_some) && ends.iter().flatten().all(|end| !end.has_owner)
     }
 
     /// Whether the gate could connect to this port.
@@ -85,7 +100,11 @@ impl Connections {
 fn row(line: &str) -> Option<(Flow, End)> {
     let mut fields = line.split_whitespace().skip(1);
     let flow = Flow { command: address(fields.next()?)?, gate: address(fields.next()?)? };
-    Some((flow, End { is_closed: !OPEN_STATES.contains(&fields.next()?), has_owner: fields.nth(5)? != "0" }))
+    let (state, has_owner) = (fields.next()?, fields.nth(5)? != "0");
+    Some((
+        flow,
+        End { is_closed: !OPEN_STATES.contains(&state), has_had_close: state == CLOSE_WAIT, has_owner },
+    ))
 }
 
 /// The address is in hexadecimal words of this machine's byte order.

@@ -61,7 +61,8 @@ impl Errands {
                 let (runner, Some(channel)) = (runner.clone(), channel.map(Channel)) else { continue };
                 // If it fails, the channel is closed.
                 let _ = thread::Builder::new().spawn(move || {
-                    let _ = channel.send(&runner.run(&channel).unwrap_or_else(Event::complaint), None);
+                    let _ =
+                        runner.run(&channel).or_else(|error| channel.send(&Event::complaint(error), None));
                 });
             }
         })
@@ -69,12 +70,12 @@ impl Errands {
 }
 
 impl Runner {
-    fn run(&self, channel: &Channel) -> Result<Event> {
+    fn run(&self, channel: &Channel) -> Result<()> {
         match channel.receive()?.context("it was called off")?.0 {
             Errand::Job { command, wiring, terminal_type } => {
                 self.run_job(channel, &command, &wiring, terminal_type)
             }
-            Errand::Restart { command } => self.restart(channel, command),
+            Errand::Restart { command } => Ok(channel.send(&self.restart(channel, command)?, None)?),
         }
     }
 
@@ -91,7 +92,7 @@ impl Runner {
         words: &[OsString],
         wiring: &Wiring,
         terminal_type: Option<OsString>,
-    ) -> Result<Event> {
+    ) -> Result<()> {
         ensure!(!words.is_empty(), "no command was given");
         let (inner, outer) = streams::create(wiring)?;
         outer.into_iter().try_for_each(|end| channel.send(&Event::Descriptor, Some(end.as_fd())))?;
@@ -103,9 +104,12 @@ impl Runner {
         inner.give_to(&mut command);
         sys::lead_session(&mut command, wiring.interactive);
         match self.errands.children.start_job(command) {
-            Ok(job) => follow(channel, &job).map(Event::Exited),
-            Err(error) => Ok(Event::CannotRun(self.errands.launch.cannot_run(words, &error))),
+            Ok(job) => channel.send(&Event::Exited(follow(channel, &job)?), None)?,
+            Err(error) => {
+                channel.send(&Event::CannotRun(self.errands.launch.cannot_run(words, &error)), None)?
+            }
         }
+        Ok(())
     }
 
     fn restart(&self, channel: &Channel, replacement: Vec<OsString>) -> Result<Event> {
