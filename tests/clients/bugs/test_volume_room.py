@@ -179,7 +179,8 @@ def test_a_huge_file_can_be_truncated_and_written_at_its_old_end(labs: Labs) -> 
     with closing(connect(lab)) as client:
         open_request, anchored = b"\0\4main" + os.urandom(16), 0
         client.send(frame(open_request + b"\0"))
-        client.send(frame(open_request + reply(client)[1:]))
+        # The reply has its kind, the session that holds the volume, and whether that is connected.
+        client.send(frame(open_request + reply(client)[1:-1]))
         assert reply(client)[0] == anchored
         for change in range(changes):
             offsets = range(change * steps * 4096, (change + 1) * steps * 4096, 4096)
