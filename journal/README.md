@@ -122,6 +122,7 @@ what is true now, and [the architecture page](../docs/architecture.md#the-rules)
 | [sandbox](sandbox.md) | The machine is shown through overlays, so that its sockets and pipes lead nowhere |
 | [home-and-scratch](home-and-scratch.md) | A program's home is a second root of its volume, and the machine's files are read-only, behind Landlock where it works |
 | [exec-restart-and-names](exec-restart-and-names.md) | Jobs are forked inside the sandbox, a restart waits at the gate, and each name has a loopback address |
+| [breaking-early-answers](breaking-early-answers.md) | What was tried against early answers, jobs, restarts and names, and what held |
 
 ## Operating
 

@@ -13,6 +13,7 @@ from lab import Labs
 from programs import PATIENCE, Process, Runner, eventually, is_silent, ledger_paused, python, read_line, shell
 from run_lab import children, direct
 from test_run_control import IDLE, Control
+from test_run_early import APPEND, LINKED, LOG_SERVER, SERVER
 
 CALL = """
 import os, socket, sys, time
@@ -151,3 +152,51 @@ def test_every_job_that_a_programs_end_kills_gives_137(
             assert [read_line(job.stdout) for job in jobs] == ["ready\n"] * 8
             tell(run)
             assert [job.wait(PATIENCE) for job in jobs] == [137] * 8 and run.wait(PATIENCE) == 0
+
+
+@pytest.mark.bug("B495")
+@pytest.mark.parametrize("event", ["restart", "end"])
+def test_output_that_a_job_has_left_to_a_child_is_whole_or_fails(
+    runner: Runner, tmp_path: Path, event: str
+) -> None:
+    control = Control(tmp_path / "run.sock")
+    child = (
+        "while kill -0 $$ 2>/dev/null; do sleep 0.05; done; sleep 0.3; echo half; read line <&3; echo rest"
+    )
+    with runner.start(IDLE, control.flag) as run:
+        assert read_line(run.stdout) == "ready\n"
+        with control.start(shell(f"exec 3<&0; ({child}) &")) as job:
+            assert read_line(job.stdout) == "half\n"
+            if event == "restart":
+                control.restart()
+                assert job.communicate(b"\n", PATIENCE) == (b"rest\n", b"") and job.returncode == 0
+            else:
+                run.terminate()
+                assert job.wait(PATIENCE) == 137
+
+
+@pytest.mark.bug("B496")
+@pytest.mark.parametrize(("last", "status"), [("link.write(b'last\\n')", 125), ("pass", 0)])
+def test_bytes_for_a_linked_run_that_was_killed_give_125(runner: Runner, last: str, status: int) -> None:
+    source = f"""import socket, time{APPEND}
+print(append("first"))
+other = socket.create_connection(("127.0.0.1", 7000))
+input()
+{last}
+link.close()
+time.sleep(0.3)
+print("closed")
+try:
+    other.recv(1)
+except ConnectionResetError:
+    time.sleep(0.3)
+"""
+    with runner.start(python(LOG_SERVER), *SERVER) as old, runner.start(python(source), *LINKED) as run:
+        assert read_line(run.stdout) == "1\n"
+        old.kill()
+        old.wait()
+        tell(run)
+        assert read_line(run.stdout) == "closed\n"
+        with runner.start(python(LOG_SERVER), *SERVER):
+            errors = run.communicate(timeout=PATIENCE)[1]
+        assert (run.returncode, b"not delivered" in errors) == (status, bool(status))

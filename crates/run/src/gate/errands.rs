@@ -5,7 +5,7 @@ use super::hold::Output;
 use super::ports::STARTUP_PATIENCE;
 use super::source::Source;
 use crate::control::{Reply, Request, VERSION};
-use crate::sandbox::{CannotRun, Channel, Errand, Event, Order, Streams, Watched, Wiring};
+use crate::sandbox::{CannotRun, Channel, Errand, Event, Order, Streams, Watched, Wiring, killed_by};
 use crate::signals::STOP_PATIENCE;
 use crate::volume::{Lost, Volume};
 use crate::{FAILED, LOST, sys};
@@ -13,6 +13,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::future::{OptionFuture, try_join_all};
 use parking_lot::Mutex;
 use rustix::net::{self, SocketFlags};
+use rustix::process::Signal;
 use rustix::termios::isatty;
 use std::ffi::OsString;
 use std::io;
@@ -139,9 +140,9 @@ impl Desk {
         let status = async {
             let last = job.receive().await.ok().flatten().map(|it| it.0);
             has_ended.cancel();
-            let Some(Event::Exited(status)) = last else { return Err(failure(last)) };
+            let Some(Event::Exited { status, has_left_any }) = last else { return Err(failure(last)) };
             self.ports.command.gate.pass().await?;
-            Ok(status)
+            Ok((status, has_left_any))
         };
         let written = try_join_all(outputs.into_iter().map(|(from, to)| self.pass(from, to, &written_bytes)));
         let stalled = async {
@@ -150,8 +151,17 @@ impl Desk {
             self.ports.command.stalled(|| written_bytes.load(Relaxed)).await;
             bail!("the run has ended, and some of the command's output was not read in time")
         };
+        let done = async {
+            let ((status, has_left_any), _) = tokio::try_join!(status, written)?;
+            if !has_left_any || !self.ports.command.ending.is_cancelled() {
+                return Ok(status);
+            }
+            // The command's end kills what the job has left, which may have been writing its output.
+            self.ports.command.gate.pass().await?;
+            Ok(killed_by(Signal::KILL.as_raw()))
+        };
         tokio::select! {
-            done = async { tokio::try_join!(status, written) } => Ok(done?.0),
+            done = done => done,
             stopped = self.forward(client, job, &has_ended) => Err(stopped.into()),
             failure = stalled => failure,
         }

@@ -100,6 +100,13 @@ impl Relay {
             if joined.is_ok() || self.command.ending.is_cancelled() {
                 receipt.delivered().await;
             }
+            if receipt.is_stranded() {
+                return self
+                    .give_up(
+                        "the run at the other end of a link was lost before it had taken every byte".into(),
+                    )
+                    .await;
+            }
             joined.map(drop)
         };
         tokio::select! {

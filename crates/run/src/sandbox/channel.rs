@@ -42,7 +42,11 @@ pub enum Event {
     /// The command has ended. Its other processes are killed at the next [`Order::Proceed`].
     Ended,
     /// A job has ended, with this status.
-    Exited(u8),
+    Exited {
+        status: u8,
+        /// Some process of its group still runs.
+        has_left_any: bool,
+    },
     /// What an old command has left is killed at the next [`Order::Proceed`].
     Sweeping,
     /// It has all gone, and the new command starts at the next.

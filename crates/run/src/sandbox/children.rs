@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use parking_lot::{Condvar, Mutex, RwLock, RwLockReadGuard};
 use rustix::io::retry_on_intr;
 use rustix::process::{self, Pid, PidfdFlags, Signal, WaitId, WaitIdOptions, WaitOptions, WaitStatus};
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io;
 use std::os::fd::OwnedFd;
 use std::process::Command;
@@ -32,6 +32,8 @@ pub(super) struct Children {
 struct Births {
     is_over: bool,
     jobs: HashMap<Pid, mpsc::Sender<u8>>,
+    /// Those of jobs whose output is still being read. What such a job has left running may be writing it.
+    sessions: HashSet<Pid>,
 }
 
 /// The command itself.
@@ -48,7 +50,9 @@ pub(super) struct Job<'a> {
     /// Readable once it has ended.
     pub handle: OwnedFd,
     pub status: mpsc::Receiver<u8>,
-    _followed: RwLockReadGuard<'a, ()>,
+    /// Drop it once the status has been sent.
+    pub followed: Option<RwLockReadGuard<'a, ()>>,
+    children: &'a Children,
 }
 
 /// While this lives, the command's end is not the run's.
@@ -84,14 +88,15 @@ impl Children {
         let (pid, (tell, status)) = (Pid::from_child(&command.spawn()?), mpsc::channel());
         births.jobs.insert(pid, tell);
         let handle =
-            process::pidfd_open(pid, PidfdFlags::empty()).inspect_err(|_| send(pid, Signal::KILL, true));
-        Ok(Job { pid, handle: handle?, status, _followed: self.followed.read() })
+            process::pidfd_open(pid, PidfdFlags::empty()).inspect_err(|_| send(pid, Signal::KILL, true))?;
+        births.sessions.insert(pid);
+        Ok(Job { pid, handle, status, followed: Some(self.followed.read()), children: self })
     }
 
-    /// Gives `look` the jobs that run. None starts meanwhile, and no process id is freed by us.
+    /// Gives `look` the sessions of the jobs that run, or whose output is open. None starts meanwhile, and no process id is freed by us.
     pub fn with_jobs<T>(&self, look: impl FnOnce(&[Pid]) -> T) -> T {
         let births = self.births.lock();
-        look(&Vec::from_iter(births.jobs.keys().copied()))
+        look(&Vec::from_iter(births.jobs.keys().chain(&births.sessions).copied()))
     }
 
     /// Sends the command SIGTERM.
@@ -153,6 +158,14 @@ impl Births {
         {
             let _ = tell.send(status);
         }
+    }
+}
+
+impl Drop for Job<'_> {
+    fn drop(&mut self) {
+        // The run's end waits for this while it holds the births.
+        self.followed = None;
+        self.children.births.lock().sessions.remove(&self.pid);
     }
 }
 

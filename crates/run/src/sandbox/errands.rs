@@ -29,6 +29,7 @@ const GRACE: Timespec = Timespec { tv_sec: 30, tv_nsec: 0 };
 #[derive(Serialize, Deserialize)]
 pub enum Errand {
     /// It sends the job's streams, and starts it at [`Order::Proceed`]. It ends with [`Event::Exited`].
+    /// A restart spares what the job has left until the channel is closed.
     Job { command: Vec<OsString>, wiring: Wiring, terminal_type: Option<OsString> },
     /// With no words, the command stays the same. It ends with [`Event::Ready`].
     Restart { command: Vec<OsString> },
@@ -100,11 +101,17 @@ impl Runner {
         let mut command = self.command(words);
         command.envs(terminal_type.map(|it| ("TERM", it)));
         // A terminal seems to end when nobody has it open, yet `/dev/tty` can open it again.
-        let _terminal = wiring.interactive.then(|| inner.0[0].try_clone());
+        let terminal = wiring.interactive.then(|| inner.0[0].try_clone());
         inner.give_to(&mut command);
         sys::lead_session(&mut command, wiring.interactive);
         match self.errands.children.start_job(command) {
-            Ok(job) => channel.send(&Event::Exited(follow(channel, &job)?), None)?,
+            Ok(mut job) => {
+                let status = follow(channel, &job)?;
+                let has_left_any = process::test_kill_process_group(job.pid).is_ok();
+                channel.send(&Event::Exited { status, has_left_any }, None)?;
+                drop((job.followed.take(), terminal));
+                while let Ok(Some(_)) = channel.receive::<Order>() {}
+            }
             Err(error) => {
                 channel.send(&Event::CannotRun(self.errands.launch.cannot_run(words, &error)), None)?
             }

@@ -14,7 +14,7 @@ use tokio::time::{sleep, timeout};
 pub(super) use self::exchange::Exchange;
 use self::{
     exchange::Way,
-    peers::{Call, ChannelId},
+    peers::{Call, ChannelId, Stranded},
 };
 use super::{Lost, State, Volume};
 
@@ -29,7 +29,12 @@ pub struct PeerLane {
 }
 
 /// Tells whether that run has taken what was written.
-pub struct Receipt(Volume, ChannelId);
+pub struct Receipt {
+    volume: Volume,
+    channel: ChannelId,
+    lane: u64,
+    stranded: Stranded,
+}
 
 impl Volume {
     /// A lane to the records for the Redis client with this number, once there is an owner.
@@ -89,7 +94,9 @@ impl Volume {
     }
 
     fn peer_lane(&self, channel: ChannelId, lane: u64, inlet: &Inlet) -> PeerLane {
-        PeerLane { lane: self.lane(Way::Peer(channel), lane, inlet), receipt: Receipt(self.clone(), channel) }
+        let stranded = self.shared.state.lock().exchange.peers.stranded(channel);
+        let receipt = Receipt { volume: self.clone(), channel, lane, stranded };
+        PeerLane { lane: self.lane(Way::Peer(channel), lane, inlet), receipt }
     }
 
     fn lane(&self, way: Way, lane: u64, inlet: &Inlet) -> Lane {
@@ -105,9 +112,14 @@ impl Volume {
 }
 
 impl Receipt {
+    /// Whether that run has vanished without having taken every byte.
+    pub fn is_stranded(&self) -> bool {
+        self.stranded.get().is_some_and(|lanes| lanes.contains(&self.lane))
+    }
+
     /// Waits until that run has all that has been written so far, or is lost.
     pub async fn delivered(&self) {
-        let (state, channel) = (&self.0.shared.state, self.1);
+        let (state, channel) = (&self.volume.shared.state, self.channel);
         let count = state.lock().exchange.said();
         while !state.lock().exchange.has_collected(count) {
             sleep(DELIVERY_POLL).await;

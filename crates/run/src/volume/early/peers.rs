@@ -9,6 +9,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     ops::Range,
+    sync::{Arc, OnceLock},
 };
 
 use keelbox_volume::{
@@ -56,6 +57,9 @@ pub struct Call {
     pub inlet: Inlet,
 }
 
+/// The lanes with bytes that a peer was not known to have when it vanished.
+pub type Stranded = Arc<OnceLock<BTreeSet<u64>>>;
+
 #[derive(Default)]
 struct Channel {
     lanes: BTreeMap<u64, Inlet>,
@@ -67,6 +71,7 @@ struct Channel {
     /// How many of the peer's have been taken.
     taken: u64,
     silent_ticks: u32,
+    stranded: Stranded,
 }
 
 #[derive(Default)]
@@ -128,6 +133,10 @@ impl Peers {
     /// The numbers of the pieces that the peer has yet to take. There are none once it is lost.
     pub fn untaken(&self, id: ChannelId) -> Range<u64> {
         self.channels.get(&id).map_or(u64::MAX..u64::MAX, |it| it.first..it.first + it.untaken.len() as u64)
+    }
+
+    pub fn stranded(&self, id: ChannelId) -> Stranded {
+        self.channels.get(&id).map(|it| it.stranded.clone()).unwrap_or_default()
     }
 
     /// The next packet, with the change that it needs. `has_sent` says whether that has gone.
@@ -230,7 +239,7 @@ impl Peers {
 
     /// Call it at a steady pace while attached. A peer that has been silent for `patience` ticks is given up.
     pub fn tick(&mut self, patience: u32) {
-        self.forget(|_, channel| channel.silent_ticks >= patience);
+        self.give_up(|_, channel| channel.silent_ticks >= patience);
         for (&id, channel) in &mut self.channels {
             channel.silent_ticks += 1;
             self.notes.push_back(channel.status(id, false));
@@ -243,13 +252,22 @@ impl Peers {
         self.notes
             .extend(self.channels.keys().map(|id| (id.peer(), Packet::Unknown { channel: id.theirs() })));
         self.has_parted = true;
-        self.lose(None);
+        self.forget(|_, _| true);
         had_any
     }
 
     /// Resets the lanes to one run, or to all.
     pub fn lose(&mut self, run: Option<SessionId>) {
-        self.forget(|id, _| run.is_none_or(|run| run.0 == id.0));
+        self.give_up(|id, _| run.is_none_or(|run| run.0 == id.0));
+    }
+
+    /// For peers that have not ended their channels themselves.
+    fn give_up(&mut self, is_lost: impl Fn(ChannelId, &Channel) -> bool) {
+        for (_, channel) in self.channels.iter().filter(|(id, channel)| is_lost(**id, channel)) {
+            let bytes = channel.untaken.iter().filter(|(.., piece)| matches!(piece, Piece::Bytes(_)));
+            let _ = channel.stranded.set(bytes.map(|(_, lane, _)| *lane).collect());
+        }
+        self.forget(is_lost);
     }
 
     fn forget(&mut self, is_lost: impl Fn(ChannelId, &Channel) -> bool) {
