@@ -36,8 +36,10 @@ A socket's age from `TCP_INFO` needs every kill's lists for ever. Setting `SO_LI
 | A linked run that stores and prints it | Status 75, no output, and nothing in its volume |
 | A job that reads it from `/tmp`, prints it and exits 3 | Status 75, and no output |
 
-These were tried once each, with no lasting test:
+These were tried too, with no lasting test:
 
+- An owner and its run were paused, the tenant failed over, and a key was changed. Both woke with the ledger paused, and the program read the key. In four tries, with and without a volume, the old value never came out.
+- A program polled a key with 8 s to live while the ledger was paused for 10 s. It ended with 75 and no output.
 - Names in upper case or with a final dot, `localhost`, an underscore and port 53 work. A URL, an address, an empty or long label, a name that is not ASCII and a port out of range are refused with a message.
 - 3,000 random packets and a name that points at itself leave the name server answering. A name with a newline and an escape is reported as text.
 - A program that exits in a `BLPOP`, a subscription, a `MULTI` or half a command ends at once, and leaves no waiter, subscriber or write.
@@ -59,4 +61,4 @@ These were tried once each, with no lasting test:
 
 ## Not tried
 
-A hung or cut-off owner, a key that expires under an early answer, a restore under attached runs, and a job on a terminal as an answer is lost.
+An owner that is cut off but runs, a restore under attached runs, and a job on a terminal as an answer is lost.
