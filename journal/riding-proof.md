@@ -59,6 +59,7 @@ take cargo that they lacked. With writes of its own, that is 191, with twice the
 | 100,000 to 101,599 | Just before riding was merged | 0 |
 | 200,000 to 201,599; with volumes, 375 from 1,000,200,000 and 400 from 1,000,201,600 | `bcc94ad7`, with the planner | 0 |
 | 202,000 to 204,999 | `d856b78a` | 0 |
+| 205,000 to 209,999 | `972f8107` | 0 |
 
 A seed costs about a second of one core, so the 300,000 that were wanted take 85 core-hours. They have not been played.
 
