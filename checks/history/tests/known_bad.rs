@@ -208,6 +208,22 @@ fn a_reinstatement_excuses_only_the_receipts_that_it_kept() {
 }
 
 #[test]
+fn kept_commits_excuse_only_their_own_generations_receipts_up_to_the_last() {
+    let mut chain = reinstated(3);
+    chain[2].kept[1].last_version = Some(12);
+    let with = |record| History {
+        receipts: vec![receipt(0, 0, record)],
+        chains: [(0, chain.clone())].into(),
+        ..History::default()
+    };
+    assert_passes(&with(record(11, 2, 12, false)));
+    let of_a_rival = Published { fence: [7; 32], ..record(11, 2, 12, false) };
+    for given_up in [record(12, 2, 13, false), record(6, 1, 6, false), of_a_rival] {
+        assert_breaks(&with(given_up), Promise::Anchored, 0);
+    }
+}
+
+#[test]
 fn only_a_reinstatement_lets_a_later_write_have_an_earlier_slot() {
     let unchecked = History {
         receipts: vec![receipt(0, 0, record(9, 2, 8, false)), receipt(5, 7, record(3, 3, 9, false))],

@@ -10,6 +10,7 @@ mod forced_ledger;
 mod large_tenants;
 mod leftovers;
 mod log;
+mod logins;
 mod lost_ledger;
 mod neighbours;
 mod orders_at_random;
