@@ -73,6 +73,7 @@ what is true now, and [the architecture page](../docs/architecture.md#the-rules)
 | [eras](eras.md) | Only the operator ends a dispute with the ledger, by raising the tenant's era |
 | [rewound-ledger](rewound-ledger.md) | Hosts remember published heads, which proves that a ledger has gone back |
 | [forcing](forcing.md) | A forced ledger makes each tenant's next fence hear every holder, and `reinstate` keeps the commits that it finds |
+| [review-of-logins-and-forcing](review-of-logins-and-forcing.md) | Logins that skip a confirmation and the changed harnesses held. A forgotten move lost a write, and no longer does |
 | [spare-bundles](spare-bundles.md) | A higher serial in a spare's certificate shuts a replica's old machine out, with no order and no quorum |
 | [deadlines](deadlines.md) | An anchor's deadline bounds the gap between dating a write and deciding it |
 | [ledger-history](ledger-history.md) | Locked history is kept in sorted files that are written once |

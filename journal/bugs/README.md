@@ -276,3 +276,4 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B390](B390-sandboxes-died-of-freed-memory.md) | Shared sandboxes died of memory that they had freed | fixed |
 | [B500](B500-room-to-grow-was-kept-twice.md) | A host with volumes open refused moves that fitted | fixed |
 | [B501](B501-starved-hosts-fenced-tenants.md) | Starved hosts once fenced 242 tenants, and 67 writes got `UNKNOWN` | open |
+| [B480](B480-a-forgotten-move-lost-a-write.md) | A forced ledger that had forgotten a move lost a write, silently | fixed |

@@ -191,6 +191,49 @@ fn the_commits_of_a_generation_that_nobody_remembers_are_the_operators_to_choose
     });
 }
 
+/// The holders that the ledger names have no trace of the write, and lose power less than a second after the move began.
+#[test]
+fn a_write_just_after_a_move_to_other_holders_altogether_is_kept() {
+    for owner_forgets in [false, true] {
+        // A host syncs its first file of heads at once, so each needs a tenant before.
+        play(Shape { hosts: 6, tenants: 6, ..quiet() }, |fleet, _| {
+            fleet.run_for(TIDIED);
+            let holders = |fleet: &mut Fleet| {
+                let head = fleet.head(0).unwrap();
+                Vec::from_iter(head.descriptor().holders().filter_map(|it| fleet.site_of(it)))
+            };
+            let (past, former) = (settle(fleet), holders(fleet));
+            let target = *fleet.hosts.iter().find(|it| !former.contains(it)).unwrap();
+            let (name, to) = (fleet.names[0].clone(), fleet.host_name(target));
+            let began = fleet.world.now();
+            let moved = fleet.administer(async move |admin| admin.move_tenant(&name, &to).await.unwrap());
+            fleet.wait(moved).unwrap();
+            assert!(fleet.run_until(|fleet| holders(fleet).iter().all(|it| !former.contains(it))));
+            insist(fleet, target, Request::Put(0));
+            fleet.hosts.clone().into_iter().for_each(|host| fleet.world.cut_power(host, Loss::All));
+            if owner_forgets {
+                fleet.world.disk(former[0]).rewind(&Snapshot::default(), Path::new("/disk/heads"));
+            }
+            lose_the_ledger(fleet, &past.ledger);
+            // The history's check would find any of these reads to be stale.
+            former.iter().for_each(|&holder| fleet.restart(holder));
+            for _ in 0..100 {
+                fleet.send(former[0], 0, Request::Get(0));
+                fleet.run_for(10);
+            }
+            fleet.start_all();
+            fleet.run_for(SAVED);
+            let answer = fleet.ask_owner(0, &[Request::Get(0)]);
+            assert!(
+                matches!(&answer, Err(Error::Refused(why)) if why.contains(LEDGER_WENT_BACK)),
+                "{answer:?}"
+            );
+            fleet.reinstate_all(Duration::from_millis(began));
+            assert_served(fleet);
+        });
+    }
+}
+
 /// An administrator's fence takes the head's version without its bytes, and those are only in the ledger.
 #[test]
 fn a_head_whose_cargo_was_lost_with_the_ledger_gives_way_to_the_newest_version_that_is_left() {

@@ -389,6 +389,7 @@ impl Copy {
         match job {
             Job::Compare { claim, generation, keep } => {
                 self.check_readable()?;
+                self.host.heads.save_new_holders();
                 let strays = self.folder.strays(generation, &keep)?;
                 let (mut holdings, faults) = self.folder.compare()?;
                 // A replay can bring back the end of a released segment, which the owner must hear of to remove.

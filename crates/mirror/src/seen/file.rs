@@ -12,7 +12,15 @@
 //! A head outlives the process once it is written, so no write waits for a sync. A fresh file takes the writes at once, as
 //! `heads.new`, and gets its name when it has been synced. A start reads both.
 
-use std::{io, path::Path, sync::Arc, time::Duration};
+use std::{
+    io,
+    path::Path,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
+    time::Duration,
+};
 
 use keelbox_chain::{Head, Lineage};
 use keelbox_machine::{File, Machine, Open};
@@ -45,6 +53,8 @@ pub struct HeadsFile {
     unsynced: Notify,
     /// Told of a fresh file, which is synced at once.
     begun: Notify,
+    /// How many of the table's new holders have been saved.
+    saved_holders: AtomicU64,
 }
 
 struct Appending {
@@ -65,6 +75,7 @@ impl HeadsFile {
             open: Mutex::default(),
             unsynced: Notify::new(),
             begun: Notify::new(),
+            saved_holders: AtomicU64::new(0),
         })
     }
 
@@ -113,6 +124,20 @@ impl HeadsFile {
     /// Blocking. Makes all that has been seen durable.
     pub fn save(&self) -> io::Result<()> {
         self.write().and_then(|_| self.sync())
+    }
+
+    /// Blocking. Makes each fence durable that has added a holder, before a copy counts under it. A ledger that is forced
+    /// to go on without that fence does not know the new holders, so nobody would ask them for their commits.
+    ///
+    /// A failure stops no copy from counting, since the file is only a second line of defence.
+    pub fn save_new_holders(&self) {
+        let new_holders = self.seen.table.lock().new_holders;
+        if self.saved_holders.load(SeqCst) < new_holders {
+            match self.save() {
+                Ok(()) => _ = self.saved_holders.fetch_max(new_holders, SeqCst),
+                Err(error) => tracing::debug!(%error, "cannot save the heads that were seen"),
+            }
+        }
     }
 
     /// Blocking. Writes the heads that have changed, and returns how many those are.

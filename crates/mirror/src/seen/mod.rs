@@ -2,7 +2,7 @@
 //!
 //! Only a head that the ledger has given out is noted, never a commit, a segment or a record on its way there. So no
 //! crash leaves anything here that an honest ledger lacks. A head leaves only for one that is proved to descend from it,
-//! or on the word of a fresh read. The table reaches the disk behind the writes, and nothing waits for it.
+//! or on the word of a fresh read. The table reaches the disk behind the writes, and no write waits for it.
 //!
 //! An anchor is noted only on its owner's word that it is durable too. Until then its commits may be only in the ledger,
 //! and would be lost with it, so that nobody could go on from that head.
@@ -59,6 +59,8 @@ struct Table {
     /// Names that a check has begun to refuse, until the enclave takes them.
     disputed: BTreeSet<TenantName>,
     checks_begun: u64,
+    /// How many of the fences that were noted have given a tenant a holder that it did not have.
+    new_holders: u64,
 }
 
 #[derive(Default)]
@@ -91,6 +93,7 @@ impl Table {
         if self.branches(name, tenant).iter().any(|branch| branch.has(&head.last) == Some(true)) {
             return false;
         }
+        self.new_holders += u64::from(self.adds_holder(head));
         if self.branches_mut(head).iter_mut().any(|branch| branch.advance(head)) {
             self.unsaved.entry((name.clone(), tenant)).or_insert(false);
         } else {
@@ -100,6 +103,16 @@ impl Table {
             }
         }
         true
+    }
+
+    /// A creation adds none, since a ledger that has lost it names no other holders.
+    fn adds_holder(&self, head: &Head) -> bool {
+        let names_all = |known: &Head| {
+            known.generation() == head.generation()
+                || head.descriptor().holders().all(|new| known.descriptor().holders().any(|it| it == new))
+        };
+        let known = self.branches(&head.descriptor().name, head.tenant());
+        head.generation().number > 1 && !known.iter().map(Lineage::head).any(names_all)
     }
 
     /// Puts `new` in the place of the branches that it descends from.
