@@ -27,6 +27,8 @@ Neither change to logins has a model yet.
 | Early programs delete their logs before the disks are weighed | Yes. The logs are judged first, and a deletion that fails leaves more to weigh |
 | `large_riders_fill_a_tick…` first fills the mean | Yes, for a host under steady load. A quiet host's limit was doubled on purpose, and a new test pins that |
 | `test_many_tenants_share_few_sandboxes…` | Stricter: it counts every sandbox that it sees, and not only the last ones |
+| `a_change_applied_twice_is_caught` provokes its resends | Yes: the same programs, judge and symptoms, on every seed and with a clean control. It no longer shows that a random storm can catch that bug |
+| `apps.py` mounts its image in a namespace of its own | Yes. Every node and load starts after that, so all still use the image |
 
 ## What a forced ledger could still lose
 
