@@ -20,12 +20,14 @@ use keelbox_enclave::Txn;
 
 use super::{
     Result,
-    collection::{Entries, unreadable},
+    collection::{Entries, LONG_BYTES, unreadable},
 };
 
 /// The most that the region keeps in its own leaves.
 const NODE_BYTES: usize = 1 << 10;
 const NUMBER_BYTES: usize = 6;
+/// A branch's, with a score and the longest name.
+const MAX_ITEM_BYTES: usize = 1 + size_of::<f64>() + LONG_BYTES + 2 * NUMBER_BYTES;
 /// More than a path from the root, so that a change finds what its search has just read.
 const RECENT_NODES: usize = 12;
 
@@ -33,12 +35,10 @@ const RECENT_NODES: usize = 12;
 struct Item<'a>(&'a [u8]);
 
 impl<'a> Item<'a> {
-    fn encode(key: &[u8], numbers: &[u64]) -> Vec<u8> {
-        let mut item = Vec::with_capacity(1 + key.len() + numbers.len() * NUMBER_BYTES);
-        item.push(u8::try_from(key.len()).expect("keys are short"));
-        item.extend_from_slice(key);
-        numbers.iter().for_each(|number| item.extend_from_slice(&number.to_be_bytes()[8 - NUMBER_BYTES..]));
-        item
+    fn push(run: &mut Vec<u8>, key: &[u8], numbers: &[u64]) {
+        run.push(u8::try_from(key.len()).expect("keys are short"));
+        run.extend_from_slice(key);
+        numbers.iter().for_each(|number| run.extend_from_slice(&number.to_be_bytes()[8 - NUMBER_BYTES..]));
     }
 
     fn key(self) -> &'a [u8] {
@@ -58,6 +58,50 @@ impl<'a> Item<'a> {
     fn count(self) -> u64 {
         self.number(1).unwrap_or(1)
     }
+
+    /// Those of `ranks` that are below it, as it counts them, if its own begin at `start`.
+    fn share_of(self, ranks: &Range<u64>, start: u64) -> Range<u64> {
+        ranks.start.saturating_sub(start)..ranks.end.saturating_sub(start).min(self.count())
+    }
+}
+
+/// A run of items. It ends before one that is cut short.
+#[derive(Clone)]
+struct Items<'a> {
+    rest: &'a [u8],
+    fixed_bytes: usize,
+}
+
+impl<'a> Iterator for Items<'a> {
+    type Item = Item<'a>;
+
+    fn next(&mut self) -> Option<Item<'a>> {
+        let len = self.fixed_bytes + usize::from(*self.rest.first()?);
+        self.rest.split_off(..len).map(Item)
+    }
+}
+
+impl<'a> Items<'a> {
+    fn of(height: u8, run: &'a [u8]) -> Self {
+        Self { rest: run, fixed_bytes: if height == 0 { 1 } else { 1 + 2 * NUMBER_BYTES } }
+    }
+
+    /// Passes so many, which must be there.
+    fn pass(&mut self, count: u64) -> Result<()> {
+        (0..count).try_for_each(|_| self.next().map(drop)).ok_or_else(unreadable)
+    }
+
+    /// Stops before the child that has this rank, or else the last, and returns the count of the keys that it has passed.
+    fn seek(&mut self, rank: u64) -> u64 {
+        let (mut ahead, mut passed) = (self.clone(), 0);
+        while let Some(item) = ahead.next()
+            && passed + item.count() <= rank
+            && !ahead.rest.is_empty()
+        {
+            (passed, self.rest) = (passed + item.count(), ahead.rest);
+        }
+        passed
+    }
 }
 
 #[derive(Clone)]
@@ -71,37 +115,21 @@ impl Node {
         self.bytes[0]
     }
 
-    /// There is at least one.
-    fn items(&self) -> Result<Vec<Item<'_>>> {
-        let fixed_bytes = if self.height() == 0 { 1 } else { 1 + 2 * NUMBER_BYTES };
-        let (mut items, mut rest) = (Vec::with_capacity(self.bytes.len() / 16 + 2), &self.bytes[1..]);
-        while let Some(&len) = rest.first() {
-            items.push(Item(rest.split_off(..fixed_bytes + usize::from(len)).ok_or_else(unreadable)?));
-        }
-        Ok(items)
+    fn items(&self) -> Items<'_> {
+        Items::of(self.height(), &self.bytes[1..])
+    }
+
+    /// All of them, of which there is at least one.
+    fn listed(&self) -> Result<Vec<Item<'_>>> {
+        let (mut items, mut listed) = (self.items(), Vec::with_capacity(self.bytes.len() / 16 + 2));
+        listed.extend(&mut items);
+        if items.rest.is_empty() { Ok(listed) } else { Err(unreadable()) }
     }
 }
 
-/// Each child that has some of `ranks`, by its index, with those ranks as it counts them. An empty run is a place before a
-/// key, or after the last.
-fn children_with(items: &[Item], ranks: &Range<u64>) -> Vec<(usize, Range<u64>)> {
-    let (mut found, mut start) = (Vec::new(), 0);
-    for (index, item) in items.iter().enumerate() {
-        let end = start + item.count();
-        if ranks.start < end || index == items.len() - 1 {
-            found.push((index, ranks.start.saturating_sub(start)..ranks.end.min(end) - start));
-            if ranks.end <= end {
-                break;
-            }
-        }
-        start = end;
-    }
-    found
-}
-
-fn within_leaf(items: &[Item], ranks: Range<u64>) -> Result<Range<usize>> {
-    let indexes = ranks.start as usize..ranks.end as usize;
-    items.get(indexes.clone()).map(|_| indexes).ok_or_else(unreadable)
+/// A dry run may see a parent and a child that disagree.
+fn len_of(ranks: &Range<u64>) -> Result<u64> {
+    ranks.end.checked_sub(ranks.start).ok_or_else(unreadable)
 }
 
 pub struct Ranks {
@@ -155,7 +183,7 @@ impl Ranks {
     ) -> Result<u64> {
         let (mut next, mut rank) = (self.load_root(txn)?, 0);
         while let Some(node) = next.take() {
-            let items = node.items()?;
+            let items = node.listed()?;
             let (mut low, mut high) = (0, items.len());
             while low < high {
                 let middle = low.midpoint(high);
@@ -174,18 +202,22 @@ impl Ranks {
     /// The keys with these ranks, which must be there.
     pub fn range(&mut self, txn: &mut Txn, ranks: Range<u64>) -> Result<Vec<Bytes>> {
         let mut keys = Vec::new();
-        let mut stack = Vec::from_iter(self.load_root(txn)?.map(|root| (root, ranks.clone())));
-        while let Some((node, ranks)) = stack.pop() {
-            let items = node.items()?;
+        let mut stack = Vec::from_iter((self.root != 0).then(|| (self.root, u8::MAX, ranks.clone())));
+        while let Some((number, parents_height, ranks)) = stack.pop() {
+            let node = self.load(txn, number, parents_height)?;
+            let mut items = node.items();
             if node.height() == 0 {
-                keys.extend(
-                    items[within_leaf(&items, ranks)?].iter().map(|item| node.bytes.slice_ref(item.key())),
-                );
+                items.pass(ranks.start)?;
+                let items = items.take(len_of(&ranks)? as usize);
+                keys.extend(items.map(|item| node.bytes.slice_ref(item.key())));
                 continue;
             }
-            for (index, ranks) in children_with(&items, &ranks).into_iter().rev() {
-                stack.push((self.load(txn, items[index].child(), node.height())?, ranks));
+            let (mut start, first) = (items.seek(ranks.start), stack.len());
+            while let Some(item) = items.next().filter(|_| start < ranks.end) {
+                stack.push((item.child(), node.height(), item.share_of(&ranks, start)));
+                start += item.count();
             }
+            stack[first..].reverse();
         }
         if keys.len() as u64 == ranks.end - ranks.start { Ok(keys) } else { Err(unreadable()) }
     }
@@ -193,92 +225,117 @@ impl Ranks {
     /// Puts `keys` at this rank, which must keep the order.
     pub fn insert(&mut self, txn: &mut Txn, rank: u64, keys: &[Vec<u8>], is_appending: bool) -> Result<()> {
         self.is_appending = is_appending;
-        self.splice(txn, rank..rank, keys.iter().map(|key| Item::encode(key, &[])).collect())
+        let mut new = Vec::with_capacity(keys.iter().map(|key| 1 + key.len()).sum());
+        keys.iter().for_each(|key| Item::push(&mut new, key, &[]));
+        self.splice(txn, rank..rank, &new)
     }
 
     pub fn remove(&mut self, txn: &mut Txn, ranks: Range<u64>) -> Result<()> {
-        self.splice(txn, ranks, Vec::new())?;
+        self.splice(txn, ranks, &[])?;
         while let Some(root) = self.load_root(txn)?.filter(|root| root.height() > 0) {
-            let [only] = root.items()?[..] else { break };
+            let mut items = root.items();
+            let (Some(only), None) = (items.next(), items.next()) else { break };
             self.root = only.child();
             self.delete(txn, &root)?;
         }
         Ok(())
     }
 
-    fn splice(&mut self, txn: &mut Txn, ranks: Range<u64>, new: Vec<Vec<u8>>) -> Result<()> {
-        let new: Vec<_> = new.iter().map(|item| Item(item)).collect();
-        let (mut top, mut height) = match self.load_root(txn)? {
-            Some(root) => (self.splice_below(txn, &root, ranks, &new)?, root.height()),
-            None => (self.store(txn, None, 0, &new)?, 0),
-        };
-        while top.len() > 1 {
-            height += 1;
-            top = self.store(txn, None, height, &top.iter().map(|item| Item(item)).collect::<Vec<_>>())?;
+    /// `new` is a run of a leaf's items.
+    fn splice(&mut self, txn: &mut Txn, ranks: Range<u64>, new: &[u8]) -> Result<()> {
+        let (mut top, mut height) = (Vec::with_capacity(MAX_ITEM_BYTES), 0);
+        match self.load_root(txn)? {
+            Some(root) => {
+                height = root.height();
+                self.splice_below(txn, &root, ranks, new, &mut top)?
+            }
+            None => self.store(txn, None, [&[0], new].concat(), &mut top)?,
         }
-        self.root = top.first().map_or(0, |root| Item(root).child());
+        while Items::of(height + 1, &top).nth(1).is_some() {
+            height += 1;
+            let bytes = [&[height], &std::mem::take(&mut top)[..]].concat();
+            self.store(txn, None, bytes, &mut top)?;
+        }
+        self.root = Items::of(height + 1, &top).next().map_or(0, Item::child);
         Ok(())
     }
 
-    /// Returns the items that take the node's place in its parent.
+    /// Adds to `parent` the items that take the node's place there. The node's other items are copied in two runs.
     fn splice_below(
         &mut self,
         txn: &mut Txn,
         node: &Node,
         ranks: Range<u64>,
-        new: &[Item],
-    ) -> Result<Vec<Vec<u8>>> {
-        let (mut replacements, mut items) = (Vec::new(), node.items()?);
+        new: &[u8],
+        parent: &mut Vec<u8>,
+    ) -> Result<()> {
+        let mut bytes =
+            Vec::with_capacity(node.bytes.len() + if new.is_empty() { 0 } else { MAX_ITEM_BYTES });
+        let mut items = node.items();
+        let before = |items: &Items| &node.bytes[..node.bytes.len() - items.rest.len()];
         if node.height() == 0 {
-            items.splice(within_leaf(&items, ranks)?, new.iter().copied());
-            return self.store(txn, Some(node), 0, &items);
-        }
-        let children = children_with(&items, &ranks);
-        let replaced = children[0].0..children[0].0 + children.len();
-        for (index, ranks) in children {
-            let (old, child) = (items[index], self.load(txn, items[index].child(), node.height())?);
-            for item in self.splice_below(txn, &child, ranks, new)? {
-                let keeps_key = new.is_empty() && item.len() > old.0.len();
-                replacements.push(if keeps_key {
-                    Item::encode(old.key(), &[old.child(), Item(&item).count()])
-                } else {
-                    item
-                });
+            items.pass(ranks.start)?;
+            bytes.extend_from_slice(before(&items));
+            bytes.extend_from_slice(new);
+            items.pass(len_of(&ranks)?)?;
+        } else {
+            let mut start = items.seek(ranks.start);
+            bytes.extend_from_slice(before(&items));
+            loop {
+                let (old, at) = (items.next().ok_or_else(unreadable)?, bytes.len());
+                let child = self.load(txn, old.child(), node.height())?;
+                self.splice_below(txn, &child, old.share_of(&ranks, start), new, &mut bytes)?;
+                if new.is_empty() && bytes.len() - at > old.0.len() {
+                    let count = Item(&bytes[at..]).count();
+                    bytes.truncate(at);
+                    Item::push(&mut bytes, old.key(), &[old.child(), count]);
+                }
+                start += old.count();
+                if ranks.end <= start || items.rest.is_empty() {
+                    break;
+                }
             }
         }
-        items.splice(replaced, replacements.iter().map(|item| Item(item)));
-        self.store(txn, Some(node), node.height(), &items)
+        bytes.extend_from_slice(items.rest);
+        self.store(txn, Some(node), bytes, parent)
     }
 
-    /// Writes `items` as any number of nodes in the place of `old`, and returns an item for each.
+    /// Writes a node of any length as any number of nodes in the place of `old`, and adds an item for each to `parent`.
     fn store(
         &mut self,
         txn: &mut Txn,
         mut old: Option<&Node>,
-        height: u8,
-        mut items: &[Item],
-    ) -> Result<Vec<Vec<u8>>> {
-        let total_bytes: usize = items.iter().map(|item| item.0.len()).sum();
-        let even_bytes = total_bytes.div_ceil(total_bytes.div_ceil(NODE_BYTES - 1).max(1));
-        let (enough_bytes, mut stored) =
-            (if self.is_appending { NODE_BYTES } else { even_bytes }, Vec::new());
-        while let Some(first) = items.first() {
-            let (mut bytes, mut count) = (Vec::with_capacity(NODE_BYTES.min(1 + total_bytes)), 0);
+        whole: Vec<u8>,
+        parent: &mut Vec<u8>,
+    ) -> Result<()> {
+        match whole.len() {
+            1 => return old.map_or(Ok(()), |empty| self.delete(txn, empty)),
+            ..=NODE_BYTES => return self.put(txn, old, whole, parent),
+            _ => {}
+        }
+        let (height, total_bytes) = (whole[0], whole.len() - 1);
+        let even_bytes = total_bytes.div_ceil(total_bytes.div_ceil(NODE_BYTES - 1));
+        let enough_bytes = if self.is_appending { NODE_BYTES } else { even_bytes };
+        let mut items = Items::of(height, &whole[1..]).peekable();
+        while items.peek().is_some() {
+            let mut bytes = Vec::with_capacity(NODE_BYTES);
             bytes.push(height);
-            while let [item, rest @ ..] = items
-                && bytes.len() <= enough_bytes
-                && bytes.len() + item.0.len() <= NODE_BYTES
+            while let Some(item) =
+                items.next_if(|item| bytes.len() <= enough_bytes && bytes.len() + item.0.len() <= NODE_BYTES)
             {
                 bytes.extend_from_slice(item.0);
-                (count, items) = (count + item.count(), rest);
             }
-            let old = old.take();
-            self.last_number += u64::from(old.is_none());
-            let number = old.map_or(self.last_number, |old| old.number);
-            let node = self.remember(Node { number, bytes: bytes.into() });
-            self.nodes.put(txn, &number.to_be_bytes(), old.map(|old| old.bytes.len()), node.bytes)?;
-            stored.push(Item::encode(first.key(), &[number, count]));
+            self.put(txn, old.take(), bytes, parent)?;
         }
-        old.map_or(Ok(()), |empty| self.delete(txn, empty)).map(|()| stored)
+        Ok(())
+    }
+
+    fn put(&mut self, txn: &mut Txn, old: Option<&Node>, bytes: Vec<u8>, parent: &mut Vec<u8>) -> Result<()> {
+        self.last_number += u64::from(old.is_none());
+        let number = old.map_or(self.last_number, |old| old.number);
+        let node = self.remember(Node { number, bytes: bytes.into() });
+        let first = node.items().next().ok_or_else(unreadable)?;
+        Item::push(parent, first.key(), &[number, node.items().map(Item::count).sum()]);
+        self.nodes.put(txn, &number.to_be_bytes(), old.map(|old| old.bytes.len()), node.bytes)
     }
 }
