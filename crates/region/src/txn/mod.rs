@@ -37,7 +37,10 @@ pub use self::{
 use crate::{
     Blob, Error, MAX_KEY_BYTES, Pins, Region, Space,
     blob::Location,
-    format::entry::Size,
+    format::{
+        entry::{Key, Size},
+        shelf::space_of,
+    },
     region::{
         changes::{self, Changes},
         check_value_len,
@@ -70,12 +73,14 @@ pub struct Txn<'a> {
     is_tidying: bool,
     is_held: bool,
     ahead: Option<Ahead>,
+    /// The last entry of `KeyMeta` that it has found beneath its writes.
+    last_meta: Option<(Key, Option<Blob>)>,
     meter: Meter,
     /// Keys that count as written for those who watch them.
-    touched: Vec<crate::format::entry::Key>,
+    touched: Vec<Key>,
     foreign: Vec<Blob>,
     /// They count only once it is applied. Until then each run must take the way that its dry run took.
-    found_gaps: Vec<std::ops::Range<crate::format::entry::Key>>,
+    found_gaps: Vec<std::ops::Range<Key>>,
     /// The room under the quota that it was promised before it began.
     promised_bytes: Option<i64>,
     is_quota_waived: bool,
@@ -143,6 +148,7 @@ impl<'a> Txn<'a> {
             is_tidying: false,
             is_held: false,
             ahead: None,
+            last_meta: None,
             meter: Meter::default(),
             touched: Vec::new(),
             foreign: Vec::new(),
@@ -355,10 +361,23 @@ impl<'a> Txn<'a> {
 
     fn find(&mut self, key: &[u8], purpose: Purpose) -> Result<Option<Blob>, Error> {
         self.spend(KEY_WORK)?;
-        let Some(change) = self.writes.map.get(key) else { return self.find_below(key, 0, purpose) };
+        let Some(change) = self.writes.map.get(key) else { return self.find_unwritten(key, purpose) };
         let value = change.value.clone();
         self.rest_on(change.basis);
         Ok(value)
+    }
+
+    /// Every command on a key asks for its meta, which is seldom written and so lies in the tree. What is beneath a
+    /// transaction cannot change unless it is overtaken, and its basis never falls. So the last answer serves again.
+    fn find_unwritten(&mut self, key: &[u8], purpose: Purpose) -> Result<Option<Blob>, Error> {
+        if space_of(key[0]) != Space::KeyMeta as usize {
+            return self.find_below(key, 0, purpose);
+        } else if let Some((_, meta)) = self.last_meta.as_ref().filter(|(last, _)| last[..] == *key) {
+            return Ok(meta.clone());
+        }
+        let meta = self.find_below(key, 0, purpose)?;
+        self.last_meta = Some((key.into(), meta.clone()));
+        Ok(meta)
     }
 
     /// Looks beneath this transaction, and beneath the newest `skip` commits that are only in memory.

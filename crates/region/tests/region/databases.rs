@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use bytes::Bytes;
 use keelbox_region::{
     Config, DATABASES,
-    Space::{Flush, Records},
+    Space::{Flush, KeyMeta, Records},
 };
 
 use crate::rig::{Rig, transact};
@@ -56,4 +56,25 @@ fn an_earlier_releases_unfinished_flush_opens_in_the_first_spare() {
         rig.reboot(u64::MAX);
         assert_eq!([0, DATABASES].map(|it| value_and_count(&rig, it).1), [0, 1]);
     }
+}
+
+#[test]
+fn a_meta_that_is_asked_for_again_follows_writes_rollbacks_and_swaps() {
+    let rig = Rig::new(Config::tiny());
+    transact(&rig.region, |txn| txn.put(KeyMeta, b"key", "old".into())).unwrap();
+    let answers = transact(&rig.region, |txn| {
+        let mut answers = vec![txn.get(KeyMeta, b"key")?, txn.get(KeyMeta, b"key")?];
+        txn.put(KeyMeta, b"key", "new".into())?;
+        answers.push(txn.get(KeyMeta, b"key")?);
+        txn.rollback();
+        answers.push(txn.get(KeyMeta, b"key")?);
+        txn.swap(0, 5)?;
+        for database in [0, 5] {
+            txn.select(database);
+            answers.push(txn.get(KeyMeta, b"key")?);
+        }
+        Ok(answers)
+    });
+    let expected = [Some("old"), Some("old"), Some("new"), Some("old"), None, Some("old")];
+    assert_eq!(answers.unwrap().value, expected.map(|it| it.map(Bytes::from)));
 }
