@@ -96,6 +96,7 @@ what is true now, and [the architecture page](../docs/architecture.md#the-rules)
 | [redis-speed](redis-speed.md) | A pipeline's commands share one transaction, and little is done under the tenant's lock |
 | [collections](collections.md) | Lists, sets, sorted sets and streams: one header, members apart, and no scan behind a pop |
 | [cost-of-a-conversation](cost-of-a-conversation.md) | Trunks join the crew, a turn takes no shared lock, and late scripts try again as short work |
+| [cost-of-collections](cost-of-collections.md) | `ZADD` and `LPOP` wait for their tenant's lock: less is now done under it, and smaller nodes and reading ahead gained nothing |
 | [scripts](scripts.md) | Lua runs in a few shared sandboxes, waiting for one counts as work, and random programs showed that its library miscompiled |
 | [expiry](expiry.md) | Keys expire by a clock that the host can delay, mostly with no extra round trip |
 | [file-layout](file-layout.md) | Large extents for streams, with small writes as patches over them |

@@ -68,4 +68,4 @@ In `commands-at-peak`, the medians of a push, a pop, `ZADD`, `XADD` and a script
 | 0.77 | 1.00 | 0.63 | 0.34 | 0.14 |
 
 [The counted tree](collections.md) then has about five levels in place of two. A new score rewrites two paths of 1 KB nodes, and each of their lower nodes is a lookup in the region's own tree, made while the tenant's lock is held. In a profile of
-three million no function had over 6%, apart from sleeping. Making those lookups outside the lock might double the rate, which would still miss. Storing a change to a node in place of the node could do more, and is a new format. Neither was built.
+three million no function had over 6%, apart from sleeping. Making those lookups outside the lock might double the rate, which would still miss. Storing a change to a node in place of the node could do more, and is a new format. Neither was built. [A later profile](cost-of-collections.md) has the causes, and what else was tried.
