@@ -62,12 +62,18 @@ def test_one_signal_stops_a_command_that_is_blocked_on_its_volume(
     with runner.start(shell(f"echo up; read go; {writer}")) as run:
         assert read_line(run.stdout) == "up\n" and run.stdin is not None
         with ledger_paused(runner.fleet):
+            paused_at = time.monotonic()
             run.stdin.write(b"go\n")
             eventually(lambda: resident_mib(run.pid) > 96)
             time.sleep(0.5)
             run.send_signal(stop)
+            was_slow_to_fill = time.monotonic() - paused_at > 3
             assert run.wait(PATIENCE) == 75
-        assert "stopped before" in read_line(run.stderr)
+        said = read_line(run.stderr)
+        # The notice is due after four or five seconds of silence, unless the run has had the signal by then.
+        if was_slow_to_fill and "output is held" in said:
+            said = read_line(run.stderr)
+        assert "stopped before" in said
 
 
 def test_one_signal_stops_a_command_whose_output_nobody_reads(runner: Runner) -> None:
