@@ -277,3 +277,4 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B500](B500-room-to-grow-was-kept-twice.md) | A host with volumes open refused moves that fitted | fixed |
 | [B501](B501-starved-hosts-fenced-tenants.md) | Starved hosts once fenced 242 tenants, and 67 writes got `UNKNOWN` | open |
 | [B480](B480-a-forgotten-move-lost-a-write.md) | A forced ledger that had forgotten a move lost a write, silently | fixed |
+| [B502](B502-overlays-were-refreshed-once.md) | A program stopped seeing the machine's new files behind an overlay | fixed |

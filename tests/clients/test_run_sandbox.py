@@ -5,6 +5,7 @@ import errno
 import fcntl
 import os
 import re
+import shutil
 import socket
 import subprocess
 import tempfile
@@ -290,6 +291,29 @@ def test_files_that_the_machine_adds_or_replaces_are_seen(runner: Runner, outsid
         (outside / "next").rename(outside / "config")
         (outside / "go").touch()
         assert read_line(run.stdout) == "new\n"
+
+
+@pytest.mark.bug("B502")
+@pytest.mark.parametrize("is_late", [False, True])
+def test_files_that_the_machine_adds_are_seen_every_time(
+    runner: Runner, outside: Path, is_late: bool
+) -> None:
+    """Each is missed first. A folder that is made after the start has an overlay of its own."""
+    folder = outside.with_name(f"{outside.name}-late") if is_late else outside
+    wait = "until [ -e $name ]; do sleep 0.1; done"
+    each = f"for name in a b c; do test ! -e $name; echo missed; {wait}; done"
+    script = f"echo up; name={folder}; {wait}; cd $name; {each}"
+    with runner.start(shell(script)) as run:
+        assert read_line(run.stdout) == "up\n"
+        folder.mkdir(exist_ok=True)
+        try:
+            for name in "abc":
+                assert read_line(run.stdout) == "missed\n"
+                (folder / name).touch()
+            assert run.wait(PATIENCE) == 0
+        finally:
+            if is_late:
+                shutil.rmtree(folder)
 
 
 @pytest.mark.root

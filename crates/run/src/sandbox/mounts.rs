@@ -69,7 +69,8 @@ pub fn overlay(folder: &Path, empty: &OwnedFd, at: &Path) -> io::Result<Mount> {
 
 /// Reconfiguring a filesystem, even with no change, drops every name that is not in use.
 pub fn forget_names(settings: impl AsFd) {
-    let _ = mount::fsconfig_reconfigure(settings);
+    // Without the flag it asks to be writable. An overlay refuses that, and `settings` is then of no more use.
+    let _ = mount::fsconfig_set_flag(&settings, "ro").and_then(|()| mount::fsconfig_reconfigure(&settings));
 }
 
 /// Shows a file, a link, or a folder with the mounts below it, in a second place.

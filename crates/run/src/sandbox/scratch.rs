@@ -69,6 +69,9 @@ impl Scratch {
 
     /// Follows what the machine has added, replaced and removed. What fails is tried again at its next change.
     pub fn refresh(&mut self, empty: &OwnedFd) -> io::Result<()> {
+        for (name, _) in self.shown.iter().filter(|(_, shown)| shown.has_own_overlay) {
+            let _ = mount::fspick(&self.own, name, FsPickFlags::FSPICK_CLOEXEC).map(mounts::forget_names);
+        }
         let changed = fs::metadata(path_of(&self.machines)).map(|it| Some((it.ctime(), it.ctime_nsec())))?;
         if self.listed_at == [changed; 2] {
             return Ok(());
@@ -88,10 +91,6 @@ impl Scratch {
                     self.remove(&name);
                     continue;
                 }
-            }
-            if shown.has_own_overlay {
-                let _ =
-                    mount::fspick(&self.own, &name, FsPickFlags::FSPICK_CLOEXEC).map(mounts::forget_names);
             }
             self.shown.insert(name, shown);
         }
