@@ -282,6 +282,47 @@ Each flush leaves a mark, which shows whether an unanswered one took effect. All
 The new checker caught all 132 planted lies. It does not check that a move loses no message, or the order in which waiting clients are served.
 `strand_riders` aims at a boot from cargo, but the run did not count riders or such boots.
 
+## Lost replicas, rolls and early answers, at `4e91cf24`
+
+### Two runs of `apps.py` with no verdict, on `972f8107`
+
+- **The injector got EIO** as it mounted its image again after a power cut. The traceback was not kept. Other jobs were making mount namespaces at the time, and each copies every mount.
+  A trial on a small image showed the effect: with one such namespace alive, the image comes back as the same dead filesystem, and with none it is sound. The image now has a namespace of its own (`fcdc2629`).
+- **The ledger waited for its operator** after one lost disk, since a replica's restored folder had never been synced. That was the product's fault: [B317](bugs/B317-restored-replica-was-not-synced.md).
+
+### What was added
+
+A model that wrote none of the product listed the new promises from the manual, and added `runbook.py`. [The evidence](../docs/evidence.md#the-independent-check) has the list.
+
+- **An early answer needs no new checker.** Each thing that a program hears is a *sight*: the length and hash of a log that only grows. A sight that is printed, remembered or stored counts as a read of any age,
+  so it must be a prefix of the final log. Ordinary clients write that log too, so the programs hear writes that are not yet anchored. The check fails if its aimed fault restarts no program.
+- **A forced ledger gets its own tenants and load**, after the other loads have ended, since it may undo a new secret or keep a failed write. Only a write that failed between the loss and the order may appear.
+- **`keelbox dev` makes no spares, and locks its folder.** So the check stops it, and describes the fleet to `init`, before it replaces a replica.
+
+### Results
+
+All ran once, on a development build, side by side on 16 cores with a load average of 150 to 300.
+
+| Run | Faults | Acknowledged | Violations |
+|---|---|---|---:|
+| `apps.py`, 142 s | 17 | 34,473 pushes and as many pops, 11,494 transfers and 586 flushes. Subscribers got 22,818 messages | 0 |
+| `runbook.py`, 282 s | 7 orderly stops, and 10 others | 52,180 writes of the hostile host and 32,014 of the recorder, 3,931 of those through programs. 31,977 sights | **1** |
+| `runbook.py --replicas 5`, 290 s | 9 orderly stops, and 10 others | 54,033 and 35,041 writes, 4,492 through programs. 35,602 sights | 0, by the amended rule below |
+| `local_faults.py`, 628 s | 31 | 385,685 writes of the hostile host, and 267,713 of the recorder | **1** |
+
+No write was lost in any.
+
+**The violation of `runbook.py` was an error that the manual did not name.** An S3 download that was sent to a stopping host got a 503, `FENCED this host is stopping`. The manual named only uploads. The host does that on purpose, since
+S3 clients try again by themselves, and nothing was lost. The manual now says so, and the rule allows that error at that host alone. Two more lies are planted beside it: the same error at another host, and another error at that one.
+The same record then has no violation, and all 47 new lies are caught.
+
+**The violation of `local_faults.py` was a failed connection before any fault, and most likely the recorder's mistake.** It hit an upload in two parts, which goes to another host after each part. The record named only its first host, which had
+taken a login half a second before. One of the addresses on offer is the clone's, where nothing was listening, and two other requests failed there in the same way within a second. The record cannot prove which address it was.
+The recorder now names the host of the step that failed. No rule changed, and the run was not repeated.
+
+Not checked: a forced ledger with a choice left to the operator (`--keep`, `--without`) or just after a move, several groups, a roll between two releases, `keelbox exec` and `keelbox restart`.
+`runbook.py` kills processes, and drops no unsynced write. Its lies are planted in the record; it was not run on a build with a planted bug.
+
 ## Tests that were changed after they failed
 
 The verdicts are model-labelled. "Draft" means that the failing version was never committed, so only the present test
@@ -317,3 +358,4 @@ could be judged, against what it claims.
 | `the_scrub_reports_a_bad_live_block...` | Seeded names, and every segment in turn | Right, and stricter. The old test failed 5 of 400 runs, each time on its own count of dead blocks. The new one has the same assertions, and met 271 live and 62 dead blocks in each of 5 runs. It fails if the scrub skips the first segment, does not check live blocks, or does not condemn a segment |
 | `damage_to_the_zeros_after_a_log...` and the simulator's cut of the zeros (`0044f7b`) | A new test, and a blow that did nothing now cuts | Right, and stricter. No assertion, limit or seed changed, and the simulator draws the same random numbers for a blow. The new test alone of the store's tests fails if a stray bit in the zeros, or a run of zeros shorter than a frame's head, is taken for damage. In 400 seeds, 52 of 361 blows now cut zeros where they did nothing, and no seed fails. The simulator still flips no bit there |
 | `a_retried_restore_does_not_erase_later_writes` | Moved to the stories of restores, whose helpers it shares | Its check of the records was as strict, but it had become weaker in two ways. It retried a write until the tenant was served, so a retried restore could have interrupted the tenant unseen, and it named the host, so it no longer tried the default. **It reads at the first try again, and names no host.** Another model read that edit (`73f85bf`) against the version at `455c7dc`: as strict. The seed, the fleet, the steps and the wait are the same, each restore is tried once, and the keys must be exactly the backup's and the later write's. Only that write's name differs, record 3 for record 2. It was not run for this verdict |
+| The image of `apps.py` | Mounted in a namespace of its own | As strict, by reading. Every node and load starts inside that namespace |

@@ -259,6 +259,7 @@ def add_object(client: Client) -> None:
                 etag = client.s3.upload_part(**upload, PartNumber=number, Body=part)["ETag"]
                 parts.append({"PartNumber": number, "ETag": etag})
                 client.change_host()
+                event["host"] = client.host["name"]
             client.s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": parts})
         elif random.random() < 0.3:
             client.s3.put_object(Bucket=BUCKET, Key=f"draft/{name}", Body=content)
