@@ -25,6 +25,9 @@ pub async fn during<T, E>(
 ) -> Result<T, E> {
     let (mut work, mut answer) = (pin!(work), Box::pin(volume.next_answer()));
     let (mut silent_seconds, mut due, mut has_spoken) = (0, FIRST_NOTICE_SECONDS, false);
+    // After a signal to stop, the wait will most likely be cut short, with a message of its own. An answer does not end
+    // this, since it may have come before the signal.
+    let mut hushed_seconds: u64 = 0;
     loop {
         let done = tokio::select! {
             biased;
@@ -33,13 +36,10 @@ pub async fn during<T, E>(
             () = &mut answer, if has_spoken => None,
             () = sleep(Duration::from_secs(1)) => {
                 let wants_stop = wants_stop.swap(false, Relaxed);
+                hushed_seconds = if wants_stop { 2 * STOP_PATIENCE.as_secs() } else { hushed_seconds.saturating_sub(1) };
                 if futures::poll!(&mut answer).is_pending() {
                     silent_seconds += 1;
-                    // The wait will most likely be cut short, with a message of its own.
-                    if wants_stop {
-                        due = due.max(silent_seconds + 2 * STOP_PATIENCE.as_secs());
-                    }
-                    if silent_seconds >= due {
+                    if silent_seconds >= due && hushed_seconds == 0 {
                         (due, has_spoken) = (silent_seconds + REMINDER_SECONDS, true);
                         let why = volume.trouble().unwrap_or_else(|| "its host is slow to answer".into());
                         let what = "output is held, as the fleet has confirmed nothing";
