@@ -2,7 +2,7 @@
 
 One page for each design decision: the problem, the options with their numbers, why one won, and the guesses that were wrong. Pages
 are written at the time and kept as they were, so their figures and commits are of that time. [The docs](../README.md#documentation) say
-what is true now, and [the architecture page](../docs/architecture.md#the-rules) states the rules R1 to R35.
+what is true now, and [the architecture page](../docs/internals/architecture.md#the-rules) states the rules R1 to R35.
 
 ## The chain and the write path
 

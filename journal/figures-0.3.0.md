@@ -2,7 +2,7 @@
 
 These were the manual's four pages on performance. They mix machines, builds and targets, so the manual now has [one page](../docs/performance.md) for
 one build. They are kept as they were, since many of their cases have not been timed again. Their commands are now cases of
-[`scripts/bench`](../docs/bench.md#the-cases), and `ledger-bench` is gone.
+[`scripts/bench`](../docs/internals/bench.md#the-cases), and `ledger-bench` is gone.
 
 ## Performance on one machine
 
@@ -21,7 +21,7 @@ It needs Linux, Python 3.11, a C compiler and `make`. The case `rate-mirrored` n
 The machines are idle 32-core AMD EPYC virtual machines of family 25, with one virtual disk. **All hosts and all three ledger replicas
 share that disk.** Other pages also use a machine of family 26, which has a faster processor.
 
-The load is [`keelbox bench`](../docs/bench.md): Poisson arrivals with threefold bursts, Zipf over tenants and keys, values of 16 B to
+The load is [`keelbox bench`](../docs/internals/bench.md): Poisson arrivals with threefold bursts, Zipf over tenants and keys, values of 16 B to
 4 KiB, and every answer checked. About 15% of the writes come in the bursts. No answer was wrong and no request failed.
 
 **The runs were short:** 10 s of load after 2 s of warm-up, on nearly empty tenants. The targets are for 60 s, and a longer run does more
@@ -297,7 +297,7 @@ cargo run --release -p keelbox-region --example measure -- --dir /dev/shm large 
 
 ## Performance at fleet size
 
-Three copies unless a row says otherwise. The load is `keelbox bench` with its [default traffic](../docs/bench.md#the-load),
+Three copies unless a row says otherwise. The load is `keelbox bench` with its [default traffic](../docs/internals/bench.md#the-load),
 and no run had a wrong answer. One host's own figures are in [performance](figures-0.3.0.md).
 
 ### The whole fleet
@@ -318,7 +318,7 @@ Each host has 133 tenants and takes 1,200 writes/s. Waits are in ms, and a range
 | 66 | Quicker ones, with a gap of 0.1 ms for each host | Three of 15 s | 39.6 to 41.8 | 49.5 to 59.5 | 58 to 73 | 2.2 |
 
 The target, a p99 of 40 ms, is **missed**. A bare echo beside these runs had a p99 of 32 to 41. A mean commit takes 3.5 to 5 ms to become durable, and then 35 to 40
-on the ledger, of which 3 to 6 are the wait for its [link's pace](../docs/witnesses.md#traffic). The limit is how many packets a replica's machine can take.
+on the ledger, of which 3 to 6 are the wait for its [link's pace](../docs/internals/witnesses.md#traffic). The limit is how many packets a replica's machine can take.
 [The journal](witnesses.md) has each run, beside the last release's.
 
 #### A replica fails at peak

@@ -5,7 +5,7 @@
 The hostile host and the simulator share one history checker, and their loads were written beside the product. A wrong
 idea common to all three would go unseen. Several tests had also been changed after they failed. So a model that wrote
 none of the product listed the promises from the documents alone, built a second checker, and judged those changes.
-[docs/evidence.md](../docs/evidence.md#the-independent-check) has the list, and the counts of the latest check.
+[docs/internals/evidence.md](../docs/internals/evidence.md#the-independent-check) has the list, and the counts of the latest check.
 
 ## A checker with no search
 
@@ -292,7 +292,7 @@ The new checker caught all 132 planted lies. It does not check that a move loses
 
 ### What was added
 
-A model that wrote none of the product listed the new promises from the manual, and added `runbook.py`. [The evidence](../docs/evidence.md#the-independent-check) has the list.
+A model that wrote none of the product listed the new promises from the manual, and added `runbook.py`. [The evidence](../docs/internals/evidence.md#the-independent-check) has the list.
 
 - **An early answer needs no new checker.** Each thing that a program hears is a *sight*: the length and hash of a log that only grows. A sight that is printed, remembered or stored counts as a read of any age,
   so it must be a prefix of the final log. Ordinary clients write that log too, so the programs hear writes that are not yet anchored. The check fails if its aimed fault restarts no program.

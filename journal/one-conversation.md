@@ -14,7 +14,7 @@ A relay spoke RESP to the owner. So it knew a lost owner by the text `FENCED`, a
 |---|---|
 | Keep both, and give the relay a side channel for control | Not built. It mends the forged words, but leaves every rule in two places |
 | Relay bytes, and have the owner hand a connection's state over at a move | Not built. An owner that is killed hands nothing over, so the relay must parse and keep the requests anyway |
-| One machine at the client's host, and an owner that runs typed batches | Built. [The manual](../docs/conversation.md) describes it |
+| One machine at the client's host, and an owner that runs typed batches | Built. [The manual](../docs/internals/conversation.md) describes it |
 
 ## What made it small
 

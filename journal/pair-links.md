@@ -9,8 +9,8 @@ heartbeats and seen heads, each in both directions. So every answer was a messag
 ## What was built
 
 `a1307c6` carries commits and answers both ways on one link. `8062a06` moves the heartbeats and the seen heads onto it, and the heartbeat
-replaces the link's pings. Three hosts now keep 3 such links where they kept 18. [The protocol](../docs/protocol.md#pair) and
-[the rules for sending](../docs/mirrors.md#when-a-link-sends) are in the manual.
+replaces the link's pings. Three hosts now keep 3 such links where they kept 18. [The protocol](../docs/internals/protocol.md#pair) and
+[the rules for sending](../docs/internals/mirrors.md#when-a-link-sends) are in the manual.
 
 ## Which link a pair keeps
 

@@ -1,6 +1,6 @@
 # A review of riding, and of the tests that changed beside it
 
-A model that wrote none of the code held [riding](../docs/witnesses.md#cargo) against R41, R30, R31 and R32, and read the tests that changed after `b112d516`. A verdict comes from reading, unless it gives a result.
+A model that wrote none of the code held [riding](../docs/internals/witnesses.md#cargo) against R41, R30, R31 and R32, and read the tests that changed after `b112d516`. A verdict comes from reading, unless it gives a result.
 
 ## Riding
 

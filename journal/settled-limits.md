@@ -21,14 +21,14 @@ Their tests were marked as expected to fail. Any exception satisfied that mark, 
 
 | Bug | Stated in | Its test asserts |
 |---|---|---|
-| B2, B141 | [Failover](../docs/failover.md#moves-and-stops) | The connection closes, the host ends within its unit's time, and what ran is whole and ran once |
+| B2, B141 | [Failover](../docs/internals/failover.md#moves-and-stops) | The connection closes, the host ends within its unit's time, and what ran is whole and ran once |
 | B12 | The same | No rejected command ran |
 | B71 | The same | The download is visibly short, and another host serves all of it |
 | B4 | [The tenant's guide](../docs/tenants.md#do-not-let-a-write-apply-twice) | A conditional write does not land over a newer one, and a plain one's reply is true |
 | B7 | [The tenant's guide](../docs/tenants.md#when-a-host-fails) | `IFEQ` holds where the `WATCH` is lost |
 | B6 | [Records](../docs/records.md#clients-that-retry) | Each reply is true by itself |
 | B73, B75 | [Records](../docs/records.md#errors) | The read gets `TRYAGAIN` or the right value, and the right value soon after |
-| B230, B245 | [Promises](../docs/promises.md#what-no-design-can-promise), [mirrors](../docs/mirrors.md) | B230: a refused upload stores nothing, and its repeat is stored. B245's test is unchanged |
+| B230, B245 | [Promises](../docs/promises.md#what-no-design-can-promise), [mirrors](../docs/internals/mirrors.md) | B230: a refused upload stores nothing, and its repeat is stored. B245's test is unchanged |
 | B29, B262 | [Volumes](../docs/volumes.md) | B29: only `EINTR` or `EIO`, and the bytes are kept. B262 needs an older kernel, and its test is unchanged |
 | B46, B52, B120 | [Promises](../docs/promises.md#a-ledger-that-goes-back) | The command goes through, and the operator must choose once the holder is back. A test with the same set-up already said so, and its failing twin was removed |
 | B55, B162 | The same | Past 128 expired fences the ledger's word is taken; past 128 lost ones the tenant stays refused |

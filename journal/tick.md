@@ -8,7 +8,7 @@ A bare skeleton with one tick of 3 ms had a p99 of 36.5 on machines where the pr
 
 ## The design
 
-[The manual](../docs/write-path.md#the-committer) has it. These were the choices.
+[The manual](../docs/internals/write-path.md#the-committer) has it. These were the choices.
 
 - **Witnesses have links of their own,** which the committer reads and writes. Moving the old links there would have put leader elections and probes into the committer. The price is three more
   connections for each host and group, and a pipe that must be polled to stay alive.

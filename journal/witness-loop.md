@@ -7,7 +7,7 @@ task for its link, waited for the lock that Raft holds through a whole entry, an
 leave 9.4 ms between messages, and any shorter gap collapsed the group.
 
 The bar was 0.7 cores for one replica under 72 hosts that each send every 3 ms, and no collapse at twice the load or on half the cores.
-**The first is missed: it takes 1.2 to 1.3.** The second is met. [The manual](../docs/witnesses.md#the-witness-loop) has the design.
+**The first is missed: it takes 1.2 to 1.3.** The second is met. [The manual](../docs/internals/witnesses.md#the-witness-loop) has the design.
 
 ## How it was measured
 

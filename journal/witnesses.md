@@ -9,7 +9,7 @@ answers, gave a p99 of 43 to 44 ms on the machines used below, and 53 with Raft.
 
 ## The design, and where it left the first draft
 
-[The manual](../docs/witnesses.md) has the result, and [the model](witness-model.md) the argument for each of the first three points.
+[The manual](../docs/internals/witnesses.md) has the result, and [the model](witness-model.md) the argument for each of the first three points.
 
 - **A witness takes a close from the leader's request.** Waiting to apply it would cost up to 10 ms, since the commit index lingers on the
   stream. The mark needs no disk, because a start applies all that is committed before it answers.

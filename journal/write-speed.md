@@ -175,7 +175,7 @@ Both machines are 32-core AMD EPYC virtual machines with one virtio disk: ext4 w
 sync takes about 0.4 ms. **All hosts and all three ledger replicas share that disk.** One has a processor of family 26, and ran
 `2da2ebe`. The other has a slower one of family 25, and ran `0044f7b`. Figures are from family 26 unless they say otherwise.
 
-The load is [`keelbox bench`](../docs/bench.md): Poisson arrivals with threefold bursts, Zipf over tenants and keys, values of 16 B to
+The load is [`keelbox bench`](../docs/internals/bench.md): Poisson arrivals with threefold bursts, Zipf over tenants and keys, values of 16 B to
 4 KiB, and every answer checked. No answer was wrong and no request failed. Waits are in ms. A figure is the median of three
 runs, with their range. [The last runs](#the-last-runs) lists each.
 

@@ -10,7 +10,7 @@ In 4 of 50 fresh seeds of `keelbox hostile --only greedy`, on a busy machine, a 
 
 ## Cause
 
-It waits in the lobby, behind the flood's own handshakes. Both come from 127.0.0.1, and one source's connections are served in their order, as [the manual](../../docs/shares.md#new-connections) says.
+It waits in the lobby, behind the flood's own handshakes. Both come from 127.0.0.1, and one source's connections are served in their order, as [the manual](../../docs/internals/shares.md#new-connections) says.
 
 Probes during both seeds showed this:
 

@@ -34,7 +34,7 @@ A burst of writes now and then waits for the ballast to grow.
 Freeing blocks and taking them again is still a race, which a program that never pauses can win. No call moves blocks from one file to another. Renaming a prepared file
 into a segment's place would cover only new segments, and a dead segment cannot become a prepared file without freeing its blocks.
 So against a program that takes whatever is freed, any ballast only buys a fixed number of deletes. To do better a host would have to write new segments over dead ones, and
-[R11 and R18](../../docs/architecture.md#the-rules) rest on a file's never being used again.
+[R11 and R18](../../docs/internals/architecture.md#the-rules) rest on a file's never being used again.
 
 A volume's program still waits if its writes were accepted before another program took their room. Room for that would have to be allocated, and not only booked: up to 96 MiB of ballast for each open volume, on its
 owner and every mirror, which only its changes may use. That was not built. Ending the run after some seconds was weighed too. It would drop calls that have succeeded, which a wait keeps.

@@ -16,7 +16,7 @@ def leads_somewhere(page: Path, link: str) -> bool:
 
 
 def test_links() -> None:
-    pages = [*ROOT.glob("*.md"), *ROOT.glob("docs/*.md"), *ROOT.glob("journal/*.md")]
+    pages = [*ROOT.glob("*.md"), *ROOT.glob("docs/**/*.md"), *ROOT.glob("journal/*.md")]
     links = [(page, link) for page in pages for link in re.findall(r"\]\((?!http)(\S+?)\)", page.read_text())]
     assert links
     assert [(page.name, link) for page, link in links if not leads_somewhere(page, link)] == []

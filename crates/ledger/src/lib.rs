@@ -1,7 +1,7 @@
 //! The replicated write-once store.
 //!
 //! The ledger keeps one chain of records for each tenant, in the Raft group that the tenant's name picks. A
-//! [`Replica`] is one process of it, and `keelbox_ledger_client` is the way in. `docs/ledger.md` has the
+//! [`Replica`] is one process of it, and `keelbox_ledger_client` is the way in. `docs/internals/ledger.md` has the
 //! protocol and the formats.
 
 mod dial;

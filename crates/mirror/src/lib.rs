@@ -6,7 +6,7 @@
 //!
 //! [`Mirrors`] is one host's part in this: it [ships](Mirrors::ship) the tenants that the host owns,
 //! [holds](Mirrors::hold) copies for others, and [heals](Mirrors::heal) a folder from whoever has the bytes.
-//! `docs/mirrors.md` has the protocol.
+//! `docs/internals/mirrors.md` has the protocol.
 
 mod comparisons;
 mod directory;

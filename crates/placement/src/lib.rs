@@ -2,7 +2,7 @@
 //!
 //! Every change here is a fence, so the ledger settles any race, and a wrong guess about who is alive costs
 //! only time. Mirrors take over from an owner that is dead, hung or cut off. Everything else is the owner's job: it hands over
-//! what it cannot serve, replaces mirrors that stay away, keeps copies in its cell, and evens out load. `docs/failover.md` has the rules.
+//! what it cannot serve, replaces mirrors that stay away, keeps copies in its cell, and evens out load. `docs/internals/failover.md` has the rules.
 //!
 //! One `task` owns a `view` of the fleet, which the `planner` turns into actions with no I/O. The `jobs` carry them out.
 

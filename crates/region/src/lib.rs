@@ -1,7 +1,7 @@
 //! One tenant's encrypted copy-on-write store.
 //!
 //! A version is a B+tree plus the commits since that tree was written, all in append-only segments. Values
-//! stay where their commit wrote them, and the tree points at them. `docs/region-format.md` has the bytes.
+//! stay where their commit wrote them, and the tree points at them. `docs/internals/region-format.md` has the bytes.
 //!
 //! ```text
 //! Store::folder -> Folder::open -> Opened::begin -> Region
