@@ -39,6 +39,8 @@ pub(crate) fn descriptor(key: &SigningKey) -> Descriptor {
         mirrors: vec![host("host-1"), host("host-2")],
         former: vec![host("host-3")],
         placement: Default::default(),
+        grants: Default::default(),
+        origin: None,
     }
 }
 

@@ -130,6 +130,8 @@ fn new_chain(key: &SigningKey) -> Head {
         mirrors: Vec::new(),
         former: Vec::new(),
         placement: Default::default(),
+        grants: Default::default(),
+        origin: None,
     };
     let head = Head::start(Record::create(TenantId::default(), descriptor, [0; 16], key));
     head.expect("a creation starts a chain")

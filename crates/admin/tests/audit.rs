@@ -26,6 +26,8 @@ impl Chain {
             mirrors: Vec::new(),
             former: Vec::new(),
             placement: Default::default(),
+            grants: Default::default(),
+            origin: None,
         };
         let first = Record::create(TenantId([1; 16]), descriptor, [0; 16], &key);
         Self { key, head: Head::start(first.clone()).unwrap(), records: vec![first] }.then(0, steps)

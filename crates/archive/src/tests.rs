@@ -70,6 +70,8 @@ impl Tenant {
             mirrors: Vec::new(),
             former: Vec::new(),
             placement: Default::default(),
+            grants: Default::default(),
+            origin: None,
         };
         let head = Head::start(Record::create(key.1, descriptor, [0; 16], &signer)).unwrap();
         let state = RefCell::new((SmallRng::seed_from_u64(seed << 8 | u64::from(number)), Vec::new()));

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{BootId, Digest, HostName, PublicKey, RunId, TenantName};
+use crate::{BootId, Digest, Grants, HostName, Label, PublicKey, RunId, TenantName};
 
 /// The enclave process that serves a tenant.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -26,6 +26,18 @@ pub struct Descriptor {
     /// Hosts that keep their copies until the owner and the mirrors are all whole.
     pub former: Vec<HostName>,
     pub placement: Placement,
+    #[serde(skip)]
+    pub grants: Grants,
+    #[serde(skip)]
+    pub origin: Option<Origin>,
+}
+
+/// What lets a repeat of the request that created a tenant be known for one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Origin {
+    pub request: Digest,
+    /// The digest of the creation's `sealed_secret`.
+    pub first_secret: Digest,
 }
 
 /// Where a tenant belongs, when that is not simply wherever it is.
@@ -41,6 +53,11 @@ impl Descriptor {
     /// Every host that keeps a copy: the owner, the mirrors, then the former holders.
     pub fn holders(&self) -> impl Iterator<Item = &HostName> {
         [&self.owner.host].into_iter().chain(&self.mirrors).chain(&self.former)
+    }
+
+    /// Whether its [`Origin`] shows that the secret has never been rotated.
+    pub fn has_first_secret(&self) -> bool {
+        self.origin.is_some_and(|origin| origin.first_secret == Digest::of(&self.sealed_secret))
     }
 }
 
@@ -65,4 +82,28 @@ pub struct Fence {
     pub kind: FenceKind,
     pub boot_id: BootId,
     pub descriptor: Descriptor,
+    /// The administrator that ordered this very fence.
+    #[serde(skip)]
+    pub asked_by: Option<Label>,
+}
+
+/// The fields of a fence that its body has no place for.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Annex {
+    asked_by: Option<Label>,
+    origin: Option<Origin>,
+    grants: Grants,
+}
+
+impl Fence {
+    /// `None` if it would be empty.
+    pub(crate) fn annex(&self) -> Option<Annex> {
+        let Descriptor { grants, origin, .. } = &self.descriptor;
+        let annex = Annex { asked_by: self.asked_by.clone(), origin: *origin, grants: grants.clone() };
+        (annex != Annex::default()).then_some(annex)
+    }
+
+    pub(crate) fn set_annex(&mut self, Annex { asked_by, origin, grants }: Annex) {
+        (self.asked_by, self.descriptor.origin, self.descriptor.grants) = (asked_by, origin, grants);
+    }
 }

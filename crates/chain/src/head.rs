@@ -193,7 +193,7 @@ impl Head {
         boot_id: BootId,
         key: &SigningKey,
     ) -> Record {
-        self.fence_at(self.version(), Fence { kind, boot_id, descriptor }, key)
+        self.fence_at(self.version(), Fence { kind, boot_id, descriptor, asked_by: None }, key)
     }
 
     /// The fence that starts the next generation at `target`, giving up what came after it.
@@ -205,7 +205,11 @@ impl Head {
         boot_id: BootId,
         key: &SigningKey,
     ) -> Record {
-        self.fence_at(target, Fence { kind: FenceKind::Restore { authorisation }, boot_id, descriptor }, key)
+        self.fence_at(
+            target,
+            Fence { kind: FenceKind::Restore { authorisation }, boot_id, descriptor, asked_by: None },
+            key,
+        )
     }
 
     fn fence_at(&self, version: Version, fence: Fence, key: &SigningKey) -> Record {
@@ -242,7 +246,7 @@ impl Head {
     ) -> Record {
         let head = kept.head();
         let kind = FenceKind::Reinstate { kept: head.last.hash(), is_tombstone: head.is_deleted() };
-        let fence = Fence { kind, boot_id, descriptor };
+        let fence = Fence { kind, boot_id, descriptor, asked_by: None };
         let departure =
             version.map(|(_, is_unbroken)| Departure { from: head.version().number, is_unbroken });
         let version = version.map_or(head.version(), |(version, _)| version);

@@ -9,6 +9,7 @@
 
 mod anchor;
 mod descriptor;
+mod grants;
 mod head;
 mod id;
 mod key;
@@ -18,11 +19,12 @@ mod point;
 mod record;
 
 pub use anchor::{Anchor, MAX_ANCHOR_BYTES};
-pub use descriptor::{Descriptor, Fence, FenceKind, Owner, Placement};
+pub use descriptor::{Descriptor, Fence, FenceKind, Origin, Owner, Placement};
+pub use grants::{Credential, Grants, MAX_CREDENTIALS};
 pub use head::{Head, Rejection, Terms};
 pub use id::{BootId, Digest, Era, Extent, Generation, RunId, SegmentId, Slot, TenantId, Version};
 pub use key::{PublicKey, SigningKey};
 pub use lineage::{Lineage, Span};
-pub use name::{HostName, InvalidName, MAX_NAME_BYTES, TenantName};
+pub use name::{HostName, InvalidName, Label, MAX_NAME_BYTES, TenantName};
 pub use point::Point;
 pub use record::{Departure, Invalid, MAX_RECORD_BYTES, Record, Sequel};

@@ -67,3 +67,4 @@ macro_rules! name {
 
 name!(TenantName, "tenant");
 name!(HostName, "host");
+name!(Label, "credential");

@@ -2,7 +2,7 @@
 //!
 //! Format 2 is format 1 with an [`Ancestry`] after the body. Format 3 adds when writes were given up. Format 4 is a fence's
 //! level, and then the fence in one of the other formats. Format 5 is format 3 with a [`Departure`].
-//! A record has the lowest format that holds it.
+//! Format 6 is a fence's [`Annex`], and then the fence in format 1, 2, 3 or 5. A record has the lowest format that holds it.
 
 use std::{fmt, hash::Hash, sync::Arc};
 
@@ -11,8 +11,8 @@ use keelbox_machine::level::Level;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::{
-    BootId, Descriptor, Digest, Era, Fence, FenceKind, Generation, PublicKey, SigningKey, Slot, Span,
-    TenantId, Version, key::SIGNATURE_BYTES,
+    BootId, Descriptor, Digest, Era, Fence, FenceKind, Generation, Label, PublicKey, SigningKey, Slot, Span,
+    TenantId, Version, descriptor::Annex, key::SIGNATURE_BYTES,
 };
 
 pub(crate) const PLAIN: u8 = 1;
@@ -20,6 +20,7 @@ const WITH_ANCESTRY: u8 = 2;
 const WITH_UNDOING: u8 = 3;
 const WITH_LEVEL: u8 = 4;
 const WITH_DEPARTURE: u8 = 5;
+const WITH_ANNEX: u8 = 6;
 pub const MAX_RECORD_BYTES: usize = 16 << 10;
 /// Room for any anchor, so that signing one allocates once.
 const ANCHOR_BYTES: usize = 224;
@@ -154,7 +155,10 @@ impl Record {
         boot_id: BootId,
         key: &SigningKey,
     ) -> Self {
-        let kind = Kind::Fence(Box::new(Fence { kind: FenceKind::Create, boot_id, descriptor }), None);
+        let kind = Kind::Fence(
+            Box::new(Fence { kind: FenceKind::Create, boot_id, descriptor, asked_by: None }),
+            None,
+        );
         let (previous, generation) = (Digest::ZERO, version.segment.generation.max(1));
         Self::sign(Body { tenant, slot: Slot(0), generation, previous, version, kind }, key)
     }
@@ -195,6 +199,9 @@ impl Record {
 
     pub(crate) fn sign(body: Body, key: &SigningKey) -> Self {
         let mut bytes = Self::message(&body);
+        if let Kind::Fence(fence, _) = &body.kind {
+            bytes = join_annex(fence.annex(), &bytes);
+        }
         let signature = key.sign(&bytes);
         bytes.extend_from_slice(signature.as_ref());
         Self::new(bytes.into(), body)
@@ -210,12 +217,18 @@ impl Record {
             return Err(Invalid::Malformed);
         }
         let (level, message) = split_level(&bytes).ok_or(Invalid::Malformed)?;
+        let (annex, message) = split_annex(message).ok_or(Invalid::Malformed)?;
         let (&format, body) = message.split_first().ok_or(Invalid::Malformed)?;
         if !matches!(format, PLAIN | WITH_ANCESTRY | WITH_UNDOING | WITH_DEPARTURE) {
             return Err(Invalid::Format(format));
         }
         let is_sound = |body: &Body| level == Level::FIRST || matches!(body.kind, Kind::Fence(..));
-        let body = Body::parse(format, body).filter(is_sound).ok_or(Invalid::Malformed)?;
+        let mut body = Body::parse(format, body).filter(is_sound).ok_or(Invalid::Malformed)?;
+        match (annex, &mut body.kind) {
+            (None, _) => {}
+            (Some(annex), Kind::Fence(fence, _)) => fence.set_annex(annex),
+            (Some(_), Kind::Anchor { .. }) => return Err(Invalid::Malformed),
+        }
         Ok(Self::new(bytes, body))
     }
 
@@ -235,6 +248,21 @@ impl Record {
         let signature = key.sign(&bytes);
         bytes.extend_from_slice(signature.as_ref());
         Self::parse(bytes.into()).expect("it is a fence")
+    }
+
+    /// The administrator that ordered this fence.
+    pub fn asked_by(&self) -> Option<&Label> {
+        self.fence()?.asked_by.as_ref()
+    }
+
+    /// This fence, naming the administrator that ordered it.
+    pub fn on_behalf_of(self, administrator: Label, key: &SigningKey) -> Self {
+        let fence = Fence { asked_by: Some(administrator), ..self.fence().expect("it is a fence").clone() };
+        let (level, message) = split_level(self.bytes()).expect("it has been parsed");
+        let mut bytes = join_annex(fence.annex(), split_annex(message).expect("it has been parsed").1);
+        let signature = key.sign(&bytes);
+        bytes.extend_from_slice(signature.as_ref());
+        Self::parse(bytes.into()).expect("it is a fence").at_level(level, key)
     }
 
     pub fn verify(&self, key: &PublicKey) -> Result<(), Invalid> {
@@ -329,6 +357,21 @@ fn split_level(record: &[u8]) -> Option<(Level, &[u8])> {
             postcard::take_from_bytes(rest).ok().filter(|(level, _)| *level > Level::FIRST)
         }
         message => Some((Level::FIRST, message)),
+    }
+}
+
+fn join_annex(annex: Option<Annex>, rest: &[u8]) -> Vec<u8> {
+    let annex = annex.map(|annex| postcard::to_stdvec(&(WITH_ANNEX, annex)).expect("an annex serialises"));
+    [&annex.unwrap_or_default(), rest].concat()
+}
+
+fn split_annex(message: &[u8]) -> Option<(Option<Annex>, &[u8])> {
+    match message {
+        [WITH_ANNEX, rest @ ..] => {
+            let (annex, rest) = postcard::take_from_bytes::<Annex>(rest).ok()?;
+            (annex != Annex::default()).then_some((Some(annex), rest))
+        }
+        message => Some((None, message)),
     }
 }
 

@@ -2,8 +2,9 @@
 
 use bytes::Bytes;
 use keelbox_chain::{
-    Descriptor, Digest, Era, FenceKind, Head, Invalid, Lineage, Owner, Record, Rejection, RunId, SegmentId,
-    SigningKey, Slot, TenantId, TenantName, Terms, Version,
+    Credential, Descriptor, Digest, Era, FenceKind, Grants, Head, Invalid, Lineage, MAX_CREDENTIALS,
+    MAX_NAME_BYTES, Origin, Owner, Record, Rejection, RunId, SegmentId, SigningKey, Slot, TenantId,
+    TenantName, Terms, Version,
 };
 use keelbox_machine::level::Level;
 
@@ -26,6 +27,8 @@ fn descriptor() -> Descriptor {
         mirrors: vec!["host-1".parse().unwrap()],
         former: vec!["host-2".parse().unwrap()],
         placement: Default::default(),
+        grants: Default::default(),
+        origin: None,
     }
 }
 
@@ -113,7 +116,7 @@ fn a_chain_keeps_its_name_and_key_and_ends_at_a_tombstone() {
 #[test]
 fn other_formats_and_trailing_bytes_are_refused() {
     let bytes = created().fence.bytes().to_vec();
-    assert_eq!(Record::parse([&[6], &bytes[1..]].concat().into()), Err(Invalid::Format(6)));
+    assert_eq!(Record::parse([&[7], &bytes[1..]].concat().into()), Err(Invalid::Format(7)));
     assert_eq!(Record::parse([&[2], &bytes[1..]].concat().into()), Err(Invalid::Malformed));
     let boot = fence(&created(), FenceKind::Boot, 0).bytes().to_vec();
     assert_eq!(Record::parse([&[1], &boot[1..]].concat().into()), Err(Invalid::Malformed));
@@ -299,4 +302,58 @@ fn a_departure_is_marked_in_its_own_fence_and_counts_as_writes() {
     assert_eq!(marks, [(5, Some((1, true))), (5, Some((3, false))), (3, None)]);
     let plain = then(old.clone(), reinstated(&old, &old, 1, 7));
     assert!(!Lineage::of(&plain).covers(&Lineage::of(&first)));
+}
+
+/// A creation with an origin, a change with two credentials and a suspension, and a boot that nobody ordered.
+#[test]
+fn grants_and_the_origin_are_passed_on_and_who_asked_is_not() {
+    let origin = Origin { request: Digest([12; 32]), first_secret: Digest::of(b"secret") };
+    let first = Descriptor { origin: Some(origin), ..descriptor() };
+    let creation =
+        Record::create(TenantId([3; 16]), first.clone(), [4; 16], &key()).at_level(Level(7), &key());
+    let made = Head::start(creation.on_behalf_of("signups".parse().unwrap(), &key())).unwrap();
+    let credentials = [("web", false), ("reports", true)].map(|(label, is_read_only)| Credential {
+        label: label.parse().unwrap(),
+        is_read_only,
+        since: 2,
+        sealed_secret: label.into(),
+    });
+    let changed =
+        Descriptor { grants: Grants { suspended_since: Some(2), credentials: credentials.into() }, ..first };
+    let change = made.next_fence(FenceKind::Boot, changed.clone(), [1; 16], &key());
+    let head = then(made.clone(), change.on_behalf_of("billing".parse().unwrap(), &key()));
+    let boot = head.next_fence(FenceKind::Boot, head.descriptor().clone(), [2; 16], &key());
+
+    let stored = golden(include_str!("golden/v6.hex"));
+    assert_eq!(stored, [made.fence, head.fence.clone(), boot]);
+    let askers = Vec::from_iter(stored.iter().map(|it| (it.level().0, it.asked_by().map(|it| it.as_str()))));
+    assert_eq!(askers, [(7, Some("signups")), (7, Some("billing")), (7, None)]);
+    assert_eq!(*then(head, stored[2].clone()).descriptor(), changed);
+    assert!(changed.has_first_secret());
+    assert!(!Descriptor { sealed_secret: "new".into(), ..changed }.has_first_secret());
+
+    let annexed = |annex: &[u8], record: &Record| Record::parse([annex, &record.bytes()[..]].concat().into());
+    let suspension = [6, 0, 0, 1, 1, 0];
+    assert!(annexed(&suspension, &created().fence).unwrap().verify(&key().public_key()).is_err());
+    assert_eq!(annexed(&suspension, &grown(&created(), "a").last), Err(Invalid::Malformed));
+    assert_eq!(annexed(&[6, 0, 0, 0, 0], &created().fence), Err(Invalid::Malformed));
+}
+
+#[test]
+fn a_reinstatement_has_room_for_the_most_credentials() {
+    let label = "x".repeat(MAX_NAME_BYTES).parse().unwrap();
+    let credential =
+        Credential { label, is_read_only: true, since: u64::MAX, sealed_secret: vec![0; 128].into() };
+    let grants = Grants { suspended_since: None, credentials: vec![credential; MAX_CREDENTIALS] };
+    let (mut head, mut records) = (created(), vec![created().fence]);
+    for _ in 0..200 {
+        head = grown(&head, "a1");
+        records.push(head.fence.clone());
+    }
+    let terms = Terms { descriptor: Descriptor { grants, ..descriptor() }, ..Terms::of(&head) };
+    let fence =
+        Head::reinstate_as(terms, None, &Lineage::read(&records, &head), (Era(1), 999), [0; 16], &key());
+    assert_eq!(fence.ancestors().len(), 128);
+    // Each ancestor's three numbers may come to take seven bytes more.
+    assert!(fence.bytes().len() + 128 * 3 * 7 < keelbox_chain::MAX_RECORD_BYTES);
 }

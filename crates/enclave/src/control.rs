@@ -5,7 +5,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use keelbox_chain::{Descriptor, FenceKind, Head, HostName, Record, TenantId, TenantName, Version};
+use keelbox_chain::{Descriptor, FenceKind, Head, HostName, Label, Record, TenantId, TenantName, Version};
 use keelbox_region::{Error as RegionError, Extent, Folder, Hold};
 use keelbox_seal::{Secret, TenantKey};
 use tokio::sync::oneshot;
@@ -13,7 +13,7 @@ use tokio::sync::oneshot;
 use crate::{
     Enclave, Error, Tenant,
     chores::contained,
-    lifecycle::{Answer, Order},
+    lifecycle::{Answer, Order, Purpose},
     serving::Serving,
 };
 
@@ -93,7 +93,7 @@ impl Enclave {
         if let Some(tombstone) = last.as_ref().filter(|head| head.is_deleted()) {
             self.env.ledger.unbar(tombstone).await.map_err(Error::try_again)?;
         }
-        self.create_after(last.map(|head| head.tenant()), name, secret, quota_bytes, mirrors).await
+        self.create_after(last.map(|head| head.tenant()), name, secret, quota_bytes, mirrors, None).await
     }
 
     /// As [`create`](Self::create), whatever the ledger has lost, and only if `after` is still the last tenant to have had
@@ -105,8 +105,9 @@ impl Enclave {
         secret: &Secret,
         quota_bytes: u64,
         mirrors: Vec<HostName>,
+        asked_by: Option<&Label>,
     ) -> Result<Head, Error> {
-        self.publish_after(after, name, self.new_tenant(name, secret, quota_bytes, mirrors)).await
+        self.publish_after(after, name, self.new_tenant(name, secret, quota_bytes, mirrors, asked_by)).await
     }
 
     /// A creation that has yet to be published.
@@ -116,6 +117,7 @@ impl Enclave {
         secret: &Secret,
         quota_bytes: u64,
         mirrors: Vec<HostName>,
+        asked_by: Option<&Label>,
     ) -> Record {
         let (machine, keys) = (&self.env.machine, &self.env.keys);
         let (id, key) = (TenantId(machine.random()), TenantKey::generate(machine));
@@ -130,8 +132,10 @@ impl Enclave {
             mirrors,
             former: Vec::new(),
             placement: Default::default(),
+            grants: Default::default(),
+            origin: None,
         };
-        self.env.stamped(Record::create(id, descriptor, machine.random(), &signing), &signing)
+        self.env.stamped(Record::create(id, descriptor, machine.random(), &signing), asked_by, &signing)
     }
 
     /// [`publish`](Self::publish) for a creation, which lands only if `after` is still the last tenant to have had the name.
@@ -157,8 +161,20 @@ impl Enclave {
         kind: FenceKind,
         edit: impl Fn(&Head, &mut Descriptor) -> Result<(), Error> + Send + Sync + 'static,
     ) -> Result<Head, Error> {
+        self.amend_for(None, name, kind, edit).await
+    }
+
+    /// [`amend`](Self::amend), with a fence that names the administrator that asked for it.
+    pub async fn amend_for(
+        &self,
+        asked_by: Option<&Label>,
+        name: &TenantName,
+        kind: FenceKind,
+        edit: impl Fn(&Head, &mut Descriptor) -> Result<(), Error> + Send + Sync + 'static,
+    ) -> Result<Head, Error> {
+        let purpose = Purpose { kind, asked_by: asked_by.cloned() };
         self.ask(name, |answer| Order::Fence {
-            kind,
+            purpose,
             claim: false,
             newest: None,
             edit: Box::new(edit),
@@ -177,8 +193,19 @@ impl Enclave {
         newest: Option<Head>,
         edit: impl Fn(&Head, &mut Descriptor) -> Result<(), Error> + Send + Sync + 'static,
     ) -> Result<Head, Error> {
-        let kind = FenceKind::Boot;
-        self.ask(name, |answer| Order::Fence { kind, claim: true, newest, edit: Box::new(edit), answer })
+        self.claim_for(None, name, newest, edit).await
+    }
+
+    /// [`claim`](Self::claim), with a fence that names the administrator that asked for it.
+    pub async fn claim_for(
+        &self,
+        asked_by: Option<&Label>,
+        name: &TenantName,
+        newest: Option<Head>,
+        edit: impl Fn(&Head, &mut Descriptor) -> Result<(), Error> + Send + Sync + 'static,
+    ) -> Result<Head, Error> {
+        let purpose = Purpose { kind: FenceKind::Boot, asked_by: asked_by.cloned() };
+        self.ask(name, |answer| Order::Fence { purpose, claim: true, newest, edit: Box::new(edit), answer })
             .await
     }
 

@@ -6,9 +6,9 @@ use std::{
     time::Duration,
 };
 
-use keelbox_chain::{FenceKind, Head, Owner, Record, TenantId, TenantName};
+use keelbox_chain::{FenceKind, Head, Label, Owner, Record, SigningKey, TenantId, TenantName};
 use keelbox_ledger_client::{Client, MAX_DOUBT, Verdict};
-use keelbox_machine::Machine;
+use keelbox_machine::{Machine, level::Level};
 use keelbox_mirror::Mirrors;
 use keelbox_region::{Error as RegionError, Store};
 use keelbox_seal::{FleetKey, LedgerLayout};
@@ -143,8 +143,11 @@ impl Env {
         checked(self.read_head(name).await?.ok_or(Error::NoSuchTenant)?)
     }
 
-    /// A new fence, with the fleet's level in it.
-    pub fn stamped(&self, fence: Record, key: &keelbox_chain::SigningKey) -> Record {
+    /// A new fence, with the fleet's level in it, and the administrator that asked for it if that level allows.
+    pub fn stamped(&self, mut fence: Record, asked_by: Option<&Label>, key: &SigningKey) -> Record {
+        if let Some(administrator) = asked_by.filter(|_| self.machine.levels.allow(Level::SEVEN)) {
+            fence = fence.on_behalf_of(administrator.clone(), key);
+        }
         fence.at_level(self.machine.levels.standing().needed(), key)
     }
 

@@ -33,6 +33,8 @@ impl Writer {
             mirrors,
             former: Vec::new(),
             placement: Default::default(),
+            grants: Default::default(),
+            origin: None,
         };
         let creation = Record::create(TenantId(machine.random()), descriptor, machine.random(), &key);
         Self { machine: machine.clone(), key, head: Head::start(creation).expect("it is a creation") }

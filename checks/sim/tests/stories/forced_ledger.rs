@@ -288,7 +288,8 @@ fn an_enclave_takes_no_version_on_the_administrators_word() {
                 version: Some(old),
                 force: fleet.status(fleet.replicas[0]).forcings.last().map(|it| it.id),
             };
-            let obeyed = fleet.in_enclave(host, async move |enclave| enclave.env().reinstate(&order).await);
+            let obeyed =
+                fleet.in_enclave(host, async move |enclave| enclave.env().reinstate(&order, None).await);
             let why = fleet.answer(obeyed).unwrap_err().to_string();
             assert!(why.contains(if is_forced { "no holder" } else { "has lost no anchor" }), "{why}");
             if is_forced {

@@ -86,7 +86,8 @@ fn no_order_reinstates_a_head_that_the_chain_has_passed() {
                 version: None,
                 force: None,
             };
-            let obeyed = fleet.in_enclave(host, async move |enclave| enclave.env().reinstate(&order).await);
+            let obeyed =
+                fleet.in_enclave(host, async move |enclave| enclave.env().reinstate(&order, None).await);
             let answer = fleet.answer(obeyed);
             assert!(
                 matches!(&answer, Err(Error::Refused(why)) if why.contains("has not lost")),

@@ -25,6 +25,8 @@ impl Rig {
             mirrors: Vec::new(),
             former: Vec::new(),
             placement: Default::default(),
+            grants: Default::default(),
+            origin: None,
         };
         let head = Head::start(Record::create(TenantId([3; 16]), descriptor, [4; 16], &key)).unwrap();
         Self { pipeline: Pipeline::new(head, key), gate: Gate::new(0), now: Instant::now(), sealed: 0 }

@@ -19,7 +19,7 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-pub(crate) use self::orders::{Answer, Order};
+pub(crate) use self::orders::{Answer, Order, Purpose};
 use crate::{
     Error,
     boot::{BOOT_TURN, Boot, BootError},
@@ -262,7 +262,8 @@ impl Lifecycle {
         self.announce_boot();
         let began = Instant::now();
         let descriptor = Descriptor { owner: self.env.me.clone(), ..head.descriptor().clone() };
-        match self.take(&head, FenceKind::Boot, descriptor, Warrant::Named).await {
+        let purpose = Purpose { kind: FenceKind::Boot, asked_by: None };
+        match self.take(&head, &purpose, descriptor, Warrant::Named).await {
             Ok((_, next)) => next,
             Err(BootError::CloneAtWork) => {
                 self.yielded_to = Some(head.descriptor().owner.run);
@@ -286,7 +287,7 @@ impl Lifecycle {
     async fn take(
         &mut self,
         head: &Head,
-        kind: FenceKind,
+        Purpose { kind, asked_by }: &Purpose,
         descriptor: Descriptor,
         warrant: Warrant,
     ) -> Result<(Head, Next), BootError> {
@@ -306,8 +307,8 @@ impl Lifecycle {
             self.close_sessions();
         }
         let key = boot.key.signing_key();
-        let fence =
-            self.env.stamped(head.next_fence(kind, descriptor, self.env.machine.random(), &key), &key);
+        let fence = head.next_fence(*kind, descriptor, self.env.machine.random(), &key);
+        let fence = self.env.stamped(fence, asked_by.as_ref(), &key);
         boot.fence(&fence, None).await?;
         let head = Head { fence: fence.clone(), last: fence };
         let next = match opened {

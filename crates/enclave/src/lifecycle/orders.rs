@@ -1,6 +1,6 @@
 //! Orders that end a generation, or start one where none would have begun.
 
-use keelbox_chain::{Descriptor, FenceKind, Head, Record, TenantId};
+use keelbox_chain::{Descriptor, FenceKind, Head, Label, Record, TenantId};
 use tokio::sync::oneshot;
 
 use super::{Lifecycle, Next, Warrant, phases::owned_by};
@@ -17,13 +17,19 @@ const MAX_ORDERED_FENCES: usize = 6;
 pub(crate) type Edit = Box<dyn Fn(&Head, &mut Descriptor) -> Result<(), Error> + Send + Sync>;
 pub(crate) type Answer = oneshot::Sender<Result<Head, Error>>;
 
+/// What a fence says of itself.
+pub(crate) struct Purpose {
+    pub kind: FenceKind,
+    pub asked_by: Option<Label>,
+}
+
 pub(crate) enum Order {
     /// A head that somebody read, at some time.
     Notice(Head),
     /// Read the head afresh, and act on it.
     Recheck,
     /// Fence, with an edited descriptor. Unless `claim` is set, only if this enclave is the owner.
-    Fence { kind: FenceKind, claim: bool, newest: Option<Head>, edit: Edit, answer: Answer },
+    Fence { purpose: Purpose, claim: bool, newest: Option<Head>, edit: Edit, answer: Answer },
     /// Append this very fence: a restore, or a creation that comes `after` the name's last tenant.
     Publish { fence: Record, after: Option<TenantId>, answer: Answer },
     /// Drain, and wait to hear how the handover went.
@@ -37,8 +43,8 @@ impl Lifecycle {
         let (answer, error) = match order {
             Order::Notice(seen) if !supersedes(&seen, &head) => return None,
             Order::Recheck if !self.disputed().contains(&serving.tenant) => return None,
-            Order::Fence { kind, claim, newest, edit, answer } => match edited(&self.env, &head, &edit) {
-                Ok(_) => return Some(Order::Fence { kind, claim, newest, edit, answer }),
+            Order::Fence { purpose, claim, newest, edit, answer } => match edited(&self.env, &head, &edit) {
+                Ok(_) => return Some(Order::Fence { purpose, claim, newest, edit, answer }),
                 Err(error) => (answer, error),
             },
             Order::Publish { fence, answer, .. } if head.admits(&fence).is_err() => {
@@ -55,8 +61,8 @@ impl Lifecycle {
         let (answer, result) = match order {
             Order::Notice(head) => return self.notice(head),
             Order::Recheck => return Next::Boot(None),
-            Order::Fence { kind, claim, newest, edit, answer } => {
-                (answer, self.fence(head.or(newest), kind, claim, &edit).await)
+            Order::Fence { purpose, claim, newest, edit, answer } => {
+                (answer, self.fence(head.or(newest), &purpose, claim, &edit).await)
             }
             Order::Publish { fence, after, answer } => (answer, self.publish(fence, after).await),
             Order::Release { answer, outcome } => {
@@ -84,7 +90,7 @@ impl Lifecycle {
     async fn fence(
         &mut self,
         mut head: Option<Head>,
-        kind: FenceKind,
+        purpose: &Purpose,
         claim: bool,
         edit: &Edit,
     ) -> Result<(Head, Next), Error> {
@@ -97,7 +103,7 @@ impl Lifecycle {
             tries += 1;
             // An owner may change a refused tenant's descriptor: the fence keeps the anchored version.
             let warrant = if claim { Warrant::Claim } else { Warrant::Amend };
-            match self.take(&current, kind, descriptor, warrant).await {
+            match self.take(&current, purpose, descriptor, warrant).await {
                 Ok(taken) => return Ok(taken),
                 Err(BootError::Overtaken(newer)) if tries < MAX_ORDERED_FENCES => head = Some(newer),
                 Err(setback) => return Err(setback.error()),

@@ -1,6 +1,6 @@
 //! The way out when the right ledger is gone for good: one fence, which starts an era at the head that the operator chose.
 
-use keelbox_chain::{Descriptor, Head, Lineage, Terms, Version};
+use keelbox_chain::{Descriptor, Head, Label, Lineage, Terms, Version};
 use keelbox_ledger_client::Verdict;
 
 use crate::{Env, Error, admin::Reinstatement, checked};
@@ -10,6 +10,7 @@ impl Env {
     pub async fn reinstate(
         &self,
         Reinstatement { kept, former, expected, rank, gives_up_writes, version, force }: &Reinstatement,
+        asked_by: Option<&Label>,
     ) -> Result<(), Error> {
         let head = checked(kept.head().clone())?;
         let name = &head.descriptor().name;
@@ -49,7 +50,7 @@ impl Env {
         };
         let (terms, group) = (Terms { descriptor, undone_at, version }, self.ledger.group_of(name));
         let fence = Head::reinstate_as(terms, expected.as_ref(), kept, *rank, self.machine.random(), &key);
-        let fence = self.stamped(fence, &key);
+        let fence = self.stamped(fence, asked_by, &key);
         let verdict = match force {
             Some(force) => self.ledger.append_checked(group, fence.clone(), *force).await,
             None => self.ledger.append(group, fence.clone()).await,

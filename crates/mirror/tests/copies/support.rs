@@ -163,6 +163,8 @@ impl Fleet {
             mirrors: vec![name(1), name(2)],
             former: Vec::new(),
             placement: Default::default(),
+            grants: Default::default(),
+            origin: None,
         };
         let head = Head::start(Record::create(id, descriptor, [0; 16], &key.signing_key())).unwrap();
         let (disks, processes, net) = ([0, 1, 2].map(MemoryDisk::new), Default::default(), Arc::default());

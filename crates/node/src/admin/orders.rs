@@ -49,7 +49,7 @@ pub(super) async fn obey(
         Order::Create(creation) => {
             let (mirrors, _counted) = admit(&placer, &creation).await?;
             let Creation { name, after, secret, quota_bytes, .. } = &creation;
-            enclave.create_after(*after, name, secret, *quota_bytes, mirrors).await?;
+            enclave.create_after(*after, name, secret, *quota_bytes, mirrors, None).await?;
         }
         Order::Amend { name, generation, change, from_outside } => {
             tracing::info!(tenant = %name, ?change, from_outside, "the administrator changes a tenant");
@@ -80,7 +80,7 @@ pub(super) async fn obey(
         Order::Beyond(head) => return env.look_beyond(head).await.map(Outcome::Beyond),
         Order::Sightings(names) => return Ok(Outcome::Sightings(env.sightings(&names))),
         Order::ReportedBy(keeper) => return Ok(Outcome::Sightings(env.reported_by(&keeper))),
-        Order::Reinstate(choice) => env.reinstate(&choice).await?,
+        Order::Reinstate(choice) => env.reinstate(&choice, None).await?,
         Order::Leftover(tenant) => return Ok(Outcome::Leftover(env.mirrors.leftover_of(tenant).await)),
         Order::Discard(tenant) => {
             // Until its fence lands, a restore's segments look like leftovers.
@@ -171,6 +171,7 @@ async fn amend_from_outside(
     apply(change, env, generation, &head, &mut descriptor)?;
     let key = env.keys.unseal_key(tenant, &descriptor.sealed_key).map_err(unsealable)?;
     let fence = head.next_fence(kind_of(change), descriptor, env.machine.random(), &key.signing_key());
+    let fence = env.stamped(fence, None, &key.signing_key());
     match env.append_fence(&fence, None).await? {
         Verdict::Published => Ok(()),
         _ => Err(Error::try_again("the ledger did not take the fence")),

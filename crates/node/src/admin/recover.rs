@@ -80,7 +80,7 @@ impl Recoverer {
 
         let opened = unpack(env, scratch, (source.head(), &old_key), source.version(), orders).await?;
         // It is never published. It only carries the new key to a mirror.
-        let draft = enclave.new_tenant(name, secret, *quota_bytes, mirrors);
+        let draft = enclave.new_tenant(name, secret, *quota_bytes, mirrors, None);
         let draft = Head { fence: draft.clone(), last: draft };
         let key = env.keys.unseal_key(draft.tenant(), &draft.descriptor().sealed_key).map_err(unsealable)?;
         // Entries may name the generations and versions that wrote them, so neither number is used again.
@@ -90,7 +90,7 @@ impl Recoverer {
         let (id, descriptor) = (draft.tenant(), placed.descriptor.clone());
         let fence =
             Record::create_with(placed.version, id, descriptor, env.machine.random(), &key.signing_key());
-        let fence = env.stamped(fence, &key.signing_key());
+        let fence = env.stamped(fence, None, &key.signing_key());
         if let Err(error) = enclave.publish_after(*after, name, fence).await {
             // The creation can land until another tenant has had the name.
             if env

@@ -100,7 +100,7 @@ impl Restorer {
         let (version, descriptor) = (placed.version, placed.descriptor.clone());
         let fence =
             head.restore(version, authorisation, descriptor, env.machine.random(), &key.signing_key());
-        let fence = env.stamped(fence, &key.signing_key());
+        let fence = env.stamped(fence, None, &key.signing_key());
         if let Err(error) = self.enclave.publish(&name, fence.clone()).await {
             // The fence can land for as long as its slot is free.
             let has_lost_its_slot = |now: Head| {

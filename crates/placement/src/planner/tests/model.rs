@@ -132,6 +132,8 @@ impl Model {
             former: Vec::new(),
             // Or else balance would move some to a spare, or away from the heirs of a small fleet.
             placement: keelbox_chain::Placement { home: None, pinned: !self.hosts.len().is_multiple_of(30) },
+            grants: Default::default(),
+            origin: None,
         };
         let fence = Record::create(
             TenantId((tenant as u128).to_be_bytes()),
