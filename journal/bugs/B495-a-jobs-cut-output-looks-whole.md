@@ -14,11 +14,16 @@ Confirmed. A job counted as running only until its first process ended, and a ki
 
 ## Fix
 
-A restart spares a job's session until its output has ended. The program's end cannot, so a job that had left a process in its group then gives 137.
+Each job has a parent of its own, a subreaper, which adopts all that the job leaves: `crates/run/src/sandbox/shepherd.rs`. A restart spares its descendants until the job's output has ended.
+The program's end cannot, so a job that had left any then gives 137. The parent reports that together with the status, and dies by the same `kill` as they do, so there is no moment in between.
 
-Two cases remain, as for the program's own children. A writer that has left the job's session is killed by a restart, and one that has left its group is not noticed at the end.
-Nor is one that the end kills in the moment between the job's exit and the look at its group.
+A process of the program's own is not the job's, even if the job hands it a descriptor. Like any server that a job talks to, it can be restarted, and the job must check its answer.
 
 ## Test
 
-`test_output_that_a_job_has_left_to_a_child_is_whole_or_fails` in `tests/clients/bugs/test_run_beside.py`.
+The tests marked B495 in `tests/clients/bugs/test_run_beside.py` and `tests/clients/test_run_control.py`.
+
+## What failed
+
+The first fix knew a job's processes by its session and group, which a daemon leaves. Looking for whoever holds the output open was weighed next. It misses a daemon that writes into a pipe to `cat`.
+A mark that processes inherit, such as an unused resource limit, needs no process, but a program can reset it.

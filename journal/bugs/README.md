@@ -262,7 +262,7 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B492](B492-the-control-socket-tells-of-an-end.md) | The control socket told of a program's end before the gate | fixed |
 | [B493](B493-a-subscriber-leaves-before-the-gate.md) | A subscriber's leaving showed before the gate | fixed |
 | [B494](B494-a-killed-job-loses-its-status.md) | A job that the program's end killed could lose its status | fixed |
-| [B495](B495-a-jobs-cut-output-looks-whole.md) | A job's output was cut, and its status was 0 | fixed in part |
+| [B495](B495-a-jobs-cut-output-looks-whole.md) | A job's output was cut, and its status was 0 | fixed |
 | [B496](B496-bytes-for-a-lost-link-give-0.md) | Bytes for a linked run that was killed were dropped, with status 0 | fixed |
 | [B450](B450-a-copy-misses-keys-after-a-restart.md) | `records import` and `export` missed keys if the other server restarted | fixed |
 | [B451](B451-an-export-drops-a-hash-at-a-move.md) | `records export` left out a large hash if the tenant moved | fixed |

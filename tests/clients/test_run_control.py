@@ -362,6 +362,30 @@ time.sleep(600)
                 assert again.recv(100) == b"half"
 
 
+@pytest.mark.bug("B495")
+@pytest.mark.parametrize("way", ["", "| cat", "| cat &"])
+def test_what_a_jobs_daemon_writes_is_whole_or_fails(control: Control, idle: Process, way: str) -> None:
+    daemon = "sleep 0.3; echo half; read line <&3; echo rest"
+    script = shell(f"exec 3<&0; (setsid sh -c '{daemon}' &) {way}")
+    with control.start(script) as job:
+        assert read_line(job.stdout) == "half\n"
+        control.restart()
+        assert job.communicate(b"\n", PATIENCE) == (b"rest\n", b"") and job.returncode == 0
+    with control.start(script) as job:
+        assert read_line(job.stdout) == "half\n"
+        idle.terminate()
+        assert job.wait(PATIENCE) == 137
+
+
+@pytest.mark.usefixtures("idle")
+def test_a_finished_jobs_daemon_lives_until_a_restart(control: Control) -> None:
+    daemon = int(control.output(shell("setsid sleep 600 >/dev/null 2>&1 & echo $!")))
+    is_alive = shell(f"kill -0 {daemon}")
+    assert control.finish(is_alive)[0] == 0
+    control.restart()
+    assert control.finish(is_alive)[0] == 1
+
+
 def test_a_restart_that_fails_or_is_overtaken_ends_the_run(runner: Runner, control: Control) -> None:
     with runner.start(IDLE, control.flag, f"--publish=127.0.0.1:{free_port()}=8000") as run:
         assert read_line(run.stdout) == "ready\n"

@@ -274,6 +274,22 @@ pub fn undo_our_settings(command: &mut Command, open_files: Rlimit) {
     }
 }
 
+/// Puts a process between us and the command, which adopts its orphans. That one keeps the spawning thread's blocked
+/// signals, and no descriptor but `kept`. It gives `tend` the command's id, and then ends. `tend` must be async-signal-safe.
+pub fn give_a_reaper(command: &mut Command, kept: OwnedFd, tend: fn(Pid, BorrowedFd)) {
+    // SAFETY: the fork has one thread. The reaper never returns, so it uses none of the descriptors that it closes.
+    unsafe {
+        command.pre_exec(move || {
+            rustix::process::set_child_subreaper(Some(rustix::process::getpid()))?;
+            let Some(child) = fork()? else { return Ok(()) };
+            libc::dup2(kept.as_raw_fd(), 0);
+            libc::syscall(libc::SYS_close_range, 1, u32::MAX, 0);
+            tend(child, rustix::stdio::stdin());
+            exit(0)
+        });
+    }
+}
+
 /// Gives the command a session of its own, and with `has_terminal` its standard input as that session's terminal.
 pub fn lead_session(command: &mut Command, has_terminal: bool) {
     // SAFETY: between fork and exec, this calls only async-signal-safe functions.

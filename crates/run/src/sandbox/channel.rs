@@ -44,7 +44,7 @@ pub enum Event {
     /// A job has ended, with this status.
     Exited {
         status: u8,
-        /// Some process of its group still runs.
+        /// Some process that descends from it still runs.
         has_left_any: bool,
     },
     /// What an old command has left is killed at the next [`Order::Proceed`].

@@ -1,17 +1,17 @@
-//! The children of the sandbox's first process: the command, the jobs of `keelbox exec`, and orphans.
+//! The children of the sandbox's first process: the command, the shepherds of jobs, and orphans.
 //!
 //! One thread reaps them all. No child is started once the command has ended for good.
 
 use super::channel::{Channel, Event};
+use super::shepherd::Shepherd;
 use anyhow::{Result, ensure};
 use parking_lot::{Condvar, Mutex, RwLock, RwLockReadGuard};
 use rustix::io::retry_on_intr;
 use rustix::process::{self, Pid, PidfdFlags, Signal, WaitId, WaitIdOptions, WaitOptions, WaitStatus};
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::io;
 use std::os::fd::OwnedFd;
 use std::process::Command;
-use std::sync::mpsc;
 
 pub(super) const ENDING: &str = "the run is ending";
 
@@ -31,9 +31,8 @@ pub(super) struct Children {
 #[derive(Default)]
 struct Births {
     is_over: bool,
-    jobs: HashMap<Pid, mpsc::Sender<u8>>,
-    /// Those of jobs whose output is still being read. What such a job has left running may be writing it.
-    sessions: HashSet<Pid>,
+    /// Those of jobs that run, or whose output is still being read. What a job has left running may be writing it.
+    shepherds: HashSet<Pid>,
 }
 
 /// The command itself.
@@ -46,10 +45,7 @@ struct Lead {
 }
 
 pub(super) struct Job<'a> {
-    pub pid: Pid,
-    /// Readable once it has ended.
-    pub handle: OwnedFd,
-    pub status: mpsc::Receiver<u8>,
+    pub shepherd: Shepherd,
     /// Drop it once the status has been sent.
     pub followed: Option<RwLockReadGuard<'a, ()>>,
     children: &'a Children,
@@ -80,23 +76,19 @@ impl Children {
         lead.pid.into_iter().for_each(|pid| send(pid, signal, group));
     }
 
-    pub fn start_job(&self, mut command: Command) -> io::Result<Job<'_>> {
+    pub fn start_job(&self, start: impl FnOnce() -> io::Result<Shepherd>) -> io::Result<Job<'_>> {
         let mut births = self.births.lock();
         if births.is_over {
             return Err(io::Error::other(ENDING));
         }
-        let (pid, (tell, status)) = (Pid::from_child(&command.spawn()?), mpsc::channel());
-        births.jobs.insert(pid, tell);
-        let handle =
-            process::pidfd_open(pid, PidfdFlags::empty()).inspect_err(|_| send(pid, Signal::KILL, true))?;
-        births.sessions.insert(pid);
-        Ok(Job { pid, handle, status, followed: Some(self.followed.read()), children: self })
+        let shepherd = start()?;
+        births.shepherds.insert(shepherd.pid);
+        Ok(Job { shepherd, followed: Some(self.followed.read()), children: self })
     }
 
-    /// Gives `look` the sessions of the jobs that run, or whose output is open. None starts meanwhile, and no process id is freed by us.
-    pub fn with_jobs<T>(&self, look: impl FnOnce(&[Pid]) -> T) -> T {
-        let births = self.births.lock();
-        look(&Vec::from_iter(births.jobs.keys().chain(&births.sessions).copied()))
+    /// Gives `look` the shepherds of the jobs that run, or whose output is open. None starts meanwhile, and no process id is freed by us.
+    pub fn with_jobs<T>(&self, look: impl FnOnce(&HashSet<Pid>) -> T) -> T {
+        look(&self.births.lock().shepherds)
     }
 
     /// Sends the command SIGTERM.
@@ -119,7 +111,9 @@ impl Children {
             let Some((pid, status)) = process::wait(WaitOptions::UNTRACED | WaitOptions::NOHANG)? else {
                 continue;
             };
-            births.note(pid, status);
+            if !status.stopped() {
+                births.shepherds.remove(&pid);
+            }
             let mut lead = self.lead.lock();
             drop(births);
             if lead.pid != Some(pid) {
@@ -143,21 +137,9 @@ impl Children {
         births.is_over = true;
         // The group of the first process stands for all others in the namespace.
         send(Pid::INIT, Signal::KILL, true);
-        while let Ok(Some((pid, status))) = retry_on_intr(|| process::wait(WaitOptions::empty())) {
-            births.note(pid, status);
-        }
+        while let Ok(Some(_)) = retry_on_intr(|| process::wait(WaitOptions::empty())) {}
         drop(self.followed.write());
         Ok(())
-    }
-}
-
-impl Births {
-    fn note(&mut self, pid: Pid, status: WaitStatus) {
-        if let Some(status) = as_a_shell_gives(status)
-            && let Some(tell) = self.jobs.remove(&pid)
-        {
-            let _ = tell.send(status);
-        }
     }
 }
 
@@ -165,7 +147,7 @@ impl Drop for Job<'_> {
     fn drop(&mut self) {
         // The run's end waits for this while it holds the births.
         self.followed = None;
-        self.children.births.lock().sessions.remove(&self.pid);
+        self.children.births.lock().shepherds.remove(&self.shepherd.pid);
     }
 }
 
@@ -201,6 +183,6 @@ pub(super) fn send(pid: Pid, signal: Signal, group: bool) {
     let _ = if group { process::kill_process_group(pid, signal) } else { process::kill_process(pid, signal) };
 }
 
-fn as_a_shell_gives(status: WaitStatus) -> Option<u8> {
+pub(super) fn as_a_shell_gives(status: WaitStatus) -> Option<u8> {
     status.exit_status().map(|code| code as u8).or(status.terminating_signal().map(killed_by))
 }

@@ -4,9 +4,10 @@
 //! table of descriptors of their own, since a fork would otherwise copy, and then flush, the files that the syncer holds.
 
 use super::channel::{CannotRun, Channel, Event, Order};
-use super::children::{self, Children, Job};
+use super::children::{self, Children};
 use super::launch::Launch;
 use super::leftovers;
+use super::shepherd::Shepherd;
 use super::streams::{self, Inner, Wiring};
 use crate::sys;
 use anyhow::{Context, Result, ensure};
@@ -83,7 +84,6 @@ impl Runner {
     fn command(&self, words: &[OsString]) -> Command {
         let mut command = self.errands.launch.command(words);
         self.errands.launch.choose_folder(&mut command);
-        sys::undo_our_settings(&mut command, self.open_files);
         command
     }
 
@@ -103,11 +103,13 @@ impl Runner {
         // A terminal seems to end when nobody has it open, yet `/dev/tty` can open it again.
         let terminal = wiring.interactive.then(|| inner.0[0].try_clone());
         inner.give_to(&mut command);
-        sys::lead_session(&mut command, wiring.interactive);
-        match self.errands.children.start_job(command) {
+        let prepare = |job: &mut Command| {
+            sys::undo_our_settings(job, self.open_files);
+            sys::lead_session(job, wiring.interactive);
+        };
+        match self.errands.children.start_job(|| Shepherd::start(command, prepare)) {
             Ok(mut job) => {
-                let status = follow(channel, &job)?;
-                let has_left_any = process::test_kill_process_group(job.pid).is_ok();
+                let (status, has_left_any) = follow(channel, &job.shepherd)?;
                 channel.send(&Event::Exited { status, has_left_any }, None)?;
                 drop((job.followed.take(), terminal));
                 while let Ok(Some(_)) = channel.receive::<Order>() {}
@@ -134,6 +136,7 @@ impl Runner {
         }
         let start = |words: &[OsString]| {
             let mut next = self.command(words);
+            sys::undo_our_settings(&mut next, self.open_files);
             streams::lead_group(&mut next, wiring);
             self.streams.try_clone()?.give_to(&mut next);
             succession.start(next)
@@ -155,19 +158,20 @@ fn await_order(channel: &Channel) -> Result<()> {
     Ok(())
 }
 
-/// Passes signals on until the job has ended, and gives its status.
-fn follow(channel: &Channel, job: &Job) -> Result<u8> {
+/// Passes signals on until the job has ended, and gives its [outcome](Shepherd::outcome).
+fn follow(channel: &Channel, shepherd: &Shepherd) -> Result<(u8, bool)> {
+    let Shepherd { job, reports, .. } = shepherd;
     loop {
-        let mut watched = [PollFd::new(&job.handle, PollFlags::IN), PollFd::new(&channel.0, PollFlags::IN)];
+        let mut watched = [PollFd::new(reports, PollFlags::IN), PollFd::new(&channel.0, PollFlags::IN)];
         retry_on_intr(|| poll(&mut watched, None))?;
         if !watched[0].revents().is_empty() {
-            return Ok(job.status.recv()?);
+            return Ok(shepherd.outcome());
         }
         let Ok(Some((Order::Signal { number, group }, _))) = channel.receive() else {
             // As when a terminal hangs up.
-            [Signal::HUP, Signal::CONT].into_iter().for_each(|signal| children::send(job.pid, signal, true));
+            [Signal::HUP, Signal::CONT].into_iter().for_each(|signal| children::send(*job, signal, true));
             anyhow::bail!("it was called off");
         };
-        Signal::from_named_raw(number).into_iter().for_each(|signal| children::send(job.pid, signal, group));
+        Signal::from_named_raw(number).into_iter().for_each(|signal| children::send(*job, signal, group));
     }
 }

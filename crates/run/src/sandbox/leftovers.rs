@@ -2,7 +2,7 @@
 
 use super::children::{self, Children};
 use rustix::process::{Pid, Signal};
-use std::collections::HashMap;
+use std::collections::HashSet;
 use std::time::Duration;
 use std::{fs, io, thread};
 
@@ -10,7 +10,6 @@ const LOOK_PERIOD: Duration = Duration::from_millis(2);
 
 struct Process {
     parent: i32,
-    session: i32,
     has_ended: bool,
 }
 
@@ -20,7 +19,7 @@ pub(super) fn are_there(children: &Children) -> io::Result<bool> {
 
 /// Returns once they have all closed their files.
 pub(super) fn kill(children: &Children) -> io::Result<()> {
-    let kill_those_found = |jobs: &[Pid]| {
+    let kill_those_found = |jobs: &HashSet<Pid>| {
         find(jobs).inspect(|found| found.iter().for_each(|&pid| children::send(pid, Signal::KILL, false)))
     };
     while !children.with_jobs(kill_those_found)?.is_empty() {
@@ -29,16 +28,24 @@ pub(super) fn kill(children: &Children) -> io::Result<()> {
     Ok(())
 }
 
-/// Every process but ours, those in a job's session, and their descendants.
-fn find(jobs: &[Pid]) -> io::Result<Vec<Pid>> {
+/// Every process but ours, these shepherds, and their descendants.
+fn find(shepherds: &HashSet<Pid>) -> io::Result<Vec<Pid>> {
     let numbers = fs::read_dir("/proc")?.filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok());
-    let all: HashMap<i32, _> = numbers.filter_map(|pid| Some((pid, describe(pid)?))).collect();
-    let is_of_a_job = |process| {
-        let line = std::iter::successors(Some(process), |it: &&Process| all.get(&it.parent));
-        line.take(all.len()).any(|it| jobs.iter().any(|job| job.as_raw_pid() == it.session))
-    };
-    let left = all.iter().filter(|(_, it)| !it.has_ended && !is_of_a_job(it));
-    Ok(left.filter_map(|(&pid, _)| Pid::from_raw(pid)).filter(|pid| !pid.is_init()).collect())
+    Ok(numbers.filter_map(Pid::from_raw).filter(|&pid| !pid.is_init() && is_left(pid, shepherds)).collect())
+}
+
+fn is_left(pid: Pid, shepherds: &HashSet<Pid>) -> bool {
+    let mut ancestor = pid;
+    while !shepherds.contains(&ancestor) {
+        match describe(ancestor.as_raw_pid()).filter(|it| !it.has_ended).map(|it| Pid::from_raw(it.parent)) {
+            Some(Some(parent)) if !parent.is_init() => ancestor = parent,
+            Some(_) => return true,
+            None if ancestor == pid => break,
+            // It has ended just now, so its children have a new parent.
+            None => ancestor = pid,
+        }
+    }
+    false
 }
 
 /// From `proc_pid_stat(5)`. The name, which comes before these fields, may hold any bytes.
@@ -46,7 +53,8 @@ fn describe(pid: i32) -> Option<Process> {
     let line = fs::read(format!("/proc/{pid}/stat")).ok()?;
     let fields: Vec<_> =
         str::from_utf8(line.rsplit(|&byte| byte == b')').next()?).ok()?.split_whitespace().collect();
-    let [state, parent, _, session] = *fields.first_chunk()?;
-    let has_ended = ["Z", "X"].contains(&state) && ["0", "1"].contains(fields.get(17)?);
-    Some(Process { parent: parent.parse().ok()?, session: session.parse().ok()?, has_ended })
+    let [state, parent] = *fields.first_chunk()?;
+    let threads = *fields.get(17)?;
+    let has_ended = threads == "0" || (threads == "1" && ["Z", "X"].contains(&state));
+    Some(Process { parent: parent.parse().ok()?, has_ended })
 }

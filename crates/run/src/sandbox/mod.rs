@@ -29,6 +29,7 @@ mod rehearsal;
 mod root;
 mod routes;
 mod scratch;
+mod shepherd;
 mod streams;
 pub mod sync_calls;
 pub mod syncer;
