@@ -83,6 +83,20 @@ def sqlite(place: Disk, options: Options) -> Figures:
     return figures
 
 
+def small_writes(place: Disk, options: Options) -> Figures:
+    kinds = {
+        "overwrite": "overwrite 4 KiB",
+        "append": "append 4 KiB",
+        "line": "append 100 B",
+        "vector": "pwritev of 4 KiB",
+        "hole": "4 KiB past a new hole",
+    }
+    program, count = f"{sys.executable} {PROGRAMS}/small_writes.py", 1000 * options.seconds
+    return {
+        f"{name}: p50 µs": float(place.run(f"{program} {kind} {count}")[1][0]) for kind, name in kinds.items()
+    }
+
+
 def valkey(place: Disk, options: Options) -> Figures:
     server = "exec valkey-server --port $PORT --appendonly yes --appendfsync always --save '' >/dev/null"
     count = 200_000 * options.seconds
@@ -183,5 +197,5 @@ def run(program: Callable[[Disk, Options], Figures], options: Options) -> Figure
 
 CASES: dict[str, Case] = {
     f"run-{program.__name__.replace('_', '-')}": partial(run, program)
-    for program in [web, sqlite, valkey, pgbench, untar, git, large_file, failover]
+    for program in [web, sqlite, small_writes, valkey, pgbench, untar, git, large_file, failover]
 }
