@@ -72,6 +72,13 @@ impl Admin {
             if !lost.is_empty() && silent(&status).is_none() {
                 self.ledger.order(&status, Waiver::Force).await?;
             }
+            // Replicas with no history start again to obey, and then wait for a member that had been given up.
+            let was_given_up = |&member: &usize| lost_disks(shown).contains(&shown.replicas[member].0);
+            let awaited: Members =
+                (status.to_give_up() & shown.absent()).iter().filter(was_given_up).collect();
+            if !awaited.is_empty() {
+                self.ledger.order(&status, Waiver::GiveUp(awaited)).await?;
+            }
             deadline.retry_after(why_waiting(&status)).await?;
         }
     }

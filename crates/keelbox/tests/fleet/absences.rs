@@ -70,3 +70,23 @@ fn an_absent_replica_and_an_empty_one_take_both_orders() {
     assert_served(&fleet);
     await_status(&fleet, "down and excused: ledger-2");
 }
+
+#[test]
+fn an_absent_replica_stays_given_up_while_two_empty_ones_are_forced() {
+    let mut fleet = with_a_write();
+    fleet.kill_all();
+    for node in ["ledger-0", "ledger-1"] {
+        fs::remove_dir_all(fleet.node(node).disk.join("group-0")).unwrap();
+        fleet.restart(node);
+    }
+    fleet.restart("host-0");
+    await_status(&fleet, "run `keelbox ledger give-up ledger-2`");
+    fleet.run("ledger give-up ledger-2 --yes").fails_with("counts as a lost disk");
+    fleet.run("ledger force --yes").ok();
+    fleet.run("reinstate --yes").ok();
+    assert_served(&fleet);
+    // It returns with the history that the others have lost.
+    fleet.restart("ledger-2");
+    fleet.run("can-stop ledger-0 --wait").ok();
+    assert_served(&fleet);
+}
