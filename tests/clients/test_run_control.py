@@ -7,6 +7,7 @@ import shlex
 import signal
 import socket
 import stat
+import struct
 import subprocess
 import sys
 import threading
@@ -419,3 +420,32 @@ def test_a_replacement_stays_when_the_run_starts_afresh(labs: Labs, control: Con
             lab.kill(owner, *lab.replicas)
         lab.start(*lab.replicas)
         assert read_line(run.stdout) == "second None\n" and control.output(["echo", "here"]) == "here\n"
+
+
+@pytest.mark.bug("B600")
+@pytest.mark.usefixtures("idle")
+@pytest.mark.parametrize("cut", ["reset", "kill"])
+def test_a_job_never_takes_half_its_input_for_the_whole(control: Control, cut: str) -> None:
+    upload = shell("trap '' HUP; echo $$; cat >part; mv part whole")
+    with socket.create_server(("127.0.0.1", 0)) as server, dial(server.getsockname()[1]) as sender:
+        argv, given = control.argv("exec", upload), server.accept()[0]
+        with given, subprocess.Popen(argv, stdin=given.fileno(), stdout=subprocess.PIPE) as job:
+            pid = int(read_line(job.stdout))
+            sender.sendall(b"half")
+            eventually(lambda: control.finish(["cat", "part"])[1] == b"half")
+            if cut == "kill":
+                job.kill()
+                job.wait()
+                time.sleep(0.5)
+            else:
+                sender.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+                sender.close()
+                assert job.wait(PATIENCE) == 125
+                eventually(lambda: control.finish(["test", "-d", f"/proc/{pid}"])[0] == 1)
+    assert control.output(["ls"]) == "part\n"
+
+
+@pytest.mark.bug("B602")
+def test_a_restart_fails_if_a_command_with_no_port_ends_at_once(control: Control, idle: Process) -> None:
+    status, _, errors = control.finish(["sleep", "0.15"], "restart")
+    assert status == 125 and "the new command has ended" in errors and idle.wait(PATIENCE) == 0

@@ -1,6 +1,7 @@
 """Early answers: a program hears from the records and other runs at once, and its output waits instead."""
 
 import random
+import signal
 import socket
 import subprocess
 import time
@@ -413,3 +414,23 @@ input()
         assert "lost-" not in str(popped.result(PATIENCE))
     assert lab.insist(relayed, "GET", "n") is None
     assert runner.output(["cat", "heard"], "--volume=db") == "first\n"
+
+
+@pytest.mark.bug("B601")
+def test_bytes_for_a_link_that_reaches_no_program_give_125(runner: Runner) -> None:
+    sender = python("import socket; socket.create_connection(('127.0.0.1', 7000)).sendall(b'sent\\n')")
+    with runner.start(python(LOG_SERVER), *SERVER, "--serve=7001") as server:
+        assert read_line(server.stdout) == "serving\n"
+        assert runner.finish(sender, *LINKED) == (0, b"", "")
+        # The server's run is stopped until the sender has closed, and can no longer be told.
+        sender[-1] += "; print('closed')"
+        server.send_signal(signal.SIGSTOP)
+        with (
+            runner.start(sender, "--no-volume", "--link=7000=db:7001") as unheard,
+            runner.start(sender, "--no-volume", "--link=7000=db:7002") as unserved,
+        ):
+            assert read_line(unheard.stdout) == read_line(unserved.stdout) == "closed\n"
+            server.send_signal(signal.SIGCONT)
+            assert unserved.wait(PATIENCE) == 125 and "not delivered" in read_line(unserved.stderr)
+            server.terminate()
+            assert unheard.wait(PATIENCE) == 125 and "not delivered" in read_line(unheard.stderr)

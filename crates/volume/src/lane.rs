@@ -24,7 +24,7 @@ pub enum Piece {
     /// A lane's first. The number is a port, or a Redis client's.
     Open(u64),
     Bytes(Bytes),
-    /// So many more bytes have been read.
+    /// So many more bytes have been read. A run also sends one of 0 once its program has accepted the lane.
     Credit(u32),
     /// No more bytes will come.
     Close,
@@ -49,6 +49,7 @@ struct State {
     written_bytes: usize,
     is_unlimited: bool,
     is_closed: bool,
+    is_answered: bool,
     last: Option<Piece>,
     reader: Option<Waker>,
     writer: Option<Waker>,
@@ -84,6 +85,7 @@ impl Inlet {
 
     pub fn take(&self, piece: Piece) {
         let state = &mut *self.0.lock();
+        state.is_answered |= state.last.is_none() && !piece.is_last();
         match piece {
             _ if state.last.is_some() => {}
             Piece::Bytes(bytes) => state.unread.extend_from_slice(&bytes),
@@ -101,6 +103,11 @@ impl Inlet {
         state.wake();
     }
 
+    /// Whether any piece but a last one has come.
+    pub fn is_answered(&self) -> bool {
+        self.0.lock().is_answered
+    }
+
     /// The piece that has ended it.
     pub fn last(&self) -> Option<Piece> {
         self.0.lock().last.clone()
@@ -116,6 +123,11 @@ impl State {
 impl Lane {
     pub fn inlet(&self) -> Inlet {
         self.inlet.clone()
+    }
+
+    /// Tells the end that opened it that somebody is there.
+    pub fn answer(&self) {
+        (self.send)(Piece::Credit(0));
     }
 }
 

@@ -92,6 +92,12 @@ impl ExecArgs {
         run.send(&Request::Start, None).context("the run has ended")?;
 
         let fed = spawn_blocking(move || gate::feed_input(input, note_key));
+        let fed = async {
+            let fed = fed.await?;
+            let kill = Request::Signal { number: Signal::KILL.as_raw(), group: true };
+            let _ = run.send(if fed.is_ok() { &Request::EndInput } else { &kill }, None);
+            fed
+        };
         let copies = outputs.into_iter().zip([stdout(), stderr()]);
         let written = try_join_all(copies.map(|(gated, ours)| {
             let copy = spawn_blocking(move || gate::copy_output(gated, ours));
@@ -101,7 +107,7 @@ impl ExecArgs {
         let outcome = tokio::select! {
             outcome = outcome(&run) => outcome,
             () = forward(&mut signals, &run, &terminal, &mut is_final) => unreachable!("signals never end"),
-            Ok(Err(error)) = fed => return Err(error),
+            Err(error) = fed => return Err(error),
         };
         let given_up = async {
             while !is_final && signals.next().await.is_some_and(|it| !STOP_SIGNALS.contains(&it.signal)) {}

@@ -12,7 +12,7 @@ pub use socket::ControlSocket;
 use serde::{Deserialize, Serialize};
 
 /// The first message. A run may outlive the release that started it, so any change to the others raises this.
-pub const VERSION: u8 = 1;
+pub const VERSION: u8 = 2;
 
 /// The client sends an [`Errand`](crate::sandbox::Errand), and for a job these.
 #[derive(Serialize, Deserialize)]
@@ -27,6 +27,8 @@ pub enum Request {
     Stop {
         is_final: bool,
     },
+    /// All of the job's input has been written. Only this ends it, so that half an input cannot pass for a whole one.
+    EndInput,
 }
 
 #[derive(Serialize, Deserialize)]

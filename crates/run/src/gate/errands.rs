@@ -28,6 +28,8 @@ use tokio_util::sync::CancellationToken;
 
 /// An errand takes as many descriptors as this many connections.
 const PLACES_PER_ERRAND: usize = 4;
+/// A command with no port cannot show that it has started, so it must last this long.
+const PROBATION: Duration = Duration::from_secs(1);
 const LOOK_PERIOD: Duration = Duration::from_millis(25);
 
 /// What every errand needs.
@@ -127,6 +129,11 @@ impl Desk {
         let Streams { input, output, errors } =
             Streams::receive(wiring, || ends.next().context("it has no end"))?;
         let hand_over = |end: OwnedFd| client.send(&Reply::Descriptor, Some(end.as_fd()));
+        let input_ended = CancellationToken::new();
+        if !wiring.interactive {
+            let kept = keep_open(input.try_clone()?)?;
+            tokio::spawn(input_ended.clone().run_until_cancelled_owned(kept));
+        }
         hand_over(input)?;
         let mut outputs = Vec::new();
         for output in [Some(output), errors].into_iter().flatten() {
@@ -162,7 +169,7 @@ impl Desk {
         };
         tokio::select! {
             done = done => done,
-            stopped = self.forward(client, job, &has_ended) => Err(stopped.into()),
+            stopped = self.forward(client, job, &has_ended, &input_ended) => Err(stopped.into()),
             failure = stalled => failure,
         }
     }
@@ -179,7 +186,13 @@ impl Desk {
     }
 
     /// Passes the client's wishes on. Returns if it has gone, or has asked for a stop and is kept waiting.
-    async fn forward(&self, client: &Watched, job: &Watched, has_ended: &CancellationToken) -> Stopped {
+    async fn forward(
+        &self,
+        client: &Watched,
+        job: &Watched,
+        has_ended: &CancellationToken,
+        input_ended: &CancellationToken,
+    ) -> Stopped {
         let is_stuck = async || {
             let had_ended = has_ended.is_cancelled();
             self.volume.is_silent_for(STOP_PATIENCE).await || had_ended
@@ -194,6 +207,10 @@ impl Desk {
                         Ok(Some((Request::Stop { is_final }, _))) => {
                             must_stop |= is_final;
                             check.get_or_insert_with(|| Box::pin(is_stuck()));
+                            continue;
+                        }
+                        Ok(Some((Request::EndInput, _))) => {
+                            input_ended.cancel();
                             continue;
                         }
                         _ => return Stopped,
@@ -241,6 +258,10 @@ impl Desk {
         loop {
             let now = command.connections().await?;
             ensure!(!command.ending.is_cancelled(), "the new command has ended, and the run with it");
+            if self.offered.is_empty() && began.elapsed() < PROBATION {
+                sleep(LOOK_PERIOD).await;
+                continue;
+            }
             awaited.retain(|&port| !now.listens_on(port));
             let Some(port) = awaited.first() else { return Ok(command.gate.pass().await?) };
             ensure!(
@@ -255,6 +276,12 @@ impl Desk {
 #[derive(Debug, thiserror::Error)]
 #[error("stopped before the command's last changes or output were confirmed")]
 struct Stopped;
+
+/// Keeps a pipe's readers from seeing its end, for as long as it has any.
+fn keep_open(pipe: OwnedFd) -> io::Result<impl Future<Output = ()>> {
+    let pipe = sys::watch(pipe)?;
+    Ok(async move { drop(pipe.ready(Interest::ERROR).await) })
+}
 
 fn source(stream: OwnedFd) -> io::Result<Arc<Source>> {
     rustix::io::ioctl_fionbio(&stream, true)?;

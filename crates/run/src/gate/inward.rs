@@ -67,6 +67,7 @@ impl Ports {
                     let (relay, _visit) =
                         inner_ports.reach_command(Ipv4Addr::LOCALHOST.into(), port, None).await?;
                     reset_on_close(&relay.inner, true)?;
+                    peer.lane.answer();
                     relay.join(peer).await
                 });
             }
@@ -80,7 +81,14 @@ impl Relay {
     async fn join(self, PeerLane { lane, receipt }: PeerLane) -> Result<()> {
         let (from_peer, to_peer) = tokio::io::split(lane);
         let (closed, sent_bytes) = (CancellationToken::new(), AtomicU64::new(0));
-        let outward = async { self.send(to_peer, &sent_bytes).await.map(|()| closed.cancel()) };
+        let outward = async {
+            self.send(to_peer, &sent_bytes).await?;
+            if self.inner.has_spoken() {
+                receipt.answered().await;
+            }
+            closed.cancel();
+            Ok(())
+        };
         let inward = async {
             let command_left = async {
                 closed.cancelled().await;
@@ -100,14 +108,15 @@ impl Relay {
             if joined.is_ok() || self.command.ending.is_cancelled() {
                 receipt.delivered().await;
             }
-            if receipt.is_stranded() {
-                return self
-                    .give_up(
-                        "the run at the other end of a link was lost before it had taken every byte".into(),
-                    )
-                    .await;
-            }
-            joined.map(drop)
+            let unread_bytes = rustix::io::ioctl_fionread(&self.inner).unwrap_or_default();
+            let why = if receipt.is_stranded(sent_bytes.load(Relaxed) + unread_bytes) {
+                "the run at the other end of a link was lost before it had taken every byte"
+            } else if receipt.is_refused() {
+                "the run at the other end of a link does not serve that port, or its command does not listen there"
+            } else {
+                return joined.map(drop);
+            };
+            self.give_up(why.into()).await
         };
         tokio::select! {
             joined = joined => joined,
@@ -123,8 +132,8 @@ impl Relay {
             if bytes.is_empty() {
                 break;
             }
-            to_peer.write_all(&bytes).await?;
             sent_bytes.fetch_add(bytes.len() as u64, Relaxed);
+            to_peer.write_all(&bytes).await?;
         }
         if !self.was_closed_by_command() {
             bail!("the process that had the connection was killed");

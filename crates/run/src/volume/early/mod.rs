@@ -34,6 +34,8 @@ pub struct Receipt {
     channel: ChannelId,
     lane: u64,
     stranded: Stranded,
+    /// Only at the end that opened the lane.
+    call: Option<Inlet>,
 }
 
 impl Volume {
@@ -64,7 +66,9 @@ impl Volume {
             found = timeout(CALL_PERIOD, self.once(open)).await.ok();
         };
         self.say(Way::Peer(channel), lane, Piece::Open(port.into()));
-        self.peer_lane(channel, lane, &inlet)
+        let mut peer = self.peer_lane(channel, lane, &inlet);
+        peer.receipt.call = Some(inlet);
+        peer
     }
 
     /// The next lane that another run opens, with its port.
@@ -95,7 +99,7 @@ impl Volume {
 
     fn peer_lane(&self, channel: ChannelId, lane: u64, inlet: &Inlet) -> PeerLane {
         let stranded = self.shared.state.lock().exchange.peers.stranded(channel);
-        let receipt = Receipt { volume: self.clone(), channel, lane, stranded };
+        let receipt = Receipt { volume: self.clone(), channel, lane, stranded, call: None };
         PeerLane { lane: self.lane(Way::Peer(channel), lane, inlet), receipt }
     }
 
@@ -112,9 +116,24 @@ impl Volume {
 }
 
 impl Receipt {
-    /// Whether that run has vanished without having taken every byte.
-    pub fn is_stranded(&self) -> bool {
-        self.stranded.get().is_some_and(|lanes| lanes.contains(&self.lane))
+    /// Whether that run was lost, or gave ours up, before it had taken all that the program has written.
+    pub fn is_stranded(&self, written_bytes: u64) -> bool {
+        self.stranded
+            .get()
+            .and_then(|lanes| lanes.get(&self.lane))
+            .is_some_and(|&taken| taken < written_bytes)
+    }
+
+    /// Whether the lane has ended without having reached a program.
+    pub fn is_refused(&self) -> bool {
+        self.call.as_ref().is_some_and(|call| call.last().is_some() && !call.is_answered())
+    }
+
+    /// Waits until the lane has reached a program, or has ended.
+    pub async fn answered(&self) {
+        while self.call.as_ref().is_some_and(|call| call.last().is_none() && !call.is_answered()) {
+            sleep(DELIVERY_POLL).await;
+        }
     }
 
     /// Waits until that run has all that has been written so far, or is lost.

@@ -57,12 +57,18 @@ pub struct Call {
     pub inlet: Inlet,
 }
 
-/// The lanes with bytes that a peer was not known to have when it vanished.
-pub type Stranded = Arc<OnceLock<BTreeSet<u64>>>;
+/// The lanes that a channel's loss has cut. Each has how many bytes it had sent, or 0 if the peer may lack any of them.
+pub type Stranded = Arc<OnceLock<BTreeMap<u64, u64>>>;
+
+#[derive(Default)]
+struct End {
+    inlet: Inlet,
+    sent_bytes: u64,
+}
 
 #[derive(Default)]
 struct Channel {
-    lanes: BTreeMap<u64, Inlet>,
+    lanes: BTreeMap<u64, End>,
     /// The pieces that the peer is not known to have, each with the change that it needs and its lane.
     untaken: VecDeque<(u64, u64, Piece)>,
     /// The number of the first of those, and how many of them have been sent on this connection.
@@ -109,7 +115,7 @@ impl Peers {
     /// Adds a lane to the channel to a volume's holder, once that has answered a [call](Self::call).
     pub fn open(&mut self, volume: &str, lane: u64) -> Option<(ChannelId, Inlet)> {
         let id = *self.called.get(volume)?;
-        Some((id, self.channels.get_mut(&id)?.lanes.entry(lane).or_default().clone()))
+        Some((id, self.channels.get_mut(&id)?.lanes.entry(lane).or_default().inlet.clone()))
     }
 
     pub fn call(&mut self, volume: &str) {
@@ -125,6 +131,8 @@ impl Peers {
         };
         if piece.is_last() {
             channel.lanes.remove(&lane);
+        } else if let Piece::Bytes(bytes) = &piece {
+            channel.lanes.entry(lane).or_default().sent_bytes += bytes.len() as u64;
         }
         channel.untaken.push_back((needs, lane, piece));
         self.ready.insert(id);
@@ -176,7 +184,7 @@ impl Peers {
                 self.channels.insert(ChannelId(from.0, channel), Channel::default());
                 self.called.insert(volume, ChannelId(from.0, channel));
             }
-            Packet::Unknown { channel } => self.forget(|id, _| id == ChannelId(from.0, channel)),
+            Packet::Unknown { channel } => self.give_up(|id, _| id == ChannelId(from.0, channel)),
             Packet::Status { channel, taken, wants_resend } => {
                 let id = ChannelId(from.0, channel);
                 if let Some(channel) = self.heard(id, taken).filter(|_| wants_resend) {
@@ -215,15 +223,17 @@ impl Peers {
             self.notes.push_back(channel.status(id, false));
         }
         if let Piece::Open(port) = piece {
-            let inlet = channel.lanes.entry(lane).or_default().clone();
+            let inlet = channel.lanes.entry(lane).or_default().inlet.clone();
             match u16::try_from(port).ok().filter(|port| self.ports.contains(port)) {
                 Some(port) => self.calls.push_back(Call { port, channel: id, lane, inlet }),
                 None => self.push(id, 0, lane, Piece::End),
             }
             return true;
         }
-        let inlet =
-            if piece.is_last() { channel.lanes.remove(&lane) } else { channel.lanes.get(&lane).cloned() };
+        let inlet = channel.lanes.get(&lane).map(|end| end.inlet.clone());
+        if piece.is_last() {
+            channel.lanes.remove(&lane);
+        }
         inlet.map(|inlet| inlet.take(piece)).is_some()
     }
 
@@ -249,8 +259,11 @@ impl Peers {
     /// Ends every channel, and tells the peers. Says whether there was any.
     pub fn part(&mut self) -> bool {
         let had_any = !self.channels.is_empty();
-        self.notes
-            .extend(self.channels.keys().map(|id| (id.peer(), Packet::Unknown { channel: id.theirs() })));
+        for id in self.channels.keys() {
+            // It refuses the rest, as a peer does that closes. So none of that is stranded.
+            let refusal = Packet::Status { channel: id.theirs(), taken: u64::MAX, wants_resend: false };
+            self.notes.extend([refusal, Packet::Unknown { channel: id.theirs() }].map(|it| (id.peer(), it)));
+        }
         self.has_parted = true;
         self.forget(|_, _| true);
         had_any
@@ -261,18 +274,21 @@ impl Peers {
         self.give_up(|id, _| run.is_none_or(|run| run.0 == id.0));
     }
 
-    /// For peers that have not ended their channels themselves.
+    /// Forgets channels, and notes what their peers may lack.
     fn give_up(&mut self, is_lost: impl Fn(ChannelId, &Channel) -> bool) {
         for (_, channel) in self.channels.iter().filter(|(id, channel)| is_lost(**id, channel)) {
             let bytes = channel.untaken.iter().filter(|(.., piece)| matches!(piece, Piece::Bytes(_)));
-            let _ = channel.stranded.set(bytes.map(|(_, lane, _)| *lane).collect());
+            let mut lanes =
+                BTreeMap::from_iter(channel.lanes.iter().map(|(&lane, end)| (lane, end.sent_bytes)));
+            lanes.extend(bytes.map(|&(_, lane, _)| (lane, 0)));
+            let _ = channel.stranded.set(lanes);
         }
         self.forget(is_lost);
     }
 
     fn forget(&mut self, is_lost: impl Fn(ChannelId, &Channel) -> bool) {
         for (_, channel) in self.channels.extract_if(.., |id, channel| is_lost(*id, channel)) {
-            channel.lanes.values().for_each(|inlet| inlet.take(Piece::End));
+            channel.lanes.values().for_each(|end| end.inlet.take(Piece::End));
         }
         self.called.retain(|_, id| self.channels.contains_key(id));
     }
@@ -311,6 +327,26 @@ mod tests {
                 0..10 => self.1[1 - side].extend(self.0[side].poll_send(|_| true).map(|(.., packet)| packet)),
                 _ => _ = self.1[side].pop_front().map(|packet| self.0[side].handle(RUNS[1 - side], packet)),
             }
+        }
+    }
+
+    #[test]
+    fn a_peer_that_has_given_us_up_strands_our_bytes_and_one_that_parts_refuses_them() {
+        for (parts, taken) in [(false, 0), (true, 4)] {
+            let rng = &mut StdRng::seed_from_u64(0);
+            let mut pair = Pair([Peers::default(), Peers::new([80].into())], Default::default());
+            pair.0[0].call("db");
+            (0..200).for_each(|_| pair.step(rng, false));
+            let (id, _) = pair.0[0].open("db", 1).unwrap();
+            let stranded = pair.0[0].stranded(id);
+            if parts {
+                _ = pair.0[1].part()
+            } else {
+                pair.0[1].tick(0)
+            }
+            pair.0[0].push(id, 0, 1, Piece::Bytes("last".into()));
+            (0..200).for_each(|_| pair.step(rng, false));
+            assert_eq!(stranded.get(), Some(&[(1, taken)].into()));
         }
     }
 
