@@ -254,10 +254,6 @@ def test_what_is_not_supported_says_so_and_changes_nothing(store: Store) -> None
         with refused("NotImplemented"):
             request()
     assert store.send_signed("PUT", f"/{BUCKET}/key?newFeature=", body=b"")[0] == 501
-    assert (
-        store.send("POST", f"/{BUCKET}", {"Content-Type": "multipart/form-data; boundary=x"}, b"--x")[0]
-        == 501
-    )
     assert store.get("key") == b"first"
 
 

@@ -3,7 +3,8 @@
 use std::{fs, io, path::Path};
 
 use keelbox_fuzz::{
-    anchors, archives, blocks, heads, log, records, relays, requests, s3, scripts, segments, volumes,
+    anchors, archives, blocks, browsers, certificates, heads, log, records, relays, requests, s3, scripts,
+    segments, volumes,
 };
 
 fn main() -> io::Result<()> {
@@ -11,6 +12,8 @@ fn main() -> io::Result<()> {
         ("anchors", anchors::examples()),
         ("archives", archives::examples()),
         ("blocks", blocks::examples()),
+        ("browsers", browsers::examples()),
+        ("certificates", certificates::examples()),
         ("heads", heads::examples()),
         ("log", log::examples()),
         ("records", records::examples()),

@@ -6,6 +6,8 @@
 pub mod anchors;
 pub mod archives;
 pub mod blocks;
+pub mod browsers;
+pub mod certificates;
 mod edits;
 pub mod heads;
 pub mod log;

@@ -71,7 +71,7 @@ pub fn check(input: &[u8]) {
     assert!(MEANINGS.iter().enumerate().any(is_as_signed), "{found:?}");
 }
 
-fn parse(input: &[u8], piece_bytes: usize) -> Option<Understood> {
+pub(crate) fn parse(input: &[u8], piece_bytes: usize) -> Option<Understood> {
     let mut headers = [httparse::EMPTY_HEADER; 32];
     let mut head = httparse::Request::new(&mut headers);
     let httparse::Status::Complete(len) = head.parse(input).ok()? else { return None };

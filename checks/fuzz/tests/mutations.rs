@@ -1,7 +1,8 @@
 //! A short run of each target, on seeded mutations of its examples.
 
 use keelbox_fuzz::{
-    anchors, archives, blocks, heads, log, records, relays, requests, scripts, segments, volumes,
+    anchors, archives, blocks, browsers, certificates, heads, log, records, relays, requests, scripts,
+    segments, volumes,
 };
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 
@@ -88,4 +89,14 @@ fn edited_log() {
 #[test]
 fn forged_archives() {
     fuzz(&archives::examples(), archives::check, 5000);
+}
+
+#[test]
+fn forms_and_cors_rules() {
+    fuzz(&browsers::examples(), browsers::check, 30_000);
+}
+
+#[test]
+fn certificate_files() {
+    fuzz(&certificates::examples(), certificates::check, 20_000);
 }

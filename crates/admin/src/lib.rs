@@ -7,6 +7,7 @@
 mod archiving;
 pub mod audit;
 pub mod backup;
+pub mod certificate;
 mod code;
 pub mod diagnosis;
 mod hosts;

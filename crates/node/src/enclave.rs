@@ -6,9 +6,12 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::FutureExt;
 use keelbox_enclave::{Config, Enclave};
 use keelbox_placement::Placer;
-use keelbox_seal::Role;
+use keelbox_seal::{Certificates, Role};
 
-use crate::{Common, listen_if_given, monitor, parse_size, process, quantity::parse_share, registry};
+use crate::{
+    Common, certificate::Keeper, listen_if_given, monitor, parse_size, process, quantity::parse_share,
+    registry,
+};
 
 /// How long the last replies get to reach their sockets.
 const LAST_REPLIES: Duration = Duration::from_millis(100);
@@ -88,6 +91,8 @@ async fn serve(args: &Args, program: impl AsyncFnOnce(Enclave) -> Result<()>) ->
     let bundle = files.unseal(Role::Enclave)?;
     let (drive, displaced) = files.drive(&bundle)?;
     let (mut registry, tls) = (registry(&bundle), bundle.server.tls_config()?);
+    let certificates = Certificates::new(&bundle.server)?;
+    let clients_tls = certificates.clone().tls_config();
     // Every port is bound before any tenant is fenced, so a second start by mistake evicts nobody.
     let records = listen_if_given("--records", &args.records).await?;
     let s3 = listen_if_given("--files", &args.s3).await?;
@@ -99,12 +104,17 @@ async fn serve(args: &Args, program: impl AsyncFnOnce(Enclave) -> Result<()>) ->
     config.region.cache_bytes = args.cache.unwrap_or(config.region.cache_bytes);
     config.limits.scrub_share = args.scrub_share.unwrap_or(config.limits.scrub_share);
     config.limit_memory(args.memory).map_err(anyhow::Error::msg).context("--memory is too small")?;
-    let (enclave, placer) = crate::start(drive.machine(), config, &mut registry).await?;
+    let (enclave, (placer, keeper)) =
+        crate::start_with(drive.machine(), config, &mut registry, |enclave, services, registry| {
+            Keeper::start(enclave, certificates, &files.disk, services, registry)
+        })
+        .await?;
     if let Some(listener) = records {
-        tokio::spawn(keelbox_resp::serve(enclave.clone(), listener, tls.clone()));
+        tokio::spawn(keelbox_resp::serve(enclave.clone(), listener, clients_tls.clone()));
     }
     if let Some(listener) = s3 {
-        tokio::spawn(keelbox_s3::serve(enclave.clone(), listener, tls.clone()));
+        // A browser that is shown the wrong certificate does not try again.
+        tokio::spawn(keelbox_s3::serve(enclave.clone(), keeper.once_caught_up(listener), clients_tls));
     }
     let watched = placer.clone();
     tokio::spawn(monitor::serve(metrics, tls, registry, move || health(&watched)));

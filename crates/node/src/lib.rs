@@ -1,6 +1,7 @@
 //! The enclave as a program, and what it shares with the ledger's replica: flags, logs and the monitoring port.
 
 mod admin;
+mod certificate;
 mod disk;
 pub mod enclave;
 mod log;
@@ -15,6 +16,7 @@ use keelbox_enclave::{Config, Enclave};
 use keelbox_machine::{Disk, Drive, Listener, Machine, level::mark};
 use keelbox_placement::Placer;
 use keelbox_seal::{Bundle, Label, PlatformKey, Role};
+use keelbox_wire::Services;
 use prometheus_client::{metrics::info::Info, registry::Registry};
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::{filter::Targets, layer::SubscriberExt, util::SubscriberInitExt};
@@ -31,6 +33,16 @@ pub async fn start(
     config: Config,
     registry: &mut Registry,
 ) -> io::Result<(Enclave, Placer)> {
+    start_with(machine, config, registry, |_, _, _| ()).await.map(|(enclave, (placer, ()))| (enclave, placer))
+}
+
+/// [`start`], with `more` to serve on the peer port.
+async fn start_with<T>(
+    machine: Machine,
+    config: Config,
+    registry: &mut Registry,
+    more: impl FnOnce(&Enclave, &mut Services, &mut Registry) -> T,
+) -> io::Result<(Enclave, (Placer, T))> {
     let (disk, label) = (config.disk.clone(), Label::of(&config.bundle.identity));
     if let Some(keys) = config.bundle.fleet_key.clone() {
         let (os, disk, label) = (machine.clone(), disk.clone(), label.clone());
@@ -43,7 +55,7 @@ pub async fn start(
         tokio::spawn(refuse_revoked_hosts(enclave.clone()));
         enclave.env().mirrors.watch_disk(label);
         admin::register(&placer, &disk, services, registry);
-        placer
+        (placer, more(enclave, services, registry))
     })
     .await
 }

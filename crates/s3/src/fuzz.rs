@@ -1,10 +1,20 @@
 //! The parsers of requests, with no server around them. Public only so that they can be fuzzed.
 
+use base64::{Engine, prelude::BASE64_STANDARD};
 use bytes::Bytes;
-use s3s::dto::{CompletedMultipartUpload, CreateBucketConfiguration, Delete};
+use s3s::dto::{CORSConfiguration, CompletedMultipartUpload, CreateBucketConfiguration, Delete};
 
 use crate::{
-    document, error::Result, operation::Operation, payload::Decoder, request::Request, signature::Claim,
+    cors::{self, CorsRule, Wish},
+    document,
+    error::Result,
+    form::{Lift, Policy},
+    http::Visit,
+    object::{decode_label, encode_label},
+    operation::Operation,
+    payload::Decoder,
+    request::Request,
+    signature::{Claim, access_key_in_url},
 };
 
 /// What a request is understood as.
@@ -21,14 +31,24 @@ pub struct Understood {
 
 /// Takes a request as a connection would, with its body in pieces. `None` is any refusal.
 pub fn understand(request: hyper::Request<&[u8]>, secret: &str, piece_bytes: usize) -> Option<Understood> {
-    let (head, body) = request.into_parts();
-    let understand = || -> Result<Understood> {
+    let (mut head, body) = request.into_parts();
+    let mut understand = || -> Result<Understood> {
         let mut request = Request::parse(&head)?;
+        let (mut pieces, mut ahead) = (body.chunks(piece_bytes), Bytes::new());
+        if let Some(mut lift) = Lift::of(&request)? {
+            (head.headers, ahead) = loop {
+                if let Some(lifted) = lift.push(pieces.next())? {
+                    break lifted;
+                }
+            };
+            request = Request::parse(&head)?;
+        }
+        let _ = (Visit::of(&request), Visit::of_preflight(&request), access_key_in_url(&request));
         let verified = Claim::take_from(&mut request)?.verify(&request, secret)?;
         let _ = verified.validity.check(keelbox_enclave::LedgerTime::MAX);
         let target = format!("{:?} {} {}", Operation::of(&request)?, request.bucket, request.key);
         let (mut decoder, mut data) = (Decoder::new(&request, verified.chunks)?, Vec::new());
-        for mut piece in body.chunks(piece_bytes).map(Bytes::copy_from_slice) {
+        for mut piece in [ahead].into_iter().chain(pieces.map(Bytes::copy_from_slice)) {
             while let Some(next) = decoder.next(&mut piece)? {
                 data.extend_from_slice(&next);
             }
@@ -46,6 +66,25 @@ pub fn understand(request: hyper::Request<&[u8]>, secret: &str, piece_bytes: usi
         Ok(Understood { target, amz_headers, limits: limits.into(), data })
     };
     understand().ok()
+}
+
+/// Whether these CORS rules let a page of `origin` send a `PUT`, if they are valid. They must outlast being stored.
+pub fn allows_put(text: &[u8], origin: &str) -> Option<bool> {
+    let sent = document::parse::<CORSConfiguration>(text, cors::MAX_RULES).ok()?.cors_rules;
+    let rules = sent.into_iter().map(CorsRule::checked).collect::<Result<Vec<_>>>().ok()?;
+    let stored = encode_label(&rules);
+    assert!(stored.len() <= text.len() && decode_label::<Vec<CorsRule>>(&stored).as_ref() == Some(&rules));
+    Some(
+        cors::grant(
+            &rules,
+            &Wish { origin: origin.into(), method: "PUT".into(), headers: vec!["x-a".into()] },
+        )
+        .is_some(),
+    )
+}
+
+pub fn is_policy(json: &[u8]) -> bool {
+    Policy::parse(&BASE64_STANDARD.encode(json)).map(|policy| policy.check(&Default::default())).is_ok()
 }
 
 /// How many items each kind of document has, if the text is one.

@@ -7,9 +7,11 @@
 mod call;
 mod checksum;
 mod conditions;
+mod cors;
 mod crc;
 mod document;
 mod error;
+mod form;
 #[doc(hidden)]
 pub mod fuzz;
 mod http;

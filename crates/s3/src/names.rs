@@ -17,6 +17,11 @@ pub fn bucket(bucket: &str) -> Vec<u8> {
     format!("{BUCKETS}{bucket}").into()
 }
 
+/// A bucket's CORS rules, if it has any.
+pub fn cors(bucket: &str) -> Vec<u8> {
+    format!(".s3/cors/{bucket}").into()
+}
+
 /// The prefix of a bucket's unfinished multipart uploads.
 pub fn uploads(bucket: &str) -> Vec<u8> {
     format!("{UPLOADS}{bucket}/").into()

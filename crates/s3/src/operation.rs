@@ -17,6 +17,9 @@ pub enum Operation {
     GetBucketLocation,
     GetBucketVersioning,
     GetBucketAcl,
+    GetBucketCors,
+    PutBucketCors,
+    DeleteBucketCors,
     ListObjects,
     ListObjectsV2,
     ListMultipartUploads,
@@ -26,6 +29,7 @@ pub enum Operation {
     GetObjectTagging,
     GetObjectAcl,
     PutObject,
+    PostObject,
     CopyObject,
     DeleteObject,
     CreateMultipartUpload,
@@ -100,12 +104,16 @@ impl Operation {
             _ if is_root => {
                 refuse!(NotImplemented, "the path must start with a bucket; use path-style requests")
             }
+            _ if request.form.is_some() => Self::PostObject,
             ("PUT", false, []) => Self::CreateBucket,
             ("DELETE", false, []) => Self::DeleteBucket,
             ("HEAD", false, []) => Self::HeadBucket,
             ("GET", false, ["location"]) => Self::GetBucketLocation,
             ("GET", false, ["versioning"]) => Self::GetBucketVersioning,
             ("GET", false, ["acl"]) => Self::GetBucketAcl,
+            ("GET", false, ["cors"]) => Self::GetBucketCors,
+            ("PUT", false, ["cors"]) => Self::PutBucketCors,
+            ("DELETE", false, ["cors"]) => Self::DeleteBucketCors,
             ("GET", false, []) if request.option("list-type") == Some("2") => Self::ListObjectsV2,
             ("GET", false, []) => Self::ListObjects,
             ("GET", false, ["uploads"]) => Self::ListMultipartUploads,
@@ -181,6 +189,7 @@ impl Operation {
             GetObject
                 | HeadObject
                 | PutObject
+                | PostObject
                 | CopyObject
                 | CreateMultipartUpload
                 | UploadPart

@@ -9,6 +9,7 @@ use hyper::StatusCode;
 
 use crate::{
     error::{Result, custom, refuse},
+    form::File,
     request::Request,
     signature::ChunkVerifier,
 };
@@ -21,7 +22,7 @@ const MAX_TRAILER_LINES: usize = 8;
 pub type Trailers = Vec<(String, String)>;
 
 pub struct Decoder {
-    /// How much data the request says that it has.
+    /// How much data the request says that it has. A form may have less.
     pub len: Option<u64>,
     received_bytes: u64,
     framing: Framing,
@@ -31,10 +32,16 @@ enum Framing {
     /// With the SHA-256 that it must have, if any.
     Plain(Option<(Vec<u8>, Context)>),
     Chunked(Box<Chunks>),
+    Form(Box<File>),
 }
 
 impl Decoder {
     pub fn new(request: &Request, verifier: Option<ChunkVerifier>) -> Result<Self> {
+        if let Some(form) = &request.form {
+            let (len, framing) =
+                (Some(form.file.max_len(form.rest_bytes)?), Framing::Form(form.file.clone().into()));
+            return Ok(Self { len, received_bytes: 0, framing });
+        }
         let chunked = |verifier| Framing::Chunked(Box::new(Chunks { verifier, ..Chunks::default() }));
         let framing = match request.header("x-amz-content-sha256")? {
             None | Some("UNSIGNED-PAYLOAD") => Framing::Plain(None),
@@ -71,6 +78,7 @@ impl Decoder {
     pub fn next(&mut self, input: &mut Bytes) -> Result<Option<Bytes>> {
         let data = match &mut self.framing {
             Framing::Chunked(chunks) => chunks.next(input)?,
+            Framing::Form(file) => return file.next(input),
             Framing::Plain(hash) => {
                 hash.iter_mut().for_each(|(_, hasher)| hasher.update(input));
                 Some(std::mem::take(input)).filter(|data| !data.is_empty())
@@ -85,11 +93,13 @@ impl Decoder {
 
     /// Succeeds only if the body was whole, and all of it was as signed.
     pub fn finish(self) -> Result<Trailers> {
-        if let Some(len) = self.len.filter(|len| self.received_bytes < *len) {
+        let is_exact = !matches!(self.framing, Framing::Form(_));
+        if let Some(len) = self.len.filter(|len| is_exact && self.received_bytes < *len) {
             refuse!(IncompleteBody, "the body ended after {} of {len} bytes", self.received_bytes);
         }
         match self.framing {
             Framing::Chunked(chunks) => chunks.finish(),
+            Framing::Form(file) => file.finish().map(|()| Trailers::new()),
             Framing::Plain(None) => Ok(Trailers::new()),
             Framing::Plain(Some((claimed, hasher))) => {
                 if hasher.finish().as_ref() == claimed {

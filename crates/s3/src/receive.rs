@@ -7,7 +7,6 @@ use futures::{
     FutureExt, Stream, StreamExt, TryStreamExt,
     future::{Either, select},
 };
-use http_body_util::BodyExt;
 use keelbox_enclave::{
     Error, Exhausted, Share, Shed,
     files::{Content, EXTENT_BYTES, FileError, FileTxn, MAX_FILE_BYTES, RANGED_EXTENT_BYTES, View, Writer},
@@ -63,20 +62,13 @@ impl Payload {
             if let Some(data) = self.decoder.next(&mut self.input)? {
                 return Ok(Some(data));
             }
+            let data = pin!(self.body.data());
             let shed = poll_fn(|context| self.shed.poll(context, call.session.share()));
-            let Either::Left((frame, _)) = call.while_valid(select(self.body.frame(), shed)).await? else {
+            let Either::Left((data, _)) = call.while_valid(select(data, shed)).await? else {
                 return Err(Exhausted.into());
             };
-            self.input = match frame {
-                None => return Ok(None),
-                Some(Ok(frame)) => frame.into_data().unwrap_or_default(),
-                // It cannot be told whether the client, a relay, the network or this host is at fault.
-                Some(Err(error)) => {
-                    return Err(
-                        unavailable("TRYAGAIN", &format!("the body could not be read: {error}")).into()
-                    );
-                }
-            };
+            let Some(data) = data? else { return Ok(None) };
+            self.input = data;
             self.shed.note_progress(self.input.len());
         }
     }

@@ -13,7 +13,10 @@ use hyper::{
 use percent_encoding::percent_decode_str;
 use s3s::path::{ParseS3PathError, S3Path, parse_path_style};
 
-use crate::error::{Result, header, refuse};
+use crate::{
+    error::{Result, header, refuse},
+    form::Form,
+};
 
 /// More than any operation takes, with a presigned URL's metadata.
 const MAX_PARAMETERS: usize = 256;
@@ -31,6 +34,8 @@ pub struct Request {
     pub parameters: Vec<(String, String)>,
     /// Every value is UTF-8.
     pub headers: HeaderMap,
+    /// If there is one, the key and the headers are from its fields.
+    pub form: Option<Box<Form>>,
 }
 
 impl Request {
@@ -55,7 +60,7 @@ impl Request {
         }
         let (method, raw_path) = (head.method.clone(), head.uri.path().to_owned());
         let parameters = parameters(head.uri.query().unwrap_or_default())?;
-        Ok(Self { method, raw_path, path, bucket, key, parameters, headers })
+        Ok(Self { method, raw_path, path, bucket, key, parameters, headers, form: None })
     }
 
     pub fn parameter(&self, name: &str) -> Option<&str> {

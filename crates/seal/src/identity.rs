@@ -10,7 +10,7 @@ use rustls::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::Error;
+use crate::{Certificates, Error};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Role {
@@ -182,13 +182,7 @@ impl TimeProvider for FixedDate {
 
 impl ServerCertificate {
     pub fn tls_config(&self) -> Result<Arc<ServerConfig>, rustls::Error> {
-        let key = PrivatePkcs8KeyDer::from(self.key.clone()).into();
-        let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
-        let builder = ServerConfig::builder_with_details(provider, Arc::new(FixedDate))
-            .with_safe_default_protocol_versions()?;
-        Ok(Arc::new(
-            builder.with_no_client_auth().with_single_cert(vec![self.certificate.clone().into()], key)?,
-        ))
+        Certificates::new(self).map(Certificates::tls_config)
     }
 }
 

@@ -92,13 +92,11 @@ impl FleetKey {
 
     /// A key for one host's own use. `context` is a constant that names the use.
     pub fn host_key(&self, context: &'static str, host: &HostName) -> HostKey {
-        HostKey(
-            blake3::Hasher::new_derive_key(context)
-                .update(&self.0)
-                .update(host.as_str().as_bytes())
-                .finalize()
-                .into(),
-        )
+        HostKey(self.derive(context, host.as_str().as_bytes()))
+    }
+
+    pub(crate) fn derive(&self, context: &'static str, input: &[u8]) -> [u8; 32] {
+        blake3::Hasher::new_derive_key(context).update(&self.0).update(input).finalize().into()
     }
 
     pub fn seal_key(&self, machine: &Machine, tenant: TenantId, key: &TenantKey) -> Bytes {

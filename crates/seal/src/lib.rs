@@ -14,6 +14,7 @@ mod identity;
 mod keys;
 mod label;
 mod layout;
+mod public;
 mod revocation;
 mod sealer;
 mod tagged;
@@ -26,6 +27,7 @@ pub use identity::{FixedDate, Identity, Peer, Role, Serial, ServerCertificate, c
 pub use keys::{FleetKey, HostKey, Secret, TenantKey};
 pub use label::Label;
 pub use layout::{LedgerLayout, ReplicaAddress};
+pub use public::{CertificateKey, Certificates, is_certificate_for};
 pub use revocation::Revocation;
 pub use sealer::{PlatformKey, Sealer};
 pub use tagged::TaggedFile;

@@ -1,9 +1,13 @@
 //! What the administrator and an enclave say to each other. The `keelbox-node` crate answers it.
 
 mod archive;
+mod certificate;
 mod protocol;
 
 pub use archive::{ARCHIVE_SERVICE, ArchiveReply, ArchiveRequest, Cursor, Listed, Mark, Reached};
+pub use certificate::{
+    CERTIFICATE_SERVICE, CertificateOrder, CertificateReply, PublicCertificate, ShownCertificates,
+};
 pub use keelbox_mirror::{Leftover, Lost};
 pub use protocol::{
     BACKUP_SERVICE, Change, CopyState, Creation, HostReport, ORDERS_SERVICE, Order, Outcome, Piece,

@@ -5,6 +5,7 @@ mod attempts;
 mod audit;
 mod backup;
 pub mod bulk;
+mod certificate;
 mod host;
 pub mod ledger;
 mod leftovers;
@@ -108,6 +109,9 @@ pub enum Command {
     /// Drain a host, bring it back, or revoke it
     #[command(subcommand)]
     Host(host::Command),
+    /// Serve a certificate from a public authority, which browsers trust
+    #[command(subcommand)]
+    Certificate(certificate::Command),
     /// Say whether a host or a replica can be stopped now, or wait until it can
     CanStop(upgrade::CanStop),
     /// Finish an upgrade that was made one node at a time
@@ -148,6 +152,7 @@ pub fn run(fleet: &Fleet, command: Command) -> Result<ExitCode> {
                 upgrade::can_stop(&admin, &access, &args, fleet.timeout).await?;
             }
             Command::Upgrade(command) => upgrade::run(&fleet.as_administrator()?.0, command).await?,
+            Command::Certificate(command) => certificate::run(&fleet.as_administrator()?.0, command).await?,
             Command::VerifyBackup(args) => backup::verify(&args).await?,
             Command::AuthoriseRestore(args) => backup::authorise(&args)?,
         }

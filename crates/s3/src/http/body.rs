@@ -13,7 +13,10 @@ use std::{
 
 use bytes::Bytes;
 use http_body_util::BodyExt;
-use hyper::body::{Body, Frame, Incoming, SizeHint};
+use hyper::{
+    HeaderMap,
+    body::{Body, Frame, Incoming, SizeHint},
+};
 use keelbox_enclave::files::MAX_FILE_BYTES;
 use tokio::time::{Instant, Sleep, sleep, timeout};
 
@@ -22,6 +25,7 @@ use crate::{
     SILENCE,
     call::time_for_body,
     error::{Result, unavailable},
+    form::Lift,
 };
 
 /// How long a stranger's unwanted body is read and discarded. Closing on a client that is still sending would reset the
@@ -60,6 +64,8 @@ impl Progress {
 pub struct RequestBody {
     /// `None` once it has ended.
     unread: Option<Incoming>,
+    /// Read already, and put back.
+    ahead: Bytes,
     expects_continue: bool,
     /// Of a client's write.
     age: Option<Age>,
@@ -82,11 +88,33 @@ impl RequestBody {
         Self {
             progress: Arc::new(Progress { has_ended: unread.is_none().into(), ..Progress::default() }),
             unread,
+            ahead: Bytes::new(),
             expects_continue,
             age,
             deadline: None,
             is_waiting: false,
             drain: DRAIN,
+        }
+    }
+
+    /// The next of its data. `None` is its end.
+    pub async fn data(&mut self) -> Result<Option<Bytes>> {
+        match self.frame().await.transpose() {
+            Ok(frame) => Ok(frame.map(|frame| frame.into_data().unwrap_or_default())),
+            // It cannot be told whether the client, a relay, the network or this host is at fault.
+            Err(error) => {
+                Err(unavailable("TRYAGAIN", &format!("the body could not be read: {error}")).into())
+            }
+        }
+    }
+
+    /// Reads a form up to its file, and gives the request's new headers.
+    pub async fn lift(&mut self, mut lift: Lift) -> Result<HeaderMap> {
+        loop {
+            if let Some((headers, rest)) = lift.push(self.data().await?.as_deref())? {
+                self.ahead = rest;
+                return Ok(headers);
+            }
         }
     }
 
@@ -96,6 +124,10 @@ impl RequestBody {
 
     fn check_age(&self) -> io::Result<()> {
         self.age.as_ref().map_or(Ok(()), Age::require_awaited)
+    }
+
+    fn refuse_if_old(&self) -> io::Result<()> {
+        self.check_age().inspect_err(|_| self.progress.was_refused.store(true, Ordering::Relaxed))
     }
 
     pub fn progress(&self) -> Arc<Progress> {
@@ -122,6 +154,10 @@ impl Body for RequestBody {
 
     fn poll_frame(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<io::Result<Frame<Bytes>>>> {
         let this = self.get_mut();
+        if !this.ahead.is_empty() {
+            this.refuse_if_old()?;
+            return Poll::Ready(Some(Ok(Frame::data(std::mem::take(&mut this.ahead)))));
+        }
         let Some(unread) = &mut this.unread else { return Poll::Ready(None) };
         this.progress.was_asked_for.store(true, Ordering::Relaxed);
         let frame = match Pin::new(unread).poll_frame(context) {
@@ -133,7 +169,7 @@ impl Body for RequestBody {
         };
         this.is_waiting = false;
         // The rest is still drained, so that the client hears why.
-        this.check_age().inspect_err(|_| this.progress.was_refused.store(true, Ordering::Relaxed))?;
+        this.refuse_if_old()?;
         match &frame {
             Some(Ok(frame)) => {
                 let len = frame.data_ref().map_or(0, Bytes::len);
@@ -146,11 +182,12 @@ impl Body for RequestBody {
     }
 
     fn is_end_stream(&self) -> bool {
-        self.unread.as_ref().is_none_or(Incoming::is_end_stream)
+        self.ahead.is_empty() && self.unread.as_ref().is_none_or(Incoming::is_end_stream)
     }
 
     fn size_hint(&self) -> SizeHint {
-        self.unread.as_ref().map_or_else(|| SizeHint::with_exact(0), Incoming::size_hint)
+        let unread_bytes = self.unread.as_ref().map_or(Some(0), |unread| unread.size_hint().exact());
+        unread_bytes.map(|bytes| SizeHint::with_exact(bytes + self.ahead.len() as u64)).unwrap_or_default()
     }
 }
 

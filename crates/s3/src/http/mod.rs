@@ -3,6 +3,7 @@
 mod arrival;
 mod awaited;
 mod body;
+mod browser;
 mod ending;
 mod link;
 mod local;
@@ -23,31 +24,32 @@ use std::{
 
 use hyper::{
     body::Incoming,
-    header::{CONNECTION, EXPECT, HeaderValue},
+    header::{CONNECTION, EXPECT, HeaderValue, ORIGIN, VARY},
     server::conn::http1,
     service::service_fn,
 };
 use hyper_util::rt::{TokioIo, TokioTimer};
 use keelbox_chain::{Owner, TenantName};
 use keelbox_enclave::{Charge, Client, Enclave, Error, Protocol, Relayer, Route, Share};
-use keelbox_machine::Stream;
+use keelbox_machine::{Stream, level::Level};
 use tokio::sync::Mutex;
 use tokio_io_timeout::TimeoutWriter;
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
-pub use self::body::RequestBody;
 use self::{
     arrival::{Age, Arrival, Dated},
     ending::{Ending, Seat},
     parting::Parting,
     relay::{Forwarded, MOVED, Relay},
 };
+pub use self::{body::RequestBody, browser::Visit};
 use crate::{
     SILENCE,
-    error::{Result, header_value, is_fenced, refuse, unavailable},
+    error::{Result, header_value, is_fenced, require_level, unavailable},
+    form::Lift,
     reply::{self, Response},
     request::Request,
-    signature::Claim,
+    signature::{Claim, access_key_in_url},
 };
 
 /// How long a connection stays after its last answer: to drop what a relay still sends, or if its secret has ended.
@@ -212,6 +214,7 @@ impl Connection {
         let is_get = request.method() == hyper::Method::GET;
         let is_read = request.method().is_safe();
         let expects_continue = request.headers().contains_key(EXPECT);
+        let is_from_page = request.headers().contains_key(ORIGIN);
         let age = (!is_read)
             .then(|| self.relayer.clone().map_or_else(|| self.arrival.of_write(&self.enclave), Age::Relayed));
         let request = request.map(|body| RequestBody::new(body, expects_continue, age));
@@ -229,7 +232,11 @@ impl Connection {
         }
         let mut response = outcome.unwrap_or_else(|failure| {
             (kept.relay, kept.seat) = (None, None);
-            reply::of_error(failure.into(), &id)
+            let mut response = reply::of_error(failure.into(), &id);
+            if is_from_page {
+                browser::show_to_any_page(&mut response);
+            }
+            response
         });
         if kept.seat.is_none() && kept.relay.is_none() {
             kept.payer.lapse();
@@ -239,6 +246,8 @@ impl Connection {
             }
         }
         if is_get && response.status().is_success() {
+            // Otherwise what an `img` has put in the browser's cache would fail a script's request for it.
+            response.headers_mut().entry(VARY).or_insert(HeaderValue::from_static("Origin"));
             *self.download.lock() = Some(self.enclave.env().relayed_clients.token());
         }
         response.headers_mut().entry(REQUEST_ID).or_insert_with(|| header_value(&id));
@@ -261,7 +270,7 @@ impl Connection {
         for _ in 0..=MAX_MOVES {
             match self.dispatch(request, former.as_ref(), id, kept).await? {
                 Forwarded::Answered(response) => return Ok(response),
-                Forwarded::Moved(unsent) => (request, former) = (unsent, kept.owner.take()),
+                Forwarded::Moved(unsent) => (request, former) = (*unsent, kept.owner.take()),
                 Forwarded::InDoubt(failure) => return Err(failure.into()),
             }
         }
@@ -280,17 +289,24 @@ impl Connection {
         if !sent.method().is_safe() && !self.relayer.as_ref().is_none_or(Relayer::has_stayed) {
             return Ok(send_back(id));
         }
-        let (head, body) = sent.into_parts();
+        let (mut head, mut body) = sent.into_parts();
         let mut request = Request::parse(&head)?;
-        let is_form = |value: &HeaderValue| value.as_bytes().starts_with(b"multipart/form-data");
-        if request.method == hyper::Method::POST
-            && request.parameters.is_empty()
-            && request.headers.get("content-type").is_some_and(is_form)
-        {
-            refuse!(NotImplemented, "uploads from HTML forms are not supported");
+        if let Some(lift) = Lift::of(&request)? {
+            require_level(self.enclave.machine(), Level::SEVEN)?;
+            head.headers = body.lift(lift).await?;
+            request = Request::parse(&head)?;
         }
-        let claim = Claim::take_from(&mut request)?;
-        let name: TenantName = claim.access_key.parse().map_err(|_| Error::NoSuchTenant)?;
+        // Only a preflight has no claim.
+        let (visit, claim) = match request.method {
+            hyper::Method::OPTIONS => (Some(Visit::of_preflight(&request)?), None),
+            _ => (Visit::of(&request)?, Some(Claim::take_from(&mut request)?)),
+        };
+        let Some(access_key) =
+            claim.as_ref().map(|it| &*it.access_key).or_else(|| access_key_in_url(&request))
+        else {
+            return Ok(Forwarded::Answered(visit.expect("it is a preflight").pass(id)));
+        };
+        let name: TenantName = access_key.parse().map_err(|_| Error::NoSuchTenant)?;
         let seat = kept.seat.take().filter(|seat| *seat.session.name() == name && !seat.session.is_closed());
         let relay = match Relay::reuse(kept.relay.take(), &name).await {
             Some(relay) => relay,
@@ -302,17 +318,24 @@ impl Connection {
                     };
                     let session = match session {
                         Err(Error::Fenced(_)) => {
-                            return Ok(Forwarded::Moved(hyper::Request::from_parts(head, body)));
+                            return Ok(Forwarded::Moved(hyper::Request::from_parts(head, body).into()));
                         }
                         session => session?,
                     };
                     body.require_awaited()?;
                     kept.seat = seat;
                     let spare = body.copy_if_empty().map(|body| hyper::Request::from_parts(head, body));
-                    let response = local::answer(self, session.clone(), request, claim, body, id, kept).await;
+                    let answer = pin!(async {
+                        let Some(claim) = claim else { return reply::empty() };
+                        local::answer(self, session.clone(), request, claim, body, id, kept).await
+                    });
+                    let response = match visit {
+                        Some(visit) => Box::pin(visit.around(&session, id, answer)).await,
+                        None => answer.await,
+                    };
                     return Ok(match spare {
                         Some(spare) if session.has_left() && is_fenced(response.headers()) => {
-                            Forwarded::Moved(spare)
+                            Forwarded::Moved(spare.into())
                         }
                         _ => Forwarded::Answered(response),
                     });

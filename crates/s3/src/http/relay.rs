@@ -45,7 +45,7 @@ pub struct Relay {
 pub enum Forwarded {
     Answered(Response),
     /// The request as it came. It has had no effect.
-    Moved(Request<RequestBody>),
+    Moved(Box<Request<RequestBody>>),
     /// The link broke under a write, which the tenant's owner may still be about to run.
     InDoubt(s3s::S3Error),
 }
@@ -119,7 +119,7 @@ impl Relay {
         if response.headers_mut().remove(MOVED).is_some()
             && let Some(request) = unsent
         {
-            return Ok(Forwarded::Moved(request));
+            return Ok(Forwarded::Moved(request.into()));
         }
         let is_paid_for = response.headers_mut().remove(AUTHENTIC).is_some() && admit();
         if is_paid_for && response.status() != StatusCode::SERVICE_UNAVAILABLE {

@@ -83,6 +83,7 @@ pub async fn delete_bucket(call: &Call, request: &Request) -> Result<Reply> {
             refuse!(BucketNotEmpty, "the bucket still has objects");
         }
         txn.remove(&names::bucket(&bucket))?;
+        txn.remove(&names::cors(&bucket))?;
         Ok(abort_some_uploads(txn, &bucket)?)
     };
     let (mut is_clear, passed) = call.change(delete).await?;

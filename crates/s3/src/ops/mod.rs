@@ -3,9 +3,11 @@
 mod buckets;
 mod complete;
 mod copy;
+mod cors;
 mod listing;
 pub mod multipart;
 mod page;
+mod post;
 mod read;
 mod write;
 
@@ -28,6 +30,9 @@ pub async fn run(operation: Operation, call: &Call, request: &Request, body: Pay
         Operation::GetBucketLocation => buckets::get_bucket_location(call, request).await,
         Operation::GetBucketVersioning => buckets::get_bucket_versioning(call, request).await,
         Operation::GetBucketAcl | Operation::GetObjectAcl => buckets::get_acl(call, request).await,
+        Operation::GetBucketCors => cors::get_bucket_cors(call, request).await,
+        Operation::PutBucketCors => cors::put_bucket_cors(call, request, body).await,
+        Operation::DeleteBucketCors => cors::delete_bucket_cors(call, request).await,
         Operation::ListObjects => listing::list_objects(call, request).await,
         Operation::ListObjectsV2 => listing::list_objects_v2(call, request).await,
         Operation::ListMultipartUploads => listing::list_multipart_uploads(call, request).await,
@@ -36,6 +41,7 @@ pub async fn run(operation: Operation, call: &Call, request: &Request, body: Pay
         Operation::HeadObject => read::head_object(call, request).await,
         Operation::GetObjectTagging => read::get_object_tagging(call, request).await,
         Operation::PutObject => write::put_object(call, request, body).await,
+        Operation::PostObject => post::post_object(call, request, body).await,
         Operation::CopyObject => copy::copy_object(call, request).await,
         Operation::DeleteObject => write::delete_object(call, request).await,
         Operation::CreateMultipartUpload => multipart::create_multipart_upload(call, request).await,

@@ -5,7 +5,7 @@ use keelbox_enclave::files::{Content, FileTxn, Labels, Start};
 use s3s::{S3Error, dto::*};
 
 use crate::{
-    call::{Call, Reply},
+    call::{Call, Passed, Reply},
     checksum::Claims,
     conditions::Conditions,
     document,
@@ -67,14 +67,18 @@ impl Target {
 }
 
 pub async fn put_object(call: &Call, request: &Request, body: Payload) -> Result<Reply> {
+    let (object, passed) = store_object(call, request, body).await?;
+    Ok(passed.reply(stored(&object)))
+}
+
+pub async fn store_object(call: &Call, request: &Request, body: Payload) -> Result<(Object, Passed)> {
     let (target, kept, upload) =
         (Target::of(request)?, Headers::of(&request.headers)?, Upload::new(request, body)?);
     let (foreseen, len) = (target.clone(), upload.len);
     call.note_start().await?;
     let (content, digests) = upload.receive(call, move |txn| foreseen.foresee(txn, len)).await?;
     let (target, labels) = (target.begun_at(call.start()), Summary::from(digests).labels(&kept));
-    let (object, passed) = call.change(move |txn| target.put(txn, &content, labels.clone())).await?;
-    Ok(passed.reply(stored(&object)))
+    call.change(move |txn| target.put(txn, &content, labels.clone())).await
 }
 
 /// The answer to an upload of an object or a part.

@@ -4,6 +4,7 @@
 //! itself. Here a signature is checked with no clock, and its [`Validity`] is judged later, on the ledger's time.
 
 mod coverage;
+mod form;
 mod v2;
 mod v4;
 
@@ -11,9 +12,10 @@ use std::time::Duration;
 
 use keelbox_enclave::LedgerTime;
 
-pub use self::v4::ChunkVerifier;
+pub use self::v4::{ChunkVerifier, ESCAPED};
 use crate::{
     error::{Result, refuse},
+    form::Form,
     request::Request,
 };
 
@@ -34,6 +36,8 @@ enum Scheme {
         signature: Vec<u8>,
     },
     Version4(v4::Claim),
+    /// On a policy, in either version.
+    Form(form::Claim),
 }
 
 /// A signature that is good, whatever the time.
@@ -48,13 +52,17 @@ pub struct Verified {
 pub enum Validity {
     /// Signed in its headers, at this time by the client's clock.
     SentAt(Duration),
-    /// A presigned URL, which may say when it was made.
+    /// A presigned URL or a form, which may say when it was made.
     Until { expires: Duration, made: Option<Duration> },
 }
 
 impl Claim {
-    /// Also turns the headers that `request` has in its URL into real ones.
+    /// Also turns the headers that `request` has in its URL or its form into real ones.
     pub fn take_from(request: &mut Request) -> Result<Self> {
+        Form::adopt(request)?;
+        if let Some(form) = &request.form {
+            return form::Claim::of(form);
+        }
         let in_url = ["X-Amz-Signature", "Signature"].map(|name| request.parameter(name).is_some());
         match (request.headers.contains_key("authorization"), in_url) {
             (false, [false, false]) => refuse!(AccessDenied, "requests must be signed"),
@@ -68,10 +76,17 @@ impl Claim {
     pub fn verify(self, request: &Request, secret: &str) -> Result<Verified> {
         let chunks = match self.scheme {
             Scheme::Version2 { signature } => v2::verify(request, &signature, secret).map(|()| None)?,
+            Scheme::Form(claim) => claim.verify(request, secret).map(|()| None)?,
             Scheme::Version4(claim) => Some(claim.verify(request, secret)?),
         };
         Ok(Verified { validity: self.validity, chunks })
     }
+}
+
+/// Whose a presigned URL says that it is.
+pub fn access_key_in_url(request: &Request) -> Option<&str> {
+    let of_version_4 = request.option("X-Amz-Credential").and_then(|it| v4::split_credential(it).ok());
+    of_version_4.map(|(access_key, _)| access_key).or(request.option("AWSAccessKeyId"))
 }
 
 impl Validity {

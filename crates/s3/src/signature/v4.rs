@@ -13,7 +13,7 @@ use crate::{
     request::Request,
 };
 
-const ALGORITHM: &str = "AWS4-HMAC-SHA256";
+pub const ALGORITHM: &str = "AWS4-HMAC-SHA256";
 const PAYLOAD_HEADER: &str = "x-amz-content-sha256";
 /// The parameters that make up a signature, in small letters.
 const OWN_PARAMETERS: [&str; 6] = [
@@ -24,7 +24,7 @@ const OWN_PARAMETERS: [&str; 6] = [
     "x-amz-signature",
     "x-amz-signedheaders",
 ];
-const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'.').remove(b'~');
+pub const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'.').remove(b'~');
 const ESCAPED_IN_PATHS: &AsciiSet = &ESCAPED.remove(b'/');
 
 pub struct Claim {
@@ -87,9 +87,7 @@ impl Claim {
     }
 
     pub fn verify(self, request: &Request, secret: &str) -> Result<ChunkVerifier> {
-        let key_of = |bytes: &[u8]| hmac::Key::new(hmac::HMAC_SHA256, bytes);
-        let derive = |key, part: &str| key_of(hmac::sign(&key, part.as_bytes()).as_ref());
-        let key = self.scope.split('/').fold(key_of(format!("AWS4{secret}").as_bytes()), derive);
+        let key = signing_key(secret, &self.scope);
         let rest = self.canonical_rest(request);
         let Self { date, scope, signature, .. } = self;
         let verifier = ChunkVerifier { key, dated_scope: format!("{date}\n{scope}"), previous: signature };
@@ -122,11 +120,8 @@ impl Claim {
 impl Fields<'_> {
     fn claim(self, request: &Request, signed_at: Duration, validity: Validity) -> Result<super::Claim> {
         let date = (time::OffsetDateTime::UNIX_EPOCH + signed_at).format(BASIC_DATE).unwrap_or_default();
-        let parts: Vec<_> = self.credential.rsplitn(5, '/').collect();
-        let ["aws4_request", "s3", _region, day, access_key] = parts[..] else {
-            refuse!(AuthorizationHeaderMalformed, "the credential must be KEY/DAY/REGION/s3/aws4_request")
-        };
-        if date.get(..8) != Some(day) {
+        let (access_key, scope) = split_credential(self.credential)?;
+        if date.get(..8) != scope.split('/').next() {
             refuse!(SignatureDoesNotMatch, "the credential's day is not that of the request's date");
         }
         let mut signed_headers: Vec<_> =
@@ -143,11 +138,26 @@ impl Fields<'_> {
         if matches!(validity, Validity::Until { .. }) {
             coverage::require_headers_covered(request, &signed_headers)?;
         }
-        let scope = self.credential[access_key.len() + 1..].to_owned();
+        let scope = scope.to_owned();
         let (payload, signature) = (self.payload.to_owned(), self.signature.to_owned());
         let scheme = Scheme::Version4(Claim { date, scope, signed_headers, payload, signature });
         Ok(super::Claim { access_key: access_key.to_owned(), validity, scheme })
     }
+}
+
+/// Into its access key and its scope, which starts with the day.
+pub fn split_credential(credential: &str) -> Result<(&str, &str)> {
+    let parts: Vec<_> = credential.rsplitn(5, '/').collect();
+    let ["aws4_request", "s3", _region, _day, access_key] = parts[..] else {
+        refuse!(AuthorizationHeaderMalformed, "the credential must be KEY/DAY/REGION/s3/aws4_request")
+    };
+    Ok((access_key, &credential[access_key.len() + 1..]))
+}
+
+pub fn signing_key(secret: &str, scope: &str) -> hmac::Key {
+    let key_of = |bytes: &[u8]| hmac::Key::new(hmac::HMAC_SHA256, bytes);
+    let derive = |key, part: &str| key_of(hmac::sign(&key, part.as_bytes()).as_ref());
+    scope.split('/').fold(key_of(format!("AWS4{secret}").as_bytes()), derive)
 }
 
 /// Checks the signatures of a body's chunks, each of which covers the one before.
@@ -184,7 +194,7 @@ impl ChunkVerifier {
 const BASIC_DATE: &[time::format_description::BorrowedFormatItem] =
     format_description!("[year][month][day]T[hour][minute][second]Z");
 
-fn date(text: &str) -> Result<Duration> {
+pub fn date(text: &str) -> Result<Duration> {
     let basic = PrimitiveDateTime::parse(text, BASIC_DATE).ok().map(PrimitiveDateTime::assume_utc);
     let seconds = basic.or_else(|| http_date(text)).map(|date| date.unix_timestamp());
     // A zone's offset can carry a date past the last that can be written.

@@ -1,0 +1,166 @@
+"""A certificate from a public authority: asking for it, installing it, renewing it and keeping it."""
+
+import json
+import shutil
+import socket
+import ssl
+import time
+from contextlib import closing
+
+import pytest
+from authority import NAME, NEW_KEY, Authority
+from lab import Lab, Labs
+from s3 import Store
+from waiting import eventually
+
+pytestmark = pytest.mark.needs("openssl")
+
+
+def serial_at(address: tuple[str, int], authority: Authority, name: str = NAME) -> int | None:
+    """Of the certificate that a client gets if it trusts only the root: 0 if it rejects it, None if nobody listens."""
+    context = ssl.create_default_context(cafile=authority.root)
+    try:
+        with (
+            socket.create_connection(address, 30) as plain,
+            context.wrap_socket(plain, server_hostname=name) as link,
+        ):
+            return int(str((link.getpeercert() or {})["serialNumber"]), 16)
+    except ssl.SSLCertVerificationError:
+        return 0
+    except ConnectionRefusedError:
+        return None
+
+
+def serials(lab: Lab, authority: Authority, port: str = "files", name: str = NAME) -> set[int | None]:
+    return {serial_at(lab.address(host, port), authority, name) for host in lab.hosts}
+
+
+def test_every_host_serves_it_and_its_renewal_and_other_clients_notice_nothing(labs: Labs) -> None:
+    lab, authority = labs.start(), Authority(labs.folder)
+    store = Store.with_bucket(lab, lab.tenants[0])
+    held = labs.enter_context(closing(lab.connect(lab.tenants[0])))
+    assert serials(lab, authority) == {0}
+
+    for flags in [], ["*.wild.test"], ["--key", "255", "*.wild.test"]:
+        serial = authority.install(lab, *flags)
+        assert serials(lab, authority) == serials(lab, authority, "records") == {serial}
+    assert serials(lab, authority, name="a.wild.test") == {serial}
+    assert serials(lab, authority, "metrics") == {0}
+    shown = json.loads(lab.admin("certificate", "show", "--json"))
+    assert (shown["certificate"]["names"], shown["certificate"]["key"]) == ([NAME, "*.wild.test"], 255)
+    assert shown["current"] == list(lab.hosts)
+    expiry = lab.metric("host-1", "keelbox_certificate_expiry_timestamp_seconds")
+    assert round((expiry - time.time()) / 86400) == 90
+
+    assert held("DBSIZE") == 0
+    Store(lab, store.tenant).put("by address")
+    with socket.create_connection(lab.address("host-0", "files")) as plain:
+        lab.tls.wrap_socket(plain, server_hostname="localhost").close()
+
+    assert json.loads(lab.admin("certificate", "remove", "--json"))["certificate"] is None
+    assert serials(lab, authority) == {0}
+
+
+def test_it_outlasts_restarts_and_reaches_old_disks_empty_disks_and_clones(labs: Labs) -> None:
+    lab, authority = labs.start(), Authority(labs.folder)
+    saved = lab.disk("host-1") / "certificate"
+    authority.install(lab)
+    old = saved.read_bytes()
+    lab.kill("host-1")
+    newest = authority.install(lab)
+
+    def restart(*hosts: str) -> None:
+        lab.start(*hosts)
+        eventually("all serve the newest", lambda: serials(lab, authority) == {newest})
+        eventually("it is saved", lambda: saved.exists() and saved.read_bytes() not in (old, old[:-1]))
+
+    restart("host-1")
+    for content in old, old[:-1]:
+        lab.kill("host-1")
+        saved.write_bytes(content)
+        restart("host-1")
+    lab.kill("host-1")
+    shutil.rmtree(lab.disk("host-1"))
+    restart("host-1")
+
+    # Only their disks can tell them.
+    lab.kill(*lab.nodes)
+    restart(*lab.hosts)
+    lab.start(*lab.replicas)
+
+    original = lab.nodes["host-2"]
+    swaps = {address: address.replace("127.0.0.1", "127.0.0.2") for address in original["listen"].values()}
+    swaps[original["disk"]] = str(labs.folder / "clone")
+    lab.spawn(*(swaps.get(word, word) for word in original["argv"]))
+    clone = ("127.0.0.2", lab.address("host-2", "files")[1])
+    eventually("the clone serves it", lambda: serial_at(clone, authority) == newest)
+
+
+def test_files_as_authorities_send_them_work_or_are_told_why_not(labs: Labs) -> None:
+    lab, authority = labs.start(hosts=1), Authority(labs.folder)
+    request, openssl = lab.admin("certificate", "request", f" {NAME.upper()}. "), authority.openssl
+    issuer, root = authority.issuer.read_bytes(), authority.root.read_bytes()
+
+    def install(*files: bytes) -> str:
+        paths = [labs.folder / f"file-{number}" for number in range(len(files))]
+        for path, content in zip(paths, files, strict=True):
+            path.write_bytes(content)
+        ran = lab.operate("certificate", "install", *paths)
+        assert bool(ran.returncode) == bool(ran.stderr)
+        return ran.stderr
+
+    signed = authority.sign(request)
+    own = signed.read_bytes()
+    pkcs7 = (
+        "crl2pkcs7",
+        "-nocrl",
+        "-certfile",
+        "root.pem",
+        "-certfile",
+        signed.name,
+        "-certfile",
+        "issuer.pem",
+    )
+    for files in (
+        [own + issuer],
+        [root + issuer + own],
+        [own, own + issuer, root],
+        [own.strip() + issuer.strip()],
+        [(own + issuer).replace(b"\n", b" ")],
+        [(own + issuer).decode().replace("\n", "\r\n").encode("utf-16")],
+        [b"\xef\xbb\xbf" + openssl("x509", "-text", given=own) + b"# Soci\xe9t\xe9\n" + issuer],
+        [openssl("x509", "-outform", "der", given=it) for it in (issuer, own)],
+        [b"".join(own.splitlines()[1:-1]), issuer],
+        [openssl(*pkcs7)],
+        [openssl(*pkcs7).replace(b"PKCS7", b"CERTIFICATE")],
+        [openssl(*pkcs7, "-outform", "der")],
+    ):
+        lab.admin("certificate", "remove")
+        assert (install(*files), serials(lab, authority)) == ("", {1}), files
+
+    foreign = ("-subj", f"/CN={NAME}", "-addext", f"subjectAltName=DNS:{NAME}", "-keyout", "foreign.key")
+    for cause, content in {
+        "lack the certificate of the issuer": own + root,
+        "only authorities'": issuer + root,
+        "2 servers' certificates": own + authority.sign(request).read_bytes() + issuer,
+        "expired on": authority.sign(request, days=-1).read_bytes() + issuer,
+        "no DNS name": authority.sign(request, extensions="none").read_bytes() + issuer,
+        "not for this fleet's key": authority.sign(openssl("req", *NEW_KEY, *foreign).decode()).read_bytes()
+        + issuer,
+        "holds a private key": (labs.folder / "foreign.key").read_bytes() + own + issuer,
+        "is the signing request": request.encode(),
+        "cut short": own + issuer[:-100],
+        "ZIP archive": b"PK\x03\x04" + own,
+        "holds no certificate": b"",
+        "which no certificate is": own * 2000,
+    }.items():
+        assert cause in install(content)
+    assert serials(lab, authority) == {1}
+
+    for name, cause in {
+        "localhost": "clients that trust only the fleet's",
+        f"https://{NAME}": "no scheme, port or path",
+        "10.0.0.1": "expected a DNS name",
+        "bücher.test": "xn--",
+    }.items():
+        assert cause in lab.operate("certificate", "request", name).stderr
