@@ -200,3 +200,10 @@ groups:
         annotations:
           summary: "No archiver has called {{ $labels.instance }} since it started"
           runbook: The archive is behind
+      - alert: KeelboxCertificateExpiring
+        expr: min(keelbox_certificate_expiry_timestamp_seconds > 0) - time() < 10 * 86400
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The public certificate expires in {{ $value | humanizeDuration }}"
+          runbook: The public certificate is expiring

@@ -102,6 +102,7 @@ what is true now, and [the architecture page](../docs/internals/architecture.md#
 | [file-layout](file-layout.md) | Large extents for streams, with small writes as patches over them |
 | [s3-front-end](s3-front-end.md) | Every S3 answer waits at the gate, and options are allowed by name. Partly replaced by the next |
 | [s3-one-parse](s3-one-parse.md) | An S3 request is read once, and its signature is checked on that reading |
+| [browsers](browsers.md) | One derived key serves a public certificate on every host, and a preflight that names no tenant is judged with the request that follows |
 | [object-dates](object-dates.md) | The first rule for objects' dates, and how a write keeps to its signature's end |
 | [dates-in-one-trip](dates-in-one-trip.md) | An upload is dated at its start, from the time last heard, and its header is rounded down |
 | [presigned-restrictions](presigned-restrictions.md) | A presigned request with an unsigned restriction is refused |

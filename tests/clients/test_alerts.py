@@ -34,6 +34,11 @@ CASES = {
     "never archived": (host("archiver_seen", "0x20"), {}),
     "an archiver stops": (host("archive_lag_seconds", "0+60x20"), {"KeelboxArchiveBehind": ""}),
     "no archiver after a restart": (host("archiver_seen", "1x5 0x15"), {"KeelboxArchiverGone": ""}),
+    "no certificate": (host("certificate_expiry_timestamp_seconds", "0x20"), {}),
+    "an old certificate": (
+        host("certificate_expiry_timestamp_seconds", "86400x20"),
+        {"KeelboxCertificateExpiring": ""},
+    ),
     "one of three": (group(0, 3, range(2, 3)), {"KeelboxLedgerReplicaLost": "0"}),
     "one of five": (group(0, 5, range(4, 5)), {"KeelboxLedgerReplicaLost": "0"}),
     "a whole group": (group(0, 3, range(0)) + group(1, 3, range(3)), {"KeelboxLedgerGroupHasNoLeader": "1"}),

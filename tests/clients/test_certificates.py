@@ -17,7 +17,7 @@ pytestmark = pytest.mark.needs("openssl")
 
 
 def serial_at(address: tuple[str, int], authority: Authority, name: str = NAME) -> int | None:
-    """Of the certificate that a client gets if it trusts only the root: 0 if it rejects it, None if nobody listens."""
+    """As a client that trusts only the root sees it: 0 if it is rejected, None if nobody listens."""
     context = ssl.create_default_context(cafile=authority.root)
     try:
         with (

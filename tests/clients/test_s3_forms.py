@@ -18,7 +18,7 @@ from s3 import BUCKET, MIB, Store, refused
 
 SITE, OTHER = "https://app.example.com", "https://example.org"
 ALLOW = "Access-Control-Allow-Origin"
-RULES = [
+RULES: list[dict[str, Any]] = [
     {
         "ID": "app",
         "AllowedOrigins": ["https://*.example.com"],

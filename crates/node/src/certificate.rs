@@ -198,8 +198,13 @@ impl Keeper {
         peers.sort_by_cached_key(|_| env.machine.random::<4>());
         let ask = |HostInfo { owner, .. }: HostInfo| {
             let peer = Peer::new(Role::Enclave, owner.host.as_str());
-            rpc::Client::<_, Result<_, Error>>::new(&env.node, &owner.address, &peer, CERTIFICATE_SERVICE)
-                .call(CertificateOrder::Show, PEER_PATIENCE)
+            rpc::Client::<CertificateOrder, Result<CertificateReply, Error>>::new(
+                &env.node,
+                &owner.address,
+                &peer,
+                CERTIFICATE_SERVICE,
+            )
+            .call(CertificateOrder::Show, PEER_PATIENCE)
         };
         let mut replies: FuturesUnordered<_> = peers.into_iter().take(PEERS_PER_ROUND).map(ask).collect();
         while let Some(reply) = replies.next().await {

@@ -159,6 +159,6 @@ mod tests {
         let digest = |number| {
             blake3::hash(&CertificateKey::new(&keys, number).public_info()).to_hex()[..16].to_owned()
         };
-        assert_eq!([0, 255].map(digest), ["a", "b"]);
+        assert_eq!([0, 255].map(digest), ["3db4134edc7d1472", "df3ec25c6d974f60"]);
     }
 }
