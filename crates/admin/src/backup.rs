@@ -13,6 +13,7 @@ use keelbox_enclave::{
 };
 use keelbox_machine::Stream;
 use keelbox_region::Chunk;
+use keelbox_seal::Power;
 use keelbox_wire::{Link, Receiver};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -109,6 +110,7 @@ impl Admin {
         mut file: Stream,
         progress: impl Fn(u64, u64),
     ) -> Result<Head> {
+        self.require(Power::Operate)?;
         let (mut piece, mut pieces) = self.start_backup(name).await?;
         let mut check = Check::start(&piece)?;
         file.write_all(MAGIC).await?;

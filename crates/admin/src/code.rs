@@ -44,6 +44,7 @@ impl Code {
         }
         let said = match error.downcast_ref() {
             Some(Failure::Silent(..)) => return Self::Unavailable,
+            Some(Failure::Forbidden(..)) => return Self::Forbidden,
             Some(Failure::Declined(_, said)) => Some(said),
             None => error.downcast_ref(),
         };

@@ -9,6 +9,7 @@ use keelbox_enclave::{
     Error,
     admin::{Order, Outcome},
 };
+use keelbox_seal::Power;
 use parking_lot::Mutex;
 use tokio::time::{Duration, Instant, sleep};
 
@@ -42,6 +43,7 @@ impl Remaining {
 impl Admin {
     /// Makes `host` the tenant's owner. The tenant is served while its region is copied.
     pub async fn move_tenant(&self, name: &TenantName, host: &HostName) -> Result<()> {
+        self.require(Power::Operate)?;
         let head = self.head(name).await?;
         let setback = Mutex::new(format!("{host} is taking none of the tenant's bytes"));
         let ask = async {
@@ -102,6 +104,7 @@ impl Admin {
 
     /// Marks a host as draining, and returns once it has given away all that it can.
     pub async fn drain(&self, host: &HostName, progress: impl Fn(Remaining)) -> Result<Remaining> {
+        self.require(Power::Operate)?;
         self.place_of(host).await?;
         let deadline = self.deadline();
         while self.other_hosts(host).await?.0 == 0 {
@@ -135,6 +138,7 @@ impl Admin {
 
     /// Ends a drain, so that the host takes tenants again.
     pub async fn resume(&self, host: &HostName) -> Result<()> {
+        self.require(Power::Operate)?;
         self.place_of(host).await?;
         ensure!(!self.is_revoked(host), "{host} is revoked for good");
         Ok(self.of_ledger(self.ledger.set_draining(host, false)).await??)

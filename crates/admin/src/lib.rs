@@ -4,6 +4,7 @@
 //! next step, and looks again, until the goal holds or its patience ends. So it succeeds only once its change
 //! is anchored, and it can be repeated after any crash.
 
+mod administrators;
 mod archiving;
 pub mod audit;
 pub mod backup;
@@ -49,6 +50,7 @@ use tokio::{
     sync::OnceCell,
     time::{Instant, sleep, timeout},
 };
+use tokio_util::sync::CancellationToken;
 
 use crate::audit::{Audit, Findings, Signed};
 
@@ -105,17 +107,23 @@ enum Failure {
     Silent(HostName, rpc::Error),
     #[error("{0} says: {1}")]
     Declined(HostName, Error),
+    #[error("{0} says: {1}")]
+    Forbidden(HostName, String),
 }
 
 /// The end of an operation's patience.
 struct Deadline {
     machine: Machine,
     at: Instant,
+    dismissal: CancellationToken,
 }
 
 impl Deadline {
     /// Pauses before another try, or gives up with `setback` as the cause.
     async fn retry_after(&self, setback: impl std::fmt::Display) -> Result<()> {
+        if self.dismissal.is_cancelled() {
+            return Err(administrators::dismissed());
+        }
         if Instant::now() >= self.at {
             return Err(gave_up(setback));
         }
@@ -181,11 +189,23 @@ impl Admin {
     }
 
     fn deadline(&self) -> Deadline {
-        Deadline { machine: self.machine.clone(), at: Instant::now() + self.patience }
+        Deadline {
+            machine: self.machine.clone(),
+            at: Instant::now() + self.patience,
+            dismissal: self.node.dismissal().clone(),
+        }
     }
 
     async fn of_ledger<T>(&self, call: impl Future<Output = T>) -> Result<T> {
-        timeout(self.patience, call).await.map_err(|_| self.ledger_out_of_reach())
+        self.of_ledger_within(self.patience, call).await
+    }
+
+    async fn of_ledger_within<T>(&self, patience: Duration, call: impl Future<Output = T>) -> Result<T> {
+        tokio::select! {
+            biased;
+            answer = timeout(patience, call) => answer.map_err(|_| self.ledger_out_of_reach()),
+            dismissed = self.dismissed() => Err(dismissed),
+        }
     }
 
     /// The newest head of this name, which may be a tombstone.
@@ -236,7 +256,7 @@ impl Admin {
         let mut after = None;
         loop {
             let page = self.ledger.list(group, after.as_ref(), PAGE_HEADS);
-            let page = timeout(page_deadline, page).await.map_err(|_| self.ledger_out_of_reach())?;
+            let page = self.of_ledger_within(page_deadline, page).await?;
             after = page.get(PAGE_HEADS - 1).and(page.last()).map(|head| head.descriptor().name.clone());
             page.into_iter().for_each(&mut visit);
             if after.is_none() {
@@ -249,7 +269,10 @@ impl Admin {
         let dial = || rpc::Client::new(&self.node, &place.address, &place.peer(), ORDERS_SERVICE);
         let call = self.links.lock().entry(place.clone()).or_insert_with(dial).call(order, deadline);
         let reply = call.await.map_err(|error| Failure::Silent(place.host.clone(), error))?;
-        reply.map_err(|error| Failure::Declined(place.host.clone(), error))
+        match reply {
+            Ok(Outcome::Forbidden(cause)) => Err(Failure::Forbidden(place.host.clone(), cause)),
+            reply => reply.map_err(|error| Failure::Declined(place.host.clone(), error)),
+        }
     }
 
     async fn report(&self, place: &Place) -> Result<HostReport> {

@@ -12,6 +12,7 @@ use keelbox_enclave::{
     admin::{Creation, RECOVER_SERVICE, RestoreOrder, Source},
 };
 use keelbox_region::Chunk;
+use keelbox_seal::Power;
 use keelbox_wire::Sender;
 use tokio::time::timeout;
 
@@ -52,6 +53,7 @@ impl From<Backup> for Contents<'_> {
 impl Admin {
     /// A version of a running tenant, with every write that was acknowledged before this call.
     pub async fn contents(&self, name: &TenantName) -> Result<Contents<'_>> {
+        self.require(Power::Operate)?;
         let (first, pieces) = self.start_backup(name).await?;
         let check = Check::start(&first)?;
         let (source, bytes) = (Source::Backup(check.head.clone()), check.bytes);

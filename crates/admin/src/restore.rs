@@ -7,6 +7,7 @@ use keelbox_enclave::{
     Error, State,
     admin::{Order, Outcome, RESTORE_SERVICE, RestoreOrder, RestoreRequest},
 };
+use keelbox_seal::Power;
 use tokio::time::{Duration, Instant, sleep, timeout};
 
 use crate::{Admin, Code, Contents, Deadline, Failure, ORDER, Place, QUESTION, RETRY, backup::Backup};
@@ -26,6 +27,7 @@ impl Admin {
     /// What the tenant must authorise for a restore of `backup` now. Only a write or a fence makes that out of date.
     /// With true if the ledger has gone back, so that the restore would be refused.
     pub async fn restore_request(&self, backup: &Head) -> Result<(RestoreRequest, bool)> {
+        self.require(Power::Operate)?;
         let head = self.head_to_restore(backup).await?;
         let (owner, name) = (Place::from(&head.descriptor().owner), head.descriptor().name.clone());
         let is_disputed = self.is_disputed(&head).await?;
@@ -54,6 +56,7 @@ impl Admin {
         host: Option<&HostName>,
         progress: impl Fn(u64) + Sync,
     ) -> Result<Restored> {
+        self.require(Power::Operate)?;
         let (of_backup, head) = (backup.head().clone(), self.head_to_restore(backup.head()).await?);
         if !RestoreRequest::is_marked_for(authorisation, &of_backup) {
             // An earlier release's token names no backup, so this may be the repeat of a restore that was done.

@@ -9,7 +9,7 @@ use futures::{
 };
 use keelbox_chain::{Head, HostName};
 use keelbox_enclave::admin::{Order, Outcome};
-use keelbox_seal::Revocation;
+use keelbox_seal::{Power, Revocation};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -37,6 +37,7 @@ impl Admin {
         force: bool,
         progress: impl Fn(Checked),
     ) -> Result<()> {
+        self.require(Power::Operate)?;
         let heard = self.of_ledger(self.ledger.hosts()).await?;
         let is_known = self.places([].into_iter(), &heard).iter().any(|place| place.host == *host);
         let is_revoked = self.is_revoked(host);

@@ -9,7 +9,7 @@ use keelbox_enclave::{
     Error, State,
     admin::{Change, Creation, HostReport, Order, Outcome},
 };
-use keelbox_seal::Secret;
+use keelbox_seal::{Power, Secret};
 use serde::Serialize;
 
 use crate::{
@@ -126,13 +126,16 @@ impl Admin {
         quota_bytes: u64,
         place: Option<&Place>,
     ) -> Result<Credentials> {
+        let is_plain = contents.is_none() && !self.takes_lost_names;
+        self.require(if is_plain { Power::Provision } else { Power::Operate })?;
         let (mut deadline, mut has_copied) = (self.deadline(), contents.is_none());
         loop {
             let attempt = match self.any_head(name).await? {
                 Some(head) if !head.is_deleted() => {
                     let made = offered.made()?;
                     // An unwritten tenant may be an interrupted command's, and is first seen to be served.
-                    ensure!(!made.is_empty() || head.version() == Version::EMPTY, exists(name));
+                    let may_look = head.version() == Version::EMPTY && self.require(Power::Operate).is_ok();
+                    ensure!(!made.is_empty() || may_look, exists(name));
                     let found = self.once_served(head).await;
                     let is_ours = |found: &Credentials| {
                         made.iter().any(|secret| secret.matches(found.secret.as_str().as_bytes()))
@@ -277,6 +280,7 @@ impl Admin {
 
     /// The secrets that these heads' fences seal.
     pub async fn credentials(&self, heads: &[Head]) -> Result<Vec<Credentials>> {
+        self.require(Power::Operate)?;
         let mut all = Vec::new();
         for page in heads.chunks(PAGE_HEADS) {
             let deadline = self.deadline();
@@ -294,6 +298,7 @@ impl Admin {
 
     /// Replaces the tenant's secret, which closes the connections that were made with the old one.
     pub async fn rotate_secret(&self, name: &TenantName) -> Result<Credentials> {
+        self.require(Power::Operate)?;
         let head = self.head(name).await?;
         let old = head.descriptor().sealed_secret.clone();
         let head = self.amend(head, Change::NewSecret, |head| head.descriptor().sealed_secret != old).await?;
@@ -302,6 +307,7 @@ impl Admin {
 
     /// It fences even if the quota is already so, since that voids any earlier order that is still on its way.
     pub async fn set_quota(&self, name: &TenantName, bytes: u64) -> Result<()> {
+        self.require(Power::Provision)?;
         let head = self.head(name).await?;
         let found = head.generation();
         let done = |head: &Head| {
@@ -313,6 +319,7 @@ impl Admin {
     /// Publishes the tombstone, and tells each holder to remove its copy. Returns the holders that could not
     /// be told, which remove theirs when they are back.
     pub async fn delete(&self, name: &TenantName) -> Result<Vec<HostName>> {
+        self.require(Power::Operate)?;
         let head = self.last_head(name).await?;
         if head.is_deleted() {
             // No fence follows a tombstone, so a bar voids any creation that is still on its way.

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Result, bail};
 use futures::future::join_all;
 use keelbox_machine::level::{Level, Standing};
-use keelbox_seal::{Peer, Role};
+use keelbox_seal::{Peer, Power, Role};
 use keelbox_wire::Greeting;
 use serde::Serialize;
 use tokio::time::timeout;
@@ -86,13 +86,18 @@ fn some_of(names: &[&str]) -> String {
 }
 
 impl Admin {
-    /// Every replica's process, every host of the fleet file that is not revoked, and any other host that answers.
-    pub async fn releases(&self) -> Releases {
+    /// Every replica, and every host that is not revoked, at each address that it may have.
+    pub(crate) async fn nodes(&self) -> BTreeSet<(Peer, String)> {
         let (groups, heard) = tokio::join!(self.ledger.status(), timeout(QUESTION, self.ledger.hosts()));
         let replicas = groups.iter().flat_map(|group| group.replicas.iter().zip(&group.addresses));
         let replicas = replicas.map(|((name, _), address)| (Peer::new(Role::Ledger, name), address.clone()));
         let hosts = self.places([].into_iter(), &heard.unwrap_or_default()).into_iter();
-        let all = BTreeSet::from_iter(replicas.chain(hosts.map(|place| (place.peer(), place.address))));
+        replicas.chain(hosts.map(|place| (place.peer(), place.address))).collect()
+    }
+
+    /// Every replica's process, every host of the fleet file that is not revoked, and any other host that answers.
+    pub async fn releases(&self) -> Releases {
+        let all = self.nodes().await;
         let asked = all.iter().map(async |(peer, address)| {
             let greeting = timeout(QUESTION, self.node.ask_greeting(address, peer)).await;
             (peer, NodeRelease::new(peer, address, greeting.ok().and_then(Result::ok)))
@@ -119,6 +124,7 @@ impl Admin {
     /// Raises the fleet to this program's level, and returns once every node has marked its disk. It says whether the
     /// level has risen.
     pub async fn finish_upgrade(&self) -> Result<bool> {
+        self.require(Power::Operate)?;
         let level = self.machine.levels.standing().newest;
         // Without a leader, the list of hosts could be short.
         self.of_ledger(self.ledger.hosts()).await?;

@@ -145,10 +145,12 @@ impl Env {
 
     /// A new fence, with the fleet's level in it, and the administrator that asked for it if that level allows.
     pub fn stamped(&self, mut fence: Record, asked_by: Option<&Label>, key: &SigningKey) -> Record {
-        if let Some(administrator) = asked_by.filter(|_| self.machine.levels.allow(Level::SEVEN)) {
+        // Not the level in force, which a host can hold down by never marking its disk.
+        let level = self.machine.levels.standing().needed();
+        if let Some(administrator) = asked_by.filter(|_| level >= Level::SEVEN) {
             fence = fence.on_behalf_of(administrator.clone(), key);
         }
-        fence.at_level(self.machine.levels.standing().needed(), key)
+        fence.at_level(level, key)
     }
 
     /// Appends a fence, and remembers it if it is published. A creation lands only if `after` is still the last tenant to have

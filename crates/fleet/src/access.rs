@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use keelbox_chain::{PublicKey, TenantName};
-use keelbox_seal::{Identity, LedgerLayout};
+use keelbox_seal::{Identity, LedgerLayout, Peer};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -49,8 +49,14 @@ impl Access {
     }
 
     pub fn write(&self, path: &Path) -> Result<()> {
-        let comment = format!("Holds the private key of Keelbox {}. Keep it private.", self.credential.peer);
+        let Peer { role, name } = &self.credential.peer;
+        let comment = format!("Holds the private key of Keelbox {} {name}. Keep it private.", role.title());
         files::write_toml(path, &comment, self)
+    }
+
+    /// The same fleet, as somebody else.
+    pub fn with_credential(&self, credential: Identity) -> Self {
+        Self { credential, ..self.clone() }
     }
 
     pub fn folder(&self) -> &Path {

@@ -20,7 +20,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use keelbox_chain::{Head, HostName};
 use keelbox_machine::Machine;
-use keelbox_seal::{Authority, Bundle, Peer, PlatformKey, Role, Serial};
+use keelbox_seal::{Authority, Bundle, FIRST_LABEL, Identity, Peer, PlatformKey, Role, Serial};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -172,8 +172,12 @@ impl FleetFolder {
         })?;
         files::write_public(&self.ca(), root.authority.ca_pem().as_bytes())?;
         files::remove(&self.unfinished_mark())?;
-        let access = Self::access(&root, Peer::new(Role::Administrator, "admin"));
+        let access = Self::access(&root, Peer::new(Role::Administrator, FIRST_LABEL));
+        // An issued credential that has been put in the first one's place may be the last operator's.
+        let found = Access::read(&self.admin_config()).ok().map(|found| found.credential);
+        let issued = found.filter(|it| it.ca == access.credential.ca && it.peer.name != FIRST_LABEL);
         Access {
+            credential: issued.unwrap_or(access.credential),
             copies: Some(plan.copies),
             replicas: plan.replicas.clone(),
             hosts: plan.hosts.clone(),
@@ -262,6 +266,12 @@ impl FleetFolder {
             hosts: Vec::new(),
             path: PathBuf::new(),
         }
+    }
+
+    /// A credential that the authority signs, so that it works before any roster lists it.
+    pub fn credential(&self, peer: Peer) -> Result<Identity> {
+        let root = self.root()?.with_context(|| format!("{} is missing", self.root_file().display()))?;
+        Ok(root.authority.identity(&Machine::os(), peer))
     }
 
     /// Issues a credential that can read one tenant's chain from the ledger, and do nothing else.

@@ -142,6 +142,7 @@ impl Exchange {
                 self.probe(member, now);
             }
             Event::Closed => self.members[member].link = None,
+            Event::Message(ToClient::Decrees(_)) => return,
             Event::Message(ToClient::Notice(notice)) => {
                 let Some(link) = &mut self.members[member].link else { return };
                 link.leading = notice.leading.filter(|tenure| usize::from(tenure.term.member) == member);

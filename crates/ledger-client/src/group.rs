@@ -120,6 +120,7 @@ async fn run(
             locating: None,
             leaders_revoked: None,
             given_back: Vec::new(),
+            decrees_told: vec![None; members],
         };
         driver.take(first);
         poll_fn(|context| driver.poll(context, &mut requests)).await;
@@ -140,6 +141,8 @@ struct Driver<'a> {
     leaders_revoked: Option<BTreeSet<HostName>>,
     /// Those calls, which end if these are dropped.
     given_back: Vec<oneshot::Receiver<Answer>>,
+    /// For each open link of a host, how much of the roster has been sent on it.
+    decrees_told: Vec<Option<usize>>,
 }
 
 impl Driver<'_> {
@@ -164,6 +167,9 @@ impl Driver<'_> {
             }
             while self.ticks.poll_tick(context).is_ready() {
                 self.exchange.tick(now);
+                for (link, told) in self.links.iter_mut().zip(&mut self.decrees_told) {
+                    tell_decrees(self.around, link, told);
+                }
                 self.give_revocations_back();
                 if self.number != FIRST_GROUP && self.exchange.is_over() {
                     return Poll::Ready(());
@@ -184,6 +190,10 @@ impl Driver<'_> {
             while let Some(event) = link.poll_event(context, now) {
                 if let Event::Opened = event {
                     link.send(&ToReplica::Open { presence: self.around.config.presence.clone() });
+                    self.decrees_told[member] = self.around.config.presence.as_ref().map(|_| 0);
+                    tell_decrees(self.around, link, &mut self.decrees_told[member]);
+                } else if let Event::Message(ToClient::Decrees(decrees)) = &event {
+                    self.around.directory.node().administrators().learn(decrees);
                 } else if let Event::Message(ToClient::Notice(notice)) = &event {
                     self.around.directory.learn_all(self.number, &notice.addresses);
                     self.around.machine.levels.hear(notice.fleet);
@@ -223,6 +233,17 @@ impl Driver<'_> {
             }
         }
         self.links.iter_mut().for_each(|link| link.poll_flush(context));
+    }
+}
+
+/// Even a replica with no leader is told, since one that has lost its disk must know who may give it orders.
+fn tell_decrees(
+    around: &Surroundings,
+    link: &mut ReplicaLink<ToReplica, ToClient>,
+    told: &mut Option<usize>,
+) {
+    if let Some(news) = told.as_mut().and_then(|told| around.directory.node().administrators().news(told)) {
+        link.send(&ToReplica::Decrees(news));
     }
 }
 

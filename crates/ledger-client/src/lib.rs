@@ -23,6 +23,7 @@ mod pacer;
 mod pipe;
 pub mod protocol;
 mod reading;
+mod roster;
 mod starts;
 mod time;
 mod witness_links;

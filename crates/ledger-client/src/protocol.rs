@@ -9,10 +9,10 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use keelbox_chain::{
-    Generation, Head, HostName, Owner, Record, Rejection, RunId, Slot, TenantId, TenantName,
+    Digest, Generation, Head, HostName, Owner, Record, Rejection, RunId, Slot, TenantId, TenantName,
 };
 use keelbox_machine::level::{FleetLevel, Level};
-use keelbox_seal::Revocation;
+use keelbox_seal::{Decree, Revocation};
 use serde::{Deserialize, Serialize};
 
 pub use crate::members::Members;
@@ -27,6 +27,8 @@ pub const INQUIRY_SERVICE: &str = "ledger-inquiry";
 pub const MAX_BATCH_OPS: usize = 1024;
 /// The most heads in one answer. A batch asks for at most one such page.
 pub const MAX_PAGE_HEADS: usize = 1024;
+/// The most decrees in one write.
+pub const MAX_WRITE_DECREES: usize = 256;
 /// One link's batches that may be under way in each lane.
 pub const MAX_BATCHES: usize = 256;
 /// How often a leader hears from an enclave that has nothing to send.
@@ -213,6 +215,8 @@ pub enum ToReplica {
         id: u64,
         unreachable: Members,
     },
+    /// From level 7 on. What a host has of the roster, and has not yet sent on this link.
+    Decrees(Vec<Decree>),
 }
 
 /// The two orders in which a leader answers a link's batches.
@@ -267,6 +271,8 @@ pub enum ToClient {
         id: u64,
         serving: Option<(Duration, Reading)>,
     },
+    /// From level 7 on. What the replica has of the roster, and has not yet sent on this link. It comes before any later reply.
+    Decrees(Vec<Decree>),
 }
 
 /// Sent when a link opens, and whenever it changes.
@@ -329,6 +335,10 @@ pub enum Write {
     AppendChecked(Record, ForceId),
     /// The operator's word that every node speaks this level, and that none will go back.
     RaiseLevel(Level),
+    /// From level 7 on. A new decree, for the first group to judge.
+    Enact(Box<Decree>),
+    /// From level 7 on. Decrees that the first group has once enacted.
+    Decrees(Vec<Decree>),
 }
 
 /// A generation's newest anchor, with all its cargo.
@@ -478,8 +488,12 @@ pub enum Inquiry {
         tenant: TenantId,
         generation: Generation,
     },
-    /// Only an administrator may give one. A start that it does not name, or does not apply to, says `NotYet`.
+    /// Only an operator may give one. A start that it does not name, or does not apply to, says `NotYet`.
     Order(Order),
+    /// From level 7 on. The roster, unless it has this summary. Only a replica asks.
+    Decrees {
+        summary: Digest,
+    },
 }
 
 /// Where a reading of history goes on.
@@ -513,4 +527,5 @@ pub enum Finding {
     Missing,
     Forbidden,
     Obeyed,
+    Decrees(Vec<Decree>),
 }

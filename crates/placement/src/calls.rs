@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keelbox_chain::{Generation, Head, HostName, Placement, RunId, TenantName, Version};
+use keelbox_chain::{Generation, Head, HostName, Label, Placement, RunId, TenantName, Version};
 use keelbox_seal::{Peer, Role};
 use keelbox_wire::rpc;
 use serde::{Deserialize, Serialize};
@@ -29,6 +29,21 @@ pub(crate) enum Request {
     Notice(TenantName),
     /// To a host that was sent a restored version: does all of it read back? The head gives the tenant and its key.
     Verify(Head, Version),
+    /// From level 7 on, these two name the administrator that has ordered the move.
+    AdoptFor(Offer, Label),
+    HandOverFor(TenantName, HostName, Generation, Label),
+}
+
+impl Request {
+    pub fn on_behalf_of(self, administrator: Option<&Label>) -> Self {
+        match (self, administrator.cloned()) {
+            (Self::Adopt(offer), Some(label)) => Self::AdoptFor(offer, label),
+            (Self::HandOver(name, to, generation), Some(label)) => {
+                Self::HandOverFor(name, to, generation, label)
+            }
+            (other, _) => other,
+        }
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -102,9 +117,13 @@ impl Placer {
         match request {
             Request::Status => Response::Status(self.ask(|planner| planner.view().status()).await),
             Request::Book(name, bytes) => Response::Booked(self.book(name, bytes).await),
-            Request::Adopt(offer) => Response::Fenced(self.adopt(offer).await),
+            Request::Adopt(offer) => Response::Fenced(self.adopt(offer, None).await),
+            Request::AdoptFor(offer, label) => Response::Fenced(self.adopt(offer, Some(&label)).await),
             Request::HandOver(name, to, generation) => {
-                Response::Fenced(self.hand_over_by_order(&name, &to, generation).await)
+                Response::Fenced(self.hand_over_by_order(&name, &to, generation, None).await)
+            }
+            Request::HandOverFor(name, to, generation, label) => {
+                Response::Fenced(self.hand_over_by_order(&name, &to, generation, Some(&label)).await)
             }
             Request::Notice(name) => {
                 let wanted = Event::Wanted(name.clone());

@@ -100,6 +100,20 @@ impl Authority {
     }
 }
 
+impl Identity {
+    /// A fresh credential for an administrator of the same fleet. It opens nothing until the [`Roster`](crate::Roster) lists it.
+    ///
+    /// # Panics
+    /// If the peer's name is not ASCII.
+    pub fn nominate(&self, machine: &Machine, peer: Peer) -> Self {
+        let (key, mut params) = (ed25519_key(machine), CertificateParams::default());
+        params.distinguished_name.push(DnType::CommonName, peer.to_string());
+        params.subject_alt_names.push(SanType::URI(peer.uri().try_into().expect("names are ASCII")));
+        let certificate = params.self_signed(&key).expect("a fresh key signs").der().to_vec();
+        Self { peer, ca: self.ca.clone(), certificate, key: key.serialize_der() }
+    }
+}
+
 #[derive(Clone, Serialize, Deserialize)]
 struct Root {
     name: String,

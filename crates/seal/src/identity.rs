@@ -16,15 +16,26 @@ use crate::{Certificates, Error};
 pub enum Role {
     Enclave,
     Ledger,
+    /// An administrator with every [`Power`](crate::Power), whom users call an operator.
     Administrator,
     /// May read one tenant's chain, and nothing else. See [`Peer::auditor`].
     Auditor,
     /// May read heads, and the ciphertext of segments.
     Archiver,
+    Viewer,
+    Provisioner,
 }
 
 impl Role {
-    const ALL: [Self; 5] = [Self::Enclave, Self::Ledger, Self::Administrator, Self::Auditor, Self::Archiver];
+    const ALL: [Self; 7] = [
+        Self::Enclave,
+        Self::Ledger,
+        Self::Administrator,
+        Self::Auditor,
+        Self::Archiver,
+        Self::Viewer,
+        Self::Provisioner,
+    ];
 
     pub fn as_str(self) -> &'static str {
         match self {
@@ -33,6 +44,8 @@ impl Role {
             Self::Administrator => "administrator",
             Self::Auditor => "auditor",
             Self::Archiver => "archiver",
+            Self::Viewer => "viewer",
+            Self::Provisioner => "provisioner",
         }
     }
 }

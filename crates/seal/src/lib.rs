@@ -14,9 +14,12 @@ mod identity;
 mod keys;
 mod label;
 mod layout;
+mod power;
 mod public;
 mod revocation;
+mod roster;
 mod sealer;
+mod signature;
 mod tagged;
 
 #[cfg(feature = "issuer")]
@@ -27,8 +30,10 @@ pub use identity::{FixedDate, Identity, Peer, Role, Serial, ServerCertificate, c
 pub use keys::{FleetKey, HostKey, Secret, TenantKey};
 pub use label::Label;
 pub use layout::{LedgerLayout, ReplicaAddress};
+pub use power::Power;
 pub use public::{CertificateKey, Certificates, is_certificate_for};
 pub use revocation::Revocation;
+pub use roster::{Act, Administrator, Decree, FIRST_LABEL, MAX_ADMINISTRATORS, Objection, Roster};
 pub use sealer::{PlatformKey, Sealer};
 pub use tagged::TaggedFile;
 

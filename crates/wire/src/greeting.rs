@@ -13,7 +13,7 @@ use keelbox_machine::{
     Stream,
     level::{Level, Levels, RELEASE, Standing},
 };
-use keelbox_seal::{Peer, Role};
+use keelbox_seal::{Peer, Power, Role};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -67,7 +67,7 @@ impl Greeter {
     }
 
     pub fn greeting(&self, to: &Peer) -> Greeting {
-        let older_peer = self.older_peer().filter(|_| to.role == Role::Administrator);
+        let older_peer = self.older_peer().filter(|_| to.role.may(Power::Look));
         let older_peer = older_peer.map(|peer| peer.name);
         Greeting { release: RELEASE.to_owned(), standing: self.levels.standing(), older_peer }
     }

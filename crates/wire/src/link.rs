@@ -3,6 +3,7 @@
 use std::{io, marker::PhantomData, time::Duration};
 
 use bytes::{Buf, BytesMut};
+use keelbox_chain::Digest;
 use keelbox_machine::Stream;
 use keelbox_seal::Serial;
 use serde::{Serialize, de::DeserializeOwned};
@@ -29,12 +30,20 @@ pub struct Link {
     pub(crate) shared_room: Option<Room>,
     /// On a link that was accepted, the serial in the dialler's certificate.
     pub serial: Serial,
+    /// And that certificate's digest.
+    pub certificate: Digest,
 }
 
 impl Link {
     /// Frames on `stream`, which the caller has authenticated.
     pub fn new(stream: Stream) -> Self {
-        Self { stream, max_incoming_bytes: MAX_FRAME_BYTES, shared_room: None, serial: Serial::default() }
+        Self {
+            stream,
+            max_incoming_bytes: MAX_FRAME_BYTES,
+            shared_room: None,
+            serial: Serial::default(),
+            certificate: Digest::default(),
+        }
     }
 
     /// A longer message is then an error.

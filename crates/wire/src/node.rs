@@ -8,14 +8,17 @@ use std::{
 };
 
 use futures::{FutureExt, future::BoxFuture};
+use keelbox_chain::Digest;
 use keelbox_machine::{Listener, Machine, Stream, level::Level};
-use keelbox_seal::{Identity, Peer, Role, Serial};
+use keelbox_seal::{Identity, Peer, Power, Role, Serial};
 use rustls::ServerConfig;
 use tokio::{io::BufReader, time::timeout};
 use tokio_rustls::TlsConnector;
+use tokio_util::sync::CancellationToken;
 
 use crate::{
     accept::{Limits, SOCKET_BUFFER_BYTES, accept},
+    administrators::{Administrators, DISMISSED, ROSTER_SERVICE},
     auditors::{Allowance, Auditors},
     greeting::{GREETING_SERVICE, Greeter, Greeting, Hello, MAX_GREETING_BYTES, Welcome, before_levels},
     link::{Link, read_one, write_two},
@@ -72,7 +75,7 @@ impl Services {
 
     async fn greet(
         &self,
-        (peer, serial): (&Peer, Serial),
+        (peer, serial, certificate): (&Peer, Serial, Digest),
         mut stream: Stream,
         node: &Inner,
     ) -> io::Result<(&Handler, Allowance, Stream)> {
@@ -87,6 +90,7 @@ impl Services {
                 return Err(REPLACED.to_owned());
             }
             node.greeter.meet(peer, &theirs)?;
+            node.administrators.admit(peer, certificate)?;
             Ok((self.find(peer, &hello)?, self.auditors.allow(peer)?, theirs))
         });
         let welcome: Welcome = found.as_ref().map(drop).map_err(String::clone);
@@ -96,7 +100,7 @@ impl Services {
         }
         write_two(&mut stream, &welcome, &node.greeter.greeting(peer)).await?;
         let (handler, allowance, theirs) = found.map_err(io::Error::other)?;
-        let stream = Place::guard(place, stream);
+        let stream = node.administrators.guard(peer, certificate, Place::guard(place, stream));
         Ok((handler, allowance, node.refusals.guard(peer, node.greeter.guard(peer, theirs, stream))))
     }
 }
@@ -114,13 +118,16 @@ struct Inner {
     refusals: Refusals,
     serials: Serials,
     greeter: Greeter,
+    administrators: Administrators,
+    dismissal: CancellationToken,
 }
 
 impl Node {
     /// `via` maps a peer's name or address to the address that is really dialled. Fails if the identity's
     /// certificates or key are malformed.
     pub fn new(machine: Machine, identity: &Identity, via: BTreeMap<String, String>) -> io::Result<Self> {
-        let (client, server) = tls::mutual(identity).map_err(io::Error::other)?;
+        let administrators = Administrators::new(&identity.ca);
+        let (client, server) = tls::mutual(identity, administrators.clone()).map_err(io::Error::other)?;
         let (connector, server) = (TlsConnector::from(Arc::new(client)), Arc::new(server));
         Ok(Self(Arc::new(Inner {
             greeter: Greeter::new(machine.levels.clone()),
@@ -131,6 +138,8 @@ impl Node {
             via,
             refusals: Refusals::default(),
             serials: Serials::default(),
+            administrators,
+            dismissal: CancellationToken::new(),
         })))
     }
 
@@ -146,6 +155,21 @@ impl Node {
     /// Refuses this host's links from now on, in both directions. Those that are open carry nothing more.
     pub fn revoke(&self, host: &str) {
         self.0.refusals.revoke(host);
+    }
+
+    pub fn administrators(&self) -> &Administrators {
+        &self.0.administrators
+    }
+
+    /// Cancelled once a replica has said that this administrator is revoked. A host's word is not enough, or a stolen one
+    /// could stop the command that revokes it.
+    pub fn dismissal(&self) -> &CancellationToken {
+        &self.0.dismissal
+    }
+
+    /// Whether `peer` refused the last link because this administrator is revoked.
+    pub fn is_dismissed_by(&self, peer: &Peer) -> bool {
+        self.refusals().get(peer).is_some_and(|cause| cause == DISMISSED)
     }
 
     /// Notes that a machine with this serial runs `scope` for the replica `name`, and returns the newest that is known to.
@@ -210,6 +234,9 @@ impl Node {
         if peer.role == Role::Ledger && welcome.as_ref().is_err_and(|why| why == REPLACED) {
             serials.replaced.cancel();
         }
+        if peer.role == Role::Ledger && welcome.as_ref().is_err_and(|why| why == DISMISSED) {
+            self.0.dismissal.cancel();
+        }
         // A release from before levels refuses, and says no more.
         let theirs = read_one::<Greeting>(&mut stream, MAX_GREETING_BYTES).await;
         let welcome = welcome.and(theirs.as_ref().map_or(Ok(()), |it| greeter.meet(peer, &it.standing)));
@@ -227,7 +254,10 @@ impl Node {
         mut services: Services,
     ) -> impl Future<Output = ()> + Send + use<> {
         listener.tune_for_links();
-        services.add(GREETING_SERVICE, &[Role::Administrator], |_, _| async {});
+        services.add(GREETING_SERVICE, Power::Look.roles(), |_, _| async {});
+        let administrators = self.0.administrators.clone();
+        services
+            .add(ROSTER_SERVICE, Power::Operate.roles(), move |_, link| administrators.clone().serve(link));
         let (services, node) = (Arc::new(services), self.0.clone());
         let mut limits = Limits::default();
         if self.0.me.role == Role::Ledger {
@@ -238,13 +268,17 @@ impl Node {
             async move {
                 let Some(peer) = tls::peer_of(stream.get_ref().1) else { return };
                 let serial = tls::serial_of(stream.get_ref().1);
-                match timeout(CONNECT_DEADLINE, services.greet((&peer, serial), Box::new(stream), &node))
-                    .await
+                let certificate = tls::certificate_of(stream.get_ref().1);
+                match timeout(
+                    CONNECT_DEADLINE,
+                    services.greet((&peer, serial, certificate), Box::new(stream), &node),
+                )
+                .await
                 {
                     Ok(Ok((handler, allowance, stream))) => {
                         admission.authenticated();
                         let mut link = allowance.limit(Link::new(stream));
-                        link.serial = serial;
+                        (link.serial, link.certificate) = (serial, certificate);
                         handler(peer, link).await;
                     }
                     Ok(Err(error)) => tracing::debug!(?peer, %error, "a link was not opened"),

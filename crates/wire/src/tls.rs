@@ -2,14 +2,26 @@
 
 use std::sync::Arc;
 
+use keelbox_chain::Digest;
 use keelbox_seal::{FixedDate, Identity, Peer, Serial};
 use rustls::{
-    ClientConfig, CommonState, Error, ServerConfig, client::Resumption, server::WebPkiClientVerifier,
+    ClientConfig, CommonState, DigitallySignedStruct, DistinguishedName, Error, ServerConfig,
+    SignatureScheme,
+    client::Resumption,
+    client::danger::HandshakeSignatureValid,
+    pki_types::{CertificateDer, UnixTime},
+    server::WebPkiClientVerifier,
+    server::danger::{ClientCertVerified, ClientCertVerifier},
     version::TLS13,
 };
 
+use crate::Administrators;
+
 /// TLS 1.3 with a certificate at both ends, and a full handshake every time.
-pub(crate) fn mutual(identity: &Identity) -> Result<(ClientConfig, ServerConfig), Error> {
+pub(crate) fn mutual(
+    identity: &Identity,
+    administrators: Administrators,
+) -> Result<(ClientConfig, ServerConfig), Error> {
     let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
     let roots = Arc::new(identity.roots());
     let mut client = ClientConfig::builder_with_details(provider.clone(), Arc::new(FixedDate))
@@ -18,17 +30,68 @@ pub(crate) fn mutual(identity: &Identity) -> Result<(ClientConfig, ServerConfig)
         .with_client_auth_cert(identity.chain(), identity.private_key())?;
     client.resumption = Resumption::disabled();
     let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build();
+    let authority = verifier.map_err(|error| Error::General(error.to_string()))?;
     let mut server = ServerConfig::builder_with_details(provider, Arc::new(FixedDate))
         .with_protocol_versions(&[&TLS13])?
-        .with_client_cert_verifier(verifier.map_err(|error| Error::General(error.to_string()))?)
+        .with_client_cert_verifier(Arc::new(Diallers { authority, administrators }))
         .with_single_cert(identity.chain(), identity.private_key())?;
     server.send_tls13_tickets = 0;
     Ok((client, server))
 }
 
+/// Takes the certificates of the fleet's authority, and those that the roster lists.
+#[derive(Debug)]
+struct Diallers {
+    authority: Arc<dyn ClientCertVerifier>,
+    administrators: Administrators,
+}
+
+impl ClientCertVerifier for Diallers {
+    fn verify_client_cert(
+        &self,
+        certificate: &CertificateDer,
+        intermediates: &[CertificateDer],
+        now: UnixTime,
+    ) -> Result<ClientCertVerified, Error> {
+        self.authority.verify_client_cert(certificate, intermediates, now).or_else(|error| {
+            self.administrators.roster().lists(certificate).then(ClientCertVerified::assertion).ok_or(error)
+        })
+    }
+
+    fn root_hint_subjects(&self) -> &[DistinguishedName] {
+        self.authority.root_hint_subjects()
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, Error> {
+        self.authority.verify_tls12_signature(message, certificate, signature)
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, Error> {
+        self.authority.verify_tls13_signature(message, certificate, signature)
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        self.authority.supported_verify_schemes()
+    }
+}
+
 /// Who is at the other end of a finished handshake.
 pub(crate) fn peer_of(connection: &CommonState) -> Option<Peer> {
     Peer::from_certificate(connection.peer_certificates()?.first()?).ok()
+}
+
+pub(crate) fn certificate_of(connection: &CommonState) -> Digest {
+    connection.peer_certificates().and_then(<[_]>::first).map(|it| Digest::of(it)).unwrap_or_default()
 }
 
 pub(crate) fn serial_of(connection: &CommonState) -> Serial {

@@ -4,6 +4,7 @@
 //! until the fleet is whole. So only one disk is ever lost at a time, unless the fault says otherwise.
 
 mod absences;
+mod administrators;
 mod clocks;
 mod clones;
 mod disks;
@@ -78,6 +79,7 @@ pub enum Fault {
     ExcuseReplica,
     GiveUpReplica,
     ReplaceReplica,
+    RevokeAdministrator,
 }
 
 impl Fault {
@@ -160,6 +162,7 @@ impl Fault {
             Fault::DrainHost => tenants::drain_host(episode).await,
             Fault::RotateSecret => tenants::rotate_secret(episode).await,
             Fault::DeleteTenant => tenants::delete(episode).await,
+            Fault::RevokeAdministrator => administrators::revoke(episode).await,
             Fault::Storm => Box::pin(storm(episode)).await,
             Fault::WrongClock => clocks::set_wrong(episode).await,
             Fault::Greedy => greedy::play(episode).await,

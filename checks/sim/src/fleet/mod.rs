@@ -1,5 +1,6 @@
 //! A Keelbox fleet in a [`World`].
 
+mod administrators;
 mod counters;
 mod releases;
 mod replicas;

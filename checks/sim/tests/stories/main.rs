@@ -4,6 +4,7 @@
 //! history is linearizable, and nobody who had a good copy was refused. Those about a ledger replica's disk and
 //! quorum are among the ledger's own tests.
 
+mod administrators;
 mod creation;
 mod first_draft;
 mod forced_ledger;

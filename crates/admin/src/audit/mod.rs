@@ -7,6 +7,7 @@
 //! The ledger's log skips slots too. Their anchors are in the trails of the replicas that witnessed them, among others
 //! that were never published, so the fences judge those as well.
 
+mod changes;
 mod hashes;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,6 +19,7 @@ use keelbox_chain::{
 };
 use serde::Serialize;
 
+pub use self::changes::{Change, Ordered};
 use crate::ledger::Forced;
 
 /// The chain breaks its rules: the ledger, or what was read from it, cannot be trusted.
@@ -98,6 +100,8 @@ pub struct Findings {
     pub reinstatements: Vec<Reinstatement>,
     /// Each time that the chain's group went on without most of its disks, perhaps before the tenant was created.
     pub forcings: Vec<Forced>,
+    /// What administrators have ordered from level 7 on, as far as the fences are retained.
+    pub changes: Vec<Ordered>,
     pub receipt: Option<Standing>,
 }
 
@@ -143,6 +147,7 @@ impl Audit {
             restores: Vec::new(),
             reinstatements: Vec::new(),
             forcings: Vec::new(),
+            changes: Vec::new(),
             receipt: None,
         };
         let (fences, last, hashes, oldest_anchor, strays) = Default::default();
@@ -323,6 +328,7 @@ impl Audit {
         (self.findings.expired, self.findings.skipped) =
             self.hashes.unseen().partition(|gap| self.oldest_anchor.is_none_or(|oldest| gap.last < oldest));
         self.findings.lost.sort_unstable();
+        self.findings.changes = changes::ordered(&self.fences);
         self.findings.receipt = self.receipt.as_ref().map(|receipt| self.standing(receipt));
         Ok(self.findings)
     }

@@ -17,7 +17,7 @@ use keelbox_chain::{FenceKind, Head, HostName, Lineage, Record, TenantId, Tenant
 use keelbox_enclave::admin::{Lost, Order, Outcome, Reinstatement, Sighting};
 pub use keelbox_enclave::{AWAITS_HOLDERS, LEDGER_WENT_BACK};
 use keelbox_ledger_client::{ForceId, HistoryError};
-use keelbox_seal::Role;
+use keelbox_seal::Power;
 use keelbox_wire::rpc;
 
 pub use self::{
@@ -243,7 +243,7 @@ impl Admin {
 
     /// Fails if a running host knows one of `names` as that of a tenant which the ledger has lost.
     pub async fn require_not_lost(&self, names: &[TenantName]) -> Result<()> {
-        if self.takes_lost_names || names.is_empty() || self.identity.peer.role != Role::Administrator {
+        if self.takes_lost_names || names.is_empty() || !self.identity.peer.role.may(Power::Look) {
             return Ok(());
         }
         let places = self.running_places().await?;

@@ -117,13 +117,20 @@ pub enum Outcome {
     Usage(HostReport, Counts),
     Secrets(Vec<Secret>),
     Copy(CopyState),
-    Verified { read_bytes: u64, unread: Option<Unread> },
-    Weight { bytes: u64 },
+    Verified {
+        read_bytes: u64,
+        unread: Option<Unread>,
+    },
+    Weight {
+        bytes: u64,
+    },
     Lost(Vec<Lost>),
     Leftover(Option<Leftover>),
     Seen(Vec<Lineage>),
     Beyond(Beyond),
     Sightings(Vec<Sighting>),
+    /// The caller's role lacks the power. Only roles of level 7 get this.
+    Forbidden(String),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -13,6 +13,7 @@ use anyhow::{Result, bail};
 use keelbox_admin::{Admin, DEFAULT_QUOTA_BYTES, survey::State};
 use keelbox_fleet::{Access, Cluster, Kind, LocalFleet, Shape, port};
 use keelbox_node::{self as node, process};
+use keelbox_seal::{Peer, Role};
 
 use self::{children::Children, delays::Delays};
 use crate::{
@@ -112,7 +113,7 @@ async fn keep_running(
     let (ca, admin_config) = (fleet.folder.ca(), fleet.folder.admin_config());
     let access = Access::read(&admin_config)?;
     let start = async {
-        let admin = operate::connect(&access, PATIENCE)?;
+        let admin = connect(fleet, &access).await?;
         bulk::create_missing(&admin, &access, "t", fleet.tenants, DEFAULT_QUOTA_BYTES, bulk::Deleted::Stay)
             .await?;
         settle(&admin).await?;
@@ -129,6 +130,16 @@ async fn keep_running(
         let (death, _) = children.next_death().await;
         say!("{death}");
     }
+}
+
+/// Once `admin.toml` is revoked, the fleet still starts: the folder has its authority.
+async fn connect(fleet: &LocalFleet, access: &Access) -> Result<Admin> {
+    let admin = operate::connect(access, PATIENCE)?;
+    if admin.heard_hosts().await.is_ok() || !admin.is_revoked_credential() {
+        return Ok(admin);
+    }
+    let credential = fleet.folder.credential(Peer::new(Role::Administrator, "keelbox-dev"))?;
+    operate::connect(&access.with_credential(credential), PATIENCE)
 }
 
 fn flags(args: &Args, fleet: &LocalFleet, kind: Kind) -> Vec<String> {

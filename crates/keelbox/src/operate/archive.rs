@@ -11,7 +11,6 @@ use keelbox_archive::{
 };
 use keelbox_chain::{Point, TenantName};
 use keelbox_node::process;
-use keelbox_seal::Role;
 use serde_json::json;
 
 use super::{
@@ -139,7 +138,7 @@ pub async fn run(fleet: &Fleet, command: Command) -> Result<()> {
 }
 
 async fn archive(fleet: &Fleet, args: &Run) -> Result<()> {
-    let (admin, access) = fleet.as_at_least(Role::Archiver)?;
+    let (admin, access) = fleet.as_archiver()?;
     let usual = (access.hosts.len().div_ceil(SHARDS.0) as u32).clamp(SHARDS.1, MAX_SHARDS);
     let retention = Retention(args.keep.unwrap_or(USUAL_KEEP));
     let terms = Terms { shards: args.shards.unwrap_or(usual), fleet: &access.credential.ca, retention };

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use anyhow::{Context, Result, anyhow, ensure};
 use keelbox_admin::{
     Code,
-    audit::{Findings, Reinstatement, Slots, Standing},
+    audit::{Change, Findings, Ordered, Reinstatement, Slots, Standing},
     ledger::Forced,
 };
 use keelbox_chain::{Departure, PublicKey, Record, TenantName};
@@ -132,6 +132,7 @@ fn describe(findings: &Findings) {
         say!("At {time} the chain's group was forced to go on without the disks of {lost}.");
     }
     findings.reinstatements.iter().for_each(describe_reinstatement);
+    findings.changes.iter().for_each(describe_order);
     if findings.deleted {
         say!("Slot {anchor} deleted the tenant.");
     }
@@ -151,6 +152,24 @@ fn describe(findings: &Findings) {
         }
         Some(Standing::Foreign) => say!("FOREIGN: this tenant's key did not sign the receipt."),
     }
+}
+
+fn describe_order(Ordered { slot, by, change }: &Ordered) {
+    let deed = match change {
+        Change::Create => "created the tenant".into(),
+        Change::Delete => "ordered the deletion".into(),
+        Change::Restore => "ordered the restore".into(),
+        Change::Reinstate => "ordered the reinstatement".into(),
+        Change::RotateSecret => "rotated the secret".into(),
+        Change::SetQuota { bytes } => format!("set the quota to {}", super::size(*bytes)),
+        Change::Suspend => "suspended the tenant".into(),
+        Change::Resume => "resumed the tenant".into(),
+        Change::AddCredential { label } => format!("added the credential {label}"),
+        Change::RevokeCredential { label } => format!("revoked the credential {label}"),
+        Change::Move { to } => format!("moved the tenant to {to}"),
+        Change::Other => "gave an order; no change shows, or the fence before it has expired".into(),
+    };
+    say!("Slot {slot}: {by} {deed}.");
 }
 
 fn describe_reinstatement(it: &Reinstatement) {

@@ -8,7 +8,6 @@ use keelbox_admin::{Admin, Code, ledger::lost_disks};
 use keelbox_chain::HostName;
 use keelbox_fleet::{Access, Replaced};
 use keelbox_ledger_client::{GroupStatus, protocol::Members};
-use keelbox_node::process;
 
 use super::{
     Fleet,
@@ -87,7 +86,7 @@ The running fleet changes only once the new machine starts.")]
 }
 
 pub fn run(fleet: &Fleet, command: Command) -> Result<ExitCode> {
-    process::block_on(1, async {
+    super::block_on(1, async {
         let (admin, access) = fleet.as_administrator()?;
         match command {
             Command::GiveUp { replicas, yes } => give_up(&admin, &access, &replicas, yes).await,

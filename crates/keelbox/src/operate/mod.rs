@@ -1,5 +1,6 @@
 //! The commands that act on a running fleet.
 
+mod admin;
 mod archive;
 mod attempts;
 mod audit;
@@ -22,17 +23,21 @@ mod usage;
 use std::{path::PathBuf, process::ExitCode, sync::LazyLock, time::Duration};
 
 use anyhow::{Context, Result, anyhow, ensure};
+use futures::FutureExt;
 use keelbox_admin::{Admin, Code, Place};
 use keelbox_fleet::{Access, FleetFolder, Node, port};
 use keelbox_machine::Machine;
 use keelbox_node::{parse_size, process};
-use keelbox_seal::Role;
+use keelbox_seal::{Power, Role};
+use tokio::sync::SetOnce;
 
 /// Much more would overflow the clock.
 const MOST_PATIENCE: Duration = Duration::from_secs(100 * 365 * 86_400);
 
 /// Shared by a command's connections, so that what one hears of the fleet's level holds for all.
 static MACHINE: LazyLock<Machine> = LazyLock::new(Machine::os);
+/// Set once the command's credential is known to be revoked.
+static DISMISSED: SetOnce<String> = SetOnce::const_new();
 
 #[derive(clap::Args)]
 pub struct Fleet {
@@ -63,19 +68,46 @@ impl Fleet {
     }
 
     fn as_administrator(&self) -> Result<(Admin, Access)> {
-        self.as_at_least(Role::Administrator)
+        self.with_power(Power::Operate)
     }
 
-    fn as_at_least(&self, enough: Role) -> Result<(Admin, Access)> {
+    fn with_power(&self, power: Power) -> Result<(Admin, Access)> {
         let access = self.access()?;
-        let role = access.credential.peer.role;
-        let allowed = if role == Role::Archiver { "archive run" } else { "audit" };
+        let peer = &access.credential.peer;
+        let allowed = if peer.role == Role::Archiver { "archive run" } else { "audit" };
         ensure!(
-            role == Role::Administrator || role == enough,
+            peer.role.may(Power::Look),
             Code::Forbidden.saying(format!("{} only allows `keelbox {allowed}`", access.path.display()))
         );
-        Ok((connect(&access, self.timeout)?, access))
+        peer.require(power).map_err(|cause| Code::Forbidden.saying(cause))?;
+        self.until_revoked(access)
     }
+
+    fn as_archiver(&self) -> Result<(Admin, Access)> {
+        match self.access()? {
+            access if access.credential.peer.role == Role::Archiver => self.until_revoked(access),
+            _ => self.as_administrator(),
+        }
+    }
+
+    /// A connection that ends the command once its credential is revoked.
+    fn until_revoked(&self, access: Access) -> Result<(Admin, Access)> {
+        let admin = connect(&access, self.timeout)?;
+        tokio::spawn(admin.dismissed().map(|error| DISMISSED.set(error.to_string())));
+        Ok((admin, access))
+    }
+}
+
+/// Runs a command, unless the fleet leaves this program or its credential behind first.
+fn block_on(threads: usize, command: impl Future<Output = Result<ExitCode>>) -> Result<ExitCode> {
+    process::block_on(threads, async {
+        tokio::select! {
+            biased;
+            outdated = MACHINE.levels.outdated() => Err(outdated.into()),
+            cause = DISMISSED.wait() => Err(Code::Forbidden.saying(cause).into()),
+            ended = command => ended,
+        }
+    })
 }
 
 pub fn connect(access: &Access, patience: Duration) -> Result<Admin> {
@@ -112,6 +144,9 @@ pub enum Command {
     /// Serve a certificate from a public authority, which browsers trust
     #[command(subcommand)]
     Certificate(certificate::Command),
+    /// Issue, list and revoke administrators' credentials
+    #[command(subcommand)]
+    Admin(admin::Command),
     /// Say whether a host or a replica can be stopped now, or wait until it can
     CanStop(upgrade::CanStop),
     /// Finish an upgrade that was made one node at a time
@@ -132,15 +167,16 @@ pub fn run(fleet: &Fleet, command: Command) -> Result<ExitCode> {
         match command {
             Command::Audit(args) => return audit::run(fleet, args).await,
             Command::Tenant(command) => return tenant::run(fleet, command).await,
+            Command::Admin(command) => admin::run(fleet, command).await?,
             Command::Archive(command) => archive::run(fleet, command).await?,
             Command::Usage(args) => return usage::run(fleet, &args).await,
             Command::Reinstate(args) => return reinstate::run(&fleet.as_administrator()?.0, &args).await,
             Command::Status(args) => {
-                let (admin, access) = fleet.as_administrator()?;
+                let (admin, access) = fleet.with_power(Power::Look)?;
                 status::run(&admin, &access, &args).await?;
             }
             Command::Top(args) => {
-                let (admin, access) = fleet.as_administrator()?;
+                let (admin, access) = fleet.with_power(Power::Look)?;
                 top::run(&admin, &access, &args).await?;
             }
             Command::Host(command) => {
@@ -148,7 +184,7 @@ pub fn run(fleet: &Fleet, command: Command) -> Result<ExitCode> {
                 host::run(&admin, &access, command).await?;
             }
             Command::CanStop(args) => {
-                let (admin, access) = fleet.as_administrator()?;
+                let (admin, access) = fleet.with_power(Power::Look)?;
                 upgrade::can_stop(&admin, &access, &args, fleet.timeout).await?;
             }
             Command::Upgrade(command) => upgrade::run(&fleet.as_administrator()?.0, command).await?,
@@ -158,11 +194,5 @@ pub fn run(fleet: &Fleet, command: Command) -> Result<ExitCode> {
         }
         Ok(ExitCode::SUCCESS)
     };
-    process::block_on(process::cores().min(8), async {
-        tokio::select! {
-            biased;
-            outdated = MACHINE.levels.outdated() => Err(outdated.into()),
-            ended = running => ended,
-        }
-    })
+    block_on(process::cores().min(8), running)
 }

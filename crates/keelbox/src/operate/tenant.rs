@@ -9,11 +9,12 @@ use keelbox_admin::{
 };
 use keelbox_chain::{HostName, TenantName};
 use keelbox_fleet::{Access, Cluster, FleetFolder, Node, files};
+use keelbox_seal::Power;
 
 use super::{Fleet, attempts::Attempts, backup, bulk, leftovers, parse_size, recover, size, status};
 use crate::output::{self, Progress, progress, say};
 
-const CA_FILE: &str = "ca.pem";
+pub const CA_FILE: &str = "ca.pem";
 
 #[derive(clap::Subcommand)]
 #[command(after_help = "\
@@ -127,6 +128,17 @@ Example:
     },
 }
 
+impl Command {
+    /// For an early and clear refusal. The nodes decide.
+    fn power(&self) -> Power {
+        match self {
+            Self::List { .. } | Self::Show { .. } => Power::Look,
+            Self::Create { force: false, .. } | Self::SetQuota { .. } => Power::Provision,
+            _ => Power::Operate,
+        }
+    }
+}
+
 #[derive(clap::Args)]
 pub struct Format {
     /// Print JSON
@@ -135,7 +147,7 @@ pub struct Format {
 }
 
 pub async fn run(fleet: &Fleet, command: Command) -> Result<ExitCode> {
-    let (admin, access) = fleet.as_administrator()?;
+    let (admin, access) = fleet.with_power(command.power())?;
     match command {
         Command::Create { name, quota, host, attempts, force, format } => {
             output::require_open()?;

@@ -5,6 +5,7 @@ use std::{path::PathBuf, process::ExitCode};
 use anyhow::{Context, Result};
 use keelbox_admin::usage::{Seen, TenantUsage};
 use keelbox_fleet::files;
+use keelbox_seal::Power;
 
 use super::{Fleet, size, tenant::Format};
 use crate::output::{self, say};
@@ -31,7 +32,7 @@ pub struct Args {
 }
 
 pub async fn run(fleet: &Fleet, args: &Args) -> Result<ExitCode> {
-    let (admin, access) = fleet.as_administrator()?;
+    let (admin, access) = fleet.with_power(Power::Look)?;
     let path = args.seen.clone().unwrap_or_else(|| access.folder().join("usage-seen"));
     let reading = admin.usage().await?;
     let usage = files::update(&path, |bytes| {

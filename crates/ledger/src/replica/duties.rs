@@ -89,8 +89,9 @@ async fn choose_leader(incarnation: &Incarnation, raft: &Raft) -> io::Result<()>
     let group = &incarnation.group;
     let (mut candidate, mut since) = (None, Instant::now());
     // A peer's answer is up to one poll old, so it is held against what was applied two rounds ago.
-    let mut applied = [0; 3];
+    let (mut applied, mut decrees_shared) = ([0; 3], 0);
     loop {
+        incarnation.share_roster(&mut decrees_shared);
         let status = group.status();
         group.metrics.show(&status, &group.members()[group.me]);
         group.metrics.log_entries.set(incarnation.store.log.entries_in_memory() as i64);

@@ -4,7 +4,7 @@ use std::{io, sync::Arc, time::Duration};
 
 use keelbox_chain::TenantId;
 use keelbox_ledger_client::{Order, Waiver};
-use keelbox_seal::{Peer, Role, Serial};
+use keelbox_seal::{Peer, Power, Role, Serial};
 use keelbox_wire::{Link, rpc};
 use tokio::time::sleep;
 
@@ -48,7 +48,11 @@ pub(super) async fn serve(group: Arc<Group>, peer: Peer, link: Link) -> io::Resu
     // The charge also keeps one tenant from queueing thousands of readings ahead of everybody else's.
     let reply_bytes = |inquiry: &Inquiry| match inquiry {
         Inquiry::History { .. } | Inquiry::Trail { .. } | Inquiry::Holder { .. } => READING_BYTES,
-        Inquiry::Status | Inquiry::Addresses { .. } | Inquiry::InheritedTime { .. } | Inquiry::Order(_) => 0,
+        Inquiry::Status
+        | Inquiry::Addresses { .. }
+        | Inquiry::InheritedTime { .. }
+        | Inquiry::Order(_)
+        | Inquiry::Decrees { .. } => 0,
     };
     rpc::serve_large(link, reply_bytes, |inquiry| {
         let (group, peer) = (group.clone(), peer.clone());
@@ -75,8 +79,17 @@ async fn answer(group: &Group, peer: &Peer, serial: Serial, inquiry: Inquiry) ->
             }
             (asked < directory.groups()).then(|| Finding::Addresses(directory.whereabouts(asked)))
         }
+        Inquiry::Decrees { .. } if peer.role != Role::Ledger => Some(Finding::Forbidden),
+        Inquiry::Decrees { summary } => {
+            let roster = group.process.directory.node().administrators().roster();
+            Some(Finding::Decrees(if roster.summary() == summary {
+                Vec::new()
+            } else {
+                roster.decrees().to_vec()
+            }))
+        }
         _ if peer.role == Role::Ledger => Some(Finding::Forbidden),
-        Inquiry::Order(_) if peer.role != Role::Administrator => Some(Finding::Forbidden),
+        Inquiry::Order(_) if !peer.role.may(Power::Operate) => Some(Finding::Forbidden),
         Inquiry::Order(order @ Order { waiver: Waiver::GiveUp(absent), .. }) => {
             group.incarnation()?.give_up(&order, absent).await.then_some(Finding::Obeyed)
         }

@@ -131,6 +131,10 @@ pub(super) async fn hold(incarnation: Arc<Incarnation>, raft: Raft) -> io::Resul
 async fn lead(incarnation: &Incarnation, raft: &Raft, term: Term) -> io::Result<()> {
     for stretch in u64::from(u32::from_le_bytes(incarnation.group.process.machine.random())).. {
         await_quorum(raft).await;
+        // Before the first notice, since a client takes the level in that for the fleet's.
+        incarnation.group.process.machine.levels.hear_at_least(incarnation.store.state.lock().stored.level);
+        let mut decrees_shared = 0;
+        incarnation.share_roster(&mut decrees_shared);
         tracing::info!(group = incarnation.group.number, term = term.number, "leading");
         let (submissions, queue) = mpsc::unbounded_channel();
         let (errands, collector) = collector::new();
@@ -147,8 +151,15 @@ async fn lead(incarnation: &Incarnation, raft: &Raft, term: Term) -> io::Result<
         incarnation.leader.send_replace(Some(leader.clone()));
         incarnation.keep_time();
         let (now, logged) = (Instant::now(), incarnation.store.state.lock().stored.time);
-        let proposer =
-            Proposer { incarnation, raft, leader: &leader, last_entry: now, stamped: (now, logged) };
+        let proposer = Proposer {
+            incarnation,
+            raft,
+            leader: &leader,
+            last_entry: now,
+            stamped: (now, logged),
+            decrees_shared,
+            level_told: Level::FIRST,
+        };
         tokio::select! {
             biased;
             () = collector.run(incarnation, &leader), if incarnation.has_witnesses() => {}
@@ -221,6 +232,8 @@ struct Proposer<'a> {
     last_entry: Instant,
     /// When an entry last moved the log's time, and to what.
     stamped: (Instant, LedgerTime),
+    decrees_shared: usize,
+    level_told: Level,
 }
 
 impl Proposer<'_> {
@@ -290,6 +303,8 @@ impl Proposer<'_> {
         if let Some(failed) = round.command.take() {
             round.writes = failed.writes.clone();
         }
+        // Its answer comes last, and goes to nobody.
+        round.writes.extend(self.incarnation.missing_decrees());
         let forcings = self.incarnation.owed();
         if round.writes.is_empty() && !self.is_time_due() && forcings.is_empty() {
             return Ok(read_index(self.raft));
@@ -330,16 +345,24 @@ impl Proposer<'_> {
         if is_new { standing.newest } else { standing.needed() }
     }
 
-    fn finish(&self, round: Round, answers: Vec<Answer>) {
+    fn finish(&mut self, round: Round, answers: Vec<Answer>) {
+        // Before any answer, so that each link sends the new decrees first.
+        self.incarnation.share_roster(&mut self.decrees_shared);
         let writes = round.command.as_ref().map_or(&[][..], |command| &command.writes);
         self.incarnation.group.metrics.count(writes, &answers, round.began.elapsed());
         *self.incarnation.led_at.lock() = Some(round.began);
         let levels = &self.incarnation.group.process.machine.levels;
+        let level_before = self.level_told;
         if round.command.is_some() {
             let level = self.incarnation.store.state.lock().stored.level;
             levels.hear(FleetLevel { level, is_confirmed: true });
+            self.level_told = level;
         }
-        if writes.iter().any(|write| matches!(write, Write::Revoke(..) | Write::RaiseLevel(_))) {
+        if self.level_told != level_before
+            || writes
+                .iter()
+                .any(|write| matches!(write, Write::Revoke(..) | Write::Enact(_) | Write::Decrees(_)))
+        {
             // Every link looks at its notice again.
             self.incarnation.leader.send_modify(|_| ());
         }

@@ -23,6 +23,7 @@ mod peers;
 mod presence;
 mod reach;
 mod reads;
+mod roster;
 mod rounds;
 mod standings;
 mod stream;
@@ -44,7 +45,7 @@ pub use config::{ReplicaConfig, Retention};
 use futures::future::join_all;
 use keelbox_ledger_client::witness_protocol::WITNESS_SERVICE;
 use keelbox_machine::{Machine, level::mark};
-use keelbox_seal::{Bundle, Label, Role};
+use keelbox_seal::{Bundle, Label, Power, Role};
 use keelbox_wire::{Node, Services};
 use prometheus_client::registry::Registry;
 use tokio::sync::{Semaphore, mpsc};
@@ -58,7 +59,7 @@ use self::{group::Group, metrics::Metrics};
 use crate::{
     ReplicaStatus,
     directory::{Directory, service_of},
-    protocol::{BATCH_SERVICE, INQUIRY_SERVICE},
+    protocol::{BATCH_SERVICE, FIRST_GROUP, INQUIRY_SERVICE},
     store::Store,
 };
 
@@ -152,6 +153,9 @@ impl Replica {
         }));
         let serving = node.serve(listener, services(&groups, &process.stopping));
         tasks.spawn(process.stopping.clone().run_until_cancelled_owned(serving));
+        if !groups.contains_key(&FIRST_GROUP) {
+            tasks.spawn(process.stopping.clone().run_until_cancelled_owned(roster::follow(process.clone())));
+        }
         tasks.spawn(process.stopping.clone().run_until_cancelled_owned(inquiries::advertise(
             process.clone(),
             groups.keys().copied().collect(),
@@ -225,7 +229,7 @@ fn memberships(
 }
 
 fn services(groups: &Groups, stopping: &CancellationToken) -> Services {
-    const CLIENTS: &[Role] = &[Role::Enclave, Role::Administrator, Role::Auditor, Role::Archiver];
+    let clients_and = |other| [&[Role::Enclave, Role::Auditor, other], Power::Look.roles()].concat();
     let mut services = Services::new();
     macro_rules! serve {
         ($name:expr, $roles:expr, $handler:path) => {
@@ -242,13 +246,9 @@ fn services(groups: &Groups, stopping: &CancellationToken) -> Services {
             }
         };
     }
-    serve!(BATCH_SERVICE, CLIENTS, clients::serve);
+    serve!(BATCH_SERVICE, &clients_and(Role::Archiver), clients::serve);
     serve!(WITNESS_SERVICE, &[Role::Enclave], witnessing::serve);
-    serve!(
-        INQUIRY_SERVICE,
-        &[Role::Enclave, Role::Administrator, Role::Auditor, Role::Ledger],
-        inquiries::serve
-    );
+    serve!(INQUIRY_SERVICE, &clients_and(Role::Ledger), inquiries::serve);
     serve!(messages::CALL_SERVICE, &[Role::Ledger], peers::serve);
     serve!(messages::STREAM_SERVICE, &[Role::Ledger], stream::serve);
     for service in [messages::CALL_SERVICE, messages::STREAM_SERVICE] {

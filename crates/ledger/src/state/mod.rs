@@ -32,7 +32,7 @@ use keelbox_machine::{
     level::Level,
     planted::{self, Bug},
 };
-use keelbox_seal::Revocation;
+use keelbox_seal::{Revocation, Roster};
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::{
@@ -123,6 +123,9 @@ pub(crate) struct Stored {
     /// The fleet's: the highest that an order, a leader or a fence has named.
     #[serde(deserialize_with = "absent_in_old_formats")]
     pub level: Level,
+    /// Empty before level 7, so an older release loses nothing when it passes over this.
+    #[serde(deserialize_with = "absent_in_old_formats")]
+    pub roster: Roster,
 }
 
 impl Stored {
@@ -263,6 +266,9 @@ impl State {
         if let Some(force) = self.forcing_against(write) {
             return Answer::Verdict(Verdict::Forced(force));
         }
+        if write.record().is_some_and(|record| self.is_ordered_by_revoked(record)) {
+            return Answer::Forbidden;
+        }
         let terms = Terms { full: command.full, skips_slots: command.skips_slots };
         let with_room = Terms { full: false, ..terms };
         match write {
@@ -321,6 +327,8 @@ impl State {
                 self.stored.level = self.stored.level.max(*level);
                 Answer::Flag(true)
             }
+            Write::Enact(decree) => Answer::Flag(self.stored.roster.enact(decree).is_ok()),
+            Write::Decrees(decrees) => Answer::Flag(self.stored.roster.merge(decrees)),
             Write::SetDraining(host, true) => Answer::Flag(self.stored.draining.insert(host.clone())),
             Write::SetDraining(host, false) => Answer::Flag(self.stored.draining.remove(host)),
         }
@@ -330,6 +338,12 @@ impl State {
         self.changes.push(Change::Revoked(host.clone()));
         self.stored.revoked.insert(host.clone());
         Answer::Flag(true)
+    }
+
+    /// A host can hold a fence back for as long as it likes. One that has landed keeps its answer when it is sent again.
+    fn is_ordered_by_revoked(&self, record: &Record) -> bool {
+        record.asked_by().is_some_and(|label| self.stored.roster.has_ended(label))
+            && self.chain(record.tenant()).is_none_or(|chain| chain.head.admits(record).is_ok())
     }
 
     /// Whether `write` would end a generation of which a majority may have witnessed more anchors.

@@ -15,7 +15,7 @@ use keelbox_region::Chunk;
 use keelbox_wire::{Link, rpc};
 use tokio::sync::Semaphore;
 
-use super::{backup::next_chunk, changes::Changes, unsealable};
+use super::{Caller, backup::next_chunk, changes::Changes, unsealable};
 
 /// A reply takes no more chunks once it has this many bytes.
 const COPY_BYTES: usize = 4 << 20;
@@ -35,17 +35,20 @@ impl Supplier {
         Self { enclave, changes, readers: Semaphore::new(READERS) }
     }
 
-    pub async fn serve(self: Arc<Self>, link: Link) {
+    pub async fn serve(self: Arc<Self>, caller: Caller, link: Link) {
         // A reply is in memory twice while it is encoded.
         let reply_bytes =
             |request: &_| if matches!(request, ArchiveRequest::Copy { .. }) { 2 * COPY_BYTES } else { 0 };
-        rpc::serve_large(link, reply_bytes, |request| self.clone().answer(request)).await;
+        rpc::serve_large(link, reply_bytes, |request| self.clone().answer(caller.clone(), request)).await;
     }
 
-    async fn answer(self: Arc<Self>, request: ArchiveRequest) -> Result<ArchiveReply, Error> {
+    async fn answer(self: Arc<Self>, caller: Caller, request: ArchiveRequest) -> Result<ArchiveReply, Error> {
         match request {
             ArchiveRequest::Changes(cursor) => Ok(self.changes.since(cursor)),
-            ArchiveRequest::Copy { name, tenant, have } => self.copy(&name, tenant, &have).await,
+            ArchiveRequest::Copy { name, tenant, have } => {
+                caller.confirm(self.enclave.env(), Some(&name)).await?;
+                self.copy(&name, tenant, &have).await
+            }
             ArchiveRequest::Stored(points) => {
                 self.changes.note_stored(points);
                 Ok(ArchiveReply::Done)

@@ -7,7 +7,7 @@ use keelbox_region::{Chunk, Error as RegionError, Extent, Folder};
 use keelbox_wire::{Link, Sender};
 use tokio::time::timeout;
 
-use super::{link_failed, unsealable};
+use super::{Caller, link_failed, unsealable};
 use keelbox_enclave::{
     Enclave, Error, Pinned,
     admin::{Piece, Tally},
@@ -21,16 +21,22 @@ const STALLED_READER: Duration = Duration::from_secs(60);
 
 type Pieces = Sender<Result<Piece, Error>>;
 
-pub(super) async fn serve(enclave: Enclave, link: Link) {
+pub(super) async fn serve(enclave: Enclave, caller: Caller, link: Link) {
     let (mut pieces, mut requests) = link.split::<Result<Piece, Error>, TenantName>();
     let Ok(name) = requests.recv().await else { return };
-    if let Err(error) = send_all(&enclave, &name, &mut pieces).await {
+    if let Err(error) = send_all(&enclave, &caller, &name, &mut pieces).await {
         tracing::warn!(tenant = %name, %error, "a backup failed");
         let _ = timeout(STALLED_READER, pieces.send(&Err(error))).await;
     }
 }
 
-async fn send_all(enclave: &Enclave, name: &TenantName, pieces: &mut Pieces) -> Result<(), Error> {
+async fn send_all(
+    enclave: &Enclave,
+    caller: &Caller,
+    name: &TenantName,
+    pieces: &mut Pieces,
+) -> Result<(), Error> {
+    caller.confirm(enclave.env(), Some(name)).await?;
     let (machine, pinned) = (enclave.machine(), enclave.pin(name).await?);
     let head = pinned.head.clone();
     let key =

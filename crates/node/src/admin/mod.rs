@@ -8,13 +8,16 @@ mod backup;
 mod changes;
 mod inspect;
 mod orders;
+mod permit;
 mod recover;
 mod restore;
+mod roster;
 mod unpack;
 
 use std::{path::Path, sync::Arc};
 
-use keelbox_seal::Role;
+use futures::FutureExt;
+use keelbox_seal::{Power, Role};
 use keelbox_wire::{Services, rpc};
 use prometheus_client::registry::Registry;
 
@@ -23,25 +26,36 @@ use keelbox_enclave::{
     admin::{ARCHIVE_SERVICE, BACKUP_SERVICE, ORDERS_SERVICE, RECOVER_SERVICE, RESTORE_SERVICE},
 };
 use keelbox_placement::Placer;
+use permit::Caller;
 
 pub(crate) fn register(placer: &Placer, disk: &Path, services: &mut Services, registry: &mut Registry) {
-    const ROLES: &[Role] = &[Role::Administrator];
+    const ROLES: &[Role] = Power::Operate.roles();
+    let first_reading = roster::start(placer.enclave().env().clone(), disk.to_owned());
     let restorer = Arc::new(restore::Restorer::new(placer.clone(), disk));
     let changes = changes::Changes::new(placer.enclave().clone());
     registry.register_collector(Box::new(changes.clone()));
     let served = (placer.clone(), restorer.clone(), changes.clone());
-    services.add(ORDERS_SERVICE, ROLES, move |_, link| {
-        let (placer, restorer, changes) = served.clone();
-        rpc::serve(link, move |order| orders::obey(placer.clone(), restorer.clone(), changes.clone(), order))
+    services.add(ORDERS_SERVICE, Power::Look.roles(), move |peer, link| {
+        let ((placer, restorer, changes), caller) = (served.clone(), Caller::new(peer, &link));
+        let obey = move |order| {
+            orders::obey(placer.clone(), restorer.clone(), changes.clone(), caller.clone(), order)
+        };
+        first_reading.clone().then(|()| rpc::serve(link, obey))
     });
     let served = placer.enclave().clone();
-    services.add(BACKUP_SERVICE, ROLES, move |_, link| backup::serve(served.clone(), link));
-    services.add(RESTORE_SERVICE, ROLES, move |_, link| restorer.clone().serve(link));
+    services.add(BACKUP_SERVICE, ROLES, move |peer, link| {
+        backup::serve(served.clone(), Caller::new(peer, &link), link)
+    });
+    services.add(RESTORE_SERVICE, ROLES, move |peer, link| {
+        restorer.clone().serve(Caller::new(peer, &link), link)
+    });
     let recoverer = Arc::new(recover::Recoverer::new(placer.clone(), disk));
-    services.add(RECOVER_SERVICE, ROLES, move |_, link| recoverer.clone().serve(link));
+    services.add(RECOVER_SERVICE, ROLES, move |peer, link| {
+        recoverer.clone().serve(Caller::new(peer, &link), link)
+    });
     let supplier = Arc::new(archive::Supplier::new(placer.enclave().clone(), changes));
-    services.add(ARCHIVE_SERVICE, &[Role::Administrator, Role::Archiver], move |_, link| {
-        supplier.clone().serve(link)
+    services.add(ARCHIVE_SERVICE, &[ROLES, &[Role::Archiver]].concat(), move |peer, link| {
+        supplier.clone().serve(Caller::new(peer, &link), link)
     });
 }
 

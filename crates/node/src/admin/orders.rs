@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use keelbox_chain::{Descriptor, FenceKind, Generation, Head, HostName, TenantName};
+use keelbox_chain::{Descriptor, FenceKind, Generation, Head, HostName, Label, TenantName};
 use keelbox_ledger_client::Verdict;
 use keelbox_seal::Secret;
 use tokio::time::timeout;
@@ -10,6 +10,7 @@ use tokio::time::timeout;
 use super::{
     changes::Changes,
     inspect::{inspect, verify},
+    permit::{Caller, power_for},
     restore::Restorer,
     unsealable,
 };
@@ -24,9 +25,16 @@ pub(super) async fn obey(
     placer: Placer,
     restorer: Arc<Restorer>,
     changes: Changes,
+    caller: Caller,
     order: Order,
 ) -> Result<Outcome, Error> {
     let (enclave, env) = (placer.enclave(), placer.enclave().env());
+    if let Err(cause) = caller.peer.require(power_for(&order)) {
+        return Ok(Outcome::Forbidden(cause));
+    }
+    caller.confirm_for(env, &order).await?;
+    let label = caller.label();
+    let asked_by = label.as_ref();
     match order {
         Order::Report => return Ok(Outcome::Report(report(&placer, &changes).await)),
         Order::Usage => {
@@ -49,17 +57,17 @@ pub(super) async fn obey(
         Order::Create(creation) => {
             let (mirrors, _counted) = admit(&placer, &creation).await?;
             let Creation { name, after, secret, quota_bytes, .. } = &creation;
-            enclave.create_after(*after, name, secret, *quota_bytes, mirrors, None).await?;
+            enclave.create_after(*after, name, secret, *quota_bytes, mirrors, asked_by).await?;
         }
         Order::Amend { name, generation, change, from_outside } => {
-            tracing::info!(tenant = %name, ?change, from_outside, "the administrator changes a tenant");
+            tracing::info!(tenant = %name, ?change, from_outside, by = caller.peer.name, "an administrator changes a tenant");
             if from_outside {
-                amend_from_outside(env, &name, generation, &change).await?;
+                amend_from_outside(env, &name, generation, &change, asked_by).await?;
             } else {
                 let env = env.clone();
                 let kind = kind_of(&change);
                 let edit = move |head: &Head, next: &mut _| apply(&change, &env, generation, head, next);
-                enclave.amend(&name, kind, edit).await?;
+                enclave.amend_for(asked_by, &name, kind, edit).await?;
             }
         }
         Order::KeepStill(name) => {
@@ -68,7 +76,7 @@ pub(super) async fn obey(
         }
         Order::Weigh(name) => return Ok(Outcome::Weight { bytes: placer.copy_bytes(&name).await }),
         Order::MoveHere(name, generation) => {
-            placer.move_here(&name, generation).await?;
+            placer.move_here(&name, generation, asked_by).await?;
             // A refused tenant's owner fences too.
             enclave.tenant(&name).await?.served().await?;
         }
@@ -80,7 +88,7 @@ pub(super) async fn obey(
         Order::Beyond(head) => return env.look_beyond(head).await.map(Outcome::Beyond),
         Order::Sightings(names) => return Ok(Outcome::Sightings(env.sightings(&names))),
         Order::ReportedBy(keeper) => return Ok(Outcome::Sightings(env.reported_by(&keeper))),
-        Order::Reinstate(choice) => env.reinstate(&choice, None).await?,
+        Order::Reinstate(choice) => env.reinstate(&choice, asked_by).await?,
         Order::Leftover(tenant) => return Ok(Outcome::Leftover(env.mirrors.leftover_of(tenant).await)),
         Order::Discard(tenant) => {
             // Until its fence lands, a restore's segments look like leftovers.
@@ -163,6 +171,7 @@ async fn amend_from_outside(
     name: &TenantName,
     generation: Generation,
     change: &Change,
+    asked_by: Option<&Label>,
 ) -> Result<(), Error> {
     let (group, tenant) = (env.ledger.group_of(name), env.undisputed_head(name).await?.tenant());
     let frozen = env.ledger.bar(group, tenant, generation).await.map_err(Error::try_again)?;
@@ -171,7 +180,7 @@ async fn amend_from_outside(
     apply(change, env, generation, &head, &mut descriptor)?;
     let key = env.keys.unseal_key(tenant, &descriptor.sealed_key).map_err(unsealable)?;
     let fence = head.next_fence(kind_of(change), descriptor, env.machine.random(), &key.signing_key());
-    let fence = env.stamped(fence, None, &key.signing_key());
+    let fence = env.stamped(fence, asked_by, &key.signing_key());
     match env.append_fence(&fence, None).await? {
         Verdict::Published => Ok(()),
         _ => Err(Error::try_again("the ledger did not take the fence")),

@@ -20,7 +20,7 @@ use keelbox_wire::{Link, Receiver, Sender};
 use tokio::{sync::Semaphore, time::timeout};
 
 use super::{
-    link_failed,
+    Caller, link_failed,
     orders::admit,
     unpack::{Placed, clear, next, unpack},
     unsealable,
@@ -46,7 +46,7 @@ impl Recoverer {
         Self { placer, scratch, turns }
     }
 
-    pub async fn serve(self: Arc<Self>, link: Link) {
+    pub async fn serve(self: Arc<Self>, caller: Caller, link: Link) {
         let ((mut replies, mut orders), machine) = (link.split(), self.placer.enclave().machine());
         let Ok(RestoreOrder::Recover(order)) = next(&mut orders).await else { return };
         let Ok(turn) = timeout(TURN_WAIT, self.turns.acquire()).await else {
@@ -56,13 +56,14 @@ impl Recoverer {
         };
         let (scratch, disk) =
             (self.scratch.join(TenantId(machine.random()).to_string()), machine.disk.clone());
-        let outcome = self.recover(&order.0, &order.1, &scratch, &mut replies, &mut orders).await;
+        let outcome = self.recover(&caller, &order.0, &order.1, &scratch, &mut replies, &mut orders).await;
         let _ = tokio::join!(machine.blocking(move || clear(&*disk, &scratch)), replies.send(&outcome));
         drop(turn);
     }
 
     async fn recover(
         &self,
+        caller: &Caller,
         source: &Source,
         creation: &Creation,
         scratch: &Path,
@@ -71,6 +72,7 @@ impl Recoverer {
     ) -> Result<(), Error> {
         let (enclave, env) = (self.placer.enclave(), self.placer.enclave().env());
         let (Creation { name, after, secret, quota_bytes, .. }, old_key) = (creation, key_of(env, source)?);
+        caller.confirm(env, Some(name)).await?;
         let (mirrors, _counted) = admit(&self.placer, creation).await?;
         // This also hears the time of the name's group, which dates the files.
         if env.ledger.head(name).await.map(|head| head.tenant()) != *after {
@@ -90,7 +92,7 @@ impl Recoverer {
         let (id, descriptor) = (draft.tenant(), placed.descriptor.clone());
         let fence =
             Record::create_with(placed.version, id, descriptor, env.machine.random(), &key.signing_key());
-        let fence = env.stamped(fence, None, &key.signing_key());
+        let fence = env.stamped(fence, caller.label().as_ref(), &key.signing_key());
         if let Err(error) = enclave.publish_after(*after, name, fence).await {
             // The creation can land until another tenant has had the name.
             if env

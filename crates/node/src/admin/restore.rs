@@ -17,7 +17,7 @@ use tokio::{
 };
 
 use super::{
-    link_failed,
+    Caller, link_failed,
     unpack::{Placed, clear, next, unpack},
     unsealable,
 };
@@ -56,7 +56,7 @@ impl Restorer {
         if restored.upgrade().as_deref() == Some(&tenant) { Err(under_way()) } else { Ok(restored) }
     }
 
-    pub async fn serve(self: Arc<Self>, link: Link) {
+    pub async fn serve(self: Arc<Self>, caller: Caller, link: Link) {
         let (mut replies, mut orders) = link.split();
         let scratch = match timeout(TURN_WAIT, self.scratch.clone().lock_owned()).await {
             Ok(scratch) => scratch,
@@ -66,7 +66,7 @@ impl Restorer {
                 return drop(replies.send(&Err(under_way())).await);
             }
         };
-        let outcome = self.restore(&scratch, &mut replies, &mut orders).await;
+        let outcome = self.restore(&caller, &scratch, &mut replies, &mut orders).await;
         let disk = self.enclave.machine().disk.clone();
         let _ = self.enclave.machine().blocking(move || clear(&*disk, &scratch)).await;
         if let Ok(dated) = outcome {
@@ -79,6 +79,7 @@ impl Restorer {
     /// Returns the moment by which the restored files' date will have passed.
     async fn restore(
         &self,
+        caller: &Caller,
         scratch: &Path,
         replies: &mut Sender<Result<(), Error>>,
         orders: &mut Receiver<RestoreOrder>,
@@ -88,6 +89,7 @@ impl Restorer {
             return Err(Error::Refused("a restore starts with its authorisation".into()));
         };
         let (name, restored) = (backup.descriptor().name.clone(), Arc::new(backup.tenant()));
+        caller.confirm(env, Some(&name)).await?;
         *self.tenant.write().await = Arc::downgrade(&restored);
         let head = env.undisputed_head(&name).await?;
         self.authorised(&head, &checked(backup.clone())?, authorisation)?;
@@ -100,7 +102,7 @@ impl Restorer {
         let (version, descriptor) = (placed.version, placed.descriptor.clone());
         let fence =
             head.restore(version, authorisation, descriptor, env.machine.random(), &key.signing_key());
-        let fence = env.stamped(fence, None, &key.signing_key());
+        let fence = env.stamped(fence, caller.label().as_ref(), &key.signing_key());
         if let Err(error) = self.enclave.publish(&name, fence.clone()).await {
             // The fence can land for as long as its slot is free.
             let has_lost_its_slot = |now: Head| {

@@ -6,8 +6,9 @@
 
 use std::time::Duration;
 
-use keelbox_chain::{FenceKind, Generation, Head, HostName, Placement, TenantName};
+use keelbox_chain::{FenceKind, Generation, Head, HostName, Label, Placement, TenantName};
 use keelbox_enclave::{Error, ledger_out_of_reach};
+use keelbox_machine::level::Level;
 use tokio::time::{Instant, sleep};
 
 use crate::{
@@ -40,7 +41,13 @@ impl Placer {
     /// Moves a tenant to this host on an operator's order, and keeps it from being moved to even out load.
     /// Returns once this host's fence is in. It fences even if the tenant is here, which voids any earlier order.
     /// It fails once another generation has followed `expected`, so that it undoes no later one.
-    pub async fn move_here(&self, name: &TenantName, mut expected: Generation) -> Result<Head, Error> {
+    pub async fn move_here(
+        &self,
+        name: &TenantName,
+        mut expected: Generation,
+        asked_by: Option<&Label>,
+    ) -> Result<Head, Error> {
+        let asked_by = asked_by.filter(|_| self.env.machine.levels.standing().needed() >= Level::SEVEN);
         let (mut setback, me) = (Error::try_again("the tenant keeps changing hands"), &self.env.me.host);
         for _ in 0..MOVE_TRIES {
             let head = self.env.head(name).await?;
@@ -48,7 +55,7 @@ impl Placer {
                 return Err(Error::NoSuchTenant);
             }
             require_generation(&head, expected)?;
-            match self.ask_owner_for(&head).await {
+            match self.ask_owner_for(&head, asked_by).await {
                 Ok(head) if head.descriptor().owner.host == *me => return Ok(head),
                 Ok(head) => {
                     expected = head.generation();
@@ -63,18 +70,19 @@ impl Placer {
     }
 
     /// Has the owner hand the tenant to this host, or else has it barred and replaced by some holder.
-    async fn ask_owner_for(&self, head: &Head) -> Result<Head, Error> {
+    async fn ask_owner_for(&self, head: &Head, asked_by: Option<&Label>) -> Result<Head, Error> {
         let (descriptor, me) = (head.descriptor(), &self.env.me.host);
         let (name, owner) = (&descriptor.name, &descriptor.owner);
         if owner.host == *me {
-            return self.hand_over_by_order(name, me, head.generation()).await;
+            return self.hand_over_by_order(name, me, head.generation(), asked_by).await;
         }
         let address = Some(owner.address.as_str());
         if self.call(&owner.host, address, Request::Status, OWNER_DEADLINE).await.is_some() {
-            let request = Request::HandOver(name.clone(), me.clone(), head.generation());
+            let request =
+                Request::HandOver(name.clone(), me.clone(), head.generation()).on_behalf_of(asked_by);
             match self.ask_for_fence(&owner.host, address, request, MOVE_DEADLINE).await {
                 Some(Err(refusal @ Error::Refused(_))) => {
-                    return self.take_from_own_disk(head, refusal).await;
+                    return self.take_from_own_disk(head, refusal, asked_by).await;
                 }
                 Some(outcome) => return outcome,
                 None => {}
@@ -91,25 +99,30 @@ impl Placer {
             limit: None,
         };
         if descriptor.holders().any(|holder| holder == me) {
-            return self.adopt(offer).await;
+            return self.adopt(offer, asked_by).await;
         }
         let others = Vec::from_iter(descriptor.holders().skip(1).cloned());
-        if let Some(head) = self.first_to_adopt(&others, offer).await {
+        if let Some(head) = self.first_to_adopt(&others, offer, asked_by).await {
             return Ok(head);
         }
         let setback = format!("{} does not answer, and no other holder can take the tenant", owner.host);
-        self.take_from_own_disk(head, Error::TryAgain(setback)).await
+        self.take_from_own_disk(head, Error::TryAgain(setback), asked_by).await
     }
 
     /// A disk that was handed over has copies that no fence names. Without one, the result is the `setback`.
-    async fn take_from_own_disk(&self, head: &Head, setback: Error) -> Result<Head, Error> {
+    async fn take_from_own_disk(
+        &self,
+        head: &Head,
+        setback: Error,
+        asked_by: Option<&Label>,
+    ) -> Result<Head, Error> {
         let descriptor = head.descriptor();
         let is_named = descriptor.holders().any(|holder| *holder == self.env.me.host);
         if is_named || self.copy_bytes(&descriptor.name).await == 0 {
             return Err(setback);
         }
         self.env.undisputed_head(&descriptor.name).await?;
-        self.take_over(head, None, BY_ORDER).await
+        self.take_over(head, None, BY_ORDER, asked_by).await
     }
 
     /// It waits for any move that is under way, since that may be an interrupted command's.
@@ -118,6 +131,7 @@ impl Placer {
         name: &TenantName,
         to: &HostName,
         expected: Generation,
+        asked_by: Option<&Label>,
     ) -> Result<Head, Error> {
         let _busy = self.reserve(name).await;
         if *to == self.env.me.host {
@@ -125,10 +139,10 @@ impl Placer {
                 descriptor.placement = BY_ORDER;
                 Ok(())
             };
-            return self.enclave.amend(name, FenceKind::Boot, pin).await;
+            return self.enclave.amend_for(asked_by, name, FenceKind::Boot, pin).await;
         }
         require_generation(&self.enclave.tenant(name).await?.served().await?.0, expected)?;
-        self.hand_over(name, to, BY_ORDER, None).await
+        self.hand_over(name, to, BY_ORDER, None, asked_by).await
     }
 
     /// Gives a tenant that this enclave serves to `to`, which declines if it already owns `limit` tenants. The caller
@@ -139,6 +153,7 @@ impl Placer {
         to: &HostName,
         placement: Placement,
         limit: Option<usize>,
+        asked_by: Option<&Label>,
     ) -> Result<Head, Error> {
         let head = self.enclave.tenant(name).await?.served().await?.0;
         // Asking also opens the link on which the offer will travel, while the tenant is still served.
@@ -174,7 +189,8 @@ impl Placer {
             placement,
             limit,
         };
-        let taken = self.ask_for_fence(to, None, Request::Adopt(offer), ADOPT_DEADLINE).await;
+        let taken =
+            self.ask_for_fence(to, None, Request::Adopt(offer).on_behalf_of(asked_by), ADOPT_DEADLINE).await;
         let head =
             taken.unwrap_or_else(|| Err(Error::TryAgain(format!("{to} did not take the tenant in time"))))?;
         released.taken(head.clone());
@@ -216,13 +232,19 @@ impl Placer {
         let (name, run) = (head.descriptor().name.clone(), self.env.me.run);
         let (generation, bar) = (head.generation(), head.descriptor().owner.run == run);
         let offer = Offer { name, generation, last: None, from: Some(run), bar, placement, limit: None };
-        let taken = self.first_to_adopt(to, offer).await.inspect(|head| self.enclave.take_up(head.clone()));
+        let taken =
+            self.first_to_adopt(to, offer, None).await.inspect(|head| self.enclave.take_up(head.clone()));
         taken.ok_or_else(|| Error::try_again("no holder has taken the tenant"))
     }
 
-    async fn first_to_adopt(&self, holders: &[HostName], offer: Offer) -> Option<Head> {
+    async fn first_to_adopt(
+        &self,
+        holders: &[HostName],
+        offer: Offer,
+        asked_by: Option<&Label>,
+    ) -> Option<Head> {
         for holder in holders {
-            let request = Request::Adopt(offer.clone());
+            let request = Request::Adopt(offer.clone()).on_behalf_of(asked_by);
             if let Some(Ok(head)) = self.ask_for_fence(holder, None, request, ADOPT_DEADLINE).await {
                 return Some(head);
             }

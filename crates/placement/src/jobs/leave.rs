@@ -69,7 +69,7 @@ impl Placer {
         });
         let (heirs, placement) = plan.await;
         for heir in heirs {
-            match self.hand_over(name, &heir, placement.clone(), None).await {
+            match self.hand_over(name, &heir, placement.clone(), None, None).await {
                 Ok(_) => break,
                 Err(error) => tracing::debug!(tenant = %name, %heir, %error, "could not hand over"),
             }

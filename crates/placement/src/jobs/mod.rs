@@ -25,7 +25,7 @@ impl Placer {
                 )
             }
             Job::HandOver { to, placement, limit } => {
-                let given = self.hand_over(tenant, &to, placement, limit).await;
+                let given = self.hand_over(tenant, &to, placement, limit, None).await;
                 given.inspect_err(|error| tracing::info!(%tenant, %to, %error, "could not hand over"))
             }
             Job::Offer { cause, to, placement } => self.offer(head, &to, placement).await.inspect(|head| {

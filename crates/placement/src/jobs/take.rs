@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keelbox_chain::{Head, HostName, Placement};
+use keelbox_chain::{Head, HostName, Label, Placement};
 use keelbox_enclave::{Error, ledger_out_of_reach};
 use tokio::time::timeout;
 
@@ -65,11 +65,11 @@ impl Placer {
         };
         let Reading::Newest(head) = self.compare_head(held, read).await else { return Err(changed_hands()) };
         let newest = if bar { self.bar(&head).await? } else { head };
-        self.claim(held, Some(newest), succession).await
+        self.claim(held, Some(newest), succession, None).await
     }
 
     /// Takes a tenant that this host holds and that is on offer.
-    pub(crate) async fn adopt(&self, offer: Offer) -> Result<Head, Error> {
+    pub(crate) async fn adopt(&self, offer: Offer, asked_by: Option<&Label>) -> Result<Head, Error> {
         let Offer { name, generation, last, from, bar, placement, limit } = offer;
         let busy = self.reserve_if(&name, move |planner, name| planner.accept(name, limit)).await?;
         let _busy = busy.ok_or_else(|| Error::try_again("it is being taken already"))?;
@@ -80,7 +80,7 @@ impl Placer {
             return Err(Error::try_again("the tenant's owner still claims it"));
         }
         let newest = if bar { Some(self.bar(&held.head).await?) } else { last };
-        let head = self.take_over(&held.head, newest, placement).await?;
+        let head = self.take_over(&held.head, newest, placement, asked_by).await?;
         if limit.is_some() {
             self.ask(Planner::say_owned).await;
         }
@@ -100,10 +100,11 @@ impl Placer {
         held: &Head,
         newest: Option<Head>,
         placement: Placement,
+        asked_by: Option<&Label>,
     ) -> Result<Head, Error> {
         let head = held.clone();
         let succession = self.ask(move |planner| planner.succession(head.descriptor(), placement)).await;
-        self.claim(held, newest, succession).await
+        self.claim(held, newest, succession, asked_by).await
     }
 
     /// Fences, unless a newer generation than `held`'s has begun.
@@ -112,6 +113,7 @@ impl Placer {
         held: &Head,
         newest: Option<Head>,
         mut succession: Succession,
+        asked_by: Option<&Label>,
     ) -> Result<Head, Error> {
         let (generation, name) = (held.generation(), &held.descriptor().name);
         if let Some(stand_in) = &mut succession.stand_in {
@@ -121,7 +123,7 @@ impl Placer {
                 succession.stand_in = None;
             }
         }
-        let claimed = self.enclave.claim(name, newest, move |head, descriptor| {
+        let claimed = self.enclave.claim_for(asked_by, name, newest, move |head, descriptor| {
             if head.generation() != generation {
                 return Err(changed_hands());
             }

@@ -46,6 +46,13 @@ impl Connection<'_> {
             let (batch, unreachable) = match message {
                 Ok(ToReplica::Open { .. }) => return Err(io::Error::other("a client opened its link twice")),
                 Ok(ToReplica::Batch(batch @ Batch { unreachable, .. })) => (Some(batch), unreachable),
+                Ok(ToReplica::Decrees(decrees)) if self.peer.role == Role::Enclave => {
+                    self.incarnation.administrators().learn(&decrees);
+                    continue;
+                }
+                Ok(ToReplica::Decrees(_)) => {
+                    return Err(io::Error::other("only a host may give decrees back"));
+                }
                 Ok(ToReplica::Probe { id, unreachable }) => {
                     self.probes.send_replace(id);
                     (None, unreachable)

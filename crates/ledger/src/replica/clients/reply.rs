@@ -4,7 +4,7 @@ use std::{io, pin::Pin};
 
 use futures::FutureExt;
 use keelbox_ledger_client::Reading;
-use keelbox_seal::Role;
+use keelbox_seal::{Power, Role};
 use keelbox_wire::Sender;
 use tokio::time::MissedTickBehavior;
 
@@ -27,6 +27,7 @@ impl Connection<'_> {
         let mut reviews = tokio::time::interval(REVIEW);
         reviews.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (mut told, mut is_review_due) = (None, true);
+        let mut decrees_told = 0;
         loop {
             if std::mem::take(&mut is_review_due) {
                 let notice = self.notice(leaders.borrow_and_update().as_ref().map(|leader| leader.tenure));
@@ -38,6 +39,7 @@ impl Connection<'_> {
                     return Err(io::Error::other("the host is revoked"));
                 }
             }
+            self.tell_decrees(&mut sender, &mut decrees_told)?;
             sender.flush().await?;
             tokio::select! {
                 biased;
@@ -50,17 +52,30 @@ impl Connection<'_> {
                     sender.feed(&ToClient::Pong { id: *probes.borrow_and_update(), serving })?;
                 }
                 reply = self.next_reply(&mut anchors) => sender.feed(&reply)?,
-                reply = self.next_reply(&mut general) => sender.feed(&reply)?,
+                reply = self.next_reply(&mut general) => {
+                    self.tell_decrees(&mut sender, &mut decrees_told)?;
+                    sender.feed(&reply)?;
+                }
             }
             // Whatever else is ready shares the packet.
             for lane in [&mut anchors, &mut general] {
                 while sender.buffered_bytes() < FLUSH_BYTES
                     && let Some(reply) = self.next_reply(lane).now_or_never()
                 {
+                    self.tell_decrees(&mut sender, &mut decrees_told)?;
                     sender.feed(&reply)?;
                 }
             }
         }
+    }
+
+    /// A client takes any reply to a read as proof that it has the roster, so this comes before each.
+    fn tell_decrees(&self, sender: &mut Sender<ToClient>, told: &mut usize) -> io::Result<()> {
+        if self.peer.role != Role::Enclave && !self.peer.role.may(Power::Look) {
+            return Ok(());
+        }
+        let news = self.incarnation.administrators().news(told);
+        news.map_or(Ok(()), |news| sender.feed(&ToClient::Decrees(news)))
     }
 
     fn notice(&self, leading: Option<Tenure>) -> Notice {

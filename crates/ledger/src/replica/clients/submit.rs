@@ -7,13 +7,14 @@ use futures::{
     future::{maybe_done, ready},
 };
 use keelbox_chain::{Record, Rejection, TenantName};
-use keelbox_seal::Role;
+use keelbox_machine::level::Level;
+use keelbox_seal::{Decree, Power, Role};
 use tokio::sync::mpsc;
 
 use super::{Arrival, Connection, Pending, Step};
 use crate::{
     State, Verdict,
-    protocol::{Answer, Batch, Lane, MAX_PAGE_HEADS, Op, Read, Write},
+    protocol::{Answer, Batch, FIRST_GROUP, Lane, MAX_PAGE_HEADS, MAX_WRITE_DECREES, Op, Read, Write},
 };
 
 impl Connection<'_> {
@@ -81,21 +82,34 @@ impl Connection<'_> {
         process.machine.blocking(move || fences.iter().map(forged).collect()).await
     }
 
+    fn may_decree(&self, decrees: &[Decree]) -> bool {
+        self.peer.role.may(Power::Operate)
+            && self.incarnation.group.process.machine.levels.standing().needed() >= Level::SEVEN
+            && decrees.len() <= MAX_WRITE_DECREES
+            && self.incarnation.administrators().are_authentic(decrees)
+    }
+
     /// The answer to an operation that must not go ahead.
     fn refusal(&self, op: &Op, forged: &mut impl Iterator<Item = bool>) -> Option<Answer> {
+        let is_first_group = self.incarnation.group.number == FIRST_GROUP;
         let allowed = match (self.peer.role, op) {
             (_, Op::Write(write)) if write.is_leaders_own() => false,
             (_, Op::Write(Write::RevokeUnsigned(_))) => false,
             (Role::Enclave | Role::Administrator, Op::Write(Write::Revoke(order, _))) => {
-                order.is_authentic(&self.incarnation.group.process.config.bundle.identity)
+                let roster = self.incarnation.administrators().roster();
+                order.is_authentic(&self.incarnation.group.process.config.bundle.identity, &roster)
             }
+            (_, Op::Write(Write::Enact(decree))) => {
+                is_first_group && self.may_decree(std::slice::from_ref(decree))
+            }
+            (_, Op::Write(Write::Decrees(decrees))) => !is_first_group && self.may_decree(decrees),
             (role, Op::Write(Write::RaiseLevel(level))) => {
-                role == Role::Administrator
+                role.may(Power::Operate)
                     && *level <= self.incarnation.group.process.machine.levels.standing().newest
             }
             (Role::Enclave, _) => true,
             (_, Op::Read(Read::HeadWithCargo(_))) => false,
-            (Role::Administrator, op) => op.record().is_none(),
+            (role, op) if role.may(Power::Look) => op.record().is_none() && role.may(power_for(op)),
             (Role::Auditor, Op::Read(Read::Head(name))) => self.peer.audits(name),
             (
                 Role::Archiver,
@@ -117,6 +131,15 @@ impl Connection<'_> {
             return None;
         };
         Some(Answer::Verdict(Verdict::Rejected { head: None, why }))
+    }
+}
+
+fn power_for(op: &Op) -> Power {
+    match op {
+        Op::Read(_) => Power::Look,
+        // It lets a deleted tenant's name be used again.
+        Op::Write(Write::Unbar(_)) => Power::Provision,
+        Op::Write(_) => Power::Operate,
     }
 }
 

@@ -1,0 +1,152 @@
+//! Issuing, listing and revoking administrators' credentials.
+//!
+//! The ledger's first group judges each decree. The command then copies it to the other groups, and waits for the running nodes
+//! to hear it.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Result, anyhow, ensure};
+use futures::{FutureExt, future::join_all};
+use keelbox_chain::{Digest, Label};
+use keelbox_machine::level::Level;
+use keelbox_seal::{Act, Administrator, Decree, Identity, Objection, Peer, Power, Role, Roster};
+use keelbox_wire::{ROSTER_SERVICE, rpc};
+use tokio::time::Instant;
+
+use crate::{Admin, Code, Deadline, QUESTION};
+
+/// A node, and the address at which to try it.
+type Whereabouts = (Peer, String);
+
+impl Admin {
+    /// Fails at once if the nodes would refuse this credential's role.
+    pub fn require(&self, power: Power) -> Result<()> {
+        self.identity.peer.require(power).map_err(|cause| anyhow!(Code::Forbidden.saying(cause)))
+    }
+
+    /// Whether the ledger has said that this connection's own credential is revoked.
+    pub fn is_revoked_credential(&self) -> bool {
+        self.node.dismissal().is_cancelled()
+    }
+
+    /// Returns once the ledger has said so.
+    pub fn dismissed(&self) -> impl Future<Output = anyhow::Error> + Send + use<> {
+        self.node.dismissal().clone().cancelled_owned().map(|()| dismissed())
+    }
+
+    /// All that there have been, in the order of their labels.
+    pub async fn administrators(&self) -> Result<Vec<Administrator>> {
+        Ok(self.roster().await?.administrators())
+    }
+
+    async fn roster(&self) -> Result<Roster> {
+        // Any answer of the ledger brings the roster.
+        self.require_level(Level::SEVEN).await?;
+        Ok(self.node.administrators().roster().clone())
+    }
+
+    /// Has the fleet take `credential`, with the role and label that it names. It is safe to repeat.
+    pub async fn issue(&self, credential: &Identity) -> Result<()> {
+        self.require(Power::Operate)?;
+        let (Peer { role, name }, certificate) = (&credential.peer, Digest::of(&credential.certificate));
+        let (label, roster): (Label, _) = (name.parse()?, self.roster().await?);
+        if roster.has_revoked(name, certificate) {
+            return Err(coded(Objection::LabelIsTaken(label)));
+        }
+        let is_listed = roster.lists(&credential.certificate.as_slice().into());
+        self.decree((!is_listed).then_some(Act::Issue { label, role: *role, certificate })).await
+    }
+
+    /// Revokes a credential for good, and returns all the administrators as they then are. `with_issued` also revokes those
+    /// that it has issued, and theirs in turn, except for the branch that the caller is on.
+    pub async fn revoke_administrator(&self, label: &Label, with_issued: bool) -> Result<Vec<Administrator>> {
+        self.require(Power::Operate)?;
+        let roster = self.roster().await?;
+        ensure!(
+            roster.knows(label),
+            Code::Usage
+                .saying(format!("no administrator has the label {label}; `keelbox admin list` shows them"))
+        );
+        let mut spared = roster.issued_by(label);
+        if with_issued {
+            spared =
+                &spared & &roster.ancestry(&self.identity.peer.name, Digest::of(&self.identity.certificate));
+        }
+        self.decree(Some(Act::Revoke { label: label.clone(), spared })).await?;
+        Ok(self.node.administrators().roster().administrators())
+    }
+
+    /// Enacts `act`, and spreads the whole roster, so that it also finishes an interrupted command's work.
+    async fn decree(&self, act: Option<Act>) -> Result<()> {
+        let (nodes, mut roster) = (self.nodes().await, self.roster().await?);
+        let decree = act.map(|act| Decree::sign(&self.identity, act)).transpose()?;
+        decree.iter().try_for_each(|decree| roster.enact(decree)).map_err(coded)?;
+        let logged = self.log_everywhere(decree).await;
+        // An operator that revokes itself is cut off before the answer. The other groups then fetch the decree themselves.
+        let resigns = roster.has_revoked(&self.identity.peer.name, Digest::of(&self.identity.certificate));
+        if resigns && self.is_revoked_credential() {
+            self.node.administrators().learn(roster.decrees());
+        } else {
+            logged?;
+        }
+        self.await_roster_at(nodes, resigns).await
+    }
+
+    async fn log_everywhere(&self, decree: Option<Decree>) -> Result<()> {
+        let deadline = self.deadline();
+        while let Some(decree) = &decree
+            && !self.of_ledger(self.ledger.enact(decree.clone())).await??
+        {
+            self.roster().await?.enact(decree).map_err(coded)?;
+            deadline.retry_after("the ledger is getting its roster back").await?;
+        }
+        Ok(self.of_ledger(self.ledger.copy_roster()).await??)
+    }
+
+    /// Waits until each of `nodes` that answers has this process's roster, and with `needs_majorities`, most of each group.
+    /// A node that is cut off from the ledger gets only a short while, or one host could fail every such command.
+    async fn await_roster_at(&self, mut nodes: BTreeSet<Whereabouts>, needs_majorities: bool) -> Result<()> {
+        let ids = Vec::from_iter(self.node.administrators().roster().decrees().iter().map(Decree::id));
+        let deadline = Deadline { dismissal: Default::default(), ..self.deadline() };
+        let grace_ends = Instant::now() + QUESTION;
+        loop {
+            let asked = Vec::from_iter(nodes.iter().map(|node| self.has_decrees(node, &ids)));
+            let answers = join_all(asked).await;
+            let mut each = answers.iter();
+            nodes.retain(|_| each.next() != Some(&Some(true)));
+            let lacks =
+                |name: &&String| nodes.iter().any(|(peer, _)| *peer == Peer::new(Role::Ledger, *name));
+            let is_short = |group: &Vec<String>| 2 * group.iter().filter(lacks).count() >= group.len();
+            let lacks_majority = needs_majorities && self.ledger.layout().groups.iter().any(is_short);
+            if !lacks_majority && (!answers.contains(&Some(false)) || Instant::now() >= grace_ends) {
+                return Ok(());
+            }
+            let names = Vec::from_iter(nodes.iter().map(|(peer, _)| peer.name.as_str())).join(", ");
+            deadline
+                .retry_after(format!("the ledger has the change, but these have yet to hear it: {names}"))
+                .await?;
+        }
+    }
+
+    /// `None` if the node does not answer.
+    async fn has_decrees(&self, (peer, address): &Whereabouts, ids: &[Digest]) -> Option<bool> {
+        let link = rpc::Client::new(&self.node, address, peer, ROSTER_SERVICE);
+        match link.call(ids.to_vec(), QUESTION).await {
+            Ok(has_them) => Some(has_them),
+            Err(_) => self.node.is_dismissed_by(peer).then_some(true),
+        }
+    }
+}
+
+pub(crate) fn dismissed() -> anyhow::Error {
+    anyhow!(Code::Forbidden.saying("this credential has been revoked; ask an operator for a new one"))
+}
+
+fn coded(objection: Objection) -> anyhow::Error {
+    let code = match objection {
+        Objection::SignerIsRevoked(_) => Code::Forbidden,
+        Objection::LabelIsTaken(_) => Code::AlreadyExists,
+        Objection::Full | Objection::LastOperator(_) => Code::Refused,
+    };
+    anyhow!(code.saying(objection))
+}

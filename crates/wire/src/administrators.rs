@@ -1,0 +1,78 @@
+//! One process's copy of the roster, which decides whose links it takes as an administrator's.
+
+use std::{io, sync::Arc};
+
+use keelbox_chain::Digest;
+use keelbox_machine::Stream;
+use keelbox_seal::{Decree, Peer, Power, Roster};
+use tokio::sync::watch;
+
+use crate::{Link, guarded::guarded, rpc};
+
+/// Takes the ids of decrees, and says whether the node has them all.
+pub const ROSTER_SERVICE: &str = "roster";
+pub(crate) const DISMISSED: &str = "the credential has been revoked";
+
+/// Cheap to clone.
+#[derive(Clone, Debug)]
+pub struct Administrators {
+    roster: watch::Sender<Roster>,
+    ca: Arc<[u8]>,
+}
+
+impl Administrators {
+    pub(crate) fn new(ca: &[u8]) -> Self {
+        Self { roster: watch::Sender::default(), ca: ca.into() }
+    }
+
+    pub fn roster(&self) -> watch::Ref<'_, Roster> {
+        self.roster.borrow()
+    }
+
+    pub fn watch(&self) -> watch::Receiver<Roster> {
+        self.roster.subscribe()
+    }
+
+    /// Takes decrees from another node, or from an earlier process. Never from an administrator, which may be revoked
+    /// without this node's knowing it.
+    pub fn learn(&self, decrees: &[Decree]) {
+        if !decrees.is_empty() {
+            self.roster.send_if_modified(|roster| roster.learn(decrees, &self.ca));
+        }
+    }
+
+    pub fn are_authentic(&self, decrees: &[Decree]) -> bool {
+        self.roster().would_learn(decrees, &self.ca)
+    }
+
+    /// The decrees after the first `told`, if there are any. It counts them as told.
+    pub fn news(&self, told: &mut usize) -> Option<Vec<Decree>> {
+        let news = self.roster().decrees()[*told..].to_vec();
+        *told += news.len();
+        (!news.is_empty()).then_some(news)
+    }
+
+    pub(crate) async fn serve(self, link: Link) {
+        rpc::serve(link, |ids: Vec<Digest>| {
+            let roster = self.roster();
+            std::future::ready(ids.into_iter().all(|id| roster.has(id)))
+        })
+        .await;
+    }
+
+    /// Fails if `peer` is an administrator that is known to be revoked.
+    pub fn admit(&self, peer: &Peer, certificate: Digest) -> Result<(), String> {
+        let is_revoked = peer.role.may(Power::Look) && self.roster().has_revoked(&peer.name, certificate);
+        if is_revoked { Err(DISMISSED.to_owned()) } else { Ok(()) }
+    }
+
+    /// A stream that carries no more bytes once `peer` is revoked.
+    pub(crate) fn guard(&self, peer: &Peer, certificate: Digest, stream: Stream) -> Stream {
+        if !peer.role.may(Power::Look) {
+            return stream;
+        }
+        let (all, peer) = (self.clone(), peer.clone());
+        let denied = |why| io::Error::new(io::ErrorKind::PermissionDenied, why);
+        guarded(stream, move || all.admit(&peer, certificate).map_err(denied), || ())
+    }
+}
