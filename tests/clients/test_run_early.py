@@ -1,5 +1,6 @@
 """Early answers: a program hears from the records and other runs at once, and its output waits instead."""
 
+import os
 import random
 import signal
 import socket
@@ -434,3 +435,30 @@ def test_bytes_for_a_link_that_reaches_no_program_give_125(runner: Runner) -> No
             assert unserved.wait(PATIENCE) == 125 and "not delivered" in read_line(unserved.stderr)
             server.terminate()
             assert unheard.wait(PATIENCE) == 125 and "not delivered" in read_line(unheard.stderr)
+
+
+@pytest.mark.bug("B604")
+def test_a_signal_to_reload_spares_a_run_that_is_starting_afresh(labs: Labs) -> None:
+    lab, runner = start_lab(labs)
+    authority, ca = Path(lab.ca).read_bytes(), labs.folder / "ca.pem"
+    ca.write_bytes(authority)
+    lab.ca, owner = str(ca), lab.owner(runner.tenant)
+    script = CLIENT + "print(r.get('n')); input(); print(r.incr('n')); input()"
+    with runner.start(python(script), *RECORDS, "--restart") as run:
+        assert read_line(run.stdout) == "None\n"
+        # The new run stands still here, until this is written.
+        ca.unlink()
+        os.mkfifo(ca)
+        with lab.paused(*lab.replicas):
+            time.sleep(1.2)
+            tell(run)
+            assert is_silent(run.stdout, 1)
+            lab.kill(owner, *lab.replicas)
+        lab.start(*lab.replicas)
+        with ca.open("wb") as pipe:
+            run.send_signal(signal.SIGHUP)
+            run.send_signal(signal.SIGUSR1)
+            pipe.write(authority)
+        assert read_line(run.stdout) == "None\n"
+        run.send_signal(signal.SIGUSR1)
+        assert run.wait(PATIENCE) == 128 + signal.SIGUSR1

@@ -58,6 +58,7 @@ impl Inheritance {
         let mut words = env::args_os().take(env::args_os().len() - given.len());
         let mut again = Command::new("/proc/self/exe");
         again.arg0(words.next().unwrap_or_default()).args(words).args(latest).env(VARIABLE, text);
+        crate::signals::hold_requests();
         Err(again.exec()).context("cannot start again")
     }
 }

@@ -11,6 +11,8 @@ pub const GROUP_SIGNALS: [Signal; 6] =
     [Signal::HUP, Signal::INT, Signal::QUIT, Signal::TSTP, Signal::CONT, Signal::WINCH];
 pub const OTHER_SIGNALS: [Signal; 4] = [Signal::TERM, Signal::USR1, Signal::USR2, Signal::ALARM];
 pub const STOP_SIGNALS: [Signal; 3] = [Signal::INT, Signal::TERM, Signal::QUIT];
+/// These ask a command for a reload or the like, and would end a process that has no handler.
+const REQUESTS: [Signal; 4] = [Signal::HUP, Signal::USR1, Signal::USR2, Signal::ALARM];
 /// Asked to stop while the command runs, we wait this long for a fleet or a reader that has stalled. A failover takes less.
 pub const STOP_PATIENCE: Duration = Duration::from_secs(5);
 
@@ -18,6 +20,23 @@ pub struct Arrival {
     pub signal: Signal,
     /// It is a key, which the command's own terminal turns into the signal.
     pub is_typed: bool,
+}
+
+/// Call it before this process executes itself, which takes its handlers away.
+pub fn hold_requests() {
+    crate::sys::mask_signals(&REQUESTS, true);
+}
+
+/// Drops those that were held, and any that come before the next [`listen`]. A command that has yet to start needs no reload.
+pub fn drop_requests() -> io::Result<()> {
+    drop(listen(REQUESTS.into_iter())?);
+    release_requests();
+    Ok(())
+}
+
+/// Undoes [`hold_requests`], which a command would inherit.
+pub fn release_requests() {
+    crate::sys::mask_signals(&REQUESTS, false);
 }
 
 /// Also gives a function that adds a key to the arrivals.

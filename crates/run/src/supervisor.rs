@@ -74,6 +74,9 @@ pub fn run(args: &Args, prepared: Prepared) -> Result<u8> {
     let status = runtime.block_on(async {
         // Whatever can fail comes first, since opening the volume ends the program that has it now.
         let (succeeds, inherited) = inheritance.map(|it| (it.session, it.listeners)).unzip();
+        if succeeds.is_some() {
+            signals::drop_requests()?;
+        }
         let (mut published, mut inherited) = (Vec::new(), inherited.into_iter().flatten());
         for route in &args.publish {
             let listener = inherited.next().map_or_else(|| Ports::listen(&route.address), Ok);

@@ -86,6 +86,18 @@ pub fn spawn_with_only<const N: usize>(
     reported.recv().map_err(io::Error::other)?
 }
 
+/// Blocks or unblocks signals for this thread, and for whatever it starts or executes.
+pub fn mask_signals(signals: &[rustix::process::Signal], are_blocked: bool) {
+    let how = if are_blocked { libc::SIG_BLOCK } else { libc::SIG_UNBLOCK };
+    // SAFETY: these touch only the set, which is emptied before its use.
+    unsafe {
+        let mut set = std::mem::zeroed();
+        libc::sigemptyset(&mut set);
+        signals.iter().for_each(|signal| _ = libc::sigaddset(&mut set, signal.as_raw()));
+        libc::pthread_sigmask(how, &set, std::ptr::null_mut());
+    }
+}
+
 /// Applies a seccomp filter, and gives the descriptor that it notifies. Once a call has been received from that, only a
 /// fatal signal ends its wait.
 pub fn listen_to_calls(filter: &[seccompiler::sock_filter]) -> io::Result<OwnedFd> {

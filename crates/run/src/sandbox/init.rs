@@ -42,6 +42,7 @@ fn run(plan: &Plan, orders: Channel, events: &Channel, syncs: [Channel; 4]) -> R
     // Our memory and environment hold the secret.
     process::set_dumpable_behavior(DumpableBehavior::NotDumpable)?;
     process::setsid()?;
+    crate::signals::release_requests();
     sys::close_all_on_exec().context("it needs Linux 6.6 or later")?;
     let callers_folder = std::env::current_dir().unwrap_or_default();
     let mut launch = Launch { has_volume: plan.has_volume, callers_folder, left_out: String::new() };
