@@ -49,6 +49,10 @@ class Fleet:
         made = json.loads(self.admin("tenant", "create", f"test{next(self._numbers)}", "--json"))
         return Tenant(made["name"], made["secret"], made["host"])
 
+    def add_credential(self, tenant: Tenant, label: str, *flags: str) -> Tenant:
+        made = json.loads(self.admin("tenant", "credential", "add", tenant.name, label, "--json", *flags))
+        return Tenant(made["name"], made["secret"], tenant.host)
+
     def port(self, tenant: Tenant, service: str = "records", relayed: bool = False) -> int:
         """The tenant's own host's port on 127.0.0.1, or with `relayed` another host's."""
         host = next(host for name, host in self.hosts.items() if (name != tenant.host) == relayed)

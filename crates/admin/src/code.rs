@@ -15,6 +15,7 @@ pub enum Code {
     NoSuchTenant,
     NoSuchHost,
     NoSuchPoint,
+    NoSuchCredential,
     Forbidden,
     /// It may pass, and the command may have taken effect.
     Unavailable,
@@ -51,7 +52,7 @@ impl Code {
         match said {
             Some(Error::Refused(_)) => Self::Refused,
             Some(Error::Fenced(_) | Error::TryAgain(_) | Error::Unknown(_)) => Self::Unavailable,
-            Some(Error::WrongSecret) => Self::Forbidden,
+            Some(Error::WrongSecret | Error::Suspended | Error::ReadOnly) => Self::Forbidden,
             Some(Error::NoSuchTenant) => Self::NoSuchTenant,
             Some(Error::Quota | Error::TooLarge(_)) | None => Self::Failed,
         }

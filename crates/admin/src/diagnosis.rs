@@ -133,14 +133,17 @@ fn advice(status: &TenantStatus, holders: &[Holder]) -> String {
     };
     match (status.state, hosts_that_are("unreachable")) {
         (State::Serving, _) if status.copies >= status.wanted_copies => String::new(),
-        (State::Serving, Some(silent)) => {
+        (State::Suspended, _) if status.copies >= status.wanted_copies => {
+            format!("`keelbox tenant resume {name}` lets its clients in again.")
+        }
+        (State::Serving | State::Suspended, Some(silent)) => {
             format!("Start {silent}. A copy whose host stays down is rebuilt elsewhere.")
         }
-        (State::Serving, None) if holders.len() < status.wanted_copies => format!(
+        (State::Serving | State::Suspended, None) if holders.len() < status.wanted_copies => format!(
             "It has too few mirrors. If `keelbox status` says that {host} has an old bundle, give it the new one. \
              Otherwise they are added once enough hosts are up."
         ),
-        (State::Serving, None) => "Wait: the copies are catching up.".into(),
+        (State::Serving | State::Suspended, None) => "Wait: the copies are catching up.".into(),
         (State::Booting, _) if status.reason.contains(AWAITS_HOLDERS) => format!(
             "Start that host. If it is gone for good, `keelbox reinstate {name} --without HOST` goes on without it."
         ),

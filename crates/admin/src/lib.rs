@@ -11,6 +11,7 @@ pub mod backup;
 pub mod certificate;
 mod code;
 pub mod diagnosis;
+mod grants;
 mod hosts;
 pub mod ledger;
 pub mod leftovers;
@@ -31,6 +32,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 pub use archiving::ArchiveLink;
 pub use code::{Code, Coded};
 use futures::{Stream, StreamExt, TryStreamExt, future::try_join_all, stream};
+pub use grants::{Issued, Listed};
 pub use hosts::Remaining;
 use keelbox_chain::{Head, HostName, Owner, PublicKey, Record, TenantName};
 use keelbox_enclave::{

@@ -24,6 +24,15 @@ pub enum State {
     Refused,
     Fenced,
     Unreachable,
+    /// It would otherwise be serving.
+    Suspended,
+}
+
+impl State {
+    /// Whether the fleet is doing all that it should for the tenant.
+    pub fn is_well(self) -> bool {
+        matches!(self, Self::Serving | Self::Suspended)
+    }
 }
 
 impl From<State> for &'static str {
@@ -35,6 +44,7 @@ impl From<State> for &'static str {
             State::Refused => "refused",
             State::Fenced => "fenced",
             State::Unreachable => "unreachable",
+            State::Suspended => "suspended",
         }
     }
 }
@@ -267,7 +277,10 @@ pub(crate) fn judge<'a>(
         report.served.as_ref().is_some_and(|it| it.tenant == head.tenant() && it.generation >= generation)
     };
     if let Some(&claim) = claims.iter().filter(is_current).max_by_key(|(_, report)| generation_of(report)) {
-        let status = status_of(claim);
+        let mut status = status_of(claim);
+        if status.state == State::Serving && descriptor.grants.is_suspended() {
+            status.state = State::Suspended;
+        }
         return (TenantStatus { anchor: status.anchor.max(head.slot().0), ..status }, Some(claim.1));
     }
     // Of a host and its clones, the one that the fence names speaks first, then one that is still trying.

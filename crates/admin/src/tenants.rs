@@ -348,7 +348,12 @@ impl Admin {
     }
 
     /// Has `change` fenced, by the owner if it will and else from outside, until the head is `done`.
-    async fn amend(&self, mut head: Head, change: Change, done: impl Fn(&Head) -> bool) -> Result<Head> {
+    pub(crate) async fn amend(
+        &self,
+        mut head: Head,
+        change: Change,
+        done: impl Fn(&Head) -> bool,
+    ) -> Result<Head> {
         let (deadline, name, tenant) = (self.deadline(), head.descriptor().name.clone(), head.tenant());
         let mut from_outside = false;
         while !done(&head) {

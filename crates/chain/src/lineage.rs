@@ -105,14 +105,21 @@ impl Lineage {
         self.head.tenant() == other.head.tenant() && deciding.is_some_and(|span| is_shared(&span))
     }
 
-    /// Whether going on from this head gives up nothing of `other`: no write, secret, quota or deletion, and no choice that an
+    /// Whether going on from this head gives up nothing of `other`: no write, secret, grant, quota or deletion, and no choice that an
     /// operator made in a later era. A branch that only booted has nothing of its own.
     pub fn covers(&self, other: &Self) -> bool {
         let terms = |head: &Head| {
-            (head.is_deleted(), head.descriptor().sealed_secret.clone(), head.descriptor().quota_bytes)
+            let it = head.descriptor();
+            (head.is_deleted(), it.sealed_secret.clone(), it.quota_bytes, it.grants.clone())
         };
         let is_alike = self.head.era() >= other.head.era() && terms(&self.head) == terms(&other.head);
         self.has(&other.head.last) == Some(true) || (is_alike && self.has_writes_of(other))
+    }
+
+    /// The number of the newest generation that is known to lead to both heads.
+    pub(crate) fn last_shared(&self, other: &Self) -> Option<u64> {
+        let shared = other.spans().rfind(|span| self.reaches(span.generation, span.first) == Some(true));
+        shared.map(|span| span.generation.number)
     }
 
     /// Moves on to `head` if that is a later one of the same generation. Returns whether it is.

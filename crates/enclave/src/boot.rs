@@ -21,11 +21,12 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     Error,
+    access::Access,
     cargo::Cargo,
     chores::{contained, in_turn},
     phase::{Entry, Phase},
     replies::Replies,
-    serving::{Access, Serving},
+    serving::Serving,
 };
 
 /// A region that takes longer than this to open gives its place in the queue to the next.
@@ -220,11 +221,7 @@ impl<'a> Boot<'a> {
     ) -> Result<Serving, BootError> {
         let env = &self.entry.env;
         let (tenant, generation, descriptor) = (head.tenant(), head.generation(), head.descriptor());
-        let secret = env.keys.unseal_secret(tenant, &descriptor.sealed_secret).map_err(unsealable)?;
-        let access = access
-            .filter(|access| access.tenant == tenant && access.secret.matches(secret.as_str().as_bytes()))
-            .cloned()
-            .unwrap_or_else(|| Arc::new(Access::new(tenant, secret)));
+        let access = Access::of(&head, &env.keys, access).map_err(unsealable)?;
         let first_needs = opened.needs();
         let signal = env.signals.issue();
         let on_durable = signal.clone();

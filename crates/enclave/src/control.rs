@@ -220,7 +220,7 @@ impl Enclave {
     pub async fn pin(&self, name: &TenantName) -> Result<Pinned, Error> {
         let tenant = self.tenant(name).await?;
         let serving = tenant.serving().await?;
-        let confirmed = tenant.session().await?.receipt().await?;
+        let confirmed = tenant.session_without_seat().await?.receipt().await?;
         if confirmed.generation() != serving.generation {
             return Err(Error::try_again("the tenant has just booted again"));
         }

@@ -28,6 +28,11 @@ pub enum Error {
     /// The request is past a stated limit.
     #[error("{0}")]
     TooLarge(String),
+    /// The secret is right, and works again once the operator resumes the tenant.
+    #[error("the tenant is suspended; its data is kept")]
+    Suspended,
+    #[error("this credential is read-only")]
+    ReadOnly,
 }
 
 impl From<Exhausted> for Error {

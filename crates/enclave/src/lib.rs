@@ -16,6 +16,7 @@
 //! }
 //! ```
 
+mod access;
 pub mod admin;
 mod admission;
 mod boot;

@@ -11,41 +11,18 @@ use std::{
 use keelbox_chain::{Generation, Head, TenantId};
 use keelbox_mirror::{Progress, Shipper};
 use keelbox_region::{Error as RegionError, Extent, Folder, Mismatch, Region};
-use keelbox_seal::Secret;
 use parking_lot::Mutex;
 use tokio::{
-    sync::{Notify, RwLock, mpsc, oneshot, watch},
+    sync::{Notify, RwLock, watch},
     time::Instant,
 };
 use tokio_util::sync::CancellationToken;
 
-use crate::{Error, early::Answering, env::Env, replies::Replies, signal::Signal};
+use crate::{Error, access::Access, early::Answering, env::Env, replies::Replies, signal::Signal};
 
 /// For how long a transaction may go by what was noted of the mirrors' room.
 const ROOM_FRESH: Duration = Duration::from_millis(20);
 const NO_WHOLE_MIRROR: &str = "too few copies: no mirror holds the whole version";
-
-/// What sessions are bound to. It lasts through reboots, until the secret changes or the tenant leaves.
-pub(crate) struct Access {
-    pub tenant: TenantId,
-    pub secret: Secret,
-    pub closed: CancellationToken,
-    /// See [`crate::Session::calls_to_settle`].
-    pub settler: Mutex<Option<mpsc::UnboundedSender<oneshot::Sender<()>>>>,
-}
-
-impl Access {
-    pub fn new(tenant: TenantId, secret: Secret) -> Self {
-        Self { tenant, secret, closed: CancellationToken::new(), settler: Mutex::default() }
-    }
-
-    /// Returns once the tenant's background work has stored what only this process knows, or has failed to.
-    pub async fn settle(&self) {
-        let (call, answer) = oneshot::channel();
-        let _ = self.settler.lock().as_ref().map(move |settler| settler.send(call));
-        let _ = answer.await;
-    }
-}
 
 pub(crate) struct Serving {
     pub env: Arc<Env>,
@@ -192,6 +169,7 @@ pub(crate) fn plain(error: RegionError) -> Error {
     match error {
         RegionError::Quota { .. } => Error::Quota,
         RegionError::TooLarge { .. } | RegionError::NotPlain { .. } => Error::TooLarge(error.to_string()),
+        RegionError::ReadOnly => Error::ReadOnly,
         other => Error::try_again(other),
     }
 }

@@ -1,5 +1,6 @@
 //! The tenant API: transactions whose results wait at the gate.
 
+mod rights;
 mod submit;
 mod time;
 mod transfers;
@@ -15,7 +16,6 @@ use keelbox_commit::{Arrival, Gate};
 use keelbox_ledger_client::HeardTime;
 use keelbox_machine::Machine;
 use keelbox_region::{Error as RegionError, Txn};
-use keelbox_seal::Secret;
 use keelbox_shares::{Share, contain};
 use tokio::{
     sync::{OwnedSemaphorePermit, mpsc, oneshot},
@@ -26,9 +26,10 @@ use tokio::{
 pub use self::submit::SLICE_WORK;
 use crate::{
     Error, Pending, Tenant,
+    access::{Access, Pass},
     phase::Phase,
     replies::Replies,
-    serving::{Access, Serving},
+    serving::Serving,
     usage::{Meter, Traffic},
 };
 
@@ -39,11 +40,14 @@ const MAX_DISK_TRIPS: usize = 64;
 
 /// A client's way into one tenant. Cheap to clone.
 ///
-/// It survives the tenant's reboots, and ends when the secret changes or the tenant leaves this enclave.
+/// It survives the tenant's reboots, and ends when its secret does, or the tenant is suspended or leaves this enclave.
 #[derive(Clone)]
 pub struct Session {
     tenant: Tenant,
+    /// That in which it was given its pass.
     access: Arc<Access>,
+    pass: Arc<Pass>,
+    may_write: bool,
     share: Share,
     time: HeardTime,
     meter: Arc<Meter>,
@@ -59,6 +63,7 @@ pub struct Arrived {
 }
 
 impl Session {
+    /// A stranger's.
     pub(crate) fn new(
         tenant: Tenant,
         access: Arc<Access>,
@@ -68,7 +73,8 @@ impl Session {
         let ledger = &tenant.0.env.ledger;
         let time = ledger.heard_time(ledger.group_of(tenant.name())).clone();
         let share = tenant.0.env.shares.of(tenant.name().as_str());
-        Self { tenant, access, share, time, meter, _seat: Arc::new(seat) }
+        let pass = access.stranger.clone();
+        Self { tenant, access, pass, may_write: false, share, time, meter, _seat: Arc::new(seat) }
     }
 
     pub fn name(&self) -> &TenantName {
@@ -93,15 +99,9 @@ impl Session {
         &self.tenant.0.env.machine
     }
 
-    /// The secret that this session stands for. A verdict based on it needs [`confirm`](Self::confirm), or
-    /// any other request that succeeds.
-    pub fn secret(&self) -> &Secret {
-        &self.access.secret
-    }
-
     /// Resolves when the session has ended. Replies that are [`Pending`] still arrive.
     pub async fn closed(&self) {
-        self.access.closed.cancelled().await;
+        self.pass.closed.cancelled().await;
     }
 
     /// Whether the tenant is no longer this enclave's to serve. Another host may have it.
@@ -111,11 +111,11 @@ impl Session {
 
     /// Cancelled when the session ends. Unlike a clone of the session, it takes none of the tenant's seats.
     pub fn ending(&self) -> tokio_util::sync::CancellationToken {
-        self.access.closed.child_token()
+        self.pass.closed.child_token()
     }
 
     pub fn is_closed(&self) -> bool {
-        self.access.closed.is_cancelled()
+        self.pass.closed.is_cancelled()
     }
 
     /// Runs a transaction, and returns its result once all that it wrote and saw is anchored.
@@ -190,14 +190,14 @@ impl Session {
     /// Uses the generation that takes this session's requests, if there is one right now.
     pub(crate) fn if_serving<T>(&self, call: impl FnOnce(&Arc<Serving>) -> T) -> Option<T> {
         match &*self.tenant.0.phase.borrow() {
-            Phase::Serving(serving) if Arc::ptr_eq(&serving.access, &self.access) => Some(call(serving)),
+            Phase::Serving(serving) if self.is_taken_by(serving) => Some(call(serving)),
             _ => None,
         }
     }
 
     async fn serving(&self) -> Result<Arc<Serving>, Error> {
         let serving = self.tenant.serving().await?;
-        if Arc::ptr_eq(&serving.access, &self.access) {
+        if self.is_taken_by(&serving) {
             Ok(serving)
         } else {
             Err(Error::Fenced("the session has ended: connect again".into()))

@@ -49,14 +49,19 @@ impl Tenant {
         &self.0.name
     }
 
-    /// A session for code that the tenant trusts. It asks for no secret.
+    /// A session for code that the tenant trusts. It asks for no secret, and stands for the tenant's own.
     pub async fn session(&self) -> Result<Session, Error> {
+        self.stranger().await?.admit(|_| Some(())).map(|(session, ())| session)
+    }
+
+    /// A session with which to [admit](Session::admit) a client. It ends with any change to the tenant's secrets.
+    pub async fn stranger(&self) -> Result<Session, Error> {
         self.session_on(self.0.sessions.clone()).await
     }
 
-    /// A session for the enclave's own brief work, which the tenant's clients cannot crowd out.
+    /// A session for the enclave's own work, which the tenant's clients cannot crowd out, and a suspension does not end.
     pub async fn session_without_seat(&self) -> Result<Session, Error> {
-        self.session_on(Arc::new(Semaphore::new(1))).await
+        self.session_on(Arc::new(Semaphore::new(1))).await.map(|it| it.for_upkeep())
     }
 
     async fn session_on(&self, seats: Arc<Semaphore>) -> Result<Session, Error> {
@@ -86,14 +91,15 @@ impl Tenant {
 
     /// The same for a client that is not told of it, so that only a refusal waits. Its requests pass the gate as ever.
     pub async fn login_unconfirmed(&self, secret: &[u8]) -> Result<Session, Error> {
-        let session = self.session().await?;
+        let stranger = self.stranger().await?;
+        let refusal = match stranger.admit(|own| own.matches(secret).then_some(())) {
+            Ok((session, ())) => return Ok(session),
+            Err(refusal) => refusal,
+        };
         // A stranger must not hold one of the tenant's seats while it waits to be turned away.
-        if !session.secret().matches(secret) {
-            let verdict = session.submit(|_| Ok(())).await;
-            drop(session);
-            return verdict.await.and(Err(Error::WrongSecret));
-        }
-        Ok(session)
+        let verdict = stranger.submit(|_| Ok(())).await;
+        drop(stranger);
+        verdict.await.and(Err(refusal))
     }
 
     /// Whether this host has no way to the tenant's owner: that is a clone of it, or it has stopped.

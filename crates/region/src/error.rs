@@ -20,6 +20,9 @@ pub enum Error {
         "the Rust API reads only plain records, and this key is a list, a set, a stream or a hash or has an expiry"
     )]
     NotPlain { saw: u64 },
+    /// The write had no effect. Only a transaction's body gives this.
+    #[error("the transaction may only read")]
+    ReadOnly,
     /// The write had no effect, and the region carries on.
     #[error("the host's disk is full")]
     DiskFull,

@@ -48,6 +48,8 @@ pub enum Kind {
     Receipt,
     /// Once it has been answered, the connection speaks the protocol of volumes.
     Volumes,
+    /// Its one command is an `AUTH` that has been checked. The batches behind it have that secret's rights.
+    Login,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -97,6 +99,7 @@ impl Batch {
                 Kind::Blocking(Attempt { waited, .. }) => {
                     count == 1 && all(|role| role == Role::Keys) && waited < Some(LONGEST_WAIT)
                 }
+                Kind::Login => count == 1 && all(|role| role == Role::Login),
                 Kind::Watch(_) => count == 1 && all(|role| role == Role::Watch),
                 Kind::Subscribe | Kind::Unsubscribe | Kind::Resubscribe => {
                     all(|role| matches!(role, Role::Subscription { .. }))

@@ -87,6 +87,8 @@ impl Reply {
             Error::Unknown(_) => return Self::error("TRYAGAIN the ledger did not confirm this read"),
             Error::Quota => "OOM",
             Error::TooLarge(_) => "ERR",
+            Error::Suspended => "SUSPENDED",
+            Error::ReadOnly => "NOPERM",
             // One answer for both, so that it does not tell which tenants exist.
             Error::WrongSecret | Error::NoSuchTenant => {
                 return Self::error("WRONGPASS invalid username-password pair or user is disabled.");

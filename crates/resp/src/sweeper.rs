@@ -70,7 +70,7 @@ pub fn schedule(shared: &Arc<Shared>, session: &Session, work: Agenda) {
     let before = state.agenda;
     state.agenda.merge(work);
     if !std::mem::replace(&mut state.is_running, true) {
-        tokio::spawn(run(shared.clone(), session.clone(), session.calls_to_settle()));
+        tokio::spawn(run(shared.clone(), session.for_upkeep(), session.calls_to_settle()));
     } else if state.agenda != before {
         shared.sweeper.changed.notify_one();
     }
@@ -84,7 +84,7 @@ pub async fn watch_for_new_generations(enclave: &Enclave, tenants: &Tenants) {
         for (name, tenant) in
             std::mem::take(&mut put_off).into_iter().filter(|it| it.1.generation().is_some())
         {
-            match tenant.session().await {
+            match tenant.session_without_seat().await {
                 Ok(session) => schedule(&tenants.shared(&session), &session, Agenda::EVERYTHING),
                 Err(_) => _ = put_off.insert(name, tenant),
             }
@@ -109,8 +109,8 @@ async fn run(shared: Arc<Shared>, mut session: Session, mut calls: UnboundedRece
     loop {
         if session.is_closed() {
             // The tenant may have left and come back, and found this task still running.
-            match session.tenant().session().await {
-                Ok(next) if next.secret().as_str() == session.secret().as_str() => session = next,
+            match session.tenant().session_without_seat().await {
+                Ok(next) if next.tenant_id() == session.tenant_id() => session = next,
                 _ => return,
             }
             calls = session.calls_to_settle();

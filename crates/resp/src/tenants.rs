@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use keelbox_chain::{Digest, TenantName};
+use keelbox_chain::TenantId;
 use keelbox_enclave::{Env, Session};
 use keelbox_script::Pool;
 use parking_lot::Mutex;
@@ -16,7 +16,7 @@ use crate::{
     sweeper::Sweeper,
 };
 
-/// A tenant's cursors outlive its last connection by this long, unless it leaves or its secret changes first.
+/// A tenant's cursors outlive its last connection by this long, unless it leaves first.
 const IDLE_LIMIT: Duration = Duration::from_secs(30 * 60);
 const POLL: Duration = Duration::from_secs(2);
 
@@ -30,11 +30,9 @@ pub struct Shared {
 pub struct Tenants {
     cursors: AllCursors,
     sandboxes: Arc<Pool>,
-    /// By name and a digest of the secret, so that a new tenant with an old name inherits nothing.
-    shared: Mutex<BTreeMap<Identity, Entry>>,
+    /// By id, so that a new tenant with an old name inherits nothing.
+    shared: Mutex<BTreeMap<TenantId, Entry>>,
 }
-
-type Identity = (TenantName, Digest);
 
 struct Entry {
     shared: Arc<Shared>,
@@ -57,7 +55,6 @@ impl Tenants {
     }
 
     pub fn join(&self, session: &Session) -> (Arc<Shared>, Arc<Stay>) {
-        let identity = (session.name().clone(), Digest::of(session.secret().as_str().as_bytes()));
         let new = || Shared {
             cursors: self.cursors.add(session.machine().clone(), session.share().empty_charge()),
             timeline: Timeline::default(),
@@ -69,12 +66,12 @@ impl Tenants {
             shared: Arc::new(new()),
             stay: Arc::default(),
             used: Instant::now(),
-            ending: session.ending(),
+            ending: session.for_upkeep().ending(),
         };
-        let entry = all.entry(identity).or_insert_with(new);
+        let entry = all.entry(session.tenant_id()).or_insert_with(new);
         if entry.ending.is_cancelled() {
             entry.shared.cursors.clear();
-            (entry.ending, entry.stay) = (session.ending(), Arc::default());
+            (entry.ending, entry.stay) = (session.for_upkeep().ending(), Arc::default());
         }
         entry.used = Instant::now();
         (entry.shared.clone(), entry.stay.clone())

@@ -72,9 +72,14 @@ pub fn of_tenant(error: Error) -> S3Error {
         Error::Fenced(_) => unavailable("FENCED", &cause),
         Error::TryAgain(_) => unavailable("TRYAGAIN", &cause),
         Error::Unknown(_) => unavailable("UNKNOWN", &cause),
-        Error::WrongSecret => s3_error!(SignatureDoesNotMatch, "{cause}"),
+        Error::WrongSecret => s3_error!(
+            SignatureDoesNotMatch,
+            "the signature does not match the request and the tenant's secret"
+        ),
         Error::NoSuchTenant => s3_error!(InvalidAccessKeyId, "the access key must be the name of a tenant"),
         Error::TooLarge(_) => s3_error!(EntityTooLarge, "{cause}"),
+        Error::ReadOnly => s3_error!(AccessDenied, "NOPERM {cause}"),
+        Error::Suspended => s3_error!(AllAccessDisabled, "SUSPENDED {cause}"),
         // Not a 5xx, which clients would retry in vain.
         Error::Quota => custom("QuotaExceeded", StatusCode::FORBIDDEN, cause),
     }

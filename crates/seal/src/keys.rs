@@ -4,7 +4,7 @@ use std::fmt;
 
 use aws_lc_rs::constant_time;
 use bytes::Bytes;
-use keelbox_chain::{HostName, SegmentId, SigningKey, TenantId};
+use keelbox_chain::{Head, HostName, SegmentId, SigningKey, TenantId};
 use keelbox_machine::Machine;
 use serde::{Deserialize, Serialize};
 
@@ -66,6 +66,12 @@ impl Secret {
     }
 }
 
+impl PartialEq for Secret {
+    fn eq(&self, other: &Self) -> bool {
+        self.matches(other.0.as_bytes())
+    }
+}
+
 impl From<String> for Secret {
     fn from(text: String) -> Self {
         Self(text)
@@ -115,6 +121,15 @@ impl FleetKey {
     pub fn unseal_secret(&self, tenant: TenantId, sealed: &[u8]) -> Result<Secret, Error> {
         let plain = envelope::unseal(&self.0, &purpose("secret", tenant), sealed)?;
         String::from_utf8(plain).map(Secret).map_err(|_| Error::Malformed("a tenant's secret"))
+    }
+
+    /// The tenant's own secret and then its credentials', each with whether it is read-only.
+    pub fn secrets_of(&self, head: &Head) -> Result<Vec<(Secret, bool)>, Error> {
+        let further =
+            head.descriptor().grants.credentials.iter().map(|it| (&it.sealed_secret, it.is_read_only));
+        let all = [(&head.descriptor().sealed_secret, false)].into_iter().chain(further);
+        all.map(|(sealed, is_read_only)| Ok((self.unseal_secret(head.tenant(), sealed)?, is_read_only)))
+            .collect()
     }
 }
 

@@ -91,6 +91,7 @@ impl From<Error> for Last {
         match error {
             Error::Quota => Failure::Quota.into(),
             Error::TooLarge(why) => Failure::BadRequest(why).into(),
+            Error::ReadOnly => Failure::BadRequest(error.to_string()).into(),
             // If it is final, as a refusal is, the next login says so.
             other => Self(Reply::TryAgain(other.to_string())),
         }
@@ -124,14 +125,14 @@ pub async fn serve(session: Session, stream: &mut Stream, unread: &[u8], service
     let (to_fetch, mut fetches) = mpsc::channel(1);
     let (to_send, replies) = mpsc::channel(FETCHES_AT_ONCE);
     let (has_garbage, garbage) = mpsc::channel(1);
-    session.share().spawn(collect(session.clone(), garbage));
+    session.share().spawn(collect(session.for_upkeep(), garbage));
     let session = &session;
     let requests = async {
         let Err(last) = tokio::select! {
             biased;
             last = receive(session, unread.chain(input), to_apply) => last,
             last = apply(session, received, &to_gate, to_fetch, services.zip(Some(outlet)), &standing) => last,
-            () = session.closed() => Err(Error::Fenced("the tenant has moved, or has a new secret".into()).into()),
+            () = session.closed() => Err(Error::Fenced("the tenant has moved, or takes this secret no more".into()).into()),
         };
         // It follows the replies that are owed.
         let _ = to_gate.send(Err(last)).await;
@@ -187,6 +188,7 @@ async fn receive(
         let requests = u64::from(!matches!(request, Ok(Request::Records { piece: Piece::Bytes(_), .. })));
         session.count(Traffic { requests, received_bytes: 4 + len as u64, sent_bytes: 0 });
         let work = match request? {
+            request if session.is_read_only() && !request.only_reads() => return Err(Error::ReadOnly.into()),
             Request::Change { number, change } => {
                 charge.force(REPLY_BYTES + len + STEP_BYTES * (change.rows.len() + change.edits.len()));
                 let (starts_now, staged) =

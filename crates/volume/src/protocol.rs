@@ -272,6 +272,14 @@ pub fn check_name(name: &str) -> Result<(), Failure> {
 }
 
 impl Request {
+    /// Whether a read-only credential may send it. A packet could ask another run to write.
+    pub fn only_reads(&self) -> bool {
+        matches!(
+            self,
+            Self::List | Self::Confirm { .. } | Self::Attach { replaces: None, .. } | Self::Records { .. }
+        )
+    }
+
     /// Decodes a frame's body, and checks the request against every limit.
     pub fn parse(body: &[u8]) -> Result<Self, Failure> {
         let request = decode(body)?;

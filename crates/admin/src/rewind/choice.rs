@@ -9,7 +9,7 @@ use std::{
     ops::Deref,
 };
 
-use keelbox_chain::{Digest, Era, Head, HostName, Lineage, TenantId, TenantName, Version};
+use keelbox_chain::{Digest, Era, Head, HostName, Lineage, TenantId, TenantName, Version, Withdrawals};
 use keelbox_ledger_client::ForceId;
 use keelbox_region::Beyond;
 
@@ -107,7 +107,7 @@ pub enum Obstacle {
     /// The lost heads are of earlier eras, so the tenant is not refused.
     Settled,
     Silent(Vec<HostName>),
-    /// No head is proved to have all the others' writes, and their secret and quota.
+    /// No head is proved to have all the others' writes, and their secret, grants and quota.
     Forked,
     /// The holders have commits beyond the heads, which are not one unbroken line of the newest proved generation.
     Tangled,
@@ -233,6 +233,11 @@ impl Dispute {
         };
         let is_left_out = |tail: &Tail| tail.kind != TailKind::Unbroken || Some(tail) != kept.tail;
         !self.silent.is_empty() || self.heads().any(has_more) || self.tails.iter().any(is_left_out)
+    }
+
+    /// The suspension and revocations of the other heads, which hold whichever is kept.
+    pub fn withdrawals(&self, kept: &Lineage) -> Withdrawals {
+        Withdrawals::of(kept, self.heads())
     }
 
     /// Each head, followed by its tails.

@@ -173,8 +173,12 @@ impl Admin {
             rank: dispute.next_rank,
             gives_up_writes: dispute.may_give_up_writes(kept),
         };
+        let order = match dispute.withdrawals(&kept) {
+            none if none == Default::default() => Order::Reinstate(Box::new(choice.clone())),
+            withdrawals => Order::ReinstateWithout(Box::new(choice.clone()), withdrawals),
+        };
         let end = loop {
-            let outcome = self.order_any(Order::Reinstate(Box::new(choice.clone()))).await;
+            let outcome = self.order_any(order.clone()).await;
             match self.end_of_chain(name, dispute.tenant, self.any_head(name).await?).await? {
                 end if end == choice.expected => {
                     let setback =

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use keelbox_chain::{
-    Digest, Era, Generation, Head, HostName, Lineage, Owner, Point, Slot, TenantId, TenantName, Version,
+    Digest, Era, Generation, Head, HostName, Label, Lineage, Owner, Point, Slot, TenantId, TenantName,
+    Version, Withdrawals,
 };
 use keelbox_ledger_client::ForceId;
 use keelbox_mirror::{Leftover, Lost};
@@ -71,6 +72,9 @@ pub enum Order {
     Leftover(TenantId),
     /// Gives up what the ledger lacks of this tenant.
     Discard(TenantId),
+    /// The secret of one credential that this head's fence seals.
+    CredentialSecret(Head, Label),
+    ReinstateWithout(Box<Reinstatement>, Withdrawals),
 }
 
 /// Refused if the host would keep fewer than `copies`, or without `force` if the name is a lost tenant's.
@@ -106,8 +110,18 @@ pub struct Reinstatement {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Change {
     NewSecret,
-    Quota { bytes: u64 },
+    Quota {
+        bytes: u64,
+    },
     Delete,
+    Suspend,
+    Resume,
+    /// It changes nothing if the label is taken, or there is no room.
+    AddCredential {
+        label: Label,
+        is_read_only: bool,
+    },
+    RevokeCredential(Label),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -22,12 +22,13 @@ use tokio::{
 pub(crate) use self::orders::{Answer, Order, Purpose};
 use crate::{
     Error,
+    access::Access,
     boot::{BOOT_TURN, Boot, BootError},
     chores::in_turn,
     committer::Committer,
     env::{Env, checked},
     phase::{Entry, Phase},
-    serving::{Access, Serving},
+    serving::Serving,
 };
 
 const REBOOT: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_secs(1));
@@ -343,10 +344,10 @@ impl Lifecycle {
         if let Some(earlier) = self.drained.take().filter(|it| only_changes_holders(&it.head.lock(), &head)) {
             serving.region.inherit_watches(&earlier.region);
         }
-        if !self.access.as_ref().is_some_and(|access| Arc::ptr_eq(access, &serving.access)) {
-            self.close_sessions();
+        if let Some(earlier) = self.access.replace(serving.access.clone()) {
+            earlier.give_way_to(Some(&serving.access));
         }
-        (self.access, self.served, self.damaged) = (Some(serving.access.clone()), Some(head), false);
+        (self.served, self.damaged) = (Some(head), false);
         let ended = self.committer.run(serving.clone(), key);
         let chores = serving.retired.clone().run_until_cancelled_owned(crate::chores::run(serving.clone()));
         tokio::spawn(keelbox_machine::in_crew(chores));

@@ -72,7 +72,7 @@ impl Lifecycle {
 
     pub(super) fn close_sessions(&mut self) {
         if let Some(access) = self.access.take() {
-            access.closed.cancel();
+            access.give_way_to(None);
         }
     }
 }

@@ -1,14 +1,20 @@
 //! The way out when the right ledger is gone for good: one fence, which starts an era at the head that the operator chose.
 
-use keelbox_chain::{Descriptor, Head, Label, Lineage, Terms, Version};
+use keelbox_chain::{Descriptor, Head, Label, Lineage, Terms, Version, Withdrawals};
 use keelbox_ledger_client::Verdict;
 
 use crate::{Env, Error, admin::Reinstatement, checked};
 
 impl Env {
     /// Appends the fence, unless the ledger has moved from the head that was expected. Its holders then boot the tenant as after any other.
-    pub async fn reinstate(
+    pub async fn reinstate(&self, choice: &Reinstatement, asked_by: Option<&Label>) -> Result<(), Error> {
+        self.reinstate_without(&Withdrawals::default(), choice, asked_by).await
+    }
+
+    /// The same, without what other branches of the chain have withdrawn.
+    pub async fn reinstate_without(
         &self,
+        withdrawals: &Withdrawals,
         Reinstatement { kept, former, expected, rank, gives_up_writes, version, force }: &Reinstatement,
         asked_by: Option<&Label>,
     ) -> Result<(), Error> {
@@ -33,6 +39,7 @@ impl Env {
             return Err(Error::Refused(format!("the ledger has not lost that head of {name}")));
         }
         let mut descriptor = head.descriptor().clone();
+        withdrawals.apply(&mut descriptor.grants, rank.1);
         descriptor
             .former
             .extend(former.iter().filter(|host| head.descriptor().holders().all(|it| it != *host)).cloned());

@@ -105,6 +105,11 @@ impl Session {
         F: Fn(&mut Txn) -> Result<T, RegionError> + Send + Sync + 'static,
         R: Fn(&mut Txn) -> Result<(), RegionError> + Send + 'static,
     {
+        let may_write = self.may_write;
+        let body = move |txn: &mut Txn| match body(txn) {
+            Ok(_) if !may_write && txn.wrote() => Err(RegionError::ReadOnly),
+            outcome => outcome,
+        };
         let first = self.if_serving(|serving| {
             let allowance = Allowance { work: SLICE_WORK, memory: None, is_alone: false };
             let charge = || self.share.transaction_charge();

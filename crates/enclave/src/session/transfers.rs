@@ -13,7 +13,6 @@ use tokio_util::sync::CancellationToken;
 use super::{HOLD_POLL, MAX_DISK_TRIPS, Session, heal_or_await_boot};
 use crate::{
     Error,
-    phase::Phase,
     serving::{Serving, plain},
 };
 
@@ -33,6 +32,9 @@ impl Session {
         bytes: Bytes,
         piece_bytes: usize,
     ) -> Result<Vec<Blob>, Error> {
+        if !self.may_write {
+            return Err(Error::ReadOnly);
+        }
         for _ in 0..MAX_DISK_TRIPS {
             let serving = self.serving().await?;
             let _booking = serving.shipper.book(bytes.len() as u64);
@@ -121,27 +123,9 @@ impl Session {
         self.if_serving(|serving| serving.region.overstay(blobs)).unwrap_or(false)
     }
 
-    /// This session for the generation that is being served, even if the tenant has been away meanwhile. `None` if there
-    /// is no such generation, or it has another secret.
-    pub(crate) fn renewed(&self) -> Option<Self> {
-        let Phase::Serving(serving) = &*self.tenant.0.phase.borrow() else { return None };
-        let access = &serving.access;
-        let is_ours =
-            access.tenant == self.access.tenant && access.secret.matches(self.secret().as_str().as_bytes());
-        is_ours.then(|| Self { access: access.clone(), ..self.clone() })
-    }
-
     /// Cancelled once the generation that keeps this value on disk has retired.
     pub(crate) fn keeper_of(&self, blob: &Blob) -> Option<CancellationToken> {
         self.if_serving(|serving| serving.region.owns(blob).then(|| serving.retired.clone())).flatten()
-    }
-
-    /// False only if the ledger says that the tenant still exists and has this session's secret, wherever it is served.
-    pub(crate) async fn has_lost_its_secret(&self) -> bool {
-        let env = &self.tenant.0.env;
-        let Ok(head) = env.head(self.name()).await else { return true };
-        let secret = env.keys.unseal_secret(self.access.tenant, &head.descriptor().sealed_secret);
-        head.is_deleted() || !secret.is_ok_and(|it| self.secret().matches(it.as_str().as_bytes()))
     }
 }
 

@@ -1,9 +1,6 @@
 //! What can be learned without waiting at the gate.
 
-use std::sync::Arc;
-
 use keelbox_region::{Error as RegionError, Txn};
-use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
 use super::{Arrived, Session};
@@ -23,11 +20,7 @@ impl Session {
 
     /// The right to early answers from the generation that is being served.
     pub async fn early(&self) -> Result<Early, Error> {
-        let without_seat = || {
-            let seat = Arc::new(Semaphore::new(1)).try_acquire_owned().expect("it is new");
-            Self { _seat: Arc::new(seat), ..self.clone() }
-        };
-        self.serving().await?.answer_early(without_seat)
+        self.serving().await?.answer_early(|| self.for_upkeep())
     }
 
     /// Reads one consistent state of the tenant at once, and drops any writes. That state may be stale, or may never

@@ -171,11 +171,11 @@ async fn settle(admin: &Admin) -> Result<()> {
         let all_up = survey.complete && survey.hosts.iter().all(|host| host.reachable || host.revoked);
         let waited_for = |state| match state {
             State::Booting | State::Unreachable => began.elapsed() < PATIENCE,
-            State::Serving | State::Healing | State::Fenced => began.elapsed() < SETTLING,
+            State::Serving | State::Suspended | State::Healing | State::Fenced => began.elapsed() < SETTLING,
             State::Refused => false,
         };
         let mut unwell =
-            survey.tenants.iter().filter(|it| it.state != State::Serving || it.copies < it.wanted_copies);
+            survey.tenants.iter().filter(|it| !it.state.is_well() || it.copies < it.wanted_copies);
         if all_up && !unwell.clone().any(|tenant| waited_for(tenant.state)) {
             unwell
                 .by_ref()

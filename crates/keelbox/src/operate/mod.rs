@@ -7,6 +7,7 @@ mod audit;
 mod backup;
 pub mod bulk;
 mod certificate;
+mod credential;
 mod host;
 pub mod ledger;
 mod leftovers;

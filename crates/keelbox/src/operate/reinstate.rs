@@ -9,7 +9,7 @@ use keelbox_admin::{
     rewind::{Dispute, Keep, Kept, Obstacle, Rewind, TailKind},
     survey::TenantStatus,
 };
-use keelbox_chain::{HostName, TenantName};
+use keelbox_chain::{HostName, TenantName, Withdrawals};
 
 use crate::output::{self, say};
 
@@ -84,9 +84,18 @@ pub async fn run(admin: &Admin, args: &Args) -> Result<ExitCode> {
     }
     let mut undecided = 0;
     for (name, (dispute, choice)) in choices() {
-        if let Err(obstacle) = choice {
-            say!("{name}: {}.", advice(name, dispute, obstacle));
-            undecided += usize::from(*obstacle != Obstacle::Settled);
+        match choice {
+            Ok(kept) => {
+                let Withdrawals { suspends, revokes } = dispute.withdrawals(kept);
+                revokes.iter().for_each(|label| say!("{name}: the credential {label} stays revoked."));
+                if suspends {
+                    say!("{name}: it stays suspended.");
+                }
+            }
+            Err(obstacle) => {
+                say!("{name}: {}.", advice(name, dispute, obstacle));
+                undecided += usize::from(*obstacle != Obstacle::Settled);
+            }
         }
     }
     let ready = choices().filter(|(_, (_, choice))| choice.is_ok()).count();

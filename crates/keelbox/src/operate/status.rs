@@ -61,7 +61,9 @@ pub async fn run(admin: &Admin, access: &Access, args: &Args) -> Result<()> {
         return output::json(&Whole { survey: &survey, releases: &releases });
     }
     say!("{}\n{}", summary(&survey), versions(&releases, &survey.refusals));
-    survey.tenants.sort_by_key(|tenant| (tenant.state == State::Serving, !lacks_copies(tenant)));
+    survey.tenants.sort_by_key(|tenant| {
+        (tenant.state.is_well(), !lacks_copies(tenant), tenant.state == State::Serving)
+    });
     let shown = survey.tenants.len().min(if args.all { usize::MAX } else { SHOWN_TENANTS });
     if shown > 0 {
         say!("\n{}", table(&survey.tenants[..shown]));
@@ -93,7 +95,7 @@ pub async fn run(admin: &Admin, access: &Access, args: &Args) -> Result<()> {
         || survey.tenants.iter().any(|tenant| tenant.reason.starts_with(LEDGER_WENT_BACK))
     {
         say!("\n{WENT_BACK_ADVICE}");
-    } else if let Some(tenant) = survey.tenants.first().filter(|tenant| tenant.state != State::Serving) {
+    } else if let Some(tenant) = survey.tenants.first().filter(|tenant| !tenant.state.is_well()) {
         say!("\n`keelbox tenant show {}` says what to do next.", tenant.name);
     }
     Ok(())
@@ -163,7 +165,7 @@ fn forced_line(groups: &[GroupStatus]) -> String {
 }
 
 fn lacks_copies(tenant: &TenantStatus) -> bool {
-    tenant.state == State::Serving && tenant.copies < tenant.wanted_copies
+    tenant.state.is_well() && tenant.copies < tenant.wanted_copies
 }
 
 pub fn table(tenants: &[TenantStatus]) -> String {

@@ -11,7 +11,9 @@ use keelbox_chain::{HostName, TenantName};
 use keelbox_fleet::{Access, Cluster, FleetFolder, Node, files};
 use keelbox_seal::Power;
 
-use super::{Fleet, attempts::Attempts, backup, bulk, leftovers, parse_size, recover, size, status};
+use super::{
+    Fleet, attempts::Attempts, backup, bulk, credential, leftovers, parse_size, recover, size, status,
+};
 use crate::output::{self, Progress, progress, say};
 
 pub const CA_FILE: &str = "ca.pem";
@@ -84,6 +86,15 @@ pub enum Command {
         #[command(flatten)]
         format: Format,
     },
+    /// Add, revoke or list a tenant's further secrets, which may be read-only
+    #[command(subcommand)]
+    Credential(credential::Command),
+    /// End a tenant's connections and programs, and turn new ones away; its data and secrets stay
+    #[command(after_help = "Example:\n  keelbox --config admin.toml tenant suspend acme")]
+    Suspend { name: TenantName },
+    /// Let a suspended tenant's clients in again
+    #[command(after_help = "Example:\n  keelbox --config admin.toml tenant resume acme")]
+    Resume { name: TenantName },
     /// Change a tenant's quota; over it, reads and deletes still work
     #[command(after_help = "Example:\n  keelbox --config admin.toml tenant set-quota acme 64MiB")]
     SetQuota {
@@ -132,8 +143,13 @@ impl Command {
     /// For an early and clear refusal. The nodes decide.
     fn power(&self) -> Power {
         match self {
-            Self::List { .. } | Self::Show { .. } => Power::Look,
-            Self::Create { force: false, .. } | Self::SetQuota { .. } => Power::Provision,
+            Self::List { .. } | Self::Show { .. } | Self::Credential(credential::Command::List { .. }) => {
+                Power::Look
+            }
+            Self::Create { force: false, .. }
+            | Self::SetQuota { .. }
+            | Self::Suspend { .. }
+            | Self::Resume { .. } => Power::Provision,
             _ => Power::Operate,
         }
     }
@@ -193,6 +209,15 @@ pub async fn run(fleet: &Fleet, command: Command) -> Result<ExitCode> {
         Command::RotateSecret { name, format } => {
             output::require_open()?;
             hand_over(&waiting("anchoring a new secret", admin.rotate_secret(&name)).await?, &format)?;
+        }
+        Command::Credential(command) => credential::run(&admin, command).await?,
+        Command::Suspend { name } => {
+            waiting(format!("suspending {name}"), admin.suspend_tenant(&name)).await?;
+            say!("{name} is suspended.");
+        }
+        Command::Resume { name } => {
+            waiting(format!("resuming {name}"), admin.resume_tenant(&name)).await?;
+            say!("{name} takes clients.");
         }
         Command::SetQuota { name, size: bytes } => {
             waiting("anchoring the quota", admin.set_quota(&name, bytes)).await?;

@@ -2,8 +2,11 @@
 
 use std::sync::Arc;
 
-use keelbox_chain::{Descriptor, FenceKind, Generation, Head, HostName, Label, TenantName};
+use keelbox_chain::{
+    Credential, Descriptor, FenceKind, Generation, Head, HostName, Label, MAX_CREDENTIALS, TenantName,
+};
 use keelbox_ledger_client::Verdict;
+use keelbox_machine::level::Level;
 use keelbox_seal::Secret;
 use tokio::time::timeout;
 
@@ -51,6 +54,12 @@ pub(super) async fn obey(
                 .map(Outcome::Secrets)
                 .map_err(unsealable);
         }
+        Order::CredentialSecret(head, label) => {
+            let credential = head.descriptor().grants.credential(&label).ok_or(Error::WrongSecret)?;
+            let secret =
+                env.keys.unseal_secret(head.tenant(), &credential.sealed_secret).map_err(unsealable)?;
+            return Ok(Outcome::Secrets(vec![secret]));
+        }
         Order::Inspect(head) => return inspect(env, head).await,
         Order::Verify(head, unread) => return verify(env, head, unread).await,
         Order::Uncopied(host) => return Ok(Outcome::Weight { bytes: env.mirrors.uncopied_bytes(&host) }),
@@ -89,6 +98,9 @@ pub(super) async fn obey(
         Order::Sightings(names) => return Ok(Outcome::Sightings(env.sightings(&names))),
         Order::ReportedBy(keeper) => return Ok(Outcome::Sightings(env.reported_by(&keeper))),
         Order::Reinstate(choice) => env.reinstate(&choice, asked_by).await?,
+        Order::ReinstateWithout(choice, withdrawn) => {
+            env.reinstate_without(&withdrawn, &choice, asked_by).await?
+        }
         Order::Leftover(tenant) => return Ok(Outcome::Leftover(env.mirrors.leftover_of(tenant).await)),
         Order::Discard(tenant) => {
             // Until its fence lands, a restore's segments look like leftovers.
@@ -139,7 +151,7 @@ async fn report(placer: &Placer, changes: &Changes) -> HostReport {
 fn kind_of(change: &Change) -> FenceKind {
     match change {
         Change::Delete => FenceKind::Tombstone,
-        Change::NewSecret | Change::Quota { .. } => FenceKind::Boot,
+        _ => FenceKind::Boot,
     }
 }
 
@@ -153,13 +165,28 @@ fn apply(
     if head.generation() != against {
         return Err(Error::try_again("the tenant has a newer generation"));
     }
-    match *change {
-        Change::NewSecret => {
-            let secret = Secret::generate(&env.machine);
-            next.sealed_secret = env.keys.seal_secret(&env.machine, head.tenant(), &secret);
-        }
+    let new_secret = || env.keys.seal_secret(&env.machine, head.tenant(), &Secret::generate(&env.machine));
+    let (grants, since) = (&mut next.grants, against.number + 1);
+    match change.clone() {
+        Change::NewSecret => next.sealed_secret = new_secret(),
         Change::Quota { bytes } => next.quota_bytes = bytes,
         Change::Delete => {}
+        Change::Suspend => grants.suspended_since = Some(since),
+        Change::Resume => grants.suspended_since = None,
+        Change::AddCredential { label, is_read_only } => {
+            if grants.credential(&label).is_none() && grants.credentials.len() < MAX_CREDENTIALS {
+                grants.credentials.push(Credential {
+                    label,
+                    is_read_only,
+                    since,
+                    sealed_secret: new_secret(),
+                });
+            }
+        }
+        Change::RevokeCredential(label) => grants.credentials.retain(|it| it.label != label),
+    }
+    if *grants != head.descriptor().grants {
+        env.machine.levels.require(Level::SEVEN).map_err(Error::try_again)?;
     }
     Ok(())
 }

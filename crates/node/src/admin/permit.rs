@@ -33,14 +33,19 @@ pub(super) fn power_for(order: &Order) -> Power {
         Order::Create(creation) if creation.force => Power::Operate,
         Order::Create(_) => Power::Provision,
         Order::Amend { change, .. } => match change {
-            Change::Quota { .. } => Power::Provision,
-            Change::NewSecret | Change::Delete => Power::Operate,
+            Change::Quota { .. } | Change::Suspend | Change::Resume => Power::Provision,
+            Change::NewSecret
+            | Change::Delete
+            | Change::AddCredential { .. }
+            | Change::RevokeCredential(_) => Power::Operate,
         },
         Order::Secrets(_)
         | Order::Verify(..)
         | Order::MoveHere(..)
         | Order::KeepStill(_)
         | Order::Reinstate(_)
+        | Order::ReinstateWithout(..)
+        | Order::CredentialSecret(..)
         | Order::Discard(_) => Power::Operate,
     }
 }

@@ -62,6 +62,8 @@ pub struct Call<'a, 'txn> {
     pub sandboxes: &'a keelbox_script::Tenant,
     /// The running command is a script that an error has ended, so what it wrote must be undone.
     pub has_raised: bool,
+    /// The client's credential is.
+    pub is_read_only: bool,
 }
 
 impl Command {
@@ -115,6 +117,10 @@ impl Command {
     fn run_with(&self, call: &mut Call, margin_millis: Option<u64>) -> Result<Reply> {
         call.keys.margin_millis = margin_millis;
         own_error_as_reply(match self {
+            // A script is judged by the commands that it calls.
+            Self::Keys(spec, _) if call.is_read_only && self.may_write() && !scripts::has(spec) => {
+                read_only()
+            }
             Self::Keys(spec, words) => (spec.run.expect("it is a command on keys"))(call, words),
             Self::Answered(reply) => call.room.take(reply.clone()),
         })
@@ -220,6 +226,10 @@ fn count(words: &[Bytes], mut holds: impl FnMut(&Bytes) -> Result<bool>) -> Resu
 
 fn error<T>(message: impl std::fmt::Display) -> Result<T> {
     Err(Reply::error(message).into())
+}
+
+fn read_only<T>() -> Result<T> {
+    Err(Reply::failure(&keelbox_enclave::Error::ReadOnly, false).into())
 }
 
 /// A command's name in lower case, as errors give it.

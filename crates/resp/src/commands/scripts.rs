@@ -8,7 +8,7 @@ use keelbox_script::{End, Sha};
 
 use self::running::{Text, run};
 use super::{
-    Call, error, number,
+    Call, error, number, read_only,
     table::{Keys, Spec, is, reads, writes, wrong_arity},
 };
 use crate::{
@@ -28,6 +28,10 @@ pub static COMMANDS: &[Spec] = &[
 /// Hashing a byte takes about as long as reading so many.
 const HASH_WORK: u64 = 2;
 
+pub fn has(spec: &Spec) -> bool {
+    COMMANDS.iter().any(|own| own.name == spec.name)
+}
+
 fn eval(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
     let (text, keys) = (&words[1], key_count(words)?);
     let sha = hash(call, text)?;
@@ -38,7 +42,7 @@ fn eval(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
         && !call.keys.txn.is_held()
         && call.keys.txn.has_room_for(text.len() as u64 + SCRIPT_BYTES)
     {
-        call.keys.keep_script(Script { origin: Origin::Evaluated, sha, text: text.clone() })?;
+        keep(call, Script { origin: Origin::Evaluated, sha, text: text.clone() })?;
     }
     Ok(reply)
 }
@@ -46,22 +50,30 @@ fn eval(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
 fn evalsha(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
     let sha = Sha::from_hex(&words[1]).ok_or_else(no_script)?;
     let keys = key_count(words)?;
+    if let Some(text) = unstored(call, &words[1]) {
+        return Ok(run(call, sha, Text::Given(&text), Some((keys, words)))?.1);
+    }
     let (_, text) = call.keys.script(sha)?.ok_or_else(no_script)?;
     Ok(run(call, sha, Text::Stored(&text), Some((keys, words)))?.1)
 }
 
 fn script(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
     let verb = ["load", "exists", "show", "flush", "kill"].into_iter().find(|verb| is(&words[1], verb));
-    let mut find = |sha: &Bytes| Sha::from_hex(sha).map_or(Ok(None), |sha| call.keys.script(sha));
+    let find =
+        |call: &mut Call, sha: &Bytes| Sha::from_hex(sha).map_or(Ok(None), |sha| call.keys.script(sha));
     match (verb, &words[2..]) {
         (Some("load"), [text]) => load(call, text),
         (Some("exists"), shas @ [_, ..]) => {
-            let found =
-                shas.iter().map(|sha| Ok(Reply::truth(find(sha)?.is_some()))).collect::<Result<_>>()?;
+            let found = shas
+                .iter()
+                .map(|sha| Ok(Reply::truth(find(call, sha)?.is_some() || unstored(call, sha).is_some())))
+                .collect::<Result<_>>()?;
             call.room.take(Reply::Array(found))
         }
+        (Some("show"), [sha]) if let Some(text) = unstored(call, sha) => call.string(text),
+        (Some("flush"), _) if call.is_read_only => read_only(),
         (Some("show"), [sha]) => {
-            let (_, text) = find(sha)?.ok_or_else(no_script)?;
+            let (_, text) = find(call, sha)?.ok_or_else(no_script)?;
             call.read(Some(&text))
         }
         (Some("flush"), how @ ([] | [_])) if how.iter().all(|how| is(how, "sync") || is(how, "async")) => {
@@ -86,9 +98,22 @@ fn load(call: &mut Call, text: &Bytes) -> Result<Reply> {
         return Err(error.into());
     }
     if origin != Some(Origin::Loaded) {
-        call.keys.keep_script(Script { origin: Origin::Loaded, sha, text: text.clone() })?;
+        keep(call, Script { origin: Origin::Loaded, sha, text: text.clone() })?;
     }
     call.string(sha.to_string())
+}
+
+fn keep(call: &mut Call, script: Script) -> Result<()> {
+    if !call.is_read_only {
+        return call.keys.keep_script(script);
+    }
+    call.stay.scripts.keep(script.sha, &script.text, call.room.share());
+    Ok(())
+}
+
+/// Other clients do not see these, or they would not load them for good.
+fn unstored(call: &Call, sha: &[u8]) -> Option<Bytes> {
+    call.is_read_only.then(|| call.stay.scripts.get(Sha::from_hex(sha)?)).flatten()
 }
 
 fn hash(call: &mut Call, text: &[u8]) -> Result<Sha> {

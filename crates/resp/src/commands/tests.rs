@@ -65,6 +65,7 @@ impl Rig {
                 server_began: Instant::now(),
                 sandboxes: &keelbox_script::Pool::new(self.share.clone(), 0).tenant(self.share.clone()),
                 has_raised: false,
+                is_read_only: false,
             };
             match command.run(call) {
                 Ok(reply) => Ok((reply, txn.work(), txn.commit_bytes())),

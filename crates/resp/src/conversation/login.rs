@@ -7,12 +7,14 @@ use super::{
     Conversation, Stage,
     flight::Arrival,
     library::{GO_REDIS_LOGIN, Habit, Habits},
-    outage::{Credentials, Purpose, no_owner},
+    outage::{Credentials, Owner, Purpose, no_owner},
 };
 use crate::{
+    batch::Kind,
     commands::{
+        Command,
         about::client_name,
-        table::{is, syntax_error},
+        table::{is, named, syntax_error},
     },
     parser::{Parser, integer},
     reply::{Dialect, Reply, quote},
@@ -137,6 +139,9 @@ impl Conversation {
             Err(error) => return self.say(error),
             Ok(()) => self.renew(arrival),
         }
+        let is_new = |(_, secret): &Credentials| self.tenant.as_ref().is_some_and(|(_, old)| old != secret);
+        let has_runner = self.tells_of_logins && matches!(self.owner, Owner::Found);
+        let change = login.credentials.clone().filter(|it| has_runner && is_new(it));
         if let Some((name, secret)) = login.credentials {
             let name = crate::search::tenant_name(&name).expect("an owner has accepted it");
             (self.tenant, self.parser) = (Some((name, secret)), Parser::logged_in());
@@ -146,10 +151,10 @@ impl Conversation {
         self.profile.logs_in_like_go_redis |= login.is_like_go_redis;
         self.profile.astray.note_success(&login.words);
         self.habits = Habits::of(&self.profile);
-        self.say(if is(&login.words[0], "hello") {
-            self.profile.greeting(self.outbox.dialect)
-        } else {
-            Reply::OK
-        });
+        let reply =
+            if is(&login.words[0], "hello") { self.profile.greeting(self.outbox.dialect) } else { Reply::OK };
+        let Some((name, secret)) = change else { return self.say(reply) };
+        let auth = Command::Keys(named(b"auth").expect("it is a command"), vec!["auth".into(), name, secret]);
+        self.ask(Kind::Login, vec![auth], arrival).instead = Some(reply);
     }
 }

@@ -26,8 +26,8 @@ pub enum Owner {
         since: Instant,
         searched: Option<Instant>,
     },
-    /// The secret is not good any more. The connection closes at this time.
-    Ended(Instant),
+    /// The secret is not good any more. The connection closes at this time, and its requests get this error until then.
+    Ended(Instant, Box<Error>),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -104,9 +104,13 @@ impl Conversation {
             self.wake();
         }
         match error {
-            Error::WrongSecret | Error::NoSuchTenant => {
+            Error::WrongSecret | Error::NoSuchTenant | Error::Suspended => {
                 self.settle_doubts();
-                self.owner = Owner::Ended(self.clock.now + CLOSING_LIMIT);
+                let told = match error {
+                    Error::Suspended => Error::Suspended,
+                    _ => Error::Fenced("the session has ended: connect again".into()),
+                };
+                self.owner = Owner::Ended(self.clock.now + CLOSING_LIMIT, Box::new(told));
                 self.wake();
             }
             // Its client does better to wait for another host than to have errors from this one.
@@ -151,13 +155,13 @@ impl Conversation {
     pub(super) fn turn_down_overdue(&mut self) -> bool {
         match self.owner {
             Owner::None | Owner::Found => false,
-            Owner::Ended(closing) => {
+            Owner::Ended(closing, ref told) => {
+                let told = told.clone();
                 let is_closing = self.inbox.last_words.is_none() && self.clock.is_past(closing);
                 if is_closing {
                     self.note_end_of_input();
                 }
-                self.turn_down_all(&Error::Fenced("the session has ended: connect again".into()))
-                    || is_closing
+                self.turn_down_all(&told) || is_closing
             }
             Owner::Lost { .. } => {
                 let mut has_answered = false;

@@ -80,7 +80,7 @@ impl Conversation {
         let outlasts =
             matches!(self.asked[0].batch.kind, Kind::Blocking(Attempt { waited: Some(_), is_last: false }))
                 && matches!(error, Error::TryAgain(_) | Error::Fenced(_))
-                && !matches!(self.owner, Owner::Ended(_));
+                && !matches!(self.owner, Owner::Ended(..));
         if outlasts {
             self.pause_wait(Some(self.clock.now + RETRY));
         }

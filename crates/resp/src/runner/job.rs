@@ -30,6 +30,7 @@ const STEP_WORK: u64 = SLICE_WORK / 4;
 pub struct Job {
     pub server: Arc<Server>,
     pub session: Session,
+    is_read_only: bool,
     pub shared: Arc<Shared>,
     pub stay: Arc<Stay>,
     /// That of a run, which gets early answers.
@@ -87,7 +88,16 @@ pub struct Ran {
 impl Job {
     pub fn new(server: &Arc<Server>, session: Session, guard: Option<Guard>) -> Arc<Self> {
         let (shared, stay) = server.tenants.join(&session);
-        Arc::new(Self { server: server.clone(), session, shared, stay, guard, progress: Mutex::default() })
+        let (is_read_only, session) = (session.is_read_only(), session.allowing_upkeep());
+        Arc::new(Self {
+            server: server.clone(),
+            session,
+            is_read_only,
+            shared,
+            stay,
+            guard,
+            progress: Mutex::default(),
+        })
     }
 
     /// `now` is a time of the ledger's that is no earlier than the step's requests.
@@ -130,6 +140,7 @@ impl Job {
                 server_began: self.server.began,
                 sandboxes: &self.shared.sandboxes,
                 has_raised: false,
+                is_read_only: self.is_read_only,
             };
             call.keys.least_margin_millis =
                 early.map_or(0, |it| it.margin().as_millis().try_into().unwrap_or(u64::MAX));

@@ -60,7 +60,8 @@ impl Runner {
         let mail = self.mail.get_or_insert_with(|| {
             let (subscriber, _lookout) =
                 (Arc::new(Subscriber::new(&stay.hub, self.client)), stay.lookout(&self.job.session));
-            let early = self.job.guard.as_ref().map(|guard| (self.job.session.clone(), guard.early.clone()));
+            let early =
+                self.job.guard.as_ref().map(|guard| (self.job.session.for_upkeep(), guard.early.clone()));
             Box::new(Mail { subscriber, early, bytes: 0, leaving_since: None, _lookout })
         });
         let changes = batch.commands.iter().filter_map(|command| match command {

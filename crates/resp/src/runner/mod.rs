@@ -281,7 +281,7 @@ impl Runner {
         true
     }
 
-    /// Whether the tenant has left this host, has another secret, or gives a run no more early answers.
+    /// Whether the tenant has left this host, takes the secret no more, or gives a run no more early answers.
     fn has_ended(&self) -> bool {
         self.session().has_left()
             || self.session().is_closed()
@@ -332,6 +332,7 @@ impl Runner {
                 let level = self.session().machine().levels.standing().in_force();
                 self.answer(1, Answer::one(Reply::Encoded(format!("+OK {level}\r\n").into())))
             }
+            Kind::Login => self.change_secret(),
             Kind::Unwatch | Kind::Unsubscribe | Kind::Resubscribe => self.answer(1, Answer::one(Reply::OK)),
             _ if std::mem::take(&mut self.must_check) => self.start(Task::Check, requests),
             Kind::Receipt => self.start(Task::Receipt, 1),
@@ -345,6 +346,23 @@ impl Runner {
             _ => self.submit(requests, FREE_BYTES.saturating_sub(backlog_bytes)),
         }
         true
+    }
+
+    /// Keeps the watches and subscriptions. If it cannot be done at once, the conversation logs in afresh.
+    fn change_secret(&mut self) {
+        let session = match &self.queue[0].order.batch.commands[..] {
+            [Command::Keys(_, words)] if self.job.guard.is_none() && !self.has_ended() => {
+                words.last().and_then(|secret| self.session().with_secret(secret))
+            }
+            _ => None,
+        };
+        let Some(session) = session else {
+            self.leave();
+            return;
+        };
+        self.closed = Rare::new(Box::pin(session.ending().cancelled_owned()));
+        self.job = Job::new(&self.job.server, session, None);
+        self.answer(1, Answer::one(Reply::OK));
     }
 
     fn make_room_to_watch(&self, bytes: usize, charge: &Charge) -> bool {

@@ -3,6 +3,7 @@
 pub mod hub;
 pub mod lines;
 pub mod mailbox;
+mod scripts;
 
 use std::{
     sync::{Arc, Weak},
@@ -21,6 +22,7 @@ const LOOKOUT_PAUSE: Duration = Duration::from_secs(2);
 pub struct Stay {
     pub lines: Arc<Lines>,
     pub hub: Arc<Hub>,
+    pub scripts: scripts::Unstored,
     lookout: Mutex<Weak<AbortOnDropHandle<()>>>,
 }
 
@@ -32,7 +34,7 @@ impl Stay {
     pub fn lookout(&self, session: &Session) -> Lookout {
         let shared = &mut *self.lookout.lock();
         shared.upgrade().unwrap_or_else(|| {
-            let session = session.clone();
+            let session = session.for_upkeep();
             let lookout = Arc::new(AbortOnDropHandle::new(tokio::spawn(async move {
                 loop {
                     tokio::time::sleep(LOOKOUT_PAUSE).await;

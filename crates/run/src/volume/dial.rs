@@ -244,6 +244,7 @@ async fn command(stream: &mut Stream, words: &[&str]) -> Result<String, End> {
         ("-WRONGPASS", _) => {
             lost("the secret is wrong or has been replaced, or there is no such tenant".into())
         }
+        ("-SUSPENDED", why) => lost(why.into()),
         ("-REFUSED", why) => lost(format!("the tenant is refused: {why}")),
         ("-ERR", why) => lost(format!("the host does not serve this version of volumes: {why}")),
         ("-TRYAGAIN" | "-FENCED" | "-UNKNOWN", why) => Err(End::Retry(why.into())),

@@ -25,7 +25,7 @@ use crate::{
 
 pub(super) async fn answer(
     connection: &Connection,
-    session: Session,
+    stranger: Session,
     request: Request,
     claim: Claim,
     body: RequestBody,
@@ -34,23 +34,25 @@ pub(super) async fn answer(
 ) -> Response {
     let progress = body.progress();
     let admitted = async {
-        let verified = claim.verify(&request, session.secret().as_str())?;
+        let (session, verified) = claim.admit(&request, &stranger)?;
         // Whoever finds an expired URL must not take the tenant's connections with it.
         verified.validity.check_not_over(session.time())?;
         if kept.seat.is_none() {
             kept.payer.admit_soon(session.share(), BUFFER_BYTES).await?;
+        }
+        if kept.seat.as_ref().is_none_or(|seat| seat.session.secret() != session.secret()) {
             kept.seat =
                 Some(Seat::new(connection.enclave.clone(), session.clone(), connection.ending.clone()));
         }
-        Ok(verified)
+        Ok((session, verified))
     };
-    let verified = match admitted.await {
-        Ok(verified) => verified,
+    let (session, verified) = match admitted.await {
+        Ok(admitted) => admitted,
         Err(failure) => {
             // Clients whose signature is too old set their clocks by the date.
-            let date = date_header(session.time().since_epoch());
+            let date = date_header(stranger.time().since_epoch());
             drop((request, body, kept.seat.take()));
-            let mut response = Reply::of_failure(session, failure).await.into_response(id);
+            let mut response = Reply::of_failure(stranger, failure).await.into_response(id);
             response.headers_mut().insert(DATE, date);
             return response;
         }
@@ -101,6 +103,9 @@ async fn run(
 ) -> Result<(Reply, Operation)> {
     body.drain_however_slow();
     let operation = Operation::of(request)?;
+    if session.is_read_only() && !request.method.is_safe() {
+        return Err(Error::ReadOnly.into());
+    }
     for name in ["x-amz-expected-bucket-owner", "x-amz-source-expected-bucket-owner"] {
         if request.header(name)?.is_some_and(|owner| owner != session.name().as_str()) {
             refuse!(AccessDenied, "the owner of a bucket is its tenant, which {name} does not name");

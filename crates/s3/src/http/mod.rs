@@ -307,14 +307,17 @@ impl Connection {
             return Ok(Forwarded::Answered(visit.expect("it is a preflight").pass(id)));
         };
         let name: TenantName = access_key.parse().map_err(|_| Error::NoSuchTenant)?;
-        let seat = kept.seat.take().filter(|seat| *seat.session.name() == name && !seat.session.is_closed());
+        let seat = kept
+            .seat
+            .take()
+            .filter(|seat| *seat.session.name() == name && !seat.session.as_stranger().is_closed());
         let relay = match Relay::reuse(kept.relay.take(), &name).await {
             Some(relay) => relay,
             None => match self.enclave.route_past(&name, Protocol::Files, former, None).await {
                 Ok(Route::Local(tenant)) => {
                     let session = match &seat {
-                        Some(seat) => Ok(seat.session.clone()),
-                        None => tenant.session().await,
+                        Some(seat) => Ok(seat.session.as_stranger()),
+                        None => tenant.stranger().await,
                     };
                     let session = match session {
                         Err(Error::Fenced(_)) => {

@@ -10,11 +10,11 @@ mod v4;
 
 use std::time::Duration;
 
-use keelbox_enclave::LedgerTime;
+use keelbox_enclave::{Error, LedgerTime, Session, files::FileError};
 
 pub use self::v4::{ChunkVerifier, ESCAPED};
 use crate::{
-    error::{Result, refuse},
+    error::{Failure, Result, refuse},
     form::Form,
     request::Request,
 };
@@ -73,9 +73,18 @@ impl Claim {
         }
     }
 
-    pub fn verify(self, request: &Request, secret: &str) -> Result<Verified> {
-        let chunks = match self.scheme {
-            Scheme::Version2 { signature } => v2::verify(request, &signature, secret).map(|()| None)?,
+    /// The session of whichever of the tenant's secrets has signed it.
+    pub fn admit(&self, request: &Request, stranger: &Session) -> Result<(Session, Verified)> {
+        let (session, verified) = stranger.admit(|secret| match self.verify(request, secret.as_str()) {
+            Err(Failure::Files(FileError::Tenant(Error::WrongSecret))) => None,
+            signed => Some(signed),
+        })?;
+        Ok((session, verified?))
+    }
+
+    pub fn verify(&self, request: &Request, secret: &str) -> Result<Verified> {
+        let chunks = match &self.scheme {
+            Scheme::Version2 { signature } => v2::verify(request, signature, secret).map(|()| None)?,
             Scheme::Form(claim) => claim.verify(request, secret).map(|()| None)?,
             Scheme::Version4(claim) => Some(claim.verify(request, secret)?),
         };
@@ -140,7 +149,7 @@ fn too_long_lived<T>() -> Result<T> {
 }
 
 fn mismatch<T>() -> Result<T> {
-    refuse!(SignatureDoesNotMatch, "the signature does not match the request and the tenant's secret")
+    Err(Error::WrongSecret.into())
 }
 
 fn required<'a>(request: &'a Request, name: &str) -> Result<&'a str> {

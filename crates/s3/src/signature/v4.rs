@@ -86,11 +86,12 @@ impl Claim {
         Ok(claim)
     }
 
-    pub fn verify(self, request: &Request, secret: &str) -> Result<ChunkVerifier> {
+    pub fn verify(&self, request: &Request, secret: &str) -> Result<ChunkVerifier> {
         let key = signing_key(secret, &self.scope);
         let rest = self.canonical_rest(request);
         let Self { date, scope, signature, .. } = self;
-        let verifier = ChunkVerifier { key, dated_scope: format!("{date}\n{scope}"), previous: signature };
+        let verifier =
+            ChunkVerifier { key, dated_scope: format!("{date}\n{scope}"), previous: signature.clone() };
         let is_signed = |path: &str| {
             let hash = sha256(format!("{}\n{path}\n{rest}", request.method).as_bytes());
             verifier.is_signed(ALGORITHM, &hash, &verifier.previous)

@@ -29,7 +29,7 @@ fn dispatch(call: &mut Call, words: Vec<Bytes>, may_write: bool) -> Result<Reply
         ("ping" | "echo", [text]) => call.string(text.clone()),
         ("ping", _) => Ok(wrong_arity(spec.name)),
         ("select", [index]) => call.keys.select(keys::database(index)?).map(|()| Reply::OK),
-        _ if spec.run.is_none() || super::COMMANDS.iter().any(|own| own.name == spec.name) => {
+        _ if spec.run.is_none() || super::has(spec) => {
             error("ERR This Valkey command is not allowed from script")
         }
         _ if spec.effect != Effect::Reads && !may_write => {

@@ -1,0 +1,112 @@
+//! Suspending a tenant, and its further credentials.
+//!
+//! A suspension, a resumption and a revocation each fence even if they change nothing, since that voids any contrary order
+//! that is still on its way.
+
+use anyhow::{Result, bail, ensure};
+use keelbox_chain::{Grants, Head, Label, MAX_CREDENTIALS, TenantName};
+use keelbox_enclave::admin::{Change, Order, Outcome};
+use keelbox_machine::level::Level;
+use keelbox_seal::{Power, Secret};
+use serde::Serialize;
+
+use crate::{Admin, Code};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Listed {
+    pub label: Label,
+    pub read_only: bool,
+}
+
+/// A new credential. Its clients log in with the tenant's name.
+#[derive(Clone, Debug, Serialize)]
+pub struct Issued {
+    pub name: TenantName,
+    pub secret: Secret,
+    pub label: Label,
+    pub read_only: bool,
+}
+
+impl Admin {
+    /// Ends every connection and program of the tenant, and turns new ones away. Its data and secrets stay.
+    pub async fn suspend_tenant(&self, name: &TenantName) -> Result<()> {
+        self.require(Power::Provision)?;
+        self.change_grants(self.head(name).await?, Change::Suspend, Grants::is_suspended).await.map(drop)
+    }
+
+    pub async fn resume_tenant(&self, name: &TenantName) -> Result<()> {
+        self.require(Power::Provision)?;
+        self.change_grants(self.head(name).await?, Change::Resume, |it| !it.is_suspended()).await.map(drop)
+    }
+
+    /// Oldest first. The tenant's own secret is not among them.
+    pub async fn list_credentials(&self, name: &TenantName) -> Result<Vec<Listed>> {
+        let head = self.head(name).await?;
+        let credentials = head.descriptor().grants.credentials.iter();
+        Ok(credentials.map(|it| Listed { label: it.label.clone(), read_only: it.is_read_only }).collect())
+    }
+
+    pub async fn add_credential(&self, name: &TenantName, label: &Label, read_only: bool) -> Result<Issued> {
+        self.require(Power::Operate)?;
+        let exists =
+            || Code::AlreadyExists.saying(format!("{name} already has a credential labelled {label}"));
+        let head = self.head(name).await?;
+        ensure!(head.descriptor().grants.credential(label).is_none(), exists());
+        let change = Change::AddCredential { label: label.clone(), is_read_only: read_only };
+        let is_over = |it: &Grants| it.credential(label).is_some() || it.credentials.len() >= MAX_CREDENTIALS;
+        let head = match is_over(&head.descriptor().grants) {
+            true => head,
+            false => self.change_grants(head, change, is_over).await?,
+        };
+        let Some(added) = head.descriptor().grants.credential(label) else {
+            bail!(
+                Code::Refused
+                    .saying(format!("{name} has reached its limit of {MAX_CREDENTIALS} credentials"))
+            );
+        };
+        // Another administrator may have added it meanwhile.
+        ensure!(added.is_read_only == read_only, exists());
+        let deadline = self.deadline();
+        loop {
+            match self.order_any(Order::CredentialSecret(head.clone(), label.clone())).await {
+                Ok(Outcome::Secrets(mut secrets)) if secrets.len() == 1 => {
+                    return Ok(Issued {
+                        name: name.clone(),
+                        secret: secrets.remove(0),
+                        label: label.clone(),
+                        read_only,
+                    });
+                }
+                Ok(_) => bail!("a host gave a reply of the wrong kind"),
+                Err(setback) => deadline.retry_after(setback).await?,
+            }
+        }
+    }
+
+    /// Ends that credential's connections and programs, and no others. It fails if there is none, since a mistyped label
+    /// must not pass for a revocation.
+    pub async fn revoke_credential(&self, name: &TenantName, label: &Label) -> Result<()> {
+        self.require(Power::Operate)?;
+        let head = self.head(name).await?;
+        let is_gone = |it: &Grants| it.credential(label).is_none();
+        let was_gone = is_gone(&head.descriptor().grants);
+        self.change_grants(head, Change::RevokeCredential(label.clone()), is_gone).await?;
+        ensure!(
+            !was_gone,
+            Code::NoSuchCredential.saying(format!("{name} has no credential labelled {label}"))
+        );
+        Ok(())
+    }
+
+    async fn change_grants(
+        &self,
+        head: Head,
+        change: Change,
+        holds: impl Fn(&Grants) -> bool,
+    ) -> Result<Head> {
+        self.require_level(Level::SEVEN).await?;
+        let found = head.generation();
+        let done = |it: &Head| it.generation() != found && !it.is_deleted() && holds(&it.descriptor().grants);
+        self.amend(head, change, done).await
+    }
+}
