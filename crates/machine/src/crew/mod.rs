@@ -16,12 +16,12 @@ mod roster;
 use std::{
     cell::{Cell, OnceCell},
     future::poll_fn,
-    io,
+    io, mem,
     sync::{
         Arc, Once,
         atomic::{AtomicU8, Ordering::Relaxed},
     },
-    task::Waker,
+    task::{Poll, Waker},
     thread,
     time::Instant,
 };
@@ -29,7 +29,7 @@ use std::{
 use async_task::Runnable;
 use tokio::{
     runtime::{Builder, Handle, Runtime},
-    task::{coop::has_budget_remaining, yield_now},
+    task::yield_now,
 };
 
 use self::roster::{LONG_POLL, Roster, Step};
@@ -109,7 +109,7 @@ impl Crew {
             match step {
                 Step::Run(task) => {
                     // That gives the tasks a budget, and what they spawn belongs to the runtime.
-                    step = runtime.block_on(async { run(task, next) });
+                    step = runtime.block_on(run(task, next));
                     continue;
                 }
                 Step::Look => events.block_on(yield_now()),
@@ -131,27 +131,37 @@ impl Crew {
     }
 }
 
-/// Polls tasks until the budget is spent or the next step is another kind, and returns that step.
-fn run(mut task: Task, next: impl Fn(Instant) -> Step<Task>) -> Step<Task> {
-    let mut now = Instant::now();
-    loop {
+/// Polls tasks until the next step is another kind, and returns that step.
+///
+/// Each task has a poll of this future to itself, and so a whole budget of tokio's. With what the task before had left, it
+/// could be cut off halfway through a request, which would then wait behind every other connection.
+fn run(first: Task, next: impl Fn(Instant) -> Step<Task>) -> impl Future<Output = Step<Task>> {
+    let (mut step, mut now) = (Step::Run(first), Instant::now());
+    poll_fn(move |context| {
+        let task = match mem::replace(&mut step, Step::Rest) {
+            Step::Run(task) => task,
+            other => return Poll::Ready(other),
+        };
         let long_for = task.metadata().clone();
         task.run();
-        let began = std::mem::replace(&mut now, Instant::now());
+        let began = mem::replace(&mut now, Instant::now());
         let left = long_for.load(Relaxed).saturating_sub(1);
         long_for.store(if now - began > LONG_POLL { LONG_FOR_POLLS } else { left }, Relaxed);
-        match next(now) {
-            Step::Run(another) if has_budget_remaining() => task = another,
-            step => return step,
-        }
-    }
+        step = next(now);
+        context.waker().wake_by_ref();
+        Poll::Pending
+    })
 }
 
 #[cfg(test)]
 mod tests {
     use std::{sync::mpsc, time::Duration};
 
-    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use futures::FutureExt;
+    use tokio::{
+        io::{AsyncReadExt, AsyncWriteExt},
+        task::coop::consume_budget,
+    };
 
     use super::*;
     use crate::Machine;
@@ -211,6 +221,20 @@ mod tests {
         for client in (0..16).map(pair).collect::<Vec<_>>() {
             assert_eq!(runtime.block_on(client).unwrap(), 2000);
         }
+    }
+
+    #[test]
+    fn no_task_is_cut_off_by_what_others_have_spent() {
+        let runtime = runtime();
+        let spender = |_| {
+            runtime.spawn(in_crew(async {
+                for _ in 0..1000 {
+                    assert!((0..100).all(|_| consume_budget().now_or_never().is_some()));
+                    yield_now().await;
+                }
+            }))
+        };
+        (0..8).map(spender).collect::<Vec<_>>().into_iter().for_each(|task| runtime.block_on(task).unwrap());
     }
 
     #[test]
