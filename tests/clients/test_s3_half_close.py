@@ -64,3 +64,28 @@ def test_a_write_that_waits_is_given_up_when_its_client_may_have_left(labs: Labs
         answer = connection.getresponse()
         assert store.keys() == [], (size, patience)
         assert answer.status == 503 and b"UNKNOWN" in answer.read()
+
+
+@pytest.mark.bug("B560")
+@pytest.mark.parametrize("relayed", [False, True])
+def test_a_write_that_has_begun_is_told_its_fate_however_long_that_takes(labs: Labs, relayed: bool) -> None:
+    lab = labs.start()
+    store = Store.with_bucket(lab, lab.tenants[0], relayed)
+
+    def takes_effect(patience: float) -> bool:
+        """It begins if the host has heard the time within a second, and has its link to the owner."""
+        with closing(send(store, "PUT", bytes(MIB))) as connection:
+            assert connection.getresponse().read() == b""
+            with lab.paused(*lab.replicas):
+                connection.request(
+                    "DELETE", TARGET, headers=store.signed("DELETE", TARGET, at=time.time() - 5)
+                )
+                time.sleep(patience)
+                socket.socket.shutdown(connection.sock, socket.SHUT_WR)
+                time.sleep(1.3 - patience)
+            answer = connection.getresponse()
+            assert (answer.status, store.keys()) in [(204, []), (503, ["key"])], answer.read()
+            return answer.status == 204
+
+    for patience in 0, 0.4:
+        assert any(takes_effect(patience) for _ in range(5))

@@ -23,6 +23,7 @@ use keelbox_enclave::{
 use s3s::S3Error;
 
 use crate::{
+    cutoff::Cutoff,
     error::{Failure, Result, of_tenant, unavailable},
     reply::{self, Response},
     signature::Validity,
@@ -94,6 +95,7 @@ pub struct Call {
     /// The size of the body that it stores.
     body_bytes: AtomicU64,
     start: parking_lot::Mutex<Option<Start>>,
+    cutoff: Cutoff,
 }
 
 impl Call {
@@ -104,7 +106,12 @@ impl Call {
             is_judged: AtomicBool::new(false),
             body_bytes: AtomicU64::new(0),
             start: None.into(),
+            cutoff: Cutoff::default(),
         }
+    }
+
+    pub fn until(self, cutoff: Cutoff) -> Self {
+        Self { cutoff, ..self }
     }
 
     /// Notes the date, before a body is read.
@@ -163,6 +170,8 @@ impl Call {
         &self,
         work: impl Fn(&mut FileTxn) -> Result<T> + Send + Sync + 'static,
     ) -> Result<(T, Passed)> {
+        let cutoff = self.cutoff.clone();
+        let work = move |txn: &mut FileTxn| cutoff.begin().and_then(|()| work(txn));
         let (work, validity) = (Arc::new(work), self.validity);
         if !self.is_judged.load(Relaxed) {
             let work = work.clone();

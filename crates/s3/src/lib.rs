@@ -9,6 +9,7 @@ mod checksum;
 mod conditions;
 mod cors;
 mod crc;
+mod cutoff;
 mod document;
 mod error;
 mod form;

@@ -21,6 +21,10 @@ use tokio::{
 pub struct Arrival(Arc<Mutex<Instant>>);
 
 impl Arrival {
+    pub fn at(time: Instant) -> Self {
+        Self(Arc::new(time.into()))
+    }
+
     pub fn earliest(&self) -> Instant {
         *self.0.lock()
     }
@@ -67,7 +71,7 @@ pub struct Dated {
 impl Dated {
     /// For a connection that `began` then.
     pub fn new(stream: Stream, vigil: Vigil, began: Instant) -> (Self, Arrival) {
-        let arrival = Arrival(Arc::new(began.into()));
+        let arrival = Arrival::at(began);
         (Self { stream, vigil, is_listening: false, arrival: arrival.clone() }, arrival)
     }
 }

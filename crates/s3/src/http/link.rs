@@ -10,17 +10,23 @@ use std::{
 };
 
 use keelbox_machine::Stream;
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::{
+    io::{AsyncRead, AsyncWrite, ReadBuf},
+    sync::oneshot,
+};
 
 pub struct Link {
     stream: Stream,
     /// From then on all that is written is dropped, so the owner never sees a body with a gap.
     has_failed: bool,
+    shut: oneshot::Receiver<()>,
 }
 
 impl Link {
-    pub fn new(stream: Stream) -> Self {
-        Self { stream, has_failed: false }
+    /// The second result shuts its sending side, which `hyper` has no call for.
+    pub fn new(stream: Stream) -> (Self, oneshot::Sender<()>) {
+        let (shutter, shut) = oneshot::channel();
+        (Self { stream, has_failed: false, shut }, shutter)
     }
 
     /// Polls `write`, or gives `dropped` once any write has failed.
@@ -41,6 +47,11 @@ impl AsyncRead for Link {
         context: &mut Context<'_>,
         into: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
+        if !self.shut.is_terminated() && Pin::new(&mut self.shut).poll(context) == Poll::Ready(Ok(())) {
+            // A tunnel never has to wait for this.
+            let _ = self.as_mut().poll_shutdown(context);
+            self.has_failed = true;
+        }
         Pin::new(&mut self.stream).poll_read(context, into)
     }
 }

@@ -12,6 +12,7 @@ use keelbox_enclave::{Error, FREE_BYTES, Relayer, Session, Traffic};
 use super::{BUFFER_BYTES, Connection, Kept, RequestBody, Seat, relay::AUTHENTIC};
 use crate::{
     call::{Call, Reply},
+    cutoff::Cutoff,
     error::{Failure, Result, refuse},
     object::date_header,
     operation::Operation,
@@ -59,7 +60,8 @@ pub(super) async fn answer(
     };
     let relayer = connection.relayer.as_ref().filter(|_| !request.method.is_safe());
     let is_given_up = || progress.has_ended() && !relayer.is_none_or(Relayer::has_stayed);
-    let outcome = unless(is_given_up, pin!(run(&session, &request, verified, body))).await;
+    let outcome =
+        unless(is_given_up, pin!(run(&session, &request, verified, body, kept.cutoff.clone()))).await;
     let (reply, operation) = match outcome {
         Ok((reply, operation)) => (reply, Some(operation)),
         Err(failure) => (Reply::of_failure(session.clone(), failure).await, None),
@@ -100,6 +102,7 @@ async fn run(
     request: &Request,
     verified: Verified,
     mut body: RequestBody,
+    cutoff: Cutoff,
 ) -> Result<(Reply, Operation)> {
     body.drain_however_slow();
     let operation = Operation::of(request)?;
@@ -112,7 +115,7 @@ async fn run(
         }
     }
     let payload = Payload::new(body, Decoder::new(request, verified.chunks)?);
-    let call = Call::new(session.clone(), verified.validity);
+    let call = Call::new(session.clone(), verified.validity).until(cutoff);
     Ok((ops::run(operation, &call, request, payload).await?, operation))
 }
 

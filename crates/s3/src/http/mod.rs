@@ -45,6 +45,7 @@ use self::{
 pub use self::{body::RequestBody, browser::Visit};
 use crate::{
     SILENCE,
+    cutoff::{Cutoff, has_left},
     error::{Result, header_value, is_fenced, require_level, unavailable},
     form::Lift,
     reply::{self, Response},
@@ -85,6 +86,8 @@ struct Kept {
     owner: Option<Owner>,
     /// The tenant whose owner may be about to run the present request, if that is a write.
     in_doubt: Option<TenantName>,
+    /// Of the present request.
+    cutoff: Cutoff,
     /// Kept only after an authentic request. So idle connections count toward their tenant's limit, and strangers'
     /// do not.
     seat: Option<Seat>,
@@ -127,13 +130,14 @@ pub async fn serve(enclave: Enclave, stream: Stream, client: Client, relayer: Op
     let (is_relayed, began) = (client.is_relayed(), client.began());
     let (stream, arrival) = Dated::new(stream, enclave.env().pulse().vigil(began), began);
     let (input, output) = tokio::io::split(stream);
-    let parting = Parting::new(input, arrival.clone());
+    let parting = Parting::new(input, arrival.clone(), is_relayed);
     let stream = tokio::io::join(parting.clone(), output);
     let kept = Kept {
         payer: Payer { client, buffers: Arc::default() },
         relay: None,
         owner: None,
         in_doubt: None,
+        cutoff: Cutoff::default(),
         seat: None,
     };
     let connection = Arc::new(Connection {
@@ -158,8 +162,7 @@ pub async fn serve(enclave: Enclave, stream: Stream, client: Client, relayer: Op
         .header_read_timeout(idle)
         .max_buf_size(BUFFER_BYTES + usize::from(is_relayed) * RELAYED_BYTES)
         .max_headers(MAX_HEADERS + usize::from(is_relayed))
-        // A relay ends its side only to give a request up.
-        .half_close(!is_relayed)
+        .half_close(true)
         // Otherwise a body is copied into a buffer that nobody is charged for.
         .writev(true)
         // It would be the host's, and clients set their clocks by it.
@@ -222,9 +225,17 @@ impl Connection {
         let id = hex::encode_upper(self.enclave.machine().random::<8>());
         let kept = &mut *self.kept.lock().await;
         kept.payer.client.allow_shedding(is_read);
+        let cutoff = Cutoff::default();
+        kept.cutoff = cutoff.clone();
+        let given_up = async {
+            let may_listen = self.parting.wait(is_read).await;
+            if cutoff.pass() && may_listen {
+                std::future::pending().await
+            }
+        };
         let outcome = tokio::select! {
             biased;
-            () = self.parting.wait(is_read) => Err(unavailable("UNKNOWN", "the client seems to have left").into()),
+            () = given_up => Err(has_left()),
             outcome = self.follow(request, &id, kept) => outcome,
         };
         if let Some(name) = kept.in_doubt.take() {
@@ -356,9 +367,13 @@ impl Connection {
         };
         drop((request, claim));
         body.require_awaited()?;
+        if !head.method.is_safe() {
+            kept.cutoff.begin()?;
+        }
         kept.in_doubt = (!head.method.is_safe()).then_some(name);
-        let forwarded =
-            relay.forward(hyper::Request::from_parts(head, body), &kept.payer, &mut kept.relay).await;
+        let forwarded = relay
+            .forward(hyper::Request::from_parts(head, body), &kept.payer, &kept.cutoff, &mut kept.relay)
+            .await;
         kept.in_doubt.take_if(|_| !matches!(forwarded, Ok(Forwarded::InDoubt(_))));
         forwarded
     }

@@ -1,6 +1,6 @@
 //! Passes requests to the host that owns their tenant. One is sent again only if a former owner says that it has not looked at it.
 
-use std::{sync::Arc, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 
 use hyper::{
     Request, StatusCode, Version,
@@ -13,6 +13,7 @@ use keelbox_chain::TenantName;
 use keelbox_enclave::Share;
 use keelbox_machine::Stream;
 use s3s::Body;
+use tokio::sync::oneshot;
 
 use super::{
     BUFFER_BYTES, Ending, Payer, RequestBody,
@@ -20,6 +21,7 @@ use super::{
     link::Link,
 };
 use crate::{
+    cutoff::Cutoff,
     error::{Result, unavailable},
     reply::Response,
 };
@@ -40,6 +42,8 @@ pub struct Relay {
     /// The link can end the client's connection only while this lives. It must be dropped before `sender`, which ends the link.
     _ending: Arc<Ending>,
     sender: SendRequest<Awaited>,
+    /// Tells the owner to begin no write. It still answers for one that has begun.
+    shutter: Option<oneshot::Sender<()>>,
 }
 
 pub enum Forwarded {
@@ -52,10 +56,11 @@ pub enum Forwarded {
 
 impl Relay {
     pub async fn over(stream: Stream, share: Share, tenant: TenantName, ending: Ending) -> Result<Self> {
+        let (link, shutter) = Link::new(stream);
         let (sender, connection) = http1::Builder::new()
             .max_buf_size(BUFFER_BYTES)
             .max_headers(MAX_ANSWER_HEADERS)
-            .handshake(TokioIo::new(Link::new(stream)))
+            .handshake(TokioIo::new(link))
             .await
             .map_err(|error| unavailable("TRYAGAIN", &format!("cannot reach the tenant's host: {error}")))?;
         let ending = Arc::new(ending);
@@ -66,7 +71,7 @@ impl Relay {
                 let _ = ending.set(Duration::MAX);
             }
         });
-        Ok(Self { tenant, share, sender, _ending: ending })
+        Ok(Self { tenant, share, sender, _ending: ending, shutter: Some(shutter) })
     }
 
     /// The relay of the last request, if it leads to `tenant` and is still open.
@@ -80,6 +85,7 @@ impl Relay {
         mut self,
         request: Request<RequestBody>,
         payer: &Payer,
+        cutoff: &Cutoff,
         kept: &mut Option<Self>,
     ) -> Result<Forwarded> {
         let (is_read, progress) = (request.method().is_safe(), request.body().progress());
@@ -105,7 +111,15 @@ impl Relay {
             continued();
             held.release();
         });
-        let response = self.sender.send_request(request).await;
+        let mut answer = pin!(self.sender.send_request(request));
+        let response = tokio::select! {
+            biased;
+            () = cutoff.passed() => {
+                self.shutter.take().map(|shutter| shutter.send(()));
+                answer.await
+            }
+            response = &mut answer => response,
+        };
         // A body that was not asked for is dropped, and so drained, whatever becomes of the link.
         let unsent = hold.take_back();
         // An owner that has asked for a body does nothing before it has all of it.
@@ -122,7 +136,7 @@ impl Relay {
             return Ok(Forwarded::Moved(request.into()));
         }
         let is_paid_for = response.headers_mut().remove(AUTHENTIC).is_some() && admit();
-        if is_paid_for && response.status() != StatusCode::SERVICE_UNAVAILABLE {
+        if is_paid_for && self.shutter.is_some() && response.status() != StatusCode::SERVICE_UNAVAILABLE {
             *kept = Some(self);
         }
         Ok(Forwarded::Answered(response.map(Body::from)))
@@ -159,7 +173,8 @@ mod tests {
         let (link, _owner) = tokio::io::duplex(BUFFER_BYTES);
         let (sender, connection) = http1::handshake(TokioIo::new(link)).await.unwrap();
         let share = Shares::new(Machine::os(), 256 << 20).of("demo");
-        let relay = Relay { tenant: "demo".parse().unwrap(), share, sender, _ending: Arc::default() };
+        let relay =
+            Relay { tenant: "demo".parse().unwrap(), share, sender, _ending: Arc::default(), shutter: None };
         let while_in_use = Arc::downgrade(&relay._ending);
         let task = Arc::new(Eager { while_in_use, could_end_the_client: OnceLock::new() });
         let mut connection = pin!(connection);
