@@ -6,8 +6,11 @@ import hmac
 import json
 import random
 from collections.abc import Mapping
-from contextlib import closing
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, suppress
 from email.message import Message
+from http.client import HTTPException
+from threading import Event
 from typing import Any, NamedTuple
 
 import pytest
@@ -15,6 +18,7 @@ from botocore.config import Config
 from fleet import Fleet, Tenant
 from lab import Labs
 from s3 import BUCKET, MIB, Store, refused
+from waiting import eventually
 
 SITE, OTHER = "https://app.example.com", "https://example.org"
 ALLOW = "Access-Control-Allow-Origin"
@@ -260,3 +264,70 @@ def test_a_page_can_read_an_error_that_comes_when_no_rules_can_be_read(labs: Lab
         for status, url in (503, presign(store, "get_object")), (403, f"/{BUCKET}/key"):
             answer = ask(store, "GET", url, {"Origin": SITE})
             assert (answer.status, answer.headers[ALLOW]) == (status, "*")
+
+
+def test_a_labelled_credential_has_its_tenants_rules_and_only_its_own_rights(store: Store) -> None:
+    store.s3.put_bucket_cors(Bucket=BUCKET, CORSConfiguration={"CORSRules": RULES})
+    fleet, name = store.fleet, store.tenant.name
+    for label, flags, status, keys in ("reader", ["--read-only"], 403, []), ("writer", [], 204, ["key"]):
+        made = json.loads(fleet.admin("tenant", "credential", "add", name, label, *flags, "--json"))
+        signer = Store(
+            fleet, Tenant(made["name"], made["secret"], store.tenant.host), config=store.s3.meta.config
+        )
+        url = presign(signer, "get_object").removeprefix(signer.endpoint)
+        assert [preflight(store, url, "GET", origin).status for origin in (SITE, OTHER)] == [200, 403]
+        answer = post(store, form(signer), bytes(MIB))
+        assert (answer.status, answer.headers[ALLOW], store.keys()) == (status, SITE, keys)
+    fleet.admin("tenant", "credential", "revoke", name, "writer")
+    assert post(store, form(signer)).status == 403
+    fleet.admin("tenant", "suspend", name)
+    answer = post(store, form(store))
+    assert answer.status == 403 and answer.headers[ALLOW]
+
+
+def test_a_form_is_stored_whole_or_as_its_answer_says_while_hosts_fail(labs: Labs) -> None:
+    lab, done = labs.start(rtt="30ms"), Event()
+    tenant = lab.tenants[0]
+    reader = Store.with_bucket(lab, tenant)
+    reader.s3.put_bucket_cors(Bucket=BUCKET, CORSConfiguration={"CORSRules": RULES})
+    answers: dict[str, Answer] = {}
+
+    def data(key: str) -> bytes:
+        return key.encode() * random.Random(key).choice([1, 1000, 20_000])
+
+    def upload(store: Store) -> None:
+        while not done.wait(0.01):
+            key = random.randbytes(8).hex()
+            with suppress(OSError, HTTPException):
+                answers[key] = post(store, form(store, key=key), data(key))
+
+    def stored() -> set[str]:
+        return {key for key, answer in answers.copy().items() if answer.status == 204}
+
+    def await_more() -> None:
+        before = len(stored())
+        eventually("forms are stored", lambda: len(stored()) > before + 20)
+
+    with ThreadPoolExecutor(6) as pool:
+        stores = [Store(lab, tenant) for _ in range(6)]
+        for store, host in zip(stores, [*lab.hosts] * 2, strict=True):
+            store.port = lab.address(host, "files")[1]
+        uploads = pool.map(upload, stores)
+        try:
+            for _ in range(2):
+                await_more()
+                lab.move(tenant, owner := next(it for it in lab.hosts if it != lab.owner(tenant)))
+                await_more()
+                lab.kill(owner)
+                await_more()
+                lab.start(owner)
+                lab.settle()
+        finally:
+            done.set()
+        list(uploads)
+
+    found = set(reader.keys())
+    assert stored() <= found and all(reader.get(key) == data(key) for key in found)
+    for key, answer in answers.items():
+        assert answer.status in (204, 503) and answer.headers[ALLOW], answer
+        assert answer.status == 204 or b"UNKNOWN" in answer.body or key not in found, answer

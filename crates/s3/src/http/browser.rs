@@ -87,7 +87,10 @@ impl Visit {
         let look = move |txn: &mut FileTxn| Ok(cors::grant(&cors::rules_of(txn, &bucket)?, &wish));
         let files = session.files();
         if !is_unjudged {
-            let (granted, response) = futures::join!(files.transact(look), answer);
+            let (mut granted, response) = futures::join!(files.transact(look.clone()), answer);
+            if granted.is_err() && response.status() != StatusCode::SERVICE_UNAVAILABLE {
+                granted = files.transact(look).await;
+            }
             return with_grant(response, granted.unwrap_or_default());
         }
         match files.transact(look).await {
