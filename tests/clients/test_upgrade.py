@@ -185,6 +185,18 @@ def assert_holds_hashes_and_lifetimes(records: redis.Redis) -> None:
     assert all(0 <= records.expiretime(name) - MADE_AT - DAY < 2 * MINUTE for name in timed)
 
 
+def finish_and_issue(folder: Path) -> None:
+    """The release's own admin.toml issues credentials, once the upgrade is finished."""
+    issue = ["admin", "issue", "ops", "--role", "operator", "--out", "ops.toml"]
+    assert json.loads(succeeds(folder, "status", "--json"))["level"] == 6
+    for command in issue, ["admin", "list"], ["admin", "revoke", "admin"]:
+        assert "needs level 7" in keelbox(folder, *command).stderr
+    succeeds(folder, "host", "revoke", "retired", "--yes", "--retired", "--force")
+    succeeds(folder, "upgrade", "finish")
+    succeeds(folder, *issue)
+    succeeds(folder, "--config", "ops.toml", "audit", "busy")
+
+
 @pytest.mark.parametrize("lost_disk", [None, "host-0"])
 @pytest.mark.parametrize(
     "archive", sorted(Path(__file__).parent.glob("upgrades/*")), ids=lambda path: path.name
@@ -223,6 +235,8 @@ def test_a_released_fleet_opens_whole(archive: Path, lost_disk: str | None, tmp_
         succeeds(tmp_path, *restore, "--authorisation", token)
         assert_holds_everything(fleet, saved, {})
         assert fleet.redis(busy).set("after the upgrade", 1)
+        if not lost_disk:
+            finish_and_issue(tmp_path)
     # What this version has written on top of the old files opens too.
     with started(tmp_path, None if is_first_release else MADE_AT + 2 * HOUR):
         fleet = settled(tmp_path, tenants=2)

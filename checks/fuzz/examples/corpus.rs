@@ -3,8 +3,8 @@
 use std::{fs, io, path::Path};
 
 use keelbox_fuzz::{
-    anchors, archives, blocks, browsers, certificates, heads, log, records, relays, requests, s3, scripts,
-    segments, volumes,
+    anchors, archives, blocks, browsers, certificates, decrees, heads, log, records, relays, requests, s3,
+    scripts, segments, volumes,
 };
 
 fn main() -> io::Result<()> {
@@ -14,6 +14,7 @@ fn main() -> io::Result<()> {
         ("blocks", blocks::examples()),
         ("browsers", browsers::examples()),
         ("certificates", certificates::examples()),
+        ("decrees", decrees::examples()),
         ("heads", heads::examples()),
         ("log", log::examples()),
         ("records", records::examples()),

@@ -8,6 +8,7 @@ pub mod archives;
 pub mod blocks;
 pub mod browsers;
 pub mod certificates;
+pub mod decrees;
 mod edits;
 pub mod heads;
 pub mod log;

@@ -1,8 +1,8 @@
 //! A short run of each target, on seeded mutations of its examples.
 
 use keelbox_fuzz::{
-    anchors, archives, blocks, browsers, certificates, heads, log, records, relays, requests, scripts,
-    segments, volumes,
+    anchors, archives, blocks, browsers, certificates, decrees, heads, log, records, relays, requests,
+    scripts, segments, volumes,
 };
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 
@@ -99,4 +99,9 @@ fn forms_and_cors_rules() {
 #[test]
 fn certificate_files() {
     fuzz(&certificates::examples(), certificates::check, 20_000);
+}
+
+#[test]
+fn mutated_decrees() {
+    fuzz(&decrees::examples(), decrees::check, 3000);
 }

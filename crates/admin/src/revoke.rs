@@ -75,6 +75,16 @@ impl Admin {
         }
     }
 
+    /// Releases before 0.5.0 kept no signed order, which hosts need to give a revocation back to a ledger that has lost it.
+    /// The ledger keeps the first order for each host.
+    pub(crate) async fn sign_old_revocations(&self) -> Result<()> {
+        let revoked = self.ledger.revoked().borrow().clone();
+        for host in revoked {
+            self.of_ledger(self.ledger.revoke(&Revocation::sign(&self.identity, host)?)).await??;
+        }
+        Ok(())
+    }
+
     /// Fails unless a holder at one of the `others` finds every byte of the tenant's version. An owner's word for a mirror may be old.
     async fn require_copy(
         &self,

@@ -141,6 +141,7 @@ impl Admin {
                 "nothing has changed, since every node must be running the release of level {level}; {obstacles}"
             )));
         }
+        self.sign_old_revocations().await?;
         self.of_ledger(self.ledger.raise_level(level)).await??;
         let deadline = self.deadline();
         loop {

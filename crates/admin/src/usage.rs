@@ -49,8 +49,6 @@ pub struct Usage {
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Seen {
     counters: BTreeMap<RunId, Totals>,
-    /// Counts with no tag, which the file has a place for. A host can make them up, so they are in no sum.
-    unsigned: BTreeMap<HostName, Option<Totals>>,
 }
 
 impl Seen {

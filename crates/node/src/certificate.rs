@@ -13,13 +13,15 @@ use keelbox_enclave::{
 };
 use keelbox_ledger_client::{HostInfo, protocol::QUIET_HOST};
 use keelbox_machine::{Listener, Stream, level::Level};
-use keelbox_seal::{CertificateKey, Certificates, Peer, Role, TaggedFile};
+use keelbox_seal::{CertificateKey, Certificates, Peer, Power, Role, TaggedFile};
 use keelbox_wire::{Services, rpc};
 use prometheus_client::{metrics::gauge::Gauge, registry::Registry};
 use tokio::{
     sync::{SetOnce, watch},
     time::{Instant, sleep, timeout, timeout_at},
 };
+
+use crate::admin::Caller;
 
 const FILE: &str = "certificate";
 const MAGIC: &[u8] = b"keelbox certificate 1\n";
@@ -85,8 +87,8 @@ impl Keeper {
         });
         let served = keeper.clone();
         services.add(CERTIFICATE_SERVICE, &[Role::Administrator, Role::Enclave], move |peer, link| {
-            let (keeper, may_change) = (served.clone(), peer.role == Role::Administrator);
-            rpc::serve(link, move |order| keeper.clone().obey(order, may_change))
+            let (keeper, caller) = (served.clone(), Caller::new(peer, &link));
+            rpc::serve(link, move |order| keeper.clone().obey(order, caller.clone()))
         });
         let running = keeper.clone();
         tokio::spawn(async move { tokio::join!(running.keep_saved(), running.keep_up()) });
@@ -101,11 +103,14 @@ impl Keeper {
     async fn obey(
         self: Arc<Self>,
         order: CertificateOrder,
-        may_change: bool,
+        caller: Caller,
     ) -> Result<CertificateReply, Error> {
+        if !matches!(order, CertificateOrder::Show) {
+            caller.peer.require(Power::Operate).map_err(Error::Refused)?;
+            caller.confirm(self.enclave.env(), None).await?;
+        }
         match order {
             CertificateOrder::Show => {}
-            _ if !may_change => return Err(Error::Refused("only an operator may do that".into())),
             CertificateOrder::Request { key, names } => {
                 tracing::info!(key, ?names, "the administrator asks for a signing request");
                 let key = CertificateKey::new(&self.enclave.env().keys, key);

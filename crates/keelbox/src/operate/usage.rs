@@ -14,6 +14,8 @@ use crate::output::{self, say};
 const INCOMPLETE: u8 = 3;
 /// The file of what has been seen is this, and the rest in postcard.
 const MAGIC: &[u8] = b"keelbox usage seen 1\n";
+/// The format ends with a list of unsigned counts, which is passed over when read.
+const EMPTY_LIST: &[u8] = &[0];
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -42,7 +44,7 @@ pub async fn run(fleet: &Fleet, args: &Args) -> Result<ExitCode> {
             seen = found.with_context(|| format!("{} was not written by `keelbox usage`", path.display()))?;
         }
         let usage = reading.add_to(&mut seen);
-        *bytes = [MAGIC, &postcard::to_stdvec(&seen)?].concat();
+        *bytes = [MAGIC, &postcard::to_stdvec(&seen)?, EMPTY_LIST].concat();
         Ok(usage)
     });
     let usage = usage.context("cannot keep the counts; name another place with --seen FILE")?;

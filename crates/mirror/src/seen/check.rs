@@ -7,7 +7,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::{StreamExt, future::join_all, stream};
-use keelbox_chain::{FenceKind, Head, Lineage, Record, TenantName};
+use keelbox_chain::{Head, Lineage, Record, TenantName};
 use keelbox_ledger_client::HistoryError;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
@@ -42,13 +42,6 @@ pub struct Reading {
 pub(crate) struct Descent {
     lineage: Lineage,
     pub lacks: bool,
-}
-
-/// Whether `fence` is how release 0.3.0, which had no eras, ended a dispute over `seen`: a restore two generations past it.
-fn settles_without_era(fence: &Record, seen: &Head) -> bool {
-    fence.fence().is_some_and(|it| matches!(it.kind, FenceKind::Restore { .. }))
-        && fence.ancestors().is_empty()
-        && fence.generation().number >= seen.generation().number.saturating_add(2)
 }
 
 /// What was known of a name before a read began.
@@ -124,7 +117,10 @@ impl Host {
                     Some(end) => {
                         let Descent { lineage, lacks } = self.descent(end, seen, known).await;
                         let is_earlier = seen.era() < end.era();
-                        if !lacks || (is_earlier && lineage.covers(branch)) {
+                        if !lacks
+                            || (is_earlier && lineage.covers(branch))
+                            || self.was_settled_before_eras(end, seen).await
+                        {
                             self.heads.seen.settle(seen, &lineage);
                             continue;
                         }
@@ -143,8 +139,7 @@ impl Host {
     pub(crate) async fn descent(&self, end: &Head, seen: &Head, known: &[Lineage]) -> Descent {
         let mut lineage = Lineage::of(end);
         known.iter().for_each(|branch| lineage.learn_from(branch));
-        let is_before_eras = seen.fence.ancestors().is_empty();
-        let needs_fences = lineage.has(&seen.last).is_none_or(|has| !has && is_before_eras);
+        let needs_fences = lineage.has(&seen.last).is_none();
         let fences =
             if needs_fences && !end.is_deleted() { self.fences(end).await } else { Some(Vec::new()) };
         lineage.learn_from(&Lineage::read(fences.iter().flatten(), end));
@@ -154,12 +149,11 @@ impl Host {
         // With no proof either way, the fences since have outlived their retention, which an honest ledger's do.
         // Fences that are only missing excuse nothing.
         let has = lineage.has(&seen.last).unwrap_or(fences.is_some() && seen.era() <= end.era());
-        let was_settled = is_before_eras && fences.iter().flatten().any(|it| settles_without_era(it, seen));
-        Descent { lineage, lacks: !has && !was_settled && !end.is_deleted() }
+        Descent { lineage, lacks: !has && !end.is_deleted() }
     }
 
     /// `None` if they cannot be read.
-    async fn fences(&self, end: &Head) -> Option<Vec<Record>> {
+    pub(super) async fn fences(&self, end: &Head) -> Option<Vec<Record>> {
         loop {
             match self.ledger.fences(end).await {
                 Err(HistoryError::Expired) => continue,

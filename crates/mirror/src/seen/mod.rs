@@ -7,6 +7,7 @@
 //! An anchor is noted only on its owner's word that it is durable too. Until then its commits may be only in the ledger,
 //! and would be lost with it, so that nobody could go on from that head.
 
+mod before_eras;
 mod check;
 mod file;
 mod others;

@@ -26,7 +26,7 @@ use keelbox_enclave::{
     admin::{ARCHIVE_SERVICE, BACKUP_SERVICE, ORDERS_SERVICE, RECOVER_SERVICE, RESTORE_SERVICE},
 };
 use keelbox_placement::Placer;
-use permit::Caller;
+pub(crate) use permit::Caller;
 
 pub(crate) fn register(placer: &Placer, disk: &Path, services: &mut Services, registry: &mut Registry) {
     const ROLES: &[Role] = Power::Operate.roles();
