@@ -116,5 +116,7 @@ def test_every_point_is_a_true_state_whatever_is_killed(labs: Labs, seed: int) -
             step = step_of(lab, archive.recover(name, f"{name}-{number}", "--at", point["until"]))
             least = sum(at < seconds(point["time"]) for at in writer.acknowledged)
             most = sum(at <= seconds(point["until"]) + ROUNDING for at in writer.sent)
-            assert least <= step <= most, point
+            near = [it for it in [*points, last] if abs(seconds(it["time"]) - seconds(point["time"])) < 0.5]
+            times = list(zip(writer.sent, writer.acknowledged, strict=False))[max(step - 3, 0) : step + 3]
+            assert least <= step <= most, f"{point} among {near}, with writes at {times}"
         assert step >= len(writer.acknowledged)

@@ -144,13 +144,13 @@ impl Found {
         histories.into_iter().flatten().collect()
     }
 
-    /// The last point that has no write from after `at`, or the one of that very time.
+    /// The last point that has no write from after `at`. A point's own `time` names it too, unless that is another's `until`.
     pub fn choose(&self, at: Option<u64>) -> Option<&Point> {
-        let points = self
-            .points()
-            .into_iter()
-            .filter(|point| at.is_none_or(|at| point.until <= at || point.time == at));
-        points.max_by_key(|point| point.until)
+        let time = at.filter(|&at| self.points().iter().all(|point| point.until != at));
+        let fits = |point: &&Point| at.is_none_or(|at| point.until <= at) || Some(point.time) == time;
+        // `until` is only a bound, so an earlier point of a tenant can have a later one.
+        let lasts = self.histories.iter().filter_map(|history| history.whole.points.iter().rfind(fits));
+        lasts.max_by_key(|point| point.until)
     }
 
     /// Reads one of its points.

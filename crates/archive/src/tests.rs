@@ -373,3 +373,31 @@ async fn what_another_archivers_pruning_has_deleted_is_not_called_damage() {
         archive.delete(vec![shard.entries[&tenants[0].key].page.pack.path(0)]).await.unwrap();
     }
 }
+
+/// An owner whose next point has this `time` and `until`.
+struct Dated<'a>(&'a Tenant, [u64; 2]);
+
+impl Owner for Dated<'_> {
+    async fn copy(&self, _: &Key, _: Vec<Extent>) -> Result<(Vec<Chunk>, Reached)> {
+        let point = Point::sign(self.0.head.clone(), Version::EMPTY, Vec::new(), self.1, &self.0.signer);
+        Ok((Vec::new(), Reached::Point(Box::new(point))))
+    }
+}
+
+#[tokio::test]
+async fn the_right_point_is_chosen_though_their_times_touch_or_overlap() {
+    let (mut shard, tenant) = (new_archive().await.shard(0).await.unwrap(), Tenant::new(0, 0));
+    // The third was made while the ledger was in doubt about the time.
+    for times in [[100, 110], [110, 120], [200, 1200], [300, 310]] {
+        let (copier, mut draft) =
+            (Copier { calls: &Semaphore::new(1), until: Instant::now() }, shard.draft());
+        copier.copy_all(&shard, &mut draft, vec![(&tenant.key, Dated(&tenant, times))]).await.unwrap();
+        shard.commit(draft).await.unwrap();
+    }
+    let found = shard.find(&tenant.key.0).await.unwrap();
+    let chosen = |at| found.choose(at).map(|point| point.time);
+    assert_eq!([None, Some(99)].map(chosen), [Some(300), None]);
+    for (at, time) in [(100, 100), (110, 100), (119, 100), (120, 110), (200, 200), (310, 300), (1200, 300)] {
+        assert_eq!(chosen(Some(at)), Some(time), "at {at}");
+    }
+}
