@@ -1,8 +1,9 @@
 //! Restores. They give up acknowledged writes, so these stories check the records themselves, and not the history.
 
-use std::{io::Cursor, path::Path};
+use std::{io::Cursor, path::Path, time::Duration};
 
-use keelbox_admin::backup::Backup;
+use futures::{FutureExt, StreamExt};
+use keelbox_admin::{Contents, backup::Backup};
 use keelbox_chain::{Digest, FenceKind};
 use keelbox_enclave::{Error, Space};
 use keelbox_machine::memory::Faults;
@@ -10,7 +11,7 @@ use keelbox_sim::{
     Fleet, Request, Shape,
     world::{Site, Task},
 };
-use tokio::io::AsyncReadExt;
+use tokio::{io::AsyncReadExt, time::sleep};
 
 use crate::{SCHEDULES, deafen, gag, insist, one_host};
 
@@ -100,6 +101,33 @@ fn a_retried_restore_does_not_erase_later_writes() {
     let again = restore(&mut fleet, &consent, None);
     assert_eq!(fleet.wait(again), Some(Ok(true)));
     assert_eq!(keys_on(&mut fleet, host), ["record 0", "record 3"]);
+}
+
+#[test]
+fn a_recovery_that_breaks_off_leaves_no_file_though_its_last_chunks_are_still_being_stored() {
+    let mut fleet = Fleet::start(0, one_host());
+    let host = fleet.hosts[0];
+    insist(&mut fleet, host, Request::Put(0));
+    fleet.world.set_disk_delay(host, 400);
+    for _ in 0..12 {
+        let name = fleet.names[0].clone();
+        let recovery = fleet.administer(async move |admin| {
+            let (admin, name) = (&admin, &name);
+            let damaged = move || async move {
+                let contents = admin.contents(name).await?;
+                let damage = sleep(Duration::from_millis(10)).map(|()| Err(anyhow::anyhow!("it is damaged")));
+                Ok(Contents { chunks: contents.chunks.chain(damage.into_stream()).boxed(), ..contents })
+            };
+            let new = "new".parse().unwrap();
+            let made =
+                admin.create_from(Some(&|| damaged().boxed()), &mut Vec::new(), &new, 1 << 30, None).await;
+            format!("{:#}", made.map(drop).unwrap_err())
+        });
+        let error = fleet.wait(recovery).unwrap();
+        assert!(error.contains("it is damaged"), "{error}");
+        fleet.run_for(2000);
+        assert_eq!(fleet.world.disk(host).files(Path::new("/disk/recovering")), [""; 0].map(Path::new));
+    }
 }
 
 #[test]

@@ -14,6 +14,7 @@ use keelbox_region::{Copying, Error as RegionError, Folder, Opened, Store};
 use keelbox_seal::TenantKey;
 use keelbox_wire::Receiver;
 use tokio::time::{Instant, timeout};
+use tokio_util::task::TaskTracker;
 
 use super::link_failed;
 
@@ -36,11 +37,19 @@ pub(super) async fn unpack(
     let chunks = stream::try_unfold(orders, |orders| async {
         Ok(if let RestoreOrder::Chunk(chunk) = next(orders).await? { Some((chunk, orders)) } else { None })
     });
+    let puts = TaskTracker::new();
     let put = |chunk| {
-        let unpacked = unpacked.clone();
-        env.machine.blocking(move || unpacked.put(&chunk).map_err(|error| unusable(error.into())))
+        let (unpacked, under_way) = (unpacked.clone(), puts.token());
+        env.machine.blocking(move || {
+            let _under_way = under_way;
+            unpacked.put(&chunk).map_err(|error| unusable(error.into()))
+        })
     };
-    chunks.try_for_each_concurrent(THREADS, put).await?;
+    let outcome = chunks.try_for_each_concurrent(THREADS, put).await;
+    // A failure stops no thread, and a late put would make the folder again after it has been cleared.
+    puts.close();
+    puts.wait().await;
+    outcome?;
     env.machine.blocking(move || unpacked.open_with_gaps(&version)).await.map_err(unusable)
 }
 
