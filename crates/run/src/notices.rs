@@ -23,7 +23,17 @@ pub async fn during<T, E>(
     wants_stop: &AtomicBool,
     work: impl Future<Output = Result<T, E>>,
 ) -> Result<T, E> {
-    let (mut work, mut answer) = (pin!(work), Box::pin(volume.next_answer()));
+    watch(|| volume.next_answer(), || volume.trouble(), say, wants_stop, work).await
+}
+
+async fn watch<T, E, Answer: Future<Output = ()>>(
+    next_answer: impl Fn() -> Answer,
+    trouble: impl Fn() -> Option<String>,
+    say: impl AsyncFn(String),
+    wants_stop: &AtomicBool,
+    work: impl Future<Output = Result<T, E>>,
+) -> Result<T, E> {
+    let (mut work, mut answer) = (pin!(work), Box::pin(next_answer()));
     let (mut silent_seconds, mut due, mut has_spoken) = (0, FIRST_NOTICE_SECONDS, false);
     // After a signal to stop, the wait will most likely be cut short, with a message of its own. An answer does not end
     // this, since it may have come before the signal.
@@ -41,7 +51,7 @@ pub async fn during<T, E>(
                     silent_seconds += 1;
                     if silent_seconds >= due && hushed_seconds == 0 {
                         (due, has_spoken) = (silent_seconds + REMINDER_SECONDS, true);
-                        let why = volume.trouble().unwrap_or_else(|| "its host is slow to answer".into());
+                        let why = trouble().unwrap_or_else(|| "its host is slow to answer".into());
                         let what = "output is held, as the fleet has confirmed nothing";
                         say(format!("{what} for {silent_seconds} s: {why}")).await;
                     }
@@ -50,7 +60,7 @@ pub async fn during<T, E>(
                 None
             }
         };
-        answer.set(volume.next_answer());
+        answer.set(next_answer());
         if has_spoken {
             say(format!("output is no longer held, after {silent_seconds} s")).await;
         }
@@ -63,4 +73,30 @@ pub async fn during<T, E>(
 
 async fn say(message: String) {
     let _ = timeout(WRITE_PATIENCE, spawn_blocking(move || crate::say(&message))).await;
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use tokio::{sync::Notify, time::Instant};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_signal_in_the_second_of_the_last_answer_puts_the_notice_off_until_the_stop_is_overdue() {
+        let (answers, wants_stop, spoke) = (Notify::new(), AtomicBool::new(false), Cell::new(None));
+        let work = async {
+            sleep(Duration::from_millis(1200)).await;
+            answers.notify_waiters();
+            sleep(Duration::from_millis(700)).await;
+            wants_stop.store(true, Relaxed);
+            let signalled = Instant::now();
+            sleep(4 * STOP_PATIENCE).await;
+            Ok::<_, ()>(signalled)
+        };
+        let say = async |_| spoke.set(spoke.get().or(Some(Instant::now())));
+        let signalled = watch(|| answers.notified(), || None, say, &wants_stop, work).await.unwrap();
+        assert!(spoke.get().unwrap() - signalled >= 2 * STOP_PATIENCE);
+    }
 }
