@@ -323,6 +323,15 @@ The recorder now names the host of the step that failed. No rule changed, and th
 Not checked: a forced ledger with a choice left to the operator (`--keep`, `--without`) or just after a move, several groups, a roll between two releases, `keelbox exec` and `keelbox restart`.
 `runbook.py` kills processes, and drops no unsynced write. Its lies are planted in the record; it was not run on a build with a planted bug.
 
+### Restarts that seemed to have no cause
+
+A later `runbook.py --replicas 5` exited with 1 and no loss. Three programs started 0.02 to 0.17 s after a fault's recorded end, and `strand_early_answers` seemed to have stranded nothing. That record was not kept.
+
+The checker was wrong. It dates a restart by the new program's first line, and ends a fault once `status` shows a whole fleet, which waits for no program. In a trial of ten kills and ten strandings on a busy machine, all 55 restarted programs had fallen silent within 0.4 s of their fault's beginning.
+None restarted twice. Their first lines came 1.3 to 5.9 s later, and one of those 0.5 s after its fault's end.
+
+A start now also records when that program last spoke. It may come up to 2 s after a fault's end, but only if the program has been silent since before the fault was undone. Two lies are planted beside that: a program that spoke later, and a start that came later.
+
 ## Tests that were changed after they failed
 
 The verdicts are model-labelled. "Draft" means that the failing version was never committed, so only the present test

@@ -54,6 +54,7 @@ class Early:
         for host in random.sample(cluster["hosts"], len(cluster["hosts"])):
             argv += ["--address", host["listen"]["records"]]
         argv += ["--", sys.executable, str(Path(__file__).resolve().with_name("early_program.py")), name]
+        spoke = time.monotonic()
         while not self.is_over.wait(0.2):
             with (
                 client.path.with_suffix(".stderr").open("a") as errors,
@@ -72,7 +73,8 @@ class Early:
                     # A line may be cut short where held output was dropped.
                     record_sights(client, "stdout", re.findall(r"append:\d+:[0-9a-f]{64}(?=\n)", line))
                     if line.endswith("started\n"):
-                        client.end(client.begin("life", "start", program=name))
+                        client.end(client.begin("life", "start", program=name, silent_since=spoke))
+                    spoke = time.monotonic()
             if not self.is_over.is_set():
                 client.end(client.begin("life", "exit", program=name, status=process.returncode))
 

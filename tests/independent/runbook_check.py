@@ -13,6 +13,8 @@ from check import Event, Violations
 
 # In seconds, for how long before the ledger's loss a write that is called failed may have been sent.
 JUST_BEFORE = 1
+# In seconds, how long after a fault's end a program that it has silenced may be heard to start.
+LATEST_START = 2
 # Each finding's first words.
 LOST, FORKED, STALE = (
     "an acknowledged write is lost",
@@ -63,12 +65,18 @@ def check_rolls(events: list[Event]) -> Violations:
                 yield ROLLED, event
 
 
+def has_struck(fault: Event, life: Event) -> bool:
+    """A fault ends once the fleet is whole, when a program may still be starting again."""
+    was_silenced = life["kind"] == "start" and life["silent_since"] < fault["undone"]
+    return bool(fault["sent"] < life["sent"] < fault["answered"] + LATEST_START * was_silenced)
+
+
 def check_lives(events: list[Event]) -> Violations:
     """Only an unplanned fault restarts a program, and only a refusal ends its run."""
     unplanned, known = [fault for fault in faults(events) if fault["kind"] != "roll"], set()
     for event in (event for event in events if event["subject"] == "life"):
         program = event["tenant"], event["program"]
-        during = {it["kind"] for it in unplanned if it["sent"] < event["sent"] < it["answered"]}
+        during = {it["kind"] for it in unplanned if has_struck(it, event)}
         if program in known and not during or event["kind"] == "exit" and "force" not in during:
             yield ENDED, event
         known.add(program)
@@ -122,6 +130,11 @@ def lies(events: list[Event]) -> Iterator[tuple[str, str, Event, Event]]:
     for start in where(subject="life", kind="start")[3:4]:
         for roll in faults(events, "roll")[-1:]:
             yield "a restart in an orderly stop", ENDED, start, {"sent": roll["undone"] - 0.01}
+        for fault in faults(events, "strand_early_answers"):
+            end, began = fault["answered"], fault["sent"]
+            outlived = {"sent": end + 0.01, "silent_since": fault["undone"]}
+            yield "a restart of a program that outlived the fault", ENDED, start, outlived
+            yield "a late restart", ENDED, start, {"sent": end + LATEST_START, "silent_since": began}
         yield "a run that ends", ENDED, start, {"kind": "exit", "sent": 0}
 
 
@@ -151,8 +164,8 @@ def main() -> None:
     # Apart from its faults, a refused tenant's record would be objected to whatever the lie.
     unnoticed += check.unnoticed_lies([it for it in events if not it["tenant"].startswith(causes.FORCED)])
     for fault in faults(events, "strand_early_answers"):
-        starts = (it["sent"] for it in events if (it["subject"], it["kind"]) == ("life", "start"))
-        assert any(fault["sent"] < at < fault["answered"] for at in starts), "no early answer was lost"
+        starts = (it for it in events if (it["subject"], it["kind"]) == ("life", "start"))
+        assert any(has_struck(fault, start) for start in starts), "no early answer was lost"
     print(f"{len(violations)} violations; of {len(planted)} lies and the old ones, it missed: {unnoticed}")
     raise SystemExit(bool(violations or unnoticed))
 
