@@ -43,7 +43,9 @@ R14 gains the check, and R34 the default for commits past a head. `checks/model/
 | `reinstate` keeps only heads | The write had no remembered anchor |
 | The longest tail wins | It is a fenced owner's |
 | A head is kept though nobody has its version | Its last commits were cargo, and an administrator fenced while the holders were down |
-| A clone outlasts the loss | It acknowledges a write after the check. No rule covers this, and the manual says so |
+| A holder that has answered goes on counting | An owner that has outlasted the loss acknowledges a write after the check |
+| A new attachment needs no confirmation | The same, one step later |
+| Two hosts hide clones | The same. No rule can cover this, and the manual says so |
 
 The model found one hole in the code as first written. A holder ignored commits with numbers up to the head's. But a generation that wrote nothing can be forgotten, and its number used again from an earlier version. A second loss then hid that generation's writes.
 Now every commit of the head's generation counts, unless the head's own version is of that generation.
@@ -51,6 +53,26 @@ Now every commit of the head's generation counts, unless the head's own version 
 A search with four commits found a fault in the model's operator, who gave up an anchor of a trusted ledger while its write was still on its way to the holders. The command offers no such version, and the model's operator now takes none.
 
 Dropping the demand that a tail be unbroken had no counterexample in 1.3 million states. It takes an unnoticed rewind, which this model lacks. The demand stays, and it has a price: see below.
+
+## An owner that outlasts the loss
+
+A host can keep a rider's publication from the old ledger, and hold the commit back until the holders have answered the check ([B593](bugs/B593-a-paused-owner-outlasted-the-ledger.md)).
+
+| Option | Verdict |
+|---|---|
+| A forced group vouches for no earlier generation | It already does not. But that owner asks it nothing |
+| Ask the ledger after each commit is durable | That is the round trip which riding saves |
+| A mirror promises to count no more for that generation | A restart forgets a promise in memory. One on disk needs a format, a sync for each tenant, and a way back if the right disks return |
+| Every attachment waits for a confirmation | Each failover's first write pays a round trip |
+| **A mirror ends the attachment, and the owner doubts a new one** | Chosen. A restart ends it too, so nothing is stored, and no message changes |
+
+An attachment that began before the mirror's answer has ended with it, and the look saw all that it had synced. One that began later is younger than the forcing, so a rider that is younger still can only go to the forced ledger. That leaves the riders which are older than the attachment.
+The owner counts it for those only after a confirmation. That costs a round trip to the leader only if a mirror attaches while a rider is not yet durable, and the other holders cannot make it so.
+
+The model's first counterexample was to a draft in which a mirror ended only attachments up to the generation that it was asked about. The owner's generation can be a later one, whose fence was lost.
+
+**Two holders that hide a write cannot be beaten.** Let an owner and a mirror run as clones on copies of their disks, while the third holder is cut off. They acknowledge a write, as they must if one holder may be down. The ledger then loses it, and the hosts put the clones away.
+Every disk and process that is left is as it would be had the write never been sent. More questions before the reply change nothing, since the old ledger answers them. So the bound is one holder of three, whether it is lost or hostile.
 
 ## The head that nobody has
 

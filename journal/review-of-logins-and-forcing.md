@@ -9,7 +9,7 @@ A model that had written none of these changes read them for lost writes and wro
 | Is a relay's read of the head fresh? | Yes. It begins inside the search, and nothing caches it. A mirror's own head or a named heir gives no assurance |
 | Can a clone or a rewound owner pass for the generation that was read? | No. A generation is its number and its fence's hash, and it must be the one whose secret matched. `stories/logins.rs` tests a replaced owner |
 | Can a rotated secret or a deleted tenant get in? | No. Each is a fence, so the read finds another generation or a tombstone. A wrong secret's verdict still waits at the gate |
-| Does a read of the head say all that a confirmation does? | **Not quite:** it does not say that the generation is barred. An ordinary bar changes no secret. But a forced ledger bars a generation whose successor may be lost. If that was a rotation, and the old owner is cut off from the ledger and its mirrors, the old secret gets `OK` and nothing more. The manual now lists that beside the lost rotation itself |
+| Does a read of the head say all that a confirmation does? | **Not quite:** it does not say that the generation is barred. An ordinary bar changes no secret. But a forced ledger bars a generation whose successor may be lost. If that was a rotation, and the old owner is cut off from the ledger and its mirrors, the old secret gets `OK` and nothing more. [B595](bugs/B595-an-old-owner-took-an-old-secret.md) later closed that |
 | What does a login that is handed on get from a stale heir? | Only what an old session gets from an owner that has gone stale, since the same gate is in the way. It answers no `AUTH` and settles no doubt, and none can arise during a search. `stories/logins.rs` tests a right and a wrong secret |
 | Can a pipeline that goes on behind a read of a rider return an undone value? | No. The read's reply still waits at the gate, and fails with the write. A read is run again only while nothing later has run |
 
@@ -36,7 +36,7 @@ Neither change to logins has a model yet.
 
 **A paused clone** stays. It needs a mirror that has answered the check and not yet learned the new fence. The clone then tells that mirror of its anchor, and the tenant is refused, so the loss is silent only if the host stops that too.
 A holder could promise to count no more for a generation that it has answered about. But a host that pauses a clone of the owner can pause one of a mirror, which has promised nothing. Only a question to the ledger after the commit is durable
-closes it, and that is the round trip that riding saves.
+closes it, and that is the round trip that riding saves. That verdict was too quick: [B593](bugs/B593-a-paused-owner-outlasted-the-ledger.md) later closed it for one hostile holder.
 
 **The case left in [excusing](excusing.md)** stays. It needs a ledger that has gone back, a disk of the abandoned history in the same group, and a replica that has had no entry since the first start after that. Such a log cannot be told from an empty one.
 Counting only logs that reach past the fork would keep an empty replacement from ever learning of an excuse. It lies within what the manual puts out of scope.

@@ -284,3 +284,10 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B603](B603-force-and-give-up-name-each-other.md) | `ledger force` and `ledger give-up` sent the operator to each other | fixed |
 | [B604](B604-a-reload-kills-a-restarting-run.md) | A signal to reload killed a run that was starting afresh | fixed |
 | [B560](B560-a-begun-write-was-given-up.md) | A half-closed S3 client got 503 for a write that took effect | fixed |
+| [B590](B590-a-recovery-took-the-wrong-point.md) | A recovery took the wrong point | fixed |
+| [B591](B591-a-point-once-lacked-a-write.md) | A point once lacked a write that was acknowledged just before its time | open |
+| [B592](B592-a-failed-recovery-left-files.md) | A failed recovery left its files until the host restarted | fixed |
+| [B593](B593-a-paused-owner-outlasted-the-ledger.md) | An owner that was paused across the ledger's loss acknowledged a write that was then lost | fixed in part; the rest is a limit |
+| [B594](B594-a-mirror-counted-without-its-heads.md) | A mirror counted after a move that it could not save | fixed |
+| [B595](B595-an-old-owner-took-an-old-secret.md) | A cut-off owner took an old secret after a forced ledger had lost the rotation | fixed |
+| [B596](B596-a-run-forgot-a-signal.md) | A run that had been told to stop first said that its output was held | fixed |

@@ -5,6 +5,8 @@
 //! Anchors ride, so the ledger has the bytes of its own head, and loses them with it. Hosts remember any of the published
 //! records, or none but the first. `eras` covers names, silent hosts and stale orders, and the ledger's own tests cover
 //! the record of a forcing.
+//!
+//! Owners may outlast a loss, with riders that the old ledger has published and that no holder has yet.
 
 use stateright::{Model, Property};
 
@@ -26,8 +28,12 @@ pub enum Flaw {
     LongestTail,
     /// There is a default although no holder has the head's version.
     KeepsWhatNobodyHas,
-    /// A generation that nobody asks outlasts the loss. No rule covers this, and the manual says so.
-    CloneOutlastsTheLoss,
+    /// A holder that has answered the check goes on counting for its owner.
+    HolderKeepsCounting,
+    /// A new attachment counts for a rider that left before it, with no confirmation.
+    AttachesUnconfirmed,
+    /// Two hosts keep clones with disks of their own. No rule can cover this, and the manual says so.
+    TwoHostsHide,
 }
 
 /// How much may happen.
@@ -38,6 +44,8 @@ pub struct Budget {
     pub losses: u8,
     /// Of holders' disks.
     pub wipes: u8,
+    /// The losses that owners outlast.
+    pub pauses: u8,
 }
 
 pub struct Forcing {
@@ -68,6 +76,16 @@ struct Generation {
     /// While its owner runs.
     tip: Option<Version>,
     published: Version,
+    /// Whether the holders count for it. They give that up one by one, each before it looks, which is as good as all at once.
+    is_attached: bool,
+    /// The copies of all its commits that are on clones' disks, where nobody looks.
+    hidden: usize,
+}
+
+impl Generation {
+    fn new((era, number): (u8, u8), lineage: Set, tip: Option<Version>) -> Self {
+        Self { number, era, lineage, tip, published: 0, is_attached: tip.is_some(), hidden: 0 }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -99,11 +117,15 @@ pub enum Step {
     /// By a host that holds nothing.
     Amend,
     Save,
-    /// Most of the ledger's disks or all, with every owner. The group is then forced.
+    /// Most of the ledger's disks or all. The group is then forced.
     Lose {
         is_whole: bool,
+        owners_outlast: bool,
     },
     Wipe(usize),
+    /// An owner that outlasts the loss is a clone with a disk of its own. That counts as a wipe.
+    Hide(usize),
+    Attach(usize),
     Reinstate,
     /// The operator takes a version on offer that has every acknowledged write, and all that a trusted ledger has published.
     Choose,
@@ -172,11 +194,11 @@ impl State {
         self.rivals().into_iter().flat_map(of).filter(|&(_, version)| self.opens(version)).collect()
     }
 
-    fn fence(&mut self, parent: Head, (era, number): (u8, u8), version: Version, is_served: bool) {
+    fn fence(&mut self, parent: Head, rank: (u8, u8), version: Version, is_served: bool) {
         let generation = self.generations.len();
         let (lineage, tip) =
             (self.generation(parent).lineage | 1 << generation, is_served.then_some(version));
-        self.generations.push(Generation { number, era, lineage, tip, published: 0 });
+        self.generations.push(Generation::new(rank, lineage, tip));
         (self.ledger, self.is_unchecked) = (Some(Head { generation, version }), false);
         if !within(self.acknowledged, version) {
             self.broken = Some(KEPT);
@@ -209,6 +231,12 @@ impl Forcing {
         let counts = |number| number == state.generation(head).number || !self.has(Flaw::OwnGenerationOnly);
         let is_ahead = heard.flat_map(|&held| state.beyond(head, held)).any(|(number, _)| counts(number));
         !state.is_unchecked || !is_ahead || self.has(Flaw::NoCheck)
+    }
+
+    fn hear_holders(&self, state: &mut State) {
+        if !self.has(Flaw::HolderKeepsCounting) {
+            state.generations.iter_mut().for_each(|it| it.is_attached = false);
+        }
     }
 
     fn default_choice(&self, state: &State) -> Option<(Head, Version)> {
@@ -263,6 +291,9 @@ impl Forcing {
                 let head = state.ledger?;
                 let is_excepted = step == Step::Amend && self.has(Flaw::OnlyBootsAreChecked);
                 require(is_excepted || self.passes_the_check(state, head))?;
+                if state.is_unchecked {
+                    self.hear_holders(state);
+                }
                 if let Step::Boot(holder) = step {
                     state.holders[holder] |= head.version;
                 }
@@ -270,13 +301,28 @@ impl Forcing {
                 state.fence(head, (era, number + 1), head.version, step != Step::Amend);
             }
             Step::Save => state.saved = state.ledger.filter(|_| state.left.losses > 0),
-            Step::Lose { is_whole } => {
+            Step::Lose { is_whole, owners_outlast } => {
                 spend(&mut state.left.losses)?;
                 state.ledger = state.saved.filter(|_| !is_whole);
                 (state.saved, state.is_unchecked) = (state.ledger, true);
-                if !self.has(Flaw::CloneOutlastsTheLoss) {
-                    state.generations.iter_mut().for_each(|generation| generation.tip = None);
+                if owners_outlast {
+                    spend(&mut state.left.pauses)?;
+                } else {
+                    state.generations.iter_mut().for_each(|it| (it.tip, it.is_attached) = (None, false));
                 }
+            }
+            Step::Hide(generation) => {
+                spend(&mut state.left.wipes).filter(|_| state.is_unchecked)?;
+                state.generations[generation].tip?;
+                state.generations[generation].hidden = if self.has(Flaw::TwoHostsHide) { 2 } else { 1 };
+            }
+            Step::Attach(generation) => {
+                let Generation { tip, published, .. } = state.generations[generation];
+                let is_confirmed =
+                    !state.is_unchecked && state.ledger.is_some_and(|head| head.generation == generation);
+                let has_riders = !within(published, state.acknowledged);
+                require(is_confirmed || !has_riders || self.has(Flaw::AttachesUnconfirmed))?;
+                state.generations[generation].is_attached = tip.is_some();
             }
             Step::Wipe(holder) => {
                 // An earlier wipe has been made good by the time that the ledger is lost, as `mirrors` shows.
@@ -285,10 +331,12 @@ impl Forcing {
             }
             Step::Reinstate => {
                 let (head, version) = self.default_choice(state).filter(|_| state.is_disputed())?;
+                self.hear_holders(state);
                 state.reinstate(head, version);
             }
             Step::Choose => {
                 require(state.is_disputed() && self.default_choice(state).is_none())?;
+                self.hear_holders(state);
                 let trusted = state.ledger.filter(|_| !state.is_unchecked).map_or(0, |head| head.version);
                 match state
                     .offers()
@@ -300,10 +348,11 @@ impl Forcing {
                 }
             }
         }
-        for Generation { published, .. } in
+        for Generation { published, is_attached, hidden, .. } in
             state.generations.clone().into_iter().filter(|it| it.tip.is_some())
         {
-            let durable = members(published).filter(|&it| state.copies(state.commits[it].1) >= 2);
+            let copies = |commit: usize| if is_attached { state.copies(state.commits[commit].1) } else { 0 };
+            let durable = members(published).filter(|&it| hidden + copies(it) >= 2);
             state.acknowledged |= durable.map(|it| 1 << it).sum::<Set>();
         }
         state.holders.sort_unstable();
@@ -323,7 +372,7 @@ impl Model for Forcing {
         vec![State {
             left: self.budget,
             commits: Vec::new(),
-            generations: vec![Generation { number: 1, era: 0, lineage: 1, tip: Some(0), published: 0 }],
+            generations: vec![Generation::new((0, 1), 1, Some(0))],
             holders: [0; 3],
             ledger: Some(first),
             saved: Some(first),
@@ -337,12 +386,13 @@ impl Model for Forcing {
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
         steps.extend([Step::Anchor, Step::Remember, Step::Amend, Step::Save, Step::Reinstate, Step::Choose]);
-        steps.extend([false, true].map(|is_whole| Step::Lose { is_whole }));
+        for owners_outlast in [false, true] {
+            steps.extend([false, true].map(|is_whole| Step::Lose { is_whole, owners_outlast }));
+        }
         steps.extend((0..3).flat_map(|holder| [Step::Boot(holder), Step::Wipe(holder)]));
         for generation in 0..state.generations.len() {
-            steps.extend(
-                (0..3).map(|holder| Step::Sync(generation, holder)).chain([Step::Commit(generation)]),
-            );
+            steps.extend((0..3).map(|holder| Step::Sync(generation, holder)));
+            steps.extend([Step::Commit, Step::Hide, Step::Attach].map(|step| step(generation)));
         }
     }
 

@@ -5,8 +5,8 @@ use keelbox_model::{
     search,
 };
 
-const ONCE: Budget = Budget { commits: 3, fences: 1, losses: 1, wipes: 1 };
-const TWICE: Budget = Budget { commits: 2, fences: 2, losses: 2, wipes: 0 };
+const ONCE: Budget = Budget { commits: 3, fences: 1, losses: 1, wipes: 1, pauses: 1 };
+const TWICE: Budget = Budget { commits: 2, fences: 2, losses: 2, wipes: 0, pauses: 1 };
 
 #[test]
 fn the_design_is_sound() {
@@ -25,7 +25,9 @@ fn each_shortcut_is_refuted() {
         (Flaw::HeadsOnly, ONCE, KEPT),
         (Flaw::LongestTail, ONCE, KEPT),
         (Flaw::KeepsWhatNobodyHas, ONCE, OPENS),
-        (Flaw::CloneOutlastsTheLoss, ONCE, KEPT),
+        (Flaw::HolderKeepsCounting, ONCE, KEPT),
+        (Flaw::AttachesUnconfirmed, ONCE, KEPT),
+        (Flaw::TwoHostsHide, ONCE, KEPT),
     ] {
         search(Forcing { budget, flaw: Some(flaw) }, 1).assert_breaks(broken);
     }

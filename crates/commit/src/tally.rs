@@ -79,6 +79,8 @@ struct Holder {
     synced: Ranges,
     /// What durable commits need and this holder has not synced.
     behind: Prefixes,
+    /// It makes no commit up to this one durable.
+    excluded_through: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -171,6 +173,12 @@ impl Tally {
         self.advance();
     }
 
+    /// Counts `holder` for no commit up to `number`, in place of any earlier such call.
+    pub fn exclude_through(&mut self, holder: usize, number: u64) {
+        self.holders[holder].excluded_through = number;
+        self.advance();
+    }
+
     /// A later commit will probably need this prefix.
     pub fn stage(&mut self, extent: Extent) {
         if !self.is_released(extent.segment) {
@@ -200,7 +208,7 @@ impl Tally {
 
     /// `holder` has synced these bytes.
     pub fn synced(&mut self, holder: usize, spans: impl IntoIterator<Item = (SegmentId, Range<u64>)>) {
-        let Holder { sent, synced, behind } = &mut self.holders[holder];
+        let Holder { sent, synced, behind, .. } = &mut self.holders[holder];
         for (segment, range) in spans.into_iter().filter(|(segment, _)| !self.released.contains(segment)) {
             sent.add(segment, range.clone());
             synced.add(segment, range);
@@ -222,7 +230,7 @@ impl Tally {
         self.unreadable.remove(&segment);
         self.settled.remove(&segment);
         self.staged.remove(&segment);
-        for Holder { sent, synced, behind } in &mut self.holders {
+        for Holder { sent, synced, behind, .. } in &mut self.holders {
             sent.remove(segment);
             synced.remove(segment);
             behind.remove(&segment);
@@ -251,9 +259,10 @@ impl Tally {
     }
 
     fn advance(&mut self) {
-        while let Some(Commit { needs, dropped, .. }) = self.pending.front() {
+        while let Some(Commit { number, needs, dropped }) = self.pending.front() {
             let held_by = |holder: usize| {
-                self.holders[holder].behind.keys().all(|segment| dropped.contains(segment))
+                self.holders[holder].excluded_through < *number
+                    && self.holders[holder].behind.keys().all(|segment| dropped.contains(segment))
                     && self.has(holder, needs)
             };
             let others = (0..self.owner()).filter(|&holder| held_by(holder)).count();

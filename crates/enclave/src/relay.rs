@@ -5,15 +5,15 @@
 
 use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
-use futures::FutureExt;
+use futures::{FutureExt, future::OptionFuture};
 use keelbox_chain::{Descriptor, Generation, Head, Owner, TenantName};
-use keelbox_machine::Stream;
+use keelbox_machine::{Stream, level::Level};
 use keelbox_seal::Role;
 use keelbox_wire::Services;
 use parking_lot::Mutex;
 use tokio::{
     sync::mpsc,
-    time::{Instant, sleep, timeout_at},
+    time::{Instant, sleep, timeout, timeout_at},
 };
 
 use crate::{
@@ -49,7 +49,7 @@ impl Protocol {
 pub enum Route {
     Local(Tenant),
     /// A connection to the owner's front end, on which nothing has been said yet, and the process at its far end.
-    /// Writes must be flushed. Last comes the newest generation, if the ledger was asked for that on the way.
+    /// Writes must be flushed. Last comes the generation that the ledger has confirmed on the way, if any.
     Relay(Stream, Owner, OwnersClock, Option<Generation>),
 }
 
@@ -69,10 +69,8 @@ impl Relays {
 
 enum Place {
     Here(Tenant),
-    /// With the owner that this head names.
-    At(Box<Head>),
-    /// The same, by a read of the ledger that began during the search.
-    Read(Box<Head>),
+    /// With the owner that this head names, and any generation that the ledger has confirmed during the search.
+    At(Box<Head>, Option<Generation>),
 }
 
 /// Whether a mirror's own head may say who the owner is, which needs no ledger. An owner that is wrongly chosen refuses.
@@ -86,7 +84,7 @@ impl Enclave {
     pub async fn tenant(&self, name: &TenantName) -> Result<Tenant, Error> {
         match self.find(name, Hint::None).await? {
             Place::Here(tenant) => Ok(tenant),
-            Place::At(head) | Place::Read(head) => {
+            Place::At(head, _) => {
                 Err(Error::Fenced(format!("{} owns the tenant", head.descriptor().owner.host)))
             }
         }
@@ -117,13 +115,12 @@ impl Enclave {
         let mut heir = heir.filter(|head| head.descriptor().owner.host != self.env.me.host);
         loop {
             let place = match heir.take() {
-                Some(head) => Place::At(Box::new(head)),
+                Some(head) => Place::At(Box::new(head), None),
                 None => self.find(name, Hint::Except(stale.as_ref())).await?,
             };
             let (confirmed, head) = match place {
                 Place::Here(tenant) => return Ok(Route::Local(tenant)),
-                Place::At(head) => (None, head),
-                Place::Read(head) => (Some(head.generation()), head),
+                Place::At(head, confirmed) => (confirmed, head),
             };
             // An S3 client tries again by itself after an error, and a Redis client does not.
             if self.env.stopping.is_cancelled() && protocol == Protocol::Files {
@@ -216,8 +213,11 @@ impl Enclave {
             && owner.host != env.me.host
             && stale.is_none_or(|stale| stale.address != owner.address)
         {
-            return Ok(Place::At(Box::new(held.head.clone())));
+            return Ok(Place::At(Box::new(held.head.clone()), None));
         }
+        // The head alone proves nothing: a forced ledger may have lost its successor.
+        let is_wanted = matches!(hint, Hint::Except(_)) && env.machine.levels.allow(Level::SEVEN);
+        let confirmation = OptionFuture::from(is_wanted.then(|| env.ledger.confirmable(name)));
         let Some(head) =
             env.read_head(name).await?.map(crate::checked).transpose()?.filter(|it| !it.is_deleted())
         else {
@@ -231,7 +231,8 @@ impl Enclave {
             Ok(Place::Here(tenant))
         } else {
             env.watch_if_mirror(&head);
-            Ok(Place::Read(Box::new(head)))
+            let confirmed = timeout(env.limits.boot_wait, confirmation).await;
+            Ok(Place::At(Box::new(head), confirmed.unwrap_or_default().flatten()))
         }
     }
 }

@@ -107,6 +107,14 @@ impl Client {
         })
     }
 
+    /// The generation of a name that [`confirm`](Self::confirm) would confirm, if any. It needs level 7.
+    pub fn confirmable(&self, name: &TenantName) -> impl Future<Output = Option<Generation>> + Send + use<> {
+        self.read(self.group_of(name), Read::Confirmable(name.clone()), |answer| match answer {
+            Answer::Generation(generation) => Ok(generation),
+            other => Err(other),
+        })
+    }
+
     /// The head of the newest chain with this name, which may end in a tombstone. Linearizable.
     pub fn head(&self, name: &TenantName) -> impl Future<Output = Option<Head>> + Send + use<> {
         self.read(self.group_of(name), Read::Head(name.clone()), |answer| match answer {

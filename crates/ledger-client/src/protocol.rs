@@ -416,6 +416,8 @@ pub enum Read {
         host: Option<HostName>,
         after: Option<TenantName>,
     },
+    /// The generation of this name that `Confirm` would confirm. Since level 7.
+    Confirmable(TenantName),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -437,6 +439,7 @@ pub enum Answer {
     NotClosed,
     /// With the newest forcing, if there has been any.
     Unchecked(Option<(ForceId, Vec<Head>)>),
+    Generation(Option<Generation>),
 }
 
 /// The two kinds of locked history, each with its own retention.

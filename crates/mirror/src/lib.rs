@@ -167,6 +167,12 @@ impl Mirrors {
         self.holder.let_go(tenant);
     }
 
+    /// Makes the tenant's owner attach afresh. Nothing that comes here later then counts for a rider that has already left,
+    /// unless the ledger confirms its generation.
+    pub fn end_claim(&self, tenant: TenantId, why: &str) {
+        self.holder.end_claim(tenant, why);
+    }
+
     /// Blocking. Gives up segments that a published version of `head`'s generation has left behind.
     pub fn release(&self, head: &Head, segments: &[SegmentId]) -> Result<(), keelbox_store::Error> {
         self.holder.release(head, segments)

@@ -7,12 +7,12 @@ use keelbox_admin::{
     rewind::{AWAITS_HOLDERS, Keep, Obstacle, TailKind},
 };
 use keelbox_chain::{Departure, Era, HostName, Lineage, Record};
-use keelbox_enclave::{Error, LEDGER_WENT_BACK, admin::Reinstatement};
+use keelbox_enclave::{Error, LEDGER_WENT_BACK, Protocol, Route, admin::Reinstatement};
 use keelbox_machine::memory::{Loss, Snapshot};
 use keelbox_sim::{Fleet, Request, Shape, world::Site};
 
 use crate::{
-    generation, insist, play,
+    deafen, gag, generation, insist, play,
     rewound_ledger::{SAVED, TIDIED, assert_served, copy_ledger, mirrored, reinstate, segments},
 };
 
@@ -232,6 +232,104 @@ fn a_write_just_after_a_move_to_other_holders_altogether_is_kept() {
             assert_served(fleet);
         });
     }
+}
+
+#[test]
+fn no_write_rests_on_a_move_that_the_mirrors_cannot_remember() {
+    play(Shape { hosts: 6, tenants: 6, ..quiet() }, |fleet, _| {
+        fleet.run_for(TIDIED);
+        let disks = Vec::from_iter(fleet.hosts.iter().map(|&host| fleet.world.disk(host).machine().disk));
+        for disk in &disks {
+            disk.remove(Path::new("/disk/heads")).unwrap();
+            disk.create_dir(Path::new("/disk/heads.new")).unwrap();
+        }
+        let (head, name) = (fleet.head(0).unwrap(), fleet.names[0].clone());
+        let mut names = fleet.hosts.iter().map(|&host| fleet.host_name(host));
+        let to = names.find(|name| head.descriptor().holders().all(|holder| holder != name)).unwrap();
+        let _moved = fleet.administer(async move |admin| admin.move_tenant(&name, &to).await.is_ok());
+        fleet.run_for(SAVED);
+        assert!(generation(fleet) > head.generation().number);
+        assert!(fleet.ask_owner(0, &[Request::Put(0)]).is_err());
+        disks.iter().for_each(|disk| disk.remove_dir(Path::new("/disk/heads.new")).unwrap());
+        assert_served(fleet);
+    });
+}
+
+/// The ledger publishes a rider, whose commit is held back from the mirrors until they have denied having it.
+fn hold_a_rider_back(fleet: &mut Fleet, loses_the_ledger: bool, restarts_mirrors: bool) -> Result<(), Error> {
+    let (past, head, hosts) = (settle(fleet), fleet.head(0).unwrap(), fleet.hosts.clone());
+    let (owner, mirrors) = (hosts[0], &hosts[1..]);
+    mirrors.iter().for_each(|&mirror| fleet.world.net.cut(owner, mirror));
+    let write = fleet.send(owner, 0, Request::Put(1));
+    fleet.run_for(30);
+    hosts.iter().for_each(|&host| fleet.world.pause(host));
+    assert!(fleet.head(0).unwrap().version().number > head.version().number, "the write has ridden");
+    if loses_the_ledger {
+        hosts.iter().for_each(|&host| gag(fleet, host));
+        lose_the_ledger(fleet, &past.ledger);
+    }
+    for &mirror in mirrors {
+        fleet.world.resume(mirror, false);
+        let head = head.clone();
+        let look = fleet.in_enclave(mirror, async move |enclave| enclave.env().look_beyond(head).await);
+        assert_eq!(fleet.wait(look).flatten().unwrap().unwrap().newest, None);
+        if restarts_mirrors {
+            fleet.restart(mirror);
+        }
+    }
+    fleet.world.resume(owner, false);
+    mirrors.iter().for_each(|&mirror| fleet.world.net.mend(owner, mirror));
+    fleet.answer(write)
+}
+
+#[test]
+fn an_owner_that_was_paused_across_the_loss_acknowledges_no_write_that_its_mirrors_have_denied() {
+    for restarts_mirrors in [false, true] {
+        play(quiet(), |fleet, _| {
+            let answer = hold_a_rider_back(fleet, true, restarts_mirrors);
+            assert!(matches!(answer, Err(Error::Unknown(_))), "{answer:?}");
+            fleet.world.net.mend_all();
+            fleet.reinstate_all(Duration::MAX);
+            assert_served(fleet);
+        });
+    }
+}
+
+#[test]
+fn a_mirror_that_attaches_again_counts_for_a_rider_once_the_ledger_has_confirmed_its_owner() {
+    for restarts_mirrors in [false, true] {
+        play(quiet(), |fleet, _| assert_eq!(hold_a_rider_back(fleet, false, restarts_mirrors), Ok(())));
+    }
+}
+
+#[test]
+fn a_relay_vouches_for_no_login_at_an_owner_from_before_the_forcing() {
+    play(Shape { hosts: 4, ..quiet() }, |fleet, host| {
+        let (past, head, name) = (settle(fleet), fleet.head(0).unwrap(), fleet.names[0].clone());
+        let holders = Vec::from_iter(head.descriptor().holders().filter_map(|it| fleet.site_of(it)));
+        let relay = *fleet.hosts.iter().find(|it| !holders.contains(it)).unwrap();
+        holders[1..].iter().for_each(|&mirror| fleet.world.kill(mirror));
+        gag(fleet, host);
+        deafen(fleet, host);
+        lose_the_ledger(fleet, &past.ledger);
+        let wanted = name.clone();
+        let routed = fleet.in_enclave(relay, async move |enclave| {
+            let Ok(Route::Relay(.., confirmed)) = enclave.route(&wanted, Protocol::Records).await else {
+                panic!("the owner answers its relays")
+            };
+            confirmed
+        });
+        let confirmed = fleet.wait(routed).flatten().unwrap();
+        let login = fleet.in_enclave(host, async move |enclave| {
+            let tenant = enclave.tenant(&name).await.unwrap();
+            let secret = tenant.session().await.unwrap().secret().clone();
+            tenant.login_after(secret.as_str().as_bytes(), confirmed).await.map(drop)
+        });
+        assert!(fleet.answer(login).is_err());
+        fleet.world.net.mend_all();
+        fleet.start_all();
+        assert_served(fleet);
+    });
 }
 
 /// An administrator's fence takes the head's version without its bytes, and those are only in the ledger.

@@ -200,8 +200,9 @@ impl Generation {
             now,
             io.tick.add_commit(cargo.as_ref().map_or(0, Bytes::len)),
         ));
+        let rides = cargo.is_some();
         self.pipeline.sealed(Commit { version, bytes, deadline, cargo, sealed: now.into_std() });
-        serving.shipper.commit(sealed.version.number, sealed.chunks(), &sealed.needs, &sealed.dropped);
+        serving.shipper.commit(version.number, sealed.chunks(), &sealed.needs, &sealed.dropped, rides);
 
         let mut spans: Vec<_> = sealed.chunks().iter().map(|it| (it.segment, it.offset..it.end())).collect();
         let bulk = sealed.bulk.iter().map(|extent| (extent.segment, 0..extent.len));

@@ -143,6 +143,8 @@ impl Env {
         let key = self.keys.unseal_key(tenant, &head.descriptor().sealed_key);
         let key =
             key.map_err(|_| Error::Refused(format!("that head of {name} was not made by this fleet")))?;
+        // An owner that has outlasted the ledger must not acknowledge a commit that comes after this look.
+        self.mirrors.end_claim(tenant, "the ledger may have lost anchors");
         self.log.first_replay().await;
         if !self.log.replay().await {
             return Err(Error::try_again("the host's log cannot be read"));

@@ -9,11 +9,12 @@ use crate::{
 };
 
 pub(super) fn answer(state: &State, leader: &Leader, read: Read) -> Answer {
+    let confirmable = |head: &Head| (!state.is_unchecked(head)).then(|| head.generation());
     match read {
         Read::Confirm(tenant, generation) => {
-            let is_newest = |head: &Head| head.generation() == generation && !state.is_unchecked(head);
-            Answer::Flag(state.chain(tenant).is_some_and(|chain| is_newest(&chain.head)))
+            Answer::Flag(state.chain(tenant).and_then(|chain| confirmable(&chain.head)) == Some(generation))
         }
+        Read::Confirmable(name) => Answer::Generation(state.head(&name).and_then(confirmable)),
         Read::Head(name) => Answer::Head(state.head(&name).cloned()),
         Read::HeadWithCargo(name) => {
             Answer::HeadWithCargo(state.head(&name).map(|head| (head.clone(), state.cargo(head.tenant()))))

@@ -323,6 +323,18 @@ impl Copy {
         }
     }
 
+    pub(super) fn end_claim(&self, why: &str) {
+        let mut state = self.state.lock();
+        if state.claim.is_some() {
+            state.end_claim(why);
+            self.note_change();
+        }
+    }
+
+    pub(super) fn is_claimed_by(&self, ticket: Ticket) -> bool {
+        self.state.lock().is_claimed_by(ticket)
+    }
+
     /// The disk has failed or changed, so nothing that the owner was told can be relied on.
     pub fn fault(&self, error: &Error) {
         self.host.metrics.faults.inc();
@@ -389,7 +401,7 @@ impl Copy {
         match job {
             Job::Compare { claim, generation, keep } => {
                 self.check_readable()?;
-                self.host.heads.save_new_holders();
+                self.host.heads.save_new_holders(self.tenant)?;
                 let strays = self.folder.strays(generation, &keep)?;
                 let (mut holdings, faults) = self.folder.compare()?;
                 // A replay can bring back the end of a released segment, which the owner must hear of to remove.

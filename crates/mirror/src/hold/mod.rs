@@ -87,6 +87,10 @@ impl Holder {
         self.copy(tenant).inspect(|copy| copy.let_go());
     }
 
+    pub fn end_claim(&self, tenant: TenantId, why: &str) {
+        self.copy(tenant).inspect(|copy| copy.end_claim(why));
+    }
+
     /// Blocking. See [`Copy::release`].
     pub fn release(&self, head: &Head, segments: &[SegmentId]) -> Result<(), Error> {
         self.copy(head.tenant()).map_or(Ok(()), |copy| copy.release(head.generation().number, segments))

@@ -63,11 +63,13 @@ impl Holder {
         match request {
             Request::Put { ticket, chunks, .. } => {
                 let Some(copy) = self.tickets.lock().get(&ticket).cloned() else { return Response::Failed };
-                copy.store(ticket, &chunks)
-                    .inspect_err(|error| copy.fault(error))
-                    .map_or(Response::Failed, |_| {
-                        Response::Stored(self.host.log.store().headroom().room_for_mirrors())
-                    })
+                let stored = copy.store(ticket, &chunks).inspect_err(|error| copy.fault(error));
+                // A claim's end is told on another link, which the owner's host can hold back.
+                if stored.is_ok() && copy.is_claimed_by(ticket) {
+                    Response::Stored(self.host.log.store().headroom().room_for_mirrors())
+                } else {
+                    Response::Failed
+                }
             }
             Request::Read { head, segment, offset, max_bytes } => {
                 let Some(folder) = self.host.folder(&head) else { return Response::Absent };

@@ -12,17 +12,9 @@
 //! A head outlives the process once it is written, so no write waits for a sync. A fresh file takes the writes at once, as
 //! `heads.new`, and gets its name when it has been synced. A start reads both.
 
-use std::{
-    io,
-    path::Path,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::SeqCst},
-    },
-    time::Duration,
-};
+use std::{io, path::Path, sync::Arc, time::Duration};
 
-use keelbox_chain::{Head, Lineage};
+use keelbox_chain::{Head, Lineage, TenantId};
 use keelbox_machine::{File, Machine, Open};
 use keelbox_seal::FleetKey;
 use keelbox_store::Store;
@@ -50,11 +42,11 @@ pub struct HeadsFile {
     store: Store,
     /// `None` until this process has written a file of its own, and after any failure.
     open: Mutex<Option<Appending>>,
+    /// Held for each sync, and by a save from its write on. Of two syncs at once, only one might hear of a failure.
+    syncing: Mutex<()>,
     unsynced: Notify,
     /// Told of a fresh file, which is synced at once.
     begun: Notify,
-    /// How many of the table's new holders have been saved.
-    saved_holders: AtomicU64,
 }
 
 struct Appending {
@@ -73,9 +65,9 @@ impl HeadsFile {
             keys,
             store,
             open: Mutex::default(),
+            syncing: Mutex::default(),
             unsynced: Notify::new(),
             begun: Notify::new(),
-            saved_holders: AtomicU64::new(0),
         })
     }
 
@@ -109,7 +101,11 @@ impl HeadsFile {
             self.unsynced.notified().await;
             let _ = timeout(SYNC_GAP, self.begun.notified()).await;
             let file = self.clone();
-            if let Err(error) = self.machine.blocking(move || file.sync()).await {
+            let sync = move || {
+                let _turn = file.syncing.lock();
+                file.sync()
+            };
+            if let Err(error) = self.machine.blocking(sync).await {
                 self.try_again_after(error).await;
             }
         }
@@ -123,21 +119,26 @@ impl HeadsFile {
 
     /// Blocking. Makes all that has been seen durable.
     pub fn save(&self) -> io::Result<()> {
-        self.write().and_then(|_| self.sync())
-    }
-
-    /// Blocking. Makes each fence durable that has added a holder, before a copy counts under it. A ledger that is forced
-    /// to go on without that fence does not know the new holders, so nobody would ask them for their commits.
-    ///
-    /// A failure stops no copy from counting, since the file is only a second line of defence.
-    pub fn save_new_holders(&self) {
-        let new_holders = self.seen.table.lock().new_holders;
-        if self.saved_holders.load(SeqCst) < new_holders {
-            match self.save() {
-                Ok(()) => _ = self.saved_holders.fetch_max(new_holders, SeqCst),
-                Err(error) => tracing::debug!(%error, "cannot save the heads that were seen"),
+        let _turn = self.syncing.lock();
+        loop {
+            self.write()?;
+            if self.sync()? || self.seen.table.lock().names.is_empty() {
+                return Ok(());
             }
         }
+    }
+
+    /// Blocking. Makes each fence durable that has given `tenant` a holder, before its copy counts. A ledger that is forced
+    /// to go on without that fence does not know the new holders, so nobody would ask them for their commits.
+    pub fn save_new_holders(&self, tenant: TenantId) -> io::Result<()> {
+        let table = self.seen.table.lock();
+        let (is_unsaved, noted) = (table.unsaved_holders.contains_key(&tenant), table.new_holders);
+        drop(table);
+        if is_unsaved {
+            self.save()?;
+            self.seen.table.lock().unsaved_holders.retain(|_, count| *count > noted);
+        }
+        Ok(())
     }
 
     /// Blocking. Writes the heads that have changed, and returns how many those are.
@@ -203,16 +204,18 @@ impl HeadsFile {
         Ok(Appending { file, len, max_len, is_fresh: true })
     }
 
-    /// Blocking. Syncs what has been written, and gives a fresh file its name.
-    fn sync(&self) -> io::Result<()> {
-        let Some(file) = self.open.lock().as_ref().map(|it| it.file.clone()) else { return Ok(()) };
+    /// Blocking. Syncs what has been written, and gives a fresh file its name. False if a write has given that file up.
+    fn sync(&self) -> io::Result<bool> {
+        let Some(file) = self.open.lock().as_ref().map(|it| it.file.clone()) else { return Ok(false) };
         let (synced, disk, dir) = (file.sync(), &self.machine.disk, self.store.disk_dir());
         let mut open = self.open.lock();
-        let Some(appending) = open.take_if(|it| Arc::ptr_eq(&it.file, &file)) else { return synced };
+        let Some(appending) = open.take_if(|it| Arc::ptr_eq(&it.file, &file)) else {
+            return synced.map(|()| false);
+        };
         synced?;
         if !appending.is_fresh {
             *open = Some(appending);
-            return Ok(());
+            return Ok(true);
         }
         disk.rename(&dir.join(FRESH_NAME), &dir.join(NAME))?;
         *open = Some(Appending { is_fresh: false, ..appending });
@@ -222,7 +225,7 @@ impl HeadsFile {
         if self.seen.table.lock().has_dropped {
             self.seen.changed.notify_one();
         }
-        disk.sync_dir(dir).inspect_err(|_| *self.open.lock() = None)
+        disk.sync_dir(dir).map(|()| true).inspect_err(|_| *self.open.lock() = None)
     }
 
     /// A full disk still acknowledges deletes, so it must remember them too.

@@ -62,6 +62,8 @@ struct Table {
     checks_begun: u64,
     /// How many of the fences that were noted have given a tenant a holder that it did not have.
     new_holders: u64,
+    /// That count as of each tenant's last such fence, until it is durable.
+    unsaved_holders: BTreeMap<TenantId, u64>,
 }
 
 #[derive(Default)]
@@ -94,7 +96,10 @@ impl Table {
         if self.branches(name, tenant).iter().any(|branch| branch.has(&head.last) == Some(true)) {
             return false;
         }
-        self.new_holders += u64::from(self.adds_holder(head));
+        if self.adds_holder(head) {
+            self.new_holders += 1;
+            self.unsaved_holders.insert(tenant, self.new_holders);
+        }
         if self.branches_mut(head).iter_mut().any(|branch| branch.advance(head)) {
             self.unsaved.entry((name.clone(), tenant)).or_insert(false);
         } else {

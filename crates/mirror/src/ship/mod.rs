@@ -71,9 +71,17 @@ impl Drop for Open {
 
 impl Shipper {
     /// Queues a sealed commit for [`Mirrors::send_commits`](crate::Mirrors::send_commits). Commits come in order. A
-    /// mirror that cannot take one now is sent the bytes from disk later.
-    pub fn commit(&self, number: u64, chunks: &[Chunk], needs: &[Extent], dropped: &[SegmentId]) {
-        self.0.0.commit(number, chunks, needs, dropped);
+    /// mirror that cannot take one now is sent the bytes from disk later. If its anchor `rides`, a mirror that
+    /// attaches later counts for it only once the ledger has confirmed the generation.
+    pub fn commit(
+        &self,
+        number: u64,
+        chunks: &[Chunk],
+        needs: &[Extent],
+        dropped: &[SegmentId],
+        rides: bool,
+    ) {
+        self.0.0.commit(number, chunks, needs, dropped, rides);
     }
 
     /// Counts bytes that this host has made durable. It fails if the folder has lost any since the generation began.

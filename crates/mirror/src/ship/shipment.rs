@@ -71,6 +71,8 @@ pub(super) struct State {
     pub tally: Tally,
     /// What [`Shipment::on_durable`] was last called for.
     announced: Durable,
+    /// The number of the newest commit whose anchor rides.
+    last_rider: u64,
     /// One for each peer.
     pub mirrors: Vec<Mirror>,
     /// Segments that no host can read, and that are all that a mirror lacks.
@@ -204,6 +206,7 @@ impl Shipment {
             state: Mutex::new(State {
                 tally,
                 announced,
+                last_rider: 0,
                 mirrors,
                 unreadable: Vec::new(),
                 open: true,
@@ -246,10 +249,20 @@ impl Shipment {
         self.host.note_change(&self.head.descriptor().name, self.head.tenant());
     }
 
-    pub fn commit(self: &Arc<Self>, number: u64, chunks: &[Chunk], needs: &[Extent], dropped: &[SegmentId]) {
+    pub fn commit(
+        self: &Arc<Self>,
+        number: u64,
+        chunks: &[Chunk],
+        needs: &[Extent],
+        dropped: &[SegmentId],
+        rides: bool,
+    ) {
         let bytes = chunks.iter().map(|chunk| chunk.bytes.len() as u64).sum();
         let state = &mut *self.state.lock();
         state.tally.commit(number, needs, dropped);
+        if rides {
+            state.last_rider = number;
+        }
         if !std::mem::replace(&mut state.has_committed, true) {
             self.write_waits.notify_one();
         }
@@ -407,6 +420,10 @@ impl Shipment {
         let state = &mut *self.state.lock();
         let Some((index, attachment)) = state.find(ticket) else { return };
         (attachment.compared, attachment.moved) = (true, Instant::now());
+        if state.last_rider > state.tally.durable().number() {
+            state.tally.exclude_through(index, state.last_rider);
+            self.host.spawn(self.clone().count_once_confirmed(ticket));
+        }
         state.tally.synced(index, holdings.iter().map(|extent| (extent.segment, 0..extent.len)));
         let held = holdings.iter().map(|extent| extent.segment);
         let released_meanwhile: Vec<_> = held.filter(|&segment| state.tally.is_released(segment)).collect();
@@ -415,6 +432,23 @@ impl Shipment {
         }
         self.fill_gaps(state);
         self.publish(state, true);
+    }
+
+    /// A rider that is older than an attachment may have been published by a ledger that has since been lost. The mirror may
+    /// then have told a successor that it has no such commit. A forced ledger confirms no generation from before.
+    async fn count_once_confirmed(self: Arc<Self>, ticket: Ticket) {
+        let (ledger, head, me) = (&self.host.ledger, &self.head, self.me.clone());
+        let confirmation =
+            ledger.confirm(ledger.group_of(&head.descriptor().name), head.tenant(), head.generation());
+        drop(self);
+        if confirmation.await
+            && let Some(shipment) = me.upgrade()
+            && let state = &mut *shipment.state.lock()
+            && let Some((index, _)) = state.find(ticket)
+        {
+            state.tally.exclude_through(index, 0);
+            shipment.publish(state, false);
+        }
     }
 
     pub fn synced(&self, ticket: Ticket, spans: &[Span]) {

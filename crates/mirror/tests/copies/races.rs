@@ -133,7 +133,7 @@ async fn no_bulk_bytes_leave_until_the_mirror_has_answered_the_attachment() {
     let sealed = writer.region.seal().unwrap();
     writer.shipper.bulk(sealed.chunks().to_vec()).await;
     assert_eq!(fleet.host(0).counter("shipped_bytes"), 0);
-    writer.shipper.commit(sealed.version.number, &[], &sealed.needs, &sealed.dropped);
+    writer.shipper.commit(sealed.version.number, &[], &sealed.needs, &sealed.dropped, false);
     writer.until_durable(sealed.version).await;
 }
 

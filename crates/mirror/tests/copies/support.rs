@@ -355,7 +355,7 @@ impl Writer {
     /// As [`commit`](Self::commit) on an owner whose disk does not answer.
     pub fn ship(&self) -> Option<Sealed> {
         let sealed = self.region.seal()?;
-        self.shipper.commit(sealed.version.number, sealed.chunks(), &sealed.needs, &sealed.dropped);
+        self.shipper.commit(sealed.version.number, sealed.chunks(), &sealed.needs, &sealed.dropped, false);
         self.mirrors.send_commits(Duration::ZERO);
         Some(sealed)
     }
