@@ -33,6 +33,10 @@ R14 gains the check, and R34 the default for commits past a head. `checks/model/
 | 3 commits, 1 fence, 1 loss, 1 wiped holder | No counterexample in 65,278 states |
 | 3 commits, 2 fences, 2 losses, 1 wiped holder | None in 2,435,374 |
 | 4 commits, 2 fences, 1 loss, 1 wiped holder | None in 5,742,557 |
+| 3 commits, 1 fence, 1 loss that owners outlast, 1 wiped or hidden disk | None in 440,274 |
+| 2 commits, 2 fences, 2 losses, of which owners outlast one | None in 692,545 |
+
+The first three searches are from before owners could outlast a loss. The second was begun again with that, and stopped unfinished.
 
 | Shortcut | What the model found |
 |---|---|

@@ -332,6 +332,8 @@ None restarted twice. Their first lines came 1.3 to 5.9 s later, and one of thos
 
 A start now also records when that program last spoke. It may come up to 2 s after a fault's end, but only if the program has been silent since before the fault was undone. Two lies are planted beside that: a program that spoke later, and a start that came later.
 
+One full run with that rule lost no write, and caught all 57 lies. It still exited with 1, for [B597](bugs/B597-an-upload-timed-out-in-a-stop.md).
+
 ## Tests that were changed after they failed
 
 The verdicts are model-labelled. "Draft" means that the failing version was never committed, so only the present test

@@ -20,6 +20,6 @@ Unknown. An owner reads a time that has passed, and only then pins its newest se
 | The ledger's time ran ahead | `TIME` against the wall clock every 10 ms, under the same faults | Never ahead, in 92 runs |
 | A failover gave a reply too many, so that each later one came early | No write may be answered in under a round trip | None was, in those runs |
 | A recovery dropped the last commit | Each point's version against its count of writes | They agreed, in 24 runs |
-| The machine's clock was set back, which the ledger follows at half speed | The wall clock against the monotonic one, for 20 minutes | No step was seen. This would fit, but nothing shows it |
+| The machine's clock was set back, which the ledger follows at half speed | The wall clock against the monotonic one, during the first of those runs | No step was seen. This would fit, but nothing shows it |
 
 The test's message now has the whole point, its neighbours, and the times of the writes around it.

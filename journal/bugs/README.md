@@ -291,3 +291,4 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B594](B594-a-mirror-counted-without-its-heads.md) | A mirror counted after a move that it could not save | fixed |
 | [B595](B595-an-old-owner-took-an-old-secret.md) | A cut-off owner took an old secret after a forced ledger had lost the rotation | fixed |
 | [B596](B596-a-run-forgot-a-signal.md) | A run that had been told to stop first said that its output was held | fixed |
+| [B597](B597-an-upload-timed-out-in-a-stop.md) | A large upload once timed out as a starved host stopped | open |
