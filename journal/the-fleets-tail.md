@@ -9,3 +9,6 @@ a disk for each, so only separate machines can say which of these holds the tail
 2. the hosts' disks;
 3. the number of messages, which a longer tick would cut;
 4. the hosts' share of their machines' processors.
+
+Those runs left one more question. Every fixed tick did better than the one that hosts choose, but the machines' noise changed as much between two runs. Does a pacer that ignores stalls gain, when the
+designs alternate within one run, and does it still protect a group that hears 72 hosts?
