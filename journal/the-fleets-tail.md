@@ -12,3 +12,55 @@ a disk for each, so only separate machines can say which of these holds the tail
 
 Those runs left one more question. Every fixed tick did better than the one that hosts choose, but the machines' noise changed as much between two runs. Does a pacer that ignores stalls gain, when the
 designs alternate within one run, and does it still protect a group that hears 72 hosts?
+
+## The machines
+
+There were 24 virtual machines of 8 cores: 18 with four hosts of `--threads 2` and their load, and one for each replica, 30 ms away. The 9,600 tenants took 86,400 writes a second, with as many reads, and
+lifetimes on half the keys. The build was `3ae72d3c` with switches. No request failed, and no answer was wrong.
+
+**They were noisier than in any earlier sitting.** A host's machine used 3.3 cores, and waited for its processor for another 1.5 on average. That **stolen** time went from 0 to 4.3 cores, and moved
+between machines from one run to the next.
+
+## One thing at a time
+
+Each figure is one run of 10 s, in ms. There are two ledger groups, each on machines of its own, unless a row says otherwise.
+
+| Change | p50 | p99 | The median machine's p99 | A bare echo's p99 | Stolen from a replica's machine, cores |
+|---|---|---|---|---|---|
+| None | 42.0; 44.9; 44.4 | 129; 127; 106 | 67; 68; 72 | 58; 51; 47 | 1.8; 2.6; 2.1 |
+| One group | 44.1 | 119 | 67 | 62 | 1.9 |
+| One group, with the replicas' files in memory | 39.5 | 121 | 66 | 60 | 1.9 |
+| The hosts' files in memory | 39.1 | 83 | 58 | 51 | 1.8 |
+| All files in memory | 38.9 | 93 | 57 | 56 | 2.1 |
+| `--threads 1` | 42.5 | 83 | 68 | 51 | 2.0 |
+| Hosts held to four of their machine's cores, and a replica to two | 40.5; 37.2 | 89; 104 | 59; 50 | 50; 50 | 1.9; 1.1 |
+| A fixed tick of 6 ms | 37.6; 41.1; 42.4 | 83; 99; 102 | 52; 61; 58 | 45; 45; 58 | 0.9; 1.7; 2.1 |
+| A fixed tick of 2 ms | 37.9 | 85 | 50 | 45 | 1.4 |
+| 18 hosts, one on each machine, and one group | 34.7 | 55 | 46 | 39 | 2.0 |
+
+**The tail belongs to the two or three machines that lose most time.** In the first run of the table, those that lost 3 cores or more had a p99 of 111 to 177, and those that lost under one had 55 to 69.
+Two machines of 18 have a ninth of the writes, so they set the fleet's p99. On one that lost 4.2 cores, a write took 94 ms on average: 5 in the load generator, 9 for its tick, 52 for the ledger, and 28
+to and from its connection. Every wake-up is slow there, and no single stage is at fault. With no disk at all the p99 is still 93.
+
+With `--threads 1` a host spent 386 µs on a write and its read, against 431 to 454 with two.
+
+## The pacer
+
+The witnesses of two groups asked for a gap of only 0.1 ms. So the hosts' ticks of 5 to 7 ms came from the pacer, which leaves twice the queue that it sees on the way. It takes the least of eight delays for a queue that
+stands, and one stall of a machine can delay all eight. The guess was that this cost 3 to 5 ms, since the fixed ticks did better.
+
+[A pacer that looks over 125 to 250 ms](patient-pacer.patch) ignores such stalls. To beat the noise, five designs took turns within one run, for 4 s each, by the wall clock on all machines at once. The first second of each turn
+is left out. Two groups had five rounds, and one group three. A figure is the median over all machines and seconds of that second's p50 or p99.
+
+| Design | Two groups: p50 | p99 | One group: p50 | p99 |
+|---|---|---|---|---|
+| As it is | 36.3 | 48.1 | 38.6 | 46.8 |
+| The patient pacer | 36.4 | 47.7 | 38.8 | 47.6 |
+| No pacer | 35.9 | 45.6 | 39.1 | 49.9 |
+| The patient pacer, and witnesses that read only every 0.7 ms | 36.3 | 45.6 | 39.0 | 48.2 |
+| The patient pacer, and holders that aim for a quarter of the round trip, not two fifths | 36.9 | 49.8 | 40.0 | 51.5 |
+
+**The guess was not borne out, and nothing was changed.** No pacer gains 2 ms of p99 with 36 hosts in a group, and loses 3 with 72. More hurried holders lose. The replicas' machines were quiet this time, and lost only
+0.2 to 0.4 cores, so a gain behind stalling replicas is still possible. The two whole runs had a p99 of 89, beside an echo's 46 and 47.
+
+Runs of 10 s in turn cannot compare designs on such machines. The first table's fixed ticks looked like a gain of 20 ms, and mostly had the quieter replicas.
