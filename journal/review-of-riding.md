@@ -38,7 +38,7 @@ Two things hold only narrowly:
 | `copying_stops_when_a_host_is_back` | It asserts that a copy had begun, and that under two fifths of the data moved |
 | B256 | A story of the outage replaces a test that was expected to fail. Without the fix it fails by only 147 ms, so it could lose its power unnoticed |
 | Placement's unit tests | All the others moved with their code |
-| The old relay's tests | Each has a counterpart by subject in `conversation/tests.rs` or `test_moved_pipelines.py`. Their cases were not compared one by one |
+| The old relay's tests | Each has a counterpart by subject in `conversation/tests.rs` or `test_pipelines_moved.py`. Their cases were not compared one by one |
 | Steady disks in `trips.rs` (`1a393cc8`) | The counts are the same, and stalls are not their subject. But the move that it avoids looks like [B312](bugs/B312-a-sound-disk-passes-for-slow.md) |
 | Writes that no mirror takes (B73) | The old tests run whole where nothing rides. The new one allows only true pairs of a reply and a read |
 | Rewound ledgers (`146633d6`, `aa7339ab`) | They lose a fence too, and a new story checks the repair of lost anchors |

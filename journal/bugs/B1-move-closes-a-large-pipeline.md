@@ -28,10 +28,10 @@ Past a full share, transactions that have ended are counted together, so any num
 
 ## Test
 
-`tests/clients/bugs/test_moved_pipelines.py`. `test_random_pipelines.py` counts every `INCR` of redis-py, ioredis and node-redis through random
+`tests/clients/test_pipelines_moved.py`. `test_pipelines_random.py` counts every `INCR` of redis-py, ioredis and node-redis through random
 faults. The fuzz target `relays` plays the transcript against a model.
 
-`test_slow_relays.py` has slow links and slow neighbours, and `resp/src/inlet.rs` has a test of 16,384 refused transactions.
+`test_relays_slow.py` has slow links and slow neighbours, and `resp/src/inlet.rs` has a test of 16,384 refused transactions.
 
 ## Cost
 
@@ -49,7 +49,7 @@ never found to be stuck.
 
 The model that tested clients found three regressions in the first version, each of which made redis-py write several times with no fault: a relay
 that stopped reading at 8 MiB while the replies filled the share; a long reply on a slow link taken for a silent owner; and a long request that was
-stored whole before it was sent on. `test_slow_relays.py` has them.
+stored whole before it was sent on. `test_relays_slow.py` has them.
 
 The model that read the rewritten relay found one more cause, which 0.4.0 has too. A relay that was not reading a tunnel, because its client was not, took the owner for stuck, and
 cut the tunnel once the tenant had moved. Now only a tunnel that is being read can put its owner in doubt (`enclave/src/tunnel.rs`).

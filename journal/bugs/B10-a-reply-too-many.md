@@ -20,7 +20,7 @@ then got the owner's last word, and its `ECHO` got `1`, in 3 runs of 3. With the
 
 ## Test
 
-`tests/clients/bugs/test_moved_pipelines.py`, and the unit test beside the code.
+`tests/clients/test_pipelines_moved.py`, and the unit test beside the code.
 
 ## Cost
 

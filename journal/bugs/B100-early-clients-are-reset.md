@@ -18,7 +18,7 @@ A refusal is final only if the program had listened before that attempt began.
 
 ## Test
 
-`tests/clients/bugs/test_run_endings.py`: `test_early_clients_are_all_answered`.
+`tests/clients/test_run_endings.py`: `test_early_clients_are_all_answered`.
 
 ## Cost
 

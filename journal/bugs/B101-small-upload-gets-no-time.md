@@ -18,7 +18,7 @@ That look is made if the body has not arrived after a second.
 
 ## Test
 
-`tests/clients/bugs/test_transfers.py`.
+`tests/clients/test_s3_transfers.py`.
 
 ## Cost
 

@@ -18,7 +18,7 @@ Before a generation is drained on purpose, for a move, a fence or a stop, the sw
 
 ## Test
 
-`test_a_move_does_not_start_a_lifetime_late` in `tests/clients/bugs/test_small_promises.py`.
+`test_a_move_does_not_start_a_lifetime_late` in `tests/clients/test_operator_promises.py`.
 
 ## Cost
 

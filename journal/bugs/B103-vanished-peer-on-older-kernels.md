@@ -18,7 +18,7 @@ It went with [B17](B17-pause-cuts-a-download.md). Every kernel now takes the sam
 
 ## Test
 
-`tests/clients/bugs/test_paused_peers.py` drops the packets of an idle client and of one with a reply on its way. It passes on 0.4.0 too on this
+`tests/clients/test_connections_paused.py` drops the packets of an idle client and of one with a reply on its way. It passes on 0.4.0 too on this
 kernel, 7.3. No older kernel was tried.
 
 ## Cost

@@ -18,7 +18,7 @@ The request to keep still first calls the sweeper, as a move does since [B102](B
 
 ## Test
 
-`test_a_lifetime_that_has_just_begun_voids_no_consent` in `tests/clients/bugs/test_small_promises.py`.
+`test_a_lifetime_that_has_just_begun_voids_no_consent` in `tests/clients/test_operator_promises.py`.
 
 ## Cost
 

@@ -18,7 +18,7 @@ A home also stands if an operator has moved the tenant there, or has drained it.
 
 ## Test
 
-`test_resume_brings_back_a_moved_tenant_whose_heir_was_restarted` in `tests/clients/bugs/test_small_promises.py`.
+`test_resume_brings_back_a_moved_tenant_whose_heir_was_restarted` in `tests/clients/test_operator_promises.py`.
 
 ## Cost
 

@@ -25,7 +25,7 @@ That answer is only logged. The `Cells` line says that they are not known until 
 
 `test_listing_an_unknown_hosts_tenants_is_an_error`, `test_a_revocation_outlasts_the_ledgers_leader`, and `test_a_move_of_a_refused_tenant_to_its_owner_fails`.
 
-`tests/clients/bugs/test_status_lines.py` has the other two.
+`tests/clients/test_operator_status.py` has the other two.
 
 ## Cost
 

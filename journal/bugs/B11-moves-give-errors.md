@@ -21,7 +21,7 @@ any owner is safe to return to (`resp/src/relay/tunnel.rs`). A connection whose 
 
 ## Test
 
-`tests/clients/bugs/test_moved_pipelines.py`. It accepts no error.
+`tests/clients/test_pipelines_moved.py`. It accepts no error.
 
 ## Cost
 

@@ -31,7 +31,7 @@ A volume's changes need neither. They are numbered and applied once, and `keelbo
 
 ## Test
 
-`tests/clients/bugs/test_lost_owners.py`, and `tests/clients/test_relays.py` for the link that breaks at one end. The trunk's tests cover what the owner knows of a relay.
+`tests/clients/test_relays_lost_owners.py`, and `tests/clients/test_relays.py` for the link that breaks at one end. The trunk's tests cover what the owner knows of a relay.
 
 ## Cost
 

@@ -18,7 +18,7 @@ It answers `+OK` and `+QUEUED` in the owner's stead, and only `EXEC` gets the er
 
 ## Test
 
-`tests/clients/bugs/test_lost_owners.py`.
+`tests/clients/test_relays_lost_owners.py`.
 
 ## Cost
 

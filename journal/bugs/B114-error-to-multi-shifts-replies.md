@@ -18,7 +18,7 @@ A well-formed `MULTI` outside a transaction never gets an error.
 
 ## Test
 
-`tests/clients/bugs/test_lost_owners.py`, and the fuzz target `relays`.
+`tests/clients/test_relays_lost_owners.py`, and the fuzz target `relays`.
 
 ## Cost
 

@@ -22,7 +22,7 @@ does not fit is told that the file has some, and their removal fails with `ENOSP
 
 ## Test
 
-The tests marked B115 in `tests/clients/bugs/test_volume_room.py`.
+The tests marked B115 in `tests/clients/test_volume_room.py`.
 
 ## Cost
 

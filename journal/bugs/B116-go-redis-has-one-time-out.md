@@ -18,7 +18,7 @@ For go-redis, the 4 s run from arrival alone (`resp/src/library.rs`). It is know
 
 ## Test
 
-`tests/clients/bugs/test_stalled_pipelines.py`. The finder's script, with go-redis 9.17.2 itself, passed too. The login's spelling was read from go-redis's source, and is tested with a client that copies it.
+`tests/clients/test_pipelines_stalled.py`. The finder's script, with go-redis 9.17.2 itself, passed too. The login's spelling was read from go-redis's source, and is tested with a client that copies it.
 
 ## Cost
 

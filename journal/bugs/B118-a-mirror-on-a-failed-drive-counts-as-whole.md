@@ -22,7 +22,7 @@ before it is compared again. Reads open their files with `Open::ToRead`, so a re
 ## Test
 
 `test_a_quiet_tenants_copy_on_a_failed_drive_is_rebuilt` and `test_an_only_copy_on_a_read_only_disk_is_read_and_moved_off_it` in
-`tests/clients/bugs/test_failing_disks.py`. One unreadable folder on a sound disk has no test.
+`tests/clients/test_disks_failing.py`. One unreadable folder on a sound disk has no test.
 
 ## Cost
 

@@ -18,7 +18,7 @@ Each region states its need for as long as it lasts. Other needs are forgotten 1
 
 ## Test
 
-`test_a_deleted_tenant_leaves_no_larger_reserve_behind` in `tests/clients/bugs/test_full_disks.py`.
+`test_a_deleted_tenant_leaves_no_larger_reserve_behind` in `tests/clients/test_disks_full.py`.
 
 ## Cost
 

@@ -22,7 +22,7 @@ has some. The host must exit, and node-redis at its defaults has no message that
 
 ## Test
 
-`tests/clients/bugs/test_moved_pipelines.py`. The streaming case is expected to fail.
+`tests/clients/test_pipelines_moved.py`. The streaming case is expected to fail.
 
 ## Cost
 

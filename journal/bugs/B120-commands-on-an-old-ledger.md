@@ -27,7 +27,7 @@ A change from outside takes up to 2 s more if a host hangs, and 1 s more if no h
 ## What failed
 
 No fix is possible while every host that remembers is down. The running nodes are then just as they would be if the lost records had never been made, and the command must work
-in that case. [The promises](../../docs/promises.md#a-ledger-that-goes-back) say so. `tests/clients/bugs/test_silent_holders.py` shows it, and that the operator must choose once such a host is back. A leaked secret must be replaced even then. A tombstone settles the lost heads, which is what the operator asked for.
+in that case. [The promises](../../docs/promises.md#a-ledger-that-goes-back) say so. `tests/clients/test_ledger_silent_holders.py` shows it, and that the operator must choose once such a host is back. A leaked secret must be replaced even then. A tombstone settles the lost heads, which is what the operator asked for.
 
 ## Settled in 0.6.0
 

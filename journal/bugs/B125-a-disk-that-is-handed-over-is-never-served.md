@@ -18,7 +18,7 @@ If the owner refuses the tenant, or does not answer while no holder takes it, th
 
 ## Test
 
-`test_an_only_copy_is_served_by_the_host_that_its_disk_is_handed_to` in `tests/clients/bugs/test_small_promises.py`.
+`test_an_only_copy_is_served_by_the_host_that_its_disk_is_handed_to` in `tests/clients/test_operator_promises.py`.
 
 ## Cost
 

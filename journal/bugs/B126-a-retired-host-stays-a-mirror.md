@@ -19,7 +19,7 @@ The last mirror is dropped only on the operator's word: the bundle has `copies` 
 
 ## Test
 
-`test_a_fleet_that_shrinks_to_two_hosts_misses_no_copy` and `test_a_fleet_that_shrinks_to_one_host_takes_writes` in `tests/clients/bugs/test_small_promises.py`.
+`test_a_fleet_that_shrinks_to_two_hosts_misses_no_copy` and `test_a_fleet_that_shrinks_to_one_host_takes_writes` in `tests/clients/test_operator_promises.py`.
 
 ## Cost
 

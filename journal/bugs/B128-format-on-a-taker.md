@@ -18,7 +18,7 @@ A taker has the giver's bundle, and only the flag `--group` of its unit tells th
 
 ## Test
 
-`test_a_new_fleet_starts_a_group_that_other_replicas_take` in `tests/clients/bugs/test_small_promises.py`.
+`test_a_new_fleet_starts_a_group_that_other_replicas_take` in `tests/clients/test_operator_promises.py`.
 
 ## Cost
 

@@ -18,7 +18,7 @@ That of [B75](B75-expired-keys-fail-reads.md): a transaction that has only delet
 
 ## Test
 
-`test_reading_an_expired_key_voids_no_consent` in `tests/clients/bugs/test_small_promises.py`.
+`test_reading_an_expired_key_voids_no_consent` in `tests/clients/test_operator_promises.py`.
 
 ## Cost
 

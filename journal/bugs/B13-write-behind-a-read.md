@@ -19,7 +19,7 @@ new time.
 
 ## Test
 
-`tests/clients/bugs/test_stalled_pipelines.py`.
+`tests/clients/test_pipelines_stalled.py`.
 
 ## Cost
 

@@ -18,7 +18,7 @@ A pipe cannot carry a failure, so it is left open, and the run ends with 125. An
 
 ## Test
 
-`tests/clients/bugs/test_run_starts_and_stops.py`: the tests marked B130, and the one in `test_input_on_a_mount.py`.
+`tests/clients/test_run_starts_and_stops.py`: the tests marked B130, and the one in `test_run_input_on_a_mount.py`.
 
 ## Cost
 

@@ -19,7 +19,7 @@ Each pipe has a thread of its own, with its own table of descriptors, which copi
 
 ## Test
 
-`tests/clients/bugs/test_run_starts_and_stops.py`: the two tests marked B131.
+`tests/clients/test_run_starts_and_stops.py`: the two tests marked B131.
 
 ## Cost
 

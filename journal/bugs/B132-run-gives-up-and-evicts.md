@@ -18,7 +18,7 @@ From that request on, the run waits for the fleet as if its program had started.
 
 ## Test
 
-`tests/clients/bugs/test_run_starts_and_stops.py`: `test_a_run_that_has_asked_for_the_volume_does_not_give_up`.
+`tests/clients/test_run_starts_and_stops.py`: `test_a_run_that_has_asked_for_the_volume_does_not_give_up`.
 
 ## Cost
 

@@ -18,7 +18,7 @@ The copies that the disk had at the start decide. One that the host had to be gi
 
 ## Test
 
-`test_unlabelled_disks_that_were_swapped_can_go_back` in `tests/clients/bugs/test_host_log.py`. Its case of one cell is expected to fail.
+`test_unlabelled_disks_that_were_swapped_can_go_back` in `tests/clients/test_disks_host_log.py`. Its case of one cell is expected to fail.
 
 ## Cost
 

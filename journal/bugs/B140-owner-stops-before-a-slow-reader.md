@@ -18,7 +18,7 @@ An owner that stops serving says so on each trunk for records, and the relay the
 
 ## Test
 
-`tests/clients/bugs/test_slow_relays.py`.
+`tests/clients/test_relays_slow.py`.
 
 ## Cost
 

@@ -19,7 +19,7 @@ no `WATCH` or `MULTI` is open, and the flight has no write or the client is iore
 
 ## Test
 
-`tests/clients/bugs/test_slow_relays.py`, for reads and for writes. `test_an_unknown_writer_that_never_waits_does_not_hold_up_the_stop_of_a_whole_fleet` shows what is left, and is expected to fail.
+`tests/clients/test_relays_slow.py`, for reads and for writes. `test_an_unknown_writer_that_never_waits_does_not_hold_up_the_stop_of_a_whole_fleet` shows what is left, and is expected to fail.
 
 ## Cost
 

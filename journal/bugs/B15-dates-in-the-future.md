@@ -25,7 +25,7 @@ guess, and the second look at a copy's date.
 
 ## Test
 
-`tests/clients/bugs/test_object_dates.py`: both tools, and seeded random writes, deletes, copies and moves. The Rust test of the raised date
+`tests/clients/test_s3_dates_listed.py`: both tools, and seeded random writes, deletes, copies and moves. The Rust test of the raised date
 was replaced by one that bounds the date on both sides.
 
 ## Cost

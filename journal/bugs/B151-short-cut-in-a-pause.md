@@ -19,7 +19,7 @@ A peer is given up only once a probe has gone unanswered that was sent 25 s afte
 
 ## Test
 
-The tests marked B151 in `tests/clients/bugs/test_paused_peers.py`. One case hides `TCP_RTO_MAX_MS` from the host, as an older kernel would.
+The tests marked B151 in `tests/clients/test_connections_paused.py`. One case hides `TCP_RTO_MAX_MS` from the host, as an older kernel would.
 
 ## Cost
 

@@ -18,7 +18,7 @@ Undoing a transaction deletes such keys again.
 
 ## Test
 
-`test_a_key_that_an_aborted_transaction_found_gone_stays_gone` in `tests/clients/bugs/test_lifetimes.py`.
+`test_a_key_that_an_aborted_transaction_found_gone_stays_gone` in `tests/clients/test_expiry_promises.py`.
 
 ## Cost
 

@@ -23,7 +23,7 @@ A call that is killed before it has changed any byte can still show a time that 
 
 ## Test
 
-`test_a_file_keeps_the_times_that_a_killed_process_gave_it`, in `tests/clients/bugs/test_volume_order.py`.
+`test_a_file_keeps_the_times_that_a_killed_process_gave_it`, in `tests/clients/test_volume_order.py`.
 
 ## Cost
 

@@ -18,7 +18,7 @@ All ports share as many places as the limit allows, less 256 descriptors. Each p
 
 ## Test
 
-`test_clients_that_come_in_an_outage_leave_a_descriptor_to_reach_the_fleet`, in `tests/clients/bugs/test_run_starts_and_stops.py`.
+`test_clients_that_come_in_an_outage_leave_a_descriptor_to_reach_the_fleet`, in `tests/clients/test_run_starts_and_stops.py`.
 
 ## Cost
 

@@ -20,7 +20,7 @@ A pipe shows each byte that is read, and a Unix socket each piece.
 
 ## Test
 
-`test_a_slow_reader_gets_all_that_a_program_says_on_sigterm`, in `tests/clients/bugs/test_run_starts_and_stops.py`.
+`test_a_slow_reader_gets_all_that_a_program_says_on_sigterm`, in `tests/clients/test_run_starts_and_stops.py`.
 
 ## Cost
 

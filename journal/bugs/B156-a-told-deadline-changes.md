@@ -19,7 +19,7 @@ they set a lifetime, or a key that is renewed all the time would never be found 
 
 ## Test
 
-In `tests/clients/bugs/test_lifetimes.py`:
+In `tests/clients/test_expiry_promises.py`:
 
 - `test_a_deadline_that_is_told_while_its_write_is_under_way_stands`
 - `test_a_key_that_is_renewed_without_a_pause_still_tells_its_deadline`, which guards the fix's second half

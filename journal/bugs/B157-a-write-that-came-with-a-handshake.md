@@ -18,7 +18,7 @@ It is dated from the start of its handshake (`resp/src/flight/mod.rs`).
 
 ## Test
 
-`tests/clients/bugs/test_lost_owners.py`, at an owner and at a relay.
+`tests/clients/test_relays_lost_owners.py`, at an owner and at a relay.
 
 ## Cost
 

@@ -18,7 +18,7 @@ A write to a file that can be mapped is admitted by the blocks that it can touch
 
 ## Test
 
-`test_writes_into_holes_that_only_just_fit_do_not_end_the_run` in `tests/clients/bugs/test_volume_room.py`.
+`test_writes_into_holes_that_only_just_fit_do_not_end_the_run` in `tests/clients/test_volume_room.py`.
 
 ## Cost
 

@@ -19,7 +19,7 @@ never rests is believed again 4 s after the waking. One that had closed its sock
 
 ## Test
 
-`tests/clients/bugs/test_lost_owners.py`, at an owner and at a relay.
+`tests/clients/test_relays_lost_owners.py`, at an owner and at a relay.
 
 ## Cost
 

@@ -24,7 +24,7 @@ A restore that an earlier release made left no time in the region. No fix is pos
 
 ## Test
 
-`tests/clients/bugs/test_object_dates.py`: two restores of one backup, at once and after a pause.
+`tests/clients/test_s3_dates_listed.py`: two restores of one backup, at once and after a pause.
 
 `test_a_reinstatement_that_gives_writes_up_confuses_no_versions` is in the same file. One of its clients keeps asking through the refusal.
 

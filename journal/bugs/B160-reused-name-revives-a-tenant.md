@@ -19,7 +19,7 @@ A host keeps every tombstone. Its table is now by tenant within each name, so a 
 
 ## Test
 
-`test_a_name_that_was_often_reused_brings_no_deleted_tenant_back`, in `tests/clients/bugs/test_long_histories.py`.
+`test_a_name_that_was_often_reused_brings_no_deleted_tenant_back`, in `tests/clients/test_ledger_long_histories.py`.
 
 ## Cost
 

@@ -19,7 +19,7 @@ and the command leaves those in `usage-seen` out of its sums. Neither format cha
 
 ## Test
 
-The three tests marked B161 in `tests/clients/bugs/test_long_histories.py`, for fleets of 0.3.0, of 0.4.0 and of today.
+The three tests marked B161 in `tests/clients/test_ledger_long_histories.py`, for fleets of 0.3.0, of 0.4.0 and of today.
 
 ## Cost
 

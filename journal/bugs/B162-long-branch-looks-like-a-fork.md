@@ -21,7 +21,7 @@ In part. `audit` now says from which generation a reinstated branch is known, an
 
 ## Test
 
-`test_an_audit_says_where_a_reinstated_branch_is_no_longer_known`, in `tests/clients/bugs/test_long_histories.py`. `test_a_chain_that_is_135_fences_ahead_is_not_taken_for_a_fork` is expected to fail.
+`test_an_audit_says_where_a_reinstated_branch_is_no_longer_known`, in `tests/clients/test_ledger_long_histories.py`. `test_a_chain_that_is_135_fences_ahead_is_not_taken_for_a_fork` is expected to fail.
 
 ## Cost
 

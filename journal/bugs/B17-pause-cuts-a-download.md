@@ -20,7 +20,7 @@ nothing for 30 s though it was asked late in that time: `machine/src/peers.rs`. 
 
 ## Test
 
-`tests/clients/bugs/test_paused_peers.py`: a pause of 50 s on both client ports, direct and relayed.
+`tests/clients/test_connections_paused.py`: a pause of 50 s on both client ports, direct and relayed.
 
 ## Cost
 

@@ -19,7 +19,7 @@ The watch remembers that it gave the peer up. That, or the kernel's own time-out
 
 ## Test
 
-`test_bytes_for_a_peer_that_vanishes_give_125_though_the_program_lives_on`, in `tests/clients/bugs/test_run_endings.py`.
+`test_bytes_for_a_peer_that_vanishes_give_125_though_the_program_lives_on`, in `tests/clients/test_run_endings.py`.
 
 ## Cost
 

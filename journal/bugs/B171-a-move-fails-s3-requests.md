@@ -20,7 +20,7 @@ body that is fenced as its tenant leaves goes the same way. An upload whose body
 
 ## Test
 
-`test_requests_through_a_relay_that_knew_the_old_owner_reach_the_new_one` and `test_small_reads_get_no_error_while_their_tenant_moves`, in `tests/clients/bugs/test_transfers.py`.
+`test_requests_through_a_relay_that_knew_the_old_owner_reach_the_new_one` and `test_small_reads_get_no_error_while_their_tenant_moves`, in `tests/clients/test_s3_transfers.py`.
 Three tests of a relay's link now have the link ask for the body, since the relay no longer sends it unasked.
 
 ## Cost

@@ -18,7 +18,7 @@ A transaction that finds the flag set waits for every earlier write.
 
 ## Test
 
-`test_no_transaction_is_told_of_a_change_that_is_never_anchored`, in `tests/clients/bugs/test_stalled_reads.py`.
+`test_no_transaction_is_told_of_a_change_that_is_never_anchored`, in `tests/clients/test_failover_reads.py`.
 
 ## Cost
 

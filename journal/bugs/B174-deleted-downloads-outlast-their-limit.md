@@ -23,7 +23,7 @@ The host counts such bytes for each tenant (`region/src/store/outlasting.rs`), f
 
 ## Test
 
-Six in `tests/clients/bugs/test_generations.py`. One is seeded, with boots and moves.
+Six in `tests/clients/test_s3_generations.py`. One is seeded, with boots and moves.
 
 ## Cost
 

@@ -20,7 +20,7 @@ A leader sends whole entries for a minute to a follower that has asked for most 
 
 ## Test
 
-`test_a_follower_that_has_missed_a_backlog_gets_it_over_slow_links`, in `tests/clients/bugs/test_ledger_outages.py`.
+`test_a_follower_that_has_missed_a_backlog_gets_it_over_slow_links`, in `tests/clients/test_ledger_outages.py`.
 
 ## Cost
 

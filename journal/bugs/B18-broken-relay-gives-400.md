@@ -19,7 +19,7 @@ whole and is malformed still gets a 400.
 
 ## Test
 
-`tests/clients/bugs/test_s3_endings.py`: twelve uploads through a paused relay, and one that is cut below TLS.
+`tests/clients/test_s3_endings.py`: twelve uploads through a paused relay, and one that is cut below TLS.
 
 ## Cost
 

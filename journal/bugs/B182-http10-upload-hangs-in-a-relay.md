@@ -18,7 +18,7 @@ The relay always speaks HTTP/1.1 to the owner. It holds no body whose client has
 
 ## Test
 
-`test_an_upload_that_awaits_no_word_is_relayed`, in `tests/clients/bugs/test_relayed_oddities.py`.
+`test_an_upload_that_awaits_no_word_is_relayed`, in `tests/clients/test_relays_oddities.py`.
 
 ## Cost
 

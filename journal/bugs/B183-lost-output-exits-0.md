@@ -18,7 +18,7 @@ It drops only a broken pipe. Any other failure makes the command exit 1 when it 
 
 ## Test
 
-`test_a_command_whose_output_is_lost_fails`, in `tests/clients/bugs/test_written_files.py`.
+`test_a_command_whose_output_is_lost_fails`, in `tests/clients/test_operator_files.py`.
 
 ## Cost
 

@@ -18,7 +18,7 @@ One function finds the place. It follows links, and refuses a dangling one, a pi
 
 ## Test
 
-`test_a_link_is_written_through_and_a_pipe_is_refused`, in `tests/clients/bugs/test_written_files.py`.
+`test_a_link_is_written_through_and_a_pipe_is_refused`, in `tests/clients/test_operator_files.py`.
 
 ## Cost
 

@@ -18,7 +18,7 @@ It follows too.
 
 ## Test
 
-`test_a_second_login_follows_a_move`, in `tests/clients/bugs/test_relayed_oddities.py`.
+`test_a_second_login_follows_a_move`, in `tests/clients/test_relays_oddities.py`.
 
 ## Cost
 

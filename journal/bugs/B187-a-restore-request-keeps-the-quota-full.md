@@ -18,7 +18,7 @@ Any question for room that is not surely there ends the stillness too. Uploads, 
 
 ## Test
 
-`test_a_restore_that_is_only_asked_for_keeps_no_room_from_an_upload`, in `tests/clients/bugs/test_restores.py`.
+`test_a_restore_that_is_only_asked_for_keeps_no_room_from_an_upload`, in `tests/clients/test_restores.py`.
 
 ## Cost
 

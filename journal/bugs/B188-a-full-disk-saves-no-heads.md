@@ -18,7 +18,7 @@ The ballast and the floor grow by what that file may yet take, and it is written
 
 ## Test
 
-`test_a_full_disk_remembers_the_deletes_that_it_acknowledges`, in `tests/clients/bugs/test_full_disks.py`.
+`test_a_full_disk_remembers_the_deletes_that_it_acknowledges`, in `tests/clients/test_disks_full.py`.
 
 ## Cost
 

@@ -18,7 +18,7 @@ That fix put `LOADING` before `UNKNOWN`. redis-py takes it for a broken connecti
 
 ## Test
 
-`test_an_increment_in_doubt_is_not_sent_again`, in `tests/clients/bugs/test_django_counters.py`. The older test of an outage now takes that exception too, where the increment was sent.
+`test_an_increment_in_doubt_is_not_sent_again`, in `tests/clients/test_scripts_django.py`. The older test of an outage now takes that exception too, where the increment was sent.
 
 ## Cost
 

@@ -19,7 +19,7 @@ ended, 2 s after its last answer at most. A relay closes its client when the own
 
 ## Test
 
-`tests/clients/bugs/test_s3_endings.py`: uploads, XML bodies, an unread download and idle connections, for a rotation and a deletion.
+`tests/clients/test_s3_endings.py`: uploads, XML bodies, an unread download and idle connections, for a rotation and a deletion.
 
 ## Cost
 

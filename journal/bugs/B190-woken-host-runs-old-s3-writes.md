@@ -18,7 +18,7 @@ The pulse has moved to the enclave, and both front ends date their input by it. 
 
 ## Test
 
-`test_a_host_that_wakes_runs_no_upload_or_delete_that_has_waited`, in `tests/clients/bugs/test_relayed_oddities.py`.
+`test_a_host_that_wakes_runs_no_upload_or_delete_that_has_waited`, in `tests/clients/test_relays_oddities.py`.
 
 ## Cost
 

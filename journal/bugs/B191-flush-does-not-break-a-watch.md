@@ -18,7 +18,7 @@ It waits for a flush first.
 
 ## Test
 
-`test_a_flush_in_the_background_breaks_a_watch`, in `tests/clients/bugs/test_lifetimes.py`.
+`test_a_flush_in_the_background_breaks_a_watch`, in `tests/clients/test_expiry_promises.py`.
 
 ## Cost
 

@@ -18,7 +18,7 @@ It reads the head again before it denies a name.
 
 ## Test
 
-`test_a_lost_tenant_is_not_denied_as_it_is_reinstated`, in `tests/clients/bugs/test_rewinds.py`.
+`test_a_lost_tenant_is_not_denied_as_it_is_reinstated`, in `tests/clients/test_ledger_rewinds.py`.
 
 ## Cost
 

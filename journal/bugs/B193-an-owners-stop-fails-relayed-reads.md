@@ -18,7 +18,7 @@ It tells the relay the same when it is stopping or cut off.
 
 ## Test
 
-`test_an_owners_stop_fails_no_read_at_another_host`, in `tests/clients/bugs/test_relayed_oddities.py`.
+`test_an_owners_stop_fails_no_read_at_another_host`, in `tests/clients/test_relays_oddities.py`.
 
 ## Cost
 

@@ -18,7 +18,7 @@ One function appends every fence, and notes each that is published.
 
 ## Test
 
-`test_a_host_remembers_a_fence_that_it_signs_for_another`, in `tests/clients/bugs/test_rewinds.py`.
+`test_a_host_remembers_a_fence_that_it_signs_for_another`, in `tests/clients/test_ledger_rewinds.py`.
 
 ## Cost
 

@@ -18,7 +18,7 @@ It is routed again, as a relayed one is, unless the new owner is a clone.
 
 ## Test
 
-`test_a_login_at_the_former_owner_follows_a_restore`, in `tests/clients/bugs/test_restores.py`.
+`test_a_login_at_the_former_owner_follows_a_restore`, in `tests/clients/test_restores.py`.
 
 ## Cost
 

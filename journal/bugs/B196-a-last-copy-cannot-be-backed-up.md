@@ -19,7 +19,7 @@ Each chunk already had its offset, so the format is the same. A restore pads a s
 
 ## Test
 
-`test_a_last_copy_with_a_bad_dead_block_can_be_backed_up`, in `tests/clients/bugs/test_failing_disks.py`, also restores the backup. `the_live_frames_are_just_what_a_restore_needs`, in
+`test_a_last_copy_with_a_bad_dead_block_can_be_backed_up`, in `tests/clients/test_disks_failing.py`, also restores the backup. `the_live_frames_are_just_what_a_restore_needs`, in
 `crates/region/tests/region/damage.rs`, is the seeded test.
 
 ## Cost

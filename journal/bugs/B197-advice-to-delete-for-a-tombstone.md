@@ -18,7 +18,7 @@ For a tombstone it advises only `tenant discard`.
 
 ## Test
 
-`test_nobody_is_told_to_delete_a_tenant_for_the_sake_of_a_tombstone`, in `tests/clients/bugs/test_rewinds.py`.
+`test_nobody_is_told_to_delete_a_tenant_for_the_sake_of_a_tombstone`, in `tests/clients/test_ledger_rewinds.py`.
 
 ## Cost
 

@@ -18,7 +18,7 @@ Restores take turns, and a discard is refused while its tenant is restored on th
 
 ## Test
 
-`test_a_restore_that_is_under_way_is_named_to_another` and `test_a_restore_holds_up_only_the_discard_of_its_own_tenant`, in `tests/clients/bugs/test_restores.py`.
+`test_a_restore_that_is_under_way_is_named_to_another` and `test_a_restore_holds_up_only_the_discard_of_its_own_tenant`, in `tests/clients/test_restores.py`.
 
 ## Cost
 

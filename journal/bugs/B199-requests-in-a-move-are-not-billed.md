@@ -18,7 +18,7 @@ An owner counts a request as it answers it. One that leaves in order has answere
 
 ## Test
 
-`test_a_pipeline_that_crosses_moves_is_billed_whole`, in `tests/clients/bugs/test_relay_costs.py`. It checks that the bill is neither too low nor too high.
+`test_a_pipeline_that_crosses_moves_is_billed_whole`, in `tests/clients/test_relays_costs.py`. It checks that the bill is neither too low nor too high.
 
 ## Cost
 

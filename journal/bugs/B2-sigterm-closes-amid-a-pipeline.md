@@ -19,9 +19,9 @@ reply has sent its whole pipeline. Silence is measured under TLS, so a record th
 
 ## Test
 
-`tests/clients/bugs/test_moved_pipelines.py`, at two speeds, on the owner and on a relay.
+`tests/clients/test_pipelines_moved.py`, at two speeds, on the owner and on a relay.
 
-The two open cases are in `test_slow_relays.py`, and are expected to fail.
+The two open cases are in `test_relays_slow.py`, and are expected to fail.
 
 ## Cost
 

@@ -18,7 +18,7 @@ Each of the three must be signed if the one that it overrules is.
 
 ## Test
 
-`tests/clients/bugs/test_s3_safeguards.py`.
+`tests/clients/test_s3_safeguards.py`.
 
 ## Cost
 

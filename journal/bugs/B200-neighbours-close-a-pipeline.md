@@ -31,7 +31,7 @@ paid for first, and a tenant with no room is sent 4 KiB at a time (`shares/src/o
 
 ## Test
 
-`test_neighbours_that_fill_the_pool_close_no_pipeline_with_a_write` and `test_neighbours_that_fill_a_relays_pool_close_no_pipeline_with_a_write`, in `tests/clients/bugs/test_neighbours.py`.
+`test_neighbours_that_fill_the_pool_close_no_pipeline_with_a_write` and `test_neighbours_that_fill_a_relays_pool_close_no_pipeline_with_a_write`, in `tests/clients/test_fairness_neighbours.py`.
 `enclave/src/trunk/tests.rs` has a seeded test of changing windows, and one of what is still dropped.
 `test_a_tenants_own_full_sockets_close_no_pipeline_with_a_write` is beside them, and `test_an_owners_last_replies_do_not_overflow_its_relay` is in `tests/clients/test_relays.py`.
 

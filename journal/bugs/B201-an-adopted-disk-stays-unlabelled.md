@@ -18,7 +18,7 @@ After two minutes a disk is labelled if it has no other host's copy left. The ch
 
 ## Test
 
-`test_an_adopted_disk_is_labelled_though_most_of_its_copies_came_later`, in `tests/clients/bugs/test_host_log.py`.
+`test_an_adopted_disk_is_labelled_though_most_of_its_copies_came_later`, in `tests/clients/test_disks_host_log.py`.
 
 ## Cost
 

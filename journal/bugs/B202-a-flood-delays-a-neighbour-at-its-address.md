@@ -24,7 +24,7 @@ None. Before its handshake, nothing tells a neighbour's connection from the floo
 
 ## Test
 
-`test_a_client_at_a_floods_own_address_does_not_wait_for_all_its_handshakes`, in `tests/clients/bugs/test_neighbours.py`, which is expected to fail. It passes if the last client has another address.
+`test_a_client_at_a_floods_own_address_does_not_wait_for_all_its_handshakes`, in `tests/clients/test_fairness_neighbours.py`, which is expected to fail. It passes if the last client has another address.
 
 ## Cost
 

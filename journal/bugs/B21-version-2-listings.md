@@ -18,7 +18,7 @@ Version 2 lists nothing: objects, buckets, uploads or parts. The 403 names the r
 
 ## Test
 
-`tests/clients/bugs/test_s3_safeguards.py`. Two older tests listed with version 2. They now use version 4, and one expects the 403.
+`tests/clients/test_s3_safeguards.py`. Two older tests listed with version 2. They now use version 4, and one expects the 403.
 
 ## Cost
 

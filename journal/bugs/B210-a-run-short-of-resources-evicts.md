@@ -18,7 +18,7 @@ Before it opens the volume, a run takes 16 descriptors and 32 threads, and gives
 
 ## Test
 
-The tests marked B210 in `tests/clients/bugs/test_run_starts_and_stops.py` raise each limit until a run starts.
+The tests marked B210 in `tests/clients/test_run_starts_and_stops.py` raise each limit until a run starts.
 
 ## Cost
 

@@ -21,7 +21,7 @@ By reading, a kernel before 6.16 can still hold some of those pages back if anot
 
 ## Test
 
-`test_stores_come_before_a_call_that_follows_an_interrupted_sync`, in `tests/clients/bugs/test_volume_order.py`.
+`test_stores_come_before_a_call_that_follows_an_interrupted_sync`, in `tests/clients/test_volume_order.py`.
 
 ## Cost
 

@@ -21,7 +21,7 @@ A pin still takes a thread until the next collection. If none can be started, th
 
 ## Test
 
-`test_many_punches_at_once_need_no_more_descriptors_than_the_run_has`, in `tests/clients/bugs/test_volume_pages.py`.
+`test_many_punches_at_once_need_no_more_descriptors_than_the_run_has`, in `tests/clients/test_volume_pages.py`.
 
 ## Cost
 

@@ -18,7 +18,7 @@ A bucket's configuration can have only a region. The redirect is set whatever th
 
 ## Test
 
-`tests/clients/bugs/test_s3_safeguards.py`.
+`tests/clients/test_s3_safeguards.py`.
 
 ## Cost
 

@@ -18,7 +18,7 @@ A host that has synced nothing for 5 s removes a folder that does not exist, whi
 
 ## Test
 
-`test_a_frozen_disk_that_only_reads_meet_is_reported_and_left` in `tests/clients/bugs/test_hung_folders.py`. The sync of the label has no test on a real drive that hangs.
+`test_a_frozen_disk_that_only_reads_meet_is_reported_and_left` in `tests/clients/test_disks_hung_folders.py`. The sync of the label has no test on a real drive that hangs.
 
 ## Cost
 

@@ -19,7 +19,7 @@ Each boot notes its head before it opens anything.
 
 ## Test
 
-`test_a_tenant_that_is_fenced_as_its_disk_dies_still_fails_over` in `tests/clients/bugs/test_failing_disks.py`.
+`test_a_tenant_that_is_fenced_as_its_disk_dies_still_fails_over` in `tests/clients/test_disks_failing.py`.
 
 ## Cost
 

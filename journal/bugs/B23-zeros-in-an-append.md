@@ -32,7 +32,7 @@ has nothing to put there: `crates/run/src/volume/fuse/tail.rs` and `sandbox/writ
 
 ## Test
 
-`tests/clients/bugs/test_volume_order.py`: the tests marked B23. The first is the seeded random test of the rule.
+`tests/clients/test_volume_order.py`: the tests marked B23. The first is the seeded random test of the rule.
 Each kill has only a chance to meet a gap: on 0.4.0 a case of the first test failed in 2 runs of 6, and of the second in 3 of 4.
 `test_a_stall_of_the_sandbox_leaves_no_hole_in_a_log` makes one on purpose, and failed with the time-out.
 

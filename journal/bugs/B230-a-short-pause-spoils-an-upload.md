@@ -18,7 +18,7 @@ The owner asks at each piece of a body, as a host does about its own pauses (`s3
 
 ## Test
 
-`test_an_upload_that_a_relays_pause_has_spoilt_is_refused_before_its_end`, in `tests/clients/bugs/test_relayed_oddities.py`.
+`test_an_upload_that_a_relays_pause_has_spoilt_is_refused_before_its_end`, in `tests/clients/test_relays_oddities.py`.
 `test_an_upload_outlasts_a_short_pause_of_its_relay`, beside it, shows what is left and is expected to fail.
 
 ## Cost

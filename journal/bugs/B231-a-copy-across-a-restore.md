@@ -18,7 +18,7 @@ It compares all of the file's metadata, which has the date to the millisecond an
 
 ## Test
 
-`test_a_copy_that_outlasts_a_restore_undoes_no_later_put`, in `tests/clients/bugs/test_generations.py`.
+`test_a_copy_that_outlasts_a_restore_undoes_no_later_put`, in `tests/clients/test_s3_generations.py`.
 
 ## Cost
 

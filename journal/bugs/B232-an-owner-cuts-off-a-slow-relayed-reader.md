@@ -18,7 +18,7 @@ An owner does not apply that limit to a tunnel whose relay answers its probes. T
 
 ## Test
 
-`test_an_owner_does_not_cut_off_a_relayed_client_that_reads_slowly`, in `tests/clients/bugs/test_slow_relays.py`.
+`test_an_owner_does_not_cut_off_a_relayed_client_that_reads_slowly`, in `tests/clients/test_relays_slow.py`.
 
 ## Cost
 

@@ -18,7 +18,7 @@ After such an answer the host ends its own side, and drops what comes until the 
 
 ## Test
 
-`test_a_client_that_sends_its_body_unasked_hears_why_it_is_refused`, in `tests/clients/bugs/test_relayed_oddities.py`.
+`test_a_client_that_sends_its_body_unasked_hears_why_it_is_refused`, in `tests/clients/test_relays_oddities.py`.
 
 ## Cost
 

@@ -20,7 +20,7 @@ A write-back that changes the count of blocks expires the attributes. An empty f
 
 ## Test
 
-`tests/clients/bugs/test_volume_order.py`: `test_tar_archives_files_that_are_open` and `test_a_write_that_is_under_way_never_looks_like_a_hole`.
+`tests/clients/test_volume_order.py`: `test_tar_archives_files_that_are_open` and `test_a_write_that_is_under_way_never_looks_like_a_hole`.
 
 ## Cost
 

@@ -18,7 +18,7 @@ The program looks at its standard output before that. If it cannot be written, p
 
 ## Test
 
-`test_no_secret_is_issued_to_a_closed_output`, in `tests/clients/bugs/test_written_files.py`.
+`test_no_secret_is_issued_to_a_closed_output`, in `tests/clients/test_operator_files.py`.
 
 ## Cost
 

@@ -18,7 +18,7 @@ The path is tried, and `ca.pem` is written, before any tenant is created. The na
 
 ## Test
 
-`test_no_tenants_are_created_for_a_file_that_cannot_be_written`, in `tests/clients/bugs/test_written_files.py`.
+`test_no_tenants_are_created_for_a_file_that_cannot_be_written`, in `tests/clients/test_operator_files.py`.
 
 ## Cost
 

@@ -18,7 +18,7 @@ The host notes which tenant it is restoring, and refuses only that one's discard
 
 ## Test
 
-`test_a_restore_holds_up_only_the_discard_of_its_own_tenant`, in `tests/clients/bugs/test_restores.py`.
+`test_a_restore_holds_up_only_the_discard_of_its_own_tenant`, in `tests/clients/test_restores.py`.
 
 ## Cost
 

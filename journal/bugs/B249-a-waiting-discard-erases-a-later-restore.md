@@ -18,7 +18,7 @@ The word covers the segments that were there. If others have come, the copy stay
 
 ## Test
 
-`test_a_discard_that_has_to_wait_erases_nothing_that_comes_later`, in `tests/clients/bugs/test_restores.py`.
+`test_a_discard_that_has_to_wait_erases_nothing_that_comes_later`, in `tests/clients/test_restores.py`.
 
 ## Cost
 

@@ -20,7 +20,7 @@ All calls on a socket take turns, and a failure is remembered: `crates/run/src/g
 
 ## Test
 
-`tests/clients/bugs/test_run_endings.py`. `test_any_answer_that_ends_in_order_is_whole_and_was_closed` is the seeded random test of the rule.
+`tests/clients/test_run_endings.py`. `test_any_answer_that_ends_in_order_is_whole_and_was_closed` is the seeded random test of the rule.
 
 ## Cost
 

@@ -20,7 +20,7 @@ A missed port does not count against a host that runs at another. That holds for
 
 ## Test
 
-`test_a_refused_tenant_does_not_cut_off_a_host_that_has_changed_its_address`, in `tests/clients/bugs/test_status_lines.py`, and
+`test_a_refused_tenant_does_not_cut_off_a_host_that_has_changed_its_address`, in `tests/clients/test_operator_status.py`, and
 `only_a_port_that_its_host_has_not_left_makes_that_host_missed`, in `crates/placement/src/view/liveness.rs`.
 
 ## Cost

@@ -18,7 +18,7 @@ A token without the mark is sought in the chain too. The command names the slot 
 
 ## Test
 
-`test_a_used_token_does_not_pass_for_another_backup`, in `tests/clients/bugs/test_restores.py`.
+`test_a_used_token_does_not_pass_for_another_backup`, in `tests/clients/test_restores.py`.
 
 ## Cost
 

@@ -18,7 +18,7 @@ The command tells the former owner, as `delete` and `reinstate` do, and waits un
 
 ## Test
 
-`test_the_former_owner_no_longer_refuses_a_tenant_that_is_restored_elsewhere`, in `tests/clients/bugs/test_restores.py`.
+`test_the_former_owner_no_longer_refuses_a_tenant_that_is_restored_elsewhere`, in `tests/clients/test_restores.py`.
 
 ## Cost
 

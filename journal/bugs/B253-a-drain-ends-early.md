@@ -18,7 +18,7 @@ A silent host of the fleet that is not known to be drained or revoked still coun
 
 ## Test
 
-`test_a_drain_waits_for_a_spare_that_is_restarting`, in `tests/clients/bugs/test_operators_commands.py`.
+`test_a_drain_waits_for_a_spare_that_is_restarting`, in `tests/clients/test_operator_commands.py`.
 
 ## Cost
 

@@ -18,7 +18,7 @@ Such a name must have a head in the ledger. If it has none, the command fails be
 
 ## Test
 
-`test_reinstating_a_mistyped_name_fails`, in `tests/clients/bugs/test_operators_commands.py`.
+`test_reinstating_a_mistyped_name_fails`, in `tests/clients/test_operator_commands.py`.
 
 ## Cost
 

@@ -18,7 +18,7 @@ A command waits a hundred years at most.
 
 ## Test
 
-`test_the_longest_timeout_is_no_panic`, in `tests/clients/bugs/test_operators_commands.py`.
+`test_the_longest_timeout_is_no_panic`, in `tests/clients/test_operator_commands.py`.
 
 ## Cost
 

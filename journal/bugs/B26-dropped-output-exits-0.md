@@ -21,7 +21,7 @@ has closed the connection and so cannot be told.
 
 ## Test
 
-`tests/clients/bugs/test_run_endings.py`. Each case asks for its own status and message, and a slow peer must get every byte. The mount's error and the failure to accept have no test.
+`tests/clients/test_run_endings.py`. Each case asks for its own status and message, and a slow peer must get every byte. The mount's error and the failure to accept have no test.
 
 ## Cost
 

@@ -25,7 +25,7 @@ The descriptors that a run must still send wait up to 10 s if other programs hav
 
 ## Test
 
-`test_a_stall_of_one_sandbox_keeps_no_other_run_from_starting`, in `tests/clients/bugs/test_volume_order.py`, failed with CI's very message before the fix.
+`test_a_stall_of_one_sandbox_keeps_no_other_run_from_starting`, in `tests/clients/test_volume_order.py`, failed with CI's very message before the fix.
 `test_a_run_waits_while_its_user_has_too_many_descriptors_in_sockets`, in `test_run_starts_and_stops.py`, tests the wait. The test that failed in CI is unchanged.
 
 ## Cost

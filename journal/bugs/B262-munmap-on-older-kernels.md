@@ -20,7 +20,7 @@ On such a kernel, while any file could be mapped, each change first sends a mark
 
 ## Test
 
-`test_stores_come_before_a_call_that_follows_munmap`, in `tests/clients/bugs/test_volume_order.py`. It can fail only on such a kernel, with `scripts/test-kernel`.
+`test_stores_come_before_a_call_that_follows_munmap`, in `tests/clients/test_volume_order.py`. It can fail only on such a kernel, with `scripts/test-kernel`.
 On 6.12 it failed before the fix and passes now. The finder's script showed the bug after 5 kills of 8 before, and none of 24 now. The open part has no test, as nobody has made it show.
 
 ## Cost

@@ -18,7 +18,7 @@ The refused call has those threads looked at on another thread, with no lock hel
 
 ## Test
 
-`test_an_exec_beside_a_refused_write_holds_nothing_up`, in `tests/clients/bugs/test_volume_room.py`. On 6.12 it hung before the fix and passes now, as does the finder's script, four times of four. It cannot fail on 7.3.
+`test_an_exec_beside_a_refused_write_holds_nothing_up`, in `tests/clients/test_volume_room.py`. On 6.12 it hung before the fix and passes now, as does the finder's script, four times of four. It cannot fail on 7.3.
 
 ## Cost
 

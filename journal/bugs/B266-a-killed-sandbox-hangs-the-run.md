@@ -18,7 +18,7 @@ One thread holds a socket in a table of its own, which closes at once. The run t
 
 ## Test
 
-`test_a_run_ends_when_its_sandbox_is_killed`, in `tests/clients/bugs/test_volume_order.py`. Three of its four cases hung before the fix.
+`test_a_run_ends_when_its_sandbox_is_killed`, in `tests/clients/test_volume_order.py`. Three of its four cases hung before the fix.
 
 ## Cost
 

@@ -23,7 +23,7 @@ For `F_SETFL`, `keelbox run` takes a copy of the descriptor and sets the other f
 
 ## Test
 
-`tests/clients/bugs/test_volume_pages.py`: the tests marked B27, and `tests/clients/test_run_direct.py`. The first replace one that checked only that the read ends. On 0.4.0 the truncations lost bytes, and the punches did not.
+`tests/clients/test_volume_pages.py`: the tests marked B27, and `tests/clients/test_run_direct.py`. The first replace one that checked only that the read ends. On 0.4.0 the truncations lost bytes, and the punches did not.
 
 ## Cost
 

@@ -23,7 +23,7 @@ The kernel now drops set-id bits and capabilities itself, so no write goes past 
 
 ## Test
 
-`tests/clients/bugs/test_volume_pages.py`: the tests marked B28. See also [the runs on other kernels](../volume-kernels.md).
+`tests/clients/test_volume_pages.py`: the tests marked B28. See also [the runs on other kernels](../volume-kernels.md).
 
 ## Cost
 

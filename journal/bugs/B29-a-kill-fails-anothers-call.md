@@ -19,7 +19,7 @@ None. Linux would have to force that call, or not record its `EINTR`.
 ## Test
 
 `tests/clients/test_volume_storm.py`: the storm in which workers are killed, which counts as an expected failure when it meets the bug.
-`test_a_kill_fails_no_other_processs_write`, in `tests/clients/bugs/test_volume_pages.py`, aims at it directly.
+`test_a_kill_fails_no_other_processs_write`, in `tests/clients/test_volume_pages.py`, aims at it directly.
 
 ## Cost
 

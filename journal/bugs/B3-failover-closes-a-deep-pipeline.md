@@ -18,7 +18,7 @@ It answers every request. See [B1](B1-move-closes-a-large-pipeline.md).
 
 ## Test
 
-`tests/clients/bugs/test_lost_owners.py`, with up to 40,000 requests. It accepts no false "no effect".
+`tests/clients/test_relays_lost_owners.py`, with up to 40,000 requests. It accepts no false "no effect".
 
 ## Cost
 

@@ -18,7 +18,7 @@ Whenever the owner reports room, it clears the overdraft. And no more is owed th
 
 ## Test
 
-`tests/clients/bugs/test_volume_room.py`: `test_an_overdraft_that_has_ended_does_not_count_again`.
+`tests/clients/test_volume_room.py`: `test_an_overdraft_that_has_ended_does_not_count_again`.
 
 ## Cost
 

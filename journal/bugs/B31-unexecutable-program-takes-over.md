@@ -19,7 +19,7 @@ A run that opens the volume and loses it before its program starts now gives 75,
 
 ## Test
 
-`tests/clients/bugs/test_run_starts_and_stops.py`: the two tests marked B31.
+`tests/clients/test_run_starts_and_stops.py`: the two tests marked B31.
 
 ## Cost
 

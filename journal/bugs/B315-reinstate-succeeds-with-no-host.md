@@ -15,4 +15,4 @@ have lost a whole tenant, and then cannot say who holds it.
 
 ## Test
 
-`test_reinstate_does_not_succeed_while_no_host_answers` in `tests/clients/bugs/test_rewinds.py`.
+`test_reinstate_does_not_succeed_while_no_host_answers` in `tests/clients/test_ledger_rewinds.py`.

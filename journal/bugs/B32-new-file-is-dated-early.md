@@ -18,7 +18,7 @@ We read the kernel's own clock for files, by touching a pipe.
 
 ## Test
 
-`tests/clients/bugs/test_volume_order.py`: `test_files_are_dated_in_the_order_of_their_changes`, in both directions.
+`tests/clients/test_volume_order.py`: `test_files_are_dated_in_the_order_of_their_changes`, in both directions.
 
 ## Cost
 

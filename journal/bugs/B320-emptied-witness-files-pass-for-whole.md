@@ -23,4 +23,4 @@ Noting the number in the log's frames was rejected, since a group with no leader
 
 ## Test
 
-`test_a_group_waits_if_most_of_its_witnesses_files_have_lost_their_ends`, in `tests/clients/bugs/test_ledger_disks.py`, and `files_that_have_lost_their_ends_mark_the_disk_until_it_is_repaired`, which cuts both kinds of file at every byte.
+`test_a_group_waits_if_most_of_its_witnesses_files_have_lost_their_ends`, in `tests/clients/test_ledger_disks.py`, and `files_that_have_lost_their_ends_mark_the_disk_until_it_is_repaired`, which cuts both kinds of file at every byte.

@@ -27,7 +27,7 @@ format 5 have no names, and their snapshots keep no entries to compare.
 ## Test
 
 The case went into `checks/model/src/replicas.rs` first, and broke "the committed log never forks" in 7 steps. `HistoriesAlwaysMatch` keeps that.
-`crates/ledger/tests/ledger/histories.rs` is the seeded test, on groups of three and five. `tests/clients/bugs/test_ledger_disks.py` has both scripts' cases.
+`crates/ledger/tests/ledger/histories.rs` is the seeded test, on groups of three and five. `tests/clients/test_ledger_disks.py` has both scripts' cases.
 
 By hand, three fleets of 0.4.0 were stopped with a follower or an old leader far behind, twice behind the others' snapshots. Each opened whole, and set nothing aside.
 

@@ -21,7 +21,7 @@ For older disks, and in case the note is damaged too, an intact frame is looked 
 ## Test
 
 `crates/ledger/src/store/tests/alone.rs`: 400 seeded kinds of damage open whole or change nothing, and no power cut is taken for damage.
-`tests/clients/bugs/test_ledger_disks.py` has five on a real fleet.
+`tests/clients/test_ledger_disks.py` has five on a real fleet.
 
 `damage_to_the_last_frame_is_noticed_after_a_power_cut` shows the need for the second sync.
 

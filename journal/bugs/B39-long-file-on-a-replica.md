@@ -19,7 +19,7 @@ at twice the bytes that the catalogue gives for the volume.
 
 ## Test
 
-`tests/clients/bugs/test_ledger_disks.py`, for each of the four kinds of file. The bound on a fetch has no test.
+`tests/clients/test_ledger_disks.py`, for each of the four kinds of file. The bound on a fetch has no test.
 
 ## Cost
 

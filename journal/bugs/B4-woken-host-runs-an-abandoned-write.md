@@ -22,7 +22,7 @@ which knows each write's age, sends it again or refuses it. So a relay that wake
 
 ## Test
 
-`tests/clients/bugs/test_lost_owners.py` and `test_slow_relays.py`. `test_a_host_that_was_frozen_with_its_clock_runs_no_write_that_has_waited_for_it` shows what is left, and is expected to fail.
+`tests/clients/test_relays_lost_owners.py` and `test_relays_slow.py`. `test_a_host_that_was_frozen_with_its_clock_runs_no_write_that_has_waited_for_it` shows what is left, and is expected to fail.
 
 ## Cost
 

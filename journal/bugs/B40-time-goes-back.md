@@ -19,7 +19,7 @@ time is no earlier than the request, and holds on any host.
 
 ## Test
 
-`tests/clients/bugs/test_ledger_time.py`, for `TIME` and `PTTL`.
+`tests/clients/test_ledger_time.py`, for `TIME` and `PTTL`.
 
 ## Cost
 

@@ -19,7 +19,7 @@ The command asks every running host whether the ledger has gone back. The enclav
 
 ## Test
 
-`tests/clients/bugs/test_restores.py`.
+`tests/clients/test_restores.py`.
 
 ## Cost
 
@@ -30,7 +30,7 @@ The request's format is now 2, so a tenant needs the new program to consent. A c
 A count of lost commits needs a proof of descent, which the tenant's offline program cannot check. It was dropped.
 
 No fix is possible while every host that remembers is down. The running nodes are then just as they would be if the lost records had never been made, and the command must work
-in that case. [The promises](../../docs/promises.md#a-ledger-that-goes-back) say so. `tests/clients/bugs/test_silent_holders.py` shows it, and that the operator must choose once such a host is back. That is how a tenant whose only disk is gone gets restored. So the message speaks only of what the ledger has recorded.
+in that case. [The promises](../../docs/promises.md#a-ledger-that-goes-back) say so. `tests/clients/test_ledger_silent_holders.py` shows it, and that the operator must choose once such a host is back. That is how a tenant whose only disk is gone gets restored. So the message speaks only of what the ledger has recorded.
 
 ## Settled in 0.6.0
 

@@ -22,4 +22,4 @@ so a whole message that had waited longer in a backlog was reset at the run's en
 
 ## Test
 
-`test_a_restart_resets_what_it_cuts_in_a_backlog` in `tests/clients/bugs/test_run_beside.py`.
+`test_a_restart_resets_what_it_cuts_in_a_backlog` in `tests/clients/test_run_beside.py`.

@@ -18,4 +18,4 @@ Confirmed, by stopping the run in the middle of its call. The gate learns how a 
 
 ## Test
 
-`test_a_reset_that_comes_before_the_gate_has_looked_is_the_peers_own` in `tests/clients/bugs/test_run_beside.py`.
+`test_a_reset_that_comes_before_the_gate_has_looked_is_the_peers_own` in `tests/clients/test_run_beside.py`.

@@ -18,4 +18,4 @@ It stays open as long as they do. A client that comes meanwhile is told that the
 
 ## Test
 
-`test_the_control_socket_does_not_tell_of_the_programs_end_early` in `tests/clients/bugs/test_run_beside.py`.
+`test_the_control_socket_does_not_tell_of_the_programs_end_early` in `tests/clients/test_run_beside.py`.

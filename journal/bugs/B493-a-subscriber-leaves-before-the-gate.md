@@ -18,4 +18,4 @@ However a run's subscriber ends, its subscriptions stand until all that the gene
 
 ## Test
 
-`test_a_subscriber_that_leaves_is_counted_until_what_it_heard_is_safe` in `tests/clients/bugs/test_run_beside.py`.
+`test_a_subscriber_that_leaves_is_counted_until_what_it_heard_is_safe` in `tests/clients/test_run_beside.py`.

@@ -18,4 +18,4 @@ It waits until each status has been sent.
 
 ## Test
 
-`test_every_job_that_a_programs_end_kills_gives_137` in `tests/clients/bugs/test_run_beside.py`.
+`test_every_job_that_a_programs_end_kills_gives_137` in `tests/clients/test_run_beside.py`.

@@ -21,7 +21,7 @@ A process of the program's own is not the job's, even if the job hands it a desc
 
 ## Test
 
-The tests marked B495 in `tests/clients/bugs/test_run_beside.py` and `tests/clients/test_run_control.py`.
+The tests marked B495 in `tests/clients/test_run_beside.py` and `tests/clients/test_run_control.py`.
 
 ## What failed
 

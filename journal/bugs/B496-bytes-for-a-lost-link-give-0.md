@@ -18,4 +18,4 @@ A channel that is given up notes which lanes had bytes that were not taken. If t
 
 ## Test
 
-`test_bytes_for_a_linked_run_that_was_killed_give_125` in `tests/clients/bugs/test_run_beside.py`.
+`test_bytes_for_a_linked_run_that_was_killed_give_125` in `tests/clients/test_run_beside.py`.

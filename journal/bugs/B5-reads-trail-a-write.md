@@ -18,7 +18,7 @@ A write stays at stake until its connection has been idle for 4 s (`resp/src/fli
 
 ## Test
 
-`tests/clients/bugs/test_stalled_pipelines.py`.
+`tests/clients/test_pipelines_stalled.py`.
 
 ## Cost
 

@@ -19,7 +19,7 @@ replies out.
 
 ## Test
 
-`tests/clients/bugs/test_relay_costs.py`.
+`tests/clients/test_relays_costs.py`.
 
 ## Cost
 

@@ -36,7 +36,7 @@ So only names are saved, and only their keeper ends them.
 A name is still denied if all its holders were down before the ledger went back. No fix is possible: every running node then has the very state that it would have had if
 the tenant had never been made. The only safe rule would deny no name and create no tenant while any host is down.
 
-`tests/clients/bugs/test_silent_holders.py` shows it, and that the operator must choose once such a host is back.
+`tests/clients/test_ledger_silent_holders.py` shows it, and that the operator must choose once such a host is back.
 
 ## Settled in 0.6.0
 

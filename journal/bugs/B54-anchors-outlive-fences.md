@@ -18,7 +18,7 @@ Such an anchor may follow a gap, as long as no older fence is still there. Fence
 
 ## Test
 
-`crates/admin/tests/audit.rs` tries every pair of points at which the two kinds may have expired. `tests/clients/bugs/test_ledger_time.py` has the first case.
+`crates/admin/tests/audit.rs` tries every pair of points at which the two kinds may have expired. `tests/clients/test_ledger_time.py` has the first case.
 
 ## Cost
 

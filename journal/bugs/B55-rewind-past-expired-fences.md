@@ -21,7 +21,7 @@ Each holder already keeps its tenant's last 128 generations. A host that finds n
 
 ## Test
 
-`tests/clients/bugs/test_ledger_proofs.py` has both. Its case with 140 fences is expected to fail.
+`tests/clients/test_ledger_proofs.py` has both. Its case with 140 fences is expected to fail.
 
 ## Cost
 

@@ -18,7 +18,7 @@ A relay takes the buffer over and frees it. For volumes, what is unread is copie
 
 ## Test
 
-`tests/clients/bugs/test_relay_costs.py`.
+`tests/clients/test_relays_costs.py`.
 
 ## Cost
 

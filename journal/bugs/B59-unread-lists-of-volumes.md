@@ -18,7 +18,7 @@ Each request's charge goes on with its reply until that is written. A list is ch
 
 ## Test
 
-`tests/clients/bugs/test_volume_room.py`: `test_lists_that_nobody_reads_stay_within_the_hosts_memory`.
+`tests/clients/test_volume_room.py`: `test_lists_that_nobody_reads_stay_within_the_hosts_memory`.
 
 ## Cost
 

@@ -22,7 +22,7 @@ of a client other than go-redis. So go-redis never sends again what has run.
 
 ## Test
 
-`tests/clients/bugs/test_stalled_pipelines.py`, where the open case is expected to fail.
+`tests/clients/test_pipelines_stalled.py`, where the open case is expected to fail.
 
 ## Cost
 

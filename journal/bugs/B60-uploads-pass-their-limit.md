@@ -21,7 +21,7 @@ The chores look every 100 ms while there are uploads. At the limit, segments wit
 
 ## Test
 
-`tests/clients/bugs/test_unfinished_uploads.py` holds the owner's folder to the limit at every sample, and every copy once it has settled.
+`tests/clients/test_s3_uploads_unfinished.py` holds the owner's folder to the limit at every sample, and every copy once it has settled.
 It allows 512 KiB for commits and the tree. On 0.4.0 its three tests peak at 202, 340 and 152 MiB, against 96.
 
 ## Cost

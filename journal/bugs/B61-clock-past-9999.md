@@ -18,7 +18,7 @@ The workspace patches `httpdate` with a small crate that clamps the time. The po
 
 ## Test
 
-`tests/clients/bugs/test_far_clocks.py`. `test_s3_time.py` and the hostile host no longer excuse a closed connection past 9999.
+`tests/clients/test_ports_far_clocks.py`. `test_s3_time.py` and the hostile host no longer excuse a closed connection past 9999.
 
 ## Cost
 

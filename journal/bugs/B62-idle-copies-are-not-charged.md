@@ -19,7 +19,7 @@ Once a second the host sets 64 KiB aside for each copy past the first 128. The c
 
 ## Test
 
-`test_a_host_with_all_the_tenants_that_it_takes_stays_within_its_cap` in `tests/clients/bugs/test_idle_copies.py`.
+`test_a_host_with_all_the_tenants_that_it_takes_stays_within_its_cap` in `tests/clients/test_memory_idle_copies.py`.
 
 ## Cost
 

@@ -25,9 +25,9 @@ turn, so one such folder stopped them for all. They now pass over it.
 
 ## Test
 
-The three `test_a_tenant_that_only_...` in `tests/clients/bugs/test_failing_disks.py`, and the seeded
+The three `test_a_tenant_that_only_...` in `tests/clients/test_disks_failing.py`, and the seeded
 `a_failing_disk_is_named_and_emptied_and_then_the_fleet_rests` in `checks/sim/tests/placement/disks.rs`. The test beside that one has full, slow and
-paused hosts, none of which may say that its disk is failing. The two tests marked B63 in `tests/clients/bugs/test_hung_folders.py` hang one folder.
+paused hosts, none of which may say that its disk is failing. The two tests marked B63 in `tests/clients/test_disks_hung_folders.py` hang one folder.
 
 ## Cost
 

@@ -21,7 +21,7 @@ doubles the pause after each failed handover, and puts other hosts first. A form
 
 ## Test
 
-The three tests marked B64 in `tests/clients/bugs/test_failing_disks.py`, and the unit test in `setbacks.rs`. The script
+The three tests marked B64 in `tests/clients/test_disks_failing.py`, and the unit test in `setbacks.rs`. The script
 `spare_with_dead_disk_reboots_healthy_tenants` can no longer decide: it begins when a tenant is offered to the dead spare, and none is in its 120 s. That is right: the
 spare says `disk failing` before it has been well for the 10 s after which it would be filled. In one run with the script's wait taken out, it said so after 1.2 s, and no tenant was fenced. A disk
 that dies just after a handover showed [B222](B222-a-fence-on-a-dying-disk.md).

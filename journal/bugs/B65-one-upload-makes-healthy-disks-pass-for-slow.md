@@ -19,7 +19,7 @@ only the rest is judged. Neighbours are still told the whole lag.
 
 ## Test
 
-`test_one_tenants_upload_does_not_make_equal_disks_pass_for_slow` in `tests/clients/bugs/test_neighbours.py`. The script passes at 125 and at 60
+`test_one_tenants_upload_does_not_make_equal_disks_pass_for_slow` in `tests/clients/test_fairness_neighbours.py`. The script passes at 125 and at 60
 MiB/s.
 
 ## Cost

@@ -21,7 +21,7 @@ the target becomes whole. Seed 40440894 passes.
 
 ## Test
 
-`test_a_move_that_meets_a_dead_block_leaves_the_tenant_writable` in `tests/clients/bugs/test_failing_disks.py`.
+`test_a_move_that_meets_a_dead_block_leaves_the_tenant_writable` in `tests/clients/test_disks_failing.py`.
 
 ## Cost
 

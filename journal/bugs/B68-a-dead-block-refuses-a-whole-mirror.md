@@ -21,7 +21,7 @@ the tenant again every 10 s.
 
 ## Test
 
-`test_a_mirror_that_has_every_live_byte_is_enough` in `tests/clients/bugs/test_failing_disks.py`.
+`test_a_mirror_that_has_every_live_byte_is_enough` in `tests/clients/test_disks_failing.py`.
 
 ## Cost
 

@@ -20,7 +20,7 @@ The backup heals what it meets and reads again. If no copy has the block and it 
 
 ## Test
 
-`test_a_backup_that_meets_a_bad_block_has_it_healed` in `tests/clients/bugs/test_failing_disks.py`. The script's first backup now succeeds.
+`test_a_backup_that_meets_a_bad_block_has_it_healed` in `tests/clients/test_disks_failing.py`. The script's first backup now succeeds.
 
 ## Cost
 

@@ -21,7 +21,7 @@ A host that is killed can send nothing. So ioredis in RESP3 gets that notice wit
 
 ## Test
 
-`tests/clients/bugs/test_lost_owners.py` and `test_slow_relays.py`, where the open cases are expected to fail.
+`tests/clients/test_relays_lost_owners.py` and `test_relays_slow.py`, where the open cases are expected to fail.
 
 ## Cost
 

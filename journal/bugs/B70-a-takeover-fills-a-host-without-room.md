@@ -18,7 +18,7 @@ The taker measures its copy and books room on the spare, as a rebuild does. With
 
 ## Test
 
-`test_a_takeover_sends_no_copy_to_a_host_without_room` in `tests/clients/bugs/test_failing_disks.py`.
+`test_a_takeover_sends_no_copy_to_a_host_without_room` in `tests/clients/test_disks_failing.py`.
 
 ## Cost
 

@@ -24,10 +24,10 @@ An upload still fails if its tenant moves to another host, and a `WATCH` if its 
 
 ## Test
 
-- `test_a_download_outlasts_a_planned_change_of_owner` in `tests/clients/bugs/test_transfers.py`
-- `test_replacing_a_dead_mirror_voids_no_upload_or_watch` in `tests/clients/bugs/test_failing_disks.py`
-- `tests/clients/bugs/test_generations.py`, with boots at seeded places in an upload
-- Expected to fail: `test_a_long_download_outlasts_its_hosts_stop` in `tests/clients/bugs/test_transfers.py`
+- `test_a_download_outlasts_a_planned_change_of_owner` in `tests/clients/test_s3_transfers.py`
+- `test_replacing_a_dead_mirror_voids_no_upload_or_watch` in `tests/clients/test_disks_failing.py`
+- `tests/clients/test_s3_generations.py`, with boots at seeded places in an upload
+- Expected to fail: `test_a_long_download_outlasts_its_hosts_stop` in `tests/clients/test_s3_transfers.py`
 
 ## Cost
 

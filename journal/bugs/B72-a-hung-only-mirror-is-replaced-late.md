@@ -20,7 +20,7 @@ away.
 
 ## Test
 
-`test_an_only_mirror_whose_disk_hangs_is_replaced_soon` in `tests/clients/bugs/test_failing_disks.py`.
+`test_an_only_mirror_whose_disk_hangs_is_replaced_soon` in `tests/clients/test_disks_failing.py`.
 
 ## Cost
 

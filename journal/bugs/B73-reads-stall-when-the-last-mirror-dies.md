@@ -24,7 +24,7 @@ that was submitted later.
 
 ## Test
 
-- `test_reads_of_other_keys_go_on_when_the_last_mirror_dies_under_a_writer` in `tests/clients/bugs/test_stalled_reads.py`
+- `test_reads_of_other_keys_go_on_when_the_last_mirror_dies_under_a_writer` in `tests/clients/test_failover_reads.py`
 - `test_a_write_that_no_mirror_takes_is_given_up_and_reads_of_its_keys_are_answered`, beside it
 - `test_a_pipeline_does_not_wait_for_a_commit_at_each_read` and `test_silent_mirrors_cost_a_tenant_one_boot`, beside it
 - `an_answer_holds_from_its_basis_on` in `crates/region/tests/region/basis.rs`, over 40 seeds

@@ -19,7 +19,7 @@ A witness judges deadlines for 6 s after it last read a majority's clocks. By th
 
 ## Test
 
-`test_a_lifetime_with_no_leader_stops_no_plain_request` in `tests/clients/bugs/test_ledger_outages.py`.
+`test_a_lifetime_with_no_leader_stops_no_plain_request` in `tests/clients/test_ledger_outages.py`.
 
 ## Cost
 

@@ -25,7 +25,7 @@ until they can, or until no crash can bring the key back. The rest is [B73](B73-
 
 ## Test
 
-In `tests/clients/bugs/test_stalled_reads.py`:
+In `tests/clients/test_failover_reads.py`:
 
 - `test_a_key_that_expires_with_no_mirror_fails_no_read`
 - `test_many_expired_keys_fail_no_listing_or_watch`

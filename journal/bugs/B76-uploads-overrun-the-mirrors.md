@@ -19,7 +19,7 @@ A write goes by a figure that is at most 20 ms older than the mirror's last repo
 
 ## Test
 
-`tests/clients/bugs/test_mirror_room.py`, and the two tests marked B76 in `test_stalled_reads.py`.
+`tests/clients/test_disks_mirror_room.py`, and the two tests marked B76 in `test_failover_reads.py`.
 
 ## Cost
 

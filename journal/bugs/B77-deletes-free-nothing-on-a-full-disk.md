@@ -22,7 +22,7 @@ Deletes freed nothing beside copied objects, or if under an eighth was deleted. 
 
 ## Test
 
-The three tests marked B77 in `tests/clients/bugs/test_full_disks.py`, `test_full_disks_at_random.py` beside it, and `crates/region/tests/region/shared.rs`.
+The three tests marked B77 in `tests/clients/test_disks_full.py`, `test_disks_full_at_random.py` beside it, and `crates/region/tests/region/shared.rs`.
 
 ## Cost
 

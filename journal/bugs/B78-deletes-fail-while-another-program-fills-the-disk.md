@@ -20,7 +20,7 @@ What cleaning frees goes straight back into the ballast, and a chore ends early 
 
 ## Test
 
-`test_deletes_work_while_another_program_keeps_filling_the_disk`, `test_full_disks_at_random.py`, and
+`test_deletes_work_while_another_program_keeps_filling_the_disk`, `test_disks_full_at_random.py`, and
 `a_disk_that_is_filled_during_its_first_burst_still_takes_a_commit` in `crates/store/tests/failures.rs`.
 `test_a_program_ends_though_another_has_taken_the_room_of_its_writes` is expected to fail, and so is
 `test_deletes_work_beside_a_program_that_takes_each_block_as_it_is_freed`. In six runs of that, deletes stopped after 347 to 1,338 of 3,000. It passed once, on cores that were busy.

@@ -21,7 +21,7 @@ so that puts, uploads and new copies leave it alone: `store/src/headroom/booking
 
 ## Test
 
-The tests marked B79 in `tests/clients/bugs/test_volume_room.py`.
+The tests marked B79 in `tests/clients/test_volume_room.py`.
 
 ## Cost
 

@@ -19,7 +19,7 @@ a failed `WATCH` is said again to each owner.
 
 ## Test
 
-`tests/clients/bugs/test_lost_owners.py`.
+`tests/clients/test_relays_lost_owners.py`.
 
 ## Cost
 

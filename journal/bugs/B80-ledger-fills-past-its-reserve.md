@@ -18,7 +18,7 @@ Twice the open volumes of all of a process's groups count as used. `status` and 
 
 ## Test
 
-The two tests marked B80 in `tests/clients/bugs/test_ledger_outages.py`.
+The two tests marked B80 in `tests/clients/test_ledger_outages.py`.
 
 ## Cost
 

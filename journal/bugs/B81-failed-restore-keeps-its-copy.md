@@ -21,7 +21,7 @@ One that is ahead of the ledger is listed as a leftover. It goes once an anchor 
 
 ## Test
 
-`test_a_failed_restore_leaves_no_copy_behind`, and `tests/clients/bugs/test_restore_room.py`.
+`test_a_failed_restore_leaves_no_copy_behind`, and `tests/clients/test_restores_room.py`.
 
 ## Cost
 

@@ -22,7 +22,7 @@ Such a note waits until the starts in hand are done. `RANDOMKEY` deletes nothing
 
 ## Test
 
-`test_keys_that_are_renamed_under_the_sweeper_give_their_space_back` in `tests/clients/bugs/test_small_promises.py`.
+`test_keys_that_are_renamed_under_the_sweeper_give_their_space_back` in `tests/clients/test_operator_promises.py`.
 
 ## Cost
 

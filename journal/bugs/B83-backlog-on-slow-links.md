@@ -25,7 +25,7 @@ time for that.
 
 ## Test
 
-`test_a_backlog_of_anchors_crosses_slow_links` and `test_no_replica_is_sent_a_backlog_that_it_keeps_already`, in `tests/clients/bugs/test_ledger_outages.py`. In the
+`test_a_backlog_of_anchors_crosses_slow_links` and `test_no_replica_is_sent_a_backlog_that_it_keeps_already`, in `tests/clients/test_ledger_outages.py`. In the
 second, 200 tenants are now served after about 2 s and under 3 MB.
 
 ## Cost

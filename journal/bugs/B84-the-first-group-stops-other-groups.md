@@ -18,7 +18,7 @@ While the first group does not answer, a host asks the groups that it attends. E
 
 ## Test
 
-`test_restarted_hosts_serve_a_healthy_groups_tenant_while_the_first_group_is_down` in `tests/clients/bugs/test_ledger_outages.py`, which also kills the owner.
+`test_restarted_hosts_serve_a_healthy_groups_tenant_while_the_first_group_is_down` in `tests/clients/test_ledger_outages.py`, which also kills the owner.
 
 ## Cost
 

@@ -18,7 +18,7 @@ Lists of two leaders are ordered by when the client asked. A tenure counts from 
 
 ## Test
 
-`test_hosts_heed_a_drain_after_a_reinstatement` in `tests/clients/bugs/test_ledger_outages.py`.
+`test_hosts_heed_a_drain_after_a_reinstatement` in `tests/clients/test_ledger_outages.py`.
 
 ## Cost
 

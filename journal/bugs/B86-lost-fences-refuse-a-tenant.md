@@ -18,7 +18,7 @@ The host borrows the proof from the tenant's other holders, as in [B55](B55-rewi
 
 ## Test
 
-`test_a_lost_file_of_fences_refuses_no_healthy_tenant` in `tests/clients/bugs/test_ledger_proofs.py`.
+`test_a_lost_file_of_fences_refuses_no_healthy_tenant` in `tests/clients/test_ledger_proofs.py`.
 
 Two stories in `checks/sim/tests/stories/rewound_ledger.rs` expected this very refusal. They now cut the host off from the other holders, and expect it still.
 

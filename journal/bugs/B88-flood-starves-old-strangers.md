@@ -19,7 +19,7 @@ An old task gets one turn in eight while new ones wait, and the sources of old s
 
 ## Test
 
-The two tests of B88 in `tests/clients/bugs/test_neighbours.py`, and `an_old_stranger_gets_its_turn_whatever_another_source_sends`.
+The two tests of B88 in `tests/clients/test_fairness_neighbours.py`, and `an_old_stranger_gets_its_turn_whatever_another_source_sends`.
 
 ## Cost
 

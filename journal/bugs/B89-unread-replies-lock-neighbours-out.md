@@ -26,7 +26,7 @@ If nobody can be shed, a large charge borrows from a reserve that is counted apa
 ## Test
 
 `test_unread_replies_do_not_lock_a_neighbour_out`, `test_unread_answers_to_batch_deletes_do_not_lock_a_neighbour_out` and
-`test_slow_clients_of_larger_tenants_make_room_for_a_neighbours_large_requests`, in `tests/clients/bugs/test_neighbours.py`. `test_what_is_shed_has_no_effect_and_its_connection_goes_on` is beside them, and `shedding.rs` has a seeded test.
+`test_slow_clients_of_larger_tenants_make_room_for_a_neighbours_large_requests`, in `tests/clients/test_fairness_neighbours.py`. `test_what_is_shed_has_no_effect_and_its_connection_goes_on` is beside them, and `shedding.rs` has a seeded test.
 
 ## Cost
 

@@ -23,7 +23,7 @@ The library takes `UNKNOWN` and `TRYAGAIN` for an overflow too: with the owner k
 
 ## Test
 
-`tests/clients/bugs/test_django_counters.py`, with the library itself. Also `tests/clients/test_first_replies.py`.
+`tests/clients/test_scripts_django.py`, with the library itself. Also `tests/clients/test_first_replies.py`.
 
 ## Cost
 

@@ -20,7 +20,7 @@ Tenants that stay could fill the pool in the same way. So all of a host's cursor
 
 ## Test
 
-`test_the_cursors_of_many_tenants_do_not_fill_the_pool` in `tests/clients/bugs/test_neighbours.py`, and `tests/clients/bugs/test_relay_costs.py`.
+`test_the_cursors_of_many_tenants_do_not_fill_the_pool` in `tests/clients/test_fairness_neighbours.py`, and `tests/clients/test_relays_costs.py`.
 
 ## Cost
 

@@ -19,7 +19,7 @@ In both lines the next thread goes to the tenant that has had the least time (`s
 
 ## Test
 
-`test_other_tenants_long_work_fails_no_write_of_a_neighbour` in `tests/clients/bugs/test_neighbours.py`, and a seeded test of the line in `long.rs`.
+`test_other_tenants_long_work_fails_no_write_of_a_neighbour` in `tests/clients/test_fairness_neighbours.py`, and a seeded test of the line in `long.rs`.
 Beside three greedy tenants the finder's `MSET` took at most 201 ms. Beside twelve none failed.
 
 ## Cost

@@ -22,7 +22,7 @@ About 700 slow uploads still fill a share. They then get 503 as far as a much sm
 
 ## Test
 
-`tests/clients/bugs/test_transfers.py`, and `test_slow_clients_of_larger_tenants_make_room_for_a_neighbours_large_requests` in `tests/clients/bugs/test_neighbours.py`.
+`tests/clients/test_s3_transfers.py`, and `test_slow_clients_of_larger_tenants_make_room_for_a_neighbours_large_requests` in `tests/clients/test_fairness_neighbours.py`.
 Nothing is taken from tenants that each hold under 64 MiB, so a neighbour's large request borrows from the reserve. `test_slow_uploads_of_many_middling_tenants_make_room_for_a_neighbours_large_requests` shows that.
 
 ## Cost

@@ -18,7 +18,7 @@ It asked for the mount's device number with `stat`, which its own threads had to
 
 ## Test
 
-`tests/clients/bugs/test_run_starts_and_stops.py`: `test_a_run_makes_no_call_to_its_own_mount_as_it_starts`.
+`tests/clients/test_run_starts_and_stops.py`: `test_a_run_makes_no_call_to_its_own_mount_as_it_starts`.
 
 ## Cost
 

@@ -19,7 +19,7 @@ A write that lies over 32 MiB past a truncation in the open change starts a new 
 
 ## Test
 
-`tests/clients/bugs/test_volume_room.py`: `test_a_huge_file_can_be_truncated_and_written_at_its_old_end`. It takes two minutes, most of them to make the file.
+`tests/clients/test_volume_room.py`: `test_a_huge_file_can_be_truncated_and_written_at_its_old_end`. It takes two minutes, most of them to make the file.
 
 ## Cost
 

@@ -18,7 +18,7 @@ The run ends after 5 s in which the fleet has anchored or confirmed nothing. A k
 
 ## Test
 
-`tests/clients/bugs/test_run_starts_and_stops.py`: the two tests marked B95.
+`tests/clients/test_run_starts_and_stops.py`: the two tests marked B95.
 
 ## Cost
 

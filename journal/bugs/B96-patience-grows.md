@@ -18,7 +18,7 @@ Any prompt answer resets the patience. The client resolves each name itself, and
 
 ## Test
 
-`tests/clients/bugs/test_run_starts_and_stops.py`: the two tests marked B96.
+`tests/clients/test_run_starts_and_stops.py`: the two tests marked B96.
 
 ## Cost
 

@@ -20,7 +20,7 @@ request's refused body gets as long as a wanted one.
 
 ## Test
 
-`tests/clients/bugs/test_transfers.py`, and a reader of a moved file in `enclave/tests/files.rs`.
+`tests/clients/test_s3_transfers.py`, and a reader of a moved file in `enclave/tests/files.rs`.
 
 ## Cost
 

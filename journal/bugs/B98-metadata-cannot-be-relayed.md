@@ -18,7 +18,7 @@ It allows 1,024, more than 8 KiB of metadata can make. An owner also allows for 
 
 ## Test
 
-`tests/clients/bugs/test_transfers.py`.
+`tests/clients/test_s3_transfers.py`.
 
 ## Cost
 

@@ -18,7 +18,7 @@ A replaced value is taken off the size. It still counts as work.
 
 ## Test
 
-`tests/clients/bugs/test_transfers.py`.
+`tests/clients/test_s3_transfers.py`.
 
 ## Cost
 

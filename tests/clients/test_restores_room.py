@@ -8,7 +8,7 @@ from disks import MIB, Disk
 from fleet import Tenant
 from lab import Lab, Labs
 from s3 import bytes_under
-from test_small_promises import back_up, consent
+from test_operator_promises import back_up, consent
 from waiting import eventually, within
 
 SIZE = 70

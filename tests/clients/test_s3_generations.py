@@ -15,7 +15,7 @@ from fleet import Tenant
 from lab import Lab, Labs, via
 from operating import back_up, consent, restore
 from s3 import BUCKET
-from test_hung_folders import begin_fault, restart_with_bad_disk
+from test_disks_hung_folders import begin_fault, restart_with_bad_disk
 from waiting import eventually
 
 

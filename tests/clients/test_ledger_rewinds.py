@@ -28,9 +28,7 @@ from waiting import Probe, eventually
 def test_a_sync_that_hangs_keeps_no_head_off_the_disk(labs: Labs) -> None:
     lab, shim = labs.start(hosts=1), labs.folder / "bad_disk.so"
     tenant = lab.tenants[0]
-    subprocess.run(
-        ["cc", "-shared", "-fPIC", "-o", shim, Path(__file__).parents[1] / "bad_disk.c"], check=True
-    )
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", shim, Path(__file__).with_name("bad_disk.c")], check=True)
     lab.stop("host-0")
     lab.start("host-0", env={"LD_PRELOAD": str(shim), "BAD_DISKS": str(labs.folder)})
     (labs.folder / f"{lab.nodes['host-0']['pid']}.hangs-on-heads").touch()

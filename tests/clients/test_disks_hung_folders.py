@@ -16,7 +16,7 @@ HANG = "hangs-in-first-folder"
 
 def restart_with_bad_disk(lab: Lab, *hosts: str) -> None:
     """Restarts the fleet's hosts, with nothing of the tenants in their memory or the system's."""
-    shim, source = lab.folder / "bad_disk.so", Path(__file__).parents[1] / "bad_disk.c"
+    shim, source = lab.folder / "bad_disk.so", Path(__file__).with_name("bad_disk.c")
     subprocess.run(["cc", "-shared", "-fPIC", "-o", shim, source], check=True)
     lab.stop(*lab.hosts)
     for host in lab.hosts:

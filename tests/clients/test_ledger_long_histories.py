@@ -10,8 +10,8 @@ import pytest
 from fleet import ROOT, Tenant
 from lab import Lab, Labs
 from operating import back_up, consent, create, ledger_going_back, put_back_ledger, restore, save_ledger
-from test_reinstated_upgrade import REINSTATED
 from test_upgrade import HOUR, MADE_AT, settled, started, succeeds
+from test_upgrade_reinstated import REINSTATED
 from waiting import eventually, within
 
 
