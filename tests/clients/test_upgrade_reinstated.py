@@ -17,8 +17,8 @@ from fleet import Fleet
 from test_upgrade import HOUR, MADE_AT, lay_out, settled, started, succeeds
 from waiting import eventually
 
-REINSTATED = Path(__file__).parent / "upgrades/odd/reinstated-0.3.0.tar.xz"
-OUTRUN = Path(__file__).parent / "upgrades/odd/outrun-0.3.0.tar.xz"
+REINSTATED = Path(__file__).parent / "rewound/reinstated-0.3.0.tar.xz"
+OUTRUN = Path(__file__).parent / "rewound/outrun-0.3.0.tar.xz"
 
 
 @pytest.mark.bug("B53")
