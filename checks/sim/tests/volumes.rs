@@ -47,7 +47,8 @@ async fn open(enclave: Enclave, session: &Session) -> Volume {
     let tls = authority.server_certificate(&["host-0".into()]).unwrap().tls_config().unwrap();
     tokio::spawn(keelbox_resp::serve(enclave, machine.net.listen(&address).await.unwrap(), tls));
     let (tenant, secret) = (session.name().to_string(), session.secret().as_str().into());
-    let login = Login { addresses: vec![address], ca: authority.ca_pem().into(), tenant, secret };
+    let login =
+        Login { addresses: vec![address], ca: authority.ca_pem().into(), tenant, secret, secret_file: None };
     Volume::open_on(machine, login, "main", Limits::default()).await.unwrap()
 }
 

@@ -82,9 +82,11 @@ impl Args {
     }
 
     pub(crate) fn terms(&self, succeeds: Option<SessionId>) -> Terms {
+        let has_peers = !self.serve.is_empty() || !self.link.is_empty();
         Terms {
             volume: (!self.no_volume).then(|| self.volume.clone()),
-            is_early: self.records.is_some() || !self.serve.is_empty() || !self.link.is_empty(),
+            is_early: self.records.is_some() || has_peers,
+            has_peers,
             served: self.serve.iter().map(|port| port.get()).collect(),
             succeeds,
         }
@@ -103,16 +105,28 @@ pub struct LoginArgs {
     /// The tenant, whose secret is in KEELBOX_SECRET
     #[arg(long, value_name = "NAME")]
     tenant: String,
+    /// Take the secret from this file instead; a run reads it again when its secret has been revoked
+    #[arg(long, value_name = "FILE")]
+    secret_file: Option<PathBuf>,
 }
 
 impl LoginArgs {
     pub fn read(&self) -> Result<Login> {
-        let secret = std::env::var(SECRET_VARIABLE).unwrap_or_default().trim().to_owned();
+        let secret = match &self.secret_file {
+            Some(path) => crate::secret::read(path)?,
+            None => std::env::var(SECRET_VARIABLE).unwrap_or_default().trim().to_owned(),
+        };
         anyhow::ensure!(!secret.is_empty(), "set {SECRET_VARIABLE} to the secret of {}", self.tenant);
         let ca = std::fs::read(&self.ca).with_context(|| format!("cannot read {}", self.ca.display()))?;
         // Some editors begin a file with a byte order mark.
         let ca = ca.strip_prefix(b"\xef\xbb\xbf").unwrap_or(&ca).to_vec();
-        Ok(Login { addresses: self.addresses.clone(), ca, tenant: self.tenant.clone(), secret })
+        Ok(Login {
+            addresses: self.addresses.clone(),
+            ca,
+            tenant: self.tenant.clone(),
+            secret,
+            secret_file: self.secret_file.clone(),
+        })
     }
 }
 

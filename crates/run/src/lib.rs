@@ -11,6 +11,7 @@ mod manage;
 mod notices;
 mod restart;
 mod sandbox;
+mod secret;
 mod signals;
 #[allow(clippy::disallowed_methods, reason = "the simulator runs only the volume")]
 mod supervisor;

@@ -75,10 +75,10 @@ impl Guard {
     /// If the session or a change is missing, the connection ends, and the run's next one finds out why.
     pub fn admits(&self, txn: &mut Txn) -> Result<bool, TxnError> {
         let is_early = self.early.admits(txn) && !self.ended.is_cancelled();
-        let has_changes = match self.volume.as_ref().map(|volume| volume.id.holder(txn)) {
+        let has_changes = match self.volume.as_ref().map(|volume| (volume.session, volume.holder(txn))) {
             None => true,
-            Some(Ok(Some(holder))) => holder.has(self.run, self.needs.load(SeqCst)).is_ok(),
-            Some(Err(FileError::Region(error))) => return Err(error),
+            Some((session, Ok(Some(holder)))) => holder.has(session, self.needs.load(SeqCst)).is_ok(),
+            Some((_, Err(FileError::Region(error)))) => return Err(error),
             Some(_) => false,
         };
         if !has_changes {
@@ -136,8 +136,11 @@ impl Attachment {
                 return Ok(Err(Failure::AnswersLost));
             }
         }
-        replaces.into_iter().for_each(|replaced| switchboard.bury(session, generation, replaced));
-        let name = volume.as_ref().map(|volume| volume.name.clone());
+        replaces
+            .filter(|_| !session.is_read_only())
+            .into_iter()
+            .for_each(|replaced| switchboard.bury(session, generation, replaced));
+        let name = volume.as_ref().filter(|it| !it.is_onlooker).map(|volume| volume.name.clone());
         let _ = outlet.send((Reply::Attached(generation), None));
         let _line = switchboard.connect(&early, run, name, outlet.clone());
         let guard =

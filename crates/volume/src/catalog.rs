@@ -51,12 +51,17 @@ pub fn open(
     };
     put(txn, Space::Holders, &id.0, &holder)?;
     let reply = Reply::Anchored { applied: 0, room_bytes: grant_room(txn, id)? };
-    Ok((reply, Some(Bound { name: name.into(), id, session })))
+    Ok((reply, Some(Bound { name: name.into(), id, session, is_onlooker: false })))
 }
 
-pub fn resume(txn: &mut Txn, name: &str, session: SessionId) -> Result<(Reply, Option<Bound>), FileError> {
+pub fn resume(
+    txn: &mut Txn,
+    name: &str,
+    session: SessionId,
+    is_onlooker: bool,
+) -> Result<(Reply, Option<Bound>), FileError> {
     let Some(id) = layout::volume(txn, name)? else { return Ok((Reply::Failed(Failure::Deleted), None)) };
-    let bound = Bound { name: name.into(), id, session };
+    let bound = Bound { name: name.into(), id, session, is_onlooker };
     Ok((bound.confirm(txn, 0)?, Some(bound)))
 }
 

@@ -16,6 +16,7 @@ use keelbox_enclave::{
 use crate::{
     holder::{Holder, Mismatch, SessionId},
     layout::{self, EXTENT_BYTES, Kind, VolumeId, key, put},
+    onlooker,
     protocol::{
         AMPLE_BYTES, Change, Edit, Failure, Fetch, Fetched, MAX_FRAME_BYTES, MAX_ROW_BYTES, Reply, Usage,
         WINDOW_BYTES,
@@ -40,6 +41,7 @@ pub struct Bound {
     pub name: String,
     pub id: VolumeId,
     pub session: SessionId,
+    pub is_onlooker: bool,
 }
 
 /// A change whose large writes are on disk already.
@@ -83,8 +85,13 @@ impl Staged {
 }
 
 impl Bound {
+    pub fn holder(&self, txn: &mut Txn) -> Result<Option<Holder>, FileError> {
+        if self.is_onlooker { onlooker::holder(txn, &self.name, self.id) } else { self.id.holder(txn) }
+    }
+
     pub fn confirm(&self, txn: &mut Txn, number: u64) -> Result<Reply, FileError> {
         match self.check(txn, |holder| holder.has(self.session, number))? {
+            Ok(_) if self.is_onlooker => Ok(Reply::Anchored { applied: 0, room_bytes: 0 }),
             Ok((holder, ())) => {
                 Ok(Reply::Anchored { applied: holder.applied, room_bytes: grant_room(txn, self.id)? })
             }
@@ -121,7 +128,7 @@ impl Bound {
         needs: u64,
         fetch: Fetch,
     ) -> Result<Fetched, FileError> {
-        let read = move |txn: &mut Txn| match self.id.holder(txn)? {
+        let read = move |txn: &mut Txn| match self.holder(txn)? {
             Some(holder) if holder.may_answer(self.session, needs) => self.read(txn, &fetch),
             // Only a reply that has passed the gate may say that the session is over.
             _ => Err(Error::TryAgain("this owner lacks the session's changes".into()).into()),
@@ -138,12 +145,13 @@ impl Bound {
         txn: &mut Txn,
         rule: impl FnOnce(&mut Holder) -> Result<T, Mismatch>,
     ) -> Result<Result<(Holder, T), Reply>, FileError> {
-        let Some(mut holder) = self.id.holder(txn)? else {
+        let Some(mut holder) = self.holder(txn)? else {
             let exists = layout::volume(txn, &self.name)? == Some(self.id);
             return Ok(Err(Reply::Failed(if exists { Failure::Restored } else { Failure::Deleted })));
         };
         Ok(match rule(&mut holder) {
             Ok(verdict) => Ok((holder, verdict)),
+            Err(Mismatch::Replaced) if self.is_onlooker => Err(Reply::Failed(onlooker::overtaken())),
             Err(Mismatch::Replaced) => Err(Reply::Failed(Failure::TakenOver)),
             Err(Mismatch::Behind) => Err(Reply::TryAgain("the tenant has booted again".into())),
         })

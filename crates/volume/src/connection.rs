@@ -38,6 +38,7 @@ use crate::{
     catalog,
     changes::{Bound, Staged, fetched_bytes},
     lane::Piece,
+    onlooker,
     protocol::{
         self, AMPLE_BYTES, Failure, Fetch, MAX_FRAME_BYTES, MAX_NAME_BYTES, MAX_STEPS, MAX_VOLUMES, Reply,
         Request,
@@ -315,9 +316,11 @@ async fn submit_change(
 
 /// A request that needs no session. Its reply has passed the gate.
 async fn manage(session: &Session, request: Request) -> Result<(Reply, Option<Bound>), Last> {
+    let is_onlooker = session.is_read_only();
     let body = move |txn: &mut Txn| match &request {
+        Request::Open { name, .. } if is_onlooker => Ok((onlooker::open(txn, name)?, None)),
         Request::Open { name, session, replaces } => catalog::open(txn, name, *session, *replaces),
-        Request::Resume { name, session } => catalog::resume(txn, name, *session),
+        Request::Resume { name, session } => catalog::resume(txn, name, *session, is_onlooker),
         Request::Delete { name } => Ok((Reply::Deleted(catalog::delete(txn, name)?), None)),
         Request::Collect => Ok((Reply::Collected(catalog::first_deleted(txn)?.is_none()), None)),
         _ => Ok((Reply::Volumes(catalog::names(txn)?), None)),
@@ -365,7 +368,7 @@ async fn fetch(
     arrived: Option<Arrived>,
     (volume, id, needs, fetch): (Arc<Bound>, u64, u64, Fetch),
 ) -> Result<(Reply, Option<Charge>), FileError> {
-    if fetch == Fetch::Usage {
+    if fetch == Fetch::Usage && !volume.is_onlooker {
         // What has been deleted must not count. It asks first, since even an idle collection waits at the gate.
         let has_garbage = |txn: &mut Txn| FileTxn::run(txn, Default::default(), |txn| txn.has_garbage());
         if session.read_ungated(arrived.as_ref(), has_garbage).await?? {

@@ -11,6 +11,7 @@ mod connection;
 pub mod holder;
 pub mod lane;
 mod layout;
+mod onlooker;
 mod presence;
 pub mod protocol;
 mod switchboard;

@@ -1,7 +1,7 @@
 //! The messages between `keelbox run` and a tenant's owner.
 //!
 //! A client logs in on the `records` port and sends `KEELBOX.VOLUMES` with its release's level. The owner answers `+OK` and
-//! the fleet's level, which the client keeps to. A reply of a later level only answers a request of that level. Each side then sends frames:
+//! the fleet's level, which the client keeps to, and then [`READ_ONLY`] if the credential is. A reply of a later level only answers a request of that level. Each side then sends frames:
 //! a length in four bytes, big-endian, and one message in postcard. Every reply waits at the tenant's gate, and they come in
 //! the order of the requests. The exceptions are [`Reply::Fetched`] and what an [attached](Request::Attach) run hears early.
 
@@ -32,6 +32,7 @@ pub fn admit(run: Level) -> Result<(), String> {
     }
 }
 
+pub const READ_ONLY: &str = " read-only";
 pub const MAX_FRAME_BYTES: usize = 4 << 20;
 pub const MAX_NAME_BYTES: usize = 64;
 /// Volumes of one tenant.
@@ -272,11 +273,17 @@ pub fn check_name(name: &str) -> Result<(), Failure> {
 }
 
 impl Request {
-    /// Whether a read-only credential may send it. A packet could ask another run to write.
+    /// Whether a read-only credential may send it. Its `Open` only learns which session to resume. A packet could ask another run to write.
     pub fn only_reads(&self) -> bool {
         matches!(
             self,
-            Self::List | Self::Confirm { .. } | Self::Attach { replaces: None, .. } | Self::Records { .. }
+            Self::List
+                | Self::Open { .. }
+                | Self::Resume { .. }
+                | Self::Fetch { .. }
+                | Self::Confirm { .. }
+                | Self::Attach { .. }
+                | Self::Records { .. }
         )
     }
 

@@ -72,7 +72,7 @@ impl Customers {
     /// It lacks the secret.
     fn login(&self, name: &TenantName) -> Login {
         let (addresses, ca) = (vec![self.address.clone()], self.ca.clone());
-        Login { addresses, ca, tenant: name.to_string(), secret: String::new() }
+        Login { addresses, ca, tenant: name.to_string(), secret: String::new(), secret_file: None }
     }
 
     /// Kills every program, once the storm is over.

@@ -18,7 +18,7 @@ use std::{
 
 use keelbox_enclave::{Arrived, Charge, Error, Exhausted, FREE_BYTES, LedgerTime, Pending, Session, Shed};
 use keelbox_machine::Rare;
-use keelbox_volume::Guard;
+use keelbox_volume::{Guard, protocol::READ_ONLY};
 use tokio::time::Instant;
 use tokio_util::sync::{ReusableBoxFuture, WaitForCancellationFutureOwned};
 
@@ -330,7 +330,8 @@ impl Runner {
             }
             Kind::Volumes => {
                 let level = self.session().machine().levels.standing().in_force();
-                self.answer(1, Answer::one(Reply::Encoded(format!("+OK {level}\r\n").into())))
+                let rights = if self.session().is_read_only() { READ_ONLY } else { "" };
+                self.answer(1, Answer::one(Reply::Encoded(format!("+OK {level}{rights}\r\n").into())))
             }
             Kind::Login => self.change_secret(),
             Kind::Unwatch | Kind::Unsubscribe | Kind::Resubscribe => self.answer(1, Answer::one(Reply::OK)),

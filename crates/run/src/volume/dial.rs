@@ -7,7 +7,7 @@ use keelbox_machine::{
     Machine, Stream,
     level::{Level, Mismatch},
 };
-use keelbox_volume::protocol::{self, MAX_FRAME_BYTES, Reply, Request};
+use keelbox_volume::protocol::{self, MAX_FRAME_BYTES, READ_ONLY, Reply, Request};
 use parking_lot::Mutex;
 use rustls::{
     ClientConfig, RootCertStore,
@@ -32,6 +32,7 @@ const FIRST_CONTACT_LIMIT: Duration = Duration::from_secs(15);
 /// TLS would otherwise read the socket once for each record of 16 KiB.
 const RECEIVE_BYTES: usize = 256 << 10;
 const MAX_LINE_BYTES: usize = 16 << 10;
+const WRONG_SECRET: &str = "the secret is wrong or has been replaced, or there is no such tenant";
 
 /// Why a connection ended.
 pub enum End {
@@ -81,6 +82,8 @@ pub struct Dialer {
     pub machine: Machine,
     /// Why the last connection or attempt ended, unless the fleet has answered since.
     pub trouble: Arc<Mutex<Option<String>>>,
+    /// Known from the first login on.
+    pub is_read_only: Option<bool>,
     login: Login,
     tls: TlsConnector,
     /// Attempts that have failed. It picks the address.
@@ -112,6 +115,7 @@ impl Dialer {
             machine,
             trouble: Arc::default(),
             widths: vec![1; login.addresses.len()],
+            is_read_only: None,
             login,
             tls: Arc::new(config).into(),
             failures: 0,
@@ -198,6 +202,19 @@ impl Dialer {
         &self.login.addresses[self.failures % self.login.addresses.len()]
     }
 
+    /// The file is read only once the secret has ended, so one that is being written does no harm.
+    async fn authenticate(&mut self, stream: &mut Stream) -> Result<(), End> {
+        let Login { tenant, secret, secret_file, .. } = &mut self.login;
+        match (command(stream, &["AUTH", tenant, secret]).await, secret_file) {
+            (Err(End::Lost(Lost(why))), Some(path)) if why == WRONG_SECRET => {
+                *secret = crate::secret::read(path)
+                    .map_err(|error| End::Lost(Lost(format!("{why}; {error:#}"))))?;
+                command(stream, &["AUTH", tenant, secret]).await.map(drop)
+            }
+            (outcome, _) => outcome.map(drop),
+        }
+    }
+
     async fn log_in(&mut self) -> Result<Connection, End> {
         let address = &self.address().to_owned();
         let host = address.rsplit_once(':').map(|(host, _)| host.trim_matches(['[', ']']).to_owned());
@@ -212,9 +229,14 @@ impl Dialer {
         let host = hosts.get(turn % self.widths[index]).unwrap_or(address);
         let socket = BufReader::with_capacity(RECEIVE_BYTES, self.machine.net.connect(host).await?);
         let mut stream: Stream = Box::new(self.tls.connect(name, socket).await?);
-        command(&mut stream, &["AUTH", &self.login.tenant, &self.login.secret]).await?;
+        self.authenticate(&mut stream).await?;
         let (levels, own) = (&self.machine.levels, self.machine.levels.standing());
         let said = command(&mut stream, &["KEELBOX.VOLUMES", &own.newest.to_string()]).await?;
+        let is_read_only = said.ends_with(READ_ONLY);
+        if *self.is_read_only.get_or_insert(is_read_only) != is_read_only {
+            return Err(End::Lost(Lost("of the old secret and the new one, only one is read-only".into())));
+        }
+        let said = said.trim_end_matches(READ_ONLY);
         let fleet = Level(said.parse().map_err(|_| End::Retry("the host does not say its level".into()))?);
         // A host that has just started may not have heard of the last upgrade.
         if fleet < own.oldest {
@@ -241,9 +263,7 @@ async fn command(stream: &mut Stream, words: &[&str]) -> Result<String, End> {
     let lost = |why: String| Err(End::Lost(Lost(why)));
     match line.trim_end().split_once(' ').unwrap_or((line.trim_end(), "")) {
         ("+OK", rest) => Ok(rest.into()),
-        ("-WRONGPASS", _) => {
-            lost("the secret is wrong or has been replaced, or there is no such tenant".into())
-        }
+        ("-WRONGPASS", _) => lost(WRONG_SECRET.into()),
         ("-SUSPENDED", why) => lost(why.into()),
         ("-REFUSED", why) => lost(format!("the tenant is refused: {why}")),
         ("-ERR", why) => lost(format!("the host does not serve this version of volumes: {why}")),

@@ -45,6 +45,8 @@ pub struct Link {
     /// The session that it has taken the volume from, until an owner has been told.
     replaces: Option<SessionId>,
     pub has_evicted_a_run: bool,
+    /// With a read-only credential, the state of the volume that it reads.
+    looks_at: Option<SessionId>,
 }
 
 impl From<Diverged> for End {
@@ -69,6 +71,7 @@ impl Link {
             session: SessionId([0; 16]),
             replaces: terms.succeeds,
             has_evicted_a_run: false,
+            looks_at: None,
             terms,
         };
         let connection = match link.terms.volume.clone() {
@@ -78,6 +81,12 @@ impl Link {
                 link.connect().await?
             }
         };
+        if link.dialer.is_read_only == Some(true) && link.terms.has_peers {
+            return Err(Lost(
+                "a read-only credential can neither --link nor --serve, since another run could write for it"
+                    .into(),
+            ));
+        }
         link.dialer.never_give_up();
         Ok((link, connection))
     }
@@ -101,6 +110,9 @@ impl Link {
                         Err(end) => self.connect_after(end).await,
                     };
                 };
+                if self.dialer.is_read_only == Some(true) {
+                    return self.look_at(current).await;
+                }
                 if self.terms.succeeds.is_some() && !current.is_some_and(|it| tried.lock().contains(&it)) {
                     return Err(if current.is_some() { Failure::TakenOver } else { Failure::Deleted }.into());
                 }
@@ -119,6 +131,14 @@ impl Link {
             };
             self.dialer.note_end(end)?;
         }
+    }
+
+    async fn look_at(&mut self, state: Option<SessionId>) -> Result<Connection, Lost> {
+        let missing = || Lost("there is no such volume, and a read-only credential cannot make one".into());
+        (self.looks_at, self.replaces) = (Some(state.ok_or_else(missing)?), None);
+        self.session = SessionId(self.dialer.machine.random());
+        self.shared.state.lock().store.is_read_only = true;
+        self.connect().await
     }
 
     async fn ask(&self, connection: &mut Connection, request: &Request) -> Result<Reply, End> {
@@ -160,7 +180,7 @@ impl Link {
     async fn connect(&mut self) -> Result<Connection, Lost> {
         loop {
             let request = match self.terms.volume.clone() {
-                Some(name) => Request::Resume { name, session: self.session },
+                Some(name) => Request::Resume { name, session: self.looks_at.unwrap_or(self.session) },
                 None => self.attach(),
             };
             let (mut connection, reply) = self.dialer.connect(|_| request.clone()).await?;

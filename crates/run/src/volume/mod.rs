@@ -19,6 +19,7 @@ pub mod tree;
 use std::{
     collections::{BTreeSet, VecDeque},
     io,
+    path::PathBuf,
     pin::Pin,
     sync::Arc,
     task::{Context, Poll},
@@ -72,6 +73,8 @@ pub struct Login {
     pub ca: Vec<u8>,
     pub tenant: String,
     pub secret: String,
+    /// Where to find the next secret, once that one has ended.
+    pub secret_file: Option<PathBuf>,
 }
 
 /// What a run asks of its tenant.
@@ -81,6 +84,8 @@ pub struct Terms {
     pub volume: Option<String>,
     /// Whether it has lanes to the records or to other runs.
     pub is_early: bool,
+    /// Whether it has any to other runs.
+    pub has_peers: bool,
     /// The ports that those runs may call.
     pub served: BTreeSet<u16>,
     /// It takes the volume only from this session.

@@ -124,8 +124,13 @@ fn open(
     login: &Login,
     volume: Option<&str>,
 ) -> impl Future<Output = Result<Volume, Lost>> + use<> {
-    let terms =
-        Terms { volume: volume.map(Into::into), is_early: true, served: [PORT].into(), succeeds: None };
+    let terms = Terms {
+        volume: volume.map(Into::into),
+        is_early: true,
+        has_peers: true,
+        served: [PORT].into(),
+        succeeds: None,
+    };
     Volume::open(machine.clone(), login.clone(), terms, Limits::default())
 }
 

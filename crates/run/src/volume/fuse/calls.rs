@@ -204,6 +204,7 @@ impl Filesystem for Mount {
     fn open(&self, _: &Request, inode: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
         let access = Access::of(flags.0);
         let open = move |tree: &mut Tree| {
+            access.writes().then(|| tree.store.require_writable()).transpose()?;
             let written = access.writes().then(|| tree.inode(inode.0)).transpose()?;
             tree.mounted.handles.open(inode.0, access);
             tree.mounted.has_used_time |= access.writes();

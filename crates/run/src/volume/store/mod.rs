@@ -97,6 +97,7 @@ pub struct Store {
     window_moved: CancellationToken,
     /// The link has something new to send.
     pub has_news: bool,
+    pub(super) is_read_only: bool,
 }
 
 impl Store {
@@ -116,6 +117,7 @@ impl Store {
             gaps: BTreeMap::new(),
             window_moved: CancellationToken::new(),
             has_news: false,
+            is_read_only: false,
         }
     }
 
@@ -224,6 +226,7 @@ impl Store {
     /// Lets a call change the volume, and add `new_bytes` to it. After this nothing can fail it, so the program
     /// never learns of an error too late.
     pub fn admit(&mut self, new_bytes: usize) -> Result<(), Stop> {
+        self.require_writable()?;
         if self.held_bytes >= self.window_bytes {
             self.seal();
             return Err(Stop::Wait(self.window_moved.clone()));
@@ -236,6 +239,10 @@ impl Store {
             self.grace_used_bytes = 0;
         }
         Ok(())
+    }
+
+    pub fn require_writable(&self) -> Result<(), Stop> {
+        if self.is_read_only { Err(Errno::ROFS.into()) } else { Ok(()) }
     }
 
     /// Writes a row, or deletes it.
