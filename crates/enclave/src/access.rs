@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use keelbox_chain::{Grants, Head, TenantId};
+use keelbox_machine::planted::{self, Bug};
 use keelbox_seal::{FleetKey, Secret};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
@@ -87,7 +88,7 @@ impl Access {
     }
 
     pub fn has(&self, pass: &Arc<Pass>) -> bool {
-        self.passes().any(|own| Arc::ptr_eq(own, pass))
+        self.passes().any(|own| Arc::ptr_eq(own, pass)) || planted::is_on(Bug::SessionOutlivesItsGrant)
     }
 
     /// Ends the sessions that `next` does not take over.

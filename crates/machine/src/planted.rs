@@ -87,6 +87,8 @@ pub enum Bug {
     NamesakeIsDeleted,
     /// A node starts on any disk.
     EveryDiskIsOwn,
+    /// A generation takes the sessions of the one before it, whatever its fence grants.
+    SessionOutlivesItsGrant,
     LifetimeStartsAtTimeLastHeard,
     AliveByTimeLastHeard,
     ChangeAppliedTwice,

@@ -9,6 +9,7 @@ mod clocks;
 mod clones;
 mod disks;
 mod failover;
+mod grants;
 mod greedy;
 mod hosts;
 mod ledger;
@@ -80,6 +81,8 @@ pub enum Fault {
     GiveUpReplica,
     ReplaceReplica,
     RevokeAdministrator,
+    RevokeCredential,
+    Suspend,
 }
 
 impl Fault {
@@ -163,6 +166,8 @@ impl Fault {
             Fault::RotateSecret => tenants::rotate_secret(episode).await,
             Fault::DeleteTenant => tenants::delete(episode).await,
             Fault::RevokeAdministrator => administrators::revoke(episode).await,
+            Fault::RevokeCredential => grants::revoke_credential(episode).await,
+            Fault::Suspend => grants::suspend(episode).await,
             Fault::Storm => Box::pin(storm(episode)).await,
             Fault::WrongClock => clocks::set_wrong(episode).await,
             Fault::Greedy => greedy::play(episode).await,

@@ -8,6 +8,7 @@ mod administrators;
 mod creation;
 mod first_draft;
 mod forced_ledger;
+mod grants;
 mod large_tenants;
 mod leftovers;
 mod log;
