@@ -85,8 +85,7 @@ pub(crate) struct Boot<'a> {
 
 impl<'a> Boot<'a> {
     pub fn new(entry: &'a Entry, head: &Head) -> Result<Self, BootError> {
-        let key =
-            entry.env.keys.unseal_key(head.tenant(), &head.descriptor().sealed_key).map_err(unsealable)?;
+        let key = entry.env.keys.key_of(head).map_err(unsealable)?;
         let folder = entry.env.store.folder(&entry.name, head.tenant(), &key);
         Ok(Self { entry, key, folder, yields: false, is_durable: false })
     }

@@ -91,7 +91,7 @@ impl Host {
     /// The folder of the tenant that `head` is of, unless its key is not this fleet's.
     pub fn folder(&self, head: &Head) -> Option<Folder> {
         let descriptor = head.descriptor();
-        let key = self.keys.unseal_key(head.tenant(), &descriptor.sealed_key).ok()?;
+        let key = self.keys.key_of(head).ok()?;
         Some(self.log.store().folder(&descriptor.name, head.tenant(), &key))
     }
 

@@ -4,7 +4,7 @@ use std::fmt;
 
 use aws_lc_rs::constant_time;
 use bytes::Bytes;
-use keelbox_chain::{Head, HostName, SegmentId, SigningKey, TenantId};
+use keelbox_chain::{Head, HostName, Label, SegmentId, SigningKey, TenantId};
 use keelbox_machine::Machine;
 use serde::{Deserialize, Serialize};
 
@@ -78,7 +78,7 @@ impl From<String> for Secret {
     }
 }
 
-/// Shared by all enclaves of a fleet, so that any of them can take over any tenant.
+/// Shared by all enclaves of a fleet, so that any of them can take over any tenant. Only this type opens what a fence seals.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct FleetKey([u8; 32]);
 
@@ -121,6 +121,19 @@ impl FleetKey {
     pub fn unseal_secret(&self, tenant: TenantId, sealed: &[u8]) -> Result<Secret, Error> {
         let plain = envelope::unseal(&self.0, &purpose("secret", tenant), sealed)?;
         String::from_utf8(plain).map(Secret).map_err(|_| Error::Malformed("a tenant's secret"))
+    }
+
+    pub fn key_of(&self, head: &Head) -> Result<TenantKey, Error> {
+        self.unseal_key(head.tenant(), &head.descriptor().sealed_key)
+    }
+
+    /// The tenant's own.
+    pub fn secret_of(&self, head: &Head) -> Result<Secret, Error> {
+        self.unseal_secret(head.tenant(), &head.descriptor().sealed_secret)
+    }
+
+    pub fn credential_of(&self, head: &Head, label: &Label) -> Option<Result<Secret, Error>> {
+        Some(self.unseal_secret(head.tenant(), &head.descriptor().grants.credential(label)?.sealed_secret))
     }
 
     /// The tenant's own secret and then its credentials', each with whether it is read-only.

@@ -140,7 +140,7 @@ impl Env {
     pub async fn look_beyond(&self, head: Head) -> Result<Beyond, Error> {
         let head = checked(head)?;
         let (name, tenant) = (head.descriptor().name.clone(), head.tenant());
-        let key = self.keys.unseal_key(tenant, &head.descriptor().sealed_key);
+        let key = self.keys.key_of(&head);
         let key =
             key.map_err(|_| Error::Refused(format!("that head of {name} was not made by this fleet")))?;
         // An owner that has outlasted the ledger must not acknowledge a commit that comes after this look.

@@ -20,11 +20,7 @@ impl Env {
     ) -> Result<(), Error> {
         let head = checked(kept.head().clone())?;
         let name = &head.descriptor().name;
-        let key = self
-            .keys
-            .unseal_key(head.tenant(), &head.descriptor().sealed_key)
-            .ok()
-            .map(|key| key.signing_key());
+        let key = self.keys.key_of(&head).ok().map(|key| key.signing_key());
         // A head names its own public key, so its signatures prove nothing until that is seen to be the tenant's.
         let key = key
             .filter(|key| key.public_key() == head.descriptor().public_key)

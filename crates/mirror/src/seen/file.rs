@@ -242,7 +242,7 @@ impl HeadsFile {
 
     fn mac(&self, lineage: &Lineage) -> Option<[u8; 32]> {
         let head = lineage.head();
-        let key = self.keys.unseal_key(head.tenant(), &head.descriptor().sealed_key).ok()?;
+        let key = self.keys.key_of(head).ok()?;
         // The fence's hash covers the generations that it names, so an entry of format 1 needs no other MAC.
         let mut message = [head.fence.hash().0, head.last.hash().0].concat();
         if *lineage != Lineage::of(head) {

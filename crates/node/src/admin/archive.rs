@@ -86,7 +86,7 @@ impl Supplier {
         // One replica's wrong clock must not date a point far ahead.
         let until =
             if until <= session.time() + keelbox_enclave::MAX_DOUBT { until } else { session.now().await? };
-        let key = env.keys.unseal_key(id, &head.descriptor().sealed_key).map_err(unsealable)?;
+        let key = env.keys.key_of(&head).map_err(unsealable)?;
         let times = [time, until].map(|time| time.as_millis());
         let point = Point::sign(head, version, needs, times, &key.signing_key());
         Ok(ArchiveReply::Copy(chunks, Reached::Point(Box::new(point))))

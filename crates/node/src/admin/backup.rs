@@ -39,8 +39,7 @@ async fn send_all(
     caller.confirm(enclave.env(), Some(name)).await?;
     let (machine, pinned) = (enclave.machine(), enclave.pin(name).await?);
     let head = pinned.head.clone();
-    let key =
-        enclave.env().keys.unseal_key(head.tenant(), &head.descriptor().sealed_key).map_err(unsealable)?;
+    let key = enclave.env().keys.key_of(&head).map_err(unsealable)?;
     // Every frame is authenticated as it is read, and a position has one legal value, so the prefixes that an
     // opened version needs are that version.
     let version = head.version();

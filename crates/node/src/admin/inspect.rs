@@ -77,7 +77,7 @@ async fn open(env: &Env, folder: Folder, head: Head) -> Result<Result<Vec<Extent
 
 fn folder_of(env: &Env, head: &Head) -> Result<Folder, Error> {
     let descriptor = head.descriptor();
-    let key = env.keys.unseal_key(head.tenant(), &descriptor.sealed_key).map_err(unsealable)?;
+    let key = env.keys.key_of(head).map_err(unsealable)?;
     Ok(env.store.folder(&descriptor.name, head.tenant(), &key))
 }
 

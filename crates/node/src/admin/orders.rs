@@ -45,8 +45,7 @@ pub(super) async fn obey(
             return Ok(Outcome::Usage(report(&placer, &changes).await, counts));
         }
         Order::Secrets(heads) => {
-            let unseal =
-                |head: &Head| env.keys.unseal_secret(head.tenant(), &head.descriptor().sealed_secret);
+            let unseal = |head: &Head| env.keys.secret_of(head);
             return heads
                 .iter()
                 .map(unseal)
@@ -55,9 +54,8 @@ pub(super) async fn obey(
                 .map_err(unsealable);
         }
         Order::CredentialSecret(head, label) => {
-            let credential = head.descriptor().grants.credential(&label).ok_or(Error::WrongSecret)?;
             let secret =
-                env.keys.unseal_secret(head.tenant(), &credential.sealed_secret).map_err(unsealable)?;
+                env.keys.credential_of(&head, &label).ok_or(Error::WrongSecret)?.map_err(unsealable)?;
             return Ok(Outcome::Secrets(vec![secret]));
         }
         Order::Inspect(head) => return inspect(env, head).await,
@@ -205,7 +203,7 @@ async fn amend_from_outside(
     let head = checked(frozen.ok_or(Error::NoSuchTenant)?)?;
     let mut descriptor = head.descriptor().clone();
     apply(change, env, generation, &head, &mut descriptor)?;
-    let key = env.keys.unseal_key(tenant, &descriptor.sealed_key).map_err(unsealable)?;
+    let key = env.keys.key_of(&head).map_err(unsealable)?;
     let fence = head.next_fence(kind_of(change), descriptor, env.machine.random(), &key.signing_key());
     let fence = env.stamped(fence, asked_by, &key.signing_key());
     match env.append_fence(&fence, None).await? {

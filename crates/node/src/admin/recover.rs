@@ -84,7 +84,7 @@ impl Recoverer {
         // It is never published. It only carries the new key to a mirror.
         let draft = enclave.new_tenant(name, secret, *quota_bytes, mirrors, None);
         let draft = Head { fence: draft.clone(), last: draft };
-        let key = env.keys.unseal_key(draft.tenant(), &draft.descriptor().sealed_key).map_err(unsealable)?;
+        let key = env.keys.key_of(&draft).map_err(unsealable)?;
         // Entries may name the generations and versions that wrote them, so neither number is used again.
         let generation = source.head().generation().number.saturating_add(1);
         let placed =
@@ -114,7 +114,7 @@ impl Recoverer {
 /// The source's key, if that very key has signed it.
 fn key_of(env: &Env, source: &Source) -> Result<TenantKey, Error> {
     let head = source.head();
-    let key = env.keys.unseal_key(head.tenant(), &head.descriptor().sealed_key).map_err(|_| {
+    let key = env.keys.key_of(head).map_err(|_| {
         Error::Refused("it is of another fleet: only hosts with the same authority.toml can open it".into())
     })?;
     let verified = match source {

@@ -95,7 +95,7 @@ impl Restorer {
         self.authorised(&head, &checked(backup.clone())?, authorisation)?;
         replies.send(&Ok(())).await.map_err(link_failed)?;
 
-        let key = env.keys.unseal_key(head.tenant(), &head.descriptor().sealed_key).map_err(unsealable)?;
+        let key = env.keys.key_of(&head).map_err(unsealable)?;
         let opened = unpack(env, scratch, (&backup, &key), backup.version(), orders).await?;
         let (generation, after) = (head.generation().number + 1, head.version().number);
         let placed = Placed::copy(&self.placer, opened, (&head, &key), generation, after).await?;
@@ -128,7 +128,7 @@ impl Restorer {
         {
             return Err(Error::Refused("the backup is of another tenant with the same name".into()));
         }
-        let secret = self.enclave.env().keys.unseal_secret(head.tenant(), &head.descriptor().sealed_secret);
+        let secret = self.enclave.env().keys.secret_of(head);
         if RestoreRequest::new(head, backup).is_authorised(&secret.map_err(unsealable)?, authorisation) {
             Ok(())
         } else {

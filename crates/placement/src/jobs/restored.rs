@@ -76,8 +76,7 @@ impl Placer {
 
     pub(crate) async fn verify_copy(&self, head: &Head, version: Version) -> Result<(), String> {
         let (env, descriptor) = (&self.env, head.descriptor());
-        let key =
-            env.keys.unseal_key(head.tenant(), &descriptor.sealed_key).map_err(|error| error.to_string())?;
+        let key = env.keys.key_of(head).map_err(|error| error.to_string())?;
         let folder = env.store.folder(&descriptor.name, head.tenant(), &key);
         let verified = async {
             let opened = Arc::new(env.machine.blocking(move || folder.open(&version)).await?);
