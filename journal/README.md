@@ -120,6 +120,7 @@ what is true now, and [the architecture page](../docs/internals/architecture.md#
 | [volume-one-cache](volume-one-cache.md) | A file has one cache, the kernel's. This replaces the design before |
 | [volume-kernels](volume-kernels.md) | Which tests of volumes have run on older kernels |
 | [program-speed](program-speed.md) | Where a program's time goes: each call is a wake-up |
+| [volume-small-writes](volume-small-writes.md) | A small write is two calls, and why it cannot be one |
 | [output-gate](output-gate.md) | Output is delayed but not slowed, and a close counts as output |
 | [early-answers](early-answers.md) | A tenant's programs share one gate. A position is only a generation, and a planned end leaves a mark |
 | [held-output](held-output.md) | Room for held output, stopping a stalled run, and deleting a large volume |

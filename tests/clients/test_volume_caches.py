@@ -352,3 +352,42 @@ def test_a_write_that_drops_a_set_id_bit_shows_it(runner: Runner) -> None:
     script = "touch f; chmod 4755 f; stat -c %a f; echo x >> f; stat -c %a f"
     command = ["setpriv", "--bounding-set=-fsetid"] if os.geteuid() == 0 else []
     assert runner.output([*command, "sh", "-ec", script]).split() == ["4755", "755"]
+
+
+@pytest.mark.parametrize("onlookers", [0, 2])
+def test_blocks_are_exact_after_every_write(runner: Runner, onlookers: int) -> None:
+    source = f"""
+import os
+file, blocks = os.open('log', os.O_WRONLY | os.O_CREAT), 0
+for _ in range({onlookers}):
+    if os.fork() == 0:
+        while os.stat('log'):
+            os.sched_yield()
+for turn in range(500):
+    for _ in range(1 + turn % 3):
+        blocks += os.write(file, b'x' * 4096) // 4096
+    assert os.fstat(file).st_blocks == 8 * blocks
+    if turn == 250:
+        os.ftruncate(file, 1 << 30)
+"""
+    runner.output(python(source))
+
+
+def test_a_large_write_gets_the_room_of_a_file_that_was_just_deleted(runner: Runner) -> None:
+    """The output keeps the collector waiting for the written file's lock, and it has the deleted one open."""
+    source = """
+import os, time
+if os.fork() == 0:
+    while os.write(2, b'.'):
+        time.sleep(0.0005)
+data = bytes(120 << 20)
+others = [os.open(str(name), os.O_CREAT | os.O_WRONLY) for name in range(900)]
+files = [os.open(name, os.O_CREAT | os.O_WRONLY) for name in 'abc']
+for name, file in zip('abc', files):
+    assert os.write(file, data) == len(data)
+    os.unlink(name)
+    os.close(file)
+"""
+    runner.fleet.admin("tenant", "set-quota", runner.tenant.name, "230MiB")
+    status, _, errors = runner.finish(python(source))
+    assert status == 0, errors.replace(".", "")

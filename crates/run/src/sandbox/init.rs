@@ -55,8 +55,10 @@ fn run(plan: &Plan, orders: Channel, events: &Channel, syncs: [Channel; 4]) -> R
     let mount_home = plan.has_volume.then(home::mount_later).transpose()?;
     launch.left_out = machine.keep_fresh()?;
     let explain = |error: &io::Error| launch.cannot_run(&plan.command, error);
-    if plan.is_rehearsed {
+    if plan.has_volume {
         probe::probe(probe_fuse, events)?;
+    }
+    if plan.is_rehearsed {
         rehearsal::rehearse(understudy, rehearsal_fuse, guard, events, explain)?;
     }
     let listeners = network::set_up(plan)?;

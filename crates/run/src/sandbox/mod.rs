@@ -146,8 +146,10 @@ impl Sandbox {
         let ([syncer, dropper], flusher) = ([syncs, drops].map(Syncer), Flusher::start(flushes)?);
         let sandbox = Self { pid, init, orders: orders.into(), events };
         sandbox.orders.lock().send(&Order::Proceed, None)?;
-        if plan.is_rehearsed {
+        if plan.has_volume {
             serve_probe(sandbox.next_descriptor()?)?;
+        }
+        if plan.is_rehearsed {
             sandbox.check_command(preview)?;
         }
         let mut next = || sandbox.next_descriptor();

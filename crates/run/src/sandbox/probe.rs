@@ -1,6 +1,6 @@
 //! Tries the habits of the kernel on which a volume rests, since a version number does not tell them.
 //!
-//! It mounts a filesystem of one file, as a volume is mounted, which [`crate::volume::serve_probe`] serves.
+//! It mounts a filesystem of two files, as a volume is mounted, which [`crate::volume::serve_probe`] serves.
 
 use super::channel::{Channel, Event};
 use super::{VOLUME, root, syncer};
@@ -24,6 +24,9 @@ pub const STORED: usize = 1;
 pub const PUNCHED: usize = 2;
 pub const FILE_BYTES: usize = 3;
 
+/// The second file, with which the server learns whether it must tell the kernel of new blocks.
+pub const SPARSE_NAME: &str = "sparse";
+
 /// Call it in the sandbox's root, before the privileges are dropped. It sends `fuse` to be served.
 pub fn probe(fuse: File, events: &Channel) -> Result<()> {
     let mount_and_try = || {
@@ -32,12 +35,22 @@ pub fn probe(fuse: File, events: &Channel) -> Result<()> {
         root::mount_fuse(&fuse, Path::new(VOLUME))?;
         events.send(&Event::Descriptor, Some(fuse.as_fd()))?;
         drop(fuse);
+        look_after_a_store(&Path::new(VOLUME).join(SPARSE_NAME))?;
         try_habits(&Path::new(VOLUME).join("file"))
     };
     let tried = thread::scope(|scope| {
         thread::Builder::new().spawn_scoped(scope, mount_and_try)?.join().expect("it does not panic")
     });
     tried.context("a volume would not be safe on this kernel")
+}
+
+fn look_after_a_store(path: &Path) -> Result<()> {
+    let file = File::options().read(true).write(true).open(path)?;
+    let page = sys::SharedPage::of(file.as_fd())?;
+    page.store(STORED, 1);
+    file.metadata()?;
+    sys::write_back(file.as_fd(), 0, FILE_BYTES as u64)?;
+    Ok(file.metadata().map(drop)?)
 }
 
 fn try_habits(path: &Path) -> Result<()> {

@@ -6,6 +6,7 @@ use rustix::fs::{self, OFlags};
 use std::io;
 use std::ops::Range;
 use std::os::fd::{AsFd, OwnedFd};
+use std::sync::LazyLock;
 
 /// One read covers no more.
 const MAX_CALL_BYTES: u64 = 1 << 30;
@@ -40,10 +41,14 @@ pub fn read(file: OwnedFd, Range { start, end }: Range<u64>) -> io::Result<Vec<u
 /// Before 6.16, Linux writes back copies, and counts a page as written once its copy is queued. Allowing for that is safe
 /// on any kernel, but is slower, and takes a handle that can read, which breaks a lease.
 pub fn copies_pages() -> bool {
-    let system = rustix::system::uname();
-    let release = system.release().to_string_lossy();
-    let mut numbers = release.split(|it: char| !it.is_ascii_digit()).map(|it| it.parse().unwrap_or(0_u32));
-    (numbers.next(), numbers.next()) < (Some(6), Some(16))
+    static COPIES: LazyLock<bool> = LazyLock::new(|| {
+        let system = rustix::system::uname();
+        let release = system.release().to_string_lossy();
+        let mut numbers =
+            release.split(|it: char| !it.is_ascii_digit()).map(|it| it.parse().unwrap_or(0_u32));
+        (numbers.next(), numbers.next()) < (Some(6), Some(16))
+    });
+    *COPIES
 }
 
 /// A direct read first waits for the copies in its range, and takes no lock if there are none.

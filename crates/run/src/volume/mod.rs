@@ -17,6 +17,7 @@ pub mod store;
 pub mod tree;
 
 use std::{
+    cell::LazyCell,
     collections::{BTreeSet, VecDeque},
     io,
     path::PathBuf,
@@ -349,8 +350,10 @@ impl Shared {
             clippy::disallowed_methods,
             reason = "a program compares its files' times with its own clock"
         )]
-        let now = clock.as_ref().map_or_else(|| self.machine.wall_time().into(), KernelsClock::now);
-        let result = body(&mut Tree { store, mounted, now });
+        let now = LazyCell::new(|| {
+            clock.as_ref().map_or_else(|| self.machine.wall_time().into(), KernelsClock::now)
+        });
+        let result = body(&mut Tree { store, mounted, clock: &|| *now });
         if std::mem::take(&mut mounted.has_used_time)
             && let Some(clock) = clock
         {
@@ -367,7 +370,7 @@ impl Shared {
     }
 
     fn note_room(&self, state: &mut State) {
-        let is_short = state.store.is_room_short();
+        let is_short = fuse::room::is_short(&state.store, &state.mounted);
         if std::mem::replace(&mut state.was_room_short, is_short) != is_short {
             self.is_room_short.send_replace(is_short);
         }

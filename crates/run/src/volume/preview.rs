@@ -198,7 +198,7 @@ impl Reader {
             match body(&mut Tree {
                 store: &mut self.store,
                 mounted: &mut self.mounted,
-                now: Default::default(),
+                clock: &Default::default,
             }) {
                 Ok(value) => return Ok(value),
                 Err(Stop::Wait(until)) => {

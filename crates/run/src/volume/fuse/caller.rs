@@ -10,9 +10,11 @@ use std::{
     time::Duration,
 };
 
+use parking_lot::Mutex;
 use rustix::fs::{Mode, OFlags, openat};
-use tokio::runtime::Handle;
+use tokio::{runtime::Handle, time::Instant};
 
+use super::spin;
 use crate::sandbox;
 
 /// A thread shows its call only once it has gone to sleep, which it is about to unless it waits for a processor.
@@ -35,11 +37,19 @@ pub enum Doing {
     Unknown,
 }
 
-/// The sandbox's `/proc`.
 #[derive(Clone)]
-pub struct Callers(pub Arc<OwnedFd>);
+pub struct Callers {
+    /// The sandbox's `/proc`.
+    processes: Arc<OwnedFd>,
+    /// The thread that was looked at last, and its `syscall`. Opening that takes longer than reading it.
+    last: Arc<Mutex<Option<(u32, File)>>>,
+}
 
 impl Callers {
+    pub fn new(processes: OwnedFd) -> Self {
+        Self { processes: processes.into(), last: Arc::default() }
+    }
+
     pub async fn doing(&self, thread: u32) -> Doing {
         self.try_doing(thread).await.unwrap_or(Doing::Unknown)
     }
@@ -81,7 +91,7 @@ impl Callers {
         let mut line = [0; 256];
         loop {
             for _ in 0..QUICK_LOOKS {
-                let len = rustix::io::read(self.open(thread, "syscall").ok()?, &mut line[..]).ok()?;
+                let len = self.read_call(thread, &mut line).ok()?;
                 if !line[..len].starts_with(b"running") {
                     return parse_call(&line[..len]);
                 }
@@ -89,6 +99,16 @@ impl Callers {
             }
             tokio::time::sleep(PAUSE).await;
         }
+    }
+
+    fn read_call(&self, thread: u32, line: &mut [u8]) -> io::Result<usize> {
+        let kept = self.last.lock().take().filter(|(last, _)| *last == thread);
+        let mut read = |file: File| file.read_at(line, 0).map(|len| (len, file));
+        // That fails if the number has passed to another thread.
+        let again = kept.and_then(|(_, file)| read(file).ok());
+        let (len, file) = again.map_or_else(|| read(self.open(thread, "syscall")?), Ok)?;
+        *self.last.lock() = Some((thread, file));
+        Ok(len)
     }
 
     /// An array of `iovec` in the thread's memory.
@@ -107,12 +127,17 @@ impl Callers {
         name: &'static str,
         read: impl FnOnce(File) -> io::Result<Vec<u8>> + Send + 'static,
     ) -> Option<Vec<u8>> {
-        let callers = self.clone();
-        Handle::current().spawn_blocking(move || read(callers.open(thread, name)?)).await.ok()?.ok()
+        let (callers, began) = (self.clone(), Instant::now());
+        let read = Handle::current().spawn_blocking(move || read(callers.open(thread, name)?));
+        // Going to sleep would cost two more wake-ups.
+        while !read.is_finished() && began.elapsed() < spin::LIMIT {
+            thread::yield_now();
+        }
+        read.await.ok()?.ok()
     }
 
     fn open(&self, thread: u32, name: &str) -> io::Result<File> {
-        Ok(openat(&self.0, format!("{thread}/{name}"), OFlags::CLOEXEC, Mode::empty())?.into())
+        Ok(openat(&self.processes, format!("{thread}/{name}"), OFlags::CLOEXEC, Mode::empty())?.into())
     }
 }
 

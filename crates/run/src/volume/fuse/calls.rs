@@ -20,7 +20,7 @@ use rustix::{fs, io::Errno};
 use super::{
     FOREVER, GENERATION, Mount, Reply, access, back_door,
     convert::{self, attributes, bytes, entry_kind, new_inode},
-    give_attributes, give_entry, handle, reference, room, show,
+    describe, give_attributes, give_entry, handle, reference, room, show,
 };
 use crate::volume::tree::{
     Access, Allocate, BLOCK_BYTES, MAX_NAME_BYTES, NewInode, Tree,
@@ -40,7 +40,7 @@ impl Filesystem for Mount {
         let find = move |tree: &mut Tree| {
             let found = tree.lookup(parent.0, &name)?.map(|found| reference(tree, found));
             // Unlike `ENOENT`, the number 0 lets the kernel remember that there is no such name.
-            Ok(found.unwrap_or_else(|| show(tree, 0, &Inode::default())))
+            Ok(found.unwrap_or_else(|| describe(tree, 0, &Inode::default())))
         };
         self.call(reply, find, give_entry);
     }
@@ -64,7 +64,10 @@ impl Filesystem for Mount {
                 if let Some(handle) = handle {
                     served.admit_caller(thread, inode.0, access(handle)).await?;
                 }
-                served.volume.call(|tree| tree.inode(inode.0).map(|it| show(tree, inode.0, &it))).await
+                served
+                    .volume
+                    .call(|tree| tree.inode(inode.0).map(|it| show(tree, inode.0, &it, Some(thread))))
+                    .await
             };
             reply.give(shown.await, give_attributes);
         });
@@ -75,12 +78,21 @@ impl Filesystem for Mount {
         _: &Request,
         inode: INodeNo,
         new: SetAttr,
-        _: Option<FileHandle>,
+        handle: Option<FileHandle>,
         _: bool,
         reply: ReplyAttr,
     ) {
         let set = convert::set_inode(&new);
-        let change = move |tree: &mut Tree| tree.set_inode(inode.0, set).map(|it| show(tree, inode.0, &it));
+        // The kernel sends a written file's times with a handle, and ignores the attributes in our answer.
+        let is_write_back = handle.is_some() && set.has_only_a_writes_times();
+        let change = move |tree: &mut Tree| {
+            let changed = tree.set_inode(inode.0, set)?;
+            Ok(if is_write_back {
+                describe(tree, inode.0, &changed)
+            } else {
+                show(tree, inode.0, &changed, None)
+            })
+        };
         self.start(|served| async move {
             if set.size.is_none() {
                 return reply.give(served.change(change).await, give_attributes);
@@ -207,6 +219,8 @@ impl Filesystem for Mount {
             access.writes().then(|| tree.store.require_writable()).transpose()?;
             let written = access.writes().then(|| tree.inode(inode.0)).transpose()?;
             tree.mounted.handles.open(inode.0, access);
+            // Until a file is open for writing, nobody notes who has been told of it.
+            tree.mounted.handles.note_shown(inode.0, None);
             tree.mounted.has_used_time |= access.writes();
             Ok(room::must_ask(tree, inode.0) || written.is_some_and(|it| it.size == 0))
         };

@@ -19,7 +19,7 @@ mod direct;
 mod earlier_stores;
 mod pages;
 mod probe;
-mod room;
+pub(super) mod room;
 mod spin;
 mod tail;
 
@@ -86,7 +86,7 @@ impl Device {
             Arc::new(Served {
                 volume,
                 kernel: self.session.notifier(),
-                callers: Callers(self.processes.into()),
+                callers: Callers::new(self.processes),
                 dropper: Arc::new(self.dropper.into()),
                 flusher: self.flusher.into(),
                 markers: watch::Sender::default(),
@@ -168,7 +168,13 @@ struct Shown {
 impl Served {
     async fn change<T>(&self, body: impl FnMut(&mut Tree) -> Result<T, Stop>) -> Result<T, Errno> {
         self.await_earlier_stores().await?;
-        self.volume.call(body).await
+        let is_short = || *self.volume.shared.is_room_short.borrow();
+        let (was_short, changed) = (is_short(), self.volume.call(body).await);
+        // The caller's very next write may need the room of what it has just deleted.
+        if !was_short && is_short() {
+            self.make_writers_ask();
+        }
+        changed
     }
 
     /// Makes the kernel ask for attributes before it next uses them.
@@ -242,9 +248,10 @@ impl Mount {
     ) {
         let (name, access) = (name.map(bytes), Access::of(flags.0));
         let make = move |tree: &mut Tree| {
-            let made = tree.make(parent.0, name.as_ref(), &new)?;
-            tree.mounted.handles.open(made.0, access);
-            Ok(reference(tree, made))
+            let (number, made) = tree.make(parent.0, name.as_ref(), &new)?;
+            tree.mounted.handles.open(number, access);
+            tree.reference(number);
+            Ok(describe(tree, number, &made))
         };
         self.alter(reply, make, move |reply, Shown { attributes, lasts }| {
             let (handle, flags) = (handle(access), FopenFlags::FOPEN_KEEP_CACHE);
@@ -314,10 +321,17 @@ fn give_attributes(reply: ReplyAttr, Shown { attributes, lasts }: Shown) {
 /// Notes that the kernel is given the inode, and gives what it is told of it.
 fn reference(tree: &mut Tree, (number, inode): (u64, Inode)) -> Shown {
     tree.reference(number);
-    show(tree, number, &inode)
+    show(tree, number, &inode, None)
 }
 
-fn show(tree: &Tree, number: u64, inode: &Inode) -> Shown {
+/// `thread` is the one that asks, where that is at hand.
+fn show(tree: &mut Tree, number: u64, inode: &Inode, thread: Option<u32>) -> Shown {
+    tree.mounted.handles.note_shown(number, thread);
+    describe(tree, number, inode)
+}
+
+/// For an answer that cannot be overtaken by a write to the file, or whose attributes the kernel ignores.
+fn describe(tree: &Tree, number: u64, inode: &Inode) -> Shown {
     let mut attributes = convert::attributes(number, inode);
     let handles = &tree.mounted.handles;
     // `tar` does not read a file that has no blocks, and a first write shows before we hear of it.

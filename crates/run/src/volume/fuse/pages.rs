@@ -10,7 +10,7 @@ use bytes::Bytes;
 use fuser::RequestId;
 use rustix::io::Errno;
 
-use super::{Served, room};
+use super::{Served, probe, room};
 use crate::{
     sandbox::syncer::Order,
     volume::{
@@ -25,11 +25,15 @@ const MANY_PINS: usize = 16;
 impl Served {
     /// The pages may have been read already, so the run ends if they cannot be kept.
     pub(super) async fn write_pages(&self, inode: u64, offset: u64, data: Bytes) -> Result<(), Errno> {
-        let _turn = self.turn_at(inode, offset).await?;
+        let _turn = self.turn_for(inode, offset, data.len() as u64).await?;
         self.volume.shared.state.lock().store.note_arrival(inode, data.len());
         let write = |tree: &mut Tree| {
             let has_more_blocks = tree.write(inode, offset, &data)?;
-            Ok(has_more_blocks || room::must_ask(tree, inode))
+            // Our notice expires all attributes, so the next write has to ask for them. The kernel's own expires only the
+            // blocks, but may not keep out an answer of ours that another thread has yet to take in.
+            let needs_notice = has_more_blocks
+                && (tree.mounted.handles.take_onlookers(inode) || !probe::kernel_expires_blocks());
+            Ok(needs_notice || room::must_ask(tree, inode))
         };
         let must_expire = self.volume.call(write).await.inspect_err(|&errno| {
             let why = match errno {

@@ -1,6 +1,13 @@
-//! Serves the one file with which [`crate::sandbox::probe`] tries the kernel.
+//! Serves the files with which [`crate::sandbox::probe`] tries the kernel.
 
-use std::{ffi::OsStr, io, os::fd::OwnedFd, thread, time::Duration};
+use std::{
+    ffi::OsStr,
+    io,
+    os::fd::OwnedFd,
+    sync::atomic::{AtomicBool, Ordering::SeqCst},
+    thread,
+    time::Duration,
+};
 
 use fuser::{
     Config, Errno, FileAttr, FileHandle, Filesystem, FopenFlags, INodeNo, KernelConfig, LockOwner, OpenFlags,
@@ -10,13 +17,23 @@ use fuser::{
 use parking_lot::Mutex;
 use rustix::{fs::FileType, process};
 
-use super::{GENERATION, back_door, convert};
+use super::{FOREVER, GENERATION, back_door, convert};
 use crate::{
-    sandbox::probe::{ARRIVED, FILE_BYTES, PUNCHED},
+    sandbox::probe::{ARRIVED, FILE_BYTES, PUNCHED, SPARSE_NAME},
     volume::tree::format::Inode,
 };
 
 const FILE: INodeNo = INodeNo(2);
+/// It has no blocks, and its attributes last.
+const SPARSE: INodeNo = INodeNo(3);
+
+static IS_SPARSE_WRITTEN: AtomicBool = AtomicBool::new(false);
+static EXPIRES_BLOCKS: AtomicBool = AtomicBool::new(false);
+
+/// Whether the kernel has been seen to ask anew for a file's blocks, after a write-back that may have added some.
+pub fn kernel_expires_blocks() -> bool {
+    EXPIRES_BLOCKS.load(SeqCst)
+}
 
 /// On a thread of its own, until it is unmounted.
 pub fn serve_probe(device: OwnedFd) -> io::Result<()> {
@@ -28,13 +45,18 @@ pub fn serve_probe(device: OwnedFd) -> io::Result<()> {
 struct Probe(Mutex<[u8; FILE_BYTES]>);
 
 fn attributes(number: INodeNo) -> FileAttr {
-    let kind = if number == FILE { FileType::RegularFile } else { FileType::Directory };
+    let kind = if number == INodeNo::ROOT { FileType::Directory } else { FileType::RegularFile };
     let (mode, uid, gid) =
         (kind.as_raw_mode() | 0o700, process::geteuid().as_raw(), process::getegid().as_raw());
-    convert::attributes(
+    let attributes = convert::attributes(
         number.0,
         &Inode { mode, uid, gid, links: 1, size: FILE_BYTES as u64, ..Inode::default() },
-    )
+    );
+    FileAttr { blocks: if number == SPARSE { 0 } else { attributes.blocks }, ..attributes }
+}
+
+fn lasts(number: INodeNo) -> Duration {
+    if number == SPARSE { FOREVER } else { Duration::ZERO }
 }
 
 impl Filesystem for Probe {
@@ -42,15 +64,17 @@ impl Filesystem for Probe {
         super::agree_on_features(config)
     }
 
-    fn lookup(&self, _: &Request, _: INodeNo, _: &OsStr, reply: ReplyEntry) {
-        reply.entry(&Duration::ZERO, &attributes(FILE), GENERATION);
+    fn lookup(&self, _: &Request, _: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        let inode = if name == SPARSE_NAME { SPARSE } else { FILE };
+        reply.entry(&lasts(inode), &attributes(inode), GENERATION);
     }
 
     fn getattr(&self, _: &Request, inode: INodeNo, handle: Option<FileHandle>, reply: ReplyAttr) {
         if handle.is_some() && self.0.lock()[PUNCHED] == 1 {
             return reply.error(Errno::ENOSPC);
         }
-        reply.attr(&Duration::ZERO, &attributes(inode));
+        EXPIRES_BLOCKS.fetch_or(inode == SPARSE && IS_SPARSE_WRITTEN.load(SeqCst), SeqCst);
+        reply.attr(&lasts(inode), &attributes(inode));
     }
 
     fn setattr(
@@ -90,7 +114,7 @@ impl Filesystem for Probe {
     fn write(
         &self,
         _: &Request,
-        _: INodeNo,
+        inode: INodeNo,
         _: FileHandle,
         offset: u64,
         data: &[u8],
@@ -99,7 +123,11 @@ impl Filesystem for Probe {
         _: Option<LockOwner>,
         reply: ReplyWrite,
     ) {
-        self.0.lock().iter_mut().skip(offset as usize).zip(data).for_each(|(old, new)| *old = *new);
+        if inode == SPARSE {
+            IS_SPARSE_WRITTEN.store(true, SeqCst);
+        } else {
+            self.0.lock().iter_mut().skip(offset as usize).zip(data).for_each(|(old, new)| *old = *new);
+        }
         reply.written(data.len() as u32);
     }
 

@@ -12,16 +12,31 @@
 
 use std::sync::Arc;
 
+use keelbox_volume::protocol::AMPLE_BYTES;
 use rustix::io::Errno;
 
 use super::{Served, caller::Doing};
-use crate::volume::tree::{Access, BLOCK_BYTES, Tree};
+use crate::volume::{
+    store::Store,
+    tree::{Access, BLOCK_BYTES, Mounted, Tree},
+};
 
 pub const CAPABILITIES: &str = "security.capability";
 
+/// A copy does not show its length, and nor does a caller that we may not look at. They are stopped within this margin.
+const SHORT_BYTES: u64 = 64 << 20;
+/// Linux cuts every write short at 2 GiB.
+const ANY_WRITE_BYTES: u64 = AMPLE_BYTES / 4 * 3;
+
+/// A write that needs the room of deleted files waits for the collector to close them. So it must ask before it has its
+/// file's lock, for which the collector may wait.
+pub fn is_short(store: &Store, mounted: &Mounted) -> bool {
+    !store.has_room_for(if mounted.handles.may_free_much() { ANY_WRITE_BYTES } else { SHORT_BYTES })
+}
+
 /// Whether each write to this file must ask first.
 pub fn must_ask(tree: &Tree, number: u64) -> bool {
-    tree.store.is_room_short() && tree.mounted.handles.is_writable(number)
+    is_short(tree.store, tree.mounted) && tree.mounted.handles.is_writable(number)
 }
 
 impl Served {
@@ -45,12 +60,14 @@ impl Served {
             let has_asked = must_ask(tree, inode) && tree.store.promises.has(thread, inode);
             Ok(tree.mounted.handles.is_writable(inode) && !has_asked)
         };
-        if self.volume.call(may_be_unasked).await?
-            && let Doing::Writing(bytes) = self.callers.doing(thread).await
-        {
-            return self.admit_write(thread, inode, bytes).await.map(|()| true);
-        }
-        Ok(false)
+        let looks = self.volume.call(may_be_unasked).await?;
+        let bytes = match if looks { self.callers.doing(thread).await } else { Doing::Unknown } {
+            Doing::Writing(bytes) => Some(bytes),
+            _ => None,
+        };
+        self.volume.shared.state.lock().mounted.handles.note_writer(inode, thread, bytes);
+        let Some(bytes) = bytes else { return Ok(false) };
+        self.admit_write(thread, inode, bytes).await.map(|()| true)
     }
 
     async fn admit_write(&self, thread: u32, inode: u64, bytes: u64) -> Result<(), Errno> {
@@ -74,9 +91,13 @@ impl Served {
         let mut is_short = self.volume.shared.is_room_short.subscribe();
         while is_short.changed().await.is_ok() {
             if *is_short.borrow_and_update() {
-                let files = self.volume.shared.state.lock().mounted.handles.writable();
-                files.into_iter().for_each(|file| self.expire_attributes(file));
+                self.make_writers_ask();
             }
         }
+    }
+
+    pub(super) fn make_writers_ask(&self) {
+        let files = self.volume.shared.state.lock().mounted.handles.writable();
+        files.into_iter().for_each(|file| self.expire_attributes(file));
     }
 }

@@ -10,7 +10,7 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio::time::Instant;
 
 /// Enough for the program to wake up and make its next call. It is the kernel's own limit for polling in a guest.
-const LIMIT: Duration = Duration::from_micros(200);
+pub const LIMIT: Duration = Duration::from_micros(200);
 /// However useless spinning is, it is tried after this many calls. That costs 3 µs a call.
 const MAX_SKIPPED_CALLS: u32 = 64;
 

@@ -1,8 +1,8 @@
 //! Waits for the pages that the kernel has past our end of a file.
 //!
 //! Any `close` or sync starts a write-back beside the writer's own, so the pieces of one append can arrive in any order.
-//! Taken as they came, they would leave a hole for a moment, and a crash would keep it. Only the kernel can tell such a
-//! gap from a hole that the program has made, so no gap is left without its word, however long that takes.
+//! Taken as they came, they would leave a hole for a moment, and a crash would keep it. Unless a write comes in one piece,
+//! only the kernel can tell such a gap from a hole that the program has made. So we wait for its word, however long that takes.
 //!
 //! The kernel may hold the missing pages back until we have answered for the later ones. So those that are slow to come
 //! are read from its cache.
@@ -29,6 +29,21 @@ const PATIENCE: Duration = Duration::from_millis(50);
 const MAX_WAITS: u32 = 1200;
 
 impl Served {
+    /// The turn of these pages. If only one write can be under way, nothing else has grown the file, so it reaches at least
+    /// to their end. If it is no longer than they are, it has nothing before them, and the kernel need not be asked.
+    pub(super) async fn turn_for(
+        &self,
+        inode: u64,
+        offset: u64,
+        len: u64,
+    ) -> Result<MutexGuard<'_, ()>, Errno> {
+        let sole_write = self.volume.shared.state.lock().mounted.handles.sole_write_bytes(inode);
+        if sole_write.is_some_and(|bytes| bytes <= len) {
+            return Ok(self.page_writes.lock().await);
+        }
+        self.turn_at(inode, offset).await
+    }
+
     /// Takes a turn among the writes of pages, once we have all of the file that lies before `offset`. Call it only while
     /// the file cannot be truncated: for a write-back, or a call that holds the file's lock.
     pub(super) async fn turn_at(&self, inode: u64, offset: u64) -> Result<MutexGuard<'_, ()>, Errno> {

@@ -14,7 +14,7 @@ use std::{collections::BTreeMap, ops::Range};
 
 pub use batch::{Batch, MAX_CALL_PUNCH_BYTES, MAX_CALL_STEPS};
 use bytes::Bytes;
-use keelbox_volume::protocol::{AMPLE_BYTES, Fetch, Fetched, MAX_RUN_BYTES, Usage, WINDOW_BYTES};
+use keelbox_volume::protocol::{Fetch, Fetched, MAX_RUN_BYTES, Usage, WINDOW_BYTES};
 use rustix::io::Errno;
 use tokio_util::sync::CancellationToken;
 
@@ -28,8 +28,6 @@ use super::client::{Client, Diverged};
 
 /// Rows that one miss brings in. Files that were made together are neighbours, and are often used together.
 const FETCH_ROWS: u16 = 128;
-/// With less room than this, each write asks before it begins. Linux cuts every write short at 2 GiB.
-const SHORT_ROOM_BYTES: u64 = AMPLE_BYTES / 4 * 3;
 /// Writes that were admitted side by side, or just before others took the room, may fill this much of holes past it.
 const GRACE_BYTES: usize = MAX_RUN_BYTES;
 
@@ -183,10 +181,6 @@ impl Store {
     /// Whether this many bytes more are sure to fit under the quota.
     pub fn has_room_for(&self, bytes: u64) -> bool {
         bytes.saturating_add(self.growth_bytes + self.promises.bytes()) <= self.room_bytes
-    }
-
-    pub fn is_room_short(&self) -> bool {
-        !self.has_room_for(SHORT_ROOM_BYTES)
     }
 
     /// Like [`Self::admit`], for a write whose pages come later. Until then no other call gets its room.

@@ -31,6 +31,13 @@ pub struct SetInode {
     pub changed: Option<Time>,
 }
 
+impl SetInode {
+    pub(in crate::volume) fn has_only_a_writes_times(&self) -> bool {
+        (self.permissions, self.uid, self.gid, self.size) == (None, None, None, None)
+            && self.accessed.is_none()
+    }
+}
+
 impl Tree<'_> {
     pub fn set_inode(&mut self, number: u64, set: SetInode) -> Result<Inode, Stop> {
         let mut inode = self.inode(number)?;
@@ -43,11 +50,9 @@ impl Tree<'_> {
             self.mounted.handles.undated.remove(&number);
         }
         // If a write's time moved the clock, each write would have a new one to send.
-        let has_only_times = (set.permissions, set.uid, set.gid, set.size) == (None, None, None, None);
-        let may_be_write =
-            has_only_times && set.accessed.is_none() && self.mounted.handles.is_writable(number);
+        let may_be_write = set.has_only_a_writes_times() && self.mounted.handles.is_writable(number);
         self.mounted.has_used_time |= !may_be_write;
-        let time = |new: Option<Option<Time>>, old| new.map_or(old, |new| new.unwrap_or(self.now));
+        let time = |new: Option<Option<Time>>, old| new.map_or(old, |new| new.unwrap_or_else(|| self.now()));
         let permissions = set.permissions.unwrap_or(inode.mode) & PERMISSION_BITS;
         let inode = Inode {
             mode: inode.mode & !PERMISSION_BITS | permissions,
@@ -55,7 +60,7 @@ impl Tree<'_> {
             gid: set.gid.unwrap_or(inode.gid),
             accessed: time(set.accessed, inode.accessed),
             modified: time(set.modified, inode.modified),
-            changed: set.changed.unwrap_or(self.now),
+            changed: set.changed.unwrap_or_else(|| self.now()),
             ..inode
         };
         self.store_inode(number, &inode);

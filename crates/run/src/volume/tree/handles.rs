@@ -4,11 +4,15 @@
 //! written back before the last such handle is released.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, HashMap, HashSet},
+    collections::{BTreeMap, BTreeSet, HashMap},
     ops::Range,
 };
 
 use super::{edges::Edges, format::Time, holes::Holes};
+
+/// So few deleted files, of so many bytes together, are within what the count of room may be off by anyway.
+const FEW_UNLINKED: usize = 16;
+const FEW_UNLINKED_BYTES: u64 = 1 << 20;
 
 /// What a handle was opened for, numbered as in the flags of `open`.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -37,8 +41,8 @@ pub struct Handles {
     readers: HashMap<u64, u64>,
     /// For each file of which a hole has been read: where the kernel surely has no such page to store into.
     unread: HashMap<u64, Holes>,
-    /// Files with bytes and no links, which have yet to be freed.
-    pub(super) unlinked: HashSet<u64>,
+    /// Files with bytes and no links, which have yet to be freed, and their sizes.
+    pub(super) unlinked: HashMap<u64, u64>,
     /// Names that one lookup behind the back door will find, and their inodes.
     pub(super) aliases: HashMap<u64, u64>,
     last_alias: u64,
@@ -54,6 +58,26 @@ struct Writable {
     mappable_handles: u64,
     /// What a punch that is under way has done so far.
     punched: Option<Range<u64>>,
+    /// Those that may have begun a write. A thread's earlier ones have returned, so their pages have arrived.
+    writers: Threads,
+    /// The length of the latest write, if it is known.
+    write_bytes: Option<u64>,
+    /// Those that have been told the file's attributes since it last gained a block.
+    told: Threads,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Threads {
+    #[default]
+    None,
+    One(u32),
+    Any,
+}
+
+impl Threads {
+    fn add(&mut self, other: Self) {
+        *self = if [Self::None, other].contains(self) { other } else { Self::Any };
+    }
 }
 
 impl Handles {
@@ -122,6 +146,33 @@ impl Handles {
         self.writable.get(&number).is_some_and(|file| file.mappable_handles > 0)
     }
 
+    pub fn note_writer(&mut self, number: u64, thread: u32, bytes: Option<u64>) {
+        let Some(file) = self.writable.get_mut(&number) else { return };
+        file.writers.add(Threads::One(thread));
+        file.write_bytes = bytes;
+    }
+
+    /// The length of the only write that can be under way, if there is such a one.
+    pub fn sole_write_bytes(&self, number: u64) -> Option<u64> {
+        self.writable.get(&number).filter(|file| file.writers != Threads::Any)?.write_bytes
+    }
+
+    /// The kernel is told the file's attributes, for this thread or an unknown one.
+    pub fn note_shown(&mut self, number: u64, thread: Option<u32>) {
+        self.writable
+            .entry(number)
+            .and_modify(|file| file.told.add(thread.map_or(Threads::Any, Threads::One)));
+    }
+
+    /// Whether any thread but the file's only writer has been told its attributes since this was last called.
+    pub fn take_onlookers(&mut self, number: u64) -> bool {
+        let Some(file) = self.writable.get_mut(&number) else { return true };
+        match std::mem::take(&mut file.told) {
+            Threads::None => false,
+            told => told == Threads::Any || told != file.writers,
+        }
+    }
+
     /// Whether a hole may have been stored into.
     pub fn may_hide_stores(&self, number: u64) -> bool {
         self.is_mappable(number) && self.unread.contains_key(&number)
@@ -166,13 +217,18 @@ impl Handles {
 
     /// Whether a file has been deleted and closed, and the kernel is about to let go of it.
     pub fn is_freeing(&self) -> bool {
-        self.unlinked.iter().any(|number| !self.is_writable(*number) && !self.readers.contains_key(number))
+        self.unlinked.keys().any(|number| !self.is_writable(*number) && !self.readers.contains_key(number))
+    }
+
+    pub fn may_free_much(&self) -> bool {
+        let bytes = || self.unlinked.values().copied().fold(0, u64::saturating_add);
+        self.unlinked.len() > FEW_UNLINKED || bytes() > FEW_UNLINKED_BYTES
     }
 
     /// Something other than a handle holds those files, so they are not worth waiting for again.
     pub fn stop_awaiting_frees(&mut self) {
         self.unlinked
-            .retain(|number| self.writable.contains_key(number) || self.readers.contains_key(number));
+            .retain(|number, _| self.writable.contains_key(number) || self.readers.contains_key(number));
     }
 
     /// A new one each time, since the kernel remembers that the last one has gone.

@@ -39,7 +39,8 @@ pub struct Mounted {
 pub struct Tree<'a> {
     pub(super) store: &'a mut Store,
     pub(super) mounted: &'a mut Mounted,
-    pub(super) now: Time,
+    /// It gives the same time throughout a call. Most calls need none, and reading it takes two system calls.
+    pub(super) clock: &'a dyn Fn() -> Time,
 }
 
 impl Mounted {
@@ -58,7 +59,7 @@ impl Tree<'_> {
     /// Reads the superblock, or makes a root with this owner. A volume that is new, or of format 1, gets a home folder.
     pub(super) fn mount(&mut self, uid: u32, gid: u32) -> Result<(), Stop> {
         let root = if !self.read_superblock()? {
-            let root = Inode { accessed: self.now, modified: self.now, ..Inode::root(uid, gid) };
+            let root = Inode { accessed: self.now(), modified: self.now(), ..Inode::root(uid, gid) };
             self.add_inode(&root);
             root
         } else if self.mounted.superblock.format < FORMAT {
@@ -68,7 +69,7 @@ impl Tree<'_> {
         };
         self.mounted.superblock.format = FORMAT;
         let home = Inode::root(root.uid, root.gid);
-        self.add_inode_as(HOME, &Inode { accessed: self.now, modified: self.now, parent: HOME, ..home });
+        self.add_inode_as(HOME, &Inode { accessed: self.now(), modified: self.now(), parent: HOME, ..home });
         Ok(())
     }
 
@@ -145,8 +146,12 @@ impl Tree<'_> {
         Ok(found.map(|(key, _)| format::rest_number(&key)).transpose()?)
     }
 
+    fn now(&self) -> Time {
+        (self.clock)()
+    }
+
     fn blank_inode(&self) -> Inode {
-        Inode { accessed: self.now, modified: self.now, changed: self.now, ..Inode::default() }
+        Inode { accessed: self.now(), modified: self.now(), changed: self.now(), ..Inode::default() }
     }
 
     fn add_inode(&mut self, inode: &Inode) -> u64 {
@@ -164,15 +169,15 @@ impl Tree<'_> {
 
     /// Stores an inode that has changed now.
     fn put_inode(&mut self, number: u64, inode: &mut Inode) {
-        inode.changed = self.now;
+        inode.changed = self.now();
         self.mounted.has_used_time = true;
         self.store_inode(number, inode);
     }
 
     /// Stores an inode whose bytes have changed. The kernel keeps its times, and sends them if they have moved.
     fn store_written(&mut self, number: u64, inode: &Inode) {
-        if inode.modified != self.now {
-            self.mounted.handles.undated.insert(number, self.now);
+        if inode.modified != self.now() {
+            self.mounted.handles.undated.insert(number, self.now());
         }
         self.store_inode(number, inode);
     }
@@ -183,7 +188,7 @@ impl Tree<'_> {
         if inode.links == 0 {
             self.store.set(key(VOLUME, Part::Orphan, &number.to_be_bytes()), Some(Default::default()));
             if inode.kind() == FileType::RegularFile && inode.size > 0 {
-                self.mounted.handles.unlinked.insert(number);
+                self.mounted.handles.unlinked.insert(number, inode.size);
             }
         }
     }

@@ -226,7 +226,7 @@ impl Tree<'_> {
     }
 
     fn put_directory(&mut self, number: u64, inode: Inode) {
-        self.put_inode(number, &mut Inode { modified: self.now, ..inode });
+        self.put_inode(number, &mut Inode { modified: self.now(), ..inode });
     }
 }
 
