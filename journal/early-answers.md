@@ -70,3 +70,20 @@ An `INCR` took 37 µs of processor time in the run and 65 at the owner, with one
 That a page takes one trip is a count, and does not depend on the load: with the ledger 300 ms away it took 320 ms, and 330 through a relay.
 Each reply of PostgreSQL's waits for one round of the collector, since it has files open for writing. Those rounds took about 1 ms of processor time for each page. The collector's usual rest of 1 ms would have
 come between every two queries, so after such a round it rests only as long as the round took.
+
+## Hand-offs
+
+A page was traced with `perf`, which slows it. A Redis call wakes four threads in turn: the run, the owner, the run and the program. A query of PostgreSQL in another run wakes twelve, three of them for the collector's round, which took 0.3 to 0.5 ms.
+A relay adds two to each. No timer lay on the path. The round cannot be skipped, since Linux does not tell FUSE which files are mapped.
+
+`early-spinning.patch` has the variants that were tried, with a script that times them. These are `INCR`s a second from a development build, on four cores that were never idle.
+
+| Variant | At the owner | Through a relay |
+|---|---|---|
+| As it is | 4,280, 5,060, 4,090 | 2,500, 2,780, 1,840 |
+| The run has one thread | 4,050, 4,700, 5,310 | 2,480, 3,930, 2,130 |
+| That thread also spins for 200 µs after each piece | 3,650, 5,930, 6,970 | 2,270, 2,280, 2,500 |
+| It yields its processor while it spins | 3,340, 3,360, 2,970 | 1,900, 2,220, 2,460 |
+| The same, for 600 µs | 2,040, 1,810, 2,190 | 1,840, 1,530, 1,660 |
+
+None was taken. Spinning is meant to save the waking of an idle processor, and it has not been timed on an idle machine.
