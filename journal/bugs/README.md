@@ -248,6 +248,7 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B315](B315-reinstate-succeeds-with-no-host.md) | `reinstate --yes` exited 0 with no host answering | fixed |
 | [B316](B316-usage-misses-a-size.md) | `usage` gave no size for a healthy tenant | fixed |
 | [B317](B317-restored-replica-was-not-synced.md) | A replica's restored disk was lost in the next power cut | fixed |
+| [B318](B318-a-pause-put-the-time-ahead.md) | A pause could put a lone replica's time ahead | fixed |
 | [B320](B320-emptied-witness-files-pass-for-whole.md) | A witness's files that have lost their ends pass for whole | fixed |
 | [B321](B321-locks-pass-the-gate.md) | A program's locks on the machine's files show before the gate | fixed |
 | [B322](B322-a-relay-bills-nothing-that-it-drops.md) | Bytes that a relay does not pass on are not billed | fixed |

@@ -7,7 +7,7 @@
 //!
 //! If a majority of the wall clocks fall behind the log's time, the estimate goes on from that at half speed.
 
-use std::{cmp::Reverse, time::Duration};
+use std::{cmp::Reverse, ops::Range, time::Duration};
 
 use keelbox_ledger_client::{Reading, majority_reaches};
 use serde::{Deserialize, Serialize};
@@ -72,9 +72,16 @@ impl Clock {
         self.samples[member].is_some_and(|it| it.answered >= since && now - it.asked < SAMPLE_LIFETIME)
     }
 
-    /// Moves on to `now`. `logged` is the log's time, once that covers all that was committed before this start.
-    pub fn advance(&mut self, now: Instant, own: Clocks, logged: Option<LedgerTime>) -> Option<Setting> {
-        self.answered(self.me, own, now, now);
+    /// Moves on to the end of `span`, within which `own` was read. `logged` is the log's time, once that covers all
+    /// that was committed before this start.
+    pub fn advance(
+        &mut self,
+        span: Range<Instant>,
+        own: Clocks,
+        logged: Option<LedgerTime>,
+    ) -> Option<Setting> {
+        let now = span.end;
+        self.answered(self.me, own, span.start, now);
         let elapsed = now.saturating_duration_since(self.at);
         self.at += elapsed;
         self.estimate += elapsed;
@@ -156,7 +163,7 @@ mod tests {
                 };
                 (1..errors.len())
                     .for_each(|peer| self.clock.answered(peer, clocks(peer), self.now, self.now));
-                let setting = self.clock.advance(self.now, clocks(0), Some(self.logged)).unwrap();
+                let setting = self.clock.advance(self.now..self.now, clocks(0), Some(self.logged)).unwrap();
                 assert!(setting.estimate >= self.logged.since_epoch());
             }
             self.clock.estimate.as_millis() as i64 - self.truth
@@ -176,6 +183,20 @@ mod tests {
                 errors[wrong] = error;
                 (0..20).for_each(|_| assert_eq!(rig.second(&errors), 0, "{errors:?} of {members}"));
             }
+        }
+    }
+
+    #[test]
+    fn a_pause_beside_the_reading_of_a_lone_wall_clock_changes_nothing() {
+        for paused_before in [0, 300] {
+            let mut rig = Rig::new(1);
+            let own = Clocks {
+                wall: duration(START_MILLIS + paused_before),
+                estimate: None,
+                reading: Reading::UNKNOWN,
+            };
+            let setting = rig.clock.advance(rig.now..rig.now + duration(300), own, Some(rig.logged)).unwrap();
+            assert_eq!(setting.estimate, duration(START_MILLIS) + (setting.at - rig.now));
         }
     }
 

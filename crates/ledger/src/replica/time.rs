@@ -63,7 +63,8 @@ impl Incarnation {
         let has_caught_up = self.witnessing.initialized() || self.leader.borrow().is_some();
         let mut clock = self.clock.lock();
         let logged = has_caught_up.then(|| self.store.state.lock().stored.time);
-        if let Some(setting) = clock.advance(Instant::now(), self.clocks(), logged) {
+        let (began, own) = (Instant::now(), self.clocks());
+        if let Some(setting) = clock.advance(began..Instant::now(), own, logged) {
             self.store.dial.set(setting);
         }
     }
