@@ -26,6 +26,7 @@ import operations
 import records
 import rolling
 import roofline
+import sign_ups
 import upkeep
 import volumes
 from commands import bullmq, collection_sizes, command_rates, command_waits, commands_at_peak, script_rates
@@ -59,6 +60,7 @@ CASES: dict[str, Case] = {
     "commands-at-peak": commands_at_peak,
     **upkeep.CASES,
     **operations.CASES,
+    **sign_ups.CASES,
     **rolling.CASES,
     **absences.CASES,
     **archiving.CASES,
@@ -139,7 +141,12 @@ def parse_options() -> Options:
     add("--hosts", type=int, default=30, help="for operator (default: %(default)s)")
     add("--rolled-hosts", type=int, default=9, help="for roll (default: %(default)s)")
     add("--rolled-size", default="500MB", help="what roll stores first (default: %(default)s)")
-    add("--tenants", type=int, default=3333, help="of each host, for million-* (default: %(default)s)")
+    add(
+        "--tenants",
+        type=int,
+        default=3333,
+        help="of each host, for million-* and sign-ups (default: %(default)s)",
+    )
     add("--archived-hosts", type=int, default=18, help="for archive-lag (default: %(default)s)")
     add("--recovered-size", default="4GB", help="for recover (default: %(default)s)")
     add("--stand-ins", type=int, default=ledger.HOSTS, help="hosts for ledger (default: %(default)s)")

@@ -42,6 +42,21 @@ def test_a_mistake_has_its_code(labs: Labs) -> None:
     assert '"error"' not in lab.admin("tenant", "clone", "--json", "--help")
 
 
+def test_a_command_whose_result_is_text_takes_the_flag_too(labs: Labs) -> None:
+    lab = labs.start(hosts=1)
+    said = json.loads(lab.admin("tenant", "set-quota", "t00000", "1GiB", "--json"))
+    assert said == {"message": "The quota of t00000 is 1.0 GiB."}
+    expected = {
+        "tenant set-quota nobody 1GiB": "no_such_tenant",
+        "tenant suspend nobody": "no_such_tenant",
+        "tenant move t00000 --to nowhere": "no_such_host",
+        "tenant delete t00000": "usage",
+        "host drain nowhere": "no_such_host",
+    }
+    assert {words: code_of(lab, words) for words in expected} == expected
+    assert code_of(lab, "ledger force", config="archiver/archiver.toml") == "forbidden"
+
+
 def test_a_failed_recovery_has_its_code(labs: Labs) -> None:
     lab = labs.start(hosts=1)
     archive, backup = Archive.beside(lab), lab.folder / "backup"

@@ -8,10 +8,11 @@ use std::collections::BTreeSet;
 use anyhow::{Result, anyhow, ensure};
 use futures::{FutureExt, future::join_all};
 use keelbox_chain::{Digest, Label};
+use keelbox_ledger_client::protocol::FIRST_GROUP;
 use keelbox_machine::level::Level;
 use keelbox_seal::{Act, Administrator, Decree, Identity, Objection, Peer, Power, Role, Roster};
 use keelbox_wire::{ROSTER_SERVICE, rpc};
-use tokio::time::Instant;
+use tokio::{sync::watch, time::Instant};
 
 use crate::{Admin, Code, Deadline, QUESTION};
 
@@ -37,6 +38,16 @@ impl Admin {
     /// All that there have been, in the order of their labels.
     pub async fn administrators(&self) -> Result<Vec<Administrator>> {
         Ok(self.roster().await?.administrators())
+    }
+
+    /// The roster as it was last heard.
+    pub fn heard_roster(&self) -> watch::Ref<'_, Roster> {
+        self.node.administrators().roster()
+    }
+
+    /// Returns once that has all that was issued before this call.
+    pub async fn refresh_roster(&self) -> Result<()> {
+        self.of_ledger(self.ledger.refresh_roster(FIRST_GROUP)).await
     }
 
     async fn roster(&self) -> Result<Roster> {

@@ -50,11 +50,11 @@ impl Code {
             None => error.downcast_ref(),
         };
         match said {
-            Some(Error::Refused(_)) => Self::Refused,
+            Some(Error::Refused(_) | Error::Quota | Error::TooLarge(_)) => Self::Refused,
             Some(Error::Fenced(_) | Error::TryAgain(_) | Error::Unknown(_)) => Self::Unavailable,
             Some(Error::WrongSecret | Error::Suspended | Error::ReadOnly) => Self::Forbidden,
             Some(Error::NoSuchTenant) => Self::NoSuchTenant,
-            Some(Error::Quota | Error::TooLarge(_)) | None => Self::Failed,
+            None => Self::Failed,
         }
     }
 }

@@ -13,7 +13,7 @@ use keelbox_seal::Power;
 use parking_lot::Mutex;
 use tokio::time::{Duration, Instant, sleep};
 
-use crate::{Admin, Failure, Place, QUESTION, RETRY, gave_up};
+use crate::{Admin, Code, Failure, Place, QUESTION, RETRY, gave_up};
 
 /// A move copies a whole region, so its progress is watched, and the order itself has no deadline to speak of.
 const MOVE: Duration = Duration::from_secs(24 * 3600);
@@ -50,13 +50,17 @@ impl Admin {
             loop {
                 let heard = self.of_ledger(self.ledger.hosts()).await?;
                 let is_draining = heard.iter().any(|info| info.draining && info.owner.host == *host);
-                ensure!(!is_draining, "{host} is drained; `keelbox host resume {host}` ends that");
-                ensure!(!self.is_revoked(host), "{host} is revoked for good");
+                ensure!(
+                    !is_draining,
+                    Code::Refused
+                        .saying(format!("{host} is drained; `keelbox host resume {host}` ends that"))
+                );
+                ensure!(!self.is_revoked(host), Code::Refused.saying(format!("{host} is revoked for good")));
                 let order = Order::MoveHere(name.clone(), self.head(name).await?.generation());
                 match self.order(&self.place_of(host).await?, order, MOVE).await {
                     Ok(_) => return Ok(()),
                     Err(refusal @ Failure::Declined(_, Error::Refused(_) | Error::TooLarge(_))) => {
-                        bail!("cannot move {name}: {refusal}")
+                        bail!(Code::Refused.saying(format!("cannot move {name}: {refusal}")))
                     }
                     Err(failure) => *setback.lock() = failure.to_string(),
                 }
@@ -129,8 +133,8 @@ impl Admin {
             let Remaining { owned, leaving, .. } = remaining;
             ensure!(
                 since.elapsed() < self.patience * DRAIN_PATIENCE,
-                "{host} still owns {owned} tenants and keeps {leaving} other copies, and no bytes are moving; the drain \
-                 carries on, and `keelbox tenant list --host {host}` shows what holds it up"
+                Code::Unavailable.saying(format!("{host} still owns {owned} tenants and keeps {leaving} other copies, and no bytes are moving; the drain \
+                 carries on, and `keelbox tenant list --host {host}` shows what holds it up"))
             );
             sleep(POLL).await;
         }
@@ -140,7 +144,7 @@ impl Admin {
     pub async fn resume(&self, host: &HostName) -> Result<()> {
         self.require(Power::Operate)?;
         self.place_of(host).await?;
-        ensure!(!self.is_revoked(host), "{host} is revoked for good");
+        ensure!(!self.is_revoked(host), Code::Refused.saying(format!("{host} is revoked for good")));
         Ok(self.of_ledger(self.ledger.set_draining(host, false)).await??)
     }
 

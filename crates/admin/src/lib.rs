@@ -8,8 +8,10 @@ mod administrators;
 mod archiving;
 pub mod audit;
 pub mod backup;
+mod canvass;
 pub mod certificate;
 mod code;
+mod create;
 pub mod diagnosis;
 mod grants;
 mod hosts;
@@ -31,6 +33,7 @@ use std::{collections::BTreeMap, pin::pin, time::Duration};
 use anyhow::{Context, Result, anyhow, ensure};
 pub use archiving::ArchiveLink;
 pub use code::{Code, Coded};
+pub use create::{Created, DEFAULT_QUOTA_BYTES, IdempotencyKey, NewTenant, Offers};
 use futures::{Stream, StreamExt, TryStreamExt, future::try_join_all, stream};
 pub use grants::{Issued, Listed};
 pub use hosts::Remaining;
@@ -39,7 +42,7 @@ use keelbox_enclave::{
     Error,
     admin::{HostReport, ORDERS_SERVICE, Order, Outcome},
 };
-use keelbox_ledger_client::{ClientConfig, HistoryError};
+use keelbox_ledger_client::{ClientConfig, HistoryError, HostInfo};
 use keelbox_machine::Machine;
 use keelbox_seal::{Identity, LedgerLayout, Peer, Role};
 use keelbox_wire::{Node, rpc};
@@ -47,7 +50,7 @@ use parking_lot::Mutex;
 pub use recover::{Contents, Supply};
 pub use restore::Restored;
 pub use revoke::Checked;
-pub use tenants::{Credentials, DEFAULT_QUOTA_BYTES, Offers};
+pub use tenants::Credentials;
 use tokio::{
     sync::OnceCell,
     time::{Instant, sleep, timeout},
@@ -95,6 +98,7 @@ pub struct Admin {
     /// How many hosts should keep each tenant, if the fleet file is known to say.
     copies: Option<usize>,
     sampled_copies: OnceCell<usize>,
+    canvasses: Mutex<canvass::Canvasses>,
     takes_lost_names: bool,
     patience: Duration,
     links: Mutex<BTreeMap<Place, OrderLink>>,
@@ -143,8 +147,19 @@ impl Admin {
         known: Vec<Place>,
         patience: Duration,
     ) -> Result<Self> {
-        let node =
-            Node::new(machine.clone(), identity, BTreeMap::new()).context("the credential is damaged")?;
+        Self::connect_via(BTreeMap::new(), machine, identity, layout, known, patience)
+    }
+
+    /// `via` maps a node's name or address to the address that is really dialled.
+    pub fn connect_via(
+        via: BTreeMap<String, String>,
+        machine: Machine,
+        identity: &Identity,
+        layout: LedgerLayout,
+        known: Vec<Place>,
+        patience: Duration,
+    ) -> Result<Self> {
+        let node = Node::new(machine.clone(), identity, via).context("the credential is damaged")?;
         let ledger = keelbox_ledger_client::Client::start(
             machine.clone(),
             node.clone(),
@@ -159,6 +174,7 @@ impl Admin {
             known,
             copies: None,
             sampled_copies: OnceCell::new(),
+            canvasses: Mutex::default(),
             takes_lost_names: false,
             patience,
             links: Mutex::default(),
@@ -168,6 +184,12 @@ impl Admin {
     /// Without this, the fleet is taken to have the most copies that any host's bundle names.
     pub fn with_copies(self, copies: Option<usize>) -> Self {
         Self { copies, ..self }
+    }
+
+    /// For a process that runs on: it keeps its links to every ledger group, so that no operation waits for them to open.
+    pub fn staying_linked(self) -> Self {
+        self.ledger.attend_all();
+        self
     }
 
     /// With this, a new tenant may take the name of one that the ledger has lost.
@@ -295,12 +317,15 @@ impl Admin {
     /// The hosts that the ledger has just heard from, cell by cell. Draining ones are left out, unless
     /// all are draining.
     async fn live_hosts(&self) -> Result<Vec<Place>> {
-        let mut hosts = self.of_ledger(self.ledger.hosts()).await?;
+        Ok(self.live_among(self.of_ledger(self.ledger.hosts()).await?))
+    }
+
+    fn live_among(&self, mut hosts: Vec<HostInfo>) -> Vec<Place> {
         hosts.retain(|info| info.silence < QUESTION);
         if hosts.iter().any(|info| !info.draining) {
             hosts.retain(|info| !info.draining);
         }
-        Ok(seating::in_cell_order(&hosts, self.copies.unwrap_or(1)))
+        seating::in_cell_order(&hosts, self.copies.unwrap_or(1))
     }
 
     fn random_number(&self) -> usize {

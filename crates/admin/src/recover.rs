@@ -9,7 +9,7 @@ use futures::{
 use keelbox_chain::TenantName;
 use keelbox_enclave::{
     Error,
-    admin::{Creation, RECOVER_SERVICE, RestoreOrder, Source},
+    admin::{Creation, RECOVER_SERVICE, RequestId, RestoreOrder, Source},
 };
 use keelbox_region::Chunk;
 use keelbox_seal::Power;
@@ -71,6 +71,7 @@ impl Admin {
         &self,
         place: &Place,
         creation: Creation,
+        request: Option<RequestId>,
         supply: &Supply<'_>,
     ) -> Result<()> {
         let Contents { source, bytes, chunks } = supply().await.context(Unusable)?;
@@ -85,7 +86,11 @@ impl Admin {
             Ok(Ok(Err(error))) => Err(Failure::Declined(place.host.clone(), error).into()),
             _ => bail!("{} has gone silent", place.host),
         };
-        orders.send(&RestoreOrder::Recover(Box::new((source, creation)))).await?;
+        let order = match request {
+            Some(request) => RestoreOrder::RecoverOnce(Box::new((source, creation)), request),
+            None => RestoreOrder::Recover(Box::new((source, creation))),
+        };
+        orders.send(&order).await?;
         timeout(self.patience, replies.recv()).map(judge).await?;
         self.send_chunks(&mut orders, chunks).await.context(Unusable)?;
         timeout(self.time_to_copy(bytes), replies.recv()).map(judge).await

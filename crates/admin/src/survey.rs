@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use anyhow::{Result, ensure};
 use futures::future::join_all;
 use keelbox_chain::{Head, HostName, Owner, TenantName};
 use keelbox_enclave::admin::{HostReport, TenantReport};
@@ -13,7 +14,7 @@ pub use keelbox_placement::Cell;
 use serde::Serialize;
 use tokio::time::timeout;
 
-use crate::{Admin, Place, QUESTION, leftovers::Leftover};
+use crate::{Admin, Code, Place, QUESTION, leftovers::Leftover};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(into = "&'static str")]
@@ -205,6 +206,24 @@ impl Admin {
             leftovers,
             refusals,
         }
+    }
+
+    /// Every tenant, or those that `host` owns. It fails rather than leave one out.
+    pub async fn tenants(&self, host: Option<&HostName>) -> Result<Vec<TenantStatus>> {
+        let mut survey = self.survey().await;
+        ensure!(
+            survey.complete,
+            Code::Unavailable
+                .saying("the ledger does not answer; `keelbox status` shows what the hosts know")
+        );
+        if let Some(host) = host {
+            ensure!(
+                survey.hosts.iter().any(|it| it.name == *host),
+                Code::NoSuchHost.saying(format!("there is no host named {host}"))
+            );
+        }
+        survey.tenants.retain(|tenant| host.is_none_or(|host| tenant.host == *host));
+        Ok(survey.tenants)
     }
 
     /// The hosts that the ledger hears from, and the fleet file does not have.

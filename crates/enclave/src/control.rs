@@ -5,7 +5,9 @@
 
 use std::{sync::Arc, time::Duration};
 
-use keelbox_chain::{Descriptor, FenceKind, Head, HostName, Label, Record, TenantId, TenantName, Version};
+use keelbox_chain::{
+    Descriptor, Digest, FenceKind, Head, HostName, Label, Origin, Record, TenantId, TenantName, Version,
+};
 use keelbox_region::{Error as RegionError, Extent, Folder, Hold};
 use keelbox_seal::{Secret, TenantKey};
 use tokio::sync::oneshot;
@@ -93,24 +95,11 @@ impl Enclave {
         if let Some(tombstone) = last.as_ref().filter(|head| head.is_deleted()) {
             self.env.ledger.unbar(tombstone).await.map_err(Error::try_again)?;
         }
-        self.create_after(last.map(|head| head.tenant()), name, secret, quota_bytes, mirrors, None).await
+        let creation = self.new_tenant(name, secret, quota_bytes, mirrors, None, None);
+        self.publish_after(last.map(|head| head.tenant()), name, creation).await
     }
 
-    /// As [`create`](Self::create), whatever the ledger has lost, and only if `after` is still the last tenant to have had
-    /// the name.
-    pub async fn create_after(
-        &self,
-        after: Option<TenantId>,
-        name: &TenantName,
-        secret: &Secret,
-        quota_bytes: u64,
-        mirrors: Vec<HostName>,
-        asked_by: Option<&Label>,
-    ) -> Result<Head, Error> {
-        self.publish_after(after, name, self.new_tenant(name, secret, quota_bytes, mirrors, asked_by)).await
-    }
-
-    /// A creation that has yet to be published.
+    /// A creation that has yet to be published. `mark` is [its request's](crate::admin::RequestId::mark).
     pub fn new_tenant(
         &self,
         name: &TenantName,
@@ -118,14 +107,17 @@ impl Enclave {
         quota_bytes: u64,
         mirrors: Vec<HostName>,
         asked_by: Option<&Label>,
+        mark: Option<Digest>,
     ) -> Record {
         let (machine, keys) = (&self.env.machine, &self.env.keys);
         let (id, key) = (TenantId(machine.random()), TenantKey::generate(machine));
         let signing = key.signing_key();
+        let sealed_secret = keys.seal_secret(machine, id, secret);
+        let origin = mark.map(|request| Origin { request, first_secret: Digest::of(&sealed_secret) });
         let descriptor = Descriptor {
             name: name.clone(),
             sealed_key: keys.seal_key(machine, id, &key),
-            sealed_secret: keys.seal_secret(machine, id, secret),
+            sealed_secret,
             public_key: signing.public_key(),
             quota_bytes,
             owner: self.env.me.clone(),
@@ -133,7 +125,7 @@ impl Enclave {
             former: Vec::new(),
             placement: Default::default(),
             grants: Default::default(),
-            origin: None,
+            origin,
         };
         self.env.stamped(Record::create(id, descriptor, machine.random(), &signing), asked_by, &signing)
     }

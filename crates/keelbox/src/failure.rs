@@ -6,7 +6,7 @@ use keelbox_admin::Code;
 use keelbox_archive::Fault;
 use serde_json::json;
 
-use crate::output::say;
+use crate::output::{self, say};
 
 pub fn report(error: &anyhow::Error) {
     let code = match error.downcast_ref() {
@@ -25,8 +25,13 @@ pub fn report_usage(error: &clap::Error) {
 }
 
 fn print(code: Code, message: impl Display) {
+    output::stop_gathering();
     // The command line may not have parsed.
     if std::env::args_os().take_while(|word| word != "--").any(|word| word == "--json") {
-        say!("{}", json!({"error": {"code": code, "message": message.to_string()}}));
+        say!("{}", object(code, message));
     }
+}
+
+pub fn object(code: Code, message: impl Display) -> serde_json::Value {
+    json!({"error": {"code": code, "message": message.to_string()}})
 }

@@ -2,9 +2,11 @@
 #![allow(clippy::disallowed_methods)]
 
 mod allocator;
+mod api;
 mod dev;
 mod failure;
 mod init;
+mod json_flag;
 mod operate;
 mod output;
 mod records;
@@ -13,7 +15,7 @@ mod replica;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use clap::{CommandFactory, Parser, Subcommand};
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 
 /// Storage for enclaves on hostile hosts: an acknowledged write never silently disappears.
 #[derive(Parser)]
@@ -58,6 +60,9 @@ enum Command {
     Hostile(keelbox_hostile::Args),
     #[command(flatten)]
     Operate(operate::Command),
+    /// Serve the operator's commands over HTTPS and JSON
+    #[command(subcommand)]
+    Api(api::Command),
     /// Make the keys and bundles of a fleet of several machines
     Init(init::Args),
     /// Run one host's enclave
@@ -83,7 +88,7 @@ Examples:
 
 fn main() {
     keelbox_node::process::enable_scripts();
-    let cli = Cli::try_parse().inspect_err(failure::report_usage).unwrap_or_else(|error| error.exit());
+    let cli = parse().inspect_err(failure::report_usage).unwrap_or_else(|error| error.exit());
     if let Command::Run(args) = &cli.command {
         let run = keelbox_run::prepare(args);
         keelbox_node::process::main(|| Ok(run()))
@@ -91,6 +96,19 @@ fn main() {
     keelbox_node::process::main(|| {
         run(cli).and_then(|status| output::all_was_said().map(|()| status)).inspect_err(failure::report)
     })
+}
+
+fn commands() -> clap::Command {
+    json_flag::add_to(Cli::command())
+}
+
+fn parse() -> Result<Cli, clap::Error> {
+    let matches = commands().try_get_matches()?;
+    let cli = Cli::from_arg_matches(&matches).map_err(|error| error.format(&mut commands()))?;
+    if json_flag::is_given(&matches) {
+        output::gather_text();
+    }
+    Ok(cli)
 }
 
 fn run(cli: Cli) -> Result<ExitCode> {
@@ -104,6 +122,7 @@ fn run(cli: Cli) -> Result<ExitCode> {
         Command::Records(command) => records::run(&command)?,
         Command::Demo => keelbox_hostile::demo::run()?,
         Command::Operate(command) => return operate::run(&cli.fleet, command),
+        Command::Api(command) => api::run(&cli.fleet, command)?,
         Command::Dev(args) => dev::run(&args)?,
         Command::Delay(args) => dev::delays::run(&args)?,
         Command::Init(args) => init::run(args)?,
@@ -118,7 +137,7 @@ fn run(cli: Cli) -> Result<ExitCode> {
         Command::FormatLedger(files) => replica::format(&files)?,
         Command::Completions { shell } => {
             let mut script = Vec::new();
-            clap_complete::generate(shell, &mut Cli::command(), "keelbox", &mut script);
+            clap_complete::generate(shell, &mut commands(), "keelbox", &mut script);
             output::say!("{}", String::from_utf8(script)?);
         }
     }
@@ -127,7 +146,7 @@ fn run(cli: Cli) -> Result<ExitCode> {
 
 #[test]
 fn the_flags_agree_with_each_other() {
-    Cli::command().debug_assert();
+    commands().debug_assert();
 }
 
 #[test]

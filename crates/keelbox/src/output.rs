@@ -12,6 +12,7 @@ use std::{
 
 use anyhow::{Context, Result, anyhow};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use parking_lot::Mutex;
 use rustix::fs::{OFlags, fcntl_getfl};
 use serde::Serialize;
 
@@ -20,6 +21,9 @@ const UNPRINTED: &str = "cannot print the result";
 
 /// The first failure of [`say!`].
 static FAILURE: OnceLock<io::Error> = OnceLock::new();
+
+/// See [`gather_text`].
+static GATHERED: Mutex<Option<Vec<String>>> = Mutex::new(None);
 
 /// The program was started with no standard output that it can write to.
 static IS_CLOSED: AtomicBool = AtomicBool::new(false);
@@ -46,7 +50,21 @@ fn stdout() -> io::Result<io::Stdout> {
 }
 
 fn print(line: impl Display) -> io::Result<()> {
-    writeln!(stdout()?, "{line}")
+    match &mut *GATHERED.lock() {
+        Some(lines) => lines.push(line.to_string()),
+        None => writeln!(stdout()?, "{line}")?,
+    }
+    Ok(())
+}
+
+/// Keeps the command's text back, for [`all_was_said`] to print as one JSON object.
+pub fn gather_text() {
+    *GATHERED.lock() = Some(Vec::new());
+}
+
+/// For a command that has failed. What it had said goes to standard error.
+pub fn stop_gathering() {
+    GATHERED.lock().take().into_iter().flatten().for_each(|line| eprintln!("{line}"));
 }
 
 /// For a command that must not begin if nobody can see its result.
@@ -69,6 +87,10 @@ pub fn say_line(line: impl Display) {
 }
 
 pub fn all_was_said() -> Result<()> {
+    let gathered = GATHERED.lock().take();
+    if let Some(lines) = gathered {
+        json(&serde_json::json!({"message": lines.join("\n")}))?;
+    }
     FAILURE.get().map_or(Ok(()), |error| Err(anyhow!("{UNPRINTED}: {error}")))
 }
 

@@ -16,10 +16,11 @@ use tokio::time::Instant;
 use crate::{
     Forbidden, HeardTime, Verdict,
     directory::Directory,
-    group::{Group, Surroundings},
+    exchange::TICKS_TO_LEAVE,
+    group::{Group, Request, Surroundings},
     hosts::HostList,
     inquiry::Inquirer,
-    protocol::{Answer, MAX_PAGE_HEADS, Op, Read, Write},
+    protocol::{Answer, HEARTBEAT, MAX_PAGE_HEADS, Op, Read, Write},
 };
 
 #[derive(Clone, Debug, Default)]
@@ -227,6 +228,17 @@ impl Client {
     /// a tenant, and for a few seconds after any call.
     pub fn attends(&self, group: usize) -> bool {
         self.0.groups[group].shared.last_heard.lock().is_some()
+    }
+
+    /// Keeps links to every group, for as long as this client lives.
+    pub fn attend_all(&self) {
+        let client = Arc::downgrade(&self.0);
+        let attend = |client: Arc<Inner>| client.groups.iter().for_each(|it| it.request(Request::Attend));
+        tokio::spawn(async move {
+            while client.upgrade().map(attend).is_some() {
+                tokio::time::sleep(HEARTBEAT * TICKS_TO_LEAVE / 2).await;
+            }
+        });
     }
 
     /// Changes whenever a link to one of `group`'s replicas opens. No replica starts again without that, while the

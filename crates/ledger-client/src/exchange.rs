@@ -30,7 +30,7 @@ const KEEPALIVE: Duration = Duration::from_secs(1);
 /// Ticks without an answer after which a link is dialled afresh.
 const TICKS_TO_HANG_UP: u32 = 30;
 /// Ticks without a call after which a group that names this host in no tenant is left.
-const TICKS_TO_LEAVE: u32 = 50;
+pub(crate) const TICKS_TO_LEAVE: u32 = 50;
 /// A round trip's batches must fit the window with room to spare, or they would leave in bursts.
 const BATCHES_IN_A_ROUND_TRIP: u32 = MAX_BATCHES as u32 / 2;
 

@@ -118,9 +118,8 @@ pub struct Common {
     /// Where to serve /metrics and /health, over TLS
     #[arg(long, value_name = "ADDRESS")]
     pub metrics: Option<String>,
-    /// Dial ADDRESS in place of the node with this name or address; may be repeated
-    #[arg(long, value_name = "NAME=ADDRESS", value_parser = parse_via)]
-    via: Vec<(String, String)>,
+    #[command(flatten)]
+    via: Via,
     /// Worker threads [default: one per core, at most 8]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
@@ -132,18 +131,37 @@ pub struct Common {
 impl Common {
     /// Starts the log and the threads, and runs `node` on them.
     pub fn run(&self, node: impl Future<Output = Result<()>>) -> Result<()> {
-        // Libraries stay silent at every level: theirs are the only lines that could quote a request.
-        let ours = Targets::new().with_target("keelbox", self.log_level);
-        let lines = tracing_subscriber::fmt::layer().json().flatten_event(true).log_internal_errors(false);
-        let log = log::start()?;
-        tracing_subscriber::registry().with(lines.with_writer(move || log)).with(ours).init();
+        start_log(self.log_level)?;
         let default_threads = process::cores().min(MAX_DEFAULT_THREADS);
         process::block_on(self.threads.map_or(default_threads, NonZeroUsize::get), node)
     }
 
     pub fn via(&self) -> BTreeMap<String, String> {
+        self.via.map()
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Via {
+    /// Dial ADDRESS in place of the node with this name or address; may be repeated
+    #[arg(long, value_name = "NAME=ADDRESS", value_parser = parse_via)]
+    via: Vec<(String, String)>,
+}
+
+impl Via {
+    pub fn map(&self) -> BTreeMap<String, String> {
         self.via.iter().cloned().collect()
     }
+}
+
+/// Sends the log to standard error, as lines of JSON.
+pub fn start_log(level: LevelFilter) -> Result<()> {
+    // Libraries stay silent at every level: theirs are the only lines that could quote a request.
+    let ours = Targets::new().with_target("keelbox", level);
+    let lines = tracing_subscriber::fmt::layer().json().flatten_event(true).log_internal_errors(false);
+    let log = log::start()?;
+    tracing_subscriber::registry().with(lines.with_writer(move || log)).with(ours).init();
+    Ok(())
 }
 
 fn parse_via(text: &str) -> Result<(String, String)> {

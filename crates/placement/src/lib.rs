@@ -27,7 +27,7 @@ use std::{
 
 pub use cells::{Cell, cells};
 use keelbox_chain::{HostName, TenantName};
-use keelbox_enclave::{Enclave, Env, Error, ledger_out_of_reach};
+use keelbox_enclave::{Enclave, Env, Error, admin::Vacancy, ledger_out_of_reach};
 use keelbox_seal::Role;
 use keelbox_wire::{Services, rpc};
 use parking_lot::Mutex;
@@ -138,9 +138,9 @@ impl Placer {
         }
     }
 
-    /// Whether this host and its mirrors would take a new tenant.
-    pub async fn has_capacity(&self) -> bool {
-        self.ask(|it| it.require_capacity(&it.view().hosts.mirrors_for_new_tenant()).is_ok()).await
+    /// How this host and its mirrors stand to take a new tenant.
+    pub async fn vacancy(&self) -> Vacancy {
+        self.ask(|planner| planner.vacancy()).await
     }
 
     /// Counts a tenant that is about to be created, for as long as the result lives, or else refuses it.

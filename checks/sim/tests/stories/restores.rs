@@ -118,9 +118,8 @@ fn a_recovery_that_breaks_off_leaves_no_file_though_its_last_chunks_are_still_be
                 let damage = sleep(Duration::from_millis(10)).map(|()| Err(anyhow::anyhow!("it is damaged")));
                 Ok(Contents { chunks: contents.chunks.chain(damage.into_stream()).boxed(), ..contents })
             };
-            let new = "new".parse().unwrap();
-            let made =
-                admin.create_from(Some(&|| damaged().boxed()), &mut Vec::new(), &new, 1 << 30, None).await;
+            let new = keelbox_admin::NewTenant::plain(&"new".parse().unwrap(), 1 << 30, None);
+            let made = admin.create_from(Some(&|| damaged().boxed()), &mut Vec::new(), &new).await;
             format!("{:#}", made.map(drop).unwrap_err())
         });
         let error = fleet.wait(recovery).unwrap();

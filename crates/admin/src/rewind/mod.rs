@@ -16,7 +16,7 @@ use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use keelbox_chain::{FenceKind, Head, HostName, Lineage, Record, TenantId, TenantName};
 use keelbox_enclave::admin::{Lost, Order, Outcome, Reinstatement, Sighting};
 pub use keelbox_enclave::{AWAITS_HOLDERS, LEDGER_WENT_BACK};
-use keelbox_ledger_client::{ForceId, HistoryError};
+use keelbox_ledger_client::{ForceId, HistoryError, HostInfo};
 use keelbox_seal::Power;
 use keelbox_wire::rpc;
 
@@ -25,7 +25,7 @@ pub use self::{
     tails::{Tail, TailKind},
 };
 use crate::{
-    Admin, Failure, ORDER, Place, QUESTION,
+    Admin, Code, Failure, ORDER, Place, QUESTION,
     survey::{State, Survey, TenantStatus},
 };
 
@@ -250,21 +250,31 @@ impl Admin {
         if self.takes_lost_names || names.is_empty() || !self.identity.peer.role.may(Power::Look) {
             return Ok(());
         }
-        let places = self.running_places().await?;
+        let heard = self.of_ledger(self.ledger.hosts()).await?;
+        self.require_in_ledger(self.sightings(&heard, names.to_vec()).await).await
+    }
+
+    /// The tenants of these names that running hosts have seen alive.
+    pub(crate) async fn sightings(&self, heard: &[HostInfo], names: Vec<TenantName>) -> Vec<Sighting> {
+        let places = if self.takes_lost_names { BTreeSet::new() } else { self.running_among(heard) };
         let mut answers = BTreeMap::<_, Vec<_>>::new();
-        for (place, outcome) in self.ask_all(&places, Order::Sightings(names.to_vec()), QUESTION).await {
+        for (place, outcome) in self.ask_all(&places, Order::Sightings(names), QUESTION).await {
             let Outcome::Sightings(sightings) = outcome else { continue };
             answers.entry(place.host.clone()).or_default().extend(sightings);
         }
+        Sighting::standing(&answers).into_iter().cloned().collect()
+    }
+
+    pub(crate) async fn require_in_ledger(&self, sightings: Vec<Sighting>) -> Result<()> {
         let check = async |Sighting { name, tenant, keeper }: Sighting| {
             ensure!(
                 self.end_of_chain(&name, tenant, self.any_head(&name).await?).await?.is_some(),
-                "{LEDGER_WENT_BACK}: {keeper} keeps a tenant named {name}, which the ledger has lost; `keelbox reinstate` \
-                 brings it back, and `keelbox tenant create --force` gives its name to a new one"
+                Code::Refused.saying(format!("{LEDGER_WENT_BACK}: {keeper} keeps a tenant named {name}, which the ledger has lost; `keelbox reinstate` \
+                 brings it back, and `keelbox tenant create --force` gives its name to a new one"))
             );
             Ok(())
         };
-        let checks: Vec<_> = Sighting::standing(&answers).into_iter().cloned().map(check).collect();
+        let checks: Vec<_> = sightings.into_iter().map(check).collect();
         stream::iter(checks).buffer_unordered(NAMES_AT_ONCE).try_collect().await
     }
 
@@ -304,10 +314,15 @@ impl Admin {
 
     /// Those of all hosts but the ones that the ledger knows to be silent.
     async fn running_places(&self) -> Result<BTreeSet<Place>> {
-        let heard = self.of_ledger(self.ledger.hosts()).await?;
-        let mut places = self.places(std::iter::empty(), &heard);
-        places.retain(|place| !heard.iter().any(|it| it.owner.host == place.host && it.silence >= QUESTION));
-        Ok(places)
+        Ok(self.running_among(&self.of_ledger(self.ledger.hosts()).await?))
+    }
+
+    fn running_among(&self, heard: &[HostInfo]) -> BTreeSet<Place> {
+        let silent =
+            BTreeSet::from_iter(heard.iter().filter(|it| it.silence >= QUESTION).map(|it| &it.owner.host));
+        let mut places = self.places(std::iter::empty(), heard);
+        places.retain(|place| !silent.contains(&place.host));
+        places
     }
 
     /// What each host that answers finds lost, by a fresh check.

@@ -2,17 +2,19 @@
 
 mod archive;
 mod certificate;
+mod creation;
 mod protocol;
 
 pub use archive::{ARCHIVE_SERVICE, ArchiveReply, ArchiveRequest, Cursor, Listed, Mark, Reached};
 pub use certificate::{
     CERTIFICATE_SERVICE, CertificateOrder, CertificateReply, PublicCertificate, ShownCertificates,
 };
+pub use creation::{Creation, Recall, RequestId, Vacancy};
 pub use keelbox_mirror::{Leftover, Lost};
 pub use protocol::{
-    BACKUP_SERVICE, Change, CopyState, Creation, HostReport, ORDERS_SERVICE, Order, Outcome, Piece,
-    RECOVER_SERVICE, RESTORE_SERVICE, Reinstatement, RestoreOrder, RestoreRequest, ServedReport, Source,
-    Tally, TenantReport, Unread,
+    BACKUP_SERVICE, Change, CopyState, HostReport, ORDERS_SERVICE, Order, Outcome, Piece, RECOVER_SERVICE,
+    RESTORE_SERVICE, Reinstatement, RestoreOrder, RestoreRequest, ServedReport, Source, Tally, TenantReport,
+    Unread,
 };
 
 pub use crate::rewind::Sighting;

@@ -12,6 +12,7 @@ use keelbox_region::{Beyond, Chunk, Mismatch};
 use keelbox_seal::Secret;
 use serde::{Deserialize, Serialize};
 
+use super::{Creation, Recall, RequestId, Vacancy};
 use crate::{Counts, Report, State, rewind::Sighting};
 
 /// Answers each [`Order`] with a `Result` of an [`Outcome`].
@@ -75,18 +76,12 @@ pub enum Order {
     /// The secret of one credential that this head's fence seals.
     CredentialSecret(Head, Label),
     ReinstateWithout(Box<Reinstatement>, Withdrawals),
-}
-
-/// Refused if the host would keep fewer than `copies`, or without `force` if the name is a lost tenant's.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Creation {
-    pub name: TenantName,
-    /// The last tenant to have had the name. The creation follows that one or nothing.
-    pub after: Option<TenantId>,
-    pub secret: Secret,
-    pub quota_bytes: u64,
-    pub copies: usize,
-    pub force: bool,
+    /// Level 7. A creation whose fences carry the request's mark.
+    CreateOnce(Creation, RequestId),
+    /// Level 7. The part of the report that a creator needs, which does not grow with the tenants.
+    Vacancy,
+    /// Level 7.
+    Recall(Recall),
 }
 
 /// An operator's choice. It holds all that the fence needs, so any enclave can carry it out, whatever that remembers.
@@ -145,6 +140,7 @@ pub enum Outcome {
     Sightings(Vec<Sighting>),
     /// The caller's role lacks the power. Only roles of level 7 get this.
     Forbidden(String),
+    Vacancy(Vacancy),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -319,10 +315,15 @@ fn backup_mark(slot: Slot, version: Version) -> [u8; BACKUP_MARK_BYTES] {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum RestoreOrder {
-    Begin { backup: Head, authorisation: Digest },
+    Begin {
+        backup: Head,
+        authorisation: Digest,
+    },
     Recover(Box<(Source, Creation)>),
     Chunk(Chunk),
     Commit,
+    /// Level 7. A recovery whose fences carry the request's mark.
+    RecoverOnce(Box<(Source, Creation)>, RequestId),
 }
 
 /// What vouches for the version that a recovery copies.

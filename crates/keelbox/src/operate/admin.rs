@@ -153,10 +153,14 @@ fn left_by_earlier_run(out: &Path, wanted: &Identity) -> Result<Option<Identity>
     })
 }
 
+pub fn as_json(all: &[Administrator]) -> Value {
+    let entry = |it: &Administrator| json!({"label": it.label, "role": it.role.title(), "issued_by": it.issued_by, "revoked": it.is_revoked});
+    all.iter().map(entry).collect()
+}
+
 fn show(all: &[Administrator], format: &Format) -> Result<()> {
     if format.json {
-        let entry = |it: &Administrator| json!({"label": it.label, "role": it.role.title(), "issued_by": it.issued_by, "revoked": it.is_revoked});
-        return output::json(&Value::from_iter(all.iter().map(entry)));
+        return output::json(&as_json(all));
     }
     let row = |it: &Administrator| {
         let issuer = it.issued_by.as_ref().map_or("authority.toml", Label::as_str);

@@ -2,7 +2,7 @@
 
 use anyhow::{Result, bail, ensure};
 use indicatif::HumanBytes;
-use keelbox_admin::{Admin, Checked, Remaining};
+use keelbox_admin::{Admin, Checked, Code, Remaining};
 use keelbox_chain::HostName;
 use keelbox_fleet::Access;
 
@@ -61,7 +61,10 @@ pub async fn run(admin: &Admin, access: &Access, command: Command) -> Result<()>
             say!("{name} takes tenants again.");
         }
         Command::Revoke { name, yes, retired, force } => {
-            ensure!(yes, "no host can ever be named {name} again; add --yes to revoke it");
+            ensure!(
+                yes,
+                Code::Usage.saying(format!("no host can ever be named {name} again; add --yes to revoke it"))
+            );
             if let Some(other) = other_bearer(admin, access, &name).await {
                 bail!("{name} is {other}, and `host revoke` shuts out only hosts; nothing has been revoked");
             }

@@ -1,6 +1,6 @@
 //! The commands that act on a running fleet.
 
-mod admin;
+pub mod admin;
 mod archive;
 mod attempts;
 mod audit;
@@ -15,13 +15,13 @@ mod moment;
 mod recover;
 mod recover_all;
 mod reinstate;
-mod status;
+pub mod status;
 mod tenant;
 mod top;
-mod upgrade;
-mod usage;
+pub mod upgrade;
+pub mod usage;
 
-use std::{path::PathBuf, process::ExitCode, sync::LazyLock, time::Duration};
+use std::{collections::BTreeMap, path::PathBuf, process::ExitCode, sync::LazyLock, time::Duration};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use futures::FutureExt;
@@ -29,14 +29,14 @@ use keelbox_admin::{Admin, Code, Place};
 use keelbox_fleet::{Access, FleetFolder, Node, port};
 use keelbox_machine::Machine;
 use keelbox_node::{parse_size, process};
-use keelbox_seal::{Power, Role};
+use keelbox_seal::{Identity, Power, Role};
 use tokio::sync::SetOnce;
 
 /// Much more would overflow the clock.
 const MOST_PATIENCE: Duration = Duration::from_secs(100 * 365 * 86_400);
 
 /// Shared by a command's connections, so that what one hears of the fleet's level holds for all.
-static MACHINE: LazyLock<Machine> = LazyLock::new(Machine::os);
+pub static MACHINE: LazyLock<Machine> = LazyLock::new(Machine::os);
 /// Set once the command's credential is known to be revoked.
 static DISMISSED: SetOnce<String> = SetOnce::const_new();
 
@@ -48,7 +48,7 @@ pub struct Fleet {
     /// How long an operator's command may make no headway before it gives up
     #[arg(long, value_name = "TIME", default_value = "30s", value_parser = keelbox_node::parse_time)]
     #[arg(global = true)]
-    timeout: Duration,
+    pub timeout: Duration,
 }
 
 impl Fleet {
@@ -73,6 +73,10 @@ impl Fleet {
     }
 
     fn with_power(&self, power: Power) -> Result<(Admin, Access)> {
+        self.until_revoked(self.access_with(power)?)
+    }
+
+    pub fn access_with(&self, power: Power) -> Result<Access> {
         let access = self.access()?;
         let peer = &access.credential.peer;
         let allowed = if peer.role == Role::Archiver { "archive run" } else { "audit" };
@@ -81,7 +85,7 @@ impl Fleet {
             Code::Forbidden.saying(format!("{} only allows `keelbox {allowed}`", access.path.display()))
         );
         peer.require(power).map_err(|cause| Code::Forbidden.saying(cause))?;
-        self.until_revoked(access)
+        Ok(access)
     }
 
     fn as_archiver(&self) -> Result<(Admin, Access)> {
@@ -112,8 +116,17 @@ fn block_on(threads: usize, command: impl Future<Output = Result<ExitCode>>) -> 
 }
 
 pub fn connect(access: &Access, patience: Duration) -> Result<Admin> {
+    connect_as(&access.credential, access, BTreeMap::new(), patience)
+}
+
+pub fn connect_as(
+    credential: &Identity,
+    access: &Access,
+    via: BTreeMap<String, String>,
+    patience: Duration,
+) -> Result<Admin> {
     let (known, patience) = (access.hosts.iter().map(place_of).collect(), patience.min(MOST_PATIENCE));
-    let admin = Admin::connect(MACHINE.clone(), &access.credential, access.ledger.clone(), known, patience)?;
+    let admin = Admin::connect_via(via, MACHINE.clone(), credential, access.ledger.clone(), known, patience)?;
     Ok(admin.with_copies(access.copies))
 }
 

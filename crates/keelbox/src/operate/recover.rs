@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use futures::{FutureExt, StreamExt, TryStreamExt, future::BoxFuture};
-use keelbox_admin::{Admin, Code, Contents, Credentials};
+use keelbox_admin::{Admin, Code, Contents, Created, IdempotencyKey, NewTenant};
 use keelbox_archive::{Found, Location};
 use keelbox_chain::{Head, HostName, Point, TenantName};
 use serde::Serialize;
@@ -40,6 +40,9 @@ pub struct Recover {
 #[command(after_help = "Example:\n  keelbox --config admin.toml tenant clone acme --as acme-staging")]
 pub struct Clone {
     name: TenantName,
+    /// Makes a repeat safe: with the same KEY and flags, it prints the tenant that an earlier run made
+    #[arg(long, value_name = "KEY")]
+    idempotency_key: Option<IdempotencyKey>,
     #[command(flatten)]
     new: New,
 }
@@ -65,7 +68,7 @@ struct New {
 #[derive(Serialize)]
 struct Recovered<'a> {
     #[serde(flatten)]
-    credentials: &'a Credentials,
+    credentials: &'a Created,
     #[serde(skip_serializing_if = "Option::is_none")]
     time: Option<String>,
 }
@@ -85,7 +88,7 @@ pub async fn recover(admin: &Admin, Recover { name, from, at, new }: &Recover) -
                 .saying(format!("{from} is a backup of {}, not of {name}", head.descriptor().name))
         );
         return new
-            .make(admin, &head, None, || backup::open(path).map(|it| it.map(Contents::from)).boxed())
+            .make(admin, None, &head, None, || backup::open(path).map(|it| it.map(Contents::from)).boxed())
             .await;
     }
     let found = archive::find(from, name).await?;
@@ -96,7 +99,8 @@ pub async fn recover(admin: &Admin, Recover { name, from, at, new }: &Recover) -
             point.head.tenant()
         );
     }
-    new.make(admin, &point.head, Some(point.time), || std::future::ready(found.contents(point)).boxed()).await
+    new.make(admin, None, &point.head, Some(point.time), || std::future::ready(found.contents(point)).boxed())
+        .await
 }
 
 pub fn choose<'a>(found: &'a Found, name: &TenantName, at: Option<u64>) -> Result<&'a Point> {
@@ -110,21 +114,23 @@ pub fn choose<'a>(found: &'a Found, name: &TenantName, at: Option<u64>) -> Resul
     })
 }
 
-pub async fn clone(admin: &Admin, Clone { name, new }: &Clone) -> Result<()> {
-    new.make(admin, &admin.head(name).await?, None, || admin.contents(name).boxed()).await
+pub async fn clone(admin: &Admin, Clone { name, idempotency_key, new }: &Clone) -> Result<()> {
+    new.make(admin, idempotency_key.clone(), &admin.head(name).await?, None, || admin.contents(name).boxed())
+        .await
 }
 
 impl New {
     async fn make<'a>(
         &self,
         admin: &Admin,
+        key: Option<IdempotencyKey>,
         source: &Head,
         time: Option<u64>,
         open: impl Fn() -> BoxFuture<'a, Result<Contents<'a>>> + Sync + 'a,
     ) -> Result<()> {
         output::require_open()?;
-        let (name, host, quota) =
-            (&self.name, self.host.as_ref(), self.quota.unwrap_or(source.descriptor().quota_bytes));
+        let (name, host, quota_bytes) = (&self.name, self.host.clone(), self.quota);
+        let new = NewTenant { name: name.clone(), quota_bytes, host, key, source: Some(source.clone()) };
         let bar = progress(format!("making {name}"), Progress::Bytes(0));
         let supply = move || {
             let (opening, bar) = (open(), bar.clone());
@@ -141,11 +147,11 @@ impl New {
         let (credentials, time) = match self.attempts.clone() {
             Some(path) => {
                 let mut attempts = Attempts::open_for_copy(path, name, &source.descriptor().name, time)?;
-                let credentials = admin.create_from(Some(&supply), &mut attempts, name, quota, host).await?;
-                let time = attempts.time_of(&credentials.secret)?;
+                let credentials = admin.create_from(Some(&supply), &mut attempts, &new).await?;
+                let time = credentials.secret.as_ref().map_or(Ok(None), |it| attempts.time_of(it))?;
                 (credentials, time)
             }
-            None => (admin.create_from(Some(&supply), &mut Vec::new(), name, quota, host).await?, time),
+            None => (admin.create_from(Some(&supply), &mut Vec::new(), &new).await?, time),
         };
         drop(supply);
         hand_over_as(

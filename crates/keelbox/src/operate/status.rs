@@ -46,20 +46,26 @@ pub struct Args {
 }
 
 #[derive(serde::Serialize)]
-struct Whole<'a> {
+pub struct Whole {
     #[serde(flatten)]
-    survey: &'a Survey,
+    survey: Survey,
     #[serde(flatten)]
-    releases: &'a Releases,
+    releases: Releases,
 }
 
-pub async fn run(admin: &Admin, access: &Access, args: &Args) -> Result<()> {
+pub async fn gather(admin: &Admin, access: &Access) -> Whole {
     let (mut survey, mut releases) = tokio::join!(admin.survey(), admin.releases());
     name_takers(&mut releases, &access.replicas);
     name_machines(&mut survey.ledger, &access.replicas);
+    Whole { survey, releases }
+}
+
+pub async fn run(admin: &Admin, access: &Access, args: &Args) -> Result<()> {
+    let whole = gather(admin, access).await;
     if args.json {
-        return output::json(&Whole { survey: &survey, releases: &releases });
+        return output::json(&whole);
     }
+    let Whole { mut survey, releases } = whole;
     say!("{}\n{}", summary(&survey), versions(&releases, &survey.refusals));
     survey.tenants.sort_by_key(|tenant| {
         (tenant.state.is_well(), !lacks_copies(tenant), tenant.state == State::Serving)

@@ -4,7 +4,7 @@ use std::{path::PathBuf, process::ExitCode};
 
 use anyhow::{Context, Result, ensure};
 use keelbox_admin::{
-    Admin, Code, Credentials, DEFAULT_QUOTA_BYTES,
+    Admin, Code, Created, DEFAULT_QUOTA_BYTES, IdempotencyKey, NewTenant,
     diagnosis::{Diagnosis, Holder},
 };
 use keelbox_chain::{HostName, TenantName};
@@ -37,7 +37,10 @@ pub enum Command {
         /// The host that will own it [default: a lightly loaded one]
         #[arg(long)]
         host: Option<HostName>,
-        /// Makes a repeat safe: with the same FILE, it succeeds only if an earlier run made the tenant
+        /// Makes a repeat safe: with the same KEY and flags, it prints the tenant that an earlier run made
+        #[arg(long, value_name = "KEY")]
+        idempotency_key: Option<IdempotencyKey>,
+        /// The same, with a file that keeps the secret in place of a key
         #[arg(long, value_name = "FILE")]
         attempts: Option<PathBuf>,
         /// Take the name even if it is that of a tenant which the ledger has lost
@@ -165,41 +168,26 @@ pub struct Format {
 pub async fn run(fleet: &Fleet, command: Command) -> Result<ExitCode> {
     let (admin, access) = fleet.with_power(command.power())?;
     match command {
-        Command::Create { name, quota, host, attempts, force, format } => {
+        Command::Create { name, quota, host, idempotency_key: key, attempts, force, format } => {
             output::require_open()?;
             let admin = admin.taking_lost_names(force);
-            let (quota, host) = (quota.unwrap_or(DEFAULT_QUOTA_BYTES), host.as_ref());
+            let new = NewTenant { name, quota_bytes: quota, host, key, source: None };
             let creation = async {
                 match attempts {
-                    Some(path) => {
-                        admin.create_after(&mut Attempts::open(path, &name)?, &name, quota, host).await
-                    }
-                    None => admin.create(&name, quota, host).await,
+                    Some(path) => admin.create_from(None, &mut Attempts::open(path, &new.name)?, &new).await,
+                    None => admin.create_from(None, &mut Vec::new(), &new).await,
                 }
             };
-            let credentials = waiting(format!("creating {name}"), creation).await?;
-            hand_over(&credentials, &format)?;
+            hand_over(&waiting(format!("creating {}", new.name), creation).await?, &format)?;
         }
         Command::CreateMany { count, out, prefix, quota } => {
             create_many(&admin, &access, &prefix, count, quota.unwrap_or(DEFAULT_QUOTA_BYTES), out).await?;
         }
         Command::List { host, format } => {
-            let mut survey = admin.survey().await;
-            ensure!(
-                survey.complete,
-                Code::Unavailable
-                    .saying("the ledger does not answer; `keelbox status` shows what the hosts know")
-            );
-            if let Some(host) = &host {
-                ensure!(
-                    survey.hosts.iter().any(|it| it.name == *host),
-                    Code::NoSuchHost.saying(format!("there is no host named {host}"))
-                );
-            }
-            survey.tenants.retain(|tenant| host.as_ref().is_none_or(|host| tenant.host == *host));
+            let tenants = admin.tenants(host.as_ref()).await?;
             match format.json {
-                true => output::json(&survey.tenants)?,
-                false => say!("{}", status::table(&survey.tenants)),
+                true => output::json(&tenants)?,
+                false => say!("{}", status::table(&tenants)),
             }
         }
         Command::Show { name, format } => match admin.diagnose(&name).await? {
@@ -208,7 +196,7 @@ pub async fn run(fleet: &Fleet, command: Command) -> Result<ExitCode> {
         },
         Command::RotateSecret { name, format } => {
             output::require_open()?;
-            hand_over(&waiting("anchoring a new secret", admin.rotate_secret(&name)).await?, &format)?;
+            hand_over(&waiting("anchoring a new secret", admin.rotate_secret(&name)).await?.into(), &format)?;
         }
         Command::Credential(command) => credential::run(&admin, command).await?,
         Command::Suspend { name } => {
@@ -228,7 +216,11 @@ pub async fn run(fleet: &Fleet, command: Command) -> Result<ExitCode> {
             say!("{name} is served by {to}.");
         }
         Command::Delete { name, yes } => {
-            ensure!(yes, "this deletes {name} and all its data for good; add --yes to do it");
+            ensure!(
+                yes,
+                Code::Usage
+                    .saying(format!("this deletes {name} and all its data for good; add --yes to do it"))
+            );
             let untold = waiting(format!("deleting {name}"), admin.delete(&name)).await?;
             say!("Deleted {name}.");
             untold
@@ -253,16 +245,17 @@ pub async fn waiting<T>(doing: impl Into<String>, work: impl Future<Output = T>)
     work.await
 }
 
-fn hand_over(credentials: &Credentials, format: &Format) -> Result<()> {
+fn hand_over(credentials: &Created, format: &Format) -> Result<()> {
     hand_over_as(credentials, credentials, format)
 }
 
 /// `json` holds the credentials too.
-pub fn hand_over_as(credentials: &Credentials, json: &impl serde::Serialize, format: &Format) -> Result<()> {
-    let Credentials { name, secret, host, .. } = credentials;
+pub fn hand_over_as(credentials: &Created, json: &impl serde::Serialize, format: &Format) -> Result<()> {
+    let Created { name, secret, host } = credentials;
+    let secret = secret.as_ref().map_or("(not shown, since it has been rotated)", |it| it.as_str());
     let delivered = match format.json {
         true => output::json(json),
-        false => output::deliver(format_args!("name    {name}\nsecret  {}\nhost    {host}", secret.as_str())),
+        false => output::deliver(format_args!("name    {name}\nsecret  {secret}\nhost    {host}")),
     };
     delivered.with_context(|| {
         format!("{name} has a secret that nobody has seen; run `keelbox tenant rotate-secret {name}`")

@@ -70,7 +70,7 @@ pub async fn can_stop(admin: &Admin, access: &Access, args: &CanStop, patience: 
     Ok(())
 }
 
-async fn may_stop(admin: &Admin, access: &Access, name: &str) -> Result<Result<(), String>> {
+pub async fn may_stop(admin: &Admin, access: &Access, name: &str) -> Result<Result<(), String>> {
     let Some(node) = access.replicas.iter().find(|node| node.name.as_str() == name) else {
         let unknown = || Code::NoSuchHost.saying(format!("there is no node named {name:?}"));
         return admin.may_stop_host(&name.parse().ok().with_context(unknown)?).await;

@@ -3,11 +3,14 @@
 use std::{path::PathBuf, process::ExitCode};
 
 use anyhow::{Context, Result};
-use keelbox_admin::usage::{Seen, TenantUsage};
-use keelbox_fleet::files;
+use keelbox_admin::{
+    Admin,
+    usage::{Seen, TenantUsage, Usage},
+};
+use keelbox_fleet::{Access, files};
 use keelbox_seal::Power;
 
-use super::{Fleet, size, tenant::Format};
+use super::{Fleet, MACHINE, size, tenant::Format};
 use crate::output::{self, say};
 
 /// What was printed lacks the counts of some host.
@@ -26,28 +29,43 @@ Examples:
 Requests and bytes are totals since each tenant was created: bill the difference between two runs.
 Exit status: 3 if a host did not answer, so that its newest counts are missing.")]
 pub struct Args {
-    /// Keeps the highest counts so far, so that totals never fall [default: usage-seen, beside --config]
-    #[arg(long, value_name = "FILE")]
-    seen: Option<PathBuf>,
+    #[command(flatten)]
+    seen: SeenFile,
     #[command(flatten)]
     format: Format,
 }
 
+#[derive(clap::Args)]
+pub struct SeenFile {
+    /// Keeps the highest counts so far, so that totals never fall [default: usage-seen, beside --config]
+    #[arg(long, value_name = "FILE")]
+    seen: Option<PathBuf>,
+}
+
+impl SeenFile {
+    pub async fn usage(&self, admin: &Admin, access: &Access) -> Result<Usage> {
+        let path = self.seen.clone().unwrap_or_else(|| access.folder().join("usage-seen"));
+        let reading = admin.usage().await?;
+        let update = move || {
+            files::update(&path, |bytes| {
+                let mut seen = Seen::default();
+                if path.exists() {
+                    let found = bytes.strip_prefix(MAGIC).and_then(|body| postcard::from_bytes(body).ok());
+                    seen = found
+                        .with_context(|| format!("{} was not written by `keelbox usage`", path.display()))?;
+                }
+                let usage = reading.add_to(&mut seen);
+                *bytes = [MAGIC, &postcard::to_stdvec(&seen)?, EMPTY_LIST].concat();
+                Ok(usage)
+            })
+        };
+        MACHINE.blocking(update).await.context("cannot keep the counts; name another place with --seen FILE")
+    }
+}
+
 pub async fn run(fleet: &Fleet, args: &Args) -> Result<ExitCode> {
     let (admin, access) = fleet.with_power(Power::Look)?;
-    let path = args.seen.clone().unwrap_or_else(|| access.folder().join("usage-seen"));
-    let reading = admin.usage().await?;
-    let usage = files::update(&path, |bytes| {
-        let mut seen = Seen::default();
-        if path.exists() {
-            let found = bytes.strip_prefix(MAGIC).and_then(|body| postcard::from_bytes(body).ok());
-            seen = found.with_context(|| format!("{} was not written by `keelbox usage`", path.display()))?;
-        }
-        let usage = reading.add_to(&mut seen);
-        *bytes = [MAGIC, &postcard::to_stdvec(&seen)?, EMPTY_LIST].concat();
-        Ok(usage)
-    });
-    let usage = usage.context("cannot keep the counts; name another place with --seen FILE")?;
+    let usage = args.seen.usage(&admin, &access).await?;
     let row = |TenantUsage { name, deleted, quota_bytes, stored_bytes, traffic, .. }: &TenantUsage| {
         let stored =
             if *deleted { "deleted".to_owned() } else { stored_bytes.map_or("unknown".to_owned(), size) };

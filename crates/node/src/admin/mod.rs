@@ -6,6 +6,7 @@
 mod archive;
 mod backup;
 mod changes;
+mod create;
 mod inspect;
 mod orders;
 mod permit;

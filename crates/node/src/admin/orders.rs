@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use keelbox_chain::{
-    Credential, Descriptor, FenceKind, Generation, Head, HostName, Label, MAX_CREDENTIALS, TenantName,
+    Credential, Descriptor, FenceKind, Generation, Head, Label, MAX_CREDENTIALS, TenantName,
 };
 use keelbox_ledger_client::Verdict;
 use keelbox_machine::level::Level;
@@ -12,6 +12,7 @@ use tokio::time::timeout;
 
 use super::{
     changes::Changes,
+    create::{create, recall},
     inspect::{inspect, verify},
     permit::{Caller, power_for},
     restore::Restorer,
@@ -19,7 +20,7 @@ use super::{
 };
 use keelbox_enclave::{
     Env, Error,
-    admin::{Change, Creation, HostReport, Order, Outcome},
+    admin::{Change, HostReport, Order, Outcome},
     checked,
 };
 use keelbox_placement::Placer;
@@ -61,11 +62,10 @@ pub(super) async fn obey(
         Order::Inspect(head) => return inspect(env, head).await,
         Order::Verify(head, unread) => return verify(env, head, unread).await,
         Order::Uncopied(host) => return Ok(Outcome::Weight { bytes: env.mirrors.uncopied_bytes(&host) }),
-        Order::Create(creation) => {
-            let (mirrors, _counted) = admit(&placer, &creation).await?;
-            let Creation { name, after, secret, quota_bytes, .. } = &creation;
-            enclave.create_after(*after, name, secret, *quota_bytes, mirrors, asked_by).await?;
-        }
+        Order::Create(creation) => create(&placer, &caller, &creation, None).await?,
+        Order::CreateOnce(creation, request) => create(&placer, &caller, &creation, Some(request)).await?,
+        Order::Vacancy => return Ok(Outcome::Vacancy(placer.vacancy().await)),
+        Order::Recall(asked) => return recall(enclave, &caller, asked).await,
         Order::Amend { name, generation, change, from_outside } => {
             tracing::info!(tenant = %name, ?change, from_outside, by = caller.peer.name, "an administrator changes a tenant");
             if from_outside {
@@ -110,26 +110,6 @@ pub(super) async fn obey(
     Ok(Outcome::Done)
 }
 
-/// Picks a new tenant's mirrors. The tenant counts toward this host's limit while the second result lives.
-pub(super) async fn admit(
-    placer: &Placer,
-    creation: &Creation,
-) -> Result<(Vec<HostName>, impl Send + use<>), Error> {
-    let (env, Creation { name, copies, force, .. }) = (placer.enclave().env(), creation);
-    if env.copies < *copies {
-        let own = env.copies;
-        return Err(Error::Refused(format!(
-            "its bundle has copies = {own}, and the fleet has copies = {copies}; give it its new bundle"
-        )));
-    }
-    let mirrors = placer.pick_mirrors().await?;
-    let counted = placer.admit(name, &mirrors).await?;
-    if !force {
-        env.require_not_lost(name).await?;
-    }
-    Ok((mirrors, counted))
-}
-
 async fn report(placer: &Placer, changes: &Changes) -> HostReport {
     let enclave = placer.enclave();
     HostReport {
@@ -137,7 +117,7 @@ async fn report(placer: &Placer, changes: &Changes) -> HostReport {
         version: env!("CARGO_PKG_VERSION").into(),
         copies: enclave.env().copies,
         knows_its_tenants: enclave.knows_its_tenants(),
-        has_capacity: placer.has_capacity().await,
+        has_capacity: placer.vacancy().await.has_capacity,
         conditions: enclave.conditions(),
         unwell: enclave.health().err().map(str::to_owned),
         archive_lag: changes.lag(),

@@ -20,6 +20,7 @@ pub(super) fn power_for(order: &Order) -> Power {
     match order {
         Order::Report
         | Order::Usage
+        | Order::Vacancy
         | Order::Inspect(_)
         | Order::Uncopied(_)
         | Order::Weigh(_)
@@ -30,8 +31,8 @@ pub(super) fn power_for(order: &Order) -> Power {
         | Order::ReportedBy(_)
         | Order::Leftover(_)
         | Order::Notice(_) => Power::Look,
-        Order::Create(creation) if creation.force => Power::Operate,
-        Order::Create(_) => Power::Provision,
+        Order::Create(creation) | Order::CreateOnce(creation, _) if creation.force => Power::Operate,
+        Order::Create(_) | Order::CreateOnce(..) | Order::Recall(_) => Power::Provision,
         Order::Amend { change, .. } => match change {
             Change::Quota { .. } | Change::Suspend | Change::Resume => Power::Provision,
             Change::NewSecret
@@ -81,7 +82,7 @@ impl Caller {
         match order {
             _ if power_for(order) == Power::Look => Ok(()),
             // All that it does is one fence, which the ledger turns away if it names a revoked administrator.
-            Order::Create(_) if env.machine.levels.allow(Level::SEVEN) => Ok(()),
+            Order::Create(_) | Order::CreateOnce(..) if env.machine.levels.allow(Level::SEVEN) => Ok(()),
             Order::Amend { name, .. } | Order::MoveHere(name, _) | Order::KeepStill(name) => {
                 self.confirm(env, Some(name)).await
             }

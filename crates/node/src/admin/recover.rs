@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use keelbox_chain::{Head, Record, TenantId};
+use keelbox_chain::{Digest, Head, Record, TenantId};
 use keelbox_enclave::{
     Env, Error,
     admin::{Creation, RestoreOrder, Source},
@@ -20,8 +20,9 @@ use keelbox_wire::{Link, Receiver, Sender};
 use tokio::{sync::Semaphore, time::timeout};
 
 use super::{
-    Caller, link_failed,
-    orders::admit,
+    Caller,
+    create::admit,
+    link_failed,
     unpack::{Placed, clear, next, unpack},
     unsealable,
 };
@@ -48,7 +49,11 @@ impl Recoverer {
 
     pub async fn serve(self: Arc<Self>, caller: Caller, link: Link) {
         let ((mut replies, mut orders), machine) = (link.split(), self.placer.enclave().machine());
-        let Ok(RestoreOrder::Recover(order)) = next(&mut orders).await else { return };
+        let (order, mark) = match next(&mut orders).await {
+            Ok(RestoreOrder::Recover(order)) => (order, None),
+            Ok(RestoreOrder::RecoverOnce(order, request)) => (order, Some(request.mark(&caller.peer.name))),
+            _ => return,
+        };
         let Ok(turn) = timeout(TURN_WAIT, self.turns.acquire()).await else {
             return drop(
                 replies.send(&Err(Error::try_again("too many recoveries are under way there"))).await,
@@ -56,7 +61,7 @@ impl Recoverer {
         };
         let (scratch, disk) =
             (self.scratch.join(TenantId(machine.random()).to_string()), machine.disk.clone());
-        let outcome = self.recover(&caller, &order.0, &order.1, &scratch, &mut replies, &mut orders).await;
+        let outcome = self.recover(&caller, &order, mark, &scratch, &mut replies, &mut orders).await;
         let _ = tokio::join!(machine.blocking(move || clear(&*disk, &scratch)), replies.send(&outcome));
         drop(turn);
     }
@@ -64,8 +69,8 @@ impl Recoverer {
     async fn recover(
         &self,
         caller: &Caller,
-        source: &Source,
-        creation: &Creation,
+        (source, creation): &(Source, Creation),
+        mark: Option<Digest>,
         scratch: &Path,
         replies: &mut Sender<Result<(), Error>>,
         orders: &mut Receiver<RestoreOrder>,
@@ -82,7 +87,7 @@ impl Recoverer {
 
         let opened = unpack(env, scratch, (source.head(), &old_key), source.version(), orders).await?;
         // It is never published. It only carries the new key to a mirror.
-        let draft = enclave.new_tenant(name, secret, *quota_bytes, mirrors, None);
+        let draft = enclave.new_tenant(name, secret, *quota_bytes, mirrors, None, mark);
         let draft = Head { fence: draft.clone(), last: draft };
         let key = env.keys.key_of(&draft).map_err(unsealable)?;
         // Entries may name the generations and versions that wrote them, so neither number is used again.

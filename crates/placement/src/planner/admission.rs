@@ -4,7 +4,7 @@
 //! tenants and moves are refused for it. A takeover adds no copy, and a lost copy is rebuilt whatever the count.
 
 use keelbox_chain::{HostName, TenantName};
-use keelbox_enclave::Error;
+use keelbox_enclave::{Error, admin::Vacancy};
 
 use super::Planner;
 use crate::{calls::Status, choose::order_mirrors};
@@ -46,8 +46,21 @@ impl Planner {
         if held.len() + self.busy.len() < view.most_held {
             return Ok(());
         }
-        let coming = self.busy.keys().filter(|name| held.named(name).next().is_none()).count();
-        require_below(&view.me.host, held.len() + coming, view.most_held)
+        require_below(&view.me.host, held.len() + self.coming(), view.most_held)
+    }
+
+    pub fn vacancy(&self) -> Vacancy {
+        let (view, held) = (&self.view, &self.view.tenants.held);
+        Vacancy {
+            copies: view.copies,
+            has_capacity: self.require_capacity(&view.hosts.mirrors_for_new_tenant()).is_ok(),
+            tenants: held.count(|it| it.lineup.owner.host == view.me.host) + self.coming(),
+        }
+    }
+
+    /// The tenants that are reserved, and not yet held.
+    fn coming(&self) -> usize {
+        self.busy.keys().filter(|name| self.view.tenants.held.named(name).next().is_none()).count()
     }
 
     /// [Reserves](Self::reserve) a tenant that is about to be created, so that it counts. One that is repeated counts once.

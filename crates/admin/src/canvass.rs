@@ -1,0 +1,132 @@
+//! What a creation asks of the fleet before it picks a host: which hosts run, whether any of them knows the name, and how
+//! full they are.
+//!
+//! Every host must be asked about the name, so creations that begin at about the same time share one canvass. All its
+//! questions are asked after the last of them has joined, so none gets an answer that is older than its own call.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use anyhow::{Result, ensure};
+use futures::future::join_all;
+use keelbox_chain::TenantName;
+use keelbox_enclave::admin::{Order, Outcome, Sighting, Vacancy};
+use keelbox_ledger_client::HostInfo;
+use keelbox_machine::level::Level;
+use parking_lot::Mutex;
+use tokio::{
+    sync::OnceCell,
+    time::{Instant, sleep_until},
+};
+
+use crate::{Admin, Place, QUESTION, seating};
+
+/// A new tenant goes to the emptiest of this many hosts.
+const CANDIDATE_HOSTS: usize = 16;
+/// Canvasses begin this far apart for each host, so that a fleet of any size gets at most 10,000 questions about names a second.
+const GAP_PER_HOST: Duration = Duration::from_micros(100);
+
+/// The canvass that can still be joined, and when the one before it began.
+#[derive(Default)]
+pub(crate) struct Canvasses {
+    open: Option<Arc<Answers>>,
+    last: Option<Instant>,
+}
+
+/// Each is fetched by the first creation that needs it.
+#[derive(Default)]
+struct Answers {
+    names: Mutex<Vec<TenantName>>,
+    hosts: OnceCell<Vec<HostInfo>>,
+    live: OnceCell<Vec<Place>>,
+    sightings: OnceCell<Vec<Sighting>>,
+    vacancies: Mutex<BTreeMap<Place, Arc<OnceCell<Option<Vacancy>>>>>,
+    /// The tenants that this canvass has sent to each host, which its vacancy does not count.
+    sent: Mutex<BTreeMap<Place, usize>>,
+}
+
+/// One creation's part in a canvass.
+pub(crate) struct Canvass<'a> {
+    admin: &'a Admin,
+    name: &'a TenantName,
+    answers: Arc<Answers>,
+}
+
+impl Admin {
+    pub(crate) fn canvass<'a>(&'a self, name: &'a TenantName) -> Canvass<'a> {
+        // The lock keeps the canvass open until it has the name.
+        let mut canvasses = self.canvasses.lock();
+        let answers = canvasses.open.get_or_insert_default().clone();
+        answers.names.lock().push(name.clone());
+        Canvass { admin: self, name, answers }
+    }
+
+    async fn vacancy(&self, place: &Place) -> Option<Vacancy> {
+        let order = if self.machine.levels.allow(Level::SEVEN) { Order::Vacancy } else { Order::Report };
+        match self.order(place, order, QUESTION).await.ok()? {
+            Outcome::Vacancy(vacancy) => Some(vacancy),
+            Outcome::Report(it) => {
+                Some(Vacancy { copies: it.copies, has_capacity: it.has_capacity, tenants: it.tenants.len() })
+            }
+            _ => None,
+        }
+    }
+}
+
+impl Canvass<'_> {
+    async fn hosts(&self) -> Result<&Vec<HostInfo>> {
+        let Self { admin, answers, .. } = self;
+        let begin = async || {
+            let due = admin.canvasses.lock().last.map(|last| last + GAP_PER_HOST * admin.known.len() as u32);
+            if let Some(due) = due.filter(|due| *due > Instant::now()) {
+                sleep_until(due).await;
+            }
+            admin.canvasses.lock().close(answers);
+            admin.ledger.hosts().await
+        };
+        admin.of_ledger(answers.hosts.get_or_init(begin)).await
+    }
+
+    /// As [`Admin::require_not_lost`].
+    pub async fn require_not_lost(&self) -> Result<()> {
+        let (Self { admin, name, answers }, hosts) = (self, self.hosts().await?);
+        let ask = || admin.sightings(hosts, answers.names.lock().clone());
+        let sightings = answers.sightings.get_or_init(ask).await.iter().filter(|it| it.name == **name);
+        admin.require_in_ledger(sightings.cloned().collect()).await
+    }
+
+    /// The hosts that suit the tenant and answer, and how many copies it needs.
+    pub async fn candidates(&self) -> Result<(Vec<(Place, Vacancy)>, usize)> {
+        let (Self { admin, name, answers }, hosts) = (self, self.hosts().await?);
+        let live = answers.live.get_or_init(async || admin.live_among(hosts.clone())).await;
+        let ask = async |place: &Place| {
+            let vacancy = answers.vacancies.lock().entry(place.clone()).or_default().clone();
+            Some((place.clone(), (*vacancy.get_or_init(|| admin.vacancy(place)).await)?))
+        };
+        let (group, groups) = (admin.ledger.group_of(name), admin.ledger.groups());
+        let seats = seating::candidates(group, groups, live.len(), CANDIDATE_HOSTS, admin.random_number());
+        let answered =
+            Vec::from_iter(join_all(seats.into_iter().map(|at| ask(&live[at]))).await.into_iter().flatten());
+        ensure!(!answered.is_empty(), "no host is running");
+        let copies = admin.copies.or(answered.iter().map(|(_, it)| it.copies).max()).unwrap_or(1);
+        Ok((answered, copies))
+    }
+
+    /// A host with an old bundle, or at its limit of tenants, is chosen last, and then says why it will not do.
+    pub async fn emptiest_host(&self) -> Result<(Place, usize)> {
+        let (candidates, copies) = self.candidates().await?;
+        let mut sent = self.answers.sent.lock();
+        let fullness = |(place, it): &(Place, Vacancy)| {
+            (it.copies < copies, !it.has_capacity, it.tenants + sent.get(place).unwrap_or(&0))
+        };
+        let (place, _) = candidates.into_iter().min_by_key(fullness).expect("some host has answered");
+        *sent.entry(place.clone()).or_default() += 1;
+        Ok((place, copies))
+    }
+}
+
+impl Canvasses {
+    fn close(&mut self, answers: &Arc<Answers>) {
+        self.open.take_if(|open| Arc::ptr_eq(open, answers));
+        self.last = Some(Instant::now());
+    }
+}

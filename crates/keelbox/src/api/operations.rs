@@ -1,0 +1,209 @@
+//! Each operation's path and fields. The work is done by the same calls that the commands make.
+
+use anyhow::Result;
+use axum::{http::Method, response::Response};
+use futures::FutureExt;
+use keelbox_admin::{Code, NewTenant};
+use keelbox_chain::{Head, HostName, Label, Record, TenantName};
+use keelbox_seal::{Peer, Role};
+use serde::{Deserialize, Deserializer, de};
+use serde_json::json;
+
+use super::{
+    callers::token,
+    reply::{BadRequest, created, done, ok},
+    router::{Call, Fields, Operation},
+};
+use crate::operate::{MACHINE, admin, status, upgrade};
+
+pub fn all() -> Vec<Operation> {
+    vec![
+        Operation::new(Method::GET, "/v1/status", fleet_status),
+        Operation::new(Method::GET, "/v1/usage", usage),
+        Operation::new(Method::GET, "/v1/tenants", list),
+        Operation::new(Method::POST, "/v1/tenants", create),
+        Operation::new(Method::GET, "/v1/tenants/{tenant}", show),
+        Operation::new(Method::DELETE, "/v1/tenants/{tenant}", delete),
+        Operation::new(Method::POST, "/v1/tenants/{tenant}/clone", clone),
+        Operation::new(Method::POST, "/v1/tenants/{tenant}/rotate-secret", rotate_secret),
+        Operation::new(Method::PUT, "/v1/tenants/{tenant}/quota", set_quota),
+        Operation::new(Method::POST, "/v1/tenants/{tenant}/suspend", suspend),
+        Operation::new(Method::POST, "/v1/tenants/{tenant}/resume", resume),
+        Operation::new(Method::GET, "/v1/tenants/{tenant}/credentials", list_credentials),
+        Operation::new(Method::POST, "/v1/tenants/{tenant}/credentials", add_credential),
+        Operation::new(Method::DELETE, "/v1/tenants/{tenant}/credentials/{label}", revoke_credential),
+        Operation::new(Method::POST, "/v1/tenants/{tenant}/move", move_tenant),
+        Operation::new(Method::GET, "/v1/tenants/{tenant}/audit", audit),
+        Operation::new(Method::GET, "/v1/admins", list_admins),
+        Operation::new(Method::POST, "/v1/admins", issue_admin),
+        Operation::new(Method::POST, "/v1/admins/{label}/revoke", revoke_admin),
+        Operation::new(Method::POST, "/v1/hosts/{host}/drain", drain),
+        Operation::new(Method::POST, "/v1/hosts/{host}/resume", resume_host),
+        Operation::new(Method::GET, "/v1/nodes/{node}/can-stop", can_stop),
+        Operation::new(Method::POST, "/v1/upgrade/finish", finish_upgrade),
+    ]
+}
+
+/// Structs that refuse any other field.
+macro_rules! fields {
+    ($($name:ident { $($field:ident: $kind:ty),* $(,)? } $(takes_key = $takes_key:literal)?;)*) => {$(
+        #[derive(Deserialize)]
+        #[serde(deny_unknown_fields)]
+        struct $name { $($field: $kind),* }
+
+        impl Fields for $name { $(const TAKES_KEY: bool = $takes_key;)? }
+    )*};
+}
+
+fields! {
+    Nothing {};
+    Tenant { tenant: TenantName };
+    Host { host: HostName };
+    Node { node: HostName };
+    Filter { host: Option<HostName> };
+    New { name: TenantName, quota_bytes: Option<Size>, host: Option<HostName> } takes_key = true;
+    Quota { quota_bytes: Size };
+    Audit { receipt: Option<Record> };
+    NewCredential { label: Label, read_only: Option<bool> };
+    Credential { tenant: TenantName, label: Label };
+    NewAdmin { label: Label, role: LesserRole };
+    Labelled { label: Label };
+    Revocation { with_issued: Option<bool> };
+}
+
+/// A reply can be lost, and the fleet must never count on an operator whose key nobody has.
+#[derive(Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum LesserRole {
+    Viewer,
+    Provisioner,
+}
+
+/// In bytes, with the command line's limit.
+struct Size(u64);
+
+impl<'de> Deserialize<'de> for Size {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        let bytes = serde_json::Number::deserialize(from)?.as_i64().and_then(|bytes| bytes.try_into().ok());
+        bytes.map(Self).ok_or_else(|| de::Error::custom("expected a whole number of bytes, under 8 EiB"))
+    }
+}
+
+impl New {
+    fn tenant(self, call: &Call, source: Option<Head>) -> NewTenant {
+        let quota_bytes = self.quota_bytes.map(|size| size.0);
+        NewTenant { name: self.name, quota_bytes, host: self.host, key: call.key.clone(), source }
+    }
+}
+
+async fn fleet_status(call: Call, _: Nothing, _: Nothing) -> Result<Response> {
+    let _turn = call.turn_to_survey().await?;
+    ok(status::gather(&call.admin, call.access()).await)
+}
+
+async fn usage(call: Call, _: Nothing, _: Nothing) -> Result<Response> {
+    let _turn = call.turn_to_survey().await?;
+    ok(call.seen().usage(&call.admin, call.access()).await?)
+}
+
+async fn list(call: Call, _: Nothing, Filter { host }: Filter) -> Result<Response> {
+    let _turn = call.turn_to_survey().await?;
+    ok(call.admin.tenants(host.as_ref()).await?)
+}
+
+async fn create(call: Call, _: Nothing, new: New) -> Result<Response> {
+    created(call.admin.create_from(None, &mut Vec::new(), &new.tenant(&call, None)).await?)
+}
+
+async fn clone(call: Call, Tenant { tenant }: Tenant, new: New) -> Result<Response> {
+    let new = new.tenant(&call, Some(call.admin.head(&tenant).await?));
+    let supply = || call.admin.contents(&tenant).boxed();
+    created(call.admin.create_from(Some(&supply), &mut Vec::new(), &new).await?)
+}
+
+async fn show(call: Call, Tenant { tenant }: Tenant, _: Nothing) -> Result<Response> {
+    ok(call.admin.diagnose(&tenant).await?)
+}
+
+async fn delete(call: Call, Tenant { tenant }: Tenant, _: Nothing) -> Result<Response> {
+    ok(json!({"silent_hosts": call.admin.delete(&tenant).await?}))
+}
+
+async fn rotate_secret(call: Call, Tenant { tenant }: Tenant, _: Nothing) -> Result<Response> {
+    ok(call.admin.rotate_secret(&tenant).await?)
+}
+
+async fn set_quota(call: Call, Tenant { tenant }: Tenant, Quota { quota_bytes }: Quota) -> Result<Response> {
+    call.admin.set_quota(&tenant, quota_bytes.0).await.map(done)
+}
+
+async fn suspend(call: Call, Tenant { tenant }: Tenant, _: Nothing) -> Result<Response> {
+    call.admin.suspend_tenant(&tenant).await.map(done)
+}
+
+async fn resume(call: Call, Tenant { tenant }: Tenant, _: Nothing) -> Result<Response> {
+    call.admin.resume_tenant(&tenant).await.map(done)
+}
+
+async fn list_credentials(call: Call, Tenant { tenant }: Tenant, _: Nothing) -> Result<Response> {
+    ok(call.admin.list_credentials(&tenant).await?)
+}
+
+async fn add_credential(call: Call, Tenant { tenant }: Tenant, new: NewCredential) -> Result<Response> {
+    created(call.admin.add_credential(&tenant, &new.label, new.read_only.unwrap_or(false)).await?)
+}
+
+async fn revoke_credential(
+    call: Call,
+    Credential { tenant, label }: Credential,
+    _: Nothing,
+) -> Result<Response> {
+    call.admin.revoke_credential(&tenant, &label).await.map(done)
+}
+
+async fn move_tenant(call: Call, Tenant { tenant }: Tenant, Host { host }: Host) -> Result<Response> {
+    call.admin.move_tenant(&tenant, &host).await.map(done)
+}
+
+async fn audit(call: Call, Tenant { tenant }: Tenant, Audit { receipt }: Audit) -> Result<Response> {
+    ok(call.admin.audit(&tenant, receipt, |_| ()).await?)
+}
+
+async fn list_admins(call: Call, _: Nothing, _: Nothing) -> Result<Response> {
+    ok(admin::as_json(&call.admin.administrators().await?))
+}
+
+async fn issue_admin(call: Call, _: Nothing, NewAdmin { label, role }: NewAdmin) -> Result<Response> {
+    let role = match role {
+        LesserRole::Viewer => Role::Viewer,
+        LesserRole::Provisioner => Role::Provisioner,
+    };
+    let credential = call.access().credential.nominate(&MACHINE, Peer::new(role, label.as_str()));
+    call.admin.issue(&credential).await?;
+    created(json!({"label": label, "role": role.title(), "token": token(&credential)}))
+}
+
+async fn revoke_admin(call: Call, Labelled { label }: Labelled, how: Revocation) -> Result<Response> {
+    match call.admin.revoke_administrator(&label, how.with_issued.unwrap_or(false)).await {
+        Err(error) if Code::of(&error) == Code::Usage => Err(BadRequest::about("label", error).into()),
+        all => ok(admin::as_json(&all?)),
+    }
+}
+
+async fn drain(call: Call, Host { host }: Host, _: Nothing) -> Result<Response> {
+    ok(json!({"copies_left": call.admin.drain(&host, |_| ()).await?.staying}))
+}
+
+async fn resume_host(call: Call, Host { host }: Host, _: Nothing) -> Result<Response> {
+    call.admin.resume(&host).await.map(done)
+}
+
+async fn can_stop(call: Call, Node { node }: Node, _: Nothing) -> Result<Response> {
+    let verdict = upgrade::may_stop(&call.admin, call.access(), node.as_str()).await?;
+    ok(json!({"name": node, "can_stop": verdict.is_ok(), "reason": verdict.err().unwrap_or_default()}))
+}
+
+async fn finish_upgrade(call: Call, _: Nothing, _: Nothing) -> Result<Response> {
+    call.admin.finish_upgrade().await?;
+    ok(json!({"level": keelbox_machine::level::Level::NEWEST}))
+}

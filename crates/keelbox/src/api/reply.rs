@@ -1,0 +1,80 @@
+//! Results and failures as HTTP responses.
+
+use std::fmt::Display;
+
+use anyhow::Result;
+use axum::{
+    Json,
+    http::{
+        HeaderValue, StatusCode,
+        header::{RETRY_AFTER, WWW_AUTHENTICATE},
+    },
+    response::{IntoResponse, Response},
+};
+use keelbox_admin::Code;
+use serde::Serialize;
+
+use crate::failure;
+
+/// A request that was turned away before the fleet was asked anything.
+#[derive(Debug, thiserror::Error)]
+#[error("{message}")]
+pub struct BadRequest {
+    status: StatusCode,
+    field: String,
+    message: String,
+}
+
+impl BadRequest {
+    pub fn about(field: &str, cause: impl Display) -> Self {
+        Self { status: StatusCode::BAD_REQUEST, field: field.into(), message: format!("{field}: {cause}") }
+    }
+
+    pub fn with(self, status: StatusCode) -> Self {
+        Self { status, ..self }
+    }
+}
+
+pub fn ok(value: impl Serialize) -> Result<Response> {
+    Ok(Json(value).into_response())
+}
+
+pub fn created(value: impl Serialize) -> Result<Response> {
+    Ok((StatusCode::CREATED, Json(value)).into_response())
+}
+
+pub fn done((): ()) -> Response {
+    StatusCode::NO_CONTENT.into_response()
+}
+
+pub fn failed(error: &anyhow::Error) -> Response {
+    let bad = error.downcast_ref::<BadRequest>();
+    let code = match bad {
+        Some(bad) if bad.status == StatusCode::UNAUTHORIZED => Code::Forbidden,
+        Some(_) => Code::Usage,
+        None => Code::of(error),
+    };
+    let mut object = failure::object(code, format_args!("{error:#}"));
+    bad.inspect(|bad| object["error"]["field"] = bad.field.clone().into());
+    let status = bad.map_or(status_of(code), |bad| bad.status);
+    let mut response = (status, Json(object)).into_response();
+    response.headers_mut().extend(match status {
+        StatusCode::UNAUTHORIZED => Some((WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"))),
+        StatusCode::SERVICE_UNAVAILABLE => Some((RETRY_AFTER, HeaderValue::from(1))),
+        _ => None,
+    });
+    response
+}
+
+fn status_of(code: Code) -> StatusCode {
+    match code {
+        Code::Usage => StatusCode::BAD_REQUEST,
+        Code::Forbidden => StatusCode::FORBIDDEN,
+        Code::NoSuchTenant | Code::NoSuchHost | Code::NoSuchPoint | Code::NoSuchCredential => {
+            StatusCode::NOT_FOUND
+        }
+        Code::AlreadyExists | Code::Refused => StatusCode::CONFLICT,
+        Code::Damaged | Code::Failed => StatusCode::INTERNAL_SERVER_ERROR,
+        Code::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
+    }
+}

@@ -1,0 +1,62 @@
+//! Creating a tenant, and answering a creator that asks again.
+
+use keelbox_chain::HostName;
+use keelbox_enclave::{
+    Enclave, Error,
+    admin::{Creation, Outcome, Recall, RequestId},
+};
+use keelbox_placement::Placer;
+
+use super::{Caller, unsealable};
+
+pub(super) async fn create(
+    placer: &Placer,
+    caller: &Caller,
+    creation: &Creation,
+    request: Option<RequestId>,
+) -> Result<(), Error> {
+    let (mirrors, _counted) = admit(placer, creation).await?;
+    let (Creation { name, after, secret, quota_bytes, .. }, enclave) = (creation, placer.enclave());
+    let mark = request.map(|request| request.mark(&caller.peer.name));
+    let fence = enclave.new_tenant(name, secret, *quota_bytes, mirrors, caller.label().as_ref(), mark);
+    enclave.publish_after(*after, name, fence).await.map(drop)
+}
+
+/// Picks a new tenant's mirrors. The tenant counts toward this host's limit while the second result lives.
+pub(super) async fn admit(
+    placer: &Placer,
+    creation: &Creation,
+) -> Result<(Vec<HostName>, impl Send + use<>), Error> {
+    let (env, Creation { name, copies, force, .. }) = (placer.enclave().env(), creation);
+    if env.copies < *copies {
+        let own = env.copies;
+        return Err(Error::Refused(format!(
+            "its bundle has copies = {own}, and the fleet has copies = {copies}; give it its new bundle"
+        )));
+    }
+    let mirrors = placer.pick_mirrors().await?;
+    let counted = placer.admit(name, &mirrors).await?;
+    if !force {
+        env.require_not_lost(name).await?;
+    }
+    Ok((mirrors, counted))
+}
+
+/// It goes by the head that is served, and not by the one that the caller has sent.
+pub(super) async fn recall(
+    enclave: &Enclave,
+    caller: &Caller,
+    Recall { head: found, request, offered }: Recall,
+) -> Result<Outcome, Error> {
+    let (head, _) = enclave.tenant(&found.descriptor().name).await?.served().await?;
+    if head.tenant() != found.tenant() || head.generation().number < found.generation().number {
+        return Err(Error::try_again("another generation owns the tenant"));
+    }
+    let descriptor = head.descriptor();
+    let secret =
+        enclave.env().keys.unseal_secret(head.tenant(), &descriptor.sealed_secret).map_err(unsealable)?;
+    let is_callers = offered.iter().any(|it| secret.matches(it.as_str().as_bytes()))
+        || descriptor.has_first_secret()
+            && request.is_some_and(|request| request.has_made(&head, &caller.peer.name));
+    Ok(Outcome::Secrets(Vec::from_iter(is_callers.then_some(secret))))
+}

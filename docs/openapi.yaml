@@ -1,0 +1,578 @@
+openapi: 3.1.0
+info:
+  title: Keelbox
+  version: "1"
+  description: >
+    The operator's commands for one fleet. An operation succeeds only once its change is anchored.
+    After a 503 or a lost reply the change may have taken effect, so send the request again.
+    A later release may add fields to a reply.
+  license: {name: Apache 2.0, identifier: Apache-2.0}
+security:
+  - token: []
+paths:
+  /health:
+    get:
+      operationId: health
+      summary: Say that this process is running, without asking the fleet
+      security: []
+      responses:
+        "200": {description: It is running, content: {text/plain: {schema: {type: string}}}}
+  /openapi.yaml:
+    get:
+      operationId: getDocument
+      summary: Give this document
+      security: []
+      responses:
+        "200": {description: The document, content: {application/yaml: {schema: {type: string}}}}
+  /v1/status:
+    get:
+      operationId: getStatus
+      summary: Show the ledger, the hosts and every tenant's state
+      description: It answers even if the ledger or some hosts do not.
+      x-role: viewer
+      responses:
+        "200":
+          description: What is known
+          content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/usage:
+    get:
+      operationId: getUsage
+      summary: Show every tenant's stored bytes, requests and traffic
+      description: Requests and traffic are totals since the tenant was created.
+      x-role: viewer
+      responses:
+        "200":
+          description: The totals
+          content: {application/json: {schema: {$ref: "#/components/schemas/Usage"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tenants:
+    get:
+      operationId: listTenants
+      summary: List the tenants
+      x-role: viewer
+      parameters:
+        - name: host
+          in: query
+          description: Only those that this host owns
+          schema: {$ref: "#/components/schemas/Name"}
+      responses:
+        "200":
+          description: All of them, in the order of their names
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Tenant"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: createTenant
+      summary: Create a tenant
+      x-role: provisioner
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
+      requestBody: {$ref: "#/components/requestBodies/NewTenant"}
+      responses:
+        "201": {$ref: "#/components/responses/Created"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tenants/{tenant}:
+    parameters: [{$ref: "#/components/parameters/Tenant"}]
+    get:
+      operationId: getTenant
+      summary: Show a tenant's state, and what each copy holds
+      x-role: viewer
+      responses:
+        "200":
+          description: The tenant
+          content: {application/json: {schema: {$ref: "#/components/schemas/TenantInDetail"}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deleteTenant
+      summary: Delete a tenant, and its data from every host
+      x-role: operator
+      responses:
+        "200":
+          description: It is deleted, now or earlier
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [silent_hosts]
+                properties:
+                  silent_hosts:
+                    description: These remove their copies when they are back
+                    $ref: "#/components/schemas/Names"
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tenants/{tenant}/clone:
+    parameters: [{$ref: "#/components/parameters/Tenant"}]
+    post:
+      operationId: cloneTenant
+      summary: Make a new tenant that starts as a copy of this one
+      x-role: operator
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
+      requestBody: {$ref: "#/components/requestBodies/NewTenant"}
+      responses:
+        "201": {$ref: "#/components/responses/Created"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tenants/{tenant}/rotate-secret:
+    parameters: [{$ref: "#/components/parameters/Tenant"}]
+    post:
+      operationId: rotateSecret
+      summary: Give a tenant a new secret, and close the connections of the old one
+      x-role: operator
+      responses:
+        "200":
+          description: The new secret
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [name, secret, host]
+                properties:
+                  name: {$ref: "#/components/schemas/Name"}
+                  secret: {type: string}
+                  host: {$ref: "#/components/schemas/Name"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tenants/{tenant}/quota:
+    parameters: [{$ref: "#/components/parameters/Tenant"}]
+    put:
+      operationId: setQuota
+      summary: Change a tenant's quota
+      x-role: provisioner
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [quota_bytes]
+              additionalProperties: false
+              properties:
+                quota_bytes: {$ref: "#/components/schemas/Count"}
+      responses:
+        "204": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tenants/{tenant}/suspend:
+    parameters: [{$ref: "#/components/parameters/Tenant"}]
+    post:
+      operationId: suspendTenant
+      summary: End a tenant's connections and programs, and keep its data and secrets
+      x-role: provisioner
+      responses:
+        "204": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tenants/{tenant}/resume:
+    parameters: [{$ref: "#/components/parameters/Tenant"}]
+    post:
+      operationId: resumeTenant
+      summary: Let a suspended tenant's clients in again
+      x-role: provisioner
+      responses:
+        "204": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tenants/{tenant}/credentials:
+    parameters: [{$ref: "#/components/parameters/Tenant"}]
+    get:
+      operationId: listCredentials
+      summary: List a tenant's further credentials, without their secrets
+      x-role: viewer
+      responses:
+        "200":
+          description: Oldest first
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Credential"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: addCredential
+      summary: Give a tenant one more secret
+      description: If the reply is lost, revoke the label and add it again.
+      x-role: operator
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [label]
+              additionalProperties: false
+              properties:
+                label: {$ref: "#/components/schemas/Name"}
+                read_only: {type: boolean}
+      responses:
+        "201":
+          description: The secret, which is shown only once, and the name to log in with
+          content:
+            application/json:
+              schema:
+                allOf:
+                  - $ref: "#/components/schemas/Credential"
+                  - type: object
+                    required: [name, secret]
+                    properties:
+                      name: {$ref: "#/components/schemas/Name"}
+                      secret: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tenants/{tenant}/credentials/{label}:
+    parameters: [{$ref: "#/components/parameters/Tenant"}, {$ref: "#/components/parameters/Label"}]
+    delete:
+      operationId: revokeCredential
+      summary: End one credential, with its connections and programs
+      x-role: operator
+      responses:
+        "204": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tenants/{tenant}/move:
+    parameters: [{$ref: "#/components/parameters/Tenant"}]
+    post:
+      operationId: moveTenant
+      summary: Move a tenant to another host, while it is served
+      x-role: operator
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [host]
+              additionalProperties: false
+              properties:
+                host: {$ref: "#/components/schemas/Name"}
+      responses:
+        "204": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tenants/{tenant}/audit:
+    parameters: [{$ref: "#/components/parameters/Tenant"}]
+    get:
+      operationId: auditTenant
+      summary: Verify a tenant's chain, and whether it still holds a receipt
+      x-role: viewer
+      parameters:
+        - name: receipt
+          in: query
+          description: A reply of KEELBOX.RECEIPT
+          schema: {type: string}
+      responses:
+        "200":
+          description: The findings. The chain is sound if `lost` is empty
+          content: {application/json: {schema: {$ref: "#/components/schemas/Audit"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/admins:
+    get:
+      operationId: listAdmins
+      summary: List every administrator that there has been
+      x-role: viewer
+      responses:
+        "200": {$ref: "#/components/responses/Admins"}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: issueAdmin
+      summary: Issue a token for a viewer or a provisioner
+      description: No label is given out twice. If the reply is lost, revoke the label and take another.
+      x-role: operator
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [label, role]
+              additionalProperties: false
+              properties:
+                label: {$ref: "#/components/schemas/Name"}
+                role: {type: string, enum: [viewer, provisioner]}
+      responses:
+        "201":
+          description: The token, which is shown only once
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [label, role, token]
+                properties:
+                  label: {$ref: "#/components/schemas/Name"}
+                  role: {type: string, enum: [viewer, provisioner]}
+                  token: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/admins/{label}/revoke:
+    parameters: [{$ref: "#/components/parameters/Label"}]
+    post:
+      operationId: revokeAdmin
+      summary: End an administrator's token and file for good
+      x-role: operator
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: []
+              additionalProperties: false
+              properties:
+                with_issued: {type: boolean, description: "Also revoke all that it has issued, and that those have issued"}
+      responses:
+        "200": {$ref: "#/components/responses/Admins"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/hosts/{host}/drain:
+    parameters: [{$ref: "#/components/parameters/Host"}]
+    post:
+      operationId: drainHost
+      summary: Move every tenant and copy off a host
+      description: The reply comes when that is done. The drain carries on if the caller hangs up.
+      x-role: operator
+      responses:
+        "200":
+          description: The host owns no tenant
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [copies_left]
+                properties:
+                  copies_left:
+                    description: It still mirrors this many tenants, since no other host is running for them
+                    $ref: "#/components/schemas/Count"
+        default: {$ref: "#/components/responses/Error"}
+  /v1/hosts/{host}/resume:
+    parameters: [{$ref: "#/components/parameters/Host"}]
+    post:
+      operationId: resumeHost
+      summary: Let a drained host take tenants again
+      x-role: operator
+      responses:
+        "204": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/nodes/{node}/can-stop:
+    parameters:
+      - {name: node, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
+    get:
+      operationId: canStop
+      summary: Say whether a host or a replica can be stopped now
+      x-role: viewer
+      responses:
+        "200":
+          description: The answer. It holds no lock, so stop one node at a time
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [name, can_stop, reason]
+                properties:
+                  name: {$ref: "#/components/schemas/Name"}
+                  can_stop: {type: boolean}
+                  reason: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/upgrade/finish:
+    post:
+      operationId: finishUpgrade
+      summary: Turn the new release's messages and formats on, once every node and this process run it
+      x-role: operator
+      responses:
+        "200":
+          description: The fleet's level. No node can go back now
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [level]
+                properties:
+                  level: {$ref: "#/components/schemas/Count"}
+        default: {$ref: "#/components/responses/Error"}
+components:
+  securitySchemes:
+    token:
+      type: http
+      scheme: bearer
+      description: >
+        What `keelbox --config FILE api token` prints. Each operation's `x-role` is the least role that may call it,
+        of viewer, provisioner and operator.
+  parameters:
+    Tenant: {name: tenant, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
+    Host: {name: host, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
+    Label: {name: label, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
+    IdempotencyKey:
+      name: Idempotency-Key
+      in: header
+      description: A repeat by the same administrator, with the same key and fields, gets the same tenant.
+      schema: {type: string, pattern: "^[ -~]{1,255}$"}
+  requestBodies:
+    NewTenant:
+      required: true
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [name]
+            additionalProperties: false
+            properties:
+              name: {$ref: "#/components/schemas/Name"}
+              quota_bytes:
+                description: By default 16 GiB, or for a clone its source's
+                $ref: "#/components/schemas/Count"
+              host:
+                description: By default a lightly loaded one
+                $ref: "#/components/schemas/Name"
+  responses:
+    Done: {description: The change is anchored}
+    Created:
+      description: The tenant is served. A repeat gets this too
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [name, secret, host]
+            properties:
+              name: {$ref: "#/components/schemas/Name"}
+              secret:
+                description: Null for a repeat, if the secret has been rotated since
+                type: [string, "null"]
+              host: {$ref: "#/components/schemas/Name"}
+    Admins:
+      description: All the administrators
+      content:
+        application/json:
+          schema:
+            type: array
+            items:
+              type: object
+              required: [label, role, issued_by, revoked]
+              properties:
+                label: {$ref: "#/components/schemas/Name"}
+                role: {type: string, enum: [viewer, provisioner, operator]}
+                issued_by: {type: [string, "null"], description: Null if it was issued with authority.toml}
+                revoked: {type: boolean}
+    Error:
+      description: A failure
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [error]
+            properties:
+              error:
+                type: object
+                required: [code, message]
+                properties:
+                  code:
+                    type: string
+                    enum: [usage, forbidden, no_such_tenant, no_such_host, no_such_credential, already_exists, refused, unavailable, damaged, failed]
+                  message: {type: string, description: For people. Its wording may change}
+                  field:
+                    description: The field, parameter or header that is at fault, or else `body`, `path` or `method`
+                    type: string
+  schemas:
+    Name: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$"}
+    Names: {type: array, items: {$ref: "#/components/schemas/Name"}}
+    Count: {type: integer, format: int64, minimum: 0}
+    CountIfKnown: {type: [integer, "null"], format: int64, minimum: 0}
+    Id: {type: string, pattern: "^[0-9a-f]{32}$", description: A name that is used again gets another id}
+    Objects: {type: array, items: {type: object}}
+    Tenant:
+      type: object
+      required: [name, host, state, generation, anchor, copies, wanted_copies, reason]
+      properties:
+        name: {$ref: "#/components/schemas/Name"}
+        host: {$ref: "#/components/schemas/Name"}
+        state: {type: string, enum: [serving, suspended, booting, healing, refused, fenced, unreachable]}
+        generation: {$ref: "#/components/schemas/Count"}
+        anchor: {$ref: "#/components/schemas/Count", description: The chain's newest slot}
+        copies: {$ref: "#/components/schemas/Count", description: Those that are whole and current}
+        wanted_copies: {$ref: "#/components/schemas/Count"}
+        reason: {type: string, description: Empty when all is well}
+    TenantInDetail:
+      allOf:
+        - $ref: "#/components/schemas/Tenant"
+        - type: object
+          required: [id, public_key, version, quota_bytes, used_bytes, disk_bytes, holders, advice]
+          properties:
+            id: {$ref: "#/components/schemas/Id"}
+            public_key: {type: string}
+            version: {$ref: "#/components/schemas/Count"}
+            quota_bytes: {$ref: "#/components/schemas/Count"}
+            used_bytes: {$ref: "#/components/schemas/CountIfKnown"}
+            disk_bytes: {$ref: "#/components/schemas/CountIfKnown"}
+            holders: {type: array, items: {$ref: "#/components/schemas/Holder"}}
+            advice: {type: string, description: "What to do next, or empty"}
+    Credential:
+      type: object
+      required: [label, read_only]
+      properties:
+        label: {$ref: "#/components/schemas/Name"}
+        read_only: {type: boolean}
+    Holder:
+      type: object
+      required: [host, role, state, expected_version, found_version, detail]
+      properties:
+        host: {$ref: "#/components/schemas/Name"}
+        role: {type: string, enum: [owner, mirror, former]}
+        state: {type: string, enum: [whole, behind, rewound, damaged, missing, unreadable, unreachable]}
+        expected_version: {$ref: "#/components/schemas/Count"}
+        found_version: {$ref: "#/components/schemas/CountIfKnown"}
+        detail: {type: string}
+    Host:
+      type: object
+      required: [name, reachable, draining, revoked, listed, version, has_old_bundle, conditions, tenants, archive_lag_seconds]
+      properties:
+        name: {$ref: "#/components/schemas/Name"}
+        reachable: {type: boolean}
+        draining: {type: boolean}
+        revoked: {type: boolean}
+        listed: {type: boolean, description: Whether the fleet file has it}
+        version: {type: [string, "null"]}
+        has_old_bundle: {type: boolean}
+        conditions: {type: array, items: {type: string}, description: Lasting trouble that it reports}
+        tenants: {$ref: "#/components/schemas/Count"}
+        archive_lag_seconds: {$ref: "#/components/schemas/CountIfKnown"}
+    Status:
+      type: object
+      required: [complete, tenants, hosts, ledger, cells, cells_forming, leftovers, refusals, level, nodes]
+      properties:
+        complete: {type: boolean, description: "False if a ledger group did not answer, so that tenants may be missing"}
+        tenants: {type: array, items: {$ref: "#/components/schemas/Tenant"}}
+        hosts: {type: array, items: {$ref: "#/components/schemas/Host"}}
+        ledger: {$ref: "#/components/schemas/Objects", description: Each group's leader and replicas}
+        cells: {$ref: "#/components/schemas/Objects", description: The hosts that mirror one another}
+        cells_forming: {type: boolean}
+        leftovers: {$ref: "#/components/schemas/Objects", description: What hosts keep until nobody can need it}
+        refusals: {type: object, description: "The nodes that refuse the caller, each with its cause"}
+        level: {$ref: "#/components/schemas/CountIfKnown"}
+        nodes: {$ref: "#/components/schemas/Objects", description: Each node's release}
+    Usage:
+      type: object
+      required: [missing_hosts, tenants]
+      properties:
+        missing_hosts:
+          description: These did not answer, so their newest counts are left out
+          $ref: "#/components/schemas/Names"
+        tenants:
+          type: array
+          items:
+            type: object
+            required: [name, id, deleted, quota_bytes, stored_bytes, requests, received_bytes, sent_bytes]
+            properties:
+              name: {$ref: "#/components/schemas/Name"}
+              id: {$ref: "#/components/schemas/Id"}
+              deleted: {type: boolean}
+              quota_bytes: {$ref: "#/components/schemas/Count"}
+              stored_bytes: {$ref: "#/components/schemas/CountIfKnown"}
+              requests: {$ref: "#/components/schemas/Count"}
+              received_bytes: {$ref: "#/components/schemas/Count"}
+              sent_bytes: {$ref: "#/components/schemas/Count"}
+    Audit:
+      type: object
+      required: [name, id, public_key, deleted, generation, anchor, fences, anchors, lost, receipt]
+      properties:
+        name: {$ref: "#/components/schemas/Name"}
+        id: {$ref: "#/components/schemas/Id"}
+        public_key: {type: string}
+        deleted: {type: boolean}
+        generation: {$ref: "#/components/schemas/Count"}
+        anchor: {$ref: "#/components/schemas/Count", description: The chain's newest slot}
+        fences: {$ref: "#/components/schemas/Count", description: How many were verified}
+        anchors: {$ref: "#/components/schemas/Count", description: How many were verified}
+        lost:
+          description: The slots of witnessed anchors that the chain lacks
+          type: array
+          items: {$ref: "#/components/schemas/Count"}
+        changes:
+          description: What administrators have ordered. Each has its `slot`, its kind as `change`, and the label as `by`
+          $ref: "#/components/schemas/Objects"
+        expired: {$ref: "#/components/schemas/Objects", description: Runs of slots that are too old to check}
+        skipped: {$ref: "#/components/schemas/Objects", description: Runs of slots that were in no trail}
+        unread_trails: {type: array, items: {type: string}}
+        restores: {type: array, items: {$ref: "#/components/schemas/Count"}}
+        reinstatements: {$ref: "#/components/schemas/Objects"}
+        forcings: {$ref: "#/components/schemas/Objects"}
+        receipt: {type: [object, "null"], description: "How the receipt stands, if one was given"}

@@ -1,0 +1,144 @@
+"""A sign-up that is repeated with its idempotency key gets one tenant and one secret, whatever fails."""
+
+import dataclasses
+import http.client
+import itertools
+import json
+import random
+import threading
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from typing import Any
+
+from api import Api, Reply
+from fleet import Tenant
+from lab import Labs
+from test_api import checked, issue, serve
+from waiting import within
+
+
+def sign_up(api: Api, name: str, key: str, path: str = "/v1/tenants", **fields: object) -> Reply:
+    return checked(api, "POST", path, {"name": name, **fields}, {"Idempotency-Key": key})
+
+
+def test_a_repeat_gets_the_same_tenant_and_its_secret_until_that_changes(labs: Labs) -> None:
+    lab = labs.start()
+    one, other = serve(lab), serve(lab)
+    acme = Tenant(**sign_up(one, "acme", "order-1").body)
+    assert lab.ask(acme, "SET", "key", "value") == "OK"
+
+    def repeats() -> list[Any]:
+        typed = lab.admin("tenant", "create", "acme", "--idempotency-key=order-1", "--json")
+        return [json.loads(typed), *(sign_up(api, "acme", '"order-1"').body for api in (one, other))]
+
+    acme = dataclasses.replace(acme, host=lab.others(acme)[0])
+    lab.move(acme, acme.host)
+    lab.admin("tenant", "set-quota", "acme", "1GiB")
+    assert repeats() == [dataclasses.asdict(acme)] * 3
+    for reply in sign_up(one, "acme", "order-2"), sign_up(one, "acme", "order-1", quota_bytes=5):
+        assert reply.code == (409, "already_exists")
+
+    copy = sign_up(one, "copy", "order-1", "/v1/tenants/acme/clone").body
+    typed = lab.admin("tenant", "clone", "acme", "--as=copy", "--idempotency-key=order-1", "--json")
+    assert json.loads(typed)["secret"] == copy["secret"]
+    assert lab.insist(Tenant(**copy), "GET", "key") == b"value"
+    assert sign_up(one, "copy", "order-1").code == (409, "already_exists")
+
+    lab.admin("tenant", "rotate-secret", "acme")
+    assert repeats() == [{"name": "acme", "secret": None, "host": acme.host}] * 3
+    lab.admin("tenant", "delete", "acme", "--yes")
+    assert sign_up(other, "acme", "order-1").code == (409, "refused")
+    assert lab.insist(Tenant(**sign_up(one, "acme", "order-2").body), "GET", "key") is None
+    assert sign_up(other, "acme", "order-1").code == (409, "already_exists")
+
+
+def test_a_key_works_only_for_the_administrator_that_used_it(labs: Labs) -> None:
+    operator = serve(labs.start(hosts=1))
+    ours, theirs = (issue(operator, label, "provisioner") for label in ("ours", "theirs"))
+    first = sign_up(ours, "acme", "order-1").body
+    assert first["secret"] and sign_up(ours, "acme", "order-1").body == first
+    for api in theirs, operator:
+        assert sign_up(api, "acme", "order-1").code == (409, "already_exists")
+
+
+def test_of_requests_that_race_those_with_the_winning_key_share_a_tenant(labs: Labs) -> None:
+    lab = labs.start(tenants=0, rtt="10ms")
+    apis = [serve(lab), serve(lab)]
+    ours, theirs = apis[0].token, issue(apis[0], "theirs", "provisioner").token
+    rivals = enumerate([(ours, "order-1"), (ours, "order-2"), (theirs, "order-1")])
+    requests = [
+        (who, dataclasses.replace(api, token=token), key) for who, (token, key) in rivals for api in apis * 2
+    ]
+    for name in "abcde":
+        with ThreadPoolExecutor(len(requests)) as pool:
+            asked = [(who, pool.submit(sign_up, api, name, key)) for who, api, key in requests]
+        outcomes = Counter((it.result().status, who, it.result().body.get("secret")) for who, it in asked)
+        [((won, _, secret), _), *lost] = sorted(outcomes.items())
+        assert (won, [it[0][0] for it in lost], set(outcomes.values())) == (201, [409, 409], {4})
+        assert lab.insist(Tenant(name, secret, "host-0"), "INCR", "count") == 1
+
+
+def test_a_crowd_is_spread_over_the_hosts(labs: Labs) -> None:
+    api = serve(labs.start(tenants=0, rtt="30ms"))
+    with ThreadPoolExecutor(60) as pool:
+        hosts = Counter(pool.map(lambda it: sign_up(api, f"new{it}", "key").body["host"], range(60)))
+    assert len(hosts) == 3 and max(hosts.values()) <= 30, hosts
+
+
+def test_retries_outlast_kills_of_the_api_a_host_and_the_ledgers_leader(labs: Labs) -> None:
+    lab = labs.start(tenants=3, rtt="30ms")
+    apis, numbers, is_over = [serve(lab), serve(lab)], itertools.count(), threading.Event()
+    token = issue(apis[0], "signups", "provisioner").token
+    made: list[Tenant] = []
+    tries = Counter[str]()
+
+    def insist(name: str) -> Tenant:
+        deadline = time.monotonic() + 120
+        while time.monotonic() < deadline:
+            tries[name] += 1
+            api = dataclasses.replace(random.choice(apis), token=token)
+            with suppress(OSError, http.client.HTTPException):
+                if (reply := sign_up(api, name, f"key of {name}")).status != 503:
+                    assert reply.status == 201, reply.body
+                    return Tenant(**reply.body)
+            time.sleep(0.02)
+        raise AssertionError(f"{name} was not made")
+
+    def keep_signing_up() -> None:
+        while not is_over.is_set():
+            tenant = insist(f"new{next(numbers)}")
+            assert lab.insist(tenant, "SET", "owner", tenant.name) == "OK"
+            made.append(tenant)
+
+    def wait_for_more() -> None:
+        goal = len(made) + 2 * len(customers)
+        assert within(120, lambda: len(made) >= goal or any(it.done() for it in customers))
+
+    with ThreadPoolExecutor(8) as pool:
+        customers = [pool.submit(keep_signing_up) for _ in range(8)]
+        try:
+            for number in 0, 1, 0, 1:
+                wait_for_more()
+                apis[number].process.kill()
+                apis[number] = serve(lab)
+            for hosts, leaders in (["host-0"], 0), ([], 1), (["host-1"], 1):
+                wait_for_more()
+                nodes = hosts + [lab.status()["ledger"][0]["leader"]] * leaders
+                lab.kill(*nodes)
+                wait_for_more()
+                lab.start(*nodes)
+                lab.admin("--timeout=2min", "can-stop", "ledger-0", "--wait")
+                lab.admin("--timeout=2min", "can-stop", "ledger-1", "--wait")
+        finally:
+            is_over.set()
+        assert [it.result() for it in customers] and max(tries.values()) > 1
+
+        def verify(tenant: Tenant) -> None:
+            assert insist(tenant.name).secret == tenant.secret
+            assert lab.insist(tenant, "GET", "owner") == tenant.name.encode()
+
+        list(pool.map(verify, made))
+    listed = checked(apis[0], "GET", "/v1/tenants").body
+    assert sorted(it["name"] for it in listed) == sorted(it.name for it in [*made, *lab.tenants])
