@@ -10,11 +10,17 @@ from fleet import KEELBOX, running
 from lab import Lab, Labs
 
 LOOK = ["status", "usage", "tenant list", "tenant show t00000", "audit t00000", "admin list"]
-PROVISION = ["tenant create acme", "tenant set-quota t00000 1GiB"]
+PROVISION = [
+    "tenant create acme",
+    "tenant set-quota t00000 1GiB",
+    "tenant suspend t00000",
+    "tenant resume t00000",
+]
 OPERATE = [
     "tenant create lost --force",
     "tenant create-many 1 --out cluster.json",
     "tenant rotate-secret t00000",
+    "tenant credential add t00000 mine",
     "tenant backup t00000 --out backup",
     "tenant clone t00000 --as copy",
     "tenant recover t00000 --from backup --as copy",
@@ -94,6 +100,8 @@ def test_each_role_does_its_own_work_and_audit_says_who(labs: Labs) -> None:
 def test_the_first_credential_stays_revoked_through_old_disks_and_a_restart(labs: Labs) -> None:
     folder, before = labs.new_folder(), labs.new_folder()
     first, flags = Administrator(folder / "admin.toml"), ["--hosts=3", "--tenants=1", "--ledger-rtt=0"]
+    # The two groups share no process, so the second has to fetch the revocation.
+    flags += ["--ledger-groups=2", "--ledger-replicas=6"]
     with running(folder, *flags):
         assert first.refusal("admin revoke admin") == "refused"
         ops = first.issue("ops", "operator")

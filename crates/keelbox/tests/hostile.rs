@@ -55,6 +55,11 @@ fn a_ledger_that_loses_machines_and_disks_loses_no_write() {
 }
 
 #[test]
+fn no_host_revives_a_revoked_operator() {
+    attack("--seed 1 --copies 3 --duration 5s --only revoke-administrator");
+}
+
+#[test]
 fn wrong_clocks_decide_no_answer() {
     attack("--seed 4 --copies 3 --duration 8s --only wrong-clock");
 }
