@@ -48,6 +48,7 @@ use crate::{
     cutoff::{Cutoff, has_left},
     error::{Result, header_value, is_fenced, require_level, unavailable},
     form::Lift,
+    operation::Operation,
     reply::{self, Response},
     request::Request,
     signature::{Claim, access_key_in_url},
@@ -365,6 +366,7 @@ impl Connection {
                 }
             },
         };
+        let is_upload = matches!(Operation::of(&request), Ok(Operation::PutObject | Operation::UploadPart));
         drop((request, claim));
         body.require_awaited()?;
         if !head.method.is_safe() {
@@ -372,7 +374,13 @@ impl Connection {
         }
         kept.in_doubt = (!head.method.is_safe()).then_some(name);
         let forwarded = relay
-            .forward(hyper::Request::from_parts(head, body), &kept.payer, &kept.cutoff, &mut kept.relay)
+            .forward(
+                hyper::Request::from_parts(head, body),
+                is_upload,
+                &kept.payer,
+                &kept.cutoff,
+                &mut kept.relay,
+            )
             .await;
         kept.in_doubt.take_if(|_| !matches!(forwarded, Ok(Forwarded::InDoubt(_))));
         forwarded

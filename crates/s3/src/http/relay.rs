@@ -84,6 +84,7 @@ impl Relay {
     pub(super) async fn forward(
         mut self,
         request: Request<RequestBody>,
+        is_upload: bool,
         payer: &Payer,
         cutoff: &Cutoff,
         kept: &mut Option<Self>,
@@ -111,7 +112,7 @@ impl Relay {
             continued();
             held.release();
         });
-        let mut answer = pin!(self.sender.send_request(request));
+        let mut answer = pin!(self.sender.try_send_request(request));
         let response = tokio::select! {
             biased;
             () = cutoff.passed() => {
@@ -122,13 +123,17 @@ impl Relay {
         };
         // A body that was not asked for is dropped, and so drained, whatever becomes of the link.
         let unsent = hold.take_back();
-        // An owner that has asked for a body does nothing before it has all of it.
-        let has_no_effect = is_read || awaits_owner && progress.was_refused();
+        // An owner that has asked for a body does nothing before it has all of it. An upload always needs its body.
+        let has_no_effect =
+            is_read || awaits_owner && (progress.was_refused() || is_upload && unsent.is_some());
         let lost = |word, error| unavailable(word, &format!("lost the tenant's host: {error}"));
         let mut response = match response {
             Ok(response) => response,
-            Err(error) if has_no_effect => return Err(lost("TRYAGAIN", error).into()),
-            Err(error) => return Ok(Forwarded::InDoubt(lost("UNKNOWN", error))),
+            // A request comes back only if none of it was written.
+            Err(error) if has_no_effect || error.message().is_some() => {
+                return Err(lost("TRYAGAIN", error.into_error()).into());
+            }
+            Err(error) => return Ok(Forwarded::InDoubt(lost("UNKNOWN", error.into_error()))),
         };
         if response.headers_mut().remove(MOVED).is_some()
             && let Some(request) = unsent
