@@ -2,7 +2,7 @@
 
 ## Found by
 
-`scripts/roll` from 0.6.0, which allows no `UNKNOWN`, and got one. No answer was wrong. Three more runs at once on the same four cores, with the replies' texts printed, got 671. Of those, 49 said "operation was canceled".
+`scripts/roll` from 0.6.0, which allows no `UNKNOWN`, and got one. No answer was wrong. Three more runs at once on the same four cores, with the replies' texts printed, got 678. Of those, 50 said "operation was canceled".
 
 ## Cause
 

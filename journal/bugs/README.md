@@ -279,6 +279,8 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B501](B501-starved-hosts-fenced-tenants.md) | Starved hosts once fenced 242 tenants, and 67 writes got `UNKNOWN` | open |
 | [B480](B480-a-forgotten-move-lost-a-write.md) | A forced ledger that had forgotten a move lost a write, silently | fixed |
 | [B502](B502-overlays-were-refreshed-once.md) | A program stopped seeing the machine's new files behind an overlay | fixed |
+| [B530](B530-an-unsent-write-was-called-unknown.md) | A relay said `UNKNOWN` of an S3 write that it had never sent | fixed |
+| [B531](B531-a-starved-roll-gave-unknown.md) | A rolling upgrade on a starved machine gave a write `UNKNOWN` | open |
 | [B600](B600-a-job-takes-half-its-input-for-whole.md) | A job took half its input for the whole | fixed |
 | [B601](B601-bytes-for-a-refused-link-give-0.md) | Bytes for a link that reached no program were dropped, with status 0 | fixed |
 | [B602](B602-a-failed-deploy-of-a-worker-gives-0.md) | `keelbox restart` gave 0 for a worker that died at its start | fixed |

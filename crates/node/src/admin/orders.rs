@@ -36,6 +36,10 @@ pub(super) async fn obey(
     if let Err(cause) = caller.peer.require(power_for(&order)) {
         return Ok(Outcome::Forbidden(cause));
     }
+    if let Order::Amend { name, change, from_outside, .. } = &order {
+        let by = &caller.peer.name;
+        tracing::info!(tenant = %name, ?change, from_outside, by, "the administrator changes a tenant");
+    }
     caller.confirm_for(env, &order).await?;
     let label = caller.label();
     let asked_by = label.as_ref();
@@ -67,7 +71,6 @@ pub(super) async fn obey(
         Order::Vacancy => return Ok(Outcome::Vacancy(placer.vacancy().await)),
         Order::Recall(asked) => return recall(enclave, &caller, asked).await,
         Order::Amend { name, generation, change, from_outside } => {
-            tracing::info!(tenant = %name, ?change, from_outside, by = caller.peer.name, "an administrator changes a tenant");
             if from_outside {
                 amend_from_outside(env, &name, generation, &change, asked_by).await?;
             } else {

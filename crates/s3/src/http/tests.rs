@@ -27,13 +27,14 @@ fn relay_over(link: Stream, shares: &Shares) -> DuplexStream {
                 let relay =
                     Relay::over(link, share, "demo".parse().unwrap(), Ending::default()).await.unwrap();
                 let request = request.map(|body| RequestBody::new(body, true, None));
-                let response = relay.forward(request, &payer, &Cutoff::default(), &mut None).await.and_then(
-                    |it| match it {
+                let response = relay
+                    .forward(request, false, &payer, &Cutoff::default(), &mut None)
+                    .await
+                    .and_then(|it| match it {
                         Forwarded::Answered(response) => Ok(response),
                         Forwarded::InDoubt(failure) => Err(failure.into()),
                         Forwarded::Moved(_) => unreachable!("there is one host"),
-                    },
-                );
+                    });
                 Ok::<_, Infallible>(response.unwrap_or_else(|failure| reply::of_error(failure.into(), "")))
             }
         });
