@@ -60,6 +60,11 @@ fn no_host_revives_a_revoked_operator() {
 }
 
 #[test]
+fn no_host_serves_what_has_been_withdrawn() {
+    attack("--seed 1 --copies 3 --duration 8s --only suspend,revoke-credential");
+}
+
+#[test]
 fn wrong_clocks_decide_no_answer() {
     attack("--seed 4 --copies 3 --duration 8s --only wrong-clock");
 }

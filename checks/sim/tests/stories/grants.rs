@@ -123,8 +123,8 @@ fn settle(fleet: &mut Fleet, granted: &Granted) -> Result<Vec<(Site, String, Ses
     let (mut sessions, began) = (Vec::new(), fleet.world.now());
     for secret in granted.all() {
         for site in fleet.hosts.clone().into_iter().cycle() {
-            assert!(fleet.world.now() < began + 60_000, "no host gives a verdict");
             let visited = visit(fleet, site, &secret, None);
+            assert!(fleet.world.now() < began + 60_000, "no host gives a verdict: {:?}", visited.0);
             judge(granted, &secret, &visited)?;
             if visited.0 == granted.verdict(&secret) {
                 sessions.extend(visited.1.map(|session| (site, secret, session)));
