@@ -6,10 +6,13 @@
 use std::{collections::BTreeMap, path::Path, time::Duration};
 
 use keelbox_admin::rewind::Keep;
-use keelbox_chain::Label;
+use keelbox_chain::{Label, Version};
 use keelbox_enclave::{Error, Session, Space};
 use keelbox_machine::planted::{Bug, plant};
-use keelbox_sim::{Fleet, Request, world::Site};
+use keelbox_sim::{
+    Fleet, Request,
+    world::{Millis, Site},
+};
 use rand::{Rng, seq::IteratorRandom};
 use tokio::time::timeout;
 
@@ -17,6 +20,7 @@ use crate::rewound_ledger::{SAVED, copy_ledger, mirrored, put_back};
 
 const SEEDS: &str = "0..4";
 const ROUNDS: usize = 8;
+const PATIENCE: Millis = 60_000;
 /// An enclave that is cut off keeps a request waiting.
 const REQUEST_WAIT: Duration = Duration::from_millis(500);
 
@@ -27,6 +31,8 @@ struct Granted {
     secrets: BTreeMap<String, (Option<Label>, bool)>,
     revoked: Vec<String>,
     is_suspended: bool,
+    /// That of the last old head which was reinstated.
+    went_back_to: Option<Version>,
 }
 
 impl Granted {
@@ -118,13 +124,35 @@ fn judge(
     }
 }
 
+/// The runbook's next step, if the version of the ledger's old head has been cleaned away. Any other refusal is a failure.
+fn go_over_to_the_lost_head(fleet: &mut Fleet, granted: &Granted) {
+    let kept = fleet.head(0).unwrap();
+    assert_eq!(Some(kept.version()), granted.went_back_to, "no operator chose the version that is refused");
+    println!("at {:?}, with {:?}", kept.last, kept.descriptor().holders().collect::<Vec<_>>());
+    let reinstated = fleet.administer(async move |admin| {
+        let rewind = admin.rewind(None).await.unwrap();
+        let dispute = &rewind.names[0].tenants[0];
+        let lost = dispute.lost.iter().map(|it| &it.lineage).max_by_key(|it| it.head().rank()).unwrap();
+        assert!(lost.head().version().number > kept.version().number, "the newest version is refused");
+        admin.reinstate(dispute, lost.into()).await.unwrap();
+    });
+    fleet.wait(reinstated).unwrap();
+}
+
 /// Waits until each secret has had its verdict, and returns the sessions that were served.
 fn settle(fleet: &mut Fleet, granted: &Granted) -> Result<Vec<(Site, String, Session)>, String> {
-    let (mut sessions, began) = (Vec::new(), fleet.world.now());
+    let (mut sessions, mut answers, mut began) = (Vec::new(), BTreeMap::new(), fleet.world.now());
     for secret in granted.all() {
         for site in fleet.hosts.clone().into_iter().cycle() {
             let visited = visit(fleet, site, &secret, None);
-            assert!(fleet.world.now() < began + 60_000, "no host gives a verdict: {:?}", visited.0);
+            answers.insert(site, visited.0.clone());
+            let is_refused = answers.values().any(|it| matches!(it, Err(Error::Refused(_))));
+            if fleet.world.now() >= began + PATIENCE && is_refused {
+                println!("refused: {answers:?}");
+                go_over_to_the_lost_head(fleet, granted);
+                began = fleet.world.now();
+            }
+            assert!(fleet.world.now() < began + PATIENCE, "no host gives a verdict: {answers:?}");
             judge(granted, &secret, &visited)?;
             if visited.0 == granted.verdict(&secret) {
                 sessions.extend(visited.1.map(|session| (site, secret, session)));
@@ -175,9 +203,11 @@ fn play_round(fleet: &mut Fleet, granted: &mut Granted) -> Result<(), String> {
             let reinstated = fleet.administer(async |admin| {
                 let rewind = admin.rewind(None).await.unwrap();
                 let (dispute, kept) = rewind.names[0].choose(&Keep::Ledger, &[]).remove(0);
-                admin.reinstate(dispute, kept.unwrap()).await.unwrap();
+                let kept = kept.unwrap();
+                admin.reinstate(dispute, kept).await.unwrap();
+                kept.version()
             });
-            fleet.wait(reinstated).unwrap();
+            granted.went_back_to = Some(fleet.wait(reinstated).unwrap());
         }
         _ => {}
     }
