@@ -41,8 +41,13 @@ A transaction tests one more flag, which it carries, and so does a Redis command
 - **Reads write.** A Redis read deletes an expired key, and `EVAL_RO` stores its script. So the Redis front end judges commands, where every other client has its transactions judged, and read-only clients' scripts stay in memory.
 - **A second `AUTH` only checked its secret.** The connection would have kept its first login's rights, and ended with that credential. It now changes its session in place.
 - **`reinstate --keep` chooses a whole head,** which would have revived whatever the other branch had revoked. Keeping only what all heads have would drop a credential that the kept branch had just added.
-  So each grant records its generation, and the point of the fork tells the two cases apart. A rotation of the tenant's own secret is not merged: it goes with the head.
+  So each grant records its generation, and the point of the fork tells the two cases apart. A resumption, a new credential and a rotation of the tenant's own secret are not merged: they go with their head.
 - **A read-only run must not learn the holder's session,** since attaching under that id evicts the real run. It is given a digest.
+
+## The story's own faults
+
+`checks/sim/tests/stories/grants.rs` failed on seeds 4 and 48 at first. It kept the ledger's old head, whose version had been cleaned away, and waited for a tenant that was rightly refused. It now goes over to the lost head, as the runbook says.
+Seed 21 then resumed such a tenant before it went over, which gave the resumption up. It now checks every secret before that last command too.
 
 ## What it does not stop
 

@@ -228,6 +228,7 @@ fn play(seed: u64) -> Result<(), String> {
     granted.secrets.insert(fleet.wait(own).unwrap().as_str().into(), (None, false));
     (0..2).for_each(|_| granted.add(&mut fleet));
     (0..ROUNDS).try_for_each(|_| play_round(&mut fleet, &mut granted))?;
+    settle(&mut fleet, &granted)?;
     granted.set_suspended(&mut fleet, false);
     settle(&mut fleet, &granted)?;
     let run = fleet.finish();
