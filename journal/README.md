@@ -134,6 +134,7 @@ what is true now, and [the architecture page](../docs/internals/architecture.md#
 | Page | Decision |
 |---|---|
 | [operator-commands](operator-commands.md) | A command names the generation that it was asked against, so it is safe to repeat |
+| [api](api.md) | The API dials the nodes with its caller's own credential, and an idempotency key leaves a mark in the tenant's fences |
 | [administrators](administrators.md) | A roster of signed decrees says who may administer, so issuing needs no offline key, and a revocation survives any rewind that one host notices |
 | [tenant-credentials](tenant-credentials.md) | Suspension and credentials are part of the fence, so the reply gate enforces them with no message or timer of their own |
 | [levels](levels.md) | Two releases share a fleet by one number that only the operator raises, and a test reads the source for changed shapes |
