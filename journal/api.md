@@ -63,6 +63,9 @@ In the last row the API took 1.1 ms of processor time for each, and the ledger 2
 One sign-up alone took a median of 104 ms to the reply, and 181 ms to its first write; the longest of 30 took 252 ms.
 A token's first request to a process took 340 ms, because it opens that caller's links. `scripts/bench sign-ups` measures the API's figures.
 
+A host that died before the ledger's last election was waited for by every sign-up, since the new leader has never heard from it and cannot call it silent. With one host paused and the leader killed,
+six sign-ups took 0.5 to 2.1 s each to their replies. Now the first takes 2.1 s, and the others wait only 50 ms for that host, and took about 135 ms.
+
 ## Libraries
 
 axum routes requests on the hyper that was already there, and the nodes' own accept loop bounds the connections. The OpenAPI document is written out, and not derived with utoipa or aide, since deriving it would put their

@@ -28,7 +28,11 @@ mod tenants;
 pub mod upgrade;
 pub mod usage;
 
-use std::{collections::BTreeMap, pin::pin, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    pin::pin,
+    time::Duration,
+};
 
 use anyhow::{Context, Result, anyhow, ensure};
 pub use archiving::ArchiveLink;
@@ -99,6 +103,8 @@ pub struct Admin {
     copies: Option<usize>,
     sampled_copies: OnceCell<usize>,
     canvasses: Mutex<canvass::Canvasses>,
+    /// Hosts that the ledger had not heard from, and that did not answer when last asked about a name.
+    absent: Mutex<BTreeSet<Place>>,
     takes_lost_names: bool,
     patience: Duration,
     links: Mutex<BTreeMap<Place, OrderLink>>,
@@ -175,6 +181,7 @@ impl Admin {
             copies: None,
             sampled_copies: OnceCell::new(),
             canvasses: Mutex::default(),
+            absent: Mutex::default(),
             takes_lost_names: false,
             patience,
             links: Mutex::default(),

@@ -35,6 +35,7 @@ Stop the replicas and put their newest disks back; the tenants then start by the
 If those disks are gone for good, start every host, and `keelbox reinstate` shows what they saw.";
 
 const NAMES_AT_ONCE: usize = 256;
+const WAIT_FOR_ABSENT: Duration = Duration::from_millis(50);
 
 /// What the ledger has lost, by the hosts that answer.
 pub struct Rewind {
@@ -258,11 +259,34 @@ impl Admin {
     pub(crate) async fn sightings(&self, heard: &[HostInfo], names: Vec<TenantName>) -> Vec<Sighting> {
         let places = if self.takes_lost_names { BTreeSet::new() } else { self.running_among(heard) };
         let mut answers = BTreeMap::<_, Vec<_>>::new();
-        for (place, outcome) in self.ask_all(&places, Order::Sightings(names), QUESTION).await {
-            let Outcome::Sightings(sightings) = outcome else { continue };
+        let listed = BTreeSet::from_iter(heard.iter().map(|it| &it.owner.host));
+        let order = Order::Sightings(names);
+        let asked = Vec::from_iter(
+            places.iter().map(|it| self.ask_briefly_if_absent(it, &order, listed.contains(&it.host))),
+        );
+        let outcomes = join_all(asked).await;
+        for (place, outcome) in places.iter().zip(outcomes) {
+            let Ok(Outcome::Sightings(sightings)) = outcome else { continue };
             answers.entry(place.host.clone()).or_default().extend(sightings);
         }
         Sighting::standing(&answers).into_iter().cloned().collect()
+    }
+
+    /// A leader cannot call a host silent if that died before its election. A process that runs on waits for such a host once,
+    /// and after that only briefly, until the ledger hears from it or it answers.
+    async fn ask_briefly_if_absent(
+        &self,
+        place: &Place,
+        order: &Order,
+        is_heard: bool,
+    ) -> Result<Outcome, Failure> {
+        let is_absent = !is_heard && self.absent.lock().contains(place);
+        let outcome = self.ask(place, order, if is_absent { WAIT_FOR_ABSENT } else { QUESTION }).await;
+        match !is_heard && outcome.is_err() {
+            true => self.absent.lock().insert(place.clone()),
+            false => self.absent.lock().remove(place),
+        };
+        outcome
     }
 
     pub(crate) async fn require_in_ledger(&self, sightings: Vec<Sighting>) -> Result<()> {
