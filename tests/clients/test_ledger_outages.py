@@ -6,6 +6,7 @@ import shutil
 import subprocess
 import time
 from collections.abc import Callable
+from dataclasses import replace
 from pathlib import Path
 
 import pytest
@@ -193,6 +194,22 @@ def test_restarted_hosts_serve_a_healthy_groups_tenant_while_the_first_group_is_
     lab.insist(tenant, "SET", "k", 2)
     lab.kill(tenant.host)
     assert lab.insist(tenant, "INCR", "k") == 3
+
+
+@pytest.mark.bug("B640")
+def test_a_healthy_groups_secrets_can_be_taken_back_while_the_first_group_is_down(labs: Labs) -> None:
+    lab = install(labs, replicas=5)
+    tenant = lab.tenants[0]
+    leaked = lab.add_credential(tenant, "leaked")
+    lab.kill("ledger-0", "ledger-1")
+    lab.insist(leaked, "SET", "k", 1)
+    added = lab.add_credential(tenant, "web")
+    lab.admin("tenant", "credential", "revoke", tenant.name, "leaked")
+    secret = json.loads(lab.admin("tenant", "rotate-secret", tenant.name, "--json"))["secret"]
+    assert [lab.insist(it, "INCR", "k") for it in (added, replace(tenant, secret=secret))] == [2, 3]
+    assert all(lab.ask(it, "GET", "k").startswith("WRONGPASS") for it in (leaked, tenant))
+    lab.admin("tenant", "suspend", tenant.name)
+    assert lab.ask(added, "GET", "k").startswith("SUSPENDED")
 
 
 def copy_ledger(lab: Lab, label: str) -> None:

@@ -68,7 +68,7 @@ impl Admin {
         ensure!(added.is_read_only == read_only, exists());
         let deadline = self.deadline();
         loop {
-            match self.order_any(Order::CredentialSecret(head.clone(), label.clone())).await {
+            match self.order_near(&head, Order::CredentialSecret(head.clone(), label.clone())).await {
                 Ok(Outcome::Secrets(mut secrets)) if secrets.len() == 1 => {
                     return Ok(Issued {
                         name: name.clone(),
@@ -104,7 +104,10 @@ impl Admin {
         change: Change,
         holds: impl Fn(&Grants) -> bool,
     ) -> Result<Head> {
-        self.require_level(Level::SEVEN).await?;
+        // The level came with the head, so the first group need not be up.
+        if !self.machine.levels.allow(Level::SEVEN) {
+            self.require_level(Level::SEVEN).await?;
+        }
         let found = head.generation();
         let done = |it: &Head| it.generation() != found && !it.is_deleted() && holds(&it.descriptor().grants);
         self.amend(head, change, done).await

@@ -346,6 +346,14 @@ impl Admin {
         Ok(self.order(any.context(Code::Unavailable.saying("no host is running"))?, order, ORDER).await?)
     }
 
+    /// The same, but it tries the owner of `head` first, since only the ledger's first group lists the other hosts.
+    async fn order_near(&self, head: &Head, order: Order) -> Result<Outcome> {
+        match self.order(&Place::from(&head.descriptor().owner), order.clone(), QUESTION).await {
+            Ok(outcome) => Ok(outcome),
+            Err(_) => self.order_any(order).await,
+        }
+    }
+
     /// Reads the tenant's retained chain straight from the ledger, and checks it and the receipt.
     /// `progress` is told how many records have been checked.
     pub async fn audit(

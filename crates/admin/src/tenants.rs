@@ -31,7 +31,7 @@ impl Admin {
         for page in heads.chunks(PAGE_HEADS) {
             let deadline = self.deadline();
             let secrets = loop {
-                match self.order_any(Order::Secrets(page.to_vec())).await {
+                match self.order_near(&page[0], Order::Secrets(page.to_vec())).await {
                     Ok(Outcome::Secrets(secrets)) if secrets.len() == page.len() => break secrets,
                     Ok(_) => anyhow::bail!("a host gave a reply of the wrong kind"),
                     Err(setback) => deadline.retry_after(setback).await?,

@@ -91,6 +91,7 @@ fn hosts_and_replicas_hold_each_role_to_its_powers() {
                 amend(fleet, Change::Delete),
                 Order::MoveHere(name, generation),
                 Order::Discard(tenant),
+                Order::Beyond(head.clone()),
             ] {
                 assert!(!obeys(fleet, &credential, host, order.clone()), "{label}: {order:?}");
             }

@@ -26,7 +26,6 @@ pub(super) fn power_for(order: &Order) -> Power {
         | Order::Weigh(_)
         | Order::Recheck(_)
         | Order::Seen(_)
-        | Order::Beyond(_)
         | Order::Sightings(_)
         | Order::ReportedBy(_)
         | Order::Leftover(_)
@@ -40,6 +39,8 @@ pub(super) fn power_for(order: &Order) -> Power {
             | Change::AddCredential { .. }
             | Change::RevokeCredential(_) => Power::Operate,
         },
+        // It ends the owner's attachment, which holds the tenant's writes up.
+        Order::Beyond(_) => Power::Operate,
         Order::Secrets(_)
         | Order::Verify(..)
         | Order::MoveHere(..)
@@ -83,10 +84,18 @@ impl Caller {
             _ if power_for(order) == Power::Look => Ok(()),
             // All that it does is one fence, which the ledger turns away if it names a revoked administrator.
             Order::Create(_) | Order::CreateOnce(..) if env.machine.levels.allow(Level::SEVEN) => Ok(()),
-            Order::Amend { name, .. } | Order::MoveHere(name, _) | Order::KeepStill(name) => {
-                self.confirm(env, Some(name)).await
-            }
-            _ => self.confirm(env, None).await,
+            _ => self.confirm(env, tenant_of(order)).await,
         }
     }
+}
+
+fn tenant_of(order: &Order) -> Option<&TenantName> {
+    let head = match order {
+        Order::Amend { name, .. } | Order::MoveHere(name, _) | Order::KeepStill(name) => return Some(name),
+        Order::CredentialSecret(head, _) | Order::Verify(head, _) | Order::Beyond(head) => head,
+        Order::Secrets(heads) => heads.first()?,
+        Order::Reinstate(choice) | Order::ReinstateWithout(choice, _) => choice.kept.head(),
+        _ => return None,
+    };
+    Some(&head.descriptor().name)
 }
