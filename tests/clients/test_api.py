@@ -167,6 +167,12 @@ def test_only_a_whole_token_of_this_fleet_counts(labs: Labs) -> None:
     assert api.call("GET", "/v1/tenants", headers={"Authorization": f"bearer  {api.token}"}).status == 200
     # A token ends in its private key.
     tokens = ["", "nonsense", api.token[:-2], api.token[:-64] + foreign[-64:], foreign, archivers]
+    # A key of PKCS #8's second version also names a public key, and that of a certificate is no secret.
+    public = re.findall("06032b6570032100(.{64})", api.token)[-1]
+    rest, algorithm = api.token[: api.token.rindex("30302e020100")], "300506032b657004220420"
+    whole, posing = (f"{rest}533051020101{algorithm}{it[-64:]}812100{public}" for it in (api.token, foreign))
+    assert api.call("GET", "/v1/tenants", headers={"Authorization": f"Bearer {whole}"}).status == 200
+    tokens.append(posing)
     for header in "", api.token, f"Basic {api.token}", *(f"Bearer {token}" for token in tokens):
         reply = checked(api, "DELETE", "/v1/tenants/t00000", headers={"Authorization": header})
         assert (reply.code, reply.headers["WWW-Authenticate"]) == ((401, "forbidden"), "Bearer")
