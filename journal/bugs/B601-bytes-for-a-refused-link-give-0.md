@@ -17,6 +17,8 @@ A run waited only until the other *run* had taken its bytes. And it heard the sa
 
 No message is new, and a run of 0.6.0 takes both as it should. It sends neither, so a newer run that is in doubt about it gives 125.
 
+All four pairs of the two releases were tried on a fleet of 0.6.0. Only one case differed: a newer caller of a 0.6.0 run, whose program reads and neither replies nor closes, waited 10 s and gave 125. The changelog has the order of upgrading that avoids it.
+
 ## Test
 
 `test_bytes_for_a_link_that_reaches_no_program_give_125` in `tests/clients/test_run_early.py`, and `a_peer_that_has_given_us_up_strands_our_bytes_and_one_that_parts_refuses_them` in `crates/run`.
