@@ -41,6 +41,8 @@ pub struct Write {
     pub through: usize,
     pub due: Millis,
     pub wait: Millis,
+    /// It came due while its client was connecting again.
+    pub met_a_login: bool,
 }
 
 #[derive(Debug, Default)]
@@ -92,6 +94,7 @@ impl Client {
             if !naming.is_empty() && exchange(&mut link, &naming, usize::MAX).await.is_err() {
                 continue;
             }
+            let connected = self.clock.now();
             let (from_host, mut to_host) = tokio::io::split(link);
             let (sent, mut unanswered) = mpsc::unbounded_channel();
             let send = async {
@@ -109,7 +112,8 @@ impl Client {
                     let (rolled, due) = (&mut *self.rolled.lock(), self.clock.now() - wait);
                     count += 1;
                     rolled.wrong.extend((reply != format!(":{count}")).then_some(reply));
-                    rolled.writes.push(Write { tenant: self.tenant, through: host, due, wait });
+                    let met_a_login = due < connected;
+                    rolled.writes.push(Write { tenant: self.tenant, through: host, due, wait, met_a_login });
                 }
             };
             tokio::select! { biased; () = receive => {}, never = send => never }

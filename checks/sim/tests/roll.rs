@@ -23,6 +23,18 @@ fn roll(library: Option<&'static str>) -> Rolled {
     println!(
         "{writes} writes, {slow} over 70 ms, {cut_off} cut off; p50 {p50}, p99 {p99}, longest {longest}; stops {stops:?}"
     );
+    let first_stop = rolled.stops.values().map(|(began, _)| *began).min().expect("hosts have stopped");
+    let mut causes = BTreeMap::<_, (u64, u64)>::new();
+    for write in rolled.writes.iter().filter(|it| it.wait > p50 + 10) {
+        let cause = match () {
+            () if write.due + write.wait < first_stop => "a replica's restart",
+            () if write.met_a_login => "a new connection",
+            () => "a move, or a reply that was kept back",
+        };
+        let (count, longest) = causes.entry(cause).or_default();
+        (*count, *longest) = (*count + 1, write.wait.max(*longest));
+    }
+    println!("over 10 ms late, and the longest, by what they met: {causes:?}");
     assert_eq!(rolled.wrong, [""; 0]);
     rolled
 }
