@@ -3,7 +3,7 @@
 //! Every call is queued when it is made, and retried until it is answered or its future is dropped, so
 //! callers add their own time-outs. All the calls to one group share its messages.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use keelbox_chain::{Generation, Head, HostName, Owner, Record, TenantId, TenantName};
@@ -23,6 +23,11 @@ use crate::{
     protocol::{Answer, HEARTBEAT, MAX_PAGE_HEADS, Op, Read, Write},
 };
 
+/// A link answers in order, so a fence waits for any page of heads that is ahead of it, while its tenant stands drained.
+/// Only the first reading of a host's heads is in a hurry. Later ones come in about this many pages, of no fewer heads.
+const UNHURRIED_PAGES: usize = 8;
+const MIN_PAGE_HEADS: usize = 64;
+
 #[derive(Clone, Debug, Default)]
 pub struct ClientConfig {
     /// An enclave says here who it is, and each group that it attends then hears from it several times a second.
@@ -38,6 +43,8 @@ pub(crate) struct Inner {
     pub around: Arc<Surroundings>,
     pub groups: Vec<Group>,
     pub hosts: Mutex<HostList>,
+    /// How many of a group's heads named a host, at the last reading.
+    head_counts: Mutex<BTreeMap<(usize, HostName), usize>>,
 }
 
 impl Client {
@@ -48,7 +55,13 @@ impl Client {
         let (revoked, revocations) = Default::default();
         let around = Arc::new(Surroundings { machine, config, directory, inquirer, revoked, revocations });
         let groups = (0..layout.groups.len()).map(|number| Group::start(&around, number)).collect();
-        Self(Arc::new(Inner { layout, around, groups, hosts: Mutex::default() }))
+        Self(Arc::new(Inner {
+            layout,
+            around,
+            groups,
+            hosts: Mutex::default(),
+            head_counts: Mutex::default(),
+        }))
     }
 
     pub fn layout(&self) -> &LedgerLayout {
@@ -170,8 +183,11 @@ impl Client {
         mut most: usize,
         mut visit: impl FnMut(Head),
     ) {
+        let key = host.map(|host| (group, host.clone()));
+        let last_count = key.as_ref().and_then(|key| self.0.head_counts.lock().get(key).copied());
+        let mut count = 0;
         while most > 0 {
-            let limit = most.min(MAX_PAGE_HEADS);
+            let limit = most.min(page_heads(last_count, count));
             let read = Read::Heads { host: host.cloned(), after, limit };
             let page = self.read(group, read, |answer| match answer {
                 Answer::Heads(page) => Ok(page),
@@ -180,8 +196,10 @@ impl Client {
             let page = page.await;
             most = if page.len() < limit { 0 } else { most - limit };
             after = page.last().map(|head| head.descriptor().name.clone());
+            count += page.len();
             page.into_iter().for_each(&mut visit);
         }
+        self.0.head_counts.lock().extend(key.map(|key| (key, count)));
     }
 
     /// Rejects the further anchors of `generation`, if it is still the newest, and returns the head. That
@@ -273,4 +291,11 @@ impl Client {
 pub(crate) async fn unanswered<T>(answer: Answer) -> T {
     tracing::error!(?answer, "the ledger does not answer this call");
     std::future::pending().await
+}
+
+/// The size of the next page, once `count` heads have been read. Each page costs the leader a look at all the host's later
+/// names, so pages grow with the host.
+fn page_heads(last_count: Option<usize>, count: usize) -> usize {
+    let unhurried = |last: usize| (last.max(count) / UNHURRIED_PAGES).clamp(MIN_PAGE_HEADS, MAX_PAGE_HEADS);
+    last_count.map_or(MAX_PAGE_HEADS, unhurried)
 }
