@@ -138,6 +138,7 @@ what is true now, and [the architecture page](../docs/internals/architecture.md#
 | [administrators](administrators.md) | A roster of signed decrees says who may administer, so issuing needs no offline key, and a revocation survives any rewind that one host notices |
 | [tenant-credentials](tenant-credentials.md) | Suspension and credentials are part of the fence, so the reply gate enforces them with no message or timer of their own |
 | [levels](levels.md) | Two releases share a fleet by one number that only the operator raises, and a test reads the source for changed shapes |
+| [tails-in-failures](tails-in-failures.md) | Which writes are slow in a roll, a failover and a first login, and why heads are read again in small pages |
 | [rolling-restarts](rolling-restarts.md) | What a roll costs clients, and why only a library that names itself is closed at once |
 | [archive](archive.md) | Segments are archived as they are, and a recovery seals each frame again under a new key |
 | [restore-and-backup](restore-and-backup.md) | A backup is the region's ciphertext, and a restore needs the tenant's consent and two copies |

@@ -122,7 +122,7 @@ These are by arithmetic. [The manual](../docs/performance.md) has the same for r
 
 ## Not done
 
-- The others' p99 during a failover and a return misses its aim, and the cause has not been found. By reading, a link's end still detaches thousands of copies in one step on the thread that the committer shares,
+- The others' p99 during a failover and a return misses its aim, and the cause has [only been narrowed down](tails-in-failures.md#the-other-tenants-in-a-failover). By reading, a link's end still detaches thousands of copies in one step on the thread that the committer shares,
   and two hosts carry three hosts' load. At the return, each busy tenant's missed bytes are read and sent at once.
 - The waits for an absent host still assume 260 MB/s. That is the cap on refills, so they are too short on a slower link, which wastes copying and risks nothing. A link's speed is known only once something has been copied, which is what the wait puts off.
 - Tenants go home 80 a second from each heir, so a host has its 3,333 back after half a minute.
