@@ -203,6 +203,9 @@ async fn a_host_boots_thousands_of_tenants_with_a_handful_of_messages() {
     let each = join_all(writers.iter().map(|writer| cluster.client.head(writer.name()))).await;
     assert!(each.into_iter().flatten().eq(heads.iter().cloned()));
     assert_eq!(cluster.metric(cluster.roles()[0], "batches_total"), 9.0);
+    // A later reading has eight pages of 262, and one for the rest.
+    assert_eq!(cluster.client.heads_of(0, &host).await, heads);
+    assert_eq!(cluster.metric(cluster.roles()[0], "batches_total"), 18.0);
     assert_eq!(cluster.client.list(0, Some(writers[9].name()), 1500).await, heads[10..1510]);
     assert_eq!(cluster.client.head(&"nobody".parse().unwrap()).await, None);
 }
