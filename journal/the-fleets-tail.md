@@ -64,3 +64,7 @@ is left out. Two groups had five rounds, and one group three. A figure is the me
 0.2 to 0.4 cores, so a gain behind stalling replicas is still possible. The two whole runs had a p99 of 89, beside an echo's 46 and 47.
 
 Runs of 10 s in turn cannot compare designs on such machines. The first table's fixed ticks looked like a gain of 20 ms, and mostly had the quieter replicas.
+
+## The whole fleet
+
+Only separate machines can say what the p99 is on 300 hosts with 40,000 tenants, over five minutes and beside 0.5.0, and whether any answer is wrong there when a replica and a host are killed.
