@@ -4,7 +4,7 @@
 
 Queues, limiters and leaderboards need these kinds, and a change must cost the same at any size. The region is one ordered map that scans only
 forward, and a deleted key stays in a scan's way until a chore clears it. A queue deletes at its front all day. A client that kept taking a
-hash's first field had already shown the result: each scan passed all its earlier deletions. [The manual](../docs/records.md#how-it-is-stored) has the bytes.
+hash's first field had already shown the result: each scan passed all its earlier deletions. [The manual](../docs/internals/records-details.md#how-it-is-stored) has the bytes.
 
 ## What was chosen
 

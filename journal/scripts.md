@@ -3,7 +3,7 @@
 ## The problem
 
 Locks, limiters and job queues are Lua scripts. A script is a stranger's program, and the enclave holds every tenant's key. It must also be one transaction, and a transaction's body
-here is synchronous, may run several times, holds its tenant's lock, and usually runs on the thread that serves the whole host. [The manual](../docs/scripts.md) says what was built.
+here is synchronous, may run several times, holds its tenant's lock, and usually runs on the thread that serves the whole host. [The manual](../docs/records.md#lua-scripts) says what was built.
 
 ## The runtime
 

@@ -30,7 +30,7 @@ def in_place_of(fleet: Fleet, name: str, program: str) -> Iterator[subprocess.Po
 
 def test_the_guide_shows_the_whole_example() -> None:
     source = (ROOT / "crates/node/examples/embedded.rs").read_text()
-    assert source[source.index("use ") :] in (ROOT / "docs/embedding.md").read_text()
+    assert source[source.index("use ") :] in (ROOT / "docs/internals/embedding.md").read_text()
 
 
 def test_embedded_code_writes_what_clients_read_and_what_the_plain_enclave_serves(tmp_path: Path) -> None:

@@ -1,6 +1,7 @@
 //! `Records` for code that knows only plain strings.
 //!
-//! Redis clients can make a key a collection or give it an expiry, which other spaces record (see `docs/records.md`). Its
+//! Redis clients can make a key a collection or give it an expiry, which other spaces record (see
+//! `docs/internals/records-details.md`). Its
 //! entry in `Records` alone then misleads. So a transaction that [keeps to plain
 //! records](Txn::keep_to_plain_records) cannot read such a key, and makes it plain before it writes it, as `SET` does.
 
