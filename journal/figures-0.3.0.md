@@ -7,7 +7,7 @@ one build. They are kept as they were, since many of their cases have not been t
 ## Performance on one machine
 
 A write's floor is one round trip to the ledger, 30 ms here. Other pages have [the other interfaces](figures-0.3.0.md),
-[large tenants](figures-0.3.0.md), [programs on a volume](../docs/programs.md#speed) and [the whole fleet](figures-0.3.0.md).
+[large tenants](figures-0.3.0.md), [programs on a volume](../docs/internals/programs-details.md#speed) and [the whole fleet](figures-0.3.0.md).
 
 ```sh
 scripts/bench all                 # every case, with 60 s of load each

@@ -63,7 +63,7 @@ The review left these by reading. The first three were then reproduced, each by 
 | `sim/src/chains.rs` | Yes. Only a reinstatement's own gap is excused |
 | The witnesses' model | Stricter: a table can stop inside an entry, and dated anchors are witnessed |
 | Placement's stories | The same assertions, but with a zone for each host. One story covers a fleet with none |
-| pjdfstest | **No.** It now waits 11 ms for a file's time to move, and waited 1 ms. The kernel dates files now, by its tick, and [the manual](../docs/volumes.md) says so. |
+| pjdfstest | **No.** It now waits 11 ms for a file's time to move, and waited 1 ms. The kernel dates files now, by its tick, and [the manual](../docs/internals/volumes.md) says so. |
 | The alert for cleaning | It makes its garbage by deleting, before the disk is slow. The alert is still shown to fire, but no longer under overwrites |
 
 The volume's storm is new, and with kills it expects a failure whenever any call has failed. The bytes are still compared, and the storm without kills allows no error.

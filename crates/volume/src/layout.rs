@@ -1,4 +1,4 @@
-//! Where a tenant's volumes are kept in its region. `docs/volumes.md` describes it.
+//! Where a tenant's volumes are kept in its region. `docs/internals/volumes.md` describes it.
 
 use keelbox_enclave::{
     Space, Txn,

@@ -1,4 +1,4 @@
-//! How a POSIX tree is kept in a volume's rows. `docs/volumes.md` describes it.
+//! How a POSIX tree is kept in a volume's rows. `docs/internals/volumes.md` describes it.
 //!
 //! Every key starts with an inode's number, so one fetch brings a file's rows and those of its neighbours. Numbers
 //! are never used again. A file's bytes are the volume's file with its inode's number.
