@@ -5,7 +5,7 @@
 A Django page with six Redis calls and five queries took 15 ms locally, and 50 ms with everything in one `keelbox run`, which allows one instance. With the database in a run of its own it took 371 ms,
 and with the application in a run too, 755. An RQ worker did 1.4 jobs a second, against 49. Each dependent request paid its own trip to the ledger, though nobody outside had heard its answer.
 
-[The manual](../docs/programs.md#early-answers) has the design. The rule is R39.
+[The manual](../docs/internals/early.md) has the design. The rule is R39.
 
 ## What the model found
 
