@@ -332,6 +332,8 @@ None restarted twice. Their first lines came 1.3 to 5.9 s later, and one of thos
 
 A start now also records when that program last spoke. It may come up to 2 s after a fault's end, but only if the program has been silent since before the fault was undone. Two lies are planted beside that: a program that spoke later, and a start that came later.
 
+A model that had not written that rule found one gap: it also excused a program that had died before the fault. The last line must now be from at most 1 s before the fault began, and a third lie checks that.
+
 One full run with that rule lost no write, and caught all 57 lies. It still exited with 1, for [B597](bugs/B597-an-upload-timed-out-in-a-stop.md).
 
 ## Tests that were changed after they failed

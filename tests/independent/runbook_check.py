@@ -15,6 +15,8 @@ from check import Event, Violations
 JUST_BEFORE = 1
 # In seconds, how long after a fault's end a program that it has silenced may be heard to start.
 LATEST_START = 2
+# In seconds, how long before that fault it may have last spoken. It prints a line every 30 ms.
+LAST_WORDS = 1
 # Each finding's first words.
 LOST, FORKED, STALE = (
     "an acknowledged write is lost",
@@ -67,7 +69,8 @@ def check_rolls(events: list[Event]) -> Violations:
 
 def has_struck(fault: Event, life: Event) -> bool:
     """A fault ends once the fleet is whole, when a program may still be starting again."""
-    was_silenced = life["kind"] == "start" and life["silent_since"] < fault["undone"]
+    earliest = fault["sent"] - LAST_WORDS
+    was_silenced = life["kind"] == "start" and earliest < life["silent_since"] < fault["undone"]
     return bool(fault["sent"] < life["sent"] < fault["answered"] + LATEST_START * was_silenced)
 
 
@@ -134,6 +137,8 @@ def lies(events: list[Event]) -> Iterator[tuple[str, str, Event, Event]]:
             end, began = fault["answered"], fault["sent"]
             outlived = {"sent": end + 0.01, "silent_since": fault["undone"]}
             yield "a restart of a program that outlived the fault", ENDED, start, outlived
+            dead = {"sent": end + 0.01, "silent_since": began - LAST_WORDS}
+            yield "a restart of a program that had died before the fault", ENDED, start, dead
             yield "a late restart", ENDED, start, {"sent": end + LATEST_START, "silent_since": began}
         yield "a run that ends", ENDED, start, {"kind": "exit", "sent": 0}
 
