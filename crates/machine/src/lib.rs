@@ -31,7 +31,7 @@ use std::{io, sync::Arc, time::Duration};
 pub use backoff::Backoff;
 pub use cache::{PREFETCHED, prefetch};
 pub use clock::{Clock, Moment};
-pub use crew::{in_crew, runtime_with_crew};
+pub use crew::{in_crew, runtime_with_crew, spread};
 pub use disk::{Disk, File, Open, Space, is_bad_block, is_foreign_dir, is_out_of_space};
 pub use drive::Drive;
 use futures::future::BoxFuture;

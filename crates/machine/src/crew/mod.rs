@@ -12,6 +12,7 @@
 #![allow(clippy::disallowed_methods)]
 
 mod roster;
+mod spread;
 
 use std::{
     cell::{Cell, OnceCell},
@@ -33,6 +34,7 @@ use tokio::{
 };
 
 use self::roster::{LONG_POLL, Roster, Step};
+pub use self::spread::spread;
 use crate::{QueueLock, loops::unparker, reactor::Reactor};
 
 /// A task counts as long for this many polls after a long one. The committer's are long and short by turns.
@@ -121,6 +123,18 @@ impl Crew {
                 Step::Rest => thread::park(),
             }
             step = next(Instant::now());
+        }
+    }
+
+    /// Has up to `helpers` other hands run `help`, ahead of any task.
+    fn call_for_help(&self, helpers: usize, help: impl FnOnce() + Clone + Send + 'static) {
+        let others = self.roster.lock().hands() - 1;
+        for help in std::iter::repeat_n(help, helpers.min(others)) {
+            let builder = async_task::Builder::new().metadata(LongFor::default());
+            let (task, outcome) = builder.spawn(|_| async { help() }, drop::<Task>);
+            outcome.detach();
+            let called = self.roster.lock().push_urgent(task, Instant::now());
+            called.into_iter().for_each(Waker::wake);
         }
     }
 

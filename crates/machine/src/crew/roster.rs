@@ -69,6 +69,13 @@ impl<T> Roster<T> {
         if is_from_watcher { self.call_watcher(now) } else { self.call_if_needed(now) }
     }
 
+    /// The same for a short task that is of use only if it begins at once.
+    pub fn push_urgent(&mut self, task: T, now: Instant) -> Option<Waker> {
+        self.ready.push_front((task, false));
+        self.backlog_since.get_or_insert(now);
+        self.call_another(now)
+    }
+
     /// A hand's next step, and another hand to wake. `waker` ends its rest.
     pub fn next(&mut self, hand: usize, waker: &Waker, now: Instant) -> (Step<T>, Option<Waker>) {
         if self.watcher.take_if(|watcher| *watcher == hand).is_some() {
@@ -108,14 +115,20 @@ impl<T> Roster<T> {
         let coming = count(&|hand| matches!(hand, Hand::Coming(since) if now < *since + PATIENCE));
         let is_free_within =
             |wait| count(&|hand| matches!(hand, Hand::Busy(since) if now < *since + wait)) > 0;
+        let is_looking = self.watcher.is_some_and(|hand| matches!(self.hands[hand], Hand::Coming(_)));
         let is_needed = match self.backlog_since {
             None => self.watcher.is_none() && coming == 0 && !is_free_within(LONG_POLL),
             Some(since) if now < since + patience => coming == 0 && !is_free_within(patience),
-            Some(_) => coming < self.ready.len(),
+            // One at a time, since the queue may be gone before it has woken.
+            Some(_) => coming < self.ready.len().min(1 + usize::from(is_looking)),
         };
         if !is_needed {
             return None;
         }
+        self.call_another(now)
+    }
+
+    fn call_another(&mut self, now: Instant) -> Option<Waker> {
         self.call_watcher(now)
             .or_else(|| self.hands.iter_mut().find(|hand| matches!(hand, Hand::Resting(_)))?.call(now))
     }
@@ -175,6 +188,18 @@ mod tests {
         assert_eq!([(); 2].map(|()| step(&mut roster, 0, now + STINT)), [Step::Look, Step::Run("b")]);
         assert_eq!(awake(&roster), [0]);
         assert_eq!((step(&mut roster, 0, now + PATIENCE), awake(&roster)), (Step::Look, vec![0, 1]));
+    }
+
+    #[test]
+    fn a_long_queue_calls_one_hand_at_a_time() {
+        let now = Instant::now();
+        let mut roster = at_rest(now);
+        roster.push("first", false, true, now);
+        step(&mut roster, 0, now);
+        (0..9).for_each(|more| _ = roster.push("more", false, false, now + PATIENCE * more.min(1)));
+        assert_eq!(awake(&roster), [0, 1]);
+        assert_eq!([(); 2].map(|()| step(&mut roster, 1, now + PATIENCE)), [Step::Look, Step::Run("more")]);
+        assert_eq!(awake(&roster), [0, 1, 2]);
     }
 
     #[test]
