@@ -294,11 +294,16 @@ impl Shares {
         }));
         let work = handler(Socket::new(stream, client.clone()), client.clone());
         let closing = Closing(client);
-        let payer = move || {
+        let next_payer = move |last: &Share| {
             let Closing(client) = &closing;
-            client.tenant().unwrap_or_else(|| client.0.shares.0.strangers_share.clone())
+            let payer = client.0.payer.lock();
+            let share = match &*payer {
+                Payer::Tenant(charge) => charge.share(),
+                _ => &client.0.shares.0.strangers_share,
+            };
+            (share.0.id != last.0.id).then(|| share.clone())
         };
-        tokio::spawn(Abortable::new(in_slices(payer, source, work), closed));
+        tokio::spawn(Abortable::new(in_slices(&self.0.strangers_share, next_payer, source, work), closed));
     }
 }
 

@@ -25,6 +25,7 @@ use std::{
     },
 };
 
+use crossbeam_utils::CachePadded;
 pub use door::{Client, FREE_BYTES};
 use keelbox_machine::Machine;
 pub use memory::{Charge, Exhausted};
@@ -74,12 +75,13 @@ struct Resources {
 #[derive(Clone)]
 pub struct Share(Arc<Account>);
 
+/// What every request changes has cache lines of its own, apart from what every request reads.
 struct Account {
     id: u64,
     is_strangers: bool,
     host: Arc<Resources>,
     /// Bytes charged, for each [`memory::Use`].
-    held: [AtomicUsize; 3],
+    held: [CachePadded<AtomicUsize>; 3],
     /// The part of that which was forced past the share.
     overdrawn: AtomicUsize,
     /// Charges that wait for room do so in turn.
@@ -88,7 +90,7 @@ struct Account {
     /// Tells its slow clients, the slowest first, to give their memory up.
     shed: tokio::sync::Notify,
     /// Processor time so far, on the scheduler's own clock.
-    used_nanos: AtomicU64,
+    used_nanos: CachePadded<AtomicU64>,
     /// The same for each [`Length`] of long work.
     long_nanos: [AtomicU64; 2],
     /// Held by the one piece of long work that a tenant may run at a time.
@@ -149,7 +151,7 @@ impl Share {
             memory_queue: Default::default(),
             sheds_until: Mutex::default(),
             shed: Default::default(),
-            used_nanos: AtomicU64::new(0),
+            used_nanos: Default::default(),
             long_nanos: Default::default(),
             long_turn: Default::default(),
             connections: AtomicUsize::new(0),

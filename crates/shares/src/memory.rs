@@ -17,6 +17,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use crossbeam_utils::CachePadded;
 use tokio::{
     sync::Notify,
     time::{Instant, timeout},
@@ -55,9 +56,9 @@ pub(crate) struct Pool {
     /// With what it has given up. The sizes that are kept for small tenants go by this.
     bytes: usize,
     given_up: AtomicUsize,
-    used: AtomicUsize,
+    used: CachePadded<AtomicUsize>,
     /// The same, counting no more than [`Pool::small_bytes`] for each tenant and use.
-    small_used: AtomicUsize,
+    small_used: CachePadded<AtomicUsize>,
     backlog_bytes: OnceLock<Box<dyn Fn() -> usize + Send + Sync>>,
     released: Notify,
     waiters: AtomicUsize,
@@ -70,8 +71,8 @@ impl Pool {
         Self {
             bytes,
             given_up: AtomicUsize::new(0),
-            used: AtomicUsize::new(0),
-            small_used: AtomicUsize::new(0),
+            used: Default::default(),
+            small_used: Default::default(),
             backlog_bytes: OnceLock::new(),
             released: Notify::new(),
             waiters: AtomicUsize::new(0),
@@ -301,14 +302,10 @@ impl Charge {
 
     /// Whether the share would allow what its tenant now holds.
     pub fn is_within_share(&self) -> bool {
-        let pool = &self.share.0.host.pool;
-        self.is_lent(self.bytes)
-            || pool.used_bytes()
-                <= pool.unclaimed_ceiling(
-                    self.share.0.held[self.of as usize].load(SeqCst),
-                    self.of,
-                    &self.share,
-                )
+        let (pool, held) = (&self.share.0.host.pool, self.share.0.held[self.of as usize].load(SeqCst));
+        let ceiling = pool.unclaimed_ceiling(held, self.of, &self.share);
+        // The pool's count is seldom in this core's cache.
+        ceiling == usize::MAX || self.is_lent(self.bytes) || pool.used_bytes() <= ceiling
     }
 
     fn is_lent(&self, bytes: usize) -> bool {

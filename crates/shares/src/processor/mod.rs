@@ -71,28 +71,35 @@ struct State {
     ready: Option<Queue<Arc<Task>>>,
     /// The runners that have nothing to do. The last one is woken first, as its thread may still be awake.
     idle: Vec<Waker>,
+    /// One has been woken, and none has looked at the queue since its rest. It will wake the next if it leaves any task.
+    is_one_coming: bool,
+}
+
+impl State {
+    fn call_runner(&mut self) -> Option<Waker> {
+        let is_needed = !self.is_one_coming && self.ready.as_ref().is_some_and(|ready| !ready.is_empty());
+        self.idle.pop_if(|_| is_needed).inspect(|_| self.is_one_coming = true)
+    }
 }
 
 impl Processor {
     /// Starts the runners on the current runtime.
     pub fn start(workers: usize) -> Self {
-        let processor = Self(Arc::new(QueueLock::new(State { ready: Some(Queue::new()), idle: Vec::new() })));
+        let state = State { ready: Some(Queue::new()), idle: Vec::new(), is_one_coming: false };
+        let processor = Self(Arc::new(QueueLock::new(state)));
         for _ in 0..(workers - 1).max(1) {
-            let runner = Runner { processor: processor.clone(), used_nanos: 0, busy: Duration::ZERO };
+            let runner =
+                Runner { processor: processor.clone(), used_nanos: 0, busy: Duration::ZERO, is_idle: false };
             tokio::spawn(in_crew(runner.run()));
         }
         processor
     }
 
-    fn push(&self, payer: &Share, task: Arc<Task>, age: Age) {
+    /// Returns the runner to wake.
+    fn push(&self, payer: &Share, task: Arc<Task>, age: Age) -> Option<Waker> {
         let mut state = self.0.lock();
-        let Some(ready) = &mut state.ready else { return };
-        ready.push(payer, task, age);
-        let runner = state.idle.pop();
-        drop(state);
-        if let Some(runner) = runner {
-            runner.wake();
-        }
+        state.ready.as_mut()?.push(payer, task, age);
+        state.call_runner()
     }
 }
 
@@ -102,6 +109,7 @@ struct Runner {
     used_nanos: u64,
     /// How long it has run since it last gave its thread up.
     busy: Duration,
+    is_idle: bool,
 }
 
 impl Runner {
@@ -118,21 +126,26 @@ impl Runner {
 
     /// The next task and its weight, or `None` if there is one and this runner should yield first.
     fn poll_next(&mut self, context: &Context) -> Poll<Option<(Arc<Task>, u64)>> {
-        let State { ready, idle } = &mut *self.processor.0.lock();
-        let Some(ready) = ready else { return Poll::Pending };
+        let mut state = self.processor.0.lock();
+        let State { ready: Some(ready), idle, is_one_coming } = &mut *state else { return Poll::Pending };
         ready.note_ran(self.used_nanos);
-        // The runtime may poll a task that nobody has woken.
-        idle.retain(|runner| !runner.will_wake(context.waker()));
+        if mem::take(&mut self.is_idle) {
+            // The runtime may poll a task that nobody has woken.
+            idle.retain(|runner| !runner.will_wake(context.waker()));
+            *is_one_coming = false;
+        }
         if ready.is_empty() {
             idle.push(context.waker().clone());
-            self.busy = Duration::ZERO;
-            Poll::Pending
+            (self.busy, self.is_idle) = (Duration::ZERO, true);
+            return Poll::Pending;
         } else if self.busy > RUN {
             self.busy = Duration::ZERO;
-            Poll::Ready(None)
-        } else {
-            Poll::Ready(ready.pop_weighted())
+            return Poll::Ready(None);
         }
+        let (next, called) = (ready.pop_weighted(), state.call_runner());
+        drop(state);
+        called.into_iter().for_each(Waker::wake);
+        Poll::Ready(next)
     }
 }
 
@@ -153,9 +166,13 @@ struct Task {
 
 struct Work {
     future: BoxFuture<'static, ()>,
+    payer: Share,
     /// Asked after each poll, since a stranger's task can become a tenant's.
-    payer: Box<dyn Fn() -> Share + Send>,
+    next_payer: Box<NextPayer>,
 }
+
+/// Given the last payer, it names another if that has changed.
+type NextPayer = dyn Fn(&Share) -> Option<Share> + Send;
 
 struct Standing {
     stage: Stage,
@@ -190,14 +207,17 @@ impl Task {
             is_over = poll();
         }
         SLICE_BEGAN.set(None);
-        let (took, next_payer) = (began.elapsed(), (work.payer)());
+        let took = began.elapsed();
+        let nanos = took.as_nanos() as u64 / weight;
+        runner.used_nanos = work.payer.0.used_nanos.fetch_add(nanos, Relaxed) + nanos;
+        let next_payer = (work.next_payer)(&work.payer).inspect(|next| work.payer = next.clone());
         held.take_if(|_| is_over);
         drop(held);
 
         let mut standing = self.standing.lock();
-        let payer = mem::replace(&mut standing.payer, next_payer);
-        let nanos = took.as_nanos() as u64 / weight;
-        runner.used_nanos = payer.0.used_nanos.fetch_add(nanos, Relaxed) + nanos;
+        if let Some(next) = next_payer {
+            standing.payer = next;
+        }
         runner.busy += took;
         standing.polls = if HAS_GROWN_OLD.get() { YOUNG_POLLS } else { standing.polls.saturating_add(1) };
         let was_woken = standing.stage == Stage::WokenWhileRunning;
@@ -216,6 +236,10 @@ impl Task {
 
 impl Wake for Task {
     fn wake(self: Arc<Self>) {
+        self.wake_by_ref();
+    }
+
+    fn wake_by_ref(self: &Arc<Self>) {
         let mut standing = self.standing.lock();
         match standing.stage {
             Stage::Asleep => standing.stage = Stage::Queued,
@@ -226,9 +250,9 @@ impl Wake for Task {
             Stage::Queued | Stage::WokenWhileRunning => return,
         }
         let age = if standing.polls < YOUNG_POLLS { Age::Young } else { Age::Old(self.source) };
-        let payer = standing.payer.clone();
+        let runner = standing.payer.0.host.processor.push(&standing.payer, self.clone(), age);
         drop(standing);
-        payer.0.host.processor.push(&payer, self, age);
+        runner.into_iter().for_each(Waker::wake);
     }
 }
 
@@ -242,14 +266,15 @@ impl Drop for Owner {
     }
 }
 
-/// Starts `work` in slices that `payer` pays for. Dropping the result ends it.
+/// Starts `work` in slices that `payer` pays for, until there is a `next_payer`. Dropping the result ends it.
 pub(crate) fn in_slices<P, F>(
-    payer: P,
+    payer: &Share,
+    next_payer: P,
     source: Source,
     work: F,
 ) -> impl Future<Output = Result<F::Output, Panicked>> + Send + use<P, F>
 where
-    P: Fn() -> Share + Send + 'static,
+    P: Fn(&Share) -> Option<Share> + Send + 'static,
     F: Future<Output: Send> + Send + 'static,
 {
     let (done, outcome) = oneshot::channel();
@@ -265,10 +290,11 @@ where
         // Nobody need wait for it.
         let _ = done.send(outcome);
     };
+    let payer = next_payer(payer).unwrap_or_else(|| payer.clone());
     let task = Arc::new(Task {
         source,
-        standing: Mutex::new(Standing { stage: Stage::Asleep, payer: payer(), polls: 0 }),
-        work: Mutex::new(Some(Work { future: future.boxed(), payer: Box::new(payer) })),
+        standing: Mutex::new(Standing { stage: Stage::Asleep, payer: payer.clone(), polls: 0 }),
+        work: Mutex::new(Some(Work { future: future.boxed(), payer, next_payer: Box::new(next_payer) })),
     });
     task.clone().wake();
     let owner = Owner(task);
@@ -285,8 +311,7 @@ impl Share {
     where
         F: Future<Output: Send> + Send + 'static,
     {
-        let share = self.clone();
-        tokio::spawn(in_slices(move || share.clone(), Source::default(), work))
+        tokio::spawn(in_slices(self, |_| None, Source::default(), work))
     }
 }
 

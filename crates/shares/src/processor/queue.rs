@@ -26,7 +26,7 @@ pub(super) struct Queue<T> {
     /// The time of the tenant served last. One that has been idle starts from here, so it cannot save time up.
     clock_nanos: u64,
     /// The tenants that have tasks waiting, by their time when it was last looked at, and their ids.
-    order: BTreeMap<(u64, u64), Waiting<T>>,
+    order: BTreeMap<(u64, u64), Box<Waiting<T>>>,
     /// The time under which each of those tenants is in `order`.
     noted: BTreeMap<u64, u64>,
 }
@@ -80,7 +80,7 @@ impl<T> Queue<T> {
             let floor = self.clock_nanos.saturating_sub(SLICE.as_nanos() as u64);
             share.0.used_nanos.fetch_max(floor, Relaxed).max(floor)
         });
-        let waiting = self.order.entry((noted, share.0.id)).or_insert_with(|| Waiting::new(share));
+        let waiting = self.order.entry((noted, share.0.id)).or_insert_with(|| Box::new(Waiting::new(share)));
         match age {
             Age::Young => waiting.young.push_back(task),
             Age::Old(source) if share.0.is_strangers => waiting.strangers.push(source, task),
