@@ -37,7 +37,7 @@ mod tally;
 mod tick;
 
 pub use gate::{Arrival, Gate, Operation, Outcome, Published, Ticket};
-pub use pipeline::{Commit, Failure, Outgoing, Pipeline, Ride, Stage, Verdict};
+pub use pipeline::{Commit, Failure, Outgoing, Pipeline, Ride, Signed, Signer, Stage, Verdict};
 pub use ranges::Ranges;
 pub use tally::{Durable, Quorum, Tally};
 pub use tick::{Batch, Tick};

@@ -86,6 +86,18 @@ pub struct Commit {
     pub sealed: Instant,
 }
 
+/// Signs a pipeline's next anchor ahead, on any thread.
+pub struct Signer(Head, SigningKey);
+
+/// An anchor that cannot be sent yet. Only [`Pipeline::anchor`] can give it out, in place of signing the same again.
+pub struct Signed(Record);
+
+impl Signer {
+    pub fn sign(self, version: Version) -> Signed {
+        Signed(self.0.anchor(version, &self.1))
+    }
+}
+
 /// A commit whose anchor has left before it was durable.
 struct Rider {
     number: u64,
@@ -107,6 +119,7 @@ pub struct Pipeline {
     key: SigningKey,
     /// The head that the chain will have if every anchor sent lands.
     tip: Head,
+    signed: Option<Signed>,
     durable: Option<Durable>,
     word: Slot,
     /// Those that no anchor covers yet.
@@ -129,6 +142,7 @@ impl Pipeline {
             key,
             word: fence.slot(),
             tip: fence,
+            signed: None,
             durable: None,
             commits: VecDeque::new(),
             riders: VecDeque::new(),
@@ -150,6 +164,15 @@ impl Pipeline {
         bytes <= MAX_OVERLAPPED_BYTES.min(MAX_RIDING_BYTES * u64::from(transactions))
             && (!is_first || planted::is_on(Bug::FirstAnchorRides))
             && self.oldest(Stage::Holders).is_none_or(|sealed| now - sealed < PROMPT_HOLDERS)
+    }
+
+    /// For the next commit, unless an earlier one has yet to get its anchor.
+    pub fn signer(&self) -> Option<Signer> {
+        self.commits.is_empty().then(|| Signer(self.tip.clone(), self.key.clone()))
+    }
+
+    pub fn keep_signed(&mut self, signed: Signed) {
+        self.signed = Some(signed);
     }
 
     pub fn sealed(&mut self, commit: Commit) {
@@ -194,7 +217,11 @@ impl Pipeline {
             }
         };
         drop(gate);
-        let record = self.tip.anchor(self.commits[count - 1].version, &self.key);
+        let version = self.commits[count - 1].version;
+        let record = match self.signed.take() {
+            Some(Signed(it)) if it.previous() == self.tip.last.hash() && it.version() == version => it,
+            _ => self.tip.anchor(version, &self.key),
+        };
         self.tip.advance(record.clone());
         let deadline = self.commits.drain(..count).filter_map(|commit| commit.deadline).min();
         match cargo {

@@ -176,3 +176,26 @@ fn a_second_commit_overlaps_a_small_one_and_waits_for_a_large_one() {
         assert_eq!(rig.pipeline.may_seal(), may_seal);
     }
 }
+
+#[test]
+fn an_anchor_that_is_signed_ahead_changes_nothing_that_is_sent() {
+    let story = |signs_ahead: bool| {
+        let (mut rig, mut sent) = (Rig::new(), Vec::new());
+        let mut stale = rig.pipeline.signer();
+        // Two commits share a bare anchor, two ride, and one is bare alone. The fourth is signed for a slot that has been taken.
+        for (bytes, durable) in [(700, 0), (20_000, 2), (700, 2), (700, 2), (20_000, 5)] {
+            let version = Version { number: rig.sealed + 1, ..Version::EMPTY };
+            let signer = if version.number == 4 { stale.take() } else { rig.pipeline.signer() };
+            if let Some(signer) = signer.filter(|_| signs_ahead) {
+                rig.pipeline.keep_signed(signer.sign(version));
+            }
+            rig.seal(bytes, None);
+            sent.push(rig.pipeline.anchor(&mut rig.gate, rig.now).map(|it| it.record));
+            rig.durable(durable);
+            sent.push(rig.pipeline.anchor(&mut rig.gate, rig.now).map(|it| it.record));
+        }
+        sent
+    };
+    assert_eq!(story(true), story(false));
+    assert!(story(true).iter().flatten().map(|it| it.version().number).eq(2..=5));
+}

@@ -9,11 +9,11 @@ use keelbox_commit::{Batch, Commit, Failure, Gate, Outgoing, Pipeline, Ride, Sta
 use keelbox_ledger_client::{LedgerTime, Outcome, Pipe, Rider, Verdict};
 use keelbox_machine::planted::{self, Bug};
 use keelbox_region::{Error as RegionError, Sealed};
-use keelbox_shares::contain;
 use keelbox_store::{Persister, pack_cargo};
 use parking_lot::MutexGuard;
 use tokio::{sync::oneshot, time::Instant};
 
+use super::sealing::{Attempt, Sealing, seal};
 use crate::{
     Error,
     env::{Env, ledger_out_of_reach},
@@ -23,9 +23,6 @@ use crate::{
     signal::SignalId,
 };
 
-/// A larger commit is sealed on another thread, so that the other tenants' commits do not wait for it.
-const INLINE_SEAL_BYTES: u64 = 64 << 10;
-
 /// The bytes that one job makes durable on this host, and the job's number in its generation.
 pub(super) struct Spans(u64, Vec<(SegmentId, Range<u64>)>);
 
@@ -33,6 +30,14 @@ pub(super) struct Spans(u64, Vec<(SegmentId, Range<u64>)>);
 pub(super) enum Job {
     Sealed(Result<Option<Sealed>, Error>),
     Persisted(Spans, Result<(), RegionError>),
+}
+
+/// What a generation has to do in a tick.
+pub(super) enum Due {
+    Nothing,
+    Seal(Sealing),
+    /// It has nothing left to wait for.
+    End,
 }
 
 /// Where a turn's output gathers.
@@ -67,6 +72,8 @@ pub(super) struct Generation {
     sealed_key: Bytes,
     pipeline: Pipeline,
     is_sealing: bool,
+    /// When it was last asked what is due, no more requests could come and none needed a check.
+    is_finishing: bool,
     /// The ledger has answered after a moment that an early answer had presumed, so no more of its answers count.
     is_too_late: bool,
     /// It has something to seal, or is to end, as soon as the holders or the ledger allow.
@@ -91,6 +98,7 @@ impl Generation {
             sealed_key,
             pipeline: Pipeline::new(fence, key),
             is_sealing: false,
+            is_finishing: false,
             is_too_late: false,
             is_held_up: false,
             is_watched: false,
@@ -113,13 +121,12 @@ impl Generation {
         self.serving.signal.lower();
     }
 
-    /// Whether [`seal_or_finish`](Self::seal_or_finish) should be tried again after any event.
+    /// Whether [`due`](Self::due) should be asked again after any event.
     pub fn is_held_up(&self) -> bool {
         self.is_held_up
     }
 
-    /// Seals the open commit, if it may. True if the generation has nothing left to wait for, and should [end](Self::end).
-    pub fn seal_or_finish(&mut self, io: &mut Io) -> bool {
+    pub fn due(&mut self) -> Due {
         // Read first: whatever was admitted before the drain is then seen by the steps below.
         let state = self.serving.replies.lock();
         let (is_drained, wants_check) = (state.admission.is_drained(), state.gate.wants_check());
@@ -131,31 +138,30 @@ impl Generation {
         if !is_live {
             let has_reads = !is_drained || wants_check || self.pipeline.awaits_confirmations();
             let has_writes = self.pipeline.awaits_last_answers(Instant::now().into_std());
-            return is_abandoned || !(has_writes || confirms_reads && has_reads);
+            let is_over = is_abandoned || !(has_writes || confirms_reads && has_reads);
+            return if is_over { Due::End } else { Due::Nothing };
         }
-        if may_seal {
-            self.seal(io);
+        self.is_finishing = is_drained && !wants_check;
+        if !may_seal {
+            return Due::Nothing;
         }
-        is_drained && !wants_check && !self.is_sealing && !self.pipeline.is_waiting()
+        Due::Seal(Sealing { serving: self.serving.clone(), signer: self.pipeline.signer() })
     }
 
-    /// Seals here if that is quick, and otherwise on another thread.
-    fn seal(&mut self, io: &mut Io) {
-        let serving = self.serving.clone();
-        let here = serving.replies.enter_to_seal();
-        match here.as_ref().and_then(|_| serving.region.open_bytes()) {
-            Some(0) => {}
-            Some(..=INLINE_SEAL_BYTES) => {
-                let sealed = seal(&serving);
-                drop(here);
+    /// True if the generation has nothing left to wait for, and should [end](Self::end).
+    pub fn on_attempt(&mut self, attempt: Attempt, io: &mut Io) -> bool {
+        match attempt {
+            Attempt::Made(sealed, signed) => {
+                signed.into_iter().for_each(|signed| self.pipeline.keep_signed(signed));
                 self.on_job(Job::Sealed(sealed), io);
             }
-            _ => {
-                let serving = serving.clone();
+            Attempt::TooSlow => {
+                let serving = self.serving.clone();
                 self.spawn(io, move || Job::Sealed(seal(&serving)));
                 self.is_sealing = true;
             }
         }
+        self.is_finishing && !self.is_sealing && !self.pipeline.is_waiting()
     }
 
     pub fn on_job(&mut self, job: Job, io: &mut Io) {
@@ -428,9 +434,4 @@ impl Generation {
         let id = self.id();
         io.jobs.push(io.env.machine.blocking(job).map(move |job| (id, job)).boxed());
     }
-}
-
-/// Closes and encrypts the open commit, and sees whether writers must now be held back.
-fn seal(serving: &Serving) -> Result<Option<Sealed>, Error> {
-    contain(|| serving.region.seal().inspect(|_| serving.gauge_load())).map_err(Error::try_again)
 }

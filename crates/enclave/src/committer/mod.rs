@@ -8,6 +8,7 @@
 //! It decides nothing by itself. The rules and the pace are the machines of `keelbox_commit`, and this is their I/O.
 
 mod generation;
+mod sealing;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque, btree_map::Entry},
@@ -21,16 +22,24 @@ use std::{
 
 use futures::{FutureExt, StreamExt, future::BoxFuture};
 use keelbox_chain::SigningKey;
+use keelbox_machine::spread;
 use tokio::{
     sync::{mpsc, oneshot},
     time::{Instant, Sleep, sleep, sleep_until},
 };
 
-use self::generation::{Generation, Io, Job};
+use self::generation::{Due, Generation, Io, Job};
 use crate::{Error, env::Env, serving::Serving, signal::SignalId};
 
 /// How often the committer looks for a disk, a mirror or a ledger that has stalled, while it waits for any.
 const STALL_CHECK: Duration = Duration::from_millis(100);
+
+/// A tick takes so many generations from the line at a time.
+const ROUND_GENERATIONS: usize = 128;
+/// Fewer are done before another thread has woken.
+const SEALS_PER_THREAD: usize = 8;
+/// About half of a commit's work stays with the committer, so it could not keep up with more.
+const MAX_HELPERS: usize = 2;
 
 /// The way to the committer's task. Cheap to clone.
 #[derive(Clone)]
@@ -103,6 +112,12 @@ impl Line {
     fn push(&mut self, id: SignalId) {
         if self.members.insert(id) {
             self.order.push_back(id);
+        }
+    }
+
+    fn put_back(&mut self, id: SignalId) {
+        if self.members.insert(id) {
+            self.order.push_front(id);
         }
     }
 
@@ -228,19 +243,40 @@ impl Task {
     }
 
     fn seal(&mut self, began: std::time::Instant) {
-        let until = began + self.io.tick.sealing_time();
-        while Instant::now().into_std() < until
-            && let Some(id) = self.to_seal.pop()
-        {
-            let Entry::Occupied(mut generation) = self.generations.entry(id) else { continue };
-            self.watched.extend(generation.get_mut().begin_watch());
-            if generation.get_mut().seal_or_finish(&mut self.io) {
-                generation.remove().end(&mut self.io);
-            } else if generation.get().has_anchor() {
-                self.to_send.push(id);
-            }
+        let until = Instant::from_std(began + self.io.tick.sealing_time());
+        while Instant::now() < until && !self.to_seal.is_empty() {
+            self.seal_some(until);
         }
         self.io.tick.sealed(!self.to_seal.is_empty());
+    }
+
+    /// Those that it has no time for keep their places in the line.
+    fn seal_some(&mut self, until: Instant) {
+        let mut round = Vec::new();
+        for id in std::iter::from_fn(|| self.to_seal.pop()).take(ROUND_GENERATIONS) {
+            let Entry::Occupied(mut generation) = self.generations.entry(id) else { continue };
+            self.watched.extend(generation.get_mut().begin_watch());
+            match generation.get_mut().due() {
+                Due::Nothing => {}
+                Due::Seal(sealing) => round.push((id, round.is_empty(), sealing)),
+                Due::End => generation.remove().end(&mut self.io),
+            }
+        }
+        let helpers = (round.len() / SEALS_PER_THREAD).saturating_sub(1).min(MAX_HELPERS);
+        let attempts = spread(round, helpers, move |(id, is_first, sealing)| {
+            (id, (is_first || Instant::now() < until).then(|| sealing.attempt()))
+        });
+        let mut left = Vec::new();
+        for (id, attempt) in attempts {
+            let Entry::Occupied(mut generation) = self.generations.entry(id) else { continue };
+            match attempt.map(|attempt| generation.get_mut().on_attempt(attempt, &mut self.io)) {
+                None => left.push(id),
+                Some(true) => generation.remove().end(&mut self.io),
+                Some(false) if generation.get().has_anchor() => self.to_send.push(id),
+                Some(false) => {}
+            }
+        }
+        left.into_iter().rev().for_each(|id| self.to_seal.put_back(id));
     }
 
     /// Sends the ledger the anchors and checks that are ready, if it is time. True if any left.

@@ -24,6 +24,8 @@ use crate::protocol::{Frame, Notice, Order, PIECE_BYTES, Span, Ticket};
 
 /// A link that has carried no commit or answer for this long is not worth waiting on for a ride.
 const LONGEST_RIDE_WAIT: Duration = Duration::from_millis(10);
+/// More take longer to encode and encrypt than to hand to the link's task.
+const MAX_INLINE_ORDERS: usize = 8;
 
 pub(crate) struct Outbox {
     queue: Mutex<Queue>,
@@ -76,11 +78,11 @@ impl Outbox {
         self.queue.lock().unbatched.extend(chunks.iter().map(|chunk| Order::Put(ticket, chunk.clone())));
     }
 
-    /// A batch that may `linger` is left to the link's task, which in a burst runs beside the caller.
+    /// A batch that is long or may `linger` is left to the link's task, which in a burst runs beside the caller.
     pub fn send_batch(&self, linger: Duration) {
         let mut queue = self.queue.lock();
         queue.close_batch(linger);
-        if linger.is_zero() {
+        if linger.is_zero() && queue.orders.len() <= MAX_INLINE_ORDERS {
             drop(queue);
             self.flush();
         } else if !queue.orders.is_empty() {
