@@ -33,6 +33,8 @@ const LONGEST_SLEEP: Duration = Duration::from_secs(60);
 const NEW_GENERATION_POLL: Duration = Duration::from_millis(500);
 /// The items of each kind in one transaction, which keeps it within a slice of work.
 const STEP_ITEMS: usize = 256;
+/// Any thread that meets the tenant's lock waits for a whole step. So steps start short, and grow only in a long sweep.
+const FIRST_STEP_ITEMS: usize = 32;
 
 #[derive(Default)]
 pub struct Sweeper {
@@ -174,6 +176,7 @@ async fn run(shared: Arc<Shared>, mut session: Session, mut calls: UnboundedRece
 /// Does all the work that is due, and returns the rest. Steps follow one another without waiting for the ledger.
 async fn sweep(shared: &Arc<Shared>, session: &Session, mut agenda: Agenda) -> Result<Agenda, Error> {
     let (mut bookmarks, mut has_counted) = (Bookmarks::default(), false);
+    let mut items = FIRST_STEP_ITEMS;
     loop {
         let ticket = shared.timeline.ticket();
         let moment = Moment::new(session, None, ticket);
@@ -181,7 +184,7 @@ async fn sweep(shared: &Arc<Shared>, session: &Session, mut agenda: Agenda) -> R
         let (owned, noted, from) = (shared.clone(), outcome.clone(), bookmarks.clone());
         let step = move |txn: &mut Txn| {
             let (mut keys, mut bookmarks) = (Keyspace::new(txn, &owned.timeline, moment), from.clone());
-            *noted.lock() = Some(match keys.tidy(agenda, &mut bookmarks, STEP_ITEMS) {
+            *noted.lock() = Some(match keys.tidy(agenda, &mut bookmarks, items) {
                 // Readers of the keys would wait for a commit that cannot be anchored.
                 Ok(_) if keys.txn.has_effect() && keys.txn.is_held() => {
                     txn.rollback();
@@ -203,7 +206,7 @@ async fn sweep(shared: &Arc<Shared>, session: &Session, mut agenda: Agenda) -> R
         let outcome = outcome.lock().take().filter(|_| !pending.is_failed());
         match outcome {
             Some(Ok((left, reached, true))) => {
-                (agenda, bookmarks) = (left, reached);
+                (agenda, bookmarks, items) = (left, reached, STEP_ITEMS.min(items + items / 8));
                 // Counting is far quicker before the keys are deleted than among the deletions.
                 if agenda.deadline.is_some() && !std::mem::replace(&mut has_counted, true) {
                     session.tally_expired().await?;
