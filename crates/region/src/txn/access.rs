@@ -14,7 +14,7 @@ use crate::{Error, region::state::State};
 
 /// Tens of microseconds: about as long as a short transaction, and as waking a thread.
 const SPINS: usize = 2048;
-/// Held by the one thread of the process that may spin.
+/// Held by the one thread of the process that may spin for so long. The others outlast only a few blind writes.
 static SPINNER: Mutex<()> = Mutex::new(());
 
 /// If all who wait for the lock sleep, it lies idle while each is woken, and a busy tenant gets one thread's worth.
@@ -22,14 +22,14 @@ fn lock(state: &Mutex<State>) -> MutexGuard<'_, State> {
     if let Some(guard) = state.try_lock() {
         return guard;
     }
-    if let Some(_spinner) = SPINNER.try_lock() {
-        for _ in 0..SPINS {
-            spin_loop();
-            if let Some(guard) = state.try_lock() {
-                return guard;
-            }
+    let spinner = SPINNER.try_lock();
+    for _ in 0..if spinner.is_some() { SPINS } else { SPINS / 4 } {
+        spin_loop();
+        if let Some(guard) = state.try_lock() {
+            return guard;
         }
     }
+    drop(spinner);
     state.lock()
 }
 

@@ -83,6 +83,8 @@ pub struct Txn<'a> {
     found_gaps: Vec<std::ops::Range<Key>>,
     /// The room under the quota that it was promised before it began.
     promised_bytes: Option<i64>,
+    /// The first byte of a space that it took to be empty before it began.
+    presumed_empty: Option<u8>,
     is_quota_waived: bool,
     is_plain: bool,
     time: Time,
@@ -154,6 +156,7 @@ impl<'a> Txn<'a> {
             foreign: Vec::new(),
             found_gaps: Vec::new(),
             promised_bytes: None,
+            presumed_empty: None,
             is_quota_waived: false,
             is_plain: false,
             time: Time::default(),

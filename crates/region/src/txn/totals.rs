@@ -33,13 +33,17 @@ impl Txn<'_> {
     /// A space that has just been emptied does not count as empty, so that the answer rests on no recent commit.
     pub fn count_bounds<const N: usize>(&mut self, spaces: [Space; N]) -> [u64; N] {
         let firsts = spaces.map(|space| self.first_byte(space));
-        let (bounds, folded) = self.access.peek(|state| {
-            let is_recent = |first| state.bases[space_of(first)] > state.tree.folded;
-            let bound = |first| state.bound(|totals| totals.count(first)).max(is_recent(first).into()) as u64;
-            (firsts.map(bound), state.tree.folded)
-        });
+        let (bounds, folded) =
+            self.access.peek(|state| (firsts.map(|first| count_bound(state, first)), state.tree.folded));
         self.rest_on(folded);
         bounds
+    }
+
+    /// Takes a space's [bound](Txn::count_bounds) to be zero without the lock, and starts over if it is not. False if the
+    /// caller must look for itself, as it must in that second run.
+    pub fn presume_empty(&mut self, space: Space) -> bool {
+        let first = self.first_byte(space);
+        !self.access.has_begun() && *self.presumed_empty.get_or_insert(first) == first
     }
 
     /// Keys plus values, in all spaces: what the quota limits.
@@ -66,9 +70,13 @@ impl Txn<'_> {
         self.is_quota_waived = true;
     }
 
-    /// A run that was promised room that is not there counts for nothing.
+    /// A run that was promised room that is not there, or that wrongly presumed a space empty, counts for nothing.
     pub(super) fn check_promise(&mut self) {
-        if self.promised_bytes.is_some_and(|bytes| !self.fits(bytes)) {
+        if self.promised_bytes.is_some_and(|bytes| !self.fits(bytes))
+            || self
+                .presumed_empty
+                .is_some_and(|first| self.access.peek(|state| count_bound(state, first) > 0))
+        {
             self.access.is_overtaken = true;
         }
     }
@@ -183,6 +191,11 @@ impl Txn<'_> {
             }
         }
     }
+}
+
+fn count_bound(state: &State, first: u8) -> u64 {
+    let is_recent = state.bases[space_of(first)] > state.tree.folded;
+    state.bound(|totals| totals.count(first)).max(is_recent.into()) as u64
 }
 
 /// Looks up what the next `limit` blind writes of each tail replaced.

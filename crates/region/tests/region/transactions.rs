@@ -108,6 +108,22 @@ fn room_that_was_promised_to_a_blind_write_is_checked() {
 }
 
 #[test]
+fn a_space_that_was_presumed_empty_is_checked() {
+    let rig = Rig::new(Config::tiny());
+    let put_if_first = |key: &[u8]| {
+        retrying(&rig.region, |txn| {
+            let is_first = txn.presume_empty(Space::Files) || txn.count_bounds([Space::Files]) == [0];
+            if is_first {
+                txn.put(Space::Files, key, Bytes::new())?;
+            }
+            Ok(is_first)
+        })
+    };
+    assert_eq!([b"a", b"b"].map(|key| put_if_first(key)), [true, false]);
+    assert_eq!(retrying(&rig.region, |txn| txn.count(Space::Files)), 1);
+}
+
+#[test]
 fn a_watch_sees_writes_to_its_key_and_reboots() {
     let mut rig = Rig::new(Config::tiny());
     let watch = |rig: &Rig| transact(&rig.region, |txn| Ok(txn.watch(Space::Records, b"key"))).unwrap().value;

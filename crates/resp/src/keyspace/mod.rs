@@ -204,7 +204,10 @@ impl<'a, 'txn> Keyspace<'a, 'txn> {
         if !self.agenda.has_garbage {
             self.await_flushed_room()?;
         }
-        if self.has_meta == HasMeta::PresumedNot { self.has_meta().map(drop) } else { Ok(()) }
+        if self.has_meta == HasMeta::PresumedNot && !self.txn.presume_empty(KeyMeta) {
+            self.has_meta()?;
+        }
+        Ok(())
     }
 
     /// Forgets the transaction's writes and messages, but for the deletions without which its reply might not stay true, and for
