@@ -14,6 +14,7 @@ what is true now, and [the architecture page](../docs/internals/architecture.md#
 | [committer](committer.md) | One task takes all of a host's writes from memory to the ledger, in batches that follow the load |
 | [tick](tick.md) | One pace for a host, in place of three queues, and what it gives on a fleet |
 | [crew](crew.md) | One thread runs the write path until the load needs more. Its threads take turns to watch the sockets |
+| [bursts](bursts.md) | A burst is sealed on up to three threads, and threads are woken one at a time. A wrong guess about `SET` |
 | [host-cost](host-cost.md) | A cell's hosts share their syncs, and a busy tenant rides through a burst. Where the rest of a host's time goes |
 | [riding](riding.md) | Small commits ride to the ledger with their anchors, and holders sync in batches that follow the round trip |
 | [riding-on-72-hosts](riding-on-72-hosts.md) | What riding gains on separate machines, with one group and with two |
