@@ -12,7 +12,7 @@ use keelbox_wire::{Node, Services};
 use parking_lot::{Mutex, RwLock};
 use prometheus_client::registry::Registry;
 use tokio::{
-    sync::{Semaphore, broadcast},
+    sync::{Semaphore, broadcast, watch},
     time::{sleep, timeout},
 };
 use tokio_util::sync::CancellationToken;
@@ -104,6 +104,7 @@ impl Enclave {
             chores: Semaphore::new(limits.chores_at_once),
             signals: Arc::default(),
             leaving: stopping.child_token(),
+            lost_to_clone: watch::Sender::new(()),
             stopping,
             conditions: Mutex::default(),
             pulse: Default::default(),

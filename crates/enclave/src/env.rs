@@ -16,7 +16,7 @@ use keelbox_store::Log;
 use keelbox_wire::Node;
 use parking_lot::Mutex;
 use tokio::{
-    sync::{Semaphore, broadcast},
+    sync::{Semaphore, broadcast, watch},
     time::Instant,
 };
 use tokio_util::sync::CancellationToken;
@@ -56,6 +56,8 @@ pub struct Env {
     pub stopping: CancellationToken,
     /// Cancelled no later than that, when the host takes no new clients and no more tenants.
     pub leaving: CancellationToken,
+    /// Changes whenever a clone is found to have one of this host's tenants.
+    pub(crate) lost_to_clone: watch::Sender<()>,
     pub(crate) pulse: OnceLock<Pulse>,
     pub(crate) verify_full: bool,
     pub(crate) metrics: Metrics,

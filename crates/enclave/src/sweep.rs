@@ -70,9 +70,13 @@ impl Enclave {
     }
 
     async fn keep_sweeping(&self, group: usize) {
-        let env = &self.env;
+        let (env, mut lost) = (&self.env, self.env.lost_to_clone.subscribe());
         for round in 2.. {
-            sleep(env.machine.jitter(GAP)).await;
+            // A clone that took one tenant tried for all, and may have died before it told anyone of the idle ones.
+            if timeout(env.machine.jitter(GAP), lost.changed()).await.is_ok() {
+                sleep(FIRST_GAP).await;
+                lost.mark_unchanged();
+            }
             // Of the groups that named this host in no tenant, one is read each round, so that a larger fleet adds no traffic.
             if env.ledger.attends(group) || round % env.ledger.groups() == group {
                 self.read_group(group).await;

@@ -457,6 +457,24 @@ fn a_fenced_clone_takes_the_tenant_back_only_once_its_successor_is_silent() {
 }
 
 #[test]
+fn a_host_that_has_lost_one_tenant_to_a_dead_clone_soon_finds_the_idle_ones_too() {
+    for hosts in [1, 3] {
+        // The first host owns the first tenant and the last. There is no load.
+        let fleet = &mut Fleet::start(1, zoned(hosts, hosts, hosts + 1));
+        let (sites, idle) = (fleet.hosts.clone(), hosts);
+        fleet.run_for(15 * SECOND);
+        let before = generations(fleet);
+        let clone = fleet.start_clone(sites[0], None);
+        cut_both_ways(fleet, clone, &sites);
+        until(fleet, |fleet| [0, idle].iter().all(|&it| generations(fleet)[it] > before[it]));
+        fleet.world.kill(clone);
+        let clones = generations(fleet)[idle];
+        write(fleet, 0);
+        assert!(until(fleet, |fleet| generations(fleet)[idle] > clones) < 20 * SECOND);
+    }
+}
+
+#[test]
 fn a_tenant_made_just_after_a_host_starts_is_mirrored_in_its_cell_and_each_member_is_first_in_turn() {
     play_in_zones(6, 3, 0, |fleet, hosts| {
         fleet.world.kill(hosts[5]);

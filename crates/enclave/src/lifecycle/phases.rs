@@ -58,6 +58,7 @@ impl Lifecycle {
         // The folder is a mirror's business from here on: it is kept current and its owner watched, or it is removed.
         self.env.mirrors.hold(head);
         if !head.is_deleted() && head.descriptor().owner.host == self.env.me.host {
+            self.env.lost_to_clone.send_replace(());
             return self.leave(Phase::Fenced(owned_by(head)));
         }
         self.leave(Phase::Elsewhere)
