@@ -336,6 +336,63 @@ A model that had not written that rule found one gap: it also excused a program 
 
 One full run with that rule lost no write, and caught all 57 lies. It still exited with 1, for [B597](bugs/B597-an-upload-timed-out-in-a-stop.md).
 
+## Administrators, the API, suspension and credentials, at `8a38a7ef`
+
+A model that wrote none of these listed their promises from the brief and the manual, and added `service.py`. It read the code only to explain what the check had found.
+
+### The method
+
+Every request names the secret that it used, and every order is recorded too. The orders' times then give each request one of three verdicts: it must fail, it may fail, or it may fail only for a fault.
+The last matters as much as the first, since a fleet that turned everyone away would pass without it. The data are logs and sets that only grow, so the old checkers judge them.
+
+A random fault seldom falls between a revocation and the node that would miss it, so eight of the eleven are aimed. Clients of two tenants connect to every host, and each tenant starts a run.
+One credential is then revoked, the other tenant suspended, and an operator revoked, and all three keep trying. Meanwhile one of these happens:
+
+- The owner is paused, cut off from every node, or killed and emptied, and so misses the orders. Or a replica is cut off.
+- Every node is killed, and the owner and the ledger's leader come back on disks from before the orders. Or a clone starts on such a disk.
+- Both tenants are restored from earlier backups. Or, once the other loads have ended, the whole ledger goes back and is reinstated.
+
+The other three are a clone on the same disk, a paused replica and an emptied one. One of the API's two processes is killed every few seconds throughout.
+
+| Promise | How the record is judged |
+|---|---|
+| After `credential revoke` or `rotate-secret`, no host serves that secret | Nothing sent later succeeds, and no such write is in the final data. That covers open connections, presigned URLs, forms, runs, and messages published later |
+| After `suspend`, no host serves the tenant | The same, until `resume` is sent |
+| Their connections close, and their runs exit with 75 | In each aimed fault, for a silent subscriber on every host, and for two runs |
+| Both hold through a rewind, a clone, a restore and a reinstatement | The aimed faults |
+| Suspension keeps the data and secrets, and a revocation ends only its own secret | Every acknowledged write is read back, and every read is fresh. A secret that holds never gets `WRONGPASS`, `SUSPENDED` or `NOPERM`, and gets other errors only in a fault or a move |
+| A read-only credential reads, and changes nothing | Besides the usual writes it tries 13 Redis commands and six S3 calls. The keys, buckets, uploads and CORS rules are counted at the end |
+| A secret can change with no outage | One run with `--secret-file` must outlive every change, and a connection goes over with `AUTH` |
+| A form is a write like any other, within its policy | Its bytes are read back. One with another key or a byte too many stores nothing |
+| An administrator does only what its role allows | Each role tries 13 orders. Any beyond it gets `forbidden`, and leaves no tenant and no line in the audit |
+| A viewer or provisioner learns no existing secret | None is in its replies. A second provisioner sends the first one's name and key |
+| A revocation of an administrator holds from the command's exit | For the first `admin` too, and with `--with-issued`. Without that, those it has issued must go on working |
+| `audit` says who ordered each change | By label, kind and detail, in both directions |
+| One idempotency key gives one tenant | Three copies of a request race through both API processes and the command line, and are repeated later. They get one secret, then none after a rotation, and `refused` after a deletion |
+| Bad input to the API names its field, and changes nothing | Four kinds of bad sign-up |
+
+Not checked: a real browser, preflights, public certificates, old bundles, upgrades, `--link` and `--serve` with a read-only secret, a clone or recovery of a suspended tenant, the API's limits, and speed.
+It kills processes, and drops no unsynced write. Its lies are planted in the record; it was not run on a build with a planted bug.
+
+### Results
+
+The fleet had four hosts, and three replicas in two groups. These are all the runs that reached a fault's end, on a development build, on a machine with a load average of 45 to 115.
+
+| Run | Events | Acknowledged writes | Requests that had to fail | Objections |
+|---|---:|---:|---:|---|
+| First | Not judged | | | It stopped at its sixth fault, on [B630](bugs/B630-an-idle-tenant-stayed-with-a-dead-clone.md) |
+| Second, 224 s | 57,714 | 13,091 | 26,045 | One, about the audit |
+| Third, 191 s | 71,564 | 15,546 | 35,035 | Three, about the audit |
+
+No write was lost, and nothing that had to fail succeeded. The rule for the audit was changed after each of the last two runs:
+
+- It first wanted a line for every order that succeeded. But an order that overlaps another, and finds its result there already, makes no change. The rule now matches each line's kind and detail, which it had only counted.
+  On the one tenant that several administrators suspend and resume at once, those two orders need no line.
+- Two rotations that overlapped were given the same new secret, from one fence. So each new secret needs a line by one of those who got it.
+- After the ledger went back, the audit lacked the suspension and the revocation, though both held. That is a limit, which the manual did not state: [B631](bugs/B631-audit-forgets-who-ordered-a-lost-change.md).
+
+The third record then has no violation, and all 56 planted lies are caught.
+
 ## Tests that were changed after they failed
 
 The verdicts are model-labelled. "Draft" means that the failing version was never committed, so only the present test
