@@ -3,7 +3,7 @@
 ## The problem
 
 Links refused any version but their own, and each release wrote its newest formats at once. Rolling 0.4.0 to 0.5.0 over twelve nodes gave outages of 42 and 58 s, and a replica that
-went back exited. [Upgrades](../docs/upgrades.md) has what was built. Whatever a later release needs from this one had to go in now, since a released program cannot be changed.
+went back exited. [Upgrades](../docs/internals/upgrades.md) has what was built. Whatever a later release needs from this one had to go in now, since a released program cannot be changed.
 
 ## Decisions
 
