@@ -157,6 +157,7 @@ what is true now, and [the architecture page](../docs/internals/architecture.md#
 | [history-checker](history-checker.md) | How a history of millions of operations is checked, when many have no known outcome |
 | [hostile-host](hostile-host.md) | Planted bugs on real processes show that the hostile host can fail |
 | [greedy-tenant](greedy-tenant.md) | Abuses are generated as data, and judged by a quiet neighbour |
+| [runs-of-the-checks](runs-of-the-checks.md) | The newest long run of each check, with its commit and result |
 | [earlier-runs](earlier-runs.md) | The runs of the simulator, the hostile host, the models and the fuzzers that later changes outdated |
 | [independent-check](independent-check.md) | A second checker, written from the documents alone, and its runs |
 

@@ -1,7 +1,7 @@
 # Earlier runs of the checks
 
 These were the current results until the write path, the region, failover and the front ends were rebuilt for 0.2.0. They say nothing
-of the present code. [docs/internals/evidence.md](../docs/internals/evidence.md#latest-runs) has the latest runs. The rows for volumes and for `s3` are
+of the present code. [Runs of the checks](runs-of-the-checks.md) has the latest runs. The rows for volumes and for `s3` are
 from the work on 0.2.0, and the others from before it.
 
 ## The simulator

@@ -5,7 +5,7 @@
 The hostile host and the simulator share one history checker, and their loads were written beside the product. A wrong
 idea common to all three would go unseen. Several tests had also been changed after they failed. So a model that wrote
 none of the product listed the promises from the documents alone, built a second checker, and judged those changes.
-[docs/internals/evidence.md](../docs/internals/evidence.md#the-independent-check) has the list, and the counts of the latest check.
+[docs/internals/evidence.md](../docs/internals/evidence.md#the-independent-check) has the list, and [runs of the checks](runs-of-the-checks.md#the-independent-check) the latest counts.
 
 ## A checker with no search
 

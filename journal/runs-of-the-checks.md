@@ -1,0 +1,62 @@
+# Runs of the checks
+
+These are the newest long runs of each check. [Evidence](../docs/internals/evidence.md) has the methods.
+
+Where a row names no commit, its run is of release 0.4.0 or earlier. Other tests break some of the promises that these runs kept: see
+[the known issues](../README.md#known-issues).
+
+The planted bugs, the three greedy episodes and the model of mirrors last had their long runs on release 0.3.0.
+
+| Check | What ran | Result |
+|---|---|---|
+| Simulator | 50,000 fresh seeds on `0389d3f`, and 25,000 on `1268564` | One failed: [the ledger lost anchors](bugs/B267-a-replaced-replica-outvotes-the-right-log.md), and the hosts refused their tenants. That is fixed, and the seed passes |
+| | The stories of witnesses, under 100 schedules each | All pass. Each planted shortcut is caught under 69 to 100 of them |
+| Model of the chain | Three searches on `0389d3f`, with up to two clones | No counterexample in up to 42,902,569 states |
+| Model of replicas | Three searches on `0389d3f`: two restarts, a twin with a late probe, and a disk of another history | No counterexample in up to 177,022,786 states |
+| Model of starts | Three replicas with a twin and three restarts, probe by probe. Five with two twins in place and three restarts, round by round | No counterexample in up to 7,715,477 states |
+| | 400,000 random walks of five with two twins and six restarts | No counterexample in 39 million steps |
+| Model of excusing | Random stories with twins, bad disks and `give-up`: 20,000 in groups of three, and 13,000 in groups of five | No counterexample in 41 million steps |
+| Model of time | Seven searches on `0389d3f` | No counterexample in up to 8,837,995 states |
+| Model of eras | A rewind, a reused name, two hosts that forget and two reinstatements | No counterexample in 46,121,422 states |
+| Model of forcing | Two searches, with up to four commits, two losses of the ledger and one of a holder's disk, on `3ae72d3c` | No counterexample in up to 5,742,557 states |
+| | Two searches with up to three commits, in which owners outlast a loss | No counterexample in up to 692,545 states |
+| Model of volumes | Two searches on `0389d3f`, with a failover and up to two programs | No counterexample in up to 4,298,211 states |
+| Model of early answers | Three steps with three faults, and four steps with one | No counterexample in up to 19,936,978 states |
+| Model of witnesses | Ten searches in groups of three and five, with up to two restarts | No counterexample in up to 6,954,375 states |
+| Model of mirrors | One mirror: a commit, two changes of holders, a lost disk | No counterexample in 416,952 states |
+| | Two mirrors: two commits, a takeover, a lost disk | None in 851,693 |
+| | Two mirrors: three commits, a power cut | None in 1,958,861 |
+| | Three larger searches | Not finished. The first was stopped at 60 GB of memory |
+| Fuzzers | Ten targets under libFuzzer on `13c8958`, ten minutes each | No failure in 477 million inputs. The target with the fewest had 883,186 |
+| Hostile host | 19 rounds of 171 s with all faults on `1268564`, three at a time on a busy machine | No lost write and no wrong answer in 8.5 million acknowledged writes. In one round a greedy tenant kept a neighbour from connecting, which breaks promise 5 |
+| | Three bugs planted in the output gate, 12 s each | All caught; the build without them passed |
+| | `--only greedy`, 50 fresh seeds of 20 s on `48544bb`, on a busy machine | 46 pass. In four, a neighbour at the flood's own address took over 3 s to connect or log in |
+| | A greedy tenant, three episodes | The quiet neighbour saw no error. Its p99 was 90 to 109 ms, which misses the target of 50. That counts presigned uploads, which took two round trips in that run; [small writes alone](greedy-tenant.md#why-the-neighbours-p99-missed-the-bar) also miss it under some abuses |
+
+Before their fixes, the simulator's rarest bugs showed in one seed in 10,000 to 100,000, so rarer ones may remain. The journal has
+[each of those bugs](bugs-simulation.md), and [the runs on earlier code](earlier-runs.md).
+
+## The independent check
+
+Apart from the two violations below, no run broke a promise in [the list](../docs/internals/evidence.md#what-it-checks). [Its own entry](independent-check.md) has the runs of `service.py`.
+
+| Fleet | Commit | Hostile host: operations, acknowledged writes | Recorder: acknowledged writes | Lost writes | Violations |
+|---|---|---|---:|---:|---:|
+| `local_faults.py` | `4e91cf24` | 807,584; 385,685 | 267,713 | 0 | 1 |
+| `runbook.py` | `4e91cf24` | 109,256; 52,180 | 32,014 | 0 | 1 |
+| `runbook.py --replicas 5` | `4e91cf24` | 112,871; 54,033 | 35,041 | 0 | 0 |
+| `local_faults.py --groups 4` | `8cd172e` | 564,919; 264,609 | 112,435 | 0 | 0 |
+| `local_faults.py --replicas 5` | `494043c` | 536,823; 249,784 | 96,996 | 0 | 0 |
+| Five virtual machines, shared by a fleet with groups of three and one with groups of five | `225151e` | 1,435,256; 666,462 | 170,753 | 0 | 0 |
+
+Every tenant has three copies, the ledger is 30 ms away, and each host's wall clock is wrong. The first three rows are of a late build of 0.6.0. Neither violation is a wrong answer: one is a failed connection that the recorder probably
+put down to the wrong host, and one a stopping host's 503 for a download, which the rule now allows. [The journal](independent-check.md#lost-replicas-rolls-and-early-answers-at-4e91cf24) has both.
+The other rows are of 0.4.0. The fifth row's commit lacks two small fixes for failing disks, and the last one's
+also lacks the latest changes to relays and to how nodes start. On the virtual machines a minority of the replicas have wrong clocks, and the faults are:
+
+- nine power cuts, which drop unsynced writes. Five hit all machines, and after two of those one machine has an old or an empty disk;
+- twelve partitions, three of them one-way, a pause, lost packets, and delays of 2.4 s;
+- disks capped at 20 or 100 operations a second, on one machine and on all.
+
+No tenant of the hostile host goes longer than 14.4 s without an acknowledged write there. Clones, twins, swapped and full disks and a rewound ledger are
+checked on one machine only.
