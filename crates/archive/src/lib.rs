@@ -2,7 +2,7 @@
 //!
 //! Names are hashed into shards, which share nothing. A shard changes only by the creation of its next manifest, which
 //! fails if another writer got there first. So an archiver can be killed, paused or doubled at any moment, and no clock
-//! or lease decides who may write or delete. `docs/archive.md` has the format.
+//! or lease decides who may write or delete. `docs/internals/archive.md` has the format.
 //!
 //! ```text
 //! manifest ─▶ runs of the index ─▶ a tenant's newest page ─▶ older pages

@@ -1,7 +1,7 @@
 //! Levels, by which two releases share a fleet.
 //!
 //! A **level** is one set of messages and stored formats. A release speaks its own and the one before. The fleet's level
-//! only rises, on the operator's order, and nobody sends or stores what it does not allow. `docs/upgrades.md` has the rules.
+//! only rises, on the operator's order, and nobody sends or stores what it does not allow. `docs/internals/upgrades.md` has the rules.
 
 pub mod mark;
 

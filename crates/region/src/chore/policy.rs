@@ -63,13 +63,16 @@ pub struct Upkeep {
     recent_bytes: f64,
     recent_at: Instant,
     unfolded_since: Option<Instant>,
+    /// The age at which its tail is folded however short it is, in busy windows.
+    oldest_tail: f64,
     not_before: Option<Instant>,
     fruitless_rounds: u32,
     least_listed_bytes: u64,
 }
 
 impl Upkeep {
-    pub fn new() -> Self {
+    /// For a region that is opened while the host has so many `others`.
+    pub fn new(others: u64) -> Self {
         Self {
             appenders: Appenders::default(),
             progress: Progress::default(),
@@ -86,6 +89,7 @@ impl Upkeep {
             recent_bytes: 0.0,
             recent_at: Instant::now(),
             unfolded_since: None,
+            oldest_tail: oldest_tail(others),
             not_before: None,
             fruitless_rounds: 0,
             least_listed_bytes: u64::MAX,
@@ -141,6 +145,12 @@ impl Upkeep {
     fn has_leftovers(&self) -> bool {
         self.progress.sweep.is_some() || self.progress.is_cut_short
     }
+}
+
+/// From 8 to 16, and evenly spread over any run of numbers. A host's tenants get their first writes together after a
+/// restart or a failover, and with one age they would all fold together for ever.
+fn oldest_tail(number: u64) -> f64 {
+    8.0 + 8.0 * (0.5 + number as f64 * std::f64::consts::GOLDEN_RATIO).fract()
 }
 
 /// The chore may have run out of room, so the next one only folds, which may well free some.
@@ -317,7 +327,8 @@ fn must_fold(state: &State, idle: bool) -> bool {
     let recent = state.upkeep.recent_bytes(config);
     let limit = (TAIL_PER_TREE * state.tree.node_bytes()).clamp(recent / 5, recent);
     let slack = if state.room().is_full() { config.idle_slack_bytes } else { config.slack_bytes };
-    let is_old = |since: Instant| !config.busy_window.is_zero() && since.elapsed() > 12 * config.busy_window;
+    let oldest = config.busy_window.mul_f64(state.upkeep.oldest_tail);
+    let is_old = |since: Instant| !oldest.is_zero() && since.elapsed() > oldest;
     let is_stale = idle || state.upkeep.unfolded_since.is_some_and(is_old);
     tail.disk_bytes >= limit.max(config.checkpoint_bytes)
         // The brake works only during a chore.
@@ -533,5 +544,21 @@ fn choose_victims(state: &State, class: Class, is_tight: bool) -> Vec<u32> {
         victims
     } else {
         Vec::new()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn tenants_that_boot_together_fold_apart() {
+        for first in [0, 3333] {
+            let mut seconds = [0; 80];
+            for number in first..first + 133 {
+                seconds[Config::default().busy_window.mul_f64(oldest_tail(number)).as_secs() as usize] += 1;
+            }
+            assert!(seconds.iter().all(|&folds| folds <= 5), "{seconds:?}");
+        }
     }
 }

@@ -89,7 +89,7 @@ pub enum Lookup {
 
 impl State {
     pub fn new(store: Arc<store::Shared>, version: Version, tree: Summary, table: Table, tail: Tail) -> Self {
-        store.regions.fetch_add(1, Relaxed);
+        let others = store.regions.fetch_add(1, Relaxed);
         let mut state = Self {
             open: Changes::new(store.hasher.clone()),
             store,
@@ -106,7 +106,7 @@ impl State {
             checkpoint: None,
             log: None,
             uploads: Uploads::default(),
-            upkeep: Upkeep::new(),
+            upkeep: Upkeep::new(others),
             mirror_room: None,
             overdraft: Overdraft::default(),
             still_until: None,
