@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use keelbox_chain::TenantId;
+use keelbox_chain::{Digest, TenantId};
 use keelbox_enclave::{Env, Session};
 use keelbox_script::Pool;
 use parking_lot::Mutex;
@@ -16,7 +16,7 @@ use crate::{
     sweeper::Sweeper,
 };
 
-/// A tenant's cursors outlive its last connection by this long, unless it leaves first.
+/// A tenant's cursors outlive its last connection by this long, unless it leaves or its clients' secrets end first.
 const IDLE_LIMIT: Duration = Duration::from_secs(30 * 60);
 const POLL: Duration = Duration::from_secs(2);
 
@@ -38,8 +38,19 @@ struct Entry {
     shared: Arc<Shared>,
     stay: Arc<Stay>,
     used: Instant,
-    /// The end of the sessions to which the cursors and the stay belong.
+    /// The end of the stay.
     ending: CancellationToken,
+    /// The end of the sessions of each secret that may have cursors, by its digest.
+    users: BTreeMap<Digest, CancellationToken>,
+}
+
+impl Entry {
+    fn drop_unusable_cursors(&mut self) {
+        let ended = self.users.extract_if(.., |_, ending| ending.is_cancelled()).count();
+        if ended > 0 && self.users.is_empty() {
+            self.shared.cursors.clear();
+        }
+    }
 }
 
 impl Tenants {
@@ -51,10 +62,19 @@ impl Tenants {
     }
 
     pub fn shared(&self, session: &Session) -> Arc<Shared> {
-        self.join(session).0
+        self.with_entry(session, |entry| entry.shared.clone())
     }
 
+    /// For a client.
     pub fn join(&self, session: &Session) -> (Arc<Shared>, Arc<Stay>) {
+        let user = Digest::of(session.secret().as_str().as_bytes());
+        self.with_entry(session, |entry| {
+            entry.users.entry(user).or_insert_with(|| session.ending());
+            (entry.shared.clone(), entry.stay.clone())
+        })
+    }
+
+    fn with_entry<T>(&self, session: &Session, read: impl FnOnce(&mut Entry) -> T) -> T {
         let new = || Shared {
             cursors: self.cursors.add(session.machine().clone(), session.share().empty_charge()),
             timeline: Timeline::default(),
@@ -67,14 +87,15 @@ impl Tenants {
             stay: Arc::default(),
             used: Instant::now(),
             ending: session.for_upkeep().ending(),
+            users: BTreeMap::new(),
         };
         let entry = all.entry(session.tenant_id()).or_insert_with(new);
+        entry.drop_unusable_cursors();
         if entry.ending.is_cancelled() {
-            entry.shared.cursors.clear();
             (entry.ending, entry.stay) = (session.for_upkeep().ending(), Arc::default());
         }
         entry.used = Instant::now();
-        (entry.shared.clone(), entry.stay.clone())
+        read(entry)
     }
 
     pub async fn forget_idle_ones(&self) {
@@ -84,9 +105,7 @@ impl Tenants {
             self.sandboxes.end_idle_sandboxes();
             self.shared.lock().retain(|_, entry| {
                 entry.shared.sandboxes.end_idle_sandbox();
-                if entry.ending.is_cancelled() {
-                    entry.shared.cursors.clear();
-                }
+                entry.drop_unusable_cursors();
                 entry.stay.hub.end_opening_if_due(now);
                 if Arc::strong_count(&entry.shared) > 1 {
                     entry.used = now;
