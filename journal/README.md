@@ -18,7 +18,7 @@ what is true now, and [the architecture page](../docs/internals/architecture.md#
 | [host-cost](host-cost.md) | A cell's hosts share their syncs, and a busy tenant rides through a burst. Where the rest of a host's time goes |
 | [riding](riding.md) | Small commits ride to the ledger with their anchors, and holders sync in batches that follow the round trip |
 | [riding-on-72-hosts](riding-on-72-hosts.md) | What riding gains on separate machines, with one group and with two |
-| [the-fleets-tail](the-fleets-tail.md) | What holds the p99 on 72 and 300 hosts, and five paces that gained nothing |
+| [the-fleets-tail](the-fleets-tail.md) | What holds the p99 on 72 and 300 hosts, paces that gained nothing, and folds that came all at once |
 | [a-replicas-wait](a-replicas-wait.md) | A witness overlaps any slow sync and answers collections in pages, and why its cores follow the gap |
 | [riding-proof](riding-proof.md) | A boot reads the cargo unless its own copy is known to be synced. What the models, the simulator and the hostile host showed of riding |
 | [two-holders](two-holders.md) | A commit is durable on any two holders, and goes to both mirrors at once |

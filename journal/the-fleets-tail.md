@@ -68,3 +68,41 @@ Runs of 10 s in turn cannot compare designs on such machines. The first table's 
 ## The whole fleet
 
 Only separate machines can say what the p99 is on 300 hosts with 40,000 tenants, over five minutes and beside 0.5.0, and whether any answer is wrong there when a replica and a host are killed.
+
+There were 75 machines of 8 cores, each with four hosts and their load, and 27 of 4 cores for the replicas of nine groups. The load was 360,000 writes a second, with as many reads and lifetimes on half the keys.
+The build was `a87e47c9`, which has [parallel sealing](bursts.md). No machine was picked for being quiet. The rows are in the order in which they ran.
+
+| Build | s | p50 | p99 | p99.9 | A bare echo's p50 | Its p99 | Stolen from a host's machine, cores | A host's µs | Failed |
+|---|---|---|---|---|---|---|---|---|---|
+| **`a87e47c9`** | 300 | **37.4** | **137** | 353 | 31.5 | 52.6 | 0.9 | 482 | 18,858 |
+| 0.5.0 | 15 | 43.3 | 119 | 183 | 31.2 | 47.2 | 1.2 | 484 | 0 |
+| `a87e47c9` | 15 | 38.3 | 91 | 139 | 32.0 | 49.3 | 1.1 | 449 | 0 |
+| 0.5.0 | 15 | 45.3 | 163 | 256 | 31.4 | 51.7 | 1.4 | 479 | 0 |
+| `a87e47c9` | 15 | 38.1 | 83 | 133 | 32.0 | 46.0 | 1.1 | 445 | 0 |
+| 0.5.0 | 15 | 45.1 | 139 | 216 | 32.0 | 49.5 | 1.3 | 482 | 0 |
+| `a87e47c9` | 15 | 38.4 | 103 | 173 | 31.8 | 47.4 | 1.2 | 453 | 0 |
+| The same, with a replica and a host killed for 6 s | 15 | 38.7 | 85 | 143 | 31.7 | 45.3 | 1.1 | 449 | 210 |
+
+**The aim, 40 ms or 10 over the echo, is missed by far.** The median is 5 to 7 ms better than 0.5.0's, and the p99 a quarter to a half. No answer was wrong, of 219 million in the long run and 13 million in each of the others.
+Every failure was a lost connection. The kills' longest outage was 554 ms. A replica took 0.67 cores.
+
+The tail again follows stolen time. In the short runs the best machine had a p99 of 40 to 43, and the worst 162 to 207. In the long run the median machine's p99 was 71, and the median over all machines and seconds 49.
+So even the best machines do not reach 40. By the timings on one machine, the likely cause there is the bursts.
+
+## Every tenant folded at once
+
+The long run was worse than the short ones on quieter machines, and it alone had failures with no fault. Its timeline said why. The failures began at seconds 58, 118, 179 and 238, on five machines. At those seconds the median machine's p99
+went from about 48 ms to between 67 and 80, and its p50 rose by 4 to 6. On the worst machine clients heard nothing for their second of patience and left, and one tenant was out for 4.9 s.
+
+The first guess was the expiry sweeper, whose longest sleep is a minute. But a busy tenant never sleeps that long. Three hosts on one machine showed the same spike in a run of 64 s, and its profile had the sorting of a fold.
+A tail was folded once it was a minute old. All of a host's tenants got their first write in the same second, so they all folded in one second of each minute. The same follows any restart or failover.
+
+| Option | Verdict |
+|---|---|
+| Run one such fold at a time | Not built. They would still all run within a few seconds |
+| **Give each region its own age, from 40 to 80 s** | Kept. The mean is still a minute. It comes from the number of regions that were open before it, so it needs no randomness |
+
+The two builds ran side by side on a busy machine, once, so only processor time counts. Three hosts took 2.4 cores in that second before, against 1.2 in the median second. After the change they took 1.1 then, and at most 1.6 in any second from 35 to 83.
+**The fleet was not run again,** so what this gains there is not known. The spikes were about 15 of its 300 seconds, and the median second's p99 was 130, so it does not mend the miss.
+
+No run of 10 to 30 s could have shown this, and nearly all timings were that short. The ten minutes of a full cell had cores to spare.

@@ -249,6 +249,7 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B316](B316-usage-misses-a-size.md) | `usage` gave no size for a healthy tenant | fixed |
 | [B317](B317-restored-replica-was-not-synced.md) | A replica's restored disk was lost in the next power cut | fixed |
 | [B318](B318-a-pause-put-the-time-ahead.md) | A pause could put a lone replica's time ahead | fixed |
+| [B319](B319-a-relay-finds-the-heir-late.md) | A relay can reach a crowded host's heir late | open |
 | [B320](B320-emptied-witness-files-pass-for-whole.md) | A witness's files that have lost their ends pass for whole | fixed |
 | [B321](B321-locks-pass-the-gate.md) | A program's locks on the machine's files show before the gate | fixed |
 | [B322](B322-a-relay-bills-nothing-that-it-drops.md) | Bytes that a relay does not pass on are not billed | fixed |
