@@ -23,6 +23,16 @@ A client counts as having waited only if its input was seen open after the 250 m
 
 `pytest tests/clients -k B560`, direct and relayed, and one in `http/parting.rs` on a paused clock.
 
+## A race in the fix
+
+CI once got `TRYAGAIN the body could not be read` for a relayed write that had been given up. A relay can meet its client's end, and shut the tunnel, while it still holds the last of the body.
+The owner then sees a body that was cut off, and says so. Nothing was stored, but the manual promises `UNKNOWN`. A relay whose cutoff has passed now says that in place of the owner's 503 or a lost link's `TRYAGAIN`.
+
+The failed test passed 30 runs of 30 before the change. Forty held writes at once, of 20 to 137 kB, showed the message in 6 runs of 6 before it, and in none of 12 after.
+
 ## What remains
 
 A write that cannot begin within a second of a shutdown still gets `UNKNOWN`. Nothing tells that client from one that has closed and written again.
+
+In most of those runs, a few writes of 125 kB or more began after their second, and got a true 200. They did so before B560 too. The likely cause, not proved, is that such a body outgrows the
+socket's 128 KiB buffer, so its end arrives late and looks newly sent. This is not fixed.

@@ -383,7 +383,12 @@ impl Connection {
             )
             .await;
         kept.in_doubt.take_if(|_| !matches!(forwarded, Ok(Forwarded::InDoubt(_))));
-        forwarded
+        let is_unavailable = match &forwarded {
+            Ok(Forwarded::Answered(response)) => response.status() == hyper::StatusCode::SERVICE_UNAVAILABLE,
+            other => other.is_err(),
+        };
+        // The cutoff may have shut the link in mid-body, which the owner takes for a fault.
+        if is_unavailable && kept.cutoff.has_passed() { Err(has_left()) } else { forwarded }
     }
 }
 
