@@ -393,6 +393,14 @@ No write was lost, and nothing that had to fail succeeded. The rule for the audi
 
 The third record then has no violation, and all 56 planted lies are caught.
 
+Another model then judged those three changes:
+
+| Change | Verdict |
+|---|---|
+| Suspensions and resumptions need no line | Too loose: it excused all 109 on that tenant. **One is now excused only if the tenant may already have been in that state** |
+| Rotations share a secret | Right if they overlap, since each reads the head first and waits for another secret. But nothing checked the overlap. **No reply from before a rotation was sent may now have its secret.** A reinstatement could break that: [B650](bugs/B650-a-rotation-gave-a-reinstated-secret.md) |
+| A reinstatement stands in for lost lines | Right. It excuses only the two orders that the ledger lost, and their effects are still checked |
+
 ## Tests that were changed after they failed
 
 The verdicts are model-labelled. "Draft" means that the failing version was never committed, so only the present test

@@ -7,6 +7,9 @@
 One run of `scripts/bench million-starved`, which pauses all three hosts for 75 ms of every 100. They shared eight cores of a machine at a load of 70 to 90. Its logs were not kept, and
 [three more runs](../a-million-tenants.md#overload) had no failure and no fence.
 
+One run of `million-killed` on starved hosts showed something like it. After the killed host had returned, the other hosts' tenants got 73 `UNKNOWN` answers, and waits of 6 s.
+That is past the limit of 5 s in the second path below, but the run was not traced, and its cause may be another.
+
 ## Cause
 
 It is not known. Two paths give both fences and `UNKNOWN`, and 242 is about one host's busy tenants, which fits either.
@@ -16,7 +19,7 @@ It is not known. Two paths give both fences and `UNKNOWN`, and 242 is about one 
 | One host was silent for a time-out, and its mirrors took its tenants | Pauses of 75 ms are too short to stretch the time-out or to stop a `Clock`, so it stays at 400 ms. That is only four turns of 25 ms. A host can miss those in the machine's run queue, or because the script that wakes it is late | Nothing |
 | Commits waited 5 s for their holders or the ledger, so their owner ended those generations and fenced again | `fail_if_stalled` goes by the machine's time, which runs on during a pause | A later run had three times the load and a wait of 6.9 s, and no failure |
 
-That run's longest wait of 3.7 s does not rule the second out, since a request that fails has no wait counted.
+The first run's longest wait of 3.7 s does not rule the second out, since a request that fails has no wait counted.
 
 In the simulator, three hosts were paused in the same rhythm, and one of them was left paused for some turns. With up to three missed turns, nothing was fenced. With four to seven, exactly that host's tenants were.
 Simulated work takes no time, so this shows that the first path is open, and not that it was taken.

@@ -301,3 +301,6 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B631](B631-audit-forgets-who-ordered-a-lost-change.md) | After a reinstatement, `audit` does not say who ordered the changes that the ledger had lost | a limit |
 | [B640](B640-the-first-group-held-revocations-up.md) | With the first group down, a healthy group's secrets could not be taken back | fixed |
 | [B641](B641-a-viewer-could-stop-writes.md) | A viewer could stop a tenant's writes | fixed |
+| [B650](B650-a-rotation-gave-a-reinstated-secret.md) | `rotate-secret` could exit 0 with a secret that was already out | fixed |
+| [B651](B651-the-highest-certificate-blocks-renewals.md) | A public certificate with the highest number blocks every renewal | open |
+| [B652](B652-keep-ledger-revives-a-secret.md) | `reinstate --keep ledger` revives a rotated secret | open |

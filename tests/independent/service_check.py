@@ -19,6 +19,7 @@ CODES = {"create": {"already_exists", "refused"}, "add": {"already_exists"}, "re
 # What `audit` calls each order.
 AUDITED = {"create": "create", "suspend": "suspend", "resume": "resume", "quota": "set-quota"}
 AUDITED |= {"rotate": "rotate-secret", "add": "add-credential", "revoke": "revoke-credential"}
+OPPOSITES = {"suspend": ("create", "resume"), "resume": ("suspend",)}
 AS_ENDED = ("WRONGPASS", "403 SignatureDoesNotMatch", "403 InvalidAccessKeyId")
 AS_SUSPENDED = ("SUSPENDED", "403 AllAccessDisabled")
 AS_READ_ONLY = ("NOPERM", "403 AccessDenied", "EROFS")
@@ -147,6 +148,14 @@ def check_credentials(orders: list[Event]) -> Findings:
             yield "the list of credentials is wrong", listing
 
 
+def check_rotations(orders: list[Event]) -> Findings:
+    """Rotations that overlap may share a secret, but nobody had it before either was sent."""
+    for rotation in of(orders, kind="rotate", outcome="ok"):
+        earlier = [it["reply"] for it in orders if it["answered"] < rotation["sent"]]
+        if rotation["reply"]["secret"] in json.dumps(earlier):
+            yield "a rotation gave a secret that was already out", rotation
+
+
 def check_sign_ups(orders: list[Event]) -> Findings:
     def request(order: Event) -> tuple[str, str]:
         return order["by"], order["fields"]["key"]
@@ -220,6 +229,16 @@ def check_administrators(orders: list[Event]) -> Findings:
         yield from check_audit(of(lawful, tenant=name), audit)
 
 
+def may_find_it_done(order: Event, lawful: list[Event]) -> bool:
+    """Whether a suspension or resumption may have met its own result, with no opposite order in between."""
+    if order["kind"] not in OPPOSITES:
+        return False
+    opposed = [it for it in lawful if it["kind"] in OPPOSITES[order["kind"]] and it["outcome"] == "ok"]
+    since = max((it["sent"] for it in opposed if it["answered"] < order["sent"]), default=None)
+    alike = [it for it in lawful if it["kind"] == order["kind"] and it is not order and it["outcome"] != "no"]
+    return since is None or any(since < it["answered"] and it["sent"] < order["answered"] for it in alike)
+
+
 def check_audit(lawful: list[Event], audit: Event) -> Findings:
     """Each change is there under its administrator's label, and none is put down to anyone else."""
 
@@ -236,7 +255,7 @@ def check_audit(lawful: list[Event], audit: Event) -> Findings:
         change = entry(order["by"], AUDITED[kind], fields.get("label", fields.get("quota_bytes")))
         possible.add(change)
         # Several administrators suspend and resume this tenant at once, so one may find it done already.
-        may_be_idle = order["tenant"].startswith("ordered") and kind in ("suspend", "resume")
+        may_be_idle = order["tenant"].startswith("ordered") and may_find_it_done(order, lawful)
         is_lost = order["tenant"].startswith(REWOUND) and kind in ("suspend", "revoke") and is_reinstated
         if order["outcome"] == "ok" and order["answered"] < audit["sent"] and not (may_be_idle or is_lost):
             result = order["reply"]["secret"] if kind == "rotate" else fields.get("quota_bytes")
@@ -255,6 +274,7 @@ def check_tenant(events: list[Event], faults: list[Event]) -> Findings:
     yield from check_data(events)
     yield from check_access(events, faults)
     yield from check_credentials(orders)
+    yield from check_rotations(orders)
     yield from check_sign_ups(orders)
 
 
@@ -330,7 +350,11 @@ def lies(events: list[Event], barred: dict[str, list[Event]]) -> Iterator[tuple[
         audit,
         {"reply": {"changes": [*audit["reply"]["changes"], {"by": "admin", "change": "other"}]}},
     )
-    for shown, change in [(audit, "rotate-secret"), (last(REWOUND, kind="audit"), "reinstate")]:
+    rotations = of(events, tenant=audit["tenant"], kind="rotate", outcome="ok")
+    yield "a rotation gave a secret", rotations[-1], {"reply": rotations[0]["reply"]}
+    yield "a rotation gave a secret", last(rotated, kind="rotate"), {"reply": first["reply"]}
+    dropped = [(audit, change) for change in ("rotate-secret", "suspend", "resume")]
+    for shown, change in [*dropped, (last(REWOUND, kind="audit"), "reinstate")]:
         rest = [it for it in shown["reply"]["changes"] if it["change"] != change]
         yield "the audit does not say", shown, {"reply": {"changes": rest}}
     yield "a tenant is lost", listing, {"reply": [it for it in listing["reply"] if it["name"] != rotated]}

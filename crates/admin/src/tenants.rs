@@ -45,10 +45,15 @@ impl Admin {
     /// Replaces the tenant's secret, which closes the connections that were made with the old one.
     pub async fn rotate_secret(&self, name: &TenantName) -> Result<Credentials> {
         self.require(Power::Operate)?;
-        let head = self.head(name).await?;
-        let old = head.descriptor().sealed_secret.clone();
-        let head = self.amend(head, Change::NewSecret, |head| head.descriptor().sealed_secret != old).await?;
-        Ok(self.credentials(&[head]).await?.remove(0))
+        let mut head = self.head(name).await?;
+        loop {
+            let (old, era) = (head.descriptor().sealed_secret.clone(), head.era());
+            head = self.amend(head, Change::NewSecret, |head| head.descriptor().sealed_secret != old).await?;
+            // A reinstatement can change the secret too, to one that is already out.
+            if head.era() == era {
+                return Ok(self.credentials(&[head]).await?.remove(0));
+            }
+        }
     }
 
     /// It fences even if the quota is already so, since that voids any earlier order that is still on its way.

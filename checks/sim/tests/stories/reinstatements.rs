@@ -1,7 +1,8 @@
 //! Which head a reinstatement keeps, and which it may not.
 
-use std::path::Path;
+use std::{path::Path, pin::pin, time::Duration};
 
+use futures::FutureExt;
 use keelbox_admin::rewind::Keep;
 use keelbox_chain::{Era, HostName, Lineage};
 use keelbox_enclave::{Error, admin::Reinstatement};
@@ -59,6 +60,29 @@ fn a_head_from_before_a_move_gets_its_bytes_from_the_later_holders() {
         });
         fleet.wait(reinstated).unwrap();
         assert_served(fleet);
+    });
+}
+
+#[test]
+fn a_rotation_does_not_take_a_reinstated_secret_for_its_own() {
+    play(mirrored(), |fleet, _| {
+        let (old, name) = (copy_ledger(fleet), fleet.names[0].clone());
+        let rotated = fleet.administer(async move |admin| admin.rotate_secret(&name).await.unwrap());
+        let lost = fleet.wait(rotated).unwrap();
+        fleet.run_for(SAVED);
+        put_back(fleet, &old);
+        fleet.run_for(SAVED);
+        let rotated = fleet.administer(async move |admin| {
+            let rewind = admin.rewind(None).await.unwrap();
+            let (dispute, kept) = rewind.names[0].choose(&Keep::All, &[]).remove(0);
+            // It asks for the head, and then stalls.
+            let mut rotation = pin!(admin.rotate_secret(&lost.name));
+            assert!(rotation.as_mut().now_or_never().is_none());
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            admin.reinstate(dispute, kept.unwrap()).await.unwrap();
+            rotation.await.unwrap()
+        });
+        assert_ne!(fleet.wait(rotated).unwrap().secret.as_str(), lost.secret.as_str());
     });
 }
 
