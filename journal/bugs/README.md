@@ -304,4 +304,5 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B650](B650-a-rotation-gave-a-reinstated-secret.md) | `rotate-secret` could exit 0 with a secret that was already out | fixed |
 | [B651](B651-the-highest-certificate-blocks-renewals.md) | A public certificate with the highest number blocks every renewal | open |
 | [B652](B652-keep-ledger-revives-a-secret.md) | `reinstate --keep ledger` revives a rotated secret | open |
+| [B660](B660-a-late-piece-outlived-a-failed-restore.md) | A failed restore left a part of its copy on a mirror | fixed |
 | [B661](B661-a-large-half-closed-write-begins-late.md) | A large relayed write can begin over a second after its client has closed | open |

@@ -1,8 +1,8 @@
 //! Giving another host a version before any fence names it, as a restore must.
 
-use std::{io, time::Duration};
+use std::{future::ready, io, sync::OnceLock, time::Duration};
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryFutureExt, stream};
 use keelbox_chain::{Head, HostName};
 use keelbox_store::{Extent, Folder};
 
@@ -22,6 +22,7 @@ pub(crate) async fn unseed(host: &Host, on: &HostName, head: &Head, needs: &[Ext
     host.directory.call(on, Request::Unseed { head: head.clone(), segments }, PUT_DEADLINE).await;
 }
 
+/// After a failure it waits for the pieces under way, as one that [`unseed`] overtook would make its file again.
 pub(crate) async fn seed(
     host: &Host,
     to: &HostName,
@@ -29,6 +30,13 @@ pub(crate) async fn seed(
     folder: &Folder,
     needs: Vec<Extent>,
 ) -> io::Result<()> {
+    let failure = OnceLock::new();
+    let has_failed = || failure.get().is_some();
+    let note = |outcome: io::Result<()>| {
+        if let Err(error) = outcome {
+            failure.get_or_init(|| error);
+        }
+    };
     let put = move |chunk| async move {
         match host.directory.call(to, Request::Seed { head: head.clone(), chunk }, PUT_DEADLINE).await {
             Some(Response::Synced) => Ok(()),
@@ -43,7 +51,7 @@ pub(crate) async fn seed(
                 .blocking(move || folder.read(segment, offset, bytes as usize).map_err(io::Error::other))
         };
         let next = move |offset| async move {
-            if offset < len {
+            if offset < len && !has_failed() {
                 read(offset).await.map(|chunk| Some((chunk.clone(), chunk.end())))
             } else {
                 Ok(None)
@@ -52,7 +60,10 @@ pub(crate) async fn seed(
         // The other host takes note of a segment at its first piece.
         let Some((first, offset)) = next(0).await? else { return Ok(()) };
         put(first).await?;
-        stream::try_unfold(offset, next).try_for_each_concurrent(PIECES_AT_ONCE, put).await
+        let pieces = stream::try_unfold(offset, next);
+        pieces.for_each_concurrent(PIECES_AT_ONCE, |piece| ready(piece).and_then(put).map(note)).await;
+        Ok(())
     };
-    stream::iter(needs).map(Ok).try_for_each_concurrent(SEGMENTS_AT_ONCE, send).await
+    stream::iter(needs).for_each_concurrent(SEGMENTS_AT_ONCE, |extent| send(extent).map(note)).await;
+    failure.into_inner().map_or(Ok(()), Err)
 }

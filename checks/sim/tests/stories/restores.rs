@@ -25,7 +25,7 @@ fn back_up(fleet: &mut Fleet) -> Consent {
     let (host, name) = (fleet.hosts[0], fleet.names[0].clone());
     insist(fleet, host, Request::Put(0));
     let backed_up = fleet.administer(async move |admin| {
-        let (file, mut reader) = tokio::io::duplex(1 << 20);
+        let (file, mut reader) = tokio::io::duplex(16 << 20);
         let head = admin.back_up(&name, Box::new(file), |_, _| ()).await.unwrap();
         let mut bytes = Vec::new();
         reader.read_to_end(&mut bytes).await.unwrap();
@@ -228,5 +228,35 @@ fn a_restore_does_not_count_a_mirror_that_has_lost_what_it_was_sent() {
         }));
         fleet.destroy(hosts[0]);
         assert_eq!(keys(&mut fleet), ["record 0", "record 2"], "seed {seed}");
+    }
+}
+
+#[test]
+fn a_restore_that_a_mirror_fails_leaves_no_file_there_though_other_pieces_are_still_being_stored() {
+    for seed in 0..3 * SCHEDULES {
+        let region = keelbox_region::Config::default();
+        let mut fleet = Fleet::start(seed, Shape { copies: 2, region, ..mirrored(2) });
+        let (owner, mirror, name) = (fleet.hosts[0], fleet.hosts[1], fleet.names[0].clone());
+        insist(&mut fleet, owner, Request::Put(0));
+        let filled = fleet.in_enclave(owner, async move |enclave| {
+            let session = enclave.tenant(&name).await?.session().await?;
+            for key in 0..8 {
+                session.transact(move |txn| txn.put(Space::Records, &[key], vec![7; 1 << 20].into())).await?;
+            }
+            Ok::<_, Error>(())
+        });
+        assert_eq!(fleet.wait(filled), Some(Some(Ok(()))));
+        let (consent, disk) = (back_up(&mut fleet), fleet.world.disk(mirror).clone());
+        fleet.world.set_disk_delay(mirror, 400);
+        let files = || disk.files(Path::new("/disk/tenants"));
+        let before = files();
+        let added = || files().iter().filter(|file| !before.contains(file)).count();
+        let failed = restore(&mut fleet, &consent, Some(owner));
+        assert!(fleet.run_until(|_| added() > 0));
+        disk.set_faults(Faults { sync: 1.0, ..Faults::default() });
+        let error = fleet.wait(failed).unwrap().unwrap_err();
+        assert!(error.contains("could not store"), "{error}");
+        fleet.run_for(2000);
+        assert_eq!(added(), 0, "seed {seed}");
     }
 }
