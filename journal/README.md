@@ -172,7 +172,7 @@ what is true now, and [the architecture page](../docs/internals/architecture.md#
 | [other-paths](other-paths.md) | The same for S3, the other Redis commands and the Rust API |
 | [regressions-since-the-release](regressions-since-the-release.md) | Why a crowd could not log in and pipelines had slowed, and what is still unexplained |
 | [two-slow-tests](two-slow-tests.md) | Why two tests time out on busy cores, though nothing has slowed since 0.5.0 |
-| [figures-0.3.0](figures-0.3.0.md), [figures-0.4.0](figures-0.4.0.md), [figures-0.6.0](figures-0.6.0.md) | Each release's runs on one machine, beside the release before |
+| [figures-0.3.0](figures-0.3.0.md), [figures-0.4.0](figures-0.4.0.md), [figures-0.6.0](figures-0.6.0.md), [figures-before-0.7.0](figures-before-0.7.0.md), [figures-0.7.0](figures-0.7.0.md) | Each release's runs on one machine, beside the release before |
 | [fleet-0.4.0](fleet-0.4.0.md) | Every run of 0.4.0 on a quarter of the fleet and on all of it, and where the wait goes |
 | [fleet-scale](fleet-scale.md) | The steps to 300 hosts, where the limit is packets |
 

@@ -1,0 +1,107 @@
+# Quiet timings on the way to 0.7.0
+
+Every table is for commit `db679cc8`, and 0.5.0 is `f171d34`. Both were release builds, run in turn under the newer `scripts/bench`. The virtual machine had 32 AMD EPYC cores and ran nothing else,
+but other virtual machines shared its processor. Each cell has three runs in their order. No answer was wrong.
+
+Later commits have not been timed here. One of them, `cf0fea10`, changes when tenants fold their tails.
+
+## The main job
+
+The loads lasted 8 s, and `one-client`'s 5 s. In the three runs the machine waited 3, 7 and 2 core-seconds for its processor, of about 1,450 that it used. No case reported a failed request.
+
+| Case | Figure | 0.5.0 | `db679cc8` | Aim |
+|---|---|---|---|---|
+| `one-client` | p50, ms | 32.6; 33.2; 33.0 | 32.0; 31.8; 32.1 | No slower |
+| `peak` | p50 | 33.3; 33.7; 33.5 | 33.0; 33.0; 33.0 | 33 |
+| | p99 | 35.4; 36.4; 35.9 | 35.4; 35.6; 35.3 | 35 |
+| | A host's µs | 734; 798; 936 | 450; 481; 457 | 400 |
+| | MiB | 81; 81; 83 | 88; 89; 87 | |
+| | Disk bytes for a byte | 32.8; 31.5; 32.5 | 25.0; 25.2; 25.6 | |
+| `many-hosts` | p50 | 39.1; 39.6; 38.9 | 34.6; 34.9; 34.5 | |
+| | p99 | 64.1; 55.7; 53.3 | 46.5; 41.1; 40.0 | 40 |
+| | The generator's lag, p99 | 5.0; 3.8; 3.2 | 2.6; 1.5; 1.3 | |
+| | A host's µs | 675; 676; 649 | 538; 566; 523 | |
+| | MiB | 82; 76; 77 | 90; 87; 88 | |
+| | Disk bytes for a byte | 20.1; 20.5; 20.9 | 21.7; 21.7; 21.4 | |
+| `small-hosts` | p50 | 36.6; 37.9; 37.6 | 34.6; 34.8; 34.6 | |
+| | p99 | 49.0; 58.9; 53.9 | 42.2; 46.6; 42.0 | 40 |
+| | A host's µs | 244; 250; 247 | 194; 211; 199 | |
+| | MiB | 210; 211; 215 | 228; 223; 224 | |
+| | Disk bytes for a byte | 15.2; 14.9; 14.9 | 17.3; 17.2; 17.3 | |
+
+In these loads a host takes 4 to 14% more memory than in 0.5.0, and `small-hosts` writes about 15% more to disk.
+
+| Case, with `db679cc8` alone | p50 | p99 | Aim for the p99 | A host's µs | MiB | Disk bytes for a byte |
+|---|---|---|---|---|---|---|
+| `relayed` | 33.6; 33.7; 33.7 | 36.2; 36.2; 36.6 | 1.5 over `peak` | 661; 688; 708 | 98; 100; 99 | 28.1; 28.0; 27.9 |
+| `mix` | 33.3; 33.3; 33.3 | 36.6; 36.5; 36.5 | 1.5 over `peak` | 536; 561; 560 | 116; 118; 119 | 22.6; 22.7; 22.4 |
+| `slow-disk` | 34.9; 35.1; 34.8 | 37.8; 37.4; 37.0 | 38 | 496; 504; 444 | 88; 88; 88 | 25.7; 25.5; 25.9 |
+
+| `set`, with 3.2 million requests | Thousands a second | p99, ms | µs for each | MiB |
+|---|---|---|---|---|
+| 0.5.0 | 406; 371; 371 | 14.8; 14.9; 14.6 | 16.2; 18.0; 18.2 | 232; 217; 178 |
+| `db679cc8` | 421; 394; 382 | 14.2; 17.1; 15.6 | 15.5; 16.2; 15.9 | 232; 188; 199 |
+| Valkey 9.1 | 226; 195; 208 | 65.9; 78.8; 69.6 | 17.1; 20.0; 18.8 | 465; 466; 465 |
+
+`set` has won back [the rate that it had lost](figures-0.6.0.md), though its p99 is above 0.5.0's in two runs. It is 1.8 to 2.0 times Valkey's rate, and the aim is 3.
+
+## Sign-ups, programs and failures
+
+In these three runs the machine waited 7, 14 and **344** core-seconds for its processor, of about 1,900. So some part of the third was noisy.
+
+| Case | Figure | Runs | Aim |
+|---|---|---|---|
+| `sign-ups` | The API process's first, to the write, ms | 290; 324; 284 | 300 |
+| | Alone, to the reply: median | 98; 100; 98 | |
+| | Alone, to the write: median | 169; 173; 168 | 300 |
+| | Alone, to the write: longest | 219; 214; 191 | 300 |
+| | 128 at once: sign-ups a second | 602; 585; 628 | 200 |
+| | Their median, ms | 184; 190; 182 | |
+| | Their p99 | 272; 304; 282 | |
+| | Processor time for one, ms: the API | 1.13; 1.26; 1.13 | |
+| | The hosts | 6.23; 7.45; 6.29 | |
+| | The ledger | 2.08; 2.28; 2.04 | |
+| `early-increments --seconds 30` | Local Valkey with no sync, a second | 8,952; 7,182; 7,922 | |
+| | At the owner | 3,154; 2,604; 3,139 | 2,000 |
+| | Relayed | 1,735; 1,747; 1,822 | 2,000 |
+| `early-rq --seconds 30` | Local Valkey with no sync, jobs a second | 55.1; 49.8; 59.6 | |
+| | At the owner | 31.0; 31.0; 33.8 | Half |
+| | Relayed | 27.4; 28.4; 32.4 | Half |
+| `early-page --seconds 30` | On the bare disk: p50, ms | 5.8; 5.4; 4.8 | |
+| | All in one run | 40.2; 40.1; 39.7 | |
+| | Two instances, and the database apart | 46.5; 47.7; 45.3 | 10 more |
+| `early-page-failover` | Pages are served again, s | 1.13; 1.00; 1.23 | 3 |
+| `run-small-writes --seconds 30` | Overwrite 4 KiB: p50, µs | 110; 125; 106 | |
+| | Append 4 KiB | 152; 149; 140 | |
+| | Append 100 B | 113; 85; 83 | |
+| | `pwritev` of 4 KiB | 185; 188; 162 | |
+| | 4 KiB past a new hole | 156; 142; 138 | |
+| `run-web --seconds 24` | One client, `DELETE` mode: p50, ms | 35.4; 35.0; 33.8 | |
+| | p99 | 37.3; 36.4; 35.3 | 36 |
+| | 200 clients, requests a second | 415; 434; 453 | |
+| | One client, `WAL` mode: p50, ms | 34.2; 34.2; 33.8 | |
+| | p99 | 36.1; 35.6; 36.0 | 36 |
+| | 200 clients, requests a second | 1,594; 1,795; 1,449 | |
+| `roll-ioredis` | The whole roll, s | 37.3; 37.2; 41.1 | |
+| | A write's p50, ms | 35.1; 35.1; 39.0 | |
+| | p99 | 92; 105; 110 | 40 |
+| | The longest, with or without those through a stopping host | 251; 309; 277 | 250 |
+| | Errors | 0; 0; 0 | 0 |
+| | Requests cut off by a close, % | 0.024; 0.031; 0.027 | 0.01 |
+| | The longest stop of a host, s | 2.13; 2.09; 2.47 | |
+| | Of a replica | 0.08; 0.08; 0.08 | |
+| | Copied for each host, MB | 1.28; 1.24; 1.53 | What it missed |
+| | That in seconds of its cell's writes | 0.48; 0.47; 0.58 | |
+| `million-killed` | Its tenants' longest outage, ms | 471; 477 | 500 |
+| | Its idle tenants are all served, s | 3.97; 4.00 | |
+| | The others' p99 in the worst second, ms: before | 44.3; 48.1 | 40 |
+| | While it is away | 91; 85 | 40 |
+| | After its return | 115; 63 | 40 |
+| | Its own tenants', after its return | 120; 81 | |
+| | Tenants not back after 40 s | 0; 0 | |
+| | The others' failed requests | 0; 0 | 0 |
+| | A host's peak MiB | 597; 602 | |
+
+The third run of `million-killed` has no result. It was stopped after 122 s, when the time on the machine ran out. The other two took 132 and 134 s.
+
+`command-rates`, `script-rates`, `bullmq`, `collection-sizes`, `ledger` and `ledger-rate` were not timed with this build, and nor was any other case.
