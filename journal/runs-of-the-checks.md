@@ -60,3 +60,15 @@ also lacks the latest changes to relays and to how nodes start. On the virtual m
 
 No tenant of the hostile host goes longer than 14.4 s without an acknowledged write there. Clones, twins, swapped and full disks and a rewound ledger are
 checked on one machine only.
+
+## Towards 0.7.0
+
+These ran with the development build of `740d6182`, on a busy machine.
+
+| Check | Result |
+|---|---|
+| `apps.py` | No violation in 151,057 events, and all 132 planted lies are caught |
+| `service.py` | No violation in 63,469 events, and all 56 are caught |
+| `scripts/roll` from level 6, back, and on to level 7 | None of 231,065 answers is wrong, and none is `UNKNOWN`. The longest outage is 1.1 s |
+
+Seeds 210,000 to 216,011 pass on `3ae72d3c`, and 220,000 to 231,999 on `2c9a8116`. One round of the hostile host failed, as [B662](bugs/B662-logins-timed-out-beside-a-flood.md).

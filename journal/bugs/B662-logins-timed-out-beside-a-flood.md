@@ -1,0 +1,14 @@
+# B662: a neighbour's logins timed out beside a flood
+
+## Found by
+
+`keelbox hostile --seed 8130 --copies 3 --duration 180s`, with the code of `cf0fea10`. Four other such runs, two benchmarks and several builds shared the 32 cores, at a load of about 130.
+
+## How it showed
+
+In a greedy episode, strangers held unfinished headers open while 200 connections repeated a large `HRANDFIELD`. Two of the quiet neighbour's logins timed out, which the checker counts against the fifth promise.
+None of the round's 524,841 acknowledged writes was lost, and no answer was wrong.
+
+## Cause
+
+Not traced, and the seed has not been played again. The machine's load is the likely cause. [Earlier runs on a busy machine](../runs-of-the-checks.md) showed the same for a neighbour at the flood's own address.
