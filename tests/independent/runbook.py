@@ -232,6 +232,8 @@ def play(operator: Operator, login: Login, only: list[str] | None) -> None:
     # A replacement is last, since the links to its new address cannot be cut.
     for of_replica in [operator.excuse, operator.excuse_by_a_stop, operator.give_up, operator.replace]:
         suffer(of_replica, random.choice([fleet.leader(), *fleet.replicas]))
+    # The checker falsifies a command's result, and some choices of `--only` run no other command.
+    operator.expect_exit(0, "status")
     operator.read_back()
 
 
