@@ -193,6 +193,7 @@ def curve(options: Options) -> Figures:
             curves[name].append((rate, figures[f"{rate}: p99 ms"]))
             if curves[name][-1][1] > plot.MOST_MS:
                 break
+    Path(options.plot).parent.mkdir(parents=True, exist_ok=True)
     Path(options.plot).write_text(plot.draw(curves))
     return {}
 

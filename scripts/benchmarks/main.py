@@ -126,7 +126,7 @@ def parse_options() -> Options:
     add("--load", default="--reads 0.5", help="roofline's flags for keelbox bench (default: %(default)s)")
     add("--threads", type=int, help="of each enclave in roofline (default: as for keelbox dev)")
     add("--profile", metavar="FILE", help="where roofline leaves a host's profile, for perf report")
-    add("--plot", default=ROOT / "docs/latency.svg", help="where curve draws")
+    add("--plot", default=ROOT / "target/latency.svg", help="where curve draws (default: %(default)s)")
     add(
         "--tenant-size", default="2GB", help="for load, overwrites, churn and cold-get (default: %(default)s)"
     )
