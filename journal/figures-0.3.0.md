@@ -7,7 +7,7 @@ one build. They are kept as they were, since many of their cases have not been t
 ## Performance on one machine
 
 A write's floor is one round trip to the ledger, 30 ms here. Other pages have [the other interfaces](figures-0.3.0.md),
-[large tenants](figures-0.3.0.md), [programs on a volume](../docs/internals/programs-details.md#speed) and [the whole fleet](figures-0.3.0.md).
+[large tenants](figures-0.3.0.md), [programs on a volume](#programs-on-a-volume) and [the whole fleet](figures-0.3.0.md).
 
 ```sh
 scripts/bench all                 # every case, with 60 s of load each
@@ -251,6 +251,32 @@ chain is from `keelbox bench --first-tenants 1 --rate 5000 --duration 15s`.
 | `status --json`, with 40,000 tenants serving | 0.37 to 0.40 s |
 | `audit` of a new tenant | 41 to 46 ms |
 | `audit` of 19,112 anchors, all from the last minute | 79 to 92 ms |
+
+## Programs on a volume
+
+[The manual](../docs/internals/programs-details.md#speed) has the method. Later releases make two calls to the volume for each small write, where this one made one, so their SQLite commits are slower.
+Each figure is from one run with `--seconds 24`, on a virtual machine with 32 cores that ran nothing else. Each p99 of a volume rests on about
+120 requests. Figures in brackets are from another machine of the same kind.
+
+| Case | Volume | gocryptfs | Bare disk |
+|---|---|---|---|
+| Web request, one client, rollback journal: p50 and p99, ms | 35.2, 36.8 | (5.9, 7.6) | (1.1, 1.6) |
+| The same with WAL | 35.0, 36.0 | (0.9, 1.6) | (0.4, 0.6) |
+| 200 such clients, rollback journal: requests/s | 693 | (222) | (809) |
+| The same with WAL | 2,826 | (1,427) | (3,436) |
+| SQLite, a commit for each insert, rollback journal: commits/s | 1,028 | (192) | (813) |
+| The same with WAL | 7,499 | (1,382) | (4,451) |
+| Valkey, `appendfsync always`, 100 connections with 256 `SET`s of 256 B in flight: SETs/s | 250,000 | (259,000) | (362,000) |
+| `pgbench`, scale 10, one client and eight: transactions/s | 660, 5,082 | (598, 3,044) | (750, 4,688) |
+| Untar 50,000 small files, and compare them after a new start: s | 17.5, 17.2 | not timed | not timed |
+| `git clone` of 10,000 small files: s | 3.3 | 22.3 | 0.46 |
+| `git status` after a new start, and again: s | 0.81, 0.09 | 0.44, 0.20 | 0.07, 0.04 |
+| One file of 4 GB, write and cold read: MB/s | 421, 428 | 288, 698 | 1,875, 3,545 |
+| The most memory that `keelbox run` took for that file: MiB | 158 | | |
+| The tenant's host is killed under eight clients: the longest wait, s | 0.23, with no error | | |
+
+A client that waits for each answer makes at most 33 requests a second at this distance, so 200 of them can make 6,600. The server is slower
+than that, since it runs one commit after another. With a rollback journal a commit makes 21 calls to the volume, and each takes about 50 µs on that machine.
 
 ## Large tenants
 

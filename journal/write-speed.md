@@ -343,7 +343,7 @@ peak: 3579 writes/s 33.9/36.1/37.7, reads 32.3/34.9/36.5, lag 0.3 [0.06+1.53+31.
 slow-disk: 3579 writes/s 37.9/40.5/41.8, reads 34.4/39.2/40.8, lag 0.3 [0.10+3.52+33.89, 1170 commits/s, 1.21 cores, 75 MiB, disk x26.7, boot 0.20 s]
 ```
 
-The same machine gave [the programs' figures](../docs/internals/programs-details.md#speed) for the web server, `pgbench`, `tar` and a failover. It also ran these, once each:
+The same machine gave [the programs' figures](figures-0.3.0.md#programs-on-a-volume) for the web server, `pgbench`, `tar` and a failover. It also ran these, once each:
 
 | Run | Result |
 |---|---|
