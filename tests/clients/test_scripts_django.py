@@ -133,3 +133,21 @@ def test_an_increment_in_doubt_is_not_sent_again(labs: Labs, relayed: bool) -> N
     with pytest.raises(redis.InvalidResponse, match="UNKNOWN"):
         counting.result()
     assert lab.insist(lab.tenants[0], "GET", cache.make_key("hits")) == b"1"
+
+
+@pytest.mark.bug("B690")
+def test_an_increment_that_meets_a_suspension_is_not_taken_for_an_overflow(labs: Labs) -> None:
+    lab = labs.start()
+    tenant = lab.tenants[0]
+    client = lab.connect(tenant)
+    client("CLIENT", "SETINFO", "LIB-NAME", "redis-py")
+
+    def count_until_suspended() -> str:
+        while "SUSPENDED" not in (reply := str(client("EVAL", f"\n{INCREMENT}", 1, "hits", 1))):
+            pass
+        return reply
+
+    with ThreadPoolExecutor() as threads:
+        counting = threads.submit(count_until_suspended)
+        lab.admin("tenant", "suspend", tenant.name)
+    assert counting.result().startswith("LOADING SUSPENDED ")

@@ -122,7 +122,7 @@ impl Habit {
     pub fn failure(self, error: &str) -> Cow<'_, str> {
         match (self, error.split(' ').next()) {
             (Self::Counting | Self::Login, Some("TRYAGAIN" | "FENCED"))
-            | (Self::Counting, Some("REFUSED" | "OOM")) => format!("LOADING {error}").into(),
+            | (Self::Counting, Some("REFUSED" | "OOM" | "SUSPENDED")) => format!("LOADING {error}").into(),
             // Only a stalled sandbox, or the host's clock, can take so short a script past a limit.
             (Self::Counting, _)
                 if ["ERR the script is ", "ERR the transaction is "]
