@@ -307,3 +307,4 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B660](B660-a-late-piece-outlived-a-failed-restore.md) | A failed restore left a part of its copy on a mirror | fixed |
 | [B661](B661-a-large-half-closed-write-begins-late.md) | A large relayed write can begin over a second after its client has closed | open |
 | [B662](B662-logins-timed-out-beside-a-flood.md) | A neighbour's logins timed out beside a flood | open |
+| [B691](B691-two-callers-got-one-credential.md) | Two callers were given one credential | fixed |

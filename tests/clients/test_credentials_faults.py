@@ -1,8 +1,11 @@
-"""Nothing that goes back in time revives a credential, or resumes a tenant."""
+"""Nothing that goes back in time revives a credential or resumes a tenant, and no race shares one."""
 
+import json
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
+import pytest
 from archives import Archive, tenant_in
 from fleet import Tenant
 from lab import Lab, Labs, via
@@ -96,3 +99,15 @@ def test_a_restore_keeps_them_and_a_copy_starts_with_neither(labs: Labs) -> None
     assert restore(lab, tenant, backup, consent(lab, tenant, backup)[0])[0] == 0
     check(lab, tenant, leaked)
     assert verdicts(lab, kept) == {"OK"}
+
+
+@pytest.mark.bug("B691")
+def test_only_one_of_those_that_add_a_label_at_once_gets_it(labs: Labs) -> None:
+    lab = labs.start(rtt="100ms")
+    add = ["tenant", "credential", "add", lab.tenants[0].name, "web", "--json"]
+    with ThreadPoolExecutor(6) as threads:
+        told = list(threads.map(lambda _: json.loads(lab.operate(*add).stdout), range(6)))
+    assert [it["error"]["code"] for it in told if "error" in it] == ["already_exists"] * 5
+    (secret,) = (it["secret"] for it in told if "secret" in it)
+    assert verdicts(lab, Tenant(lab.tenants[0].name, secret, "")) == {"OK"}
+    assert not any(secret in lab.log(node) for node in lab.nodes)

@@ -52,30 +52,25 @@ impl Admin {
             || Code::AlreadyExists.saying(format!("{name} already has a credential labelled {label}"));
         let head = self.head(name).await?;
         ensure!(head.descriptor().grants.credential(label).is_none(), exists());
-        let change = Change::AddCredential { label: label.clone(), is_read_only: read_only };
+        let secret = Secret::generate(&self.machine);
+        let change =
+            Change::AddCredential { label: label.clone(), is_read_only: read_only, secret: secret.clone() };
         let is_over = |it: &Grants| it.credential(label).is_some() || it.credentials.len() >= MAX_CREDENTIALS;
         let head = match is_over(&head.descriptor().grants) {
             true => head,
             false => self.change_grants(head, change, is_over).await?,
         };
-        let Some(added) = head.descriptor().grants.credential(label) else {
-            bail!(
-                Code::Refused
-                    .saying(format!("{name} has reached its limit of {MAX_CREDENTIALS} credentials"))
-            );
-        };
-        // Another administrator may have added it meanwhile.
-        ensure!(added.is_read_only == read_only, exists());
+        ensure!(
+            head.descriptor().grants.credential(label).is_some(),
+            Code::Refused.saying(format!("{name} has reached its limit of {MAX_CREDENTIALS} credentials"))
+        );
         let deadline = self.deadline();
         loop {
             match self.order_near(&head, Order::CredentialSecret(head.clone(), label.clone())).await {
-                Ok(Outcome::Secrets(mut secrets)) if secrets.len() == 1 => {
-                    return Ok(Issued {
-                        name: name.clone(),
-                        secret: secrets.remove(0),
-                        label: label.clone(),
-                        read_only,
-                    });
+                Ok(Outcome::Secrets(added)) if added.len() == 1 => {
+                    // Another caller may have taken the label meanwhile.
+                    ensure!(added[0] == secret, exists());
+                    return Ok(Issued { name: name.clone(), secret, label: label.clone(), read_only });
                 }
                 Ok(_) => bail!("a host gave a reply of the wrong kind"),
                 Err(setback) => deadline.retry_after(setback).await?,

@@ -115,6 +115,8 @@ pub enum Change {
     AddCredential {
         label: Label,
         is_read_only: bool,
+        /// The caller makes it up, and so can tell its own credential from another caller's with the same label.
+        secret: Secret,
     },
     RevokeCredential(Label),
 }

@@ -146,21 +146,21 @@ fn apply(
     if head.generation() != against {
         return Err(Error::try_again("the tenant has a newer generation"));
     }
-    let new_secret = || env.keys.seal_secret(&env.machine, head.tenant(), &Secret::generate(&env.machine));
+    let seal = |secret| env.keys.seal_secret(&env.machine, head.tenant(), &secret);
     let (grants, since) = (&mut next.grants, against.number + 1);
     match change.clone() {
-        Change::NewSecret => next.sealed_secret = new_secret(),
+        Change::NewSecret => next.sealed_secret = seal(Secret::generate(&env.machine)),
         Change::Quota { bytes } => next.quota_bytes = bytes,
         Change::Delete => {}
         Change::Suspend => grants.suspended_since = Some(since),
         Change::Resume => grants.suspended_since = None,
-        Change::AddCredential { label, is_read_only } => {
+        Change::AddCredential { label, is_read_only, secret } => {
             if grants.credential(&label).is_none() && grants.credentials.len() < MAX_CREDENTIALS {
                 grants.credentials.push(Credential {
                     label,
                     is_read_only,
                     since,
-                    sealed_secret: new_secret(),
+                    sealed_secret: seal(secret),
                 });
             }
         }
