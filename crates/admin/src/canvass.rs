@@ -18,7 +18,7 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 
-use crate::{Admin, Place, QUESTION, seating};
+use crate::{Admin, Place, QUESTION, seating, tally::Arrival};
 
 /// A new tenant goes to the emptiest of this many hosts.
 const CANDIDATE_HOSTS: usize = 16;
@@ -40,8 +40,6 @@ struct Answers {
     live: OnceCell<Vec<Place>>,
     sightings: OnceCell<Vec<Sighting>>,
     vacancies: Mutex<BTreeMap<Place, Arc<OnceCell<Option<Vacancy>>>>>,
-    /// The tenants that this canvass has sent to each host, which its vacancy does not count.
-    sent: Mutex<BTreeMap<Place, usize>>,
 }
 
 /// One creation's part in a canvass.
@@ -62,13 +60,16 @@ impl Admin {
 
     async fn vacancy(&self, place: &Place) -> Option<Vacancy> {
         let order = if self.machine.levels.allow(Level::SEVEN) { Order::Vacancy } else { Order::Report };
-        match self.order(place, order, QUESTION).await.ok()? {
-            Outcome::Vacancy(vacancy) => Some(vacancy),
+        let question = self.tallies.ask(&place.host);
+        let vacancy = match self.order(place, order, QUESTION).await.ok()? {
+            Outcome::Vacancy(vacancy) => vacancy,
             Outcome::Report(it) => {
-                Some(Vacancy { copies: it.copies, has_capacity: it.has_capacity, tenants: it.tenants.len() })
+                Vacancy { copies: it.copies, has_capacity: it.has_capacity, tenants: it.tenants.len() }
             }
-            _ => None,
-        }
+            _ => return None,
+        };
+        question.answer(vacancy.tenants);
+        Some(vacancy)
     }
 }
 
@@ -112,15 +113,11 @@ impl Canvass<'_> {
     }
 
     /// A host with an old bundle, or at its limit of tenants, is chosen last, and then says why it will not do.
-    pub async fn emptiest_host(&self) -> Result<(Place, usize)> {
+    pub async fn emptiest_host(&self) -> Result<(Arrival, usize)> {
         let (candidates, copies) = self.candidates().await?;
-        let mut sent = self.answers.sent.lock();
-        let fullness = |(place, it): &(Place, Vacancy)| {
-            (it.copies < copies, !it.has_capacity, it.tenants + sent.get(place).unwrap_or(&0))
-        };
-        let (place, _) = candidates.into_iter().min_by_key(fullness).expect("some host has answered");
-        *sent.entry(place.clone()).or_default() += 1;
-        Ok((place, copies))
+        let ranked =
+            candidates.into_iter().map(|(place, it)| (place, (it.copies < copies, !it.has_capacity)));
+        Ok((self.admin.tallies.choose(ranked).expect("some host has answered"), copies))
     }
 }
 

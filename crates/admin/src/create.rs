@@ -304,13 +304,18 @@ impl Creator<'_, '_> {
     ) -> Result<HostName> {
         let &Self { admin, new, .. } = self;
         let canvass = || canvass.unwrap_or_else(|| admin.canvass(&new.name));
+        // It lives until the host has answered.
+        let chosen;
         let (place, copies) = match (self.place, admin.copies) {
             (Some(place), Some(copies)) => (place.clone(), copies),
             (Some(place), None) => {
                 let sample = async || canvass().candidates().await.map(|(_, copies)| copies);
                 (place.clone(), *admin.sampled_copies.get_or_try_init(sample).await?)
             }
-            (None, _) => canvass().emptiest_host().await?,
+            (None, _) => {
+                chosen = canvass().emptiest_host().await?;
+                (chosen.0.place.clone(), chosen.1)
+            }
         };
         // Hosts choose which bundles they keep, so those cannot prove that fewer copies are meant.
         if admin.copies.is_none() && copies < USUAL_COPIES.min(admin.known.len()) {

@@ -24,6 +24,7 @@ pub mod rewind;
 pub mod seating;
 mod stopping;
 pub mod survey;
+mod tally;
 mod tenants;
 pub mod upgrade;
 pub mod usage;
@@ -103,6 +104,7 @@ pub struct Admin {
     copies: Option<usize>,
     sampled_copies: OnceCell<usize>,
     canvasses: Mutex<canvass::Canvasses>,
+    tallies: tally::Tallies,
     /// Hosts that the ledger had not heard from, and that did not answer when last asked about a name.
     absent: Mutex<BTreeSet<Place>>,
     takes_lost_names: bool,
@@ -181,6 +183,7 @@ impl Admin {
             copies: None,
             sampled_copies: OnceCell::new(),
             canvasses: Mutex::default(),
+            tallies: tally::Tallies::default(),
             absent: Mutex::default(),
             takes_lost_names: false,
             patience,

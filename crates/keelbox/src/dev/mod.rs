@@ -168,7 +168,11 @@ async fn settle(admin: &Admin) -> Result<()> {
     let (_bar, began) = (progress("waiting for the tenants to be served", Progress::Time), Instant::now());
     loop {
         let (asked, survey) = (Instant::now(), admin.survey().await);
-        let all_up = survey.complete && survey.hosts.iter().all(|host| host.reachable || host.revoked);
+        // A new tenant goes only to a host that the ledger has heard from.
+        let heard = admin.heard_hosts().await.unwrap_or_default();
+        let is_heard = |name| heard.iter().any(|place| &place.host == name) || began.elapsed() > SETTLING;
+        let all_up =
+            survey.complete && survey.hosts.iter().all(|it| it.reachable && is_heard(&it.name) || it.revoked);
         let waited_for = |state| match state {
             State::Booting | State::Unreachable => began.elapsed() < PATIENCE,
             State::Serving | State::Suspended | State::Healing | State::Fenced => began.elapsed() < SETTLING,
