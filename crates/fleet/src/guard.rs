@@ -1,7 +1,9 @@
 //! A `keelbox dev` fleet that stops when it is dropped.
 
 use std::{
+    collections::BTreeMap,
     fs,
+    os::fd::OwnedFd,
     path::Path,
     process::{Child, Command, Stdio},
     thread,
@@ -10,7 +12,11 @@ use std::{
 
 use anyhow::{Context, Result, bail};
 use keelbox_machine::LIFELINE;
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::{
+    event::{PollFd, PollFlags, poll},
+    io::retry_on_intr,
+    process::{Pid, PidfdFlags, Signal, kill_process, pidfd_open, pidfd_send_signal},
+};
 
 use crate::Cluster;
 
@@ -29,6 +35,8 @@ pub struct DevOptions {
 /// A running `keelbox dev`.
 pub struct DevFleet {
     pub cluster: Cluster,
+    /// Each node's pidfd. Once a node has ended, its id may be another process's.
+    nodes: BTreeMap<String, OwnedFd>,
     _dev: Stopped,
 }
 
@@ -63,7 +71,22 @@ impl DevFleet {
             }
             thread::sleep(Duration::from_millis(20));
         }
-        Ok(Self { cluster: Cluster::read(&cluster_file)?, _dev: dev })
+        let (cluster, mut nodes) = (Cluster::read(&cluster_file)?, BTreeMap::new());
+        for node in cluster.ledger.iter().chain(&cluster.hosts) {
+            // A revoked host has ended already.
+            let pidfd =
+                Pid::from_raw(node.pid.cast_signed()).and_then(|it| pidfd_open(it, PidfdFlags::empty()).ok());
+            nodes.extend(pidfd.map(|pidfd| (node.name.clone(), pidfd)));
+        }
+        Ok(Self { cluster, nodes, _dev: dev })
+    }
+
+    /// Sends a signal that ends a node, and blocks until it has ended.
+    pub fn end(&self, name: &str, signal: Signal) -> Result<()> {
+        let node = self.nodes.get(name).filter(|node| pidfd_send_signal(node, signal).is_ok());
+        let node = node.with_context(|| format!("{name} is not running"))?;
+        retry_on_intr(|| poll(&mut [PollFd::new(node, PollFlags::IN)], None))?;
+        Ok(())
     }
 }
 

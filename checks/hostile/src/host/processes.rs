@@ -5,7 +5,7 @@ use super::network::Network;
 use anyhow::{Context, Result};
 use keelbox_fleet::{Cluster, DevFleet, DevOptions, LIFELINE, Ports, Process, port};
 use parking_lot::Mutex;
-use rustix::process::{Pid, Signal, kill_process, test_kill_process};
+use rustix::process::{Pid, Signal, kill_process};
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
@@ -129,13 +129,7 @@ impl Fleet {
         let dev = DevFleet::start(&keelbox()?, dir, &options)?;
         let cluster = dev.cluster.clone();
         let processes = || cluster.hosts.iter().chain(&cluster.ledger);
-        for process in processes() {
-            let pid = Pid::from_raw(process.pid.cast_signed()).context("a process has no id")?;
-            kill_process(pid, Signal::KILL).with_context(|| format!("{} is not running", process.name))?;
-            while test_kill_process(pid).is_ok() {
-                tokio::time::sleep(STOP_DELAY).await;
-            }
-        }
+        processes().try_for_each(|process| dev.end(&process.name, Signal::KILL))?;
         let addresses: Vec<String> = processes().map(|process| process.address(port::PEERS).into()).collect();
         let dialled_by = |process| addresses.iter().map(|address| dialled(process, address)).collect();
         let network = Network::between(&processes().map(dialled_by).collect::<Vec<_>>()).await?;

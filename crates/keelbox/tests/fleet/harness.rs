@@ -12,7 +12,7 @@ use std::{
 
 use keelbox_fleet::{Cluster, DevFleet, DevOptions, LIFELINE, Process, client_tls, port};
 use redis::{Connection, RedisResult};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::Signal;
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -142,9 +142,7 @@ impl Fleet {
         if let Some(index) = self.restarted.iter().position(|(restarted, _)| restarted == name) {
             return drop(self.restarted.remove(index));
         }
-        let pid = Pid::from_raw(self.node(name).pid.cast_signed()).unwrap();
-        kill_process(pid, signal).unwrap();
-        eventually("the node ends", || rustix::process::test_kill_process(pid).err());
+        self.dev.as_ref().unwrap().end(name, signal).unwrap();
     }
 
     pub fn kill(&mut self, name: &str) {
