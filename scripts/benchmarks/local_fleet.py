@@ -3,8 +3,6 @@
 import argparse
 import json
 import os
-import select
-import signal
 import ssl
 import subprocess
 import sys
@@ -17,6 +15,7 @@ from pathlib import Path
 from typing import Any
 
 import fleet as launcher
+from processes import Pid
 
 Json = dict[str, Any]
 Options = argparse.Namespace
@@ -87,9 +86,7 @@ def confine(pid: int, cores: list[int]) -> None:
 
 def kill(node: Json) -> None:
     """Returns once its ports are closed."""
-    with open(os.pidfd_open(node["pid"])) as process:
-        os.kill(node["pid"], signal.SIGKILL)
-        select.select([process], [], [])
+    node["pid"].kill()
 
 
 class Load:
@@ -178,7 +175,7 @@ class Fleet(launcher.Fleet):
         meanwhile()
         began, process = time.monotonic(), subprocess.Popen(self.host["argv"], stderr=subprocess.DEVNULL)
         self.end_with_it(process)
-        self.host["pid"] = process.pid
+        self.host["pid"] = Pid(process.pid)
         while time.monotonic() - began < BOOT_PATIENCE_SECONDS:
             with suppress(OSError):
                 if self.metrics(self.host)['tenants{state="serving"}'] >= len(self.owned):

@@ -20,7 +20,8 @@ import urllib.request
 from contextlib import suppress
 from pathlib import Path
 
-from local_fleet import Json, Options, cpu_seconds, kill
+from local_fleet import Json, Options, cpu_seconds
+from processes import Pid
 
 HOST_PORTS = ("records", "files", "peers", "metrics")
 
@@ -45,8 +46,8 @@ def nodes_here(options: Options, kinds: tuple[str, ...] = ("replica", "host")) -
     return [node for kind in kinds for node in fleet[kind] if node["address"] == options.machine]
 
 
-def pid_of(options: Options, node: Json) -> int:
-    return int((options.data / f"{node['name']}.pid").read_text())
+def pid_of(options: Options, node: Json) -> Pid:
+    return Pid.load(options.data / f"{node['name']}.pid")
 
 
 def start(options: Options) -> None:
@@ -62,14 +63,14 @@ def start(options: Options) -> None:
             subprocess.run([options.keelbox, "format-ledger", *flags[:6]], check=True, capture_output=True)
         with open(options.out / f"{name}.log", "ab") as log:
             process = subprocess.Popen([options.keelbox, role, *flags, *options.more], stdout=log, stderr=log)
-        (options.data / f"{name}.pid").write_text(str(process.pid))
+        Pid(process.pid).save(options.data / f"{name}.pid")
 
 
 def stop(options: Options) -> None:
     """Kills this machine's nodes. `start` after it, while `load` runs, times a restart."""
     for node in nodes_here(options):
         with suppress(ProcessLookupError, FileNotFoundError):
-            kill({"pid": pid_of(options, node)})
+            pid_of(options, node).kill()
 
 
 def counters(options: Options) -> dict[str, float]:

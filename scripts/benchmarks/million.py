@@ -26,6 +26,7 @@ from local_fleet import (
     shape,
     since,
 )
+from processes import Pid
 
 HOSTS, HOST_CORES = 3, 4
 PEAK_RATE = 10_000
@@ -64,7 +65,7 @@ class Cell:
         with (self.fleet.folder / f"{host['name']}.again.log").open("ab") as log:
             process = subprocess.Popen(command, stderr=log)
         self.fleet.end_with_it(process)
-        host["pid"] = process.pid
+        host["pid"] = Pid(process.pid)
 
     def serving(self, hosts: Iterable[str]) -> float:
         return sum(self.fleet.metrics(self.fleet.hosts[it])[SERVING] for it in hosts)
@@ -168,7 +169,7 @@ def restart(options: Options) -> Figures:
         load = it.start_load(BEFORE_FAULT_SECONDS + 15, it.fleet.hosts)
         time.sleep(WARMUP_SECONDS + BEFORE_FAULT_SECONDS)
         for host in it.fleet.hosts.values():
-            os.kill(host["pid"], signal.SIGSTOP)
+            host["pid"].send_signal(signal.SIGSTOP)
         for host in it.fleet.hosts.values():
             kill(host)
         began = time.time()
@@ -200,7 +201,7 @@ def starved(options: Options) -> Figures:
 
         def signal_all(number: int) -> None:
             for host in it.fleet.hosts.values():
-                os.kill(host["pid"], number)
+                host["pid"].send_signal(number)
 
         def moves() -> Figures:
             pages = [it.fleet.metrics(host) for host in it.fleet.hosts.values()]

@@ -4,7 +4,6 @@ An outage is the longest that a tenant went without an acknowledged write.
 """
 
 import json
-import os
 import shutil
 import signal
 import time
@@ -25,9 +24,9 @@ def rewind(options: Options) -> Figures:
     """A host starts again on its disk as that was before the load."""
     with fresh(options, shape(3, 3)) as fleet:
         keys, disk = preload(fleet, "100MB"), Path(fleet.host["disk"])
-        os.kill(fleet.host["pid"], signal.SIGSTOP)
+        fleet.host["pid"].send_signal(signal.SIGSTOP)
         earlier = shutil.copytree(disk, fleet.folder / "earlier")
-        os.kill(fleet.host["pid"], signal.SIGCONT)
+        fleet.host["pid"].send_signal(signal.SIGCONT)
         load = fleet.start_load("--duration", f"{options.seconds + 8}s", *keys)
         time.sleep(options.seconds)
         fleet.restart(lambda: (disk.rename(fleet.folder / "lost"), earlier.rename(disk)))

@@ -1,8 +1,6 @@
 """Restarts a loaded fleet one node at a time, as the operator's guide says, and times what clients see."""
 
 import json
-import os
-import select
 import signal
 import subprocess
 import time
@@ -13,6 +11,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from local_fleet import WARMUP_SECONDS, Case, Figures, Fleet, Json, Load, Options, fresh, shape
+from processes import Pid
 
 PATIENCE_SECONDS = 120
 
@@ -65,14 +64,13 @@ class Roller:
 
     def start(self, node: Json, program: Path) -> subprocess.Popen[bytes]:
         process = self.launch(node["name"], program, node["argv"][1:])
-        node["pid"] = process.pid
+        node["pid"] = Pid(process.pid)
         return process
 
     def stop(self, node: Json, how: signal.Signals = signal.SIGTERM) -> None:
         began = time.time()
-        with open(os.pidfd_open(node["pid"])) as process:
-            os.kill(node["pid"], how)
-            assert select.select([process], [], [], PATIENCE_SECONDS)[0], f"{node['name']} does not stop"
+        node["pid"].send_signal(how)
+        assert node["pid"].wait(PATIENCE_SECONDS), f"{node['name']} does not stop"
         self.stops.append(Stop(node["name"], began, time.time()))
 
     def is_healthy(self, node: Json) -> bool:

@@ -21,6 +21,7 @@ PORTS = {"records": 8000, "files": 8001, "peers": 8002, "metrics": 8003}
 PORT_STEP = 10
 # Beside each replica, a relay on this port makes it look 30 ms away from the hosts.
 DELAY_PORT = 7402
+START_TIME = "cut -d ' ' -f 22 /proc/$pid/stat"
 
 
 @dataclass(frozen=True)
@@ -99,16 +100,20 @@ class Node:
         words = "delay" if "listen" in self.ports else f"{role} {self.files()}"
         shim = f"LD_PRELOAD={self.folder}/slow_disk.so SLOW_DISK={self.path('iops')}"
         command = f"{shim} {shlex.quote(keelbox)} {words} {ports} {self.flags}"
-        return f"{command} </dev/null >>{self.path('log')} 2>&1 & echo $! >{self.path('pid')}"
+        note = f"pid=$!; echo $pid >{self.path('pid')}; {START_TIME} >{self.path('started')}"
+        return f"{command} </dev/null >>{self.path('log')} 2>&1 & {note}"
+
+    def find_script(self) -> str:
+        """Sets `pid`, and fails unless the node still has that id."""
+        return f"read -r pid <{self.path('pid')} && {START_TIME} | grep -qxFf {self.path('started')}"
 
     def signal_script(self, name: str) -> str:
-        return f"read -r pid <{self.path('pid')} && kill -{name} $pid"
+        return f"{self.find_script()} && kill -{name} $pid"
 
     def wait_script(self) -> str:
         """Waits until the process has ended."""
         is_running = "grep -qs '^State:.[^Z]' /proc/$pid/task/*/status"
-        pid = self.path("pid")
-        return f"read -r pid <{pid} && while {is_running}; do sleep 0.005; done; : >{pid}"
+        return f"while {self.find_script()} && {is_running}; do sleep 0.005; done; : >{self.path('pid')}"
 
 
 class Fleet:

@@ -66,7 +66,7 @@ def failover(place: Disk, options: Options) -> Figures:
         return {}
 
     async def kill_under_load(port: int) -> list[float]:
-        asyncio.get_running_loop().call_later(2, os.kill, place.fleet.host["pid"], signal.SIGKILL)
+        asyncio.get_running_loop().call_later(2, place.fleet.host["pid"].send_signal, signal.SIGKILL)
         return await browse(port, 8, 2 + options.seconds)
 
     with place.serve(f"exec {sys.executable} {PROGRAMS}/web.py $PORT WAL") as port:

@@ -12,6 +12,8 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
+from processes import Pid
+
 if TYPE_CHECKING:
     import redis
 
@@ -35,6 +37,8 @@ class Fleet:
         self.program = program
         self.cluster_file = folder / "cluster.json"
         self.cluster: dict[str, Any] = json.loads(self.cluster_file.read_text())
+        for node in self.cluster["ledger"] + self.cluster["hosts"]:
+            node["pid"] = node.get("pid") and Pid(node["pid"])
         self.ca: str = self.cluster["ca"]
         self.hosts: dict[str, Any] = {host["name"]: host for host in self.cluster["hosts"]}
         self.tenants = [Tenant(t["name"], t["secret"], t["host"]) for t in self.cluster["tenants"]]

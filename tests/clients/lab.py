@@ -20,6 +20,7 @@ from typing import Any
 
 from disks import Disk
 from fleet import KEELBOX, Fleet, Tenant, running
+from processes import Pid
 from proxy import Proxy
 from raw import Error, Resp, Word
 from s3 import bytes_under
@@ -45,6 +46,8 @@ class Lab(Fleet):
     # Processes
 
     def process_status(self, node: str) -> dict[str, str]:
+        if not self.is_running(node):
+            return {}
         try:
             lines = Path(f"/proc/{self.nodes[node]['pid']}/status").read_text().splitlines()
         except OSError:
@@ -52,8 +55,8 @@ class Lab(Fleet):
         return {name: value.strip() for name, _, value in (line.partition(":") for line in lines)}
 
     def is_running(self, node: str) -> bool:
-        status = self.process_status(node)
-        return bool(status) and (status["State"][0] != "Z" or int(status["Threads"]) > 1)
+        pid: Pid | None = self.nodes[node]["pid"]
+        return pid is not None and pid.is_running()
 
     def resident_mib(self, node: str, field: str = "VmRSS") -> int:
         return int(self.process_status(node)[field].split()[0]) // 1024
@@ -61,7 +64,7 @@ class Lab(Fleet):
     def signal(self, number: signal.Signals, *nodes: str) -> None:
         for node in filter(self.is_running, nodes):
             with suppress(ProcessLookupError):
-                os.kill(self.nodes[node]["pid"], number)
+                self.nodes[node]["pid"].send_signal(number)
 
     def wait_for_end(self, *nodes: str) -> None:
         eventually(f"{nodes} end", lambda: not any(map(self.is_running, nodes)))
@@ -125,7 +128,7 @@ class Lab(Fleet):
                     stdout=log,
                     stderr=log,
                 )
-            node["pid"] = self.processes[name].pid
+            node["pid"] = Pid(self.processes[name].pid)
 
     def _thaw(self) -> None:
         for disk in self.disks.values():

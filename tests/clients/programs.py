@@ -90,14 +90,14 @@ def dial(port: int) -> socket.socket:
 @contextmanager
 def ledger_paused(fleet: Fleet) -> Iterator[None]:
     for replica in fleet.cluster["ledger"]:
-        os.kill(replica["pid"], signal.SIGSTOP)
+        replica["pid"].send_signal(signal.SIGSTOP)
     try:
         # A signal takes a moment to stop every thread.
         time.sleep(0.1)
         yield
     finally:
         for replica in fleet.cluster["ledger"]:
-            os.kill(replica["pid"], signal.SIGCONT)
+            replica["pid"].send_signal(signal.SIGCONT)
 
 
 @dataclass

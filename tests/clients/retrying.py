@@ -18,6 +18,7 @@ from typing import Any
 
 import redis
 from fleet import ROOT, Fleet, Tenant
+from processes import Pid
 from raw import Raw, Word
 
 
@@ -80,12 +81,12 @@ def word_of(error: redis.RedisError) -> str:
 @contextlib.contextmanager
 def paused(processes: list[Any]) -> Iterator[None]:
     for process in processes:
-        os.kill(process["pid"], signal.SIGSTOP)
+        process["pid"].send_signal(signal.SIGSTOP)
     try:
         yield
     finally:
         for process in processes:
-            os.kill(process["pid"], signal.SIGCONT)
+            process["pid"].send_signal(signal.SIGCONT)
 
 
 @contextlib.contextmanager
@@ -133,14 +134,13 @@ class Restarts(contextlib.ExitStack):
     def restart(self, name: str, fault: signal.Signals) -> None:
         """Returns once the first tenant is served with all its copies."""
         host = self.fleet.hosts[name]
-        os.kill(host["pid"], fault)
+        host["pid"].send_signal(fault)
         if name in self.started:
             self.started[name].wait()
-        while Path(f"/proc/{host['pid']}").exists():
-            time.sleep(0.01)
+        host["pid"].wait()
         env = os.environ | {"KEELBOX_STOP_WITH_STDIN": "1"}
         process = subprocess.Popen(host["argv"], env=env, stdin=subprocess.PIPE, stderr=subprocess.DEVNULL)
-        self.started[name], host["pid"] = self.enter_context(process), process.pid
+        self.started[name], host["pid"] = self.enter_context(process), Pid(process.pid)
         self.callback(process.kill)
         while (status := self.status())["state"] != "serving" or status["copies"] < len(self.fleet.hosts):
             time.sleep(0.05)

@@ -4,6 +4,7 @@ import subprocess
 from dataclasses import dataclass
 
 from lab import Lab
+from processes import Pid
 from programs import Runner
 from proxy import Proxy
 
@@ -22,9 +23,9 @@ class Proxied(Runner):
         return [*addresses, "--ca", self.fleet.ca, "--tenant", self.tenant.name]
 
 
-def children(pid: int) -> list[int]:
+def children(pid: int) -> list[Pid]:
     listed = subprocess.run(["ps", "-o", "pid=", "--ppid", str(pid)], capture_output=True, check=False)
-    return [*map(int, listed.stdout.split())]
+    return [Pid(int(it)) for it in listed.stdout.split()]
 
 
 def direct(lab: Lab) -> Runner:

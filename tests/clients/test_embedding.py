@@ -1,9 +1,6 @@
 """Runs the guide to embedding, and the enclave's own program, on a real fleet."""
 
-import os
-import signal
 import subprocess
-import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -17,9 +14,7 @@ from redis.retry import Retry
 @contextmanager
 def in_place_of(fleet: Fleet, name: str, program: str) -> Iterator[subprocess.Popen[str]]:
     host = fleet.hosts[name]
-    os.kill(host["pid"], signal.SIGKILL)
-    while Path(f"/proc/{host['pid']}").exists():
-        time.sleep(0.01)
+    host["pid"].kill()
     command = [KEELBOX.parent / program, *host["argv"][2:]]
     with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True) as process:
         try:

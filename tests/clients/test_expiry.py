@@ -135,7 +135,7 @@ def test_a_crash_neither_shortens_a_lifetime_nor_stretches_it(tmp_path: Path) ->
         writes = [("SET", "short", 1, "PX", 1500), ("SET", "long", 1, "EX", 1000)]
         assert Raw.logged_in(fleet, tenant).pipeline(*writes) == [OK, OK]
         acknowledged = time.time()
-        os.kill(host["pid"], signal.SIGKILL)
+        host["pid"].send_signal(signal.SIGKILL)
         time.sleep(2)
         with subprocess.Popen(host["argv"], stderr=subprocess.DEVNULL) as restarted:
             try:
@@ -177,7 +177,7 @@ def test_expired_keys_stop_no_read_while_both_mirrors_are_down(tmp_path: Path) -
         assert client.call("PEXPIREAT", "hash", ends) == b":1\r\n"
         for name, host in fleet.hosts.items():
             if name != tenant.host:
-                os.kill(host["pid"], signal.SIGKILL)
+                host["pid"].send_signal(signal.SIGKILL)
         time.sleep(max(2, ends / 1000 + 0.2 - time.time()))
         reads = [("GET", "key"), ("HLEN", "hash"), ("TTL", "key"), ("DBSIZE",), ("SCAN", 0)]
         found = [b"$-1\r\n", b":0\r\n", b":-2\r\n", b":1\r\n", b"*2\r\n$1\r\n0\r\n*1\r\n$4\r\nkept\r\n"]

@@ -1,7 +1,6 @@
 """A client that is connected through another host keeps its connection when the tenant's owner is lost."""
 
 import json
-import os
 import signal
 import subprocess
 import threading
@@ -71,7 +70,7 @@ def test_a_relayed_client_rides_out_the_loss_of_the_owner(tmp_path: Path, fault:
         clients = [Counting(fleet, host) for host in fleet.hosts if host != lost]
         for client in clients:
             client.counts_on()
-        os.kill(fleet.hosts[lost]["pid"], fault)
+        fleet.hosts[lost]["pid"].send_signal(fault)
         try:
             while owner(fleet) == lost:
                 time.sleep(0.05)
@@ -83,7 +82,7 @@ def test_a_relayed_client_rides_out_the_loss_of_the_owner(tmp_path: Path, fault:
                 client.counts_on()
         finally:
             if fault == signal.SIGSTOP:
-                os.kill(fleet.hosts[lost]["pid"], signal.SIGKILL)
+                fleet.hosts[lost]["pid"].send_signal(signal.SIGKILL)
         for client in clients:
             client.is_stopped = True
             client.join()
@@ -126,7 +125,7 @@ def test_a_watch_counts_as_broken_at_the_next_owner(tmp_path: Path) -> None:
         tenant = fleet.tenants[0]
         watching, idle = (Raw.logged_in(fleet, tenant, relayed=True) for _ in range(2))
         assert watching.call("WATCH", "key") == b"+OK\r\n"
-        os.kill(fleet.hosts[tenant.host]["pid"], signal.SIGKILL)
+        fleet.hosts[tenant.host]["pid"].send_signal(signal.SIGKILL)
         while owner(fleet) == tenant.host:
             time.sleep(0.05)
         assert idle.call("SET", "key", "new") == b"+OK\r\n"

@@ -50,18 +50,18 @@ def test_keys_go_on_time_beside_a_wrong_clock(error: int, tmp_path: Path) -> Non
     environment = os.environ | {"LD_PRELOAD": str(library), "KEELBOX_CLOCK_OFFSET": str(offset)}
     with running(tmp_path, "--hosts", "1", "--tenants", "1") as fleet, ThreadPoolExecutor(CLIENTS) as pool:
         replaced, right, doomed = fleet.cluster["ledger"]
-        os.kill(replaced["pid"], signal.SIGKILL)
+        replaced["pid"].kill()
         time.sleep(0.5)
         stop = Event()
         with subprocess.Popen(replaced["argv"], env=environment, stderr=subprocess.DEVNULL) as wrong:
             try:
                 clients = [pool.submit(follow_keys, fleet, number, stop) for number in range(CLIENTS)]
                 time.sleep(2.5)
-                os.kill(doomed["pid"], signal.SIGKILL)
+                doomed["pid"].send_signal(signal.SIGKILL)
                 time.sleep(1)
                 for order in [signal.SIGSTOP, signal.SIGCONT]:
-                    for pid in [wrong.pid, right["pid"]]:
-                        os.kill(pid, order)
+                    for replica in [wrong, right["pid"]]:
+                        replica.send_signal(order)
                     woke = time.time()
                     time.sleep(3)
                 stop.set()

@@ -26,6 +26,7 @@ import pytest
 import redis
 from authority import NAME, Authority
 from fleet import ROOT, Fleet, running
+from processes import Pid
 from programs import free_port
 from retrying import paused
 from waiting import within
@@ -108,11 +109,11 @@ class Watched(contextlib.ExitStack):
         nodes = len(self.hosts + self.replicas)
         eventually(lambda: len(self.query("up == 1")) == nodes, lambda: self.query("up"))
 
-    def adopt(self, process: "subprocess.Popen[bytes]") -> int:
+    def adopt(self, process: "subprocess.Popen[bytes]") -> Pid:
         self.enter_context(process)
         self.callback(process.kill)
         self.children[process.pid] = process
-        return process.pid
+        return Pid(process.pid)
 
     def query(self, expression: str) -> list[Any]:
         url = f"http://{self.address}/api/v1/query?{urllib.parse.urlencode({'query': expression})}"
@@ -151,10 +152,10 @@ class Watched(contextlib.ExitStack):
 
     def kill(self, *nodes: Any) -> None:
         for node in nodes:
-            os.kill(node["pid"], signal.SIGKILL)
+            node["pid"].send_signal(signal.SIGKILL)
             if node["pid"] in self.children:
                 self.children[node["pid"]].wait()
-        eventually(lambda: not any(Path(f"/proc/{node['pid']}").exists() for node in nodes), lambda: nodes)
+        eventually(lambda: not any(node["pid"].is_running() for node in nodes), lambda: nodes)
 
     def start(self, *nodes: Any, more: tuple[str, ...] = ()) -> None:
         env = os.environ | self.env | {"KEELBOX_STOP_WITH_STDIN": "1"}

@@ -3,7 +3,6 @@
 import contextlib
 import json
 import os
-import signal
 import subprocess
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -11,6 +10,7 @@ from pathlib import Path
 
 import pytest
 from fleet import KEELBOX, Fleet, Tenant, running
+from processes import Pid
 from raw import Raw, encode
 from test_expiry import eventually
 
@@ -25,13 +25,11 @@ KEYS = [f"big{number}" for number in range(60)]
 def small_host(tmp_path: Path) -> Iterator[Fleet]:
     with running(tmp_path, "--hosts=1", "--tenants=5") as fleet:
         host = fleet.hosts["host-0"]
-        os.kill(host["pid"], signal.SIGKILL)
-        # Its ports stay taken until its last thread has ended.
-        eventually(lambda: not Path(f"/proc/{host['pid']}").exists())
+        host["pid"].kill()
         command = [*host["argv"], f"--memory={CAP_MIB}MiB", "--cache=16MiB"]
         with subprocess.Popen(command) as restarted:
             try:
-                host["pid"] = restarted.pid
+                host["pid"] = Pid(restarted.pid)
                 eventually(lambda: [state for state, _ in states(fleet)] == ["serving"] * 5)
                 yield fleet
             finally:

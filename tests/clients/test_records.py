@@ -120,5 +120,5 @@ def test_a_long_read_is_not_confirmed_by_the_one_before_it(tmp_path: Path) -> No
         client, keys = Raw.logged_in(fleet, fleet.tenants[0]), range(100)
         assert client.call("MGET", *keys) == b"*100\r\n" + b"$-1\r\n" * 100
         (replica,) = json.loads(Path(fleet.cluster_file).read_text())["ledger"]
-        os.kill(replica["pid"], signal.SIGKILL)
+        replica["pid"].send_signal(signal.SIGKILL)
         assert client.call("MGET", *keys).startswith(b"-TRYAGAIN")

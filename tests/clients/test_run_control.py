@@ -1,7 +1,6 @@
 """`keelbox exec` works beside a run's command, and `keelbox restart` replaces it."""
 
 import http.client
-import os
 import random
 import shlex
 import signal
@@ -178,7 +177,7 @@ def test_all_that_a_client_hears_waits_for_the_ledger(fleet: Fleet, control: Con
         time.sleep(1.5)
         assert not any(it.done() for it in waiting) and restart.poll() is None
         for replica in fleet.cluster["ledger"]:
-            os.kill(replica["pid"], signal.SIGCONT)
+            replica["pid"].send_signal(signal.SIGCONT)
         assert [it.result()[:2] for it in waiting] == [(0, b"out\n"), (0, b""), (1, b""), (127, b"")]
         assert restart.wait(PATIENCE) == 0
 

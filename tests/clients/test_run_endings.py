@@ -4,7 +4,6 @@ The status is not the program's if its output was dropped.
 """
 
 import json
-import os
 import random
 import signal
 import socket
@@ -134,7 +133,7 @@ def test_a_sandbox_that_is_killed_from_outside_has_its_connections_reset(runner:
     with serving(runner) as (run, port):
         client = ask(port, 10, "lingers")
         [sandbox] = children(run.pid)
-        os.kill(sandbox, signal.SIGKILL)
+        sandbox.send_signal(signal.SIGKILL)
         assert take(client) == RESET
 
 

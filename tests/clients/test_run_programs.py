@@ -268,7 +268,7 @@ def test_the_example_sees_no_error_when_its_tenants_host_is_killed(tmp_path: Pat
                 balances = deposit(port, bool)
                 clients = [pool.submit(deposit, port, lambda: not failed_over) for _ in range(4)]
                 time.sleep(random.uniform(0.2, 0.5))
-                os.kill(fleet.hosts[runner.tenant.host]["pid"], signal.SIGKILL)
+                fleet.hosts[runner.tenant.host]["pid"].send_signal(signal.SIGKILL)
                 balances += deposit(port, bool)
             finally:
                 failed_over = True

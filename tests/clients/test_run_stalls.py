@@ -1,6 +1,5 @@
 """A stalled reader or fleet holds up neither other clients nor a stop."""
 
-import os
 import signal
 import subprocess
 import time
@@ -114,7 +113,7 @@ def test_a_deleted_volume_gives_all_its_space_back_through_a_failover(tmp_path: 
         delete = [str(KEELBOX), "volume", "delete", "large", "--yes", *runner.login]
         with subprocess.Popen(delete, env=runner.environment) as deleting:
             eventually(lambda: volumes() == "main\n")
-            os.kill(fleet.hosts[runner.tenant.host]["pid"], signal.SIGKILL)
+            fleet.hosts[runner.tenant.host]["pid"].send_signal(signal.SIGKILL)
             assert deleting.wait(PATIENCE) == 0
         assert used_kib() == before
 
@@ -125,7 +124,7 @@ def test_a_missing_program_takes_nothing_over_during_a_failover(tmp_path: Path) 
 
         def try_missing(turn: int) -> int:
             if turn == 24:
-                os.kill(fleet.hosts[runner.tenant.host]["pid"], signal.SIGKILL)
+                fleet.hosts[runner.tenant.host]["pid"].send_signal(signal.SIGKILL)
             return runner.finish(["./missing"])[0]
 
         with runner.start(shell("echo up; exec cat")) as holder, ThreadPoolExecutor(8) as pool:

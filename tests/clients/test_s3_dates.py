@@ -1,7 +1,6 @@
 """An object's date follows its request, and a condition on a date never takes one version for another."""
 
 import email.utils
-import os
 import signal
 import time
 from collections.abc import Callable
@@ -203,7 +202,7 @@ def test_a_paused_host_dates_a_write_after_the_pause_and_applies_none_that_expir
         with closing(store.connect()) as timely, closing(store.connect()) as late:
             timely.connect()
             late.connect()
-            os.kill(host["pid"], signal.SIGSTOP)
+            host["pid"].send_signal(signal.SIGSTOP)
             try:
                 while not is_stopped(host["pid"]):
                     time.sleep(0.001)
@@ -212,7 +211,7 @@ def test_a_paused_host_dates_a_write_after_the_pause_and_applies_none_that_expir
                 sent = time.time()
                 timely.request("PUT", TARGET, b"new", headers)
             finally:
-                os.kill(host["pid"], signal.SIGCONT)
+                host["pid"].send_signal(signal.SIGCONT)
             assert (timely.getresponse().status, late.getresponse().status) == (200, 403)
         assert sent <= listed(store) <= time.time()
         assert store.send_signed("GET", TARGET, {"If-Modified-Since": old.date}) == (200, b"new")

@@ -4,7 +4,6 @@ import email.utils
 import http.client
 import itertools
 import json
-import os
 import random
 import signal
 import threading
@@ -16,6 +15,7 @@ from hashlib import md5
 from pathlib import Path
 
 from fleet import Fleet, running
+from processes import Pid
 from s3 import BUCKET, Store
 
 KEYS = ["a", "b", "c"]
@@ -95,8 +95,8 @@ def seconds(date: str) -> float:
     return email.utils.parsedate_to_datetime(date).timestamp()
 
 
-def owners_pid(fleet: Fleet) -> int:
-    return int(fleet.hosts[json.loads(fleet.admin("tenant", "show", "t00000", "--json"))["host"]]["pid"])
+def owners_pid(fleet: Fleet) -> Pid:
+    return Pid(fleet.hosts[json.loads(fleet.admin("tenant", "show", "t00000", "--json"))["host"]]["pid"])
 
 
 def test_no_date_misleads_while_owners_are_paused_and_killed(tmp_path: Path) -> None:
@@ -110,11 +110,11 @@ def test_no_date_misleads_while_owners_are_paused_and_killed(tmp_path: Path) -> 
             try:
                 load.goes_on()
                 paused = owners_pid(fleet)
-                os.kill(paused, signal.SIGSTOP)
+                paused.send_signal(signal.SIGSTOP)
                 time.sleep(2)
-                os.kill(paused, signal.SIGCONT)
+                paused.send_signal(signal.SIGCONT)
                 load.goes_on()
-                os.kill(owners_pid(fleet), signal.SIGKILL)
+                owners_pid(fleet).send_signal(signal.SIGKILL)
                 load.goes_on()
             finally:
                 load.stop.set()

@@ -43,7 +43,7 @@ def skewed(tmp_path: Path) -> Iterator[tuple[Store, Callable[[int], None]]]:
     with running(tmp_path, *ONE_HOST) as fleet:
         [host], store = fleet.hosts.values(), Store(fleet, fleet.tenants[0], config=NO_RETRIES)
         store.s3.create_bucket(Bucket=BUCKET)
-        os.kill(host["pid"], signal.SIGKILL)
+        host["pid"].send_signal(signal.SIGKILL)
         for address in host["listen"].values():
             with suppress(ConnectionError):
                 while True:
@@ -108,7 +108,7 @@ def test_a_url_expires_while_the_host_hears_nothing_from_the_ledger(tmp_path: Pa
         store, ledger = Store.with_bucket(fleet, fleet.tenants[0]), fleet.cluster["ledger"][0]["pid"]
         urls = {"GET": presigned(fleet, "get_object", 1), "PUT": presigned(fleet, "put_object", 1)}
         connections = []
-        os.kill(ledger, signal.SIGSTOP)
+        ledger.send_signal(signal.SIGSTOP)
         try:
             time.sleep(2.1)
             for method, url in [(name, each) for name in urls for each in urls[name]]:
@@ -116,7 +116,7 @@ def test_a_url_expires_while_the_host_hears_nothing_from_the_ledger(tmp_path: Pa
                 connections[-1].request(method, url.removeprefix(store.endpoint), b"late")
             time.sleep(0.2)
         finally:
-            os.kill(ledger, signal.SIGCONT)
+            ledger.send_signal(signal.SIGCONT)
         for connection in connections:
             with closing(connection):
                 assert connection.getresponse().status in (403, 503)

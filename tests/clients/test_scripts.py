@@ -13,6 +13,7 @@ import pytest
 import random_lua
 from fleet import Fleet, Tenant
 from lab import Lab, Labs, via
+from processes import Pid
 from raw import Error, Raw, Resp, Word
 from test_against_valkey import sound_command, valkey
 from waiting import Probe, eventually
@@ -41,14 +42,14 @@ def sha(script: str) -> str:
     return sha1(script.encode()).hexdigest()
 
 
-def sandboxes(lab: Lab, host: str) -> list[int]:
+def sandboxes(lab: Lab, host: str) -> list[Pid]:
     threads = Path(f"/proc/{lab.process_status(host)['Pid']}/task").iterdir()
     children = []
     for thread in threads:
         # A thread for the disk may have ended.
         with suppress(FileNotFoundError, ProcessLookupError):
             children += (thread / "children").read_text().split()
-    return [int(pid) for pid in children]
+    return [Pid(int(pid)) for pid in children]
 
 
 @pytest.mark.needs("valkey-server")
@@ -234,7 +235,7 @@ def test_a_sandbox_holds_nothing_of_the_enclaves_and_may_die_at_any_time(labs: L
     for count, number in enumerate([signal.SIGKILL, signal.SIGSTOP] * 2):
         assert [client("EVAL", CALL, 0, "INCR", "n") for _ in range(2)] == [2 * count + 1, 2 * count + 2]
         for pid in sandboxes(lab, host):
-            os.kill(pid, number)
+            pid.send_signal(number)
     left = [Path(f"/proc/{pid}") for pid in sandboxes(lab, host)]
     assert "Seccomp:\t2" in (left[-1] / "status").read_text()
     if os.geteuid() == 0:
@@ -255,7 +256,7 @@ def test_a_sandbox_starts_wherever_the_kernel_places_it(labs: Labs) -> None:
         assert client("EVAL", f"return {number}", 0) == number
         for pid in sandboxes(lab, host):
             with suppress(ProcessLookupError):
-                os.kill(pid, signal.SIGKILL)
+                pid.send_signal(signal.SIGKILL)
         assert client("EVAL", "return 'again'", 0) == b"again"
 
 

@@ -233,7 +233,7 @@ for count in range(1, 1 << 60):
             for count in range(1, 1000):
                 assert int(read_line(run.stdout)) == count
                 if count == 300:
-                    os.kill(fleet.hosts[runner.tenant.host]["pid"], signal.SIGKILL)
+                    fleet.hosts[runner.tenant.host]["pid"].send_signal(signal.SIGKILL)
             stored = stored_count(runner)
             later = run.communicate(timeout=PATIENCE)[0].split(b"\n")[:-1]
         assert run.returncode == LOST and stored >= count + len(later)

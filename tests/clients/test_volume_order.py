@@ -96,12 +96,12 @@ def test_a_stall_of_the_sandbox_leaves_no_hole_in_a_log(labs: Labs, end: str, pa
     with runner.start(python(OVERTAKEN.format(head_bytes=MIB, pages=pages))) as run:
         assert read_line(run.stdout) == "up\n" and run.stdin is not None
         [sandbox] = children(run.pid)
-        os.kill(sandbox, signal.SIGSTOP)
+        sandbox.send_signal(signal.SIGSTOP)
         runner.proxies[0].down = 20_000
         run.stdin.write(b"\n")
         time.sleep(9)
         if end != "killed":
-            os.kill(sandbox, signal.SIGCONT)
+            sandbox.send_signal(signal.SIGCONT)
             time.sleep(4)
         if end == "resumed":
             runner.proxies[0].down = None
@@ -120,7 +120,7 @@ def test_a_stall_of_one_sandbox_keeps_no_other_run_from_starting(labs: Labs) -> 
     with runner.start(python(OVERTAKEN.format(head_bytes=MIB, pages=100))) as run:
         assert read_line(run.stdout) == "up\n" and run.stdin is not None
         [sandbox] = children(run.pid)
-        os.kill(sandbox, signal.SIGSTOP)
+        sandbox.send_signal(signal.SIGSTOP)
         runner.proxies[0].down = 20_000
         run.stdin.write(b"\n")
         time.sleep(9)
@@ -347,7 +347,7 @@ print(((it := os.statvfs('.')).f_blocks - it.f_bfree) * it.f_frsize)
         eventually("it has stored", lambda: name.read_text() == "stored\n")
         run.send_signal(signal.SIGSTOP)
         os.waitid(os.P_PID, run.pid, os.WSTOPPED)
-        os.kill(program, signal.SIGUSR1)
+        program.send_signal(signal.SIGUSR1)
         eventually("the call has ended", lambda: name.read_text() == "synced\n")
         run.send_signal(signal.SIGCONT)
         assert int(read_line(run.stdout)) >= 16 << 20
@@ -410,5 +410,5 @@ print('going')
         with runner.start(python(source), wrapper=wrapper) as run:
             assert read_line(run.stdout) == "going\n"
             time.sleep(pause)
-            os.kill(children(run.pid)[0], signal.SIGKILL)
+            children(run.pid)[0].send_signal(signal.SIGKILL)
             assert run.wait(PATIENCE) in (75, 128 + signal.SIGKILL)

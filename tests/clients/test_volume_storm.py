@@ -61,7 +61,7 @@ def test_a_storm_goes_on_through_the_loss_of_its_host(storm: str, tmp_path: Path
         runner = Runner(fleet, fleet.tenants[0])
         with runner.start(["env", "STORM_SPARES_WORKERS=1", storm, "run", "0", STEPS]) as run:
             printed = "".join(read_line(run.stdout) for _ in range(100)).encode()
-            os.kill(fleet.hosts[runner.tenant.host]["pid"], signal.SIGKILL)
+            fleet.hosts[runner.tenant.host]["pid"].send_signal(signal.SIGKILL)
             rest, errors = run.communicate(timeout=2 * PATIENCE)
         assert run.returncode == 0 and b"error" not in errors and b"excused" not in printed + rest, errors
         runner.output([storm, "check", "0"], stdin_bytes=printed + rest)

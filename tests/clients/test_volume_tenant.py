@@ -134,7 +134,7 @@ def test_a_refusal_ends_the_program(tmp_path: Path) -> None:
         runner, [host] = Runner(fleet, fleet.tenants[0]), fleet.hosts.values()
         with runner.start(shell("echo kept > f; echo ready; exec sleep 600")) as program:
             assert read_line(program.stdout) == "ready\n"
-            os.kill(host["pid"], signal.SIGKILL)
+            host["pid"].send_signal(signal.SIGKILL)
             time.sleep(0.2)
             shutil.rmtree(host["disk"])
             with subprocess.Popen(host["argv"], stderr=subprocess.DEVNULL) as emptied:
@@ -171,7 +171,7 @@ for n in range(199):
             assert read_line(program.stdout) == "under way\n" and program.stdin
             program.stdin.write(b"\n")
             time.sleep(0.1)
-            os.kill(fleet.hosts[runner.tenant.host]["pid"], signal.SIGKILL)
+            fleet.hosts[runner.tenant.host]["pid"].send_signal(signal.SIGKILL)
             assert program.wait(2 * PATIENCE) == 0
         runner.output(python(blocks + check))
     shutil.rmtree(tmp_path)

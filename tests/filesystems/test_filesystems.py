@@ -145,7 +145,7 @@ def test_power_cuts_under_load_lose_no_acknowledged_write(disk: Disk) -> None:
             eventually("writes are taken", lambda: sum(map(len, acknowledged.values())) > 300 * (cut + 1))  # noqa: B023
             disk.cut_power()
             for node in fleet.cluster["hosts"] + fleet.cluster["ledger"]:
-                os.kill(node["pid"], signal.SIGKILL)
+                node["pid"].send_signal(signal.SIGKILL)
             for writer in writers:
                 writer.join()
         disk.unmount()
@@ -287,7 +287,7 @@ def test_deletes_go_on_after_something_else_fills_the_disk_under_load(disk: Disk
             writer.join()
         if not restarts:
             return read_and_delete(fleet)
-        os.kill(fleet.cluster["hosts"][0]["pid"], signal.SIGKILL)
+        fleet.cluster["hosts"][0]["pid"].send_signal(signal.SIGKILL)
     with fleet_on(disk, ["host-0"], *flags) as fleet:
         read_and_delete(fleet)
 

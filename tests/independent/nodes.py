@@ -7,6 +7,7 @@ import shutil
 import signal
 import struct
 import subprocess
+import sys
 import time
 from collections.abc import Iterable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
@@ -15,6 +16,9 @@ from pathlib import Path
 from typing import Any
 
 from stock import reserve_address
+
+sys.path.append(str(Path(__file__).parents[1] / "clients"))
+from processes import Pid
 
 CLOCK_SOURCES = {
     "clock.so": Path(__file__).parents[2] / "checks/hostile/src/host/clock.c",
@@ -45,17 +49,17 @@ def set_race(file: Path, race: tuple[float, int] | None) -> None:
 
 
 @contextmanager
-def paused(pids: Iterable[int]) -> Iterator[None]:
+def paused(pids: Iterable[Pid]) -> Iterator[None]:
     with ExitStack() as stack:
         for pid in pids:
-            os.kill(pid, signal.SIGSTOP)
-            stack.callback(os.kill, pid, signal.SIGCONT)
+            pid.send_signal(signal.SIGSTOP)
+            stack.callback(pid.send_signal, signal.SIGCONT)
         yield
 
 
 class Node:
     def __init__(self, entry: dict[str, Any], folder: Path) -> None:
-        self.name, self.argv, self.pid = entry["name"], entry["argv"], entry["pid"]
+        self.name, self.argv, self.pid = entry["name"], entry["argv"], Pid(entry["pid"])
         self.disk, self.listen = Path(entry["disk"]), entry["listen"]
         self.log = (folder / "logs" / f"{self.name}.log").open("a")
         self.child: subprocess.Popen[bytes] | None = None
@@ -77,7 +81,7 @@ class Node:
 
     def start(self) -> None:
         self.child = subprocess.Popen(self.argv + self.routes, stderr=self.log, env=self.env)
-        self.pid = self.child.pid
+        self.pid = Pid(self.child.pid)
 
     def argv_elsewhere(self, disk: Path, listen: dict[str, str]) -> list[str]:
         changes = {address: listen[service] for service, address in self.listen.items()}
@@ -97,13 +101,13 @@ def kill(*nodes: Node) -> None:
     """All stop before any dies, so that none sees another go."""
     running = [node for node in nodes if not node.child or node.child.poll() is None]
     for number, node in product([signal.SIGSTOP, signal.SIGKILL], running):
-        os.kill(node.pid, number)
+        node.pid.send_signal(number)
     for node in running:
         if node.child:
             node.child.wait()
         else:
             # `keelbox dev` started it, and reaps it.
-            time.sleep(0.2)
+            node.pid.wait()
 
 
 def put_back(node: Node, old: Path) -> None:
@@ -159,13 +163,13 @@ class Fleet:
         self.routes.setdefault(source, []).append(f"--via={address}={listen}")
 
     @contextmanager
-    def detour(self, source: Node, target: Node) -> Iterator[int]:
+    def detour(self, source: Node, target: Node) -> Iterator[Pid]:
         """Restarts a host with its way to another through a relay, whose process id it gives."""
         with ExitStack() as stack:
             self.relay(source.name, target.name, target.listen["peers"], stack)
             try:
                 self.restart(source, self.routes[HOSTS] + self.routes.pop(source.name))
-                yield self.relays[source.name, target.name].pid
+                yield Pid(self.relays[source.name, target.name].pid)
             finally:
                 self.restart(source, self.routes[HOSTS])
 
@@ -179,7 +183,7 @@ class Fleet:
         """Nothing passes between two sides. What was under way arrives afterwards."""
         links = [link for one, other in permutations(sides, 2) for link in product(one, other)]
         relays = [self.relays[link] for link in links if link in self.relays]
-        with paused(relay.pid for relay in relays):
+        with paused(Pid(relay.pid) for relay in relays):
             yield
         # A paused process gets SIGHUP if the shell that started it ends.
         assert all(relay.poll() is None for relay in relays), "a relay has ended, so its link stays cut"
