@@ -34,5 +34,4 @@ The failed test passed 30 runs of 30 before the change. Forty held writes at onc
 
 A write that cannot begin within a second of a shutdown still gets `UNKNOWN`. Nothing tells that client from one that has closed and written again.
 
-In most of those runs, a few writes of 125 kB or more began after their second, and got a true 200. They did so before B560 too. The likely cause, not proved, is that such a body outgrows the
-socket's 128 KiB buffer, so its end arrives late and looks newly sent. This is not fixed.
+In most of those runs, a few writes of 125 kB or more began after their second. That was [B661](B661-a-large-half-closed-write-begins-late.md).

@@ -305,6 +305,6 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B651](B651-the-highest-certificate-blocks-renewals.md) | A public certificate with the highest number blocks every renewal | open |
 | [B652](B652-keep-ledger-revives-a-secret.md) | `reinstate --keep ledger` revives a rotated secret | open |
 | [B660](B660-a-late-piece-outlived-a-failed-restore.md) | A failed restore left a part of its copy on a mirror | fixed |
-| [B661](B661-a-large-half-closed-write-begins-late.md) | A large relayed write can begin over a second after its client has closed | open |
+| [B661](B661-a-large-half-closed-write-begins-late.md) | A large S3 write began over a second after its client had closed | fixed in part; the rest is a limit |
 | [B662](B662-logins-timed-out-beside-a-flood.md) | A neighbour's logins timed out beside a flood | open |
 | [B691](B691-two-callers-got-one-credential.md) | Two callers were given one credential | fixed |

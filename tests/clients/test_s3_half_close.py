@@ -89,3 +89,24 @@ def test_a_write_that_has_begun_is_told_its_fate_however_long_that_takes(labs: L
 
     for patience in 0, 0.4:
         assert any(takes_effect(patience) for _ in range(5))
+
+
+@pytest.mark.bug("B560")
+@pytest.mark.bug("B661")
+@pytest.mark.parametrize("relayed", [False, True])
+def test_a_write_that_waits_is_given_up_though_its_body_outgrows_the_socket(
+    labs: Labs, relayed: bool
+) -> None:
+    """A relay then breaks the body off, and must not call that a fault of the owner."""
+    lab = labs.start()
+    store = Store.with_bucket(lab, lab.tenants[0], relayed)
+    connections = []
+    with lab.paused(*lab.replicas):
+        for size in range(20_000, 900_000, 55_000):
+            connection = labs.enter_context(closing(send(store, "PUT", bytes(size), at=time.time() + 60)))
+            socket.socket.shutdown(connection.sock, socket.SHUT_WR)
+            connections.append(connection)
+        time.sleep(1.3)
+    answers = [(it.status, it.read()) for it in map(HTTPSConnection.getresponse, connections)]
+    assert [(status, text) for status, text in answers if status != 503 or b"UNKNOWN" not in text] == []
+    assert store.keys() == []

@@ -16,6 +16,8 @@ use tokio::{
     time::Instant,
 };
 
+use super::parting::Parting;
+
 /// The earliest time at which a connection's newest input can have come.
 #[derive(Clone)]
 pub struct Arrival(Arc<Mutex<Instant>>);
@@ -30,16 +32,16 @@ impl Arrival {
     }
 
     /// For the write whose head has just been read.
-    pub fn of_write(&self, enclave: &Enclave) -> Age {
-        Age::Direct(Arc::new((self.earliest(), enclave.clone())))
+    pub fn of_write(&self, enclave: &Enclave, parting: &Parting) -> Age {
+        Age::Direct(Arc::new((self.earliest(), enclave.clone(), parting.clone())))
     }
 }
 
 /// What shows that a write is not an old one.
 #[derive(Clone)]
 pub enum Age {
-    /// When it can have come, and at which host.
-    Direct(Arc<(Instant, Enclave)>),
+    /// When it can have come, at which host, and in which input.
+    Direct(Arc<(Instant, Enclave, Parting)>),
     /// A relay sees to the age of its own clients' writes, for as long as it is there.
     Relayed(Relayer),
 }
@@ -50,6 +52,9 @@ impl Age {
         match self {
             Self::Direct(arrival) if arrival.0 < arrival.1.env().pulse().woke() => {
                 Err(io::Error::other("the request has waited through a pause of this host"))
+            }
+            Self::Direct(arrival) if arrival.2.is_over() => {
+                Err(io::Error::other("the client seems to have left"))
             }
             Self::Relayed(relayer) if !relayer.has_stayed() => {
                 Err(io::Error::other("the host that relays the request has been silent"))

@@ -2,6 +2,7 @@
 
 mod arrival;
 mod awaited;
+mod backlog;
 mod body;
 mod browser;
 mod ending;
@@ -219,8 +220,11 @@ impl Connection {
         let is_read = request.method().is_safe();
         let expects_continue = request.headers().contains_key(EXPECT);
         let is_from_page = request.headers().contains_key(ORIGIN);
-        let age = (!is_read)
-            .then(|| self.relayer.clone().map_or_else(|| self.arrival.of_write(&self.enclave), Age::Relayed));
+        let age = (!is_read).then(|| {
+            self.relayer
+                .clone()
+                .map_or_else(|| self.arrival.of_write(&self.enclave, &self.parting), Age::Relayed)
+        });
         let request = request.map(|body| RequestBody::new(body, expects_continue, age));
         let progress = request.body().progress();
         let id = hex::encode_upper(self.enclave.machine().random::<8>());
@@ -269,6 +273,7 @@ impl Connection {
             response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
             self.may_get_body.store(!progress.has_ended(), Relaxed);
         }
+        self.parting.note_answer();
         Ok(response)
     }
 

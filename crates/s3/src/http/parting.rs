@@ -19,7 +19,7 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 
-use super::arrival::Arrival;
+use super::{arrival::Arrival, backlog::Backlog};
 
 /// A client whose input ends longer than this after its request has waited, and given up.
 const PROMPT: Duration = Duration::from_millis(250);
@@ -43,8 +43,7 @@ struct Input {
     last_open: Instant,
     /// A relay ends its side only once its own client's time is up.
     is_relayed: bool,
-    /// About when the last bytes came. The time for which they lay unread counts.
-    sent: Instant,
+    backlog: Backlog,
 }
 
 #[derive(Clone, Copy)]
@@ -56,7 +55,7 @@ enum End {
 impl Parting {
     pub fn new(stream: impl AsyncRead + Send + 'static, arrival: Arrival, is_relayed: bool) -> Self {
         let (stream, now) = (Box::pin(stream), Instant::now());
-        let (ahead, end, is_wanted) = Default::default();
+        let (ahead, end, is_wanted, backlog) = Default::default();
         Self(Arc::new(
             Input {
                 stream,
@@ -68,10 +67,22 @@ impl Parting {
                 last_read: now,
                 last_open: now,
                 is_relayed,
-                sent: now,
+                backlog,
             }
             .into(),
         ))
+    }
+
+    pub fn note_answer(&self) {
+        self.0.lock().backlog.note_answer();
+    }
+
+    /// Whether a write is known to be too late. Any task may ask.
+    pub fn is_over(&self) -> bool {
+        self.0.lock().end.is_some_and(|end| match end {
+            End::Shut { writes_until } => writes_until <= Instant::now(),
+            End::Broken => true,
+        })
     }
 
     /// Resolves once the present request may no longer begin. Says whether its client may still be listening.
@@ -113,12 +124,20 @@ impl Input {
         }
         let now = Instant::now();
         let gap = now - std::mem::replace(&mut self.last_read, now);
+        let mut held = gap;
         if std::mem::take(&mut self.was_empty) {
-            self.sent = self.arrival.earliest();
-        } else if gap < PROMPT {
-            self.sent += gap;
+            let unheard = now - self.arrival.earliest();
+            self.backlog.note_silence(gap.saturating_sub(unheard));
+            // Many reads are dated from one pause of this host, which counts once.
+            held = unheard.min(gap).max(unheard.saturating_sub(self.backlog.held()));
         }
+        self.backlog.note_input(room - buffer.remaining(), held);
         Poll::Ready(Ok(true))
+    }
+
+    /// Until when a write may begin, if the end came with the last bytes.
+    fn deadline(&self) -> Instant {
+        self.last_read + GRACE.saturating_sub(self.backlog.held())
     }
 
     fn look_ahead(&mut self, context: &mut Context, now: Instant) -> Option<End> {
@@ -135,7 +154,7 @@ impl Input {
             }
             Poll::Ready(_) => {
                 let has_waited = self.is_relayed || self.last_open >= self.last_read + PROMPT;
-                self.end = Some(End::Shut { writes_until: if has_waited { now } else { self.sent + GRACE } });
+                self.end = Some(End::Shut { writes_until: if has_waited { now } else { self.deadline() } });
             }
         }
         self.end
@@ -145,39 +164,22 @@ impl Input {
 impl AsyncRead for Parting {
     fn poll_read(self: Pin<&mut Self>, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
         let input = &mut *self.0.lock();
-        if let Some(byte) = input.ahead.take_if(|_| buffer.remaining() > 0) {
+        let read = if let Some(byte) = input.ahead.take_if(|_| buffer.remaining() > 0) {
             buffer.put_slice(&[byte]);
             // An end is met again by the next read.
             let _ = input.poll(context, buffer);
-            return Poll::Ready(Ok(()));
-        }
-        let read = input.poll(context, buffer);
+            Poll::Ready(Ok(true))
+        } else {
+            input.poll(context, buffer)
+        };
         input.is_wanted = !matches!(read, Poll::Ready(Ok(true)));
+        // These may be a body's last bytes, which another task relays at once.
+        if input.backlog.held() >= GRACE {
+            input.look_ahead(context, input.last_read);
+        }
         read.map_ok(drop)
     }
 }
 
 #[cfg(test)]
-mod tests {
-    use tokio::io::{AsyncReadExt, AsyncWriteExt, duplex};
-
-    use super::*;
-
-    #[tokio::test(start_paused = true)]
-    async fn a_client_that_has_waited_is_told_from_a_host_that_was_slow_to_look() {
-        for (is_watched, expected) in [(true, 2 * PROMPT), (false, GRACE)] {
-            let ((mut client, stream), began) = (duplex(64), Instant::now());
-            let mut parting = Parting::new(stream, Arrival::at(began), false);
-            client.write_u8(0).await.unwrap();
-            parting.read_u8().await.unwrap();
-            let mut wait = pin!(parting.wait(false));
-            assert!(futures::poll!(&mut wait).is_pending());
-            tokio::select! {
-                _ = &mut wait, if is_watched => panic!("the client is there"),
-                () = sleep_until(began + 2 * PROMPT) => client.shutdown().await.unwrap(),
-            }
-            assert!(wait.await);
-            assert_eq!(began.elapsed(), expected);
-        }
-    }
-}
+mod tests;
