@@ -24,6 +24,7 @@ the browser judges its dates. A lost chain can be installed again. So hosts save
 clients in the queue for up to a second meanwhile, since a browser does not retry after a wrong certificate.
 
 Chains are ordered by the operator's clock, raised above the newest that any host reports. A plain counter would lose to a chain that only stopped hosts have.
+The number has [a ceiling that rises](bugs/B651-the-highest-certificate-blocks-renewals.md), so there is always a higher one.
 `remove` is therefore no revocation: a host that is cut off and rewound can show the old chain until it expires.
 
 ## Who gets which certificate

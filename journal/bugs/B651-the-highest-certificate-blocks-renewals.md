@@ -1,25 +1,33 @@
 # B651: a public certificate with the highest number blocks every renewal
 
-**Open.** It affects only clients that rely on the public certificate, such as browsers. No data is at risk.
-
 ## Found by
 
-A model that read `crates/node/src/certificate.rs`. It has not been reproduced.
+A model that read `crates/node/src/certificate.rs`.
 
 ## Cause
 
-Of two certificates, a host keeps the one with the higher number, and then the later expiry. It believes both figures, from an operator or from another host.
-So either could give the highest of each. `certificate install` then fails with `another certificate was installed meanwhile`, even after the culprit has been revoked.
+Of two certificates, a host keeps the one with the higher number, and then the later expiry. It believed both figures, from an operator or from another host.
+So either could give the highest of each. `certificate install` then failed with `another certificate was installed meanwhile`, even after the culprit had been revoked.
 
-## The way out
+## Fix
 
-Revoke the culprit, stop every host, delete the file `certificate` on each one's disk, start them and install again. One host that keeps its copy hands it back to all. This has not been tried.
+A host takes no number that is more than 2^62 past the ledger's time in milliseconds. So a millisecond later there is a higher one, and the command already takes the next.
 
-## A possible fix
+| Option | Verdict |
+|---|---|
+| A number of any length | It still has a top, since a message has |
+| Numbers that wrap around | Three of them can each beat another, so the hosts would never agree |
+| The chain in the ledger | A new entry, snapshot field and notice |
+| A ceiling just past the ledger's time | A host that starts has heard no time, and an operator's clock may be wrong. Both would refuse an honest certificate |
+| A ceiling far past the ledger's time | Chosen. It only has to rise, and no honest fleet comes near it |
 
-A host could refuse a number that is far past the ledger's time, which always leaves a higher one. But the time that it has heard is only a lower bound, and is zero at its start, just when it fetches the certificate.
-A wrong refusal would show browsers the wrong certificate, and the simulator does not run this service, so the rule needs a test on real nodes.
+A chain that nearly filled a message could have done the same harm, since the host could no longer report it. Only the command limited its size, and now hosts do too.
+
+## What remains
+
+If only a stopped host has the culprit's certificate, it wins when that host returns, and the operator must install once more.
+If the ledger's time was too late when the culprit chose its number, a host that has since heard the right time takes no renewal until the clock has caught up.
 
 ## Test
 
-None.
+`the_highest_number_that_a_host_takes_blocks_no_later_change` searches for that number on real nodes, and then runs the command. It fails without the fix.

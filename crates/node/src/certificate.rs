@@ -9,9 +9,15 @@ use std::{io, net::IpAddr, path::Path, sync::Arc, time::Duration};
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use keelbox_enclave::{
     Enclave, Error,
-    admin::{CERTIFICATE_SERVICE, CertificateOrder, CertificateReply, PublicCertificate, ShownCertificates},
+    admin::{
+        CERTIFICATE_SERVICE, CertificateOrder, CertificateReply, MAX_CHAIN_BYTES, MAX_CHAIN_CERTIFICATES,
+        PublicCertificate, ShownCertificates,
+    },
 };
-use keelbox_ledger_client::{HostInfo, protocol::QUIET_HOST};
+use keelbox_ledger_client::{
+    HostInfo,
+    protocol::{FIRST_GROUP, QUIET_HOST},
+};
 use keelbox_machine::{Listener, Stream, level::Level};
 use keelbox_seal::{CertificateKey, Certificates, Peer, Power, Role, TaggedFile};
 use keelbox_wire::{Services, rpc};
@@ -33,6 +39,9 @@ const PEER_PATIENCE: Duration = Duration::from_secs(2);
 /// How long a start keeps browsers waiting for the first round.
 const START_PATIENCE: Duration = Duration::from_secs(1);
 const DISK_PATIENCE: Duration = Duration::from_secs(2);
+/// How far a certificate's number may be past the ledger's time in milliseconds. The ceiling rises, so nobody can take the last
+/// number. It is so high that no wrong clock meets it, nor a host that has yet to hear the time.
+const MAX_LEAD: u64 = 1 << 62;
 
 pub struct Keeper {
     enclave: Enclave,
@@ -130,6 +139,9 @@ impl Keeper {
         if public <= self.shown.borrow().public {
             return Ok(());
         }
+        if !is_saved {
+            self.require_replaceable(&public)?;
+        }
         let (keys, first) = (self.enclave.env().keys.clone(), public.chain.first().cloned());
         let key = self.enclave.machine().blocking(move || CertificateKey::of(&keys, &first?)).await;
         if key.is_none() && !public.chain.is_empty() {
@@ -154,6 +166,25 @@ impl Keeper {
             }
         });
         outcome.map_err(|error| Error::Refused(format!("the certificate cannot be served: {error}")))
+    }
+
+    /// Fails if it would leave no higher number, or be too large to report to the command that replaces it.
+    fn require_replaceable(
+        &self,
+        PublicCertificate { number, chain, .. }: &PublicCertificate,
+    ) -> Result<(), Error> {
+        if chain.len() > MAX_CHAIN_CERTIFICATES || chain.iter().map(Vec::len).sum::<usize>() > MAX_CHAIN_BYTES
+        {
+            return Err(Error::Refused(format!(
+                "a chain is limited to {MAX_CHAIN_CERTIFICATES} certificates and {MAX_CHAIN_BYTES} bytes"
+            )));
+        }
+        if number.saturating_sub(MAX_LEAD)
+            > self.enclave.env().ledger.heard_time(FIRST_GROUP).get().as_millis()
+        {
+            return Err(Error::try_again("the certificate's number is too far past the ledger's time"));
+        }
+        Ok(())
     }
 
     async fn load(&self) {

@@ -2,6 +2,7 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use base64::{Engine, prelude::BASE64_STANDARD};
+use keelbox_enclave::admin::{MAX_CHAIN_BYTES, MAX_CHAIN_CERTIFICATES};
 use x509_parser::{
     asn1_rs::{Any, Class, FromDer},
     prelude::{ASN1Time, GeneralName, ParsedExtension, X509Certificate},
@@ -9,9 +10,6 @@ use x509_parser::{
 
 /// Of one file. It has room for a bundle of all public roots.
 pub const MAX_FILE_BYTES: usize = 1 << 20;
-/// Every handshake carries it.
-const MAX_CHAIN_BYTES: usize = 32 << 10;
-const MAX_CHAIN_CERTIFICATES: usize = 8;
 
 /// What a certificate says.
 #[derive(Debug, PartialEq)]

@@ -4,6 +4,9 @@ use serde::{Deserialize, Serialize};
 
 /// Answers each [`CertificateOrder`] with a `Result` of a [`CertificateReply`]. It is new in level 7.
 pub const CERTIFICATE_SERVICE: &str = "certificate";
+/// Every handshake carries it.
+pub const MAX_CHAIN_BYTES: usize = 32 << 10;
+pub const MAX_CHAIN_CERTIFICATES: usize = 8;
 
 /// Of two, a host keeps the greater.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

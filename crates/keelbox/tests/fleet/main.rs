@@ -4,6 +4,7 @@
 mod absences;
 mod backup;
 mod bundles;
+mod certificates;
 mod dev;
 mod golden;
 mod harness;
