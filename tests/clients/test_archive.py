@@ -65,7 +65,7 @@ def undo_a_mistake(archive: Archive) -> None:
     before_the_mistake = now()
     fill(lab, tenant, "bad")
     archive.once()
-    assert "is whole: 1 tenants, 2 points" in archive.command("archive", "verify")
+    assert "is whole: 1 tenant, 2 points" in archive.command("archive", "verify")
     first, _ = archive.listed(tenant.name)
 
     printed = archive.command(
@@ -322,7 +322,7 @@ def test_the_tenants_of_a_lost_cell_come_back_beside_their_old_selves(labs: Labs
     lost = {it["name"] for it in lab.status()["tenants"] if it["host"] in cell}
     out = labs.folder / "secrets.json"
     command = ["archive", "recover", f"--out={out}", "--of-hosts", ",".join(cell), "--suffix", "-new"]
-    assert f"Recovered {len(lost)} tenants" in archive.command(*command) and lost
+    assert f"Recovered {len(lost)} tenant" in archive.command(*command) and lost
     assert "Recovered 0 tenants" in archive.command(*command)
     made = [tenant_in(it) for it in json.loads(out.read_text())["tenants"]]
     assert {it.name: lab.insist(it, "GET", "name").decode() for it in made} == {
@@ -337,10 +337,10 @@ def test_a_lost_hosts_tenant_comes_back_under_a_name_that_was_deleted(labs: Labs
     lab.redis(tenant := lab.tenants[0]).set("word", "good")
     archive.once()
     command = ["archive", "recover", "--of-hosts", lab.owner(tenant), "--suffix", "-new", "--out"]
-    assert "Recovered 1 tenants" in archive.command(*command, first := labs.folder / "first.json")
+    assert "Recovered 1 tenant." in archive.command(*command, first := labs.folder / "first.json")
     lab.admin("tenant", "delete", f"{tenant.name}-new", "--yes")
     assert "name a new file" in archive.failure(*command, first)
-    assert "Recovered 1 tenants" in archive.command(*command, second := labs.folder / "second.json")
+    assert "Recovered 1 tenant." in archive.command(*command, second := labs.folder / "second.json")
     assert lab.insist(tenant_in(json.loads(second.read_text())["tenants"][0]), "GET", "word") == b"good"
     lab.admin("tenant", "delete", tenant.name, "--yes")
     whole = archive.attempt("archive", "recover", "--out", labs.folder / "third.json")

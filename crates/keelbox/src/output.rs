@@ -99,6 +99,11 @@ pub fn deliver(result: impl Display) -> Result<()> {
     print(result).context(UNPRINTED)
 }
 
+/// Such as "1 point" or "2 points".
+pub fn counted<T: Display + PartialEq + From<u8>>(count: T, noun: &str) -> String {
+    format!("{count} {noun}{}", if count == T::from(1) { "" } else { "s" })
+}
+
 pub fn json(value: &impl Serialize) -> Result<()> {
     deliver(serde_json::to_string(value)?)
 }

@@ -17,7 +17,7 @@ use super::{
     Fleet, MOST_PATIENCE, moment, recover_all, size,
     tenant::{Format, waiting},
 };
-use crate::output::{self, Progress, complain, progress, say};
+use crate::output::{self, Progress, complain, counted, progress, say};
 
 /// A new archive has a shard for this many hosts, and at least that many, since fleets grow.
 const SHARDS: (usize, u32) = (4, 16);
@@ -124,8 +124,8 @@ pub async fn run(fleet: &Fleet, command: Command) -> Result<()> {
             ensure!(yes, "this erases every point of {name} for good; add --yes to do it");
             let forgotten = waiting(format!("erasing {name}"), archive.forget(&name)).await?;
             say!(
-                "Erased {} points of {name}. If that tenant still exists, an archiver copies it afresh.",
-                forgotten.points
+                "Erased {} of {name}. If that tenant still exists, an archiver copies it afresh.",
+                counted(forgotten.points, "point")
             );
             if forgotten.is_partial {
                 say!(
@@ -162,8 +162,9 @@ async fn archive(fleet: &Fleet, args: &Run) -> Result<()> {
     }
     let settings = Settings { every: args.every, share: args.share };
     let mut archiver = Archiver::new(&admin, archive, settings);
-    let made =
-        |round: &Round| format!("Made {} points, and stored {}.", round.points.len(), size(round.bytes));
+    let made = |round: &Round| {
+        format!("Made {}, and stored {}.", counted(round.points.len(), "point"), size(round.bytes))
+    };
     if args.once {
         let round = waiting("archiving", archiver.run_once(fleet.timeout)).await?;
         say!("{}", made(&round));
@@ -257,6 +258,11 @@ async fn verify(location: &Location, name: Option<&TenantName>) -> Result<()> {
     if let Some(name) = name {
         ensure!(tenants > 0, "{location} has no tenant named {name}");
     }
-    say!("{location} is whole: {tenants} tenants, {points} points, {}.", size(bytes));
+    say!(
+        "{location} is whole: {}, {}, {}.",
+        counted(tenants, "tenant"),
+        counted(points, "point"),
+        size(bytes)
+    );
     Ok(())
 }

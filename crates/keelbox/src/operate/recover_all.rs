@@ -16,7 +16,7 @@ use keelbox_seal::Secret;
 use serde::{Deserialize, Serialize};
 
 use super::{archive, bulk, moment, recover::choose};
-use crate::output::{Progress, complain, progress, say};
+use crate::output::{Progress, complain, counted, progress, say};
 
 /// Recoveries under way for each host, and in all. Each may have read 48 MiB ahead.
 const AT_ONCE: (usize, usize) = (12, 64);
@@ -170,7 +170,11 @@ pub async fn run(admin: &Admin, access: &Access, args: &Args) -> Result<()> {
     secrets.tenants = made.into_values().collect();
     files::write(&args.out, &serde_json::to_vec_pretty(&secrets)?)?;
     let count = secrets.tenants.len();
-    say!("Recovered {} tenants. {} has the secrets of {count}.", count - earlier, args.out.display());
+    say!(
+        "Recovered {}. {} has the secrets of {count}.",
+        counted(count - earlier, "tenant"),
+        args.out.display()
+    );
     complain(&failures);
     ensure!(
         failures.is_empty(),
