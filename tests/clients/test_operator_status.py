@@ -63,3 +63,13 @@ def test_a_refused_tenant_does_not_cut_off_a_host_that_has_changed_its_address(l
     relayed = create(lab, "new", "--host", next(it for it in lab.hosts if it != host))
     # Trouble with a link is a condition only after a second.
     eventually("the host stays well", lambda: not within(5, lambda: not is_well()))
+
+
+@pytest.mark.bug("B680")
+def test_a_revoked_host_is_not_missed(labs: Labs) -> None:
+    lab = labs.start()
+    lab.settle()
+    lab.kill("host-2")
+    eventually("it is missed", lambda: "not hearing host-2" in str(lab.status()["hosts"]))
+    lab.admin("host", "revoke", "host-2", "--yes", "--force")
+    eventually("it is no longer missed", lambda: "not hearing" not in str(lab.status()["hosts"]))

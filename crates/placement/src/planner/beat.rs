@@ -40,7 +40,8 @@ impl Planner {
         let missed = heartbeat
             .misses
             .iter()
-            .filter(|(port, length)| *length >= LASTING && !view.liveness.is_left(port, at));
+            .filter(|(port, length)| *length >= LASTING && !view.liveness.is_left(port, at))
+            .filter(|(port, _)| !view.revoked.contains(&port.host));
         conditions.extend(missed.map(|(port, _)| Condition::Misses { host: port.host.clone() }));
         self.actions.push(Action::Beat { heartbeat, conditions: conditions.into_iter().collect(), fellows });
 
