@@ -18,7 +18,7 @@ All three use `Lineage::covers`.
 
 ## Test
 
-`test_a_secret_that_is_given_up_is_shown_and_can_still_be_kept`.
+`test_a_quota_that_is_given_up_is_shown_and_can_still_be_kept`. It used a secret until [B652](B652-keep-ledger-revives-a-secret.md), since when no rotation is given up.
 
 ## Cost
 

@@ -1,20 +1,27 @@
 # B652: `reinstate --keep ledger` revives a rotated secret
 
-**Open.** [The manual states it](../../docs/internals/operations-details.md#what-a-reinstatement-keeps), but it falls short of R36, by which nothing that was taken back may return.
-
 ## Found by
 
 A model that reviewed revocations.
 
 ## Cause
 
-A reinstated tenant has the secret of the head that is kept. If the ledger has lost a rotation and the operator keeps a head from before it, the old secret works again, and the new one does not.
-A suspension or a revoked credential is carried over from the other heads, but a rotation is not. The default choice keeps the rotation, and the table shows when one is given up ([B181](B181-given-up-secret-is-hidden.md)).
+A reinstated tenant had the secret of the head that was kept. If the ledger had lost a rotation and the operator kept a head from before it, the old secret worked again, and the new one did not.
+A suspension or a revoked credential was carried over from the other heads, but a rotation was not.
 
-## The way out
+## Fix
 
-Run `keelbox tenant rotate-secret` after the reinstatement. The old secret works until then.
+`Withdrawals` carries it too, so the old secret ends in the reinstatement's own fence.
+
+A fence does not say how old its secret is, and those of level 6 never will. But a secret has been replaced if a fence has it, and a head that descends from that fence has another.
+The fences are those of the heads, and the ledger's history. If exactly one head's secret is left, the tenant gets it. Otherwise it gets one that nobody knows, and the command says to rotate.
+
+The highest generation would not do as a rule: a branch that has only booted many times still has the old secret. Nor would a rotation after the reinstatement, since the command can die in between.
+
+## Cost
+
+In doubt, clients are locked out until they have a new secret. The order is of level 7, so a fleet at level 6 refuses such a choice until `upgrade finish`.
 
 ## Test
 
-None demands that the old secret stays ended.
+`test_keeping_an_older_head_revives_no_secret` and `test_rotations_on_two_branches_end_each_other`. Both fail without the fix.

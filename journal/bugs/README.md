@@ -302,9 +302,10 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B640](B640-the-first-group-held-revocations-up.md) | With the first group down, a healthy group's secrets could not be taken back | fixed |
 | [B641](B641-a-viewer-could-stop-writes.md) | A viewer could stop a tenant's writes | fixed |
 | [B650](B650-a-rotation-gave-a-reinstated-secret.md) | `rotate-secret` could exit 0 with a secret that was already out | fixed |
-| [B651](B651-the-highest-certificate-blocks-renewals.md) | A public certificate with the highest number blocks every renewal | open |
-| [B652](B652-keep-ledger-revives-a-secret.md) | `reinstate --keep ledger` revives a rotated secret | open |
+| [B651](B651-the-highest-certificate-blocks-renewals.md) | A public certificate with the highest number blocks every renewal | fixed |
+| [B652](B652-keep-ledger-revives-a-secret.md) | `reinstate --keep ledger` revives a rotated secret | fixed |
 | [B660](B660-a-late-piece-outlived-a-failed-restore.md) | A failed restore left a part of its copy on a mirror | fixed |
 | [B661](B661-a-large-half-closed-write-begins-late.md) | A large S3 write began over a second after its client had closed | fixed in part; the rest is a limit |
 | [B662](B662-logins-timed-out-beside-a-flood.md) | A neighbour's logins timed out beside a flood | open |
+| [B680](B680-a-revoked-host-was-missed.md) | `status` said `not hearing` of a revoked host | fixed |
 | [B691](B691-two-callers-got-one-credential.md) | Two callers were given one credential | fixed |

@@ -221,16 +221,64 @@ def test_a_second_rewind_does_not_bring_back_a_write_that_was_given_up(labs: Lab
 
 
 @pytest.mark.bug("B181")
-def test_a_secret_that_is_given_up_is_shown_and_can_still_be_kept(labs: Labs) -> None:
+def test_a_quota_that_is_given_up_is_shown_and_can_still_be_kept(labs: Labs) -> None:
     lab = labs.start(hosts=1)
-    old = lab.tenants[0]
+    tenant = lab.tenants[0]
     save_ledger(lab)
-    new = replace(old, secret=json.loads(lab.admin("tenant", "rotate-secret", old.name, "--json"))["secret"])
-    put_back_ledger(lab, new)
-    table = lab.admin("reinstate", old.name, "--keep", "ledger", "--yes")
+    lab.admin("tenant", "set-quota", tenant.name, "77MiB")
+    put_back_ledger(lab, tenant)
+    table = lab.admin("reinstate", tenant.name, "--keep", "ledger", "--yes")
     [head] = [line.split()[2] for line in table.splitlines() if line.endswith("GIVEN UP")]
-    lab.admin("reinstate", old.name, "--keep", head, "--yes")
-    assert lab.insist(new, "DBSIZE") == 0 and "WRONGPASS" in lab.ask(old, "DBSIZE")
+    assert show(lab, tenant.name)["quota_bytes"] != 77 << 20
+    lab.admin("reinstate", tenant.name, "--keep", head, "--yes")
+    assert lab.insist(tenant, "DBSIZE") == 0 and show(lab, tenant.name)["quota_bytes"] == 77 << 20
+
+
+def rotate(lab: Lab, tenant: Tenant) -> Tenant:
+    secret = json.loads(lab.admin("tenant", "rotate-secret", tenant.name, "--json"))["secret"]
+    return replace(tenant, secret=secret)
+
+
+@pytest.mark.bug("B652")
+def test_keeping_an_older_head_revives_no_secret(labs: Labs) -> None:
+    lab = labs.start(hosts=1)
+    first = lab.tenants[0]
+    save_ledger(lab)
+    second, newest = rotate(lab, first), rotate(lab, first)
+    lab.insist(newest, "SET", "k", "given up")
+    put_back_ledger(lab, newest)
+    said = lab.admin("reinstate", first.name, "--keep", "ledger", "--yes")
+    assert all("WRONGPASS" in str(lab.ask(it, "DBSIZE")) for it in (first, second))
+    assert lab.insist(newest, "GET", "k") is None and "stays rotated" in said
+
+    # Only the ledger's history shows that the lost head's secret is now the older one.
+    [head] = [line.split()[2] for line in said.splitlines() if line.endswith("GIVEN UP")]
+    later = rotate(lab, first)
+    lab.admin("reinstate", first.name, "--keep", head, "--yes")
+    assert all("WRONGPASS" in str(lab.ask(it, "DBSIZE")) for it in (first, second, newest))
+    assert lab.insist(later, "GET", "k") == b"given up"
+
+
+@pytest.mark.bug("B652")
+def test_rotations_on_two_branches_end_each_other(labs: Labs) -> None:
+    lab = labs.start("--copies=1", hosts=2)
+    first = lab.tenants[0]
+    [stranger] = strangers(lab, first)
+    save_ledger(lab)
+    lab.stop(stranger)
+    lost = rotate(lab, first)
+    lab.insist(lost, "SET", "k", "v")
+    lab.stop(first.host)
+    with ledger_going_back(lab):
+        lab.start(stranger)
+    rival = rotate(lab, first)
+    lab.start(first.host)
+    await_refusal(lab, rival)
+    rows = [line for line in lab.operate("reinstate").stdout.splitlines() if line.endswith("undecided")]
+    [head] = [row.split()[2] for row in rows if "the ledger" not in row]
+    said = lab.admin("reinstate", first.name, "--keep", head, "--yes")
+    assert all("WRONGPASS" in str(lab.ask(it, "DBSIZE")) for it in (first, lost, rival))
+    assert lab.insist(rotate(lab, first), "GET", "k") == b"v" and "all of them end" in said
 
 
 @pytest.mark.bug("B52")

@@ -1,9 +1,11 @@
 //! Who may use a tenant besides the holder of its secret, and whether anybody may.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Label, Lineage};
+use crate::{Label, Lineage, Record};
 
 /// So many, with the longest labels, leave a reinstatement room for all its ancestors.
 pub const MAX_CREDENTIALS: usize = 32;
@@ -41,13 +43,46 @@ impl Grants {
 pub struct Withdrawals {
     pub suspends: bool,
     pub revokes: Vec<Label>,
+    pub rotates: Option<Rotation>,
+}
+
+/// What takes the place of the kept head's secret.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Rotation {
+    /// The sealed secret that has replaced those of all the other heads.
+    To(Bytes),
+    /// One that nobody has, since any of the heads' may have been taken back.
+    Fresh,
+}
+
+impl Rotation {
+    /// A fence does not say how old its secret is. But a secret has been replaced if a fence has it, and a later head has another.
+    fn of(kept: &Lineage, heads: &[&Lineage], history: &[Record]) -> Option<Self> {
+        let secret = |record: &Record| record.fence().map(|it| it.descriptor.sealed_secret.clone());
+        let fences = || heads.iter().map(|it| &it.head().fence);
+        let mut standing = BTreeSet::from_iter(fences().map(secret));
+        if standing.iter().all(|it| *it == secret(&kept.head().fence)) || kept.head().is_deleted() {
+            return None;
+        }
+        let is_replaced = |fence: &&Record| {
+            heads.iter().any(|it| secret(&it.head().fence) != secret(fence) && it.has(fence) == Some(true))
+        };
+        for fence in fences().chain(history).filter(is_replaced) {
+            standing.remove(&secret(fence));
+        }
+        match standing.pop_first().flatten().filter(|_| standing.is_empty()) {
+            Some(newest) => (newest != kept.head().descriptor().sealed_secret).then_some(Self::To(newest)),
+            None => Some(Self::Fresh),
+        }
+    }
 }
 
 impl Withdrawals {
-    /// What `others` have suspended or revoked since they parted from `kept`. Where that is in doubt, they have.
-    pub fn of<'a>(kept: &Lineage, others: impl IntoIterator<Item = &'a Lineage>) -> Self {
+    /// What the other `heads` have suspended, revoked or rotated since they parted from `kept`. Where that is in doubt, they have.
+    /// `history` is any further fences of the tenant.
+    pub fn of(kept: &Lineage, heads: &[&Lineage], history: &[Record]) -> Self {
         let ours = &kept.head().descriptor().grants;
-        let forks = Vec::from_iter(others.into_iter().map(|other| (other.head(), kept.last_shared(other))));
+        let forks = Vec::from_iter(heads.iter().map(|other| (other.head(), kept.last_shared(other))));
         let suspends = forks.iter().any(|(other, shared)| {
             other.era() >= kept.head().era() && other.descriptor().grants.suspended_since > *shared
         });
@@ -58,7 +93,11 @@ impl Withdrawals {
             })
         };
         let revokes = ours.credentials.iter().filter(is_revoked).map(|it| it.label.clone()).collect();
-        Self { suspends: suspends && !ours.is_suspended(), revokes }
+        Self {
+            suspends: suspends && !ours.is_suspended(),
+            revokes,
+            rotates: Rotation::of(kept, heads, history),
+        }
     }
 
     /// For the fence of this `generation`.

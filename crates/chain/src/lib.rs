@@ -20,7 +20,7 @@ mod record;
 
 pub use anchor::{Anchor, MAX_ANCHOR_BYTES};
 pub use descriptor::{Descriptor, Fence, FenceKind, Origin, Owner, Placement};
-pub use grants::{Credential, Grants, MAX_CREDENTIALS, Withdrawals};
+pub use grants::{Credential, Grants, MAX_CREDENTIALS, Rotation, Withdrawals};
 pub use head::{Head, Rejection, Terms};
 pub use id::{BootId, Digest, Era, Extent, Generation, RunId, SegmentId, Slot, TenantId, Version};
 pub use key::{PublicKey, SigningKey};

@@ -9,7 +9,9 @@ use std::{
     ops::Deref,
 };
 
-use keelbox_chain::{Digest, Era, Head, HostName, Lineage, TenantId, TenantName, Version, Withdrawals};
+use keelbox_chain::{
+    Digest, Era, Head, HostName, Lineage, Record, TenantId, TenantName, Version, Withdrawals,
+};
 use keelbox_ledger_client::ForceId;
 use keelbox_region::Beyond;
 
@@ -30,6 +32,8 @@ pub struct Dispute {
     /// Empty only if the ledger has been forced. The ledger's head descends from none of them, and none from another, unless its history is missing.
     pub lost: Vec<Branch>,
     pub tails: Vec<Tail>,
+    /// The ledger's fences, if the heads differ in their secrets.
+    pub(super) history: Vec<Record>,
     /// The forcing since which the ledger's head has had no fence.
     pub(super) force: Option<ForceId>,
     /// Some holder has a commit beyond a head, whether or not its version is whole anywhere.
@@ -172,6 +176,7 @@ impl Dispute {
             in_ledger,
             lost,
             tails: Vec::new(),
+            history: Vec::new(),
             force,
             is_ahead: false,
             silent,
@@ -235,9 +240,9 @@ impl Dispute {
         !self.silent.is_empty() || self.heads().any(has_more) || self.tails.iter().any(is_left_out)
     }
 
-    /// The suspension and revocations of the other heads, which hold whichever is kept.
+    /// The suspension, revocations and rotations of the other heads, which hold whichever is kept.
     pub fn withdrawals(&self, kept: &Lineage) -> Withdrawals {
-        Withdrawals::of(kept, self.heads())
+        Withdrawals::of(kept, &Vec::from_iter(self.heads()), &self.history)
     }
 
     /// Each head, followed by its tails.

@@ -11,12 +11,13 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use keelbox_chain::{FenceKind, Head, HostName, Lineage, Record, TenantId, TenantName};
 use keelbox_enclave::admin::{Lost, Order, Outcome, Reinstatement, Sighting};
 pub use keelbox_enclave::{AWAITS_HOLDERS, LEDGER_WENT_BACK};
 use keelbox_ledger_client::{ForceId, HistoryError, HostInfo};
+use keelbox_machine::level::Level;
 use keelbox_seal::Power;
 use keelbox_wire::rpc;
 
@@ -126,6 +127,11 @@ impl Admin {
             let Some(mut dispute) = Dispute::new(in_ledger, has_history, seen, places, force) else {
                 continue;
             };
+            let secrets =
+                BTreeSet::from_iter(dispute.heads().map(|it| &it.head().descriptor().sealed_secret));
+            if let Some(end) = end.as_ref().filter(|_| secrets.len() > 1) {
+                dispute.history = self.of_ledger(self.ledger.fences(end)).await?.unwrap_or_default();
+            }
             for head in dispute.open_ends() {
                 let holders = Vec::from_iter(dispute.holders().iter().filter_map(|host| places.get(host)));
                 let answers = self.ask_all(holders, Order::Beyond(head.clone()), ORDER).await;
@@ -176,7 +182,13 @@ impl Admin {
         };
         let order = match dispute.withdrawals(&kept) {
             none if none == Default::default() => Order::Reinstate(Box::new(choice.clone())),
-            withdrawals => Order::ReinstateWithout(Box::new(choice.clone()), withdrawals),
+            withdrawals => {
+                let allowed = self.require_level(Level::SEVEN).await;
+                allowed.context(
+                    "that head's secret may have been rotated, and must be replaced as it is kept",
+                )?;
+                Order::ReinstateWithout(Box::new(choice.clone()), withdrawals)
+            }
         };
         let end = loop {
             let outcome = self.order_any(order.clone()).await;

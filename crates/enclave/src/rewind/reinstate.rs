@@ -1,7 +1,9 @@
 //! The way out when the right ledger is gone for good: one fence, which starts an era at the head that the operator chose.
 
-use keelbox_chain::{Descriptor, Head, Label, Lineage, Terms, Version, Withdrawals};
+use bytes::Bytes;
+use keelbox_chain::{Descriptor, Head, Label, Lineage, Rotation, Terms, Version, Withdrawals};
 use keelbox_ledger_client::Verdict;
+use keelbox_seal::Secret;
 
 use crate::{Env, Error, admin::Reinstatement, checked};
 
@@ -36,6 +38,9 @@ impl Env {
         }
         let mut descriptor = head.descriptor().clone();
         withdrawals.apply(&mut descriptor.grants, rank.1);
+        if let Some(rotation) = &withdrawals.rotates {
+            descriptor.sealed_secret = self.sealed_secret_after(rotation, &head)?;
+        }
         descriptor
             .former
             .extend(former.iter().filter(|host| head.descriptor().holders().all(|it| it != *host)).cloned());
@@ -70,6 +75,17 @@ impl Env {
                 Err(Error::try_again("the ledger has been forced since the hosts were asked"))
             }
             _ => Err(Error::try_again("the ledger did not take the fence")),
+        }
+    }
+
+    fn sealed_secret_after(&self, rotation: &Rotation, head: &Head) -> Result<Bytes, Error> {
+        let Self { keys, machine, .. } = self;
+        match rotation {
+            Rotation::Fresh => Ok(keys.seal_secret(machine, head.tenant(), &Secret::generate(machine))),
+            Rotation::To(sealed) if keys.unseal_secret(head.tenant(), sealed).is_ok() => Ok(sealed.clone()),
+            Rotation::To(_) => {
+                Err(Error::Refused(format!("that is no secret of {}", head.descriptor().name)))
+            }
         }
     }
 

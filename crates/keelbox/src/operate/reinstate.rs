@@ -9,7 +9,7 @@ use keelbox_admin::{
     rewind::{Dispute, Keep, Kept, Obstacle, Rewind, TailKind},
     survey::TenantStatus,
 };
-use keelbox_chain::{HostName, TenantName, Withdrawals};
+use keelbox_chain::{HostName, Rotation, TenantName, Withdrawals};
 
 use crate::output::{self, say};
 
@@ -86,10 +86,20 @@ pub async fn run(admin: &Admin, args: &Args) -> Result<ExitCode> {
     for (name, (dispute, choice)) in choices() {
         match choice {
             Ok(kept) => {
-                let Withdrawals { suspends, revokes } = dispute.withdrawals(kept);
+                let Withdrawals { suspends, revokes, rotates } = dispute.withdrawals(kept);
                 revokes.iter().for_each(|label| say!("{name}: the credential {label} stays revoked."));
                 if suspends {
                     say!("{name}: it stays suspended.");
+                }
+                match rotates {
+                    Some(Rotation::To(_)) => {
+                        say!("{name}: its secret stays rotated, so only the newest works.")
+                    }
+                    Some(Rotation::Fresh) => say!(
+                        "{name}: no head's secret is proved to be the newest, so all of them end. Afterwards, \
+                         `keelbox tenant rotate-secret {name}` gives a new one."
+                    ),
+                    None => {}
                 }
             }
             Err(obstacle) => {
