@@ -3,23 +3,26 @@
 use std::{fs, io, path::Path};
 
 use keelbox_fuzz::{
-    anchors, archives, blocks, browsers, certificates, decrees, heads, log, records, relays, requests, s3,
-    scripts, segments, volumes,
+    anchors, api, archives, blocks, browsers, certificates, decrees, heads, locations, log, records, relays,
+    requests, rows, s3, scripts, segments, volumes,
 };
 
 fn main() -> io::Result<()> {
     for (target, examples) in [
         ("anchors", anchors::examples()),
+        ("api", api::examples()),
         ("archives", archives::examples()),
         ("blocks", blocks::examples()),
         ("browsers", browsers::examples()),
         ("certificates", certificates::examples()),
         ("decrees", decrees::examples()),
         ("heads", heads::examples()),
+        ("locations", locations::examples()),
         ("log", log::examples()),
         ("records", records::examples()),
         ("relays", relays::examples()),
         ("requests", requests::examples()),
+        ("rows", rows::examples()),
         ("s3", s3::examples()),
         ("scripts", scripts::examples()),
         ("segments", segments::examples()),

@@ -4,6 +4,7 @@
 //! The tests mutate those with a seeded generator. `targets/` hands the same checks to libFuzzer.
 
 pub mod anchors;
+pub mod api;
 pub mod archives;
 pub mod blocks;
 pub mod browsers;
@@ -11,10 +12,13 @@ pub mod certificates;
 pub mod decrees;
 mod edits;
 pub mod heads;
+mod http;
+pub mod locations;
 pub mod log;
 pub mod records;
 pub mod relays;
 pub mod requests;
+pub mod rows;
 pub mod s3;
 pub mod scripts;
 pub mod segments;

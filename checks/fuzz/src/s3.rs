@@ -72,11 +72,5 @@ pub fn check(input: &[u8]) {
 }
 
 pub(crate) fn parse(input: &[u8], piece_bytes: usize) -> Option<Understood> {
-    let mut headers = [httparse::EMPTY_HEADER; 32];
-    let mut head = httparse::Request::new(&mut headers);
-    let httparse::Status::Complete(len) = head.parse(input).ok()? else { return None };
-    let request = hyper::Request::builder().method(head.method?).uri(head.path?);
-    let request =
-        head.headers.iter().fold(request, |request, header| request.header(header.name, header.value));
-    understand(request.body(&input[len..]).ok()?, SECRET, piece_bytes)
+    understand(crate::http::request(input)?, SECRET, piece_bytes)
 }

@@ -1,8 +1,8 @@
 //! A short run of each target, on seeded mutations of its examples.
 
 use keelbox_fuzz::{
-    anchors, archives, blocks, browsers, certificates, decrees, heads, log, records, relays, requests,
-    scripts, segments, volumes,
+    anchors, api, archives, blocks, browsers, certificates, decrees, heads, locations, log, records, relays,
+    requests, rows, scripts, segments, volumes,
 };
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 
@@ -104,4 +104,19 @@ fn certificate_files() {
 #[test]
 fn mutated_decrees() {
     fuzz(&decrees::examples(), decrees::check, 3000);
+}
+
+#[test]
+fn api_requests() {
+    fuzz(&api::examples(), api::check, 30_000);
+}
+
+#[test]
+fn archive_locations() {
+    fuzz(&locations::examples(), locations::check, 30_000);
+}
+
+#[test]
+fn witnessed_rows() {
+    fuzz(&rows::examples(), rows::check, 20_000);
 }

@@ -25,7 +25,7 @@ use crate::scan::Scan;
 /// Their bytes pass only between the processes of one program.
 const WITHIN_A_PROGRAM: [&str; 3] = ["script", "run/src/sandbox", "machine/src/memory"];
 /// It speaks JSON to its callers, and its OpenAPI document holds it to that.
-const API: &str = "keelbox/src/api";
+const API: [&str; 2] = ["api", "keelbox/src/api"];
 const PRINTING_JSON: [&str; 2] = ["admin", "keelbox"];
 /// Replicas send each other its types.
 const RAFT: &str = "name = \"openraft\"\nversion = ";
@@ -73,7 +73,7 @@ impl Tree {
             let is_product = parts.get(1).is_some_and(|folder| folder == "src")
                 && path.extension().is_some_and(|it| it == "rs")
                 && !parts.iter().any(|part| part == "tests" || part == "tests.rs")
-                && !WITHIN_A_PROGRAM.iter().chain([&API]).any(|folder| path.starts_with(folder));
+                && !WITHIN_A_PROGRAM.iter().chain(&API).any(|folder| path.starts_with(folder));
             if is_product {
                 let source =
                     syn::parse_file(&fs::read_to_string(&file)?).with_context(|| format!("{path:?}"))?;

@@ -3,28 +3,22 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use anyhow::{Result, ensure};
-use axum::http::{HeaderMap, StatusCode, header::AUTHORIZATION};
+use axum::http::{HeaderMap, StatusCode};
 use keelbox_admin::Admin;
+use keelbox_api::{BadRequest, token};
 use keelbox_chain::Digest;
 use keelbox_fleet::Access;
-use keelbox_seal::{FixedDate, Identity, Peer, Power};
+use keelbox_seal::{FixedDate, Identity, Power};
 use parking_lot::Mutex;
 use rustls::{
     crypto::CryptoProvider,
     server::{WebPkiClientVerifier, danger::ClientCertVerifier},
-    sign::CertifiedKey,
     time_provider::TimeProvider,
 };
 
-use super::reply::BadRequest;
 use crate::operate;
 
 const UNKNOWN: &str = "this is no token of this fleet's administrators";
-
-/// It is also the `credential` of an administrator's file.
-pub fn token(credential: &Identity) -> String {
-    hex::encode(postcard::to_stdvec(credential).expect("a credential serialises"))
-}
 
 fn unauthorised(why: &str) -> anyhow::Error {
     BadRequest::about("Authorization", why).with(StatusCode::UNAUTHORIZED).into()
@@ -58,11 +52,10 @@ impl Callers {
     /// The request's credential, if it is an administrator's of this fleet. The nodes check that again; this check gives a
     /// stranger a quick answer, and no links.
     pub async fn identify(&self, headers: &HeaderMap) -> Result<Identity> {
-        let words = headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
-        let Some((_, token)) = words.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer")) else {
+        let Some(token) = token::in_headers(headers) else {
             return Err(unauthorised("expected `Bearer` and the token that `keelbox api token` prints"));
         };
-        let credential = self.parse(token.trim()).ok_or_else(|| unauthorised(UNKNOWN))?;
+        let credential = self.parse(token).ok_or_else(|| unauthorised(UNKNOWN))?;
         if !self.is_issued(&credential) {
             self.own.refresh_roster().await?;
             ensure!(self.is_issued(&credential), unauthorised(UNKNOWN));
@@ -75,12 +68,8 @@ impl Callers {
     }
 
     fn parse(&self, token: &str) -> Option<Identity> {
-        let given: Identity = postcard::from_bytes(&hex::decode(token).ok()?).ok()?;
-        // A certificate is no secret, and its owner's links may be open already.
-        CertifiedKey::from_der(given.chain(), given.private_key(), &self.provider).ok()?.keys_match().ok()?;
-        let peer = Peer::from_certificate(&given.certificate.as_slice().into()).ok()?;
-        (peer == given.peer && peer.role.may(Power::Look) && given.ca == self.access.credential.ca)
-            .then_some(given)
+        token::parse(token, &self.provider)
+            .filter(|given| given.peer.role.may(Power::Look) && given.ca == self.access.credential.ca)
     }
 
     fn is_issued(&self, credential: &Identity) -> bool {

@@ -4,7 +4,6 @@
 //! So the nodes decide what each caller may do, and any number of these processes can serve one fleet.
 
 mod callers;
-mod input;
 mod listener;
 mod operations;
 mod reply;
@@ -13,6 +12,7 @@ mod router;
 use std::{path::PathBuf, sync::Arc};
 
 use anyhow::{Context, Result};
+use keelbox_api::token;
 use keelbox_fleet::files;
 use keelbox_node::process;
 use keelbox_seal::Power;
@@ -67,7 +67,7 @@ pub struct Serve {
 
 pub fn run(fleet: &Fleet, command: Command) -> Result<()> {
     let access = fleet.access_with(Power::Look)?;
-    let Command::Serve(args) = command else { return output::deliver(callers::token(&access.credential)) };
+    let Command::Serve(args) = command else { return output::deliver(token::of(&access.credential)) };
     let tls = args.tls()?;
     keelbox_node::start_log(tracing::Level::INFO.into())?;
     let threads = process::cores().min(MAX_THREADS);

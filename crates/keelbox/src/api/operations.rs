@@ -4,15 +4,14 @@ use anyhow::Result;
 use axum::{http::Method, response::Response};
 use futures::FutureExt;
 use keelbox_admin::{Code, NewTenant};
-use keelbox_chain::{Head, HostName, Label, Record, TenantName};
+use keelbox_api::{BadRequest, fields::*, token};
+use keelbox_chain::Head;
 use keelbox_seal::{Peer, Role};
-use serde::{Deserialize, Deserializer, de};
 use serde_json::json;
 
 use super::{
-    callers::token,
-    reply::{BadRequest, created, done, ok},
-    router::{Call, Fields, Operation},
+    reply::{created, done, ok},
+    router::{Call, Operation},
 };
 use crate::operate::{MACHINE, admin, status, upgrade};
 
@@ -44,56 +43,9 @@ pub fn all() -> Vec<Operation> {
     ]
 }
 
-/// Structs that refuse any other field.
-macro_rules! fields {
-    ($($name:ident { $($field:ident: $kind:ty),* $(,)? } $(takes_key = $takes_key:literal)?;)*) => {$(
-        #[derive(Deserialize)]
-        #[serde(deny_unknown_fields)]
-        struct $name { $($field: $kind),* }
-
-        impl Fields for $name { $(const TAKES_KEY: bool = $takes_key;)? }
-    )*};
-}
-
-fields! {
-    Nothing {};
-    Tenant { tenant: TenantName };
-    Host { host: HostName };
-    Node { node: HostName };
-    Filter { host: Option<HostName> };
-    New { name: TenantName, quota_bytes: Option<Size>, host: Option<HostName> } takes_key = true;
-    Quota { quota_bytes: Size };
-    Audit { receipt: Option<Record> };
-    NewCredential { label: Label, read_only: Option<bool> };
-    Credential { tenant: TenantName, label: Label };
-    NewAdmin { label: Label, role: LesserRole };
-    Labelled { label: Label };
-    Revocation { with_issued: Option<bool> };
-}
-
-/// A reply can be lost, and the fleet must never count on an operator whose key nobody has.
-#[derive(Deserialize)]
-#[serde(rename_all = "lowercase")]
-enum LesserRole {
-    Viewer,
-    Provisioner,
-}
-
-/// In bytes, with the command line's limit.
-struct Size(u64);
-
-impl<'de> Deserialize<'de> for Size {
-    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        let bytes = serde_json::Number::deserialize(from)?.as_i64().and_then(|bytes| bytes.try_into().ok());
-        bytes.map(Self).ok_or_else(|| de::Error::custom("expected a whole number of bytes, under 8 EiB"))
-    }
-}
-
-impl New {
-    fn tenant(self, call: &Call, source: Option<Head>) -> NewTenant {
-        let quota_bytes = self.quota_bytes.map(|size| size.0);
-        NewTenant { name: self.name, quota_bytes, host: self.host, key: call.key.clone(), source }
-    }
+fn new_tenant(new: New, call: &Call, source: Option<Head>) -> NewTenant {
+    let quota_bytes = new.quota_bytes.map(|size| size.0);
+    NewTenant { name: new.name, quota_bytes, host: new.host, key: call.key.clone(), source }
 }
 
 async fn fleet_status(call: Call, _: Nothing, _: Nothing) -> Result<Response> {
@@ -112,11 +64,11 @@ async fn list(call: Call, _: Nothing, Filter { host }: Filter) -> Result<Respons
 }
 
 async fn create(call: Call, _: Nothing, new: New) -> Result<Response> {
-    created(call.admin.create_from(None, &mut Vec::new(), &new.tenant(&call, None)).await?)
+    created(call.admin.create_from(None, &mut Vec::new(), &new_tenant(new, &call, None)).await?)
 }
 
 async fn clone(call: Call, Tenant { tenant }: Tenant, new: New) -> Result<Response> {
-    let new = new.tenant(&call, Some(call.admin.head(&tenant).await?));
+    let new = new_tenant(new, &call, Some(call.admin.head(&tenant).await?));
     let supply = || call.admin.contents(&tenant).boxed();
     created(call.admin.create_from(Some(&supply), &mut Vec::new(), &new).await?)
 }
@@ -180,7 +132,7 @@ async fn issue_admin(call: Call, _: Nothing, NewAdmin { label, role }: NewAdmin)
     };
     let credential = call.access().credential.nominate(&MACHINE, Peer::new(role, label.as_str()));
     call.admin.issue(&credential).await?;
-    created(json!({"label": label, "role": role.title(), "token": token(&credential)}))
+    created(json!({"label": label, "role": role.title(), "token": token::of(&credential)}))
 }
 
 async fn revoke_admin(call: Call, Labelled { label }: Labelled, how: Revocation) -> Result<Response> {

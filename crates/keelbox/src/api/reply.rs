@@ -1,7 +1,5 @@
 //! Results and failures as HTTP responses.
 
-use std::fmt::Display;
-
 use anyhow::Result;
 use axum::{
     Json,
@@ -12,28 +10,10 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use keelbox_admin::Code;
+use keelbox_api::BadRequest;
 use serde::Serialize;
 
 use crate::failure;
-
-/// A request that was turned away before the fleet was asked anything.
-#[derive(Debug, thiserror::Error)]
-#[error("{message}")]
-pub struct BadRequest {
-    status: StatusCode,
-    field: String,
-    message: String,
-}
-
-impl BadRequest {
-    pub fn about(field: &str, cause: impl Display) -> Self {
-        Self { status: StatusCode::BAD_REQUEST, field: field.into(), message: format!("{field}: {cause}") }
-    }
-
-    pub fn with(self, status: StatusCode) -> Self {
-        Self { status, ..self }
-    }
-}
 
 pub fn ok(value: impl Serialize) -> Result<Response> {
     Ok(Json(value).into_response())

@@ -11,6 +11,7 @@ use axum::{
     routing::{MethodRouter, get, on},
 };
 use keelbox_admin::{Admin, Code, IdempotencyKey};
+use keelbox_api::{BadRequest, fields::Fields, input};
 use keelbox_fleet::Access;
 use keelbox_wire::Admission;
 use serde::de::DeserializeOwned;
@@ -22,8 +23,7 @@ use tokio_util::task::LocalPoolHandle;
 
 use super::{
     callers::{self, Callers},
-    input, operations,
-    reply::{self, BadRequest},
+    operations, reply,
 };
 use crate::operate::usage::SeenFile;
 
@@ -76,11 +76,6 @@ pub struct Operation {
     method: Method,
     path: &'static str,
     handler: MethodRouter<Arc<Service>>,
-}
-
-/// An operation's body or query.
-pub trait Fields: DeserializeOwned + Send + 'static {
-    const TAKES_KEY: bool = false;
 }
 
 impl Operation {

@@ -16,7 +16,7 @@ use serde::{
 use serde_json::Value;
 use tokio::time::timeout;
 
-use super::reply::BadRequest;
+use crate::BadRequest;
 
 const MAX_BODY_BYTES: usize = 16 << 10;
 const BODY_DEADLINE: Duration = Duration::from_secs(10);
