@@ -51,3 +51,13 @@ A revocation by such a thief still counts after the merge, since nothing may rev
 | Unsigned usage counts | Dropped as the file is read. The file keeps its format, with an empty place for them, so 0.6.0 can still read it |
 | A host that was revoked without a signed order | `upgrade finish` signs one, so hosts can give it back to a rewound ledger. `RevokeUnsigned` stays as a reader of old logs |
 | A dispute that 0.3.0 ended | Out of the rule of descent, and into a conversion that drops the head at its first check. It cannot run as the file opens, since it needs the ledger's history. Deleting it would refuse such a tenant |
+
+A later review tried to remove the last two, and kept both.
+
+**`RevokeUnsigned` is already a conversion at opening.** Nothing writes it, and a replica refuses it from every client. Its one other line applies it as a log is replayed, to the same set of hosts that a signed order fills.
+A replica of an old release may have stopped with that entry after its last snapshot. Without the variant its log would not decode, and with an empty one the host would be let in again.
+Postcard numbers variants, so its place is also part of level 6. It cannot be rewritten as `Revoke` when the log opens, since that takes an operator's signature, which no replica can make. The ledger's golden files have such an entry.
+
+**`seen/before_eras.rs` cannot move to the opening of `<disk>/heads`.** A head that 0.3.0 settled and one that the ledger has really lost look the same in that file; the restore that tells them apart is only in the ledger.
+Dropping every old head at opening would forget the only proof of a loss. Keeping them all refuses a healthy tenant, which was [B53](bugs/B53-upgrade-refuses-a-reinstated-tenant.md).
+Asking the ledger at opening would be the same code, and would make a start wait for every group. It runs only for a head that the ledger lacks, so it costs a healthy tenant nothing.

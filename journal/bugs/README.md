@@ -309,3 +309,4 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B662](B662-logins-timed-out-beside-a-flood.md) | A neighbour's logins timed out beside a flood | open |
 | [B680](B680-a-revoked-host-was-missed.md) | `status` said `not hearing` of a revoked host | fixed |
 | [B691](B691-two-callers-got-one-credential.md) | Two callers were given one credential | fixed |
+| [B710](B710-an-older-head-passed-for-a-change.md) | A tenant's change could take an older head for its result | fixed |

@@ -2,12 +2,15 @@
 
 use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
-use keelbox_chain::{Head, HostName, TenantName};
+use keelbox_chain::{Head, HostName, Lineage, TenantName};
 use keelbox_enclave::admin::{Change, Order, Outcome};
 use keelbox_seal::{Power, Secret};
 use serde::Serialize;
 
-use crate::{Admin, Code, Failure, ORDER, PAGE_HEADS, Place, QUESTION};
+use crate::{
+    Admin, Code, Failure, ORDER, PAGE_HEADS, Place, QUESTION,
+    rewind::{LEDGER_WENT_BACK, WENT_BACK_ADVICE},
+};
 
 /// What a tenant's clients need.
 #[derive(Clone, Debug, Serialize)]
@@ -128,9 +131,18 @@ impl Admin {
                 self.order(&owner, order, ORDER).await.map_err(Into::into)
             };
             let next = self.any_head(&name).await?.filter(|next| next.tenant() == tenant);
-            head = next.with_context(|| {
+            if next.is_none() {
+                self.require_not_lost(std::slice::from_ref(&name)).await?;
+            }
+            let next = next.with_context(|| {
                 Code::NoSuchTenant.saying(format!("the tenant {name} has been deleted, and its name reused"))
             })?;
+            // An older head can look like the result. Only a reinstatement may leave a fence behind.
+            ensure!(
+                next.era() > head.era() || Lineage::of(&next).has(&head.fence) != Some(false),
+                "{LEDGER_WENT_BACK}, so {name} may or may not have been changed\n{WENT_BACK_ADVICE}"
+            );
+            head = next;
             if !done(&head) {
                 // A newer generation shows an owner at work, which gets the next try.
                 from_outside = head.generation() == generation;

@@ -5,6 +5,7 @@
 //! quorum are among the ledger's own tests.
 
 mod administrators;
+mod amendments;
 mod creation;
 mod first_draft;
 mod forced_ledger;

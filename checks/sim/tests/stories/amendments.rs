@@ -1,0 +1,67 @@
+//! Changes to a tenant, during which the ledger goes back to a head that looks like their result.
+
+use std::{pin::pin, sync::Arc, time::Duration};
+
+use futures::FutureExt;
+use keelbox_admin::{Admin, rewind::LEDGER_WENT_BACK};
+use keelbox_chain::TenantName;
+use keelbox_sim::Fleet;
+
+use crate::{
+    play,
+    rewound_ledger::{SAVED, copy_ledger, mirrored, put_back},
+};
+
+/// The ledger loses `lost` after `command` has read the head.
+fn assert_fails<L, C>(
+    fleet: &mut Fleet,
+    lost: fn(Arc<Admin>, TenantName) -> L,
+    command: fn(Arc<Admin>, TenantName) -> C,
+) where
+    L: Future<Output = anyhow::Result<()>> + Send + 'static,
+    C: Future<Output = anyhow::Result<()>> + Send + 'static,
+{
+    let (old, name) = (copy_ledger(fleet), fleet.names[0].clone());
+    let changed = fleet.administer(|admin| lost(admin, name.clone()));
+    fleet.wait(changed).unwrap().unwrap();
+    let outcome = fleet.administer(async move |admin| {
+        // It asks for the head, and then stalls.
+        let mut command = pin!(command(admin, name));
+        assert!(command.as_mut().now_or_never().is_none());
+        tokio::time::sleep(Duration::from_millis(2 * SAVED)).await;
+        command.await
+    });
+    fleet.run_for(SAVED);
+    let newest = put_back(fleet, &old);
+    let error = fleet.wait(outcome).unwrap().unwrap_err().to_string();
+    assert!(error.contains(LEDGER_WENT_BACK), "{error}");
+    put_back(fleet, &newest);
+}
+
+#[test]
+fn a_rotation_does_not_take_an_ended_secret_for_its_own() {
+    let rotate = |admin: Arc<Admin>, name| async move { admin.rotate_secret(&name).await.map(drop) };
+    play(mirrored(), |fleet, _| assert_fails(fleet, rotate, rotate));
+}
+
+#[test]
+fn a_credential_is_not_revoked_by_a_head_from_before_it() {
+    play(mirrored(), |fleet, _| {
+        assert_fails(
+            fleet,
+            |admin, name| async move { admin.add_credential(&name, &"app".parse()?, false).await.map(drop) },
+            |admin, name| async move { admin.revoke_credential(&name, &"app".parse()?).await },
+        )
+    });
+}
+
+#[test]
+fn a_tenant_that_the_ledger_loses_is_not_called_deleted() {
+    play(mirrored(), |fleet, _| {
+        assert_fails(
+            fleet,
+            |admin, _| async move { admin.create(&"late".parse()?, 1 << 30, None).await.map(drop) },
+            |admin, _| async move { admin.suspend_tenant(&"late".parse()?).await },
+        )
+    });
+}
