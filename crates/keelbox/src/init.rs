@@ -61,6 +61,7 @@ pub fn run(args: Args) -> Result<()> {
     let folder = FleetFolder::new(&out)?;
     let _lock = keelbox_fleet::lock(folder.path(), "another keelbox command")?;
     let is_new = folder.is_new()?;
+    let has_only_keys = !folder.path().join("nodes").exists();
     let changed = folder.apply(&plan)?;
     let has_new_spares = folder.top_up_spares()?;
     let out = out.display();
@@ -88,6 +89,15 @@ pub fn run(args: Args) -> Result<()> {
 4. keelbox --config {out}/admin.toml status
 
 Clients trust {out}/ca.pem. Keep {out}/authority.toml offline, and {out}/spares beside admin.toml."
+        );
+    } else if has_only_keys {
+        say!(
+            "
+These folders have an existing fleet's keys. Copy each to /etc/keelbox/NAME on its machine, owned by the user keelbox.
+
+- If that fleet still has its data, restart the nodes one at a time. Format nothing.
+- If it is lost for good, and you are rebuilding it for `keelbox archive recover`, make sure that no old node can start.
+  Then format each new replica's disk once, as for a new fleet, and start the nodes."
         );
     } else {
         say!(
