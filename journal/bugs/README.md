@@ -308,5 +308,7 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B661](B661-a-large-half-closed-write-begins-late.md) | A large S3 write began over a second after its client had closed | fixed in part; the rest is a limit |
 | [B662](B662-logins-timed-out-beside-a-flood.md) | A neighbour's logins timed out beside a flood | open |
 | [B680](B680-a-revoked-host-was-missed.md) | `status` said `not hearing` of a revoked host | fixed |
+| [B690](B690-a-resumption-lost-increments.md) | django-redis lost increments as its tenant was resumed | fixed |
 | [B691](B691-two-callers-got-one-credential.md) | Two callers were given one credential | fixed |
+| [B694](B694-a-refusals-end-loses-increments.md) | django-redis loses increments as a tenant's refusal ends | open |
 | [B710](B710-an-older-head-passed-for-a-change.md) | A tenant's change could take an older head for its result | fixed |

@@ -11,7 +11,7 @@ import redis
 from botocore.config import Config
 from botocore.exceptions import BotoCoreError
 from fleet import Fleet, Tenant
-from raw import Raw, Resp, encode
+from raw import Error, Raw, Resp, encode
 from s3 import BUCKET, MIB, Store, refused
 
 BOTH_WAYS = pytest.mark.parametrize("relayed", [False, True])
@@ -19,7 +19,9 @@ NOPERM = "NOPERM this credential is read-only"
 
 
 def login(fleet: Fleet, tenant: Tenant, relayed: bool = False) -> str:
-    return str(Resp.stranger(fleet, tenant, relayed)("AUTH", tenant.name, tenant.secret)).split()[0]
+    """The first word of its error, or OK. A suspension shows at the request that follows it."""
+    replies = Resp.stranger(fleet, tenant, relayed).many([("AUTH", tenant.name, tenant.secret), ["PING"]])
+    return next((it.split()[0] for it in replies if isinstance(it, Error)), str(replies[0]))
 
 
 def failure(fleet: Fleet, *arguments: str) -> str:
@@ -70,6 +72,33 @@ def test_a_suspension_ends_every_connection_and_keeps_data_and_secrets(
     assert [fleet.redis(it, relayed).get("key") for it in (tenant, web)] == [b"value"] * 2
     assert store.send("GET", url) == (200, b"data")
     assert state(fleet, tenant) == "serving"
+
+
+@BOTH_WAYS
+@pytest.mark.bug("B690")
+def test_a_suspended_tenants_client_gets_no_further_than_its_handshake(
+    fleet: Fleet, tenant: Tenant, relayed: bool
+) -> None:
+    fleet.admin("tenant", "suspend", tenant.name)
+    handshake = [("AUTH", tenant.name, tenant.secret), ("CLIENT", "SETNAME", "web"), ("SELECT", "0")]
+    flights = [
+        "GET key",
+        "MULTI,SET key 1,EXEC",
+        "SUBSCRIBE news",
+        "BLPOP queue 0",
+        "KEELBOX.VOLUMES 7",
+        "INFO",
+    ]
+    for flight in [*flights, "SET key " + "x" * 100_000]:
+        client, requests = Resp.stranger(fleet, tenant, relayed), [it.split() for it in flight.split(",")]
+        assert client.many(handshake) == ["OK"] * 3 and b"proto" in client("HELLO", 3)
+        assert {it.split()[0] for it in client.many(requests)} == {"SUSPENDED"}
+        assert client.reply() == b""
+    stock = fleet.redis(tenant, relayed)
+    with pytest.raises(redis.ResponseError, match="^SUSPENDED"):
+        stock.set("key", 1)
+    fleet.admin("tenant", "resume", tenant.name)
+    assert stock.dbsize() == 0
 
 
 @BOTH_WAYS

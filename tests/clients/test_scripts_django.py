@@ -151,3 +151,14 @@ def test_an_increment_that_meets_a_suspension_is_not_taken_for_an_overflow(labs:
         counting = threads.submit(count_until_suspended)
         lab.admin("tenant", "suspend", tenant.name)
     assert counting.result().startswith("LOADING SUSPENDED ")
+
+
+@pytest.mark.bug("B690")
+@pytest.mark.parametrize("relayed", [False, True])
+def test_an_increment_that_logs_in_to_a_suspended_tenant_is_not_taken_for_an_overflow(
+    fleet: Fleet, tenant: Tenant, relayed: bool
+) -> None:
+    fleet.admin("tenant", "suspend", tenant.name)
+    for query in ["", "&protocol=2", "&db=3&client_name=web&health_check_interval=30"]:
+        with pytest.raises(redis.BusyLoadingError, match="SUSPENDED"):
+            new_cache(fleet, tenant, relayed, query).incr("hits")

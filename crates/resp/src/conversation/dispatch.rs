@@ -7,6 +7,7 @@ use super::{
     Conversation, MEAGRE_BYTES, Stage,
     flight::Arrival,
     library::{Habit, Habits},
+    suspended::is_handshake,
 };
 use crate::{
     batch::Kind,
@@ -47,6 +48,7 @@ impl Conversation {
     pub(super) fn take(&mut self, request: Taken, arrival: Arrival) {
         match request {
             Taken::Words(words) => self.take_words(words, arrival),
+            Taken::Refused(..) if self.is_suspended() => self.turn_away(&[]),
             Taken::Refused(_, Cause::TooLarge(excess)) if self.tenant.is_none() => {
                 self.end_with_error(format_args!("before AUTH, {}", excess.of(&Limits::BEFORE_AUTH)));
             }
@@ -98,6 +100,8 @@ impl Conversation {
                 self.end();
             }
             (Role::Login, false) => self.begin_login(&words, arrival),
+            _ if self.is_suspended() && is_handshake(spec) => self.answer_here(spec, &words, arrival),
+            _ if self.is_suspended() => self.turn_away(&words),
             _ if self.tenant.is_none() => self.say(Reply::error("NOAUTH Authentication required.")),
             (Role::Keys, false) if (spec.may_block)(&words) => {
                 self.begin_wait(spec, words, arrival, follows_write)
@@ -156,7 +160,8 @@ impl Conversation {
     }
 
     fn answer_here(&mut self, spec: &Spec, words: &[Bytes], arrival: Arrival) {
-        let (tenant, _) = self.tenant.as_ref().expect("it has logged in");
+        let tenant = self.tenant.as_ref().map(|(name, _)| name).or(self.suspended.as_ref());
+        let tenant = tenant.expect("it has logged in");
         let answer = self.profile.answer(spec.name, &words[1..], tenant, self.outbox.dialect, self.clock.now);
         let reply = answer.unwrap_or_else(|error| error);
         self.habits = Habits::of(&self.profile);

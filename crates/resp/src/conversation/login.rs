@@ -86,8 +86,9 @@ impl Login {
 
 impl Conversation {
     pub(super) fn begin_login(&mut self, words: &[Bytes], arrival: Arrival) {
+        let is_unknown = self.tenant.is_none() && !self.is_suspended();
         match Login::parse(words) {
-            Ok(login) if login.credentials.is_none() && self.tenant.is_none() => self.say(Reply::error(
+            Ok(login) if login.credentials.is_none() && is_unknown => self.say(Reply::error(
                 "NOAUTH HELLO must be called with the client already authenticated, otherwise the HELLO <proto> \
                  AUTH <user> <pass> option can be used to authenticate the client and select the RESP protocol \
                  version at the same time",
@@ -131,7 +132,9 @@ impl Conversation {
             unreachable!("nothing else is taken while a login is checked");
         };
         let (login, arrival) = *login;
+        let is_suspended = self.tenant.is_none() && matches!(outcome, Err(Error::Suspended));
         match outcome.map_err(|error| Reply::failure(&error, false)) {
+            _ if is_suspended => {}
             // Nothing that is sent with it can take effect. A later login obeys the rule for first replies.
             Err(Reply::Error(why)) if self.tenant.is_none() => {
                 return self.say(Reply::error(Habit::Login.failure(&why)));
@@ -144,7 +147,12 @@ impl Conversation {
         let change = login.credentials.clone().filter(|it| has_runner && is_new(it));
         if let Some((name, secret)) = login.credentials {
             let name = crate::search::tenant_name(&name).expect("an owner has accepted it");
-            (self.tenant, self.parser) = (Some((name, secret)), Parser::logged_in());
+            if is_suspended {
+                self.suspended = Some(name);
+            } else {
+                (self.tenant, self.suspended, self.parser) =
+                    (Some((name, secret)), None, Parser::logged_in());
+            }
         }
         self.outbox.dialect = login.dialect.unwrap_or(self.outbox.dialect);
         self.profile.name = login.client_name.unwrap_or(self.profile.name.take());

@@ -36,6 +36,7 @@ mod outbox;
 mod parting;
 mod reading;
 mod subscribing;
+mod suspended;
 mod waiting;
 
 use std::collections::VecDeque;
@@ -108,6 +109,8 @@ pub struct Conversation {
     stage: Stage,
     /// With the secret that was last accepted.
     tenant: Option<(TenantName, bytes::Bytes)>,
+    /// In place of that, for a client that has logged in to a [`suspended`] tenant.
+    suspended: Option<TenantName>,
     profile: Profile,
     habits: Habits,
 
@@ -154,6 +157,7 @@ impl Conversation {
             clock: Clock::at(now),
             stage: Stage::Open,
             tenant: None,
+            suspended: None,
             profile: Profile::new(number as i64, now),
             habits: Habits::NONE,
             inbox: Inbox::default(),

@@ -1,0 +1,21 @@
+# B694: django-redis loses increments as a tenant's refusal ends
+
+## Found by
+
+The model that tested credentials, browsers and the API.
+
+## How it showed
+
+18 threads called `cache.incr` while their tenant was refused, since the ledger had gone back. The tenant was then reinstated. 2,129 calls returned, and the counter held 2,105.
+
+No increment was lost through moves, killed or paused owners, or a paused or killed ledger. Each of those was repeated for 30 s, under clients in RESP2 and RESP3 on all three hosts.
+One run with a `health_check_interval` of 1 ms did lose some, and its increments got the reply to a command of the handshake. By its source, redis-py can then send a `PING` while those replies are unread.
+That did not show with an interval of 1 s.
+
+## Cause
+
+The library logs in within the same call, and takes the login's `REFUSED` for an overflow, as in [B9](B9-django-redis-loses-increments.md). Its `GET` and `SET` succeed if the refusal has ended meanwhile.
+
+## Why it is open
+
+Either `LOADING` before that error or [B690's way](B690-a-resumption-lost-increments.md) would close it. Both would change the released reply by which a program learns at its login that its tenant is refused.
