@@ -11,7 +11,7 @@ import redis
 from botocore.config import Config
 from botocore.exceptions import BotoCoreError
 from fleet import Fleet, Tenant
-from raw import Error, Raw, Resp, encode
+from raw import Raw, Resp, encode
 from s3 import BUCKET, MIB, Store, refused
 
 BOTH_WAYS = pytest.mark.parametrize("relayed", [False, True])
@@ -21,7 +21,8 @@ NOPERM = "NOPERM this credential is read-only"
 def login(fleet: Fleet, tenant: Tenant, relayed: bool = False) -> str:
     """The first word of its error, or OK. A suspension shows at the request that follows it."""
     replies = Resp.stranger(fleet, tenant, relayed).many([("AUTH", tenant.name, tenant.secret), ["PING"]])
-    return next((it.split()[0] for it in replies if isinstance(it, Error)), str(replies[0]))
+    auth, ping = (str(it).split()[0] for it in replies)
+    return ping if (auth, ping) == ("OK", "SUSPENDED") else auth
 
 
 def failure(fleet: Fleet, *arguments: str) -> str:
