@@ -29,6 +29,7 @@ CI once got `TRYAGAIN the body could not be read` for a relayed write that had b
 The owner then sees a body that was cut off, and says so. Nothing was stored, but the manual promises `UNKNOWN`. A relay whose cutoff has passed now says that in place of the owner's 503 or a lost link's `TRYAGAIN`.
 
 The failed test passed 30 runs of 30 before the change. Forty held writes at once, of 20 to 137 kB, showed the message in 6 runs of 6 before it, and in none of 12 after.
+Since B661 a relay breaks such a body off itself, so that bug's test guards this too. With the substitution taken out it failed 10 runs of 10, with `TRYAGAIN` for 158 writes of 160.
 
 ## What remains
 
