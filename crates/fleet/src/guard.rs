@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use keelbox_machine::LIFELINE;
 use rustix::{
     event::{PollFd, PollFlags, poll},
@@ -19,6 +19,8 @@ use rustix::{
 };
 
 use crate::Cluster;
+
+const END_DEADLINE: Duration = Duration::from_secs(90);
 
 /// The flags of `keelbox dev`. `None` leaves the command's default.
 #[derive(Clone, Debug, Default)]
@@ -85,7 +87,9 @@ impl DevFleet {
     pub fn end(&self, name: &str, signal: Signal) -> Result<()> {
         let node = self.nodes.get(name).filter(|node| pidfd_send_signal(node, signal).is_ok());
         let node = node.with_context(|| format!("{name} is not running"))?;
-        retry_on_intr(|| poll(&mut [PollFd::new(node, PollFlags::IN)], None))?;
+        let limit = END_DEADLINE.try_into()?;
+        let ended = retry_on_intr(|| poll(&mut [PollFd::new(node, PollFlags::IN)], Some(&limit)))?;
+        ensure!(ended > 0, "{name} did not end within {END_DEADLINE:?}");
         Ok(())
     }
 }
