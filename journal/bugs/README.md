@@ -312,3 +312,4 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B691](B691-two-callers-got-one-credential.md) | Two callers were given one credential | fixed |
 | [B694](B694-a-refusals-end-loses-increments.md) | django-redis loses increments as a tenant's refusal ends | open |
 | [B710](B710-an-older-head-passed-for-a-change.md) | A tenant's change could take an older head for its result | fixed |
+| [B711](B711-a-long-secret-made-a-host-panic.md) | An order with a long secret made a host panic | fixed |

@@ -46,8 +46,15 @@ impl TenantKey {
 pub struct Secret(String);
 
 impl Secret {
+    const RANDOM_BYTES: usize = 20;
+
     pub fn generate(machine: &Machine) -> Self {
-        Self(hex::encode(machine.random::<20>()))
+        Self(hex::encode(machine.random::<{ Self::RANDOM_BYTES }>()))
+    }
+
+    /// Whether it has the form of a generated one.
+    pub fn is_well_formed(&self) -> bool {
+        hex::decode_to_slice(&self.0, &mut [0; Self::RANDOM_BYTES]).is_ok()
     }
 
     pub fn as_str(&self) -> &str {

@@ -126,6 +126,17 @@ fn hosts_and_replicas_hold_each_role_to_its_powers() {
 }
 
 #[test]
+fn a_host_takes_no_secret_that_is_too_long_for_a_fence_or_too_short_to_be_safe() {
+    play(mirrored(), |fleet, host| {
+        for length in [20_000, 41, 0, 40] {
+            let (label, secret) = ("app".parse().unwrap(), "a".repeat(length).into());
+            let order = amend(fleet, Change::AddCredential { label, is_read_only: false, secret });
+            assert_eq!(obeys(fleet, &fleet.credential(), host, order), length == 40, "{length}");
+        }
+    });
+}
+
+#[test]
 fn a_revocation_holds_on_open_links_and_on_a_host_that_is_cut_off_rewound_or_cloned() {
     play(Shape { groups: 2, ..mirrored() }, |fleet, owner| {
         let (first, deaf, ask) = (hand_over(fleet), fleet.hosts[2], secrets(fleet));

@@ -70,6 +70,9 @@ pub(super) async fn obey(
         Order::CreateOnce(creation, request) => create(&placer, &caller, &creation, Some(request)).await?,
         Order::Vacancy => return Ok(Outcome::Vacancy(placer.vacancy().await)),
         Order::Recall(asked) => return recall(enclave, &caller, asked).await,
+        Order::Amend { change: Change::AddCredential { secret, .. }, .. } if !secret.is_well_formed() => {
+            return Err(Error::Refused("that is not a secret such as Keelbox makes".into()));
+        }
         Order::Amend { name, generation, change, from_outside } => {
             if from_outside {
                 amend_from_outside(env, &name, generation, &change, asked_by).await?;
