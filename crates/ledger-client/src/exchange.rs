@@ -180,6 +180,15 @@ impl Exchange {
         self.follow_leader(now);
     }
 
+    /// More of a long message has come. The answers to probes wait behind it, so it counts as one.
+    pub fn hear_part(&mut self, member: usize, now: Instant) {
+        let Member { link: Some(link), missed } = &mut self.members[member] else { return };
+        (*missed, link.waiting_since) = (0, link.waiting_since.map(|_| now));
+        if self.leads(member) && self.awaits_leader() {
+            *self.shared.last_heard.lock() = Some(now);
+        }
+    }
+
     /// To be called every [`HEARTBEAT`].
     pub fn tick(&mut self, now: Instant) {
         self.idle_ticks = if self.is_idle() { self.idle_ticks.saturating_add(1) } else { 0 };

@@ -187,7 +187,9 @@ impl Driver<'_> {
 
     fn receive(&mut self, context: &mut Context, now: Instant) {
         for (member, link) in self.links.iter_mut().enumerate() {
+            let mut partial_bytes = link.partial_bytes();
             while let Some(event) = link.poll_event(context, now) {
+                partial_bytes = 0;
                 if let Event::Opened = event {
                     link.send(&ToReplica::Open { presence: self.around.config.presence.clone() });
                     self.decrees_told[member] = self.around.config.presence.as_ref().map(|_| 0);
@@ -204,6 +206,9 @@ impl Driver<'_> {
                     }
                 }
                 self.exchange.handle(member, event, now);
+            }
+            if link.partial_bytes() > partial_bytes {
+                self.exchange.hear_part(member, now);
             }
         }
     }

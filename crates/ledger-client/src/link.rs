@@ -88,6 +88,11 @@ impl<Out: Serialize, In: DeserializeOwned> ReplicaLink<Out, In> {
         Some(Event::Closed)
     }
 
+    /// How much has come of a message that is not yet whole.
+    pub fn partial_bytes(&self) -> usize {
+        if let State::Open(_, receiver) = &self.state { receiver.buffered_bytes() } else { 0 }
+    }
+
     /// Writes what has been sent, in one piece.
     pub fn poll_flush(&mut self, context: &mut Context) {
         if let State::Open(sender, _) = &mut self.state

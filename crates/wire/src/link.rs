@@ -190,7 +190,7 @@ impl<T: DeserializeOwned> Receiver<T> {
     }
 
     /// The bytes that have been read of messages that are yet to be returned.
-    pub(crate) fn buffered_bytes(&self) -> usize {
+    pub fn buffered_bytes(&self) -> usize {
         self.buffer.len()
     }
 

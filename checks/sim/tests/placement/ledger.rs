@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use keelbox_sim::{
-    Fleet, Request,
+    Fleet, Request, Shape,
     world::{EPOCH, Millis, Site},
 };
 
-use crate::{SECOND, generations, play_seed};
+use crate::{SECOND, generations, play_seed, zoned};
 
 const YEAR_SECONDS: i64 = 365 * 86_400;
 
@@ -57,6 +57,23 @@ fn a_leader_that_reaches_no_host_hands_over() {
             }
         });
     }
+}
+
+/// A host that starts asks for all its heads at once, and here they take a dozen round trips to arrive.
+#[test]
+fn a_leader_whose_long_answers_are_still_arriving_is_not_replaced() {
+    const TENANTS: usize = 600;
+    let mut fleet = Fleet::start(1, Shape { region: Default::default(), ..zoned(3, 3, TENANTS) });
+    fleet.world.net.steady();
+    fleet.replicas.iter().for_each(|&replica| fleet.world.net.set_distance(replica, 60));
+    let (hosts, first) = (fleet.hosts.clone(), leader(&mut fleet));
+    hosts.iter().for_each(|&host| fleet.world.kill(host));
+    hosts.iter().for_each(|&host| fleet.restart(host));
+    let began = fleet.world.now();
+    while fleet.world.now() < began + 8 * SECOND {
+        assert_eq!(leader(&mut fleet), first);
+    }
+    assert_eq!(fleet.ask_owner(TENANTS - 1, &[Request::Put(0)]), Ok(()));
 }
 
 #[test]
