@@ -21,5 +21,10 @@ Unknown. An owner reads a time that has passed, and only then pins its newest se
 | A failover gave a reply too many, so that each later one came early | No write may be answered in under a round trip | None was, in those runs |
 | A recovery dropped the last commit | Each point's version against its count of writes | They agreed, in 24 runs |
 | The machine's clock was set back, which the ledger follows at half speed | The wall clock against the monotonic one, during the first of those runs | No step was seen. This would fit, but nothing shows it |
+| A stale owner read a fresh time and pinned its older version | Reading | It signs only after the ledger has confirmed the pinned generation, by a question sent after the time was read |
+| Rounding, or the test's own times | Reading | The ledger rounds down, and the test times an acknowledgement after it has come. Both can only excuse a write |
+| A repeated write ran late, and set the count back | Reading | The next write's key would remain, and the test would have failed on a mixed state |
+
+The run was of `3ae72d3c`, which lacks the fixes of B590 and [B318](B318-a-pause-put-the-time-ahead.md). Neither explains it: B318 spoils one of a replica's samples, and in a group of three it takes two to move an estimate ahead.
 
 The test's message now has the whole point, its neighbours, and the times of the writes around it.
