@@ -249,7 +249,7 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B316](B316-usage-misses-a-size.md) | `usage` gave no size for a healthy tenant | fixed |
 | [B317](B317-restored-replica-was-not-synced.md) | A replica's restored disk was lost in the next power cut | fixed |
 | [B318](B318-a-pause-put-the-time-ahead.md) | A pause could put a lone replica's time ahead | fixed |
-| [B319](B319-a-relay-finds-the-heir-late.md) | A relay can reach a crowded host's heir late | open |
+| [B319](B319-a-relay-finds-the-heir-late.md) | A relay could reach a crowded host's heir after most idle tenants had been taken | fixed |
 | [B320](B320-emptied-witness-files-pass-for-whole.md) | A witness's files that have lost their ends pass for whole | fixed |
 | [B321](B321-locks-pass-the-gate.md) | A program's locks on the machine's files show before the gate | fixed |
 | [B322](B322-a-relay-bills-nothing-that-it-drops.md) | Bytes that a relay does not pass on are not billed | fixed |
@@ -296,7 +296,7 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B595](B595-an-old-owner-took-an-old-secret.md) | A cut-off owner took an old secret after a forced ledger had lost the rotation | fixed |
 | [B596](B596-a-run-forgot-a-signal.md) | A run that had been told to stop first said that its output was held | fixed |
 | [B597](B597-an-upload-timed-out-in-a-stop.md) | A large upload once timed out as a starved host stopped | open |
-| [B620](B620-a-simulated-cell-of-900-tenants.md) | A simulated cell of 900 tenants lost touch with a healthy ledger | open |
+| [B620](B620-a-simulated-cell-of-900-tenants.md) | A simulated cell of 900 tenants lost touch with a healthy ledger | fixed |
 | [B630](B630-an-idle-tenant-stayed-with-a-dead-clone.md) | An idle tenant stayed with a dead clone for minutes | fixed in part; the rest is a limit |
 | [B631](B631-audit-forgets-who-ordered-a-lost-change.md) | After a reinstatement, `audit` does not say who ordered the changes that the ledger had lost | a limit |
 | [B640](B640-the-first-group-held-revocations-up.md) | With the first group down, a healthy group's secrets could not be taken back | fixed |

@@ -41,6 +41,9 @@ const FEW_COPIES: usize = 512;
 const IDLE_AT_ONCE: (usize, usize) = (32, 256);
 /// One that takes longer than this gives its place to the next.
 const IDLE_TURN: Duration = Duration::from_secs(1);
+/// Idle tenants are left for this long once an owner is found lost. A waiting client has to be heard of, and after the
+/// fence its relay has to find the heir and dial it. One slow packet or sync would put that behind hundreds of idle tenants.
+const HEAD_START: Duration = Duration::from_millis(250);
 
 /// The idle tenants that something is under way for, and since when.
 #[derive(Default)]
@@ -79,6 +82,8 @@ struct Inquiry {
     due: Moment,
     answer: Option<(RunState, Moment)>,
     is_needed: bool,
+    /// When this host was first due to take one of the process's tenants.
+    lost_since: Option<Moment>,
 }
 
 #[derive(Default)]
@@ -121,6 +126,11 @@ impl Failover {
         if matches!(doubt, Doubt::Lost { .. }) { &mut self.idle_takeovers } else { &mut self.idle_reads }
     }
 
+    fn is_in_head_start(&self, held: &Held, now: Moment) -> bool {
+        let inquiry = self.inquiries.get(&(held.lineup.group, held.lineup.owner.run));
+        inquiry.and_then(|it| it.lost_since).is_some_and(|since| now - since < HEAD_START)
+    }
+
     fn doubt(&mut self, view: &View, held: &Held) -> Doubt {
         let (lineup, now) = (&held.lineup, view.now);
         if lineup.owner.run == view.me.run {
@@ -134,7 +144,7 @@ impl Failover {
         if !held.was_claimed && view.expects(&lineup.owner.host) || !case.is_suspicious() {
             return calm;
         }
-        let new = Inquiry { began: now, due: now, answer: None, is_needed: true };
+        let new = Inquiry { began: now, due: now, answer: None, is_needed: true, lost_since: None };
         let inquiry = self.inquiries.entry((lineup.group, lineup.owner.run)).or_insert(new);
         inquiry.is_needed = true;
         let lost = inquiry.answer.filter(|(_, at)| now - *at < FRESH).and_then(|(run, _)| {
@@ -147,6 +157,9 @@ impl Failover {
                 bar: cause == Cause::CutOffFromLedger && run.silence < view.liveness.timeout(),
             })
         });
+        if lost.is_some() {
+            inquiry.lost_since.get_or_insert(now);
+        }
         lost.filter(|_| !view.health.vitals.is_leaving).unwrap_or(if case.is_missed() {
             Doubt::Parted
         } else {
@@ -184,6 +197,9 @@ impl Planner {
         let turn = Case::new(view, &held.lineup).turn().filter(|_| matches!(doubt, Doubt::Lost { .. }));
         // An earlier holder needs about as long for its idle tenants as this host does for its own.
         if is_paced && turn > Some(0) && now - self.failover.took_idle < view.liveness.timeout() {
+            return;
+        }
+        if is_paced && turn.is_some() && self.failover.is_in_head_start(held, now) {
             return;
         }
         while (!is_paced || self.failover.window(doubt).has_room(&self.view))
