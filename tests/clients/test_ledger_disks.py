@@ -97,6 +97,8 @@ def test_a_lone_replica_exits_on_damage_and_changes_nothing(labs: Labs, damage: 
     path.write_bytes({"all zeros": bytes(len(log)), "empty": b""}.get(damage, bytes(log)))
     if damage == "missing":
         path.unlink()
+    # A replica that has run for a second has this scratch file, which every start removes.
+    (folder(lab, replica) / "probe.new").unlink(missing_ok=True)
     before = contents(folder(lab, replica))
 
     lab.start(replica)

@@ -2,7 +2,6 @@
 
 import json
 import os
-import signal
 from pathlib import Path
 from typing import Any
 
@@ -119,6 +118,6 @@ def test_a_long_read_is_not_confirmed_by_the_one_before_it(tmp_path: Path) -> No
     with running(tmp_path, "--hosts=1", "--tenants=1", "--ledger-replicas=1") as fleet:
         client, keys = Raw.logged_in(fleet, fleet.tenants[0]), range(100)
         assert client.call("MGET", *keys) == b"*100\r\n" + b"$-1\r\n" * 100
-        (replica,) = json.loads(Path(fleet.cluster_file).read_text())["ledger"]
-        replica["pid"].send_signal(signal.SIGKILL)
+        (replica,) = fleet.cluster["ledger"]
+        replica["pid"].kill()
         assert client.call("MGET", *keys).startswith(b"-TRYAGAIN")
