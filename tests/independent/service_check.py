@@ -72,7 +72,11 @@ class Access:
         """Why it must fail, if it must."""
         if event["sent"] > self.ends.done[event["label"]]:
             return "a revoked secret"
-        if any(start < event["sent"] and event["answered"] < end for start, end in self.certain):
+        # A suspended tenant's login passes, and the request after it must fail.
+        is_login = (event["subject"], event["kind"]) == ("connection", "open")
+        if not is_login and any(
+            start < event["sent"] and event["answered"] < end for start, end in self.certain
+        ):
             return "a suspended tenant"
         if event["read_only"] and event["kind"] == "write":
             return "a read-only secret"
@@ -329,7 +333,11 @@ def lies(events: list[Event], barred: dict[str, list[Event]]) -> Iterator[tuple[
     listing = last(message["tenant"], kind="credentials")
     yield "the list of credentials", listing, {"reply": []}
     yield "the list of credentials", listing, {"reply": [*listing["reply"], revocation["fields"]]}
-    rotated, deleted = (last("signed", kind=kind)["tenant"] for kind in ("rotate", "delete"))
+    # A changed secret shows only beside a second reply that has one.
+    told = Counter(it["tenant"] for it in of(events, kind="create", outcome="ok") if it["reply"]["secret"])
+    names = (it["tenant"] for it in of(events, kind="rotate", outcome="ok"))
+    *_, rotated = (name for name in names if name.startswith("signed") and told[name] > 1)
+    deleted = last("signed", kind="delete")["tenant"]
     first, *_, repeat = of(events, tenant=rotated, kind="create", outcome="ok")
     yield "one name gave two tenants", first, {"reply": {"secret": "another"}}
     yield "one name gave two tenants", first, {"by": "another"}
