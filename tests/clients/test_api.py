@@ -13,6 +13,7 @@ from pathlib import Path
 from typing import Any
 
 import openapi
+import pytest
 from api import Api, Reply, serving, token_of
 from fleet import Tenant
 from lab import Lab, Labs
@@ -257,3 +258,15 @@ def test_a_wrong_file_is_named(labs: Labs) -> None:
     }
     for files, cause in causes.items():
         assert cause in lab.operate("api", "serve", "--cert", files[0], "--key", files[1]).stderr
+
+
+@pytest.mark.bug("B695")
+def test_a_repeated_clone_is_found_after_its_source_is_deleted(labs: Labs) -> None:
+    lab = labs.start(hosts=1)
+    api, path, key = serve(lab), "/v1/tenants/t00000/clone", {"Idempotency-Key": "rename"}
+    made = checked(api, "POST", path, {"name": "copy"}, key).body
+    lab.admin("tenant", "delete", "t00000", "--yes")
+    assert made["secret"] and checked(api, "POST", path, {"name": "copy"}, key).body == made
+    again = lab.admin("tenant", "clone", "t00000", "--as=copy", "--idempotency-key=rename", "--json")
+    assert json.loads(again)["secret"] == made["secret"]
+    assert checked(api, "POST", path, {"name": "other"}, key).code == (404, "no_such_tenant")

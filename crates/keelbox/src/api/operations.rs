@@ -13,7 +13,7 @@ use super::{
     reply::{created, done, ok},
     router::{Call, Operation},
 };
-use crate::operate::{MACHINE, admin, status, upgrade};
+use crate::operate::{MACHINE, admin, recover::source_of_clone, status, upgrade};
 
 pub fn all() -> Vec<Operation> {
     vec![
@@ -68,7 +68,8 @@ async fn create(call: Call, _: Nothing, new: New) -> Result<Response> {
 }
 
 async fn clone(call: Call, Tenant { tenant }: Tenant, new: New) -> Result<Response> {
-    let new = new_tenant(new, &call, Some(call.admin.head(&tenant).await?));
+    let source = source_of_clone(&call.admin, &tenant, &new.name).await?;
+    let new = new_tenant(new, &call, Some(source));
     let supply = || call.admin.contents(&tenant).boxed();
     created(call.admin.create_from(Some(&supply), &mut Vec::new(), &new).await?)
 }

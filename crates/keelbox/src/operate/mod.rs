@@ -12,7 +12,7 @@ mod host;
 pub mod ledger;
 mod leftovers;
 mod moment;
-mod recover;
+pub mod recover;
 mod recover_all;
 mod reinstate;
 pub mod status;

@@ -115,8 +115,17 @@ pub fn choose<'a>(found: &'a Found, name: &TenantName, at: Option<u64>) -> Resul
 }
 
 pub async fn clone(admin: &Admin, Clone { name, idempotency_key, new }: &Clone) -> Result<()> {
-    new.make(admin, idempotency_key.clone(), &admin.head(name).await?, None, || admin.contents(name).boxed())
-        .await
+    let source = source_of_clone(admin, name, &new.name).await?;
+    new.make(admin, idempotency_key.clone(), &source, None, || admin.contents(name).boxed()).await
+}
+
+/// A repeat must find its clone even if the source has been deleted since.
+pub async fn source_of_clone(admin: &Admin, source: &TenantName, clone: &TenantName) -> Result<Head> {
+    let head = admin.last_head(source).await?;
+    if !head.is_deleted() || admin.any_head(clone).await?.is_some_and(|it| !it.is_deleted()) {
+        return Ok(head);
+    }
+    admin.head(source).await
 }
 
 impl New {
