@@ -310,6 +310,9 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B680](B680-a-revoked-host-was-missed.md) | `status` said `not hearing` of a revoked host | fixed |
 | [B690](B690-a-resumption-lost-increments.md) | django-redis lost increments as its tenant was resumed | fixed |
 | [B691](B691-two-callers-got-one-credential.md) | Two callers were given one credential | fixed |
+| [B692](B692-newcomers-closed-a-callers-connection.md) | Newcomers closed the API's connections that awaited their first reply | fixed |
+| [B693](B693-a-revoked-caller-kept-its-connections.md) | A revoked administrator kept its connections to the API | fixed |
 | [B694](B694-a-refusals-end-loses-increments.md) | django-redis loses increments as a tenant's refusal ends | open |
+| [B695](B695-a-repeated-clone-needed-its-source.md) | A repeated clone failed once its source was deleted | fixed |
 | [B710](B710-an-older-head-passed-for-a-change.md) | A tenant's change could take an older head for its result | fixed |
 | [B711](B711-a-long-secret-made-a-host-panic.md) | An order with a long secret made a host panic | fixed |

@@ -11,10 +11,11 @@ use hyper_util::{
     rt::{TokioIo, TokioTimer},
     service::TowerToHyperService,
 };
+use keelbox_admin::Admin;
 use keelbox_machine::Listener;
-use keelbox_wire::{Limits, accept_clients};
+use keelbox_wire::{Admission, Limits, accept_clients};
 use rustls::ServerConfig;
-use tokio::time::timeout;
+use tokio::{sync::SetOnce, time::timeout};
 use tokio_io_timeout::TimeoutWriter;
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
@@ -23,6 +24,24 @@ const MAX_HEADER_BYTES: usize = 16 << 10;
 /// The longest wait for a request's headers, and for a caller to take more of a reply. Balancers usually close an idle
 /// connection after a minute, and should be the first to.
 const IDLE_LIMIT: Duration = Duration::from_secs(90);
+
+/// A connection's place among those that the process takes.
+pub struct Seat {
+    admission: Admission,
+    holder: SetOnce<Arc<Admin>>,
+}
+
+impl Seat {
+    /// The connection is no longer closed to make room. It closes when the first caller that has taken it is revoked.
+    pub fn take(&self, caller: &Arc<Admin>) {
+        self.admission.authenticated();
+        let _ = self.holder.set(caller.clone());
+    }
+
+    async fn forfeited(&self) {
+        self.holder.wait().await.dismissed().await;
+    }
+}
 
 /// Serves until `stop`, and then gives the requests under way `patience` to finish.
 pub async fn serve<T>(
@@ -36,9 +55,10 @@ pub async fn serve<T>(
     let shared = (connections.clone(), stopping.clone(), TowerToHyperService::new(router));
     let limits = Limits { connections: MAX_CONNECTIONS, ..Limits::default() };
     let accepting = accept_clients(listener, tls, limits, move |stream, admission| {
-        let ((connections, stopping, router), admission) = (shared.clone(), Arc::new(admission));
+        let seat = Arc::new(Seat { admission, holder: SetOnce::new() });
+        let ((connections, stopping, router), offered) = (shared.clone(), seat.clone());
         let service = service_fn(move |mut request: Request<_>| {
-            request.extensions_mut().insert(admission.clone());
+            request.extensions_mut().insert(offered.clone());
             router.call(request)
         });
         let mut stream = TimeoutWriter::new(stream);
@@ -48,10 +68,14 @@ pub async fn serve<T>(
         let connection = http.serve_connection(TokioIo::new(Box::pin(stream)), service);
         connections.track_future(async move {
             let mut connection = pin!(connection);
-            if stopping.run_until_cancelled(connection.as_mut()).await.is_none() {
-                connection.as_mut().graceful_shutdown();
-                let _ = connection.await;
+            tokio::select! {
+                biased;
+                _ = connection.as_mut() => return,
+                () = stopping.cancelled() => {}
+                () = seat.forfeited() => {}
             }
+            connection.as_mut().graceful_shutdown();
+            let _ = connection.await;
         })
     });
     let cause = tokio::select! {

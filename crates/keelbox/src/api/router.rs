@@ -13,7 +13,6 @@ use axum::{
 use keelbox_admin::{Admin, Code, IdempotencyKey};
 use keelbox_api::{BadRequest, fields::Fields, input};
 use keelbox_fleet::Access;
-use keelbox_wire::Admission;
 use serde::de::DeserializeOwned;
 use tokio::{
     sync::{Semaphore, SemaphorePermit},
@@ -23,6 +22,7 @@ use tokio_util::task::LocalPoolHandle;
 
 use super::{
     callers::{self, Callers},
+    listener::Seat,
     operations, reply,
 };
 use crate::operate::usage::SeenFile;
@@ -119,15 +119,13 @@ where
     let key = input::idempotency_key(&parts.headers, F::TAKES_KEY)?;
     let place = service.operations.clone().try_acquire_owned().ok().context(too_busy())?;
     let call = Call { admin: service.callers.connect(&credential)?, key, service: service.clone() };
+    // Before the operation, whose reply may hold a secret that is given only once.
+    parts.extensions.get::<Arc<Seat>>().expect("every request has one").take(&call.admin);
     let operation = async move || {
         let (_place, admin, mut outcome) = (place, call.admin.clone(), run(call, path, fields).await);
         // A look at the fleet succeeds even if every node refuses it, and an operator may revoke itself.
         if admin.is_revoked_credential() && (outcome.is_err() || parts.method.is_safe()) {
             outcome = Err(callers::revoked());
-        }
-        // Only now is the credential known not to be revoked.
-        if let (Ok(_), Some(admission)) = (&outcome, parts.extensions.get::<Arc<Admission>>()) {
-            admission.authenticated();
         }
         let error = outcome.as_ref().err().map(|error| format!("{error:#}"));
         let response = outcome.unwrap_or_else(|error| reply::failed(&error));
