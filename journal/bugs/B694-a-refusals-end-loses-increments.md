@@ -18,4 +18,7 @@ The library logs in within the same call, and takes the login's `REFUSED` for an
 
 ## Why it is open
 
-Either `LOADING` before that error or [B690's way](B690-a-resumption-lost-increments.md) would close it. Both would change the released reply by which a program learns at its login that its tenant is refused.
+`LOADING` before that error would close it, but would change a released reply for every client.
+
+[B690's way](B690-a-resumption-lost-increments.md) lets a good secret log in, and refuses the next request. A refused tenant has no generation that could check the secret.
+If the ledger has gone back, its head may even grant a secret that has been revoked. So such a login could say `OK` to a wrong secret.
