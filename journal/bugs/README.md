@@ -307,6 +307,8 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B660](B660-a-late-piece-outlived-a-failed-restore.md) | A failed restore left a part of its copy on a mirror | fixed |
 | [B661](B661-a-large-half-closed-write-begins-late.md) | A large S3 write began over a second after its client had closed | fixed in part; the rest is a limit |
 | [B662](B662-logins-timed-out-beside-a-flood.md) | A neighbour's logins timed out beside a flood | open |
+| [B670](B670-a-crowd-went-to-one-host.md) | A crowd of sign-ups went mostly to one host | fixed |
+| [B671](B671-tests-killed-reused-ids.md) | The tests killed strangers that had got their nodes' process ids | fixed |
 | [B680](B680-a-revoked-host-was-missed.md) | `status` said `not hearing` of a revoked host | fixed |
 | [B690](B690-a-resumption-lost-increments.md) | django-redis lost increments as its tenant was resumed | fixed |
 | [B691](B691-two-callers-got-one-credential.md) | Two callers were given one credential | fixed |

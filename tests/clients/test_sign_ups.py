@@ -12,6 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from typing import Any
 
+import pytest
 from api import Api, Reply
 from fleet import Tenant
 from lab import Labs
@@ -80,6 +81,7 @@ def test_of_requests_that_race_those_with_the_winning_key_share_a_tenant(labs: L
         assert lab.insist(Tenant(name, secret, "host-0"), "INCR", "count") == 1
 
 
+@pytest.mark.bug("B670")
 def test_a_crowd_is_spread_over_the_hosts(labs: Labs) -> None:
     api = serve(labs.start(tenants=0, rtt="30ms"))
     with ThreadPoolExecutor(60) as pool:
