@@ -106,3 +106,7 @@ The two builds ran side by side on a busy machine, once, so only processor time 
 **The fleet was not run again,** so what this gains there is not known. The spikes were about 15 of its 300 seconds, and the median second's p99 was 130, so it does not mend the miss.
 
 No run of 10 to 30 s could have shown this, and nearly all timings were that short. The ten minutes of a full cell had cores to spare.
+
+## The fleet again
+
+The lost connections showed only on the whole fleet, on its five most starved machines. Do they go once the upkeep is spread, and what is the p99 over five minutes then? Only the same 102 machines' worth can say.
