@@ -309,6 +309,7 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B662](B662-logins-timed-out-beside-a-flood.md) | A neighbour's logins timed out beside a flood | open |
 | [B670](B670-a-crowd-went-to-one-host.md) | A crowd of sign-ups went mostly to one host | fixed |
 | [B671](B671-tests-killed-reused-ids.md) | The tests killed strangers that had got their nodes' process ids | fixed |
+| [B672](B672-a-cut-caught-a-move.md) | The independent check expected service from a tenant that was caught in a move | fixed |
 | [B680](B680-a-revoked-host-was-missed.md) | `status` said `not hearing` of a revoked host | fixed |
 | [B690](B690-a-resumption-lost-increments.md) | django-redis lost increments as its tenant was resumed | fixed |
 | [B691](B691-two-callers-got-one-credential.md) | Two callers were given one credential | fixed |
