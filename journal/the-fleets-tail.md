@@ -103,10 +103,30 @@ A tail was folded once it was a minute old. All of a host's tenants got their fi
 | **Give each region its own age, from 40 to 80 s** | Kept. The mean is still a minute. It comes from the number of regions that were open before it, so it needs no randomness |
 
 The two builds ran side by side on a busy machine, once, so only processor time counts. Three hosts took 2.4 cores in that second before, against 1.2 in the median second. After the change they took 1.1 then, and at most 1.6 in any second from 35 to 83.
-**The fleet was not run again,** so what this gains there is not known. The spikes were about 15 of its 300 seconds, and the median second's p99 was 130, so it does not mend the miss.
+On the fleet the spikes were about 15 of 300 seconds, and the median second's p99 was 130, so this could not have mended that run's miss.
 
 No run of 10 to 30 s could have shown this, and nearly all timings were that short. The ten minutes of a full cell had cores to spare.
 
 ## The fleet again
 
-The lost connections showed only on the whole fleet, on its five most starved machines. Do they go once the upkeep is spread, and what is the p99 over five minutes then? Only the same 102 machines' worth can say.
+The lost connections showed only on the whole fleet, on its five most starved machines. Do they go once the upkeep is spread, and what is the p99 over five minutes then? Only a fleet of the same size can say.
+
+It had 102 new machines, with the same sizes and load. This was their only run, and none was picked for being quiet.
+
+| Build | s | p50 | p99 | p99.9 | A bare echo's p50 | Its p99 | Stolen from a host's machine, cores | A host's µs | Failed |
+|---|---|---|---|---|---|---|---|---|---|
+| `644fe1e1` | 300 | 36.2 | **59.2** | 94.7 | 30.8 | 39.4 | 0.34 | 491 | 0 |
+
+None of 219 million answers was wrong, and the longest write took 1.0 s. A replica took 0.72 cores. The spikes at each minute are gone: the worst seconds were 82 to 86 and from 283 on, with a p99 of up to 115. The median second had 58.
+
+**The aim, here 49.4 ms, is missed by 10.** The fall from 137 is not the code's gain, since these machines lost about a third as much time. For the same reason, the run does not prove that badly starved machines now keep their connections.
+The tail still follows stolen time:
+
+| A machine's place by p99 | Its p99 | Stolen, cores |
+|---|---|---|
+| Best | 43 | 0.10 |
+| Middle | 53 | 0.30 |
+| Third worst | 78 | 0.66 |
+| Worst | 143 | 1.41 |
+
+On average a write waited 1.6 ms for its tick and 33.7 for the ledger, of which a witness held it for 2.0. That leaves 2.3 ms of its 37.6 for the load generator, the connection and sealing.
