@@ -27,6 +27,10 @@ def wait_for_replicas(lab: Lab) -> None:
     eventually("every replica votes", are_well)
 
 
+def applied_indexes(lab: Lab) -> list[float]:
+    return [lab.metric(it, "keelbox_ledger_applied_index") for it in lab.replicas]
+
+
 def save(lab: Lab, name: str) -> None:
     """Kills the replicas, and copies their disks."""
     lab.kill(*lab.replicas)
@@ -54,6 +58,7 @@ def test_one_disk_from_a_rewind_is_set_aside(labs: Labs, restarts: int, at_once:
     start_on(lab, **dict.fromkeys(lab.replicas, "copy"))
     late = lab.new_tenant()
     assert [lab.insist(it, "SET", "k", "new") for it in (tenant, late)] == ["OK", "OK"]
+    newest = max(applied_indexes(lab))
     save(lab, "newest")
 
     start_on(lab, **dict.fromkeys(lab.replicas, "copy"))
@@ -73,6 +78,8 @@ def test_one_disk_from_a_rewind_is_set_aside(labs: Labs, restarts: int, at_once:
     assert contents(aside)["snapshot"] == contents(incident)["snapshot"]
     for name, log in contents(aside).items():
         assert not name.startswith("log") or contents(incident)[name].rstrip(b"\0") == log.rstrip(b"\0")
+    # A replica votes once it has the log, and applies that only when it has heard what is committed.
+    eventually("each has applied the log", lambda: min(applied_indexes(lab)) >= newest)
     assert [lab.metric(it, "keelbox_ledger_chains") for it in lab.replicas] == [2, 2, 2]
     for replica in lab.replicas:
         lab.kill(replica)
