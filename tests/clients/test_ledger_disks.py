@@ -58,6 +58,7 @@ def test_one_disk_from_a_rewind_is_set_aside(labs: Labs, restarts: int, at_once:
     start_on(lab, **dict.fromkeys(lab.replicas, "copy"))
     late = lab.new_tenant()
     assert [lab.insist(it, "SET", "k", "new") for it in (tenant, late)] == ["OK", "OK"]
+    eventually("its metrics are up to date", lambda: lab.metric(odd, "keelbox_ledger_chains") == 2)
     newest = max(applied_indexes(lab))
     save(lab, "newest")
 
