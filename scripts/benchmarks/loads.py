@@ -82,9 +82,9 @@ def measure(label: str, fleet: Fleet, seconds: int, *flags: str, one_host: bool 
     }
 
 
-def at_peak(*flags: str, sync_ms: int = 0) -> Case:
+def at_peak(*flags: str, shim: tuple[str, ...] = ()) -> Case:
     def case(options: Options) -> Figures:
-        with fresh(options, shape(3, 3), sync_ms) as fleet:
+        with fresh(options, shape(3, 3), shim) as fleet:
             return measure("", fleet, options.seconds, "--rate", "1200", "--threads", "2", *flags)
 
     return case
@@ -256,7 +256,9 @@ def s3(case: str, options: Options) -> Figures:
 CASES: dict[str, Case] = {
     "peak": at_peak("--reads", "0.5"),
     "mix": at_peak(*MIX),
-    "slow-disk": at_peak("--reads", "0.5", sync_ms=2),
+    "slow-disk": at_peak("--reads", "0.5", shim=("slow_sync", "-DSYNC_NANOSECONDS=2000000")),
+    "lifetimes": at_peak(*RECORDS),
+    "stalling-disks": at_peak(*RECORDS, shim=("stalling_sync",)),
     "relayed": at_peak(*RECORDS, "--relay"),
     "many-hosts": many_hosts,
     "small-hosts": small_hosts,

@@ -190,16 +190,20 @@ def shape(hosts: int, copies: int, tenants: int | None = None, rtt_ms: int = LED
 
 
 @contextmanager
-def fresh(options: Options, flags: list[str], sync_ms: int = 0, disks: Sequence[str] = ()) -> Iterator[Fleet]:
-    """The first hosts keep their data under `disks` or --disks, one each, and all else is under --dir."""
+def fresh(
+    options: Options, flags: list[str], shim: Sequence[str] = (), disks: Sequence[str] = ()
+) -> Iterator[Fleet]:
+    """The first hosts keep their data under `disks` or --disks, one each, and all else is under --dir.
+
+    `shim` is the name of a library for every node to preload, and then its compiler's flags.
+    """
     with ExitStack() as ending:
-        folder, shim = Path(ending.enter_context(tempfile.TemporaryDirectory(dir=options.dir))), ""
+        folder = Path(ending.enter_context(tempfile.TemporaryDirectory(dir=options.dir)))
         for number, disk in enumerate(disks or options.disks):
             own = ending.enter_context(tempfile.TemporaryDirectory(dir=disk))
             (folder / f"host-{number}").symlink_to(os.path.abspath(own))
-        if sync_ms:
-            shim = build_shim("slow_sync", folder, f"-DSYNC_NANOSECONDS={sync_ms * 1_000_000}")
-        ending.enter_context(launcher.running(folder, *flags, program=Path(options.keelbox), preload=shim))
+        preload = build_shim(shim[0], folder, *shim[1:]) if shim else ""
+        ending.enter_context(launcher.running(folder, *flags, program=Path(options.keelbox), preload=preload))
         yield Fleet(folder, options, ending)
     # The next case must not wait for this one's deleted files.
     os.sync()
