@@ -14,6 +14,8 @@ class Proxy:
         self.connections = 0
         self.flowing = threading.Event()
         self.flowing.set()
+        self.replying = threading.Event()
+        self.replying.set()
         self._ends: list[socket.socket] = []
         self._stranded: list[socket.socket] = []
         self._listener = socket.create_server(("127.0.0.1", 0))
@@ -44,6 +46,8 @@ class Proxy:
                 if not (data := source.recv(max(1400, rate // 200) if rate else 1 << 16)):
                     return None if sink in self._stranded else sink.shutdown(socket.SHUT_WR)
                 self.flowing.wait()
+                if not is_up:
+                    self.replying.wait()
                 sink.sendall(data)
                 if rate:
                     time.sleep(len(data) / rate)
@@ -64,6 +68,7 @@ class Proxy:
         self._listener.close()
         self.break_connections()
         self.flowing.set()
+        self.replying.set()
 
 
 def _end(*ends: socket.socket) -> None:

@@ -2,12 +2,15 @@
 
 import json
 import shutil
+import signal
 import subprocess
 from pathlib import Path
 from typing import Any
 
+import pytest
 from fleet import KEELBOX, running
 from lab import Lab, Labs
+from waiting import eventually
 
 LOOK = ["status", "usage", "tenant list", "tenant show t00000", "audit t00000", "admin list"]
 PROVISION = [
@@ -133,6 +136,21 @@ def test_what_an_operator_has_issued_stays_unless_it_is_revoked_too(labs: Labs) 
     first.json("admin revoke ops --with-issued")
     assert first.active() == ["admin"]
     assert {it.refusal("usage") for it in (ops, deputy, viewer)} == {"forbidden"}
+
+
+@pytest.mark.bug("B735")
+def test_a_command_that_is_revoked_amid_its_changes_does_not_say_that_it_was_forbidden(labs: Labs) -> None:
+    lab = labs.start(hosts=1)
+    first, line = first_of(lab), "tenant create-many 5000 --out many.json"
+    leaver = first.issue("leaver", "operator")
+    words = [str(KEELBOX), "--config", str(leaver.config), *line.split(), "--json"]
+    command = lab.spawn(*words, cwd=leaver.config.parent, stdout=subprocess.PIPE)
+    eventually("a tenant is created", lambda: first.run("audit t00001").returncode == 0)
+    command.send_signal(signal.SIGSTOP)
+    first.json("admin revoke leaver")
+    command.send_signal(signal.SIGCONT)
+    assert json.loads(command.communicate(timeout=120)[0])["error"]["code"] == "unavailable"
+    assert leaver.refusal(line) == "forbidden"
 
 
 def test_issue_is_safe_to_repeat_and_replaces_no_key(labs: Labs) -> None:

@@ -209,6 +209,24 @@ def test_a_caller_has_its_own_role_and_name_until_it_is_revoked(labs: Labs) -> N
     assert api.process.wait(60) == 1
 
 
+@pytest.mark.bug("B735")
+def test_a_caller_that_is_revoked_amid_its_change_is_not_told_that_it_was_forbidden(labs: Labs) -> None:
+    lab = labs.start(hosts=1)
+    proxy, path = lab.proxy(lab.address("host-0", "peers")), "/v1/tenants/t00000"
+    api = serve(lab, "--timeout=10m", "--via=host-0={}:{}".format(*proxy.address))
+    lab.admin("admin", "issue", "leaver", "--role=operator", f"--out={lab.folder}/leaver.toml")
+    leaver = dataclasses.replace(api, token=token_of(lab.program, lab.folder / "leaver.toml"))
+    assert checked(leaver, "POST", f"{path}/resume").status == 204
+    proxy.replying.clear()
+    with ThreadPoolExecutor() as pool:
+        rotation = pool.submit(checked, leaver, "POST", f"{path}/rotate-secret")
+        eventually("the rotation is in the chain", lambda: "leaver rotated" in lab.admin("audit", "t00000"))
+        lab.admin("admin", "revoke", "leaver")
+        proxy.break_connections()
+        assert rotation.result().code == (503, "unavailable")
+    assert checked(leaver, "POST", f"{path}/rotate-secret").code == (401, "forbidden")
+
+
 def test_idle_strangers_make_room_for_callers(labs: Labs) -> None:
     api = serve(labs.start(hosts=1))
     ip, port = api.address.split(":")

@@ -257,13 +257,20 @@ def check_audit(lawful: list[Event], audit: Event) -> Findings:
     for order in (it for it in lawful if it["kind"] in AUDITED):
         kind, fields = order["kind"], order["fields"]
         change = entry(order["by"], AUDITED[kind], fields.get("label", fields.get("quota_bytes")))
-        possible.add(change)
+        if order.get("code") != "forbidden":
+            possible.add(change)
         # Several administrators suspend and resume this tenant at once, so one may find it done already.
         may_be_idle = order["tenant"].startswith("ordered") and may_find_it_done(order, lawful)
         is_lost = order["tenant"].startswith(REWOUND) and kind in ("suspend", "revoke") and is_reinstated
         if order["outcome"] == "ok" and order["answered"] < audit["sent"] and not (may_be_idle or is_lost):
             result = order["reply"]["secret"] if kind == "rotate" else fields.get("quota_bytes")
             due[result or order["sent"]].append(change)
+            if kind == "rotate":
+                due[result] += [
+                    entry(it["by"], AUDITED[kind], None)
+                    for it in of(lawful, kind=kind, outcome="maybe")
+                    if it["sent"] < order["answered"] and order["sent"] < it["answered"]
+                ]
     wrong: list[object] = [*(named.keys() - possible)]
     wrong += {it["by"] for it in audit["reply"]["changes"]} - {it["by"] for it in lawful}
     for changes in sorted(due.values(), key=len):
@@ -352,6 +359,8 @@ def lies(events: list[Event], barred: dict[str, list[Event]]) -> Iterator[tuple[
     yield "the bad field was not named", bad, {"reply": {"error": {"field": "body"}}}
     yield "a secret was shown", last("ordered", role="viewer", kind="show"), {"reply": first["reply"]}
     yield "the audit does not say", last("ordered", kind="add"), {"by": "another"}
+    denial = {"outcome": "no", "code": "forbidden"}
+    yield "the audit does not say", last("ordered", kind="create"), denial
     audit, listing = last("ordered", kind="audit"), last("", kind="tenants")
     yield (
         "the audit does not say",

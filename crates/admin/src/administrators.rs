@@ -92,6 +92,7 @@ impl Admin {
         let (nodes, mut roster) = (self.nodes().await, self.roster().await?);
         let decree = act.map(|act| Decree::sign(&self.identity, act)).transpose()?;
         decree.iter().try_for_each(|decree| roster.enact(decree)).map_err(coded)?;
+        self.note_change();
         let logged = self.log_everywhere(decree).await;
         // An operator that revokes itself is cut off before the answer. The other groups then fetch the decree themselves.
         let resigns = roster.has_revoked(&self.identity.peer.name, Digest::of(&self.identity.certificate));

@@ -114,6 +114,7 @@ impl Admin {
         while self.other_hosts(host).await?.0 == 0 {
             deadline.retry_after("no other host is running that could take its tenants").await?;
         }
+        self.note_change();
         self.of_ledger(self.ledger.set_draining(host, true)).await??;
         let (mut before, mut since, mut missed_since) = (None, Instant::now(), BTreeMap::new());
         loop {
@@ -145,6 +146,7 @@ impl Admin {
         self.require(Power::Operate)?;
         self.place_of(host).await?;
         ensure!(!self.is_revoked(host), Code::Refused.saying(format!("{host} is revoked for good")));
+        self.note_change();
         Ok(self.of_ledger(self.ledger.set_draining(host, false)).await??)
     }
 

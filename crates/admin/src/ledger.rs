@@ -70,6 +70,7 @@ impl Admin {
             );
             // An order dies with the starts that it names, so it is given for as long as any replica waits.
             if !lost.is_empty() && silent(&status).is_none() {
+                self.note_change();
                 self.ledger.order(&status, Waiver::Force).await?;
             }
             // Replicas with no history start again to obey, and then wait for a member that had been given up.
@@ -77,6 +78,7 @@ impl Admin {
             let awaited: Members =
                 (status.to_give_up() & shown.absent()).iter().filter(was_given_up).collect();
             if !awaited.is_empty() {
+                self.note_change();
                 self.ledger.order(&status, Waiver::GiveUp(awaited)).await?;
             }
             deadline.retry_after(why_waiting(&status)).await?;
@@ -104,6 +106,7 @@ impl Admin {
             );
             // An order dies with the starts that it names, and obeying it makes some of them start again.
             if !absent.is_empty() {
+                self.note_change();
                 self.ledger.order(&status, Waiver::GiveUp(absent)).await?;
             }
             let others = status.to_give_up() - absent;

@@ -13,6 +13,7 @@ pub mod certificate;
 mod code;
 mod create;
 pub mod diagnosis;
+mod doubt;
 mod grants;
 mod hosts;
 pub mod ledger;
@@ -32,6 +33,7 @@ pub mod usage;
 use std::{
     collections::{BTreeMap, BTreeSet},
     pin::pin,
+    sync::{Arc, atomic::AtomicU64},
     time::Duration,
 };
 
@@ -39,6 +41,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 pub use archiving::ArchiveLink;
 pub use code::{Code, Coded};
 pub use create::{Created, DEFAULT_QUOTA_BYTES, IdempotencyKey, NewTenant, Offers};
+pub use doubt::Doubt;
 use futures::{Stream, StreamExt, TryStreamExt, future::try_join_all, stream};
 pub use grants::{Issued, Listed};
 pub use hosts::Remaining;
@@ -110,6 +113,7 @@ pub struct Admin {
     takes_lost_names: bool,
     patience: Duration,
     links: Mutex<BTreeMap<Place, OrderLink>>,
+    changes_sent: Arc<AtomicU64>,
 }
 
 type OrderLink = rpc::Client<Order, Result<Outcome, Error>>;
@@ -188,6 +192,7 @@ impl Admin {
             takes_lost_names: false,
             patience,
             links: Mutex::default(),
+            changes_sent: Arc::default(),
         })
     }
 
@@ -300,6 +305,18 @@ impl Admin {
     }
 
     async fn order(&self, place: &Place, order: Order, deadline: Duration) -> Result<Outcome, Failure> {
+        if matches!(
+            order,
+            Order::Create(_)
+                | Order::CreateOnce(..)
+                | Order::Amend { .. }
+                | Order::MoveHere(..)
+                | Order::Reinstate(_)
+                | Order::ReinstateWithout(..)
+                | Order::Discard(_)
+        ) {
+            self.note_change();
+        }
         let dial = || rpc::Client::new(&self.node, &place.address, &place.peer(), ORDERS_SERVICE);
         let call = self.links.lock().entry(place.clone()).or_insert_with(dial).call(order, deadline);
         let reply = call.await.map_err(|error| Failure::Silent(place.host.clone(), error))?;

@@ -77,6 +77,7 @@ impl Admin {
         let Contents { source, bytes, chunks } = supply().await.context(Unusable)?;
         let link = self.node.connect(&place.address, &place.peer(), RECOVER_SERVICE).await;
         let link = link.with_context(|| format!("{} does not answer", place.host))?;
+        self.note_change();
         let (mut orders, mut replies) = link.split::<RestoreOrder, Result<(), Error>>();
         let judge = |reply| match reply {
             Ok(Ok(Ok(()))) => Ok(()),

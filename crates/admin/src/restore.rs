@@ -125,6 +125,7 @@ impl Admin {
         let link = link.with_context(|| {
             Code::Unavailable.saying(format!("{} does not answer; name another host with --on", place.host))
         })?;
+        self.note_change();
         let (mut orders, mut replies) = link.split::<RestoreOrder, Result<(), Error>>();
         let mut reply = async |within| match timeout(within, replies.recv()).await {
             Ok(Ok(Err(Error::WrongSecret))) => bail!(Code::Forbidden.saying(

@@ -47,6 +47,7 @@ impl Admin {
         );
         let (order, deadline) = (Revocation::sign(&self.identity, host.clone())?, self.deadline());
         if force || is_revoked {
+            self.note_change();
             return Ok(self.of_ledger(self.ledger.revoke(&order)).await??);
         }
         loop {
@@ -68,6 +69,7 @@ impl Admin {
                 self.require_copy(head, &others, host, |bytes| note(0, bytes)).await.map(|()| note(1, 0))
             }));
             stream::iter(checks).buffer_unordered(INSPECTIONS_AT_ONCE).try_collect::<()>().await?;
+            self.note_change();
             if self.of_ledger(self.ledger.revoke_after(&order, revoked)).await?? {
                 return Ok(());
             }
@@ -80,6 +82,7 @@ impl Admin {
     pub(crate) async fn sign_old_revocations(&self) -> Result<()> {
         let revoked = self.ledger.revoked().borrow().clone();
         for host in revoked {
+            self.note_change();
             self.of_ledger(self.ledger.revoke(&Revocation::sign(&self.identity, host)?)).await??;
         }
         Ok(())

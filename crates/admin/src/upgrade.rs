@@ -142,6 +142,7 @@ impl Admin {
             )));
         }
         self.sign_old_revocations().await?;
+        self.note_change();
         self.of_ledger(self.ledger.raise_level(level)).await??;
         let deadline = self.deadline();
         loop {

@@ -73,6 +73,7 @@ impl Admin {
             expires: facts.iter().map(|it| it.expires).min().unwrap_or(0),
             chain,
         };
+        self.note_change();
         let after = self.order_of_all(CertificateOrder::Install(public.clone())).await?;
         ensure!(
             after.newest().public == public,

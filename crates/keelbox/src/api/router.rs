@@ -122,10 +122,11 @@ where
     // Before the operation, whose reply may hold a secret that is given only once.
     parts.extensions.get::<Arc<Seat>>().expect("every request has one").take(&call.admin);
     let operation = async move || {
+        let doubt = call.admin.doubt();
         let (_place, admin, mut outcome) = (place, call.admin.clone(), run(call, path, fields).await);
         // A look at the fleet succeeds even if every node refuses it, and an operator may revoke itself.
         if admin.is_revoked_credential() && (outcome.is_err() || parts.method.is_safe()) {
-            outcome = Err(callers::revoked());
+            outcome = Err(doubt.error().unwrap_or_else(callers::revoked));
         }
         let error = outcome.as_ref().err().map(|error| format!("{error:#}"));
         let response = outcome.unwrap_or_else(|error| reply::failed(&error));

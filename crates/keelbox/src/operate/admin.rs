@@ -127,7 +127,9 @@ async fn issue(fleet: &Fleet, access: Access, peer: Peer, out: &Path, by_authori
     let issued = access.with_credential(earlier.unwrap_or(fresh));
     let admin = super::connect(if by_authority { &issued } else { &access }, fleet.timeout)?;
     issued.write(out)?;
+    let doubt = admin.doubt();
     if let Err(error) = admin.issue(&issued.credential).await {
+        let error = doubt.error().unwrap_or(error);
         if is_new && Code::of(&error) != Code::Unavailable {
             fs::remove_file(out)?;
         }

@@ -25,11 +25,12 @@ use std::{collections::BTreeMap, path::PathBuf, process::ExitCode, sync::LazyLoc
 
 use anyhow::{Context, Result, anyhow, ensure};
 use futures::FutureExt;
-use keelbox_admin::{Admin, Code, Place};
+use keelbox_admin::{Admin, Code, Doubt, Place};
 use keelbox_fleet::{Access, FleetFolder, Node, port};
 use keelbox_machine::Machine;
 use keelbox_node::{parse_size, process};
 use keelbox_seal::{Identity, Power, Role};
+use parking_lot::Mutex;
 use tokio::sync::SetOnce;
 
 /// Much more would overflow the clock.
@@ -39,6 +40,8 @@ const MOST_PATIENCE: Duration = Duration::from_secs(100 * 365 * 86_400);
 pub static MACHINE: LazyLock<Machine> = LazyLock::new(Machine::os);
 /// Set once the command's credential is known to be revoked.
 static DISMISSED: SetOnce<String> = SetOnce::const_new();
+/// One for each of the command's connections.
+static DOUBTS: Mutex<Vec<Doubt>> = Mutex::new(Vec::new());
 
 #[derive(clap::Args)]
 pub struct Fleet {
@@ -113,10 +116,12 @@ fn block_on(threads: usize, command: impl Future<Output = Result<ExitCode>>) -> 
             ended = command => ended,
         }
     })
+    .map_err(|error| DOUBTS.lock().iter().find_map(Doubt::error).unwrap_or(error))
 }
 
 pub fn connect(access: &Access, patience: Duration) -> Result<Admin> {
     connect_as(&access.credential, access, BTreeMap::new(), patience)
+        .inspect(|admin| DOUBTS.lock().push(admin.doubt()))
 }
 
 pub fn connect_as(
