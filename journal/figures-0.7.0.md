@@ -1,9 +1,9 @@
 # Quiet timings on the way to 0.7.0
 
-Every table is for commit `db679cc8`, and 0.5.0 is `f171d34`. Both were release builds, run in turn under the newer `scripts/bench`. The virtual machine had 32 AMD EPYC cores and ran nothing else,
+A table is for commit `db679cc8` unless its heading names another, and 0.5.0 is `f171d34`. All were release builds, run in turn under the newer `scripts/bench`. The virtual machine had 32 AMD EPYC cores and ran nothing else,
 but other virtual machines shared its processor. Each cell has three runs in their order. No answer was wrong.
 
-Later commits have not been timed here. One of them, `cf0fea10`, changes when tenants fold their tails.
+The two later commits include `cf0fea10`, which changes when tenants fold their tails.
 
 ## The main job
 
@@ -104,4 +104,39 @@ In these three runs the machine waited 7, 14 and **344** core-seconds for its pr
 
 The third run of `million-killed` has no result. It was stopped after 122 s, when the time on the machine ran out. The other two took 132 and 134 s.
 
-`command-rates`, `script-rates`, `bullmq`, `collection-sizes`, `ledger` and `ledger-rate` were not timed with this build, and nor was any other case.
+Twelve [later runs of it](tails-in-failures.md#on-a-quiet-machine) look for the cause of the others' tail.
+
+## Commands and the ledger, at `9d5957e9`
+
+The cases were `command-rates --seconds 7`, `script-rates --seconds 16` and `bullmq --seconds 4`, each `--against valkey`. The machine waited 3, 1 and 2 core-seconds for its processor, of about 1,300.
+The build had [a switch for the brake](region-churn.md#what-the-brake-costs-a-flat-out-set), which was left on. Rates are thousands a second. The aim is half of Valkey's, and those that miss it are bold.
+
+| | Valkey 9.1 | Keelbox | The median of the runs' ratios |
+|---|---|---|---|
+| `SET` | 159; 171; 159 | 148; 171; 170 | 1.00 |
+| `SET EX` | 111; 148; 131 | 42; 60; 56 | **0.41** |
+| `GET` of keys that expire | 316; 440; 441 | 276; 315; 367 | 0.83 |
+| `SET` beside keys that expire | 124; 170; 170 | 106; 131; 131 | 0.77 |
+| `HSET` | 131; 171; 171 | 82; 101; 106 | 0.62 |
+| `HGET` | 277; 366; 366 | 246; 366; 314 | 0.89 |
+| `RPUSH` | 148; 202; 171 | 101; 131; 124 | 0.69 |
+| `LPOP` | 171; 222; 171 | 48; 66; 60 | **0.30** |
+| `SADD` | 170; 222; 202 | 74; 101; 82 | **0.44** |
+| `SPOP` | 80; 97; 97 | 32; 46; 37 | **0.40** |
+| `ZADD` | 106; 131; 111 | 24; 28; 25 | **0.23** |
+| `ZPOPMIN` | 185; 221; 202 | 70; 62; 62 | **0.31** |
+| `XADD` | 131; 159; 171 | 106; 89; 93 | 0.56 |
+| A script of one call | 115; 79; 105 | 41; 34; 35 | **0.36** |
+| A script of ten | 47; 36; 44 | 13; 11; 11 | **0.27** |
+| BullMQ | 2.6; 2.3; 2.5 | 3.5; 3.5; 3.5 | 1.39 |
+
+The times come in steps of about a quarter of a second, which is up to a fifth of the quickest runs. With the ledger 30 ms away, BullMQ did 1,371, 1,302 and 1,392 jobs a second, and the aim is 1,200.
+
+| `ledger ledger-rate --seconds 10`, with 72 stand-ins | Runs | Aim |
+|---|---|---|
+| At 90,000 bare anchors a second: p50, ms | 3.6; 3.8; 3.4 | |
+| p99 | 6.6; 7.2; 6.5 | |
+| The busiest replica's cores | 0.92; 0.94; 0.91 | 0.8 |
+| A replica's disk bytes for an anchor | 413; 407; 413 | 450 |
+| Its peak MiB | 226; 243; 243 | |
+| Flat out, thousands a second | 668; 677; 657 | 500 |

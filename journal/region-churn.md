@@ -36,6 +36,23 @@ it goes in key order, node segments die whole: dead nodes fell from about 40 B a
 
 **Not built:** cleaning one segment at a time from its own keys, which would free space as it goes. Moved values have no keys beside them, so it needs a new format, and each moved pointer would go through the runs.
 
+## What the brake costs a flat-out `SET`
+
+`scripts/bench set` had been 4 to 15% slower than 0.5.0 with 4 million requests, and no slower with 3.2 million. So it was run with 12 million (`--seconds 30`), at `9d5957e9`, on 32 virtual cores that ran nothing else.
+The four builds ran in a random order, three times. To turn the brake off, `record_step` was given a mark of 2^50 bytes. In the last row `mark_bytes` itself was that large, which also stops the early folds.
+
+| | Thousands a second | p99, ms | µs for each | Peak MiB | MiB written to the disk |
+|---|---|---|---|---|---|
+| 0.5.0 | 336; 446; 385 | 17.3; 12.6; 15.0 | 19.9; 15.4; 17.5 | 310; 295; 353 | 5,915; 5,876; 5,985 |
+| **As it is** | **291; 379; 362** | **74; 58; 65** | 19.3; 16.2; 16.3 | 373; 367; 382 | 6,089; 6,103; 6,046 |
+| No brake | 325; 438; 395 | 18.6; 13.8; 14.8 | 19.0; 15.1; 16.3 | 318; 321; 373 | 5,713; 5,736; 5,873 |
+| No mark at all | 332; 408; 388 | 17.5; 15.0; 15.4 | 19.7; 15.2; 16.0 | 322; 379; 371 | 5,807; 5,760; 5,810 |
+
+**The loss is real, and the brake is its cause.** The rate is 6 to 15% under 0.5.0's, and the p99 is four times as long. Without the brake the rate is within 4% of 0.5.0's, and the p99 within 2 ms.
+By arithmetic, the short runs end at about the time that 896 MiB are dead, which would be why they never showed it.
+
+The brake stays, since without it such a tenant's space has no limit. The p99 suggests that its waits are coarser than they need be. A finer brake was not tried, and these runs did not measure the space.
+
 ## Wrong guesses
 
 **That the sweep's late freeing was the cause.** It costs an eighth of the live bytes. The cause was that nothing tied writers to the sweep: the second row shows better sweeps gaining nothing.

@@ -8,7 +8,7 @@
 | `million-killed`, the other tenants' p99 | 43.5 ms with no fault, 66 in the failover, and 97 at the host's return | 40 |
 | `million-peak`, an idle tenant's first write with its login | A p99 of 84 ms | 80 |
 
-The machine had a load of 85 to 155 throughout, so every wall-clock figure below is only a hint. Simulated figures are of one seed.
+The machine had a load of 85 to 155 throughout, so every wall-clock figure below is only a hint, except [those from a quiet machine](#on-a-quiet-machine). Simulated figures are of one seed.
 [The patch](failover-tail-trials.patch) has the trials that were not kept, the timing of a move's stages, and the simulated kill.
 
 ## A roll
@@ -88,8 +88,46 @@ The trial took 8 idle tenants at a time in place of 32, attached 800 a second, a
 | Their cores, without the write path's | 0.44 to 0.68 | 0.31 to 0.61 |
 | The others' p99 before the kill; in the takeover, ms | 46 to 125; 147 to 287 | 87 to 285; 123 to 282 |
 
-The noise hides any gain, and the price is certain: idle tenants have no owner for nearly three times as long. So it was not kept. It deserves a run on an idle machine,
-with `X_IDLE=8 X_ATTACH=8 X_ALL=1 X_READS=2`. Until then the processors are the likely cause, and not a proved one.
+The noise hides any gain, and the price is certain: idle tenants have no owner for nearly three times as long. So it was not kept.
+
+### On a quiet machine
+
+These are `million-killed` at `563258a8`, on 32 virtual cores that ran nothing else, with the three designs in turn. "Paced" is the patch's changes to `crates/mirror` and `crates/placement`,
+with `X_IDLE=8 X_ATTACH=8 X_ALL=1 X_READS=2`. "Eight cores" is the present design with `HOST_CORES = 8` in `million.py`, which also doubles `--threads` and leaves the ledger and the load eight cores in all.
+Each cell has three runs in their order. During those in italics the machine waited 56 to 296 core-seconds for its processor, and during the rest under 10.
+
+| | Present | Eight cores | Paced |
+|---|---|---|---|
+| The others' p99 in the worst second, ms: before the kill | 49; *90*; 48 | 44; *49*; 44 | *44*; *56*; 41 |
+| **While the host is away** | 123; *173*; 84 | **50; *60*; 48** | *77*; *121*; 58 |
+| In about the first 10 s after its return | 67; *144*; 46 | 49; *79*; 55 | *63*; *121*; 61 |
+| In all 40 s after its return | 94; *221*; 77 | 161; *100*; 99 | *375*; *151*; 97 |
+| That second, counted from the return | 26; *39*; 27 | 28; *11*; 38 | *38*; *24*; 37 |
+| The others' p99 over the whole run | 61; *104*; 55 | 84; *64*; 52 | *169*; *90*; 58 |
+| Its own tenants' longest outage, ms | 471; *564*; 447 | 377; *489*; 385 | *456*; *618*; 443 |
+| Its idle tenants are all served, s | 4.0; *4.2*; 3.9 | 4.1; *4.3*; 3.8 | *14.2*; *15.6*; 14.3 |
+| An heir's busy cores, in the first 5 s at most | 3.4; *3.0*; 3.1 | 3.5; *4.2*; 3.6 | *2.8*; *3.1*; 3.1 |
+| Its threads that wait for a core, likewise | 3.8; *4.3*; 3.2 | 1.8; *2.1*; 1.9 | *2.0*; *2.7*; 1.9 |
+
+The last two rows are each second's sums from `/proc/PID/task/*/schedstat`. Before the kill, 0.4 to 1.2 threads waited. No other tenant's request failed, and every tenant was home within 40 s.
+
+**The heirs' cores do cause the tail of the takeover.** It lasts as long as idle tenants are being taken. With eight cores it is 4 to 11 ms over the seconds before the kill, and with four it is 36 to 83.
+
+**Pacing was again not kept.** It takes about a third off the worst second, but idle tenants have no owner for 3.5 times as long. And it misses 40 ms too. Every design does, since the cell misses that before the kill.
+
+**I was wrong to blame the return itself.** The worst second after it comes 24 to 39 s later in eight runs of nine, and eight cores do not help. Its cause was not found. Tenants go home then, and the load's first tails are old enough to be folded.
+
+All nodes shared one disk, so three more runs kept their data in memory (`--dir /dev/shm`). They were at `9d5957e9`, which gives waiting clients a head start, and on another such machine. It waited 8, 1 and 38 core-seconds.
+
+| With no disk | Runs |
+|---|---|
+| The others' worst second, ms: before | 43; 40; 43 |
+| While the host is away | 67; 56; 85 |
+| After its return | 77; 57; 80 |
+| Its own tenants' longest outage, ms | 501; 465; 478 |
+| Its idle tenants are all served, s | 4.2; 4.1; 4.2 |
+
+So the disk may add to both tails, but both are there without it.
 
 ## An idle tenant's first write
 
