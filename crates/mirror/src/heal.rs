@@ -186,6 +186,7 @@ impl Healer {
         let outcomes: Vec<_> = stream::iter(fetches).buffer_unordered(SEGMENTS_AT_ONCE).collect().await;
         if progressed.into_inner() {
             // A want can take in dead bytes that no copy has, so only the next look shows whether enough came.
+            // This sync reports the failure of any piece's.
             return self.sync(folder).await;
         }
         Err(if outcomes.contains(&Err(HealError::Unreachable)) {
@@ -211,7 +212,10 @@ impl Healer {
             let _piece = self.pieces.acquire().await;
             let (source, chunk) = self.read(head, want, &liars).await?;
             let (end, target) = (chunk.end(), folder.clone());
-            match self.host.machine.blocking(move || target.put(&chunk)).await {
+            // Synced at once, so that no sync of a neighbour waits behind much. And a stop must not leave unsynced bytes
+            // while other pieces are awaited: the host could put back an old note that calls them durable.
+            let store = move || target.put(&chunk).and_then(|()| target.sync());
+            match self.host.machine.blocking(store).await {
                 Ok(()) => {
                     self.host.metrics.healed_bytes.inc_by(end - want.offset);
                     want.offset = end;
@@ -219,10 +223,6 @@ impl Healer {
                 }
                 Err(Error::Forged) => liars.push(source),
                 Err(error) => return Err(cannot_store(&error)),
-            }
-            // A little at a time, so that no sync of a neighbour waits behind much.
-            if want.offset < want.end {
-                self.sync(folder).await?;
             }
         }
         Ok(())

@@ -54,6 +54,35 @@ fn bytes_that_a_boot_healed_and_could_not_sync_become_durable() {
     });
 }
 
+#[test]
+fn bytes_that_were_healed_before_a_kill_are_durable_though_an_old_note_comes_back() {
+    for healed in 1..=4 {
+        let mut fleet = Fleet::start(0, Shape { hosts: 2, copies: 2, tenants: 1, ..Shape::default() });
+        let host = fleet.hosts[0];
+        (0..60).for_each(|write| insist(&mut fleet, host, Request::Put(write % 23)));
+        fleet.run_for(20_000);
+        fleet.world.kill(host);
+        let (disk, tenants) = (fleet.world.disk(host).clone(), "/disk/tenants".as_ref());
+        let before = disk.snapshot();
+        let note =
+            disk.files(tenants).into_iter().find(|it| it.to_string_lossy().ends_with("-held")).unwrap();
+        disk.rewind(&Snapshot::default(), tenants);
+        // The segments then arrive one by one.
+        fleet.world.net.throttle(Some(200_000));
+        fleet.restart(host);
+        assert!(
+            fleet.run_until(|_| disk.files(tenants).iter().filter(|file| **file != note).count() >= healed)
+        );
+        fleet.world.kill(host);
+        fleet.world.net.throttle(None);
+        disk.rewind(&before, &note);
+        fleet.restart(host);
+        fleet.run_for(10_000);
+        let head = fleet.head(0).unwrap();
+        assert_eq!(fleet.check_copy(host, &head), Ok(()), "after {healed} segments");
+    }
+}
+
 /// Fills the tenant, and restarts its two hosts: one with bad dead blocks, and one with an empty disk.
 /// Returns how many blocks are bad. If cleaning has left none to damage, neither disk is changed.
 fn mar_one_and_empty_the_other(fleet: &mut Fleet, marred: Site, emptied: Site) -> usize {
