@@ -319,5 +319,5 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B695](B695-a-repeated-clone-needed-its-source.md) | A repeated clone failed once its source was deleted | fixed |
 | [B710](B710-an-older-head-passed-for-a-change.md) | A tenant's change could take an older head for its result | fixed |
 | [B711](B711-a-long-secret-made-a-host-panic.md) | An order with a long secret made a host panic | fixed |
-| [B735](B735-forbidden-after-the-change-was-made.md) | An administrator that was revoked amid a change got `forbidden`, though the change was made | fixed |
 | [B730](B730-an-old-note-covered-unsynced-bytes.md) | An old note passed healed, unsynced bytes as durable | fixed |
+| [B735](B735-forbidden-after-the-change-was-made.md) | An administrator that was revoked amid a change got `forbidden`, though the change was made | fixed |
