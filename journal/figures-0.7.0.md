@@ -140,3 +140,63 @@ The times come in steps of about a quarter of a second, which is up to a fifth o
 | A replica's disk bytes for an anchor | 413; 407; 413 | 450 |
 | Its peak MiB | 226; 243; 243 | |
 | Flat out, thousands a second | 668; 677; 657 | 500 |
+
+## The main job for 60 s, at `97d87e76`
+
+The aims are for the worst of three runs of 60 s. Each of these five cases ran on 0.5.0 and then on this build, which generated both loads. **The second and third rounds were noisy.**
+"Stolen" is the core-seconds that other virtual machines took during each pair of runs, by `/proc/stat`. It was not recorded for each build apart. No request failed.
+
+| Case | Figure | 0.5.0 | `97d87e76` | Aim |
+|---|---|---|---|---|
+| `lifetimes`, with 0; 1; 200 stolen | p50, ms | 33.4; 33.8; 36.0 | 33.2; 33.0; 34.5 | 33 |
+| | p99 | 36.7; 37.3; 70.6 | 35.7; 35.2; 41.7 | 35 |
+| | The generator's lag, p99 | 0.3; 0.3; 2.6 | 0.4; 0.4; 1.2 | |
+| | A host's µs | 959; 992; 840 | 533; 484; 644 | 400 |
+| | MiB | 161; 163; 161 | 172; 171; 172 | |
+| | Disk bytes for a byte | 31.6; 30.8; 25.8 | 24.8; 24.8; 23.8 | |
+| `relayed`, with 1; 21; 130 stolen | p50 | 34.4; 34.6; 35.1 | 33.7; 34.0; 34.9 | |
+| | p99 | 37.5; 37.8; 45.9 | 36.4; **45.6; 55.9** | 1.5 over `lifetimes` |
+| | The generator's lag, p99 | 0.3; 0.4; 0.6 | 0.4; 0.8; 2.1 | |
+| | A host's µs | 1,266; 1,291; 1,338 | 691; 735; 866 | |
+| | MiB | 169; 165; 171 | 177; 185; 180 | |
+| | Disk bytes for a byte | 30.9; 30.9; 29.1 | 24.6; 24.7; 23.8 | |
+| `many-hosts`, with 51; 634; 502 stolen | p50 | 38.4; 47.5; 51.4 | 35.8; 36.8; 37.0 | |
+| | p99 | 174; 236; 119 | **213**; 135; 56 | 40 |
+| | The generator's lag, p99 | 2.8; 19.6; 6.4 | 1.9; 12.2; 3.0 | |
+| | A host's µs | 685; 625; 609 | 581; 543; 566 | |
+| | MiB | 153; 150; 154 | 159; 164; 160 | |
+| | Disk bytes for a byte | 18.3; 16.4; 16.1 | 19.2; 18.5; 19.1 | |
+| `small-hosts`, with 1; 151; 429 stolen | p50 | 37.3; 40.8; 53.7 | 34.9; 36.2; 40.9 | |
+| | p99 | 61.7; 212; 178 | 53.8; 122; 169 | 40 |
+| | The generator's lag, p99 | 0.2; 1.6; 4.9 | 0.2; 1.2; 2.2 | |
+| | A host's µs | 242; 249; 239 | 214; 237; 242 | |
+| | MiB | 442; 448; 451 | 469; 472; 474 | |
+| | Disk bytes for a byte | 15.5; 14.7; 13.6 | 18.0; 17.6; 17.1 | |
+| `stalling-disks`, with 1; 22; 52 stolen | p50 | 33.5; 34.3; 34.1 | 33.1; 33.1; 33.6 | |
+| | p99 | 37.4; 46.8; 39.2 | 35.3; 36.4; **48.8** | 38 |
+| | p99.9 | 52.8; 58.3; 47.1 | 36.9; 38.5; **60.8** | |
+| | The generator's lag, p99 | 0.3; 0.7; 0.4 | 0.4; 0.5; 1.4 | |
+| | A host's µs | 888; 964; 907 | 508; 521; 603 | |
+| | MiB | 167; 164; 170 | 173; 170; 178 | |
+| | Disk bytes for a byte | 31.2; 28.1; 29.6 | 24.8; 25.0; 24.5 | |
+
+**By its worst run, each of the five misses its aim.** Tails that are longer than 0.5.0's are bold. In those of `relayed` and `stalling-disks` the generator lagged more too, which suggests noise but does not prove it.
+In the undisturbed round, stalls cost this build nothing, and relaying cost 0.7 ms.
+
+Two results are much worse than with loads of 8 s. `small-hosts` had 54 ms when undisturbed, where it had 42 to 47. `many-hosts` had 213 ms in its least disturbed run, with little lag, where it had 40 to 47.
+0.5.0 grew in the same way. The cause was not found. A load of 60 s includes folds of old tails, and here 18 hosts and the ledger share one disk. A timeline and a run with `--dir /dev/shm` would test that guess.
+
+| Case, with `97d87e76` alone | p50 | p99 | Aim for the p99 | A host's µs | MiB | Disk bytes for a byte |
+|---|---|---|---|---|---|---|
+| `mix` | 33.3; 33.3; 33.2 | 36.2; 36.2; 36.3 | 1.5 over `lifetimes` | 553; 543; 543 | 218; 217; 216 | 20.4; 20.2; 20.4 |
+| `slow-disk`, which has no lifetimes | 34.8; 34.8 | 36.9; 36.8 | 38 | 440; 437 | 158; 157 | 22.6; 22.6 |
+| `one-client`, for 5 s | 31.9; 32.1 | | | | | |
+
+At most 1 core-second was stolen from each of these. The time on the machine ran out before the third run of the last two.
+
+| `set`, with 12 million requests and 0; 0; 31 stolen | Thousands a second | p99, ms | µs for each | MiB |
+|---|---|---|---|---|
+| `97d87e76` | 364; 367; 283 | 43; 44; 59 | 17.0; 17.1; 19.7 | 372; 369; 383 |
+| Valkey 9.1 | 218; 207; 165 | 65; 66; 89 | 17.8; 18.7; 23.4 | 492; 495; 483 |
+
+That is 1.7 to 1.8 times Valkey's rate, and the aim is 3. At this length `set` is slower than in 0.5.0, [because of the brake](region-churn.md#what-the-brake-costs-a-flat-out-set).
