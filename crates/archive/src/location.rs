@@ -74,6 +74,10 @@ impl fmt::Display for Location {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         match self {
             Self::Folder(folder) => folder.display().fmt(f),
+            // A space at the very end would be trimmed when this is typed again.
+            Self::Bucket { name, prefix } if prefix.as_ref().ends_with(char::is_whitespace) => {
+                write!(f, "s3://{name}/{prefix}/")
+            }
             Self::Bucket { name, prefix } => write!(f, "s3://{name}/{prefix}"),
         }
     }
@@ -142,6 +146,7 @@ mod tests {
             ("acme-14:00.backup", "acme-14:00.backup"),
             ("s3://bucket", "s3://bucket/"),
             ("S3://bucket//fleet/a b/", "s3://bucket/fleet/a b"),
+            ("s3://bucket/a / ", "s3://bucket/a /"),
         ] {
             assert_eq!(typed.parse::<Location>().unwrap().to_string(), meant);
         }
