@@ -184,7 +184,7 @@ The aims are for the worst of three runs of 60 s. Each of these five cases ran o
 In the undisturbed round, stalls cost this build nothing, and relaying cost 0.7 ms.
 
 Two results are much worse than with loads of 8 s. `small-hosts` had 54 ms when undisturbed, where it had 42 to 47. `many-hosts` had 213 ms in its least disturbed run, with little lag, where it had 40 to 47.
-0.5.0 grew in the same way. The cause was not found. A load of 60 s includes folds of old tails, and here 18 hosts and the ledger share one disk. A timeline and a run with `--dir /dev/shm` would test that guess.
+0.5.0 grew in the same way. [Later runs](#eighteen-hosts-with-and-without-their-shared-disk) did not repeat the 213.
 
 | Case, with `97d87e76` alone | p50 | p99 | Aim for the p99 | A host's µs | MiB | Disk bytes for a byte |
 |---|---|---|---|---|---|---|
@@ -200,3 +200,15 @@ At most 1 core-second was stolen from each of these. The time on the machine ran
 | Valkey 9.1 | 218; 207; 165 | 65; 66; 89 | 17.8; 18.7; 23.4 | 492; 495; 483 |
 
 That is 1.7 to 1.8 times Valkey's rate, and the aim is 3. At this length `set` is slower than in 0.5.0, [because of the brake](region-churn.md#what-the-brake-costs-a-flat-out-set).
+
+## Eighteen hosts, with and without their shared disk
+
+Was the 213 ms caused by the folds of a longer load, or by the one disk that all 21 nodes share? `many-hosts --seconds 60` ran in turn on the disk and with `--dir /dev/shm`, at `dca7af00`. At most 3 core-seconds were stolen from a run, and no request failed.
+
+| | p50, ms | p99 | The worst second's p99 |
+|---|---|---|---|
+| One disk | 34.5; 34.6; 34.5 | 43.3; 42.4; 41.7 | 80; 74; 82 |
+| In memory | 33.1; 33.0; 33.0 | 36.2; 35.8; 35.9 | 38; 37; 39 |
+
+**The disk is why this case misses 40 ms.** Without it, 18 hosts are as quick as three, and no second shows the folds. With it, the worst seconds were the 60th, the 10th and the 37th, so they follow no timetable of ours.
+The 213 was probably a longer stall of that disk, but that run kept no timeline.

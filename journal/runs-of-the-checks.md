@@ -72,3 +72,21 @@ These ran with the development build of `740d6182`, on a busy machine.
 | `scripts/roll` from level 6, back, and on to level 7 | None of 231,065 answers is wrong, and none is `UNKNOWN`. The longest outage is 1.1 s |
 
 Seeds 210,000 to 216,011 pass on `3ae72d3c`, and 220,000 to 231,999 on `2c9a8116`. One round of the hostile host failed, as [B662](bugs/B662-logins-timed-out-beside-a-flood.md).
+
+## 0.7.0
+
+These ran with release builds, several at once on one busy machine. The only change to the code after `48fcc44c` is the fix of B740.
+
+| Check | At `644fe1e1` | At `48fcc44c` |
+|---|---|---|
+| `local_faults.py`, `runbook.py` and `apps.py` | No violation, and every planted lie caught | The same |
+| `service.py` | One violation, [B735](bugs/B735-forbidden-after-the-change-was-made.md) | No violation in 68,669 events, and all 61 lies caught |
+| `scripts/roll` from level 6, without and with faults | None of 372,328 answers was wrong | |
+| The hostile host, in rounds of 3 minutes | B662's seed passed | 19 rounds lost none of 9.3 million acknowledged writes. One failed, as [B662](bugs/B662-logins-timed-out-beside-a-flood.md) |
+| 18 fuzzers, for 3 minutes each | | One failure, [B740](bugs/B740-a-printed-location-lost-its-space.md). That target then passed 35 million inputs |
+| The simulator | One of 137,800 seeds failed, as [B730](bugs/B730-an-old-note-covered-unsynced-bytes.md) | One of the first 53,500 failed, as [B741](bugs/B741-a-new-group-waits-after-one-lost-disk.md) |
+
+The seeds count up from 1,000,000, and 13,000 of the first passed on `3a7ebf06`.
+
+To save time, the simulator was built for the machine's own processor and from a profile, and ran with mimalloc preloaded. On a busy machine, 25 seeds took 12.6 s of processor time as a plain release, 11.4 with that build, and 10.4 with mimalloc too.
+But mimalloc added 0.7 s in the kernel, so it gained little. All three gave the same counts.

@@ -321,3 +321,5 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B711](B711-a-long-secret-made-a-host-panic.md) | An order with a long secret made a host panic | fixed |
 | [B730](B730-an-old-note-covered-unsynced-bytes.md) | An old note passed healed, unsynced bytes as durable | fixed |
 | [B735](B735-forbidden-after-the-change-was-made.md) | An administrator that was revoked amid a change got `forbidden`, though the change was made | fixed |
+| [B740](B740-a-printed-location-lost-its-space.md) | An archive's printed location could name another prefix | fixed |
+| [B741](B741-a-new-group-waits-after-one-lost-disk.md) | A new ledger group waited for the operator after one lost disk | open |
