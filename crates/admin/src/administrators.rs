@@ -9,7 +9,6 @@ use anyhow::{Result, anyhow, ensure};
 use futures::{FutureExt, future::join_all};
 use keelbox_chain::{Digest, Label};
 use keelbox_ledger_client::protocol::FIRST_GROUP;
-use keelbox_machine::level::Level;
 use keelbox_seal::{Act, Administrator, Decree, Identity, Objection, Peer, Power, Role, Roster};
 use keelbox_wire::{ROSTER_SERVICE, rpc};
 use tokio::{sync::watch, time::Instant};
@@ -52,7 +51,7 @@ impl Admin {
 
     async fn roster(&self) -> Result<Roster> {
         // Any answer of the ledger brings the roster.
-        self.require_level(Level::SEVEN).await?;
+        self.of_ledger(self.ledger.hosts()).await?;
         Ok(self.node.administrators().roster().clone())
     }
 

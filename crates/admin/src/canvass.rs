@@ -11,7 +11,6 @@ use futures::future::join_all;
 use keelbox_chain::TenantName;
 use keelbox_enclave::admin::{Order, Outcome, Sighting, Vacancy};
 use keelbox_ledger_client::HostInfo;
-use keelbox_machine::level::Level;
 use parking_lot::Mutex;
 use tokio::{
     sync::OnceCell,
@@ -59,14 +58,9 @@ impl Admin {
     }
 
     async fn vacancy(&self, place: &Place) -> Option<Vacancy> {
-        let order = if self.machine.levels.allow(Level::SEVEN) { Order::Vacancy } else { Order::Report };
         let question = self.tallies.ask(&place.host);
-        let vacancy = match self.order(place, order, QUESTION).await.ok()? {
-            Outcome::Vacancy(vacancy) => vacancy,
-            Outcome::Report(it) => {
-                Vacancy { copies: it.copies, has_capacity: it.has_capacity, tenants: it.tenants.len() }
-            }
-            _ => return None,
+        let Outcome::Vacancy(vacancy) = self.order(place, Order::Vacancy, QUESTION).await.ok()? else {
+            return None;
         };
         question.answer(vacancy.tenants);
         Some(vacancy)

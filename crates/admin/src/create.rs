@@ -9,10 +9,9 @@ use anyhow::{Result, bail, ensure};
 use futures::{FutureExt, StreamExt, TryStreamExt, future::OptionFuture, stream};
 use keelbox_chain::{Digest, Head, HostName, TenantName, Version};
 use keelbox_enclave::{
-    Error, State,
+    Error,
     admin::{Creation, Order, Outcome, Recall, RequestId},
 };
-use keelbox_machine::level::Level;
 use keelbox_seal::{Power, Secret};
 use serde::Serialize;
 
@@ -168,10 +167,6 @@ impl Admin {
             tokio::try_join!(biased; canvass.require_not_lost(), place, self.any_head(&new.name))?;
         // A repeat needs no host, and the one that it names may have been retired since.
         let place = place.filter(|_| !self.has_made(new, head.as_ref())).transpose()?;
-        // The ledger has said the level before its answers.
-        if new.key.is_some() {
-            self.machine.levels.require(Level::SEVEN).map_err(|unmet| Code::Refused.saying(unmet))?;
-        }
         Creator { admin: self, new, contents, place: place.as_ref() }.run(offered, head, Some(canvass)).await
     }
 
@@ -342,12 +337,7 @@ impl Creator<'_, '_> {
     async fn once_served(&self, head: &Head, offered: Vec<Secret>) -> Result<Option<Secret>> {
         let (admin, descriptor) = (self.admin, head.descriptor());
         let (name, owner) = (&descriptor.name, Place::from(&descriptor.owner));
-        let order = match admin.machine.levels.allow(Level::SEVEN) {
-            true => {
-                Order::Recall(Recall { head: head.clone(), request: self.new.id(), offered: offered.clone() })
-            }
-            false => Order::Report,
-        };
+        let order = Order::Recall(Recall { head: head.clone(), request: self.new.id(), offered });
         let outcome = admin.order(&owner, order, QUESTION).await;
         if let Err(Failure::Silent(..)) = outcome {
             // The owner may have died before its mirrors heard of the tenant.
@@ -355,12 +345,6 @@ impl Creator<'_, '_> {
         }
         match outcome? {
             Outcome::Secrets(mut secrets) => Ok(secrets.pop()),
-            Outcome::Report(report) => {
-                let served = report.tenants.iter().any(|it| it.name == *name && it.state == State::Serving);
-                ensure!(served, "{} is not serving the tenant yet", owner.host);
-                let secret = admin.credentials(std::slice::from_ref(head)).await?.remove(0).secret;
-                Ok(offered.into_iter().find(|it| it.matches(secret.as_str().as_bytes())))
-            }
             _ => Err(odd_reply(&owner)),
         }
     }

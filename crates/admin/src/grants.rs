@@ -6,7 +6,6 @@
 use anyhow::{Result, bail, ensure};
 use keelbox_chain::{Grants, Head, Label, MAX_CREDENTIALS, TenantName};
 use keelbox_enclave::admin::{Change, Order, Outcome};
-use keelbox_machine::level::Level;
 use keelbox_seal::{Power, Secret};
 use serde::Serialize;
 
@@ -99,10 +98,6 @@ impl Admin {
         change: Change,
         holds: impl Fn(&Grants) -> bool,
     ) -> Result<Head> {
-        // The level came with the head, so the first group need not be up.
-        if !self.machine.levels.allow(Level::SEVEN) {
-            self.require_level(Level::SEVEN).await?;
-        }
         let found = head.generation();
         let done = |it: &Head| it.generation() != found && !it.is_deleted() && holds(&it.descriptor().grants);
         self.amend(head, change, done).await

@@ -8,7 +8,7 @@ use std::{
 
 use keelbox_chain::{FenceKind, Head, Label, Owner, Record, SigningKey, TenantId, TenantName};
 use keelbox_ledger_client::{Client, MAX_DOUBT, Verdict};
-use keelbox_machine::{Machine, level::Level};
+use keelbox_machine::Machine;
 use keelbox_mirror::Mirrors;
 use keelbox_region::{Error as RegionError, Store};
 use keelbox_seal::{FleetKey, LedgerLayout};
@@ -149,7 +149,7 @@ impl Env {
     pub fn stamped(&self, mut fence: Record, asked_by: Option<&Label>, key: &SigningKey) -> Record {
         // Not the level in force, which a host can hold down by never marking its disk.
         let level = self.machine.levels.standing().needed();
-        if let Some(administrator) = asked_by.filter(|_| level >= Level::SEVEN) {
+        if let Some(administrator) = asked_by {
             fence = fence.on_behalf_of(administrator.clone(), key);
         }
         fence.at_level(level, key)

@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
 use futures::{FutureExt, future::OptionFuture};
 use keelbox_chain::{Descriptor, Generation, Head, Owner, TenantName};
-use keelbox_machine::{Stream, level::Level};
+use keelbox_machine::Stream;
 use keelbox_seal::Role;
 use keelbox_wire::Services;
 use parking_lot::Mutex;
@@ -216,7 +216,7 @@ impl Enclave {
             return Ok(Place::At(Box::new(held.head.clone()), None));
         }
         // The head alone proves nothing: a forced ledger may have lost its successor.
-        let is_wanted = matches!(hint, Hint::Except(_)) && env.machine.levels.allow(Level::SEVEN);
+        let is_wanted = matches!(hint, Hint::Except(_));
         let confirmation = OptionFuture::from(is_wanted.then(|| env.ledger.confirmable(name)));
         let Some(head) =
             env.read_head(name).await?.map(crate::checked).transpose()?.filter(|it| !it.is_deleted())

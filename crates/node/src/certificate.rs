@@ -18,7 +18,7 @@ use keelbox_ledger_client::{
     HostInfo,
     protocol::{FIRST_GROUP, QUIET_HOST},
 };
-use keelbox_machine::{Listener, Stream, level::Level};
+use keelbox_machine::{Listener, Stream};
 use keelbox_seal::{CertificateKey, Certificates, Peer, Power, Role, TaggedFile};
 use keelbox_wire::{Services, rpc};
 use prometheus_client::{metrics::gauge::Gauge, registry::Registry};
@@ -126,7 +126,6 @@ impl Keeper {
                 return Ok(CertificateReply::Request(key.signing_request(&names)));
             }
             CertificateOrder::Install(public) => {
-                self.enclave.machine().levels.require(Level::SEVEN).map_err(Error::try_again)?;
                 self.adopt(public, false).await?;
                 let _ = timeout(DISK_PATIENCE, self.shown.subscribe().wait_for(|shown| shown.is_saved)).await;
             }
@@ -225,11 +224,7 @@ impl Keeper {
 
     async fn ask_peers(&self) {
         let env = self.enclave.env();
-        // The ledger says the level before its first answer.
         let mut peers = env.ledger.hosts().await;
-        if !env.machine.levels.allow(Level::SEVEN) {
-            return;
-        }
         peers.retain(|peer| peer.owner.host != env.me.host && !peer.revoked && peer.silence < QUIET_HOST);
         peers.sort_by_cached_key(|_| env.machine.random::<4>());
         let ask = |HostInfo { owner, .. }: HostInfo| {

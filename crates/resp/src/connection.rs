@@ -13,7 +13,7 @@ use std::{
 use futures::future::{BoxFuture, OptionFuture, join};
 use keelbox_chain::Owner;
 use keelbox_enclave::{Charge, Client, Error, Shed, Vigil, pause};
-use keelbox_machine::{Rare, Stream, level::Level};
+use keelbox_machine::{Rare, Stream};
 use tokio::{
     io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf},
     task::coop::has_budget_remaining,
@@ -157,8 +157,6 @@ impl Connection {
             return false;
         };
         self.search = None;
-        self.conversation.tells_of_logins =
-            self.server.enclave.machine().levels.standing().needed() >= Level::SEVEN;
         if self.conversation.note_search(found.as_ref().map(drop).map_err(Error::clone))
             && let Ok((route, charge)) = found
         {

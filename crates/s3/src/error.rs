@@ -2,7 +2,6 @@
 
 use hyper::{HeaderMap, StatusCode, header::HeaderValue};
 use keelbox_enclave::{Error, Exhausted, Panicked, files::FileError};
-use keelbox_machine::{Machine, level::Level};
 use percent_encoding::{CONTROLS, utf8_percent_encode};
 use s3s::{S3Error, S3ErrorCode, s3_error};
 
@@ -83,10 +82,6 @@ pub fn of_tenant(error: Error) -> S3Error {
         // Not a 5xx, which clients would retry in vain.
         Error::Quota => custom("QuotaExceeded", StatusCode::FORBIDDEN, cause),
     }
-}
-
-pub fn require_level(machine: &Machine, level: Level) -> Result<()> {
-    machine.levels.require(level).or_else(|unmet| refuse!(NotImplemented, "{unmet}"))
 }
 
 /// A 503. `word` says whether a write may have taken effect, as in the record protocol.

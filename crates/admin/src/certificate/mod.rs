@@ -11,7 +11,6 @@ use keelbox_enclave::{
     Error,
     admin::{CERTIFICATE_SERVICE, CertificateOrder, CertificateReply, PublicCertificate, ShownCertificates},
 };
-use keelbox_machine::level::Level;
 use keelbox_seal::is_certificate_for;
 use keelbox_wire::rpc;
 
@@ -46,7 +45,6 @@ impl Showing {
 
 impl Admin {
     pub async fn certificates(&self) -> Result<Showing> {
-        self.require_level(Level::SEVEN).await?;
         self.order_of_all(CertificateOrder::Show).await
     }
 

@@ -11,13 +11,12 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use keelbox_chain::{FenceKind, Head, HostName, Lineage, Record, TenantId, TenantName};
 use keelbox_enclave::admin::{Lost, Order, Outcome, Reinstatement, Sighting};
 pub use keelbox_enclave::{AWAITS_HOLDERS, LEDGER_WENT_BACK};
 use keelbox_ledger_client::{ForceId, HistoryError, HostInfo};
-use keelbox_machine::level::Level;
 use keelbox_seal::Power;
 use keelbox_wire::rpc;
 
@@ -182,13 +181,7 @@ impl Admin {
         };
         let order = match dispute.withdrawals(&kept) {
             none if none == Default::default() => Order::Reinstate(Box::new(choice.clone())),
-            withdrawals => {
-                let allowed = self.require_level(Level::SEVEN).await;
-                allowed.context(
-                    "that head's secret may have been rotated, and must be replaced as it is kept",
-                )?;
-                Order::ReinstateWithout(Box::new(choice.clone()), withdrawals)
-            }
+            withdrawals => Order::ReinstateWithout(Box::new(choice.clone()), withdrawals),
         };
         let end = loop {
             let outcome = self.order_any(order.clone()).await;

@@ -5,7 +5,6 @@
 
 use std::{sync::Arc, time::Duration};
 
-use keelbox_machine::level::Level;
 use keelbox_wire::Administrators;
 use tokio::time::sleep;
 
@@ -48,12 +47,10 @@ pub(super) async fn follow(process: Arc<Process>) {
     let (directory, caller) = (&process.directory, Caller::new(INQUIRY_SERVICE));
     let administrators = directory.node().administrators();
     for member in (0..directory.members(FIRST_GROUP).len()).cycle() {
-        if process.machine.levels.allow(Level::SEVEN) {
-            let inquiry = Inquiry::Decrees { summary: administrators.roster().summary() };
-            let finding = caller.call(directory, (FIRST_GROUP, member), inquiry, FOLLOW_INTERVAL).await;
-            if let Ok(Finding::Decrees(decrees)) = finding {
-                administrators.learn(&decrees);
-            }
+        let inquiry = Inquiry::Decrees { summary: administrators.roster().summary() };
+        let finding = caller.call(directory, (FIRST_GROUP, member), inquiry, FOLLOW_INTERVAL).await;
+        if let Ok(Finding::Decrees(decrees)) = finding {
+            administrators.learn(&decrees);
         }
         sleep(FOLLOW_INTERVAL).await;
     }

@@ -18,12 +18,12 @@ pub struct Level(pub u32);
 impl Level {
     /// That of release 0.6.0, and of whatever names no level.
     pub const FIRST: Self = Self(6);
-    /// That of release 0.7.0: roles, suspension, several credentials, and what browsers need.
-    pub const SEVEN: Self = Self(7);
+    /// That of release 0.8.0.
+    pub const EIGHT: Self = Self(8);
     /// The oldest that this release speaks.
-    pub const OLDEST: Self = Self(6);
+    pub const OLDEST: Self = Self(7);
     /// This release's own.
-    pub const NEWEST: Self = Self(7);
+    pub const NEWEST: Self = Self(8);
 
     pub const fn next(self) -> Self {
         Self(self.0.saturating_add(1))

@@ -6,7 +6,6 @@ use keelbox_chain::{
     Credential, Descriptor, FenceKind, Generation, Head, Label, MAX_CREDENTIALS, TenantName,
 };
 use keelbox_ledger_client::Verdict;
-use keelbox_machine::level::Level;
 use keelbox_seal::Secret;
 use tokio::time::timeout;
 
@@ -168,9 +167,6 @@ fn apply(
             }
         }
         Change::RevokeCredential(label) => grants.credentials.retain(|it| it.label != label),
-    }
-    if *grants != head.descriptor().grants {
-        env.machine.levels.require(Level::SEVEN).map_err(Error::try_again)?;
     }
     Ok(())
 }

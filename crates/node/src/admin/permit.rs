@@ -11,7 +11,6 @@ use keelbox_enclave::{
     ledger_out_of_reach,
 };
 use keelbox_ledger_client::protocol::FIRST_GROUP;
-use keelbox_machine::level::Level;
 use keelbox_seal::{Peer, Power};
 use keelbox_wire::Link;
 use tokio::time::timeout;
@@ -83,7 +82,7 @@ impl Caller {
         match order {
             _ if power_for(order) == Power::Look => Ok(()),
             // All that it does is one fence, which the ledger turns away if it names a revoked administrator.
-            Order::Create(_) | Order::CreateOnce(..) if env.machine.levels.allow(Level::SEVEN) => Ok(()),
+            Order::Create(_) | Order::CreateOnce(..) => Ok(()),
             _ => self.confirm(env, tenant_of(order)).await,
         }
     }

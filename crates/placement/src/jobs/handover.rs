@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use keelbox_chain::{FenceKind, Generation, Head, HostName, Label, Placement, TenantName};
 use keelbox_enclave::{Error, ledger_out_of_reach};
-use keelbox_machine::level::Level;
 use tokio::time::{Instant, sleep};
 
 use crate::{
@@ -47,7 +46,6 @@ impl Placer {
         mut expected: Generation,
         asked_by: Option<&Label>,
     ) -> Result<Head, Error> {
-        let asked_by = asked_by.filter(|_| self.env.machine.levels.standing().needed() >= Level::SEVEN);
         let (mut setback, me) = (Error::try_again("the tenant keeps changing hands"), &self.env.me.host);
         for _ in 0..MOVE_TRIES {
             let head = self.env.head(name).await?;

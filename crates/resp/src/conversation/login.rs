@@ -143,7 +143,7 @@ impl Conversation {
             Ok(()) => self.renew(arrival),
         }
         let is_new = |(_, secret): &Credentials| self.tenant.as_ref().is_some_and(|(_, old)| old != secret);
-        let has_runner = self.tells_of_logins && matches!(self.owner, Owner::Found);
+        let has_runner = matches!(self.owner, Owner::Found);
         let change = login.credentials.clone().filter(|it| has_runner && is_new(it));
         if let Some((name, secret)) = login.credentials {
             let name = crate::search::tenant_name(&name).expect("an owner has accepted it");

@@ -134,8 +134,6 @@ pub struct Conversation {
     exchange: Exchange,
     /// What the driver is looking for an owner for.
     search: Option<Purpose>,
-    /// The owner understands [`Kind::Login`](crate::batch::Kind::Login).
-    pub tells_of_logins: bool,
     /// So many of the oldest requests are, or come before, writes that a lost owner may have run or may yet run.
     doubts: usize,
 
@@ -173,7 +171,6 @@ impl Conversation {
             owner: Owner::None,
             exchange: Exchange::default(),
             search: None,
-            tells_of_logins: false,
             doubts: 0,
             outbox: Outbox::new(now),
             unread_limit: 0,

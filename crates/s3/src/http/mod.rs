@@ -32,7 +32,7 @@ use hyper::{
 use hyper_util::rt::{TokioIo, TokioTimer};
 use keelbox_chain::{Owner, TenantName};
 use keelbox_enclave::{Charge, Client, Enclave, Error, Protocol, Relayer, Route, Share};
-use keelbox_machine::{Stream, level::Level};
+use keelbox_machine::Stream;
 use tokio::sync::Mutex;
 use tokio_io_timeout::TimeoutWriter;
 use tokio_util::task::task_tracker::TaskTrackerToken;
@@ -47,7 +47,7 @@ pub use self::{body::RequestBody, browser::Visit};
 use crate::{
     SILENCE,
     cutoff::{Cutoff, has_left},
-    error::{Result, header_value, is_fenced, require_level, unavailable},
+    error::{Result, header_value, is_fenced, unavailable},
     form::Lift,
     operation::Operation,
     reply::{self, Response},
@@ -309,7 +309,6 @@ impl Connection {
         let (mut head, mut body) = sent.into_parts();
         let mut request = Request::parse(&head)?;
         if let Some(lift) = Lift::of(&request)? {
-            require_level(self.enclave.machine(), Level::SEVEN)?;
             head.headers = body.lift(lift).await?;
             request = Request::parse(&head)?;
         }

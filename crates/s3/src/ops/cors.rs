@@ -1,7 +1,6 @@
 //! Setting, reading and removing a bucket's CORS rules.
 
 use keelbox_enclave::files::{Content, FileTxn, Labels};
-use keelbox_machine::level::Level;
 use s3s::dto::{CORSConfiguration, GetBucketCorsOutput};
 
 use crate::{
@@ -9,7 +8,7 @@ use crate::{
     checksum::Claims,
     cors::{CorsRule, MAX_RULES, MAX_RULES_BYTES, rules_of},
     document,
-    error::{Result, refuse, require_level},
+    error::{Result, refuse},
     names,
     object::{encode_label, require_bucket},
     receive::Payload,
@@ -18,7 +17,6 @@ use crate::{
 };
 
 pub async fn put_bucket_cors(call: &Call, request: &Request, body: Payload) -> Result<Reply> {
-    require_level(call.session.machine(), Level::SEVEN)?;
     let too_long = || refuse!(MaxMessageLengthExceeded, "CORS rules are limited to {MAX_RULES_BYTES} bytes");
     match body.len() {
         None => refuse!(MissingContentLength, "the rules must declare their length"),

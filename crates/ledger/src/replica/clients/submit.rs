@@ -7,7 +7,6 @@ use futures::{
     future::{maybe_done, ready},
 };
 use keelbox_chain::{Record, Rejection, TenantName};
-use keelbox_machine::level::Level;
 use keelbox_seal::{Decree, Power, Role};
 use tokio::sync::mpsc;
 
@@ -84,7 +83,6 @@ impl Connection<'_> {
 
     fn may_decree(&self, decrees: &[Decree]) -> bool {
         self.peer.role.may(Power::Operate)
-            && self.incarnation.group.process.machine.levels.standing().needed() >= Level::SEVEN
             && decrees.len() <= MAX_WRITE_DECREES
             && self.incarnation.administrators().are_authentic(decrees)
     }
