@@ -86,6 +86,36 @@ impl Admin {
         Ok(self.node.administrators().roster().administrators())
     }
 
+    /// Succeeds only once this fleet turns away every credential that an earlier fleet's `decrees` have revoked.
+    ///
+    /// Only those that the authority has signed work in both fleets. No credential is taken over from the decrees, since
+    /// whoever kept them may have left its revocation out.
+    pub async fn uphold_revocations(&self, decrees: &[Decree]) -> Result<()> {
+        self.require(Power::Operate)?;
+        let mut earlier = Roster::default();
+        while earlier.learn(decrees, &self.identity.ca) {}
+        let ended = earlier.administrators().into_iter().filter(|it| it.is_revoked && it.issued_by.is_none());
+        for Administrator { label, role, .. } in ended {
+            let roster = self.roster().await?;
+            if !roster.knows(&label) {
+                // Only a known label can be revoked. No certificate has this digest.
+                self.decree(Some(Act::Issue { label: label.clone(), role, certificate: Digest::default() }))
+                    .await?;
+                self.revoke_administrator(&label, true).await?;
+                continue;
+            }
+            ensure!(
+                roster.has_revoked(label.as_str(), Digest::default()),
+                Code::Refused.saying(format!(
+                    "the archive's fleet had revoked the administrator {label}, whose old credential works in this \
+                     one. First run `keelbox admin issue LABEL --role operator --out FILE`, and with that file \
+                     `keelbox admin revoke {label} --with-issued`"
+                ))
+            );
+        }
+        Ok(())
+    }
+
     /// Enacts `act`, and spreads the whole roster, so that it also finishes an interrupted command's work.
     async fn decree(&self, act: Option<Act>) -> Result<()> {
         let (nodes, mut roster) = (self.nodes().await, self.roster().await?);

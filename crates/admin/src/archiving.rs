@@ -1,11 +1,12 @@
 //! What an archiver asks of a fleet. An archiver's credential allows all of it.
 
 use anyhow::Result;
-use keelbox_chain::Head;
+use keelbox_chain::{Head, TenantName};
 use keelbox_enclave::{
     Error,
     admin::{ARCHIVE_SERVICE, ArchiveReply, ArchiveRequest},
 };
+use keelbox_machine::level::Level;
 use keelbox_wire::rpc;
 
 use crate::{Admin, Place, QUESTION};
@@ -22,6 +23,15 @@ impl Admin {
 
     pub fn archive_link(&self, place: &Place) -> ArchiveLink {
         rpc::Client::new(&self.node, &place.address, &place.peer(), ARCHIVE_SERVICE)
+    }
+
+    pub fn ledger_group_of(&self, name: &TenantName) -> usize {
+        self.ledger.group_of(name)
+    }
+
+    /// The fleet's level at the ledger's last answer.
+    pub fn heard_level(&self) -> Level {
+        self.machine.levels.standing().fleet.level
     }
 
     /// The ledger's time at its last answer, in milliseconds.

@@ -10,15 +10,16 @@ use anyhow::{Context, Result, anyhow};
 use futures::{StreamExt, TryStreamExt, stream};
 use keelbox_admin::Admin;
 use keelbox_enclave::admin::Mark;
+use keelbox_machine::level::Level;
 use tokio::{
     sync::Semaphore,
     time::{Instant, sleep, sleep_until},
 };
 
 use crate::{
-    Archive, Retention, Shard,
+    Archive, Fault, Retention, Shard,
     copy::{CALLS_AT_ONCE, Copier},
-    fleet::{Fleet, Host},
+    fleet::{Fleet, Host, InGroup},
     format::{Entry, Key},
     is_damage,
     prune::Pruning,
@@ -71,6 +72,8 @@ pub struct Round {
     pub failures: Vec<anyhow::Error>,
     /// A large copy or a pruning has made headway, and is not done.
     has_more: bool,
+    /// Points that earlier rounds made or saw may be gone.
+    has_gone_back: bool,
 }
 
 impl Round {
@@ -78,6 +81,13 @@ impl Round {
         self.points.extend(other.points);
         self.failures.extend(other.failures);
         (self.bytes, self.has_more) = (self.bytes + other.bytes, self.has_more || other.has_more);
+        self.has_gone_back |= other.has_gone_back;
+    }
+
+    /// An archiver's shards and share are those of the archive that it opened, so it cannot go on with another.
+    fn unless_replaced(self) -> Result<Self, Fault> {
+        let is_replaced = self.failures.iter().any(|it| matches!(it.downcast_ref(), Some(Fault::Replaced)));
+        if is_replaced { Err(Fault::Replaced) } else { Ok(self) }
     }
 }
 
@@ -92,7 +102,7 @@ pub struct Archiver<'a> {
 struct Tended {
     shard: Shard,
     pruning: Option<Pruning>,
-    /// A pruning has met damage. New points may rest on it, so the hosts are not told of them, and their alert fires.
+    /// It has met damage. New points may rest on it, so the hosts are not told of them, and their alert fires.
     is_damaged: bool,
     /// Tenants that no host serves, and that the ledger has not called deleted since this time.
     undeleted: (BTreeSet<Key>, u64),
@@ -121,8 +131,8 @@ impl<'a> Archiver<'a> {
         Self { admin, archive, settings, fleet: Fleet::default(), shards }
     }
 
-    /// Never returns. Dropping it at any moment harms nothing.
-    pub async fn run(&mut self, report: impl Fn(&Round)) {
+    /// Returns only if the archive is replaced. Dropping it at any moment harms nothing.
+    pub async fn run(&mut self, report: impl Fn(&Round)) -> Result<()> {
         let mut due = Instant::now();
         loop {
             // Rounds in between only carry on with large copies and prunings.
@@ -132,7 +142,8 @@ impl<'a> Archiver<'a> {
             }
             let round = self
                 .round(|_, mark, entry| entry.is_some_and(|it| it.is_partial) || is_due && !has(entry, mark))
-                .await;
+                .await
+                .unless_replaced()?;
             report(&round);
             if !round.has_more {
                 sleep_until(due).await;
@@ -147,25 +158,36 @@ impl<'a> Archiver<'a> {
         let note = |head: keelbox_chain::Head| {
             let name = &head.descriptor().name;
             if !head.is_deleted() && self.settings.share.has(self.archive.shard_of(name)) {
-                owed.insert((name.clone(), head.tenant()), Mark::new(&head, head.version()));
+                owed.insert(
+                    (name.clone(), head.tenant()),
+                    Mark::new(&head, head.version(), self.admin.heard_level()),
+                );
             }
         };
         self.admin.visit_heads(note).await?;
+        let all = owed.clone();
         loop {
-            let mut round =
-                self.round(|key, _, entry| owed.get(key).is_some_and(|mark| !has(entry, *mark))).await;
+            let mut round = self
+                .round(|key, _, entry| owed.get(key).is_some_and(|mark| !has(entry, *mark)))
+                .await
+                .unless_replaced()?;
+            if round.has_gone_back {
+                owed = all.clone();
+            }
             round.points.iter().for_each(|key| _ = owed.remove(key));
-            owed.retain(|key, mark| {
-                !has(self.shards[&self.archive.shard_of(&key.0)].shard.entries.get(key), *mark)
-            });
+            // The ledger's head is no proof alone: a tenant may be refused because the ledger has lost its last writes.
             let served = self.fleet.served();
+            owed.retain(|key, mark| {
+                let entry = self.shards[&self.archive.shard_of(&key.0)].shard.entries.get(key);
+                !(served.contains_key(key) && has(entry, *mark))
+            });
             let unserved = Vec::from_iter(owed.keys().filter(|key| !served.contains_key(key)).cloned());
             deleted_among(self.admin, &unserved).await?.iter().for_each(|key| _ = owed.remove(key));
             let (has_more, mut failures) = (round.has_more, std::mem::take(&mut round.failures));
             let has_moved = has_more || !round.points.is_empty();
             total.add(round);
-            if owed.is_empty() && !has_more && !failures.iter().any(|it| it.is::<crate::Fault>()) {
-                return Ok(total);
+            if owed.is_empty() && !has_more && !failures.iter().any(|it| it.is::<Fault>()) {
+                return Ok(Round { failures: self.lost_by_the_ledger(&all).await?, ..total });
             } else if has_moved {
                 headway = Instant::now();
             } else if headway.elapsed() < patience && !failures.iter().any(is_damage) {
@@ -181,6 +203,23 @@ impl<'a> Archiver<'a> {
         }
     }
 
+    /// A failure for each tenant that a host has and the ledger lacks. The ledger is known to have the `listed` ones.
+    async fn lost_by_the_ledger(&self, listed: &BTreeMap<Key, Mark>) -> Result<Vec<anyhow::Error>> {
+        let unlisted = self.fleet.served().into_keys().filter(|key| !listed.contains_key(key));
+        let (mut names, mut failures) = (BTreeSet::from_iter(unlisted.map(|(name, _)| name)), Vec::new());
+        if self.admin.heard_level() >= Level::EIGHT {
+            names.extend(self.fleet.unserved().await?);
+        }
+        for name in names.iter().filter(|name| self.settings.share.has(self.archive.shard_of(name))) {
+            if self.admin.any_head(name).await?.is_none() {
+                failures.push(anyhow!(
+                    "{name} has no new point: the ledger has lost it; see `keelbox reinstate`"
+                ));
+            }
+        }
+        Ok(failures)
+    }
+
     /// `is_wanted` is given each served tenant's mark, and its entry in the archive.
     async fn round(&mut self, is_wanted: impl Fn(&Key, Mark, Option<&Entry>) -> bool) -> Round {
         let (archive, Settings { every, share }) = (&self.archive, &self.settings);
@@ -189,6 +228,10 @@ impl<'a> Archiver<'a> {
             Ok((failures, retention)) => (Round { failures, ..Round::default() }, retention),
             Err(error) => return Round { failures: vec![error], ..Round::default() },
         };
+        if self.admin.heard_level() >= Level::EIGHT {
+            let decrees = self.admin.heard_roster().decrees().to_vec();
+            round.failures.extend(archive.add_decrees(decrees).await.context("the administrators").err());
+        }
         let (now, began, served) = (self.admin.heard_time(), Instant::now(), self.fleet.served());
         let turns = 4 * self.shards.len().div_ceil(SHARDS_AT_ONCE).max(1) as u32;
         let (calls, slice) = (Semaphore::new(CALLS_AT_ONCE), (*every / turns).clamp(SLICE.0, SLICE.1));
@@ -199,6 +242,11 @@ impl<'a> Archiver<'a> {
             let (mut round, keys) = (Round::default(), by_shard.get(number).map_or(&[][..], Vec::as_slice));
             let was_damaged = tended.is_damaged;
             let outcome = tended.tend(shared, keys, &is_wanted, &mut round).await;
+            if outcome.as_ref().is_err_and(|error| matches!(error.downcast_ref(), Some(Fault::Overtaken))) {
+                // If the store was put back, readers must not have to wait a round for a whole manifest.
+                let caught_up = tended.catch_up(&mut round).await;
+                round.failures.extend(caught_up.err());
+            }
             round.failures.extend(outcome.with_context(|| format!("shard {number}")).err());
             if tended.shard.retract_stale_damage(&mut round.failures).await {
                 tended.is_damaged = was_damaged;
@@ -225,6 +273,19 @@ fn has(entry: Option<&Entry>, mark: Mark) -> bool {
 }
 
 impl Tended {
+    async fn catch_up(&mut self, round: &mut Round) -> Result<()> {
+        let has_gone_back = self.shard.catch_up().await;
+        self.is_damaged |= matches!(has_gone_back, Err(Fault::Damage(..)));
+        if has_gone_back? {
+            (self.pruning, round.has_gone_back, round.points) = (None, true, Vec::new());
+            let shard = self.shard.packs.shard;
+            round
+                .failures
+                .push(anyhow!("the archive has lost points: shard {shard} is back at an earlier state"));
+        }
+        Ok(())
+    }
+
     async fn tend(
         &mut self,
         shared: &Shared<'_>,
@@ -232,18 +293,16 @@ impl Tended {
         is_wanted: impl Fn(&Key, Mark, Option<&Entry>) -> bool,
         round: &mut Round,
     ) -> Result<()> {
-        let known = self.shard.manifest.number;
-        if self.shard.refresh().await? && self.shard.manifest.number < known {
-            let path = self.shard.manifest.path();
-            round.failures.push(anyhow!(
-                "the archive has lost points: {path} is its newest manifest, where there was number {known}"
-            ));
-        }
+        self.catch_up(round).await?;
+        let owner = |key: &Key| InGroup(shared.served[key].1, shared.admin.ledger_group_of(&key.0));
         let wanted =
             keys.iter().filter(|key| is_wanted(key, shared.served[**key].0, self.shard.entries.get(**key)));
-        let (wanted, mut draft) =
-            (wanted.map(|key| (*key, shared.served[*key].1)).collect(), self.shard.draft());
-        let copier = Copier { calls: &shared.calls, until: Instant::now() + shared.slice };
+        let (wanted, mut draft) = (wanted.map(|key| (*key, owner(key))).collect(), self.shard.draft());
+        let copier = Copier {
+            calls: &shared.calls,
+            until: Instant::now() + shared.slice,
+            level: shared.admin.heard_level(),
+        };
         round.failures.extend(copier.copy_all(&self.shard, &mut draft, wanted).await?);
         let whole = draft.changes.iter().filter(|(_, entry)| entry.is_some_and(|entry| !entry.is_partial));
         let points = Vec::from_iter(whole.map(|(key, _)| key.clone()));
@@ -258,36 +317,34 @@ impl Tended {
         self.note_deletions(shared).await?;
         let pruned = self.prune(shared).await;
         self.is_damaged = pruned.as_ref().is_err_and(is_damage);
-        pruned.map(|()| round.has_more |= self.pruning.is_some())
+        pruned.map(|()| round.has_more |= self.pruning.is_some() || !self.shard.manifest.tainted.is_empty())
     }
 
-    /// A reinstatement can undo a deletion, so the note is also taken back.
+    /// The hosts only say whom to ask the ledger about. A reinstatement can undo a deletion, so a note is also taken back.
     async fn note_deletions(&mut self, shared: &Shared<'_>) -> Result<()> {
-        let (entries, mut draft, mut unserved) = (&self.shard.entries, self.shard.draft(), Vec::new());
-        for (key, entry) in entries {
-            match (entry.deleted_at, shared.served.contains_key(key)) {
-                (None, false) => unserved.push(key.clone()),
-                (Some(_), true) => {
-                    _ = draft.changes.insert(key.clone(), Some(Entry { deleted_at: None, ..*entry }))
-                }
-                _ => {}
-            }
-        }
+        let (entries, mut draft) = (&self.shard.entries, self.shard.draft());
+        let is_served = |key: &Key| shared.served.contains_key(key);
         if shared.now.abs_diff(self.undeleted.1) >= shared.retention.between_looks_for_deletions() {
             self.undeleted = (BTreeSet::new(), shared.now);
         }
         // A recovery takes a name for the older tenant's until this note, so it must not wait once there is a newer one.
         let has_successor =
-            |key: &Key| self.shard.named(&key.0).iter().any(|(other, _)| shared.served.contains_key(other));
-        let is_unasked = |key: &&Key| !self.undeleted.0.contains(key) || has_successor(key);
-        let unasked = Vec::from_iter(unserved.iter().filter(is_unasked).cloned());
-        for key in deleted_among(shared.admin, &unasked).await? {
-            draft.changes.insert(key.clone(), Some(Entry { deleted_at: Some(shared.now), ..entries[key] }));
+            |key: &Key| self.shard.named(&key.0).iter().any(|(other, _)| other != key && is_served(other));
+        let is_in_doubt = |key: &&Key| match entries[*key].deleted_at {
+            Some(_) => is_served(key),
+            None => !is_served(key) && !self.undeleted.0.contains(key) || has_successor(key),
+        };
+        let in_doubt = Vec::from_iter(entries.keys().filter(is_in_doubt).cloned());
+        let deleted = BTreeSet::from_iter(deleted_among(shared.admin, &in_doubt).await?);
+        for key in in_doubt.iter().filter(|key| deleted.contains(key) != entries[*key].deleted_at.is_some()) {
+            let deleted_at = deleted.contains(key).then_some(shared.now);
+            draft.changes.insert(key.clone(), Some(Entry { deleted_at, ..entries[key] }));
         }
+        let unserved = entries.keys().filter(|key| !is_served(key)).cloned().collect();
         if !draft.changes.is_empty() {
             self.shard.commit(draft).await?;
         }
-        self.undeleted.0 = unserved.into_iter().collect();
+        self.undeleted.0 = unserved;
         Ok(())
     }
 

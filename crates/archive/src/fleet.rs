@@ -1,24 +1,24 @@
 //! What an archiver knows of the fleet. A round asks each host one question, and hears only of the tenants that changed.
 
 use std::{
-    collections::BTreeMap,
-    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
 
 use anyhow::{Result, anyhow, bail, ensure};
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use keelbox_admin::{Admin, ArchiveLink, Place};
 use keelbox_chain::{Extent, TenantName};
 use keelbox_enclave::admin::{ArchiveReply, ArchiveRequest, Cursor, Listed, Mark, Reached};
 use keelbox_region::Chunk;
+use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::format::Key;
 
 const QUESTION: Duration = Duration::from_secs(3);
 const COPY: Duration = Duration::from_secs(30);
-/// After this many failures that each took so long, a host is left alone for the rest of the round.
+/// After this many failures that each took so long, a host is asked for no more tenants of that ledger group in the round.
 const SLOW_FAILURES: (usize, Duration) = (8, Duration::from_secs(1));
 
 #[derive(Default)]
@@ -31,7 +31,8 @@ pub(crate) struct Host {
     tenants: BTreeMap<TenantName, Listed>,
     /// Those that its last answer named.
     named: Vec<Key>,
-    slow_failures: AtomicUsize,
+    /// For each ledger group, since one that is down fails only its own tenants.
+    slow_failures: Mutex<BTreeMap<usize, usize>>,
 }
 
 impl Fleet {
@@ -61,6 +62,16 @@ impl Fleet {
         served
     }
 
+    /// The tenants that some host takes for its own, and does not serve.
+    pub async fn unserved(&self) -> Result<BTreeSet<TenantName>> {
+        let ask = async |host: &Host| match host.call(ArchiveRequest::Unserved, QUESTION).await? {
+            ArchiveReply::Unserved(names) => Ok(names),
+            _ => bail!("{} gave a reply of the wrong kind", host.place.host),
+        };
+        let have_answered = self.0.values().filter(|host| host.cursor.is_some());
+        Ok(try_join_all(have_answered.map(ask)).await?.into_iter().flatten().collect())
+    }
+
     /// Tells each host the mark and age of its tenants' newest points, for its gauge.
     pub async fn report(&self, newest: impl Fn(&Key) -> Option<(Mark, Duration)>) {
         let tell = async |host: &Host| {
@@ -77,7 +88,7 @@ impl Fleet {
 
 impl Host {
     fn new(admin: &Admin, place: &Place) -> Self {
-        let (link, slow_failures) = (admin.archive_link(place), AtomicUsize::new(0));
+        let (link, slow_failures) = (admin.archive_link(place), Mutex::default());
         Self {
             place: place.clone(),
             link,
@@ -90,7 +101,7 @@ impl Host {
 
     async fn survey(&mut self, ours: impl Fn(&TenantName) -> bool) -> Result<()> {
         let (known, since) = (std::mem::take(&mut self.tenants), self.cursor.take());
-        (self.named, self.slow_failures) = (Vec::new(), AtomicUsize::new(0));
+        (self.named, self.slow_failures) = (Vec::new(), Mutex::default());
         let ArchiveReply::Changes { cursor, is_whole, tenants } =
             self.call(ArchiveRequest::Changes(since), QUESTION).await?
         else {
@@ -105,27 +116,31 @@ impl Host {
     }
 
     async fn call(&self, request: ArchiveRequest, deadline: Duration) -> Result<ArchiveReply> {
-        let (host, began) = (&self.place.host, Instant::now());
-        ensure!(
-            self.slow_failures.load(Relaxed) < SLOW_FAILURES.0,
-            "{host} has failed too often in this round"
-        );
+        let host = &self.place.host;
         let reply = self
             .link
             .call(request, deadline)
             .await
             .map_err(|error| anyhow!("{host} does not answer: {error}"));
-        let reply = reply.and_then(|reply| reply.map_err(|error| anyhow!("{host} says: {error}")));
-        self.slow_failures.fetch_add((reply.is_err() && began.elapsed() > SLOW_FAILURES.1).into(), Relaxed);
-        reply
+        reply?.map_err(|error| anyhow!("{host} says: {error}"))
     }
 }
 
-impl crate::copy::Owner for &Host {
+/// A host, as the owner of a tenant of this ledger group.
+pub(crate) struct InGroup<'a>(pub &'a Host, pub usize);
+
+impl crate::copy::Owner for InGroup<'_> {
     async fn copy(&self, (name, tenant): &Key, have: Vec<Extent>) -> Result<(Vec<Chunk>, Reached)> {
-        match self.call(ArchiveRequest::Copy { name: name.clone(), tenant: *tenant, have }, COPY).await? {
+        let (&Self(host, group), began) = (self, Instant::now());
+        let has_failed = host.slow_failures.lock().get(&group) >= Some(&SLOW_FAILURES.0);
+        ensure!(!has_failed, "{} has failed too often in this round", host.place.host);
+        let reply = host.call(ArchiveRequest::Copy { name: name.clone(), tenant: *tenant, have }, COPY).await;
+        if reply.is_err() && began.elapsed() > SLOW_FAILURES.1 {
+            *host.slow_failures.lock().entry(group).or_default() += 1;
+        }
+        match reply? {
             ArchiveReply::Copy(chunks, reached) => Ok((chunks, reached)),
-            _ => bail!("{} gave a reply of the wrong kind", self.place.host),
+            _ => bail!("{} gave a reply of the wrong kind", host.place.host),
         }
     }
 }

@@ -10,14 +10,17 @@
 //!                                      └─▶ pieces of segments
 //! ```
 
+mod administrators;
 mod archiver;
 mod copy;
 mod fleet;
+mod folder;
 /// Public only so that it can be fuzzed.
 #[doc(hidden)]
 pub mod format;
 mod history;
 mod location;
+mod mend;
 mod packs;
 mod prune;
 mod read;
@@ -61,6 +64,10 @@ pub enum Fault {
     Denied(String),
     #[error("another archiver has written the same part of the archive")]
     Overtaken,
+    #[error(
+        "another archive has taken the place of the one that was opened, as when a filesystem is mounted late"
+    )]
+    Replaced,
 }
 
 impl From<object_store::Error> for Fault {
@@ -125,23 +132,19 @@ impl Archive {
 
     /// The name and size of each object in a folder.
     async fn list(&self, folder: &Path) -> Result<Vec<(String, u64)>, Fault> {
+        if let Some(root) = &self.folder {
+            return folder::list(root.join(folder.as_ref())).await;
+        }
         let named =
             |it: object_store::ObjectMeta| (it.location.filename().unwrap_or_default().to_owned(), it.size);
         Ok(self.store.list(Some(folder)).map_ok(named).try_collect().await?)
     }
 
-    /// Removes what killed writers have left of packs for manifests up to `number`. The library neither lists nor deletes it.
-    async fn remove_unfinished(&self, shard: u32, number: u64) -> std::io::Result<()> {
-        let folder = self.folder.as_ref().map(|folder| folder.join(PackId::folder(shard).as_ref()));
-        let Some(folder) = folder.filter(|folder| folder.exists()) else { return Ok(()) };
-        let mut files = tokio::fs::read_dir(folder).await?;
-        while let Some(file) = files.next_entry().await? {
-            let pack = file.file_name().to_str().and_then(|name| PackId::parse(name.split_once('#')?.0));
-            if pack.is_some_and(|pack| pack.manifest <= number) {
-                tokio::fs::remove_file(file.path()).await?;
-            }
-        }
-        Ok(())
+    /// Deletes these packs for good, and what killed writers have left of those for manifests up to `number`.
+    async fn delete_packs(&self, shard: u32, packs: Vec<PackId>, number: u64) -> Result<(), Fault> {
+        self.delete(packs.into_iter().map(|pack| pack.path(shard)).collect()).await?;
+        let Some(root) = &self.folder else { return Ok(()) };
+        folder::sweep(root.join(PackId::folder(shard).as_ref()), number).await
     }
 
     async fn delete(&self, paths: Vec<Path>) -> Result<(), Fault> {

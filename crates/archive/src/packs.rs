@@ -1,10 +1,10 @@
 //! Writing spans into packs, and reading them back in few requests.
 
-use std::{mem, ops::Range};
+use std::{collections::BTreeMap, mem, ops::Range};
 
 use bytes::Bytes;
 use futures::{
-    StreamExt,
+    StreamExt, TryStreamExt,
     stream::{self, BoxStream},
 };
 use keelbox_machine::Machine;
@@ -33,6 +33,21 @@ pub(crate) struct Packs {
 }
 
 impl Packs {
+    /// All that are stored.
+    pub async fn sizes(&self) -> Result<BTreeMap<PackId, u64>, Fault> {
+        let listed = self.archive.list(&PackId::folder(self.shard)).await?;
+        Ok(listed.iter().filter_map(|(name, size)| Some((PackId::parse(name)?, *size))).collect())
+    }
+
+    pub async fn are_stored(&self, packs: &[PackId]) -> Result<bool, Fault> {
+        let is_stored = async |pack: PackId| match self.archive.store.head(&pack.path(self.shard)).await {
+            Err(object_store::Error::NotFound { .. }) => Ok(false),
+            found => found.map(|_| true),
+        };
+        let answers = stream::iter(packs.to_vec()).map(is_stored).buffer_unordered(REQUESTS_AT_ONCE);
+        Ok(answers.try_all(std::future::ready).await?)
+    }
+
     /// The bytes of each span, checked against its digest.
     pub async fn read(&self, spans: &[Span]) -> Vec<Result<Bytes, Fault>> {
         let mut sorted = Vec::from_iter(spans.iter().copied().zip(0_usize..));
@@ -132,6 +147,7 @@ struct Open {
     payload: PutPayloadMut,
     /// Packs that were closed, and are not known to be stored. Any job's spans may be in one.
     unstored: usize,
+    stored: Vec<PackId>,
     failure: Option<Fault>,
     bytes: u64,
 }
@@ -145,6 +161,7 @@ impl Packer {
                 id,
                 payload: PutPayloadMut::new(),
                 unstored: 0,
+                stored: Vec::new(),
                 failure: None,
                 bytes: 0,
             }),
@@ -171,11 +188,11 @@ impl Packer {
         self.store_if_over(PACK_BYTES - 1).await.map(|()| span)
     }
 
-    /// Gives the size of all that was added.
-    pub async fn finish(self) -> Result<u64, Fault> {
+    /// Gives the packs, and the size of all that was added.
+    pub async fn finish(self) -> Result<(Vec<PackId>, u64), Fault> {
         self.store_if_over(0).await?;
         match self.open.into_inner() {
-            Open { unstored: 0, bytes, .. } => Ok(bytes),
+            Open { unstored: 0, stored, bytes, .. } => Ok((stored, bytes)),
             Open { failure, .. } => Err(failure.unwrap_or(Fault::Store("a pack was given up".into()))),
         }
     }
@@ -192,7 +209,10 @@ impl Packer {
         };
         let stored = self.packs.archive.store.put(&id.path(self.packs.shard), payload).await;
         let open = &mut *self.open.lock();
-        stored.map(|_| open.unstored -= 1).map_err(|error| open.failure.insert(error.into()).clone())
+        stored.map_err(|error| open.failure.insert(error.into()).clone())?;
+        open.unstored -= 1;
+        open.stored.push(id);
+        Ok(())
     }
 }
 

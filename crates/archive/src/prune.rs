@@ -4,7 +4,7 @@
 //! is live in each pack. It then writes each history as one page, and moves what is live out of the emptiest packs.
 //!
 //! A new page points only at new packs, and at what its tenant pointed at before. So a pack from before the pruning,
-//! which no tenant pointed at when its turn ended, is dead for good, whoever else is writing.
+//! to which its last manifest does not lead, is dead for good, whoever else is writing.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -36,8 +36,6 @@ pub(crate) struct Pruning {
     began: u64,
     /// The size and the live bytes of each pack from before that.
     packs: BTreeMap<PackId, (u64, u64)>,
-    /// What the tenants pointed at when their second turns ended.
-    used: BTreeSet<PackId>,
     tainted: BTreeSet<PackId>,
     /// The packs to be emptied. `None` until all is counted.
     doomed: Option<BTreeSet<PackId>>,
@@ -54,20 +52,20 @@ struct Turn {
     entry: Entry,
     /// `None` if nothing is to stay.
     page: Option<Page>,
+    /// The packs that have bytes of a tenant which has run out. Nothing else will remember them.
+    tainted: BTreeSet<PackId>,
     has_changed: bool,
 }
 
 impl Pruning {
     pub async fn begin(shard: &Shard, thinning: Option<(Retention, u64)>) -> Result<Self, Fault> {
         let (began, tainted) = (shard.manifest.number, shard.manifest.tainted.clone());
-        let listed = shard.packs.archive.list(&PackId::folder(shard.packs.shard)).await?;
-        let packs = listed.iter().filter_map(|(name, size)| Some((PackId::parse(name)?, (*size, 0))));
+        let packs = shard.packs.sizes().await?.into_iter().map(|(id, size)| (id, (size, 0)));
         let packs = packs.filter(|(id, _)| id.manifest <= began).collect();
         Ok(Self {
             thinning,
             began,
             packs,
-            used: BTreeSet::new(),
             tainted,
             doomed: None,
             after: None,
@@ -84,13 +82,13 @@ impl Pruning {
         }
         self.is_settled &=
             std::mem::replace(&mut self.latest, shard.manifest.number) == shard.manifest.number;
-        let (mut draft, mut after, mut used) = (shard.draft(), self.after.clone(), BTreeSet::new());
+        let (mut draft, mut after) = (shard.draft(), self.after.clone());
         let is_through = loop {
             let turns = self.next_turns(shard, &after).await?;
             after = turns.last().map(|turn| turn.key.clone());
             match &self.doomed {
                 Some(_) if turns.is_empty() => break true,
-                Some(doomed) => rewrite(shard, &mut draft, turns, doomed, &mut used).await?,
+                Some(doomed) => rewrite(shard, &mut draft, turns, doomed).await?,
                 None => {
                     self.count(&turns);
                     self.after = after.clone();
@@ -105,7 +103,6 @@ impl Pruning {
             shard.commit(draft).await?;
             self.latest = shard.manifest.number;
         }
-        self.used.append(&mut used);
         if !is_through {
             self.after = after;
             return Ok(false);
@@ -136,7 +133,7 @@ impl Pruning {
         let before = (page.points.len(), page.pieces.len());
         if let Some((retention, now)) = self.thinning {
             if entry.deleted_at.is_some_and(|since| retention.has_run_out(since, now)) {
-                return Turn { key, entry, page: None, has_changed: true };
+                return Turn { key, entry, page: None, tainted: traces, has_changed: true };
             }
             let mut ends = Vec::from_iter(page.points.iter().skip(1).map(|next| next.until)).into_iter();
             page.points.retain(|point| ends.next().is_none_or(|end| retention.keeps(point.until, end, now)));
@@ -147,12 +144,13 @@ impl Pruning {
         page.traces = traces;
         self.is_settled &= page.points.len() <= 1 && entry.deleted_at.is_none();
         let has_changed = pages.len() > 1 || before != (page.points.len(), page.pieces.len());
-        Turn { key, entry, page: Some(page), has_changed }
+        Turn { key, entry, page: Some(page), tainted: BTreeSet::new(), has_changed }
     }
 
     /// With no more turns, it dooms each pack that is under half live.
     fn count(&mut self, turns: &[Turn]) {
         for turn in turns {
+            self.tainted.extend(&turn.tainted);
             let pieces = turn.page.iter().flat_map(|page| &page.pieces).map(|piece| piece.span);
             for span in pieces.chain((!turn.has_changed).then_some(turn.entry.page)) {
                 self.packs.entry(span.pack).and_modify(|(_, live)| *live += u64::from(span.len));
@@ -165,16 +163,14 @@ impl Pruning {
     }
 
     async fn finish(&self, shard: &mut Shard) -> Result<(), Fault> {
-        let (archive, number) = (shard.packs.archive.clone(), shard.packs.shard);
-        let is_dead =
-            |id: &&PackId| !self.used.contains(id) && shard.manifest.runs.iter().all(|run| run.pack != **id);
-        archive.delete(self.packs.keys().filter(is_dead).map(|id| id.path(number)).collect()).await?;
-        archive
-            .remove_unfinished(number, self.began)
-            .await
-            .map_err(|error| Fault::Store(error.to_string()))?;
+        let used = shard.packs_in_use().await?;
+        if !shard.is_still_stored().await? {
+            return Err(Fault::Overtaken);
+        }
+        let dead = self.packs.keys().filter(|id| !used.contains(id)).copied().collect();
+        shard.packs.archive.delete_packs(shard.packs.shard, dead, self.began).await?;
         let mut draft = shard.draft();
-        draft.manifest.tainted.retain(|id| !self.tainted.contains(id));
+        draft.manifest.tainted.retain(|id| id.manifest > self.began || used.contains(id));
         if let Some((_, now)) = self.thinning {
             (draft.manifest.pruned_at, draft.manifest.is_settled) = (now, self.is_settled);
         }
@@ -182,19 +178,19 @@ impl Pruning {
     }
 }
 
-/// Moves the pieces that must move, writes the pages that have changed, and notes the packs that are still `used`.
+/// Moves the pieces that must move, and writes the pages that have changed.
 async fn rewrite(
     shard: &Shard,
     draft: &mut Draft,
     mut turns: Vec<Turn>,
     doomed: &BTreeSet<PackId>,
-    used: &mut BTreeSet<PackId>,
 ) -> Result<(), Fault> {
     let take =
         |turn: &mut Turn| turn.page.as_mut().map_or(Vec::new(), |page| take_movers(&mut page.pieces, doomed));
     let movers = Vec::from_iter(turns.iter_mut().map(take));
     let mut moved = shard.packs.stream(movers.iter().flatten().map(|piece| piece.span));
-    for (Turn { key, mut entry, page, has_changed }, movers) in turns.into_iter().zip(movers) {
+    for (Turn { key, mut entry, page, tainted, has_changed }, movers) in turns.into_iter().zip(movers) {
+        draft.manifest.tainted.extend(tainted);
         let Some(mut page) = page else {
             draft.changes.insert(key, None);
             continue;
@@ -216,13 +212,11 @@ async fn rewrite(
         }
         for piece in &page.pieces {
             page.traces.remove(&piece.span.pack);
-            used.insert(piece.span.pack);
         }
         if has_changed || !movers.is_empty() || doomed.contains(&entry.page.pack) {
             entry.page = draft.packer.add(format::encode(&page)).await?;
             draft.changes.insert(key, Some(entry));
         }
-        used.insert(entry.page.pack);
     }
     Ok(())
 }
@@ -249,6 +243,11 @@ impl Archive {
     /// Erases every tenant that has had the name. Whatever shares an object with them is first moved.
     pub async fn forget(&self, name: &TenantName) -> Result<Forgotten> {
         let (mut shard, mut forgotten) = (self.shard(self.shard_of(name)).await?, Forgotten::default());
+        // Forgetting is also the way to be rid of a damaged tenant.
+        match shard.catch_up().await {
+            Ok(_) | Err(Fault::Damage(..)) => {}
+            Err(fault) => return Err(fault.into()),
+        }
         // An earlier call may have been interrupted.
         ensure!(
             !shard.named(name).is_empty() || !shard.manifest.tainted.is_empty(),
@@ -258,7 +257,7 @@ impl Archive {
         while !shard.named(name).is_empty() || !shard.manifest.tainted.is_empty() {
             let step = async {
                 if !shard.named(name).is_empty() {
-                    forgotten = unlist(&mut shard, name).await?;
+                    unlist(&mut shard, name, &mut forgotten).await?;
                 } else if let Some(running) = &mut pruning {
                     if Pruning::step(running, &mut shard, Instant::now() + FORGETTING_STEP).await? {
                         pruning = None;
@@ -268,10 +267,12 @@ impl Archive {
                 }
                 Ok::<_, Fault>(())
             };
-            if let Err(fault) = step.await
-                && !shard.refresh().await?
-            {
-                return Err(fault).with_context(|| format!("some bytes of {name} may remain"));
+            if let Err(fault) = step.await {
+                let (known, remain) = (shard.manifest.clone(), || format!("some bytes of {name} may remain"));
+                shard.catch_up().await.with_context(remain)?;
+                if shard.manifest == known {
+                    return Err(fault).with_context(remain);
+                }
             }
         }
         Ok(forgotten)
@@ -279,8 +280,10 @@ impl Archive {
 }
 
 /// Takes a name out of the index, and taints the packs that have its bytes.
-async fn unlist(shard: &mut Shard, name: &TenantName) -> Result<Forgotten, Fault> {
-    let (tenants, mut draft, mut forgotten) = (shard.named(name), shard.draft(), Forgotten::default());
+async fn unlist(shard: &mut Shard, name: &TenantName, forgotten: &mut Forgotten) -> Result<(), Fault> {
+    let (tenants, mut draft) = (shard.named(name), shard.draft());
+    // A commit that fails may have taken effect, and nothing is then left to count.
+    *forgotten = Forgotten::default();
     for history in shard.packs.histories(&tenants).await {
         match history {
             Ok(history) => {
@@ -292,5 +295,5 @@ async fn unlist(shard: &mut Shard, name: &TenantName) -> Result<Forgotten, Fault
         }
     }
     draft.changes.extend(tenants.into_iter().map(|(key, _)| (key, None)));
-    shard.commit(draft).await.map(|_| forgotten)
+    shard.commit(draft).await.map(drop)
 }

@@ -132,8 +132,9 @@ impl Shard {
 
 impl Found {
     /// Leaves out the name's other tenants.
-    pub fn only(mut self, id: TenantId) -> Self {
-        self.histories.retain(|history| history.whole.points.iter().any(|point| point.head.tenant() == id));
+    pub fn only(mut self, ids: &[TenantId]) -> Self {
+        self.histories
+            .retain(|history| history.whole.points.iter().any(|point| ids.contains(&point.head.tenant())));
         self
     }
 

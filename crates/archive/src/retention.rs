@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-/// How long the past is kept. All else is a share of that, and the comments give the shares of 30 days.
+const HOUR: u64 = 3_600_000;
+const DAY: u64 = 24 * HOUR;
+
+/// How long the past is kept. The comments give its shares for 30 days.
 #[derive(Clone, Copy, Debug)]
 pub struct Retention(pub Duration);
 
@@ -31,13 +34,16 @@ impl Retention {
 
     /// Whether a point stays that was the newest `from` one time `until` another. Its age counts from the second: a tenant
     /// that was idle for a year has its old point for as long as any other, once it changes.
+    ///
+    /// The steps are fixed, and the ages only grow with the retention, so a longer one keeps all that a shorter one does.
     pub(crate) fn keeps(self, from: u64, until: u64, now: u64) -> bool {
         let spans_a_multiple_of = |step: u64| from.saturating_sub(1) / step < until.saturating_sub(1) / step;
         match now.saturating_sub(until) {
+            _ if self.has_run_out(until, now) => false,
             // Every point for two hours, each full hour's for two days, and then each midnight's.
-            age if age <= self.share(360) => true,
-            age if age <= self.share(15) => spans_a_multiple_of(self.share(720)),
-            _ => !self.has_run_out(until, now) && spans_a_multiple_of(self.share(720).saturating_mul(24)),
+            age if age <= self.share(360).max(2 * HOUR) => true,
+            age if age <= self.share(15).max(2 * DAY) => spans_a_multiple_of(HOUR),
+            _ => spans_a_multiple_of(DAY),
         }
     }
 }
@@ -47,8 +53,6 @@ mod tests {
     use super::*;
 
     const MINUTE: u64 = 60_000;
-    const HOUR: u64 = 60 * MINUTE;
-    const DAY: u64 = 24 * HOUR;
     const MONTH: Retention = Retention(Duration::from_millis(30 * DAY));
 
     fn thin(times: &[u64], now: u64) -> Vec<u64> {
@@ -73,6 +77,17 @@ mod tests {
             }
         }
         assert!(kept.len() < 200, "{}", kept.len());
+    }
+
+    /// B827.
+    #[test]
+    fn a_longer_retention_keeps_all_that_a_shorter_one_does() {
+        let spans = [MINUTE, 5 * MINUTE, HOUR, DAY, 7 * DAY, 30 * DAY, 31 * DAY, 300 * DAY];
+        let (retentions, now) = (spans.map(|it| Retention(Duration::from_millis(it))), 1000 * DAY);
+        for until in (0..6000).map(|step| now - step * step * 1000) {
+            let kept = retentions.map(|it| it.keeps(until - MINUTE, until, now));
+            assert!(kept.is_sorted(), "{kept:?} at the age of {} ms", now - until);
+        }
     }
 
     #[test]

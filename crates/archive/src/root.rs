@@ -92,9 +92,16 @@ impl Archive {
         Ok(archive)
     }
 
+    /// The root as it is now. It fails unless that still has the fleet and the shards with which this was opened.
+    pub(crate) async fn same_root(&self) -> Result<Root, Fault> {
+        let root = self.reopen().await?.root;
+        let is_same = (root.shards, root.fleet) == (self.root.shards, self.root.fleet);
+        if is_same { Ok(root) } else { Err(Fault::Replaced) }
+    }
+
     /// As it is now.
     pub async fn retention(&self) -> Result<Retention, Fault> {
-        Ok(Retention(Duration::from_millis(self.reopen().await?.root.keep_millis)))
+        Ok(Retention(Duration::from_millis(self.same_root().await?.keep_millis)))
     }
 
     /// Every archiver follows it from its next round.

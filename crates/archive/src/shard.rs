@@ -1,8 +1,12 @@
 //! A shard's index, and the one way in which it changes.
 //!
-//! Manifest `n + 1` is created only if there is none, and those before it are then deleted, oldest first. A writer that
-//! has slept through that could create a deleted number again. So a commit counts only if the manifest that it built on
-//! is still there afterwards. Such a late manifest is never the highest, so nobody reads it.
+//! Manifest `n + 1` is created only if there is none, and `n` is then deleted. A request that was delayed or sent twice can
+//! create a deleted number again, but never the highest. So a manifest that was read or written counts only if it is the
+//! highest in a listing that was made afterwards.
+//!
+//! The store may be put back during a commit. So a manifest is deleted only once a higher one is known to have all that it
+//! names: by its writer, which finds its own packs and the manifest that it built on still there, or [by the next](crate::mend).
+//! `checks/model/src/manifests.rs` has the model.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,7 +20,7 @@ use crate::{
 };
 
 /// A manifest can be replaced between its listing and its reading.
-const MAX_LOOKS: usize = 8;
+const MAX_LOOKS: usize = 64;
 
 /// One manifest's view of a shard.
 #[derive(Clone)]
@@ -53,29 +57,23 @@ impl Shard {
 
     /// Moves to the newest manifest, and says whether that is another.
     pub(crate) async fn refresh(&mut self) -> Result<bool, Fault> {
-        let mut manifest = self.newest_manifest().await?;
-        if manifest == self.manifest {
-            return Ok(false);
+        let (mut manifest, _) = self.newest_manifest().await?;
+        let is_another = manifest != self.manifest;
+        while let Err(fault) = self.adopt(manifest.clone()).await {
+            // A pruning may have moved its runs.
+            manifest = Some(self.newest_manifest().await?.0).filter(|it| *it != manifest).ok_or(fault)?;
         }
-        let runs = loop {
-            match self
-                .packs
-                .read_values::<Run>(&manifest.runs)
-                .await
-                .into_iter()
-                .collect::<Result<Vec<_>, _>>()
-            {
-                Ok(runs) => break runs,
-                // A pruning may have moved them.
-                Err(fault) => {
-                    manifest =
-                        Some(self.newest_manifest().await?).filter(|it| *it != manifest).ok_or(fault)?
-                }
-            }
-        };
-        (self.entries, self.runs, self.manifest) = (BTreeMap::new(), Vec::new(), manifest);
-        runs.into_iter().for_each(|run| self.apply(run));
-        Ok(true)
+        Ok(is_another)
+    }
+
+    pub(crate) async fn adopt(&mut self, manifest: Manifest) -> Result<(), Fault> {
+        if manifest != self.manifest {
+            let runs = self.packs.read_values::<Run>(&manifest.runs).await;
+            let runs = runs.into_iter().collect::<Result<Vec<_>, _>>()?;
+            (self.entries, self.runs, self.manifest) = (BTreeMap::new(), Vec::new(), manifest);
+            runs.into_iter().for_each(|run| self.apply(run));
+        }
+        Ok(())
     }
 
     fn apply(&mut self, run: Run) {
@@ -88,23 +86,34 @@ impl Shard {
         }
     }
 
-    async fn numbers(&self) -> Result<BTreeSet<u64>, Fault> {
+    pub(crate) async fn numbers(&self) -> Result<BTreeSet<u64>, Fault> {
         let listed = self.packs.archive.list(&Manifest::folder(self.packs.shard)).await?;
         Ok(listed.iter().filter_map(|(name, _)| name.parse().ok()).collect())
     }
 
-    async fn newest_manifest(&self) -> Result<Manifest, Fault> {
-        let Packs { archive, shard } = &self.packs;
+    /// With the numbers of all the manifests, of which its own is the highest.
+    pub(crate) async fn newest_manifest(&self) -> Result<(Manifest, BTreeSet<u64>), Fault> {
+        let mut numbers = self.numbers().await?;
         for _ in 0..MAX_LOOKS {
-            let Some(number) = self.numbers().await?.pop_last() else { continue };
-            let path = Manifest::path_of(*shard, number);
-            let Some(bytes) = archive.get(&path).await? else { continue };
-            let manifest: Manifest =
-                format::unwrap(&bytes).map_err(|why| Fault::Damage(path.clone(), why))?;
-            let belongs = manifest.path() == path && number < u64::MAX;
-            return if belongs { Ok(manifest) } else { Err(Fault::Damage(path, "belongs somewhere else")) };
+            let found = self.manifest_at(numbers.last().copied().unwrap_or_default()).await?;
+            // The one that it has already was seen to be the highest.
+            if found.as_ref().is_none_or(|it| *it != self.manifest) || numbers.is_empty() {
+                numbers = self.numbers().await?;
+            }
+            if let Some(manifest) = found.filter(|it| numbers.last() == Some(&it.number)) {
+                return Ok((manifest, numbers));
+            }
         }
-        Err(Fault::Damage(Manifest::folder(*shard), format::MISSING))
+        let missing = Fault::Damage(Manifest::folder(self.packs.shard), format::MISSING);
+        Err(if numbers.is_empty() { missing } else { Fault::Overtaken })
+    }
+
+    pub(crate) async fn manifest_at(&self, number: u64) -> Result<Option<Manifest>, Fault> {
+        let path = Manifest::path_of(self.packs.shard, number);
+        let Some(bytes) = self.packs.archive.get(&path).await? else { return Ok(None) };
+        let manifest: Manifest = format::unwrap(&bytes).map_err(|why| Fault::Damage(path.clone(), why))?;
+        let belongs = manifest.path() == path && number < u64::MAX;
+        if belongs { Ok(Some(manifest)) } else { Err(Fault::Damage(path, "belongs somewhere else")) }
     }
 
     /// Another writer's pruning deletes packs that an older manifest points at. So if this one is no longer the newest, any
@@ -153,12 +162,17 @@ impl Shard {
         if !run.is_empty() {
             manifest.runs.push(packer.add(format::encode(&run)).await?);
         }
-        let (stored, bytes, archive) =
+        let ((packs, stored), bytes, archive) =
             (packer.finish().await?, format::wrap(&manifest), self.packs.archive.clone());
-        // The library may have sent the request twice.
-        let is_ours = archive.put_new(&manifest.path(), bytes.clone()).await?
-            || archive.get(&manifest.path()).await?.as_ref() == Some(&bytes);
-        if !is_ours || archive.get(&self.manifest.path()).await? != Some(format::wrap(&self.manifest)) {
+        let (base, base_bytes) = (self.manifest.path(), format::wrap(&self.manifest));
+        archive.same_root().await?;
+        // Its answer proves nothing: the library may have sent the request twice, and the store may go back after it.
+        archive.put_new(&manifest.path(), bytes.clone()).await?;
+        let counts = self.packs.are_stored(&packs).await?
+            && archive.get(&base).await?.as_ref() == Some(&base_bytes)
+            && self.numbers().await?.last() == Some(&manifest.number)
+            && archive.get(&manifest.path()).await?.as_ref() == Some(&bytes);
+        if !counts {
             return Err(Fault::Overtaken);
         }
         self.manifest = manifest;
@@ -169,8 +183,11 @@ impl Shard {
         if !run.is_empty() {
             self.apply(run);
         }
-        for &number in self.numbers().await?.range(..self.manifest.number) {
-            archive.delete(vec![Manifest::path_of(self.packs.shard, number)]).await?;
+        archive.delete(vec![base.clone()]).await?;
+        // The store may have been put back to that very manifest, just before it was deleted.
+        if self.numbers().await?.is_empty() {
+            archive.put_new(&base, base_bytes).await?;
+            return Err(Fault::Overtaken);
         }
         Ok(stored + bytes.len() as u64)
     }

@@ -8,6 +8,7 @@ use keelbox_chain::{
     Descriptor, Extent, Head, Point, Record, RunId, SegmentId, SigningKey, TenantId, Version,
 };
 use keelbox_enclave::admin::Reached;
+use keelbox_machine::level::Level;
 use keelbox_region::Chunk;
 use object_store::{
     ObjectStore, ObjectStoreExt,
@@ -29,7 +30,7 @@ use crate::{
 
 const REPLY_BYTES: u64 = 6000;
 /// It keeps every point for a second.
-const BRIEF: Retention = Retention(Duration::from_secs(360));
+const BRIEF: Retention = Retention(Duration::from_secs(1));
 const TERMS: Terms = Terms { shards: 1, fleet: b"", retention: BRIEF };
 
 /// The one right content of a segment.
@@ -140,9 +141,10 @@ fn slow(archive: &Archive, millis: u64) -> Archive {
 
 /// Gives the time of each point that it has committed.
 async fn round(shard: &mut Shard, tenants: &[Tenant], millis: u64) -> Result<Vec<(Key, u64)>, Fault> {
-    shard.refresh().await?;
+    shard.catch_up().await?;
     let (calls, mut draft) = (Semaphore::new(2), shard.draft());
-    let copier = Copier { calls: &calls, until: Instant::now() + Duration::from_millis(millis) };
+    let copier =
+        Copier { calls: &calls, level: Level::NEWEST, until: Instant::now() + Duration::from_millis(millis) };
     copier.copy_all(shard, &mut draft, tenants.iter().map(|it| (&it.key, it)).collect()).await?;
     let made = draft
         .changes
@@ -374,6 +376,31 @@ async fn what_another_archivers_pruning_has_deleted_is_not_called_damage() {
     }
 }
 
+/// B829.
+#[tokio::test(start_paused = true)]
+async fn a_store_that_is_put_back_at_any_request_of_a_round_keeps_what_it_had() {
+    for (rounds_since, request) in (0..3).flat_map(|rounds| (0..20).map(move |request| (rounds, request))) {
+        let (archive, tenants) = (new_archive().await, [Tenant::new(0, request)]);
+        let mut shard = Shard::unread(&slow(&archive, 2), 0);
+        round(&mut shard, &tenants, 1000).await.unwrap();
+        let (snapshot, points) = (objects(&archive).await, check(&archive, &tenants[0]).await);
+        for _ in 0..rounds_since {
+            round(&mut shard, &tenants, 1000).await.unwrap();
+        }
+        let put_back = async {
+            sleep(Duration::from_millis(2 * request)).await;
+            archive.delete(objects(&archive).await.into_keys().collect()).await.unwrap();
+            for (path, bytes) in snapshot {
+                archive.store.put(&path, bytes.into()).await.unwrap();
+            }
+        };
+        let _ = tokio::join!(round(&mut shard, &tenants, 1000), put_back);
+        round(&mut shard, &tenants, 1000).await.unwrap();
+        let after = check(&archive, &tenants[0]).await;
+        assert!(after.len() > points.len() && after.starts_with(&points), "at request {request}");
+    }
+}
+
 /// An owner whose next point has this `time` and `until`.
 struct Dated<'a>(&'a Tenant, [u64; 2]);
 
@@ -389,8 +416,10 @@ async fn the_right_point_is_chosen_though_their_times_touch_or_overlap() {
     let (mut shard, tenant) = (new_archive().await.shard(0).await.unwrap(), Tenant::new(0, 0));
     // The third was made while the ledger was in doubt about the time.
     for times in [[100, 110], [110, 120], [200, 1200], [300, 310]] {
-        let (copier, mut draft) =
-            (Copier { calls: &Semaphore::new(1), until: Instant::now() }, shard.draft());
+        let (copier, mut draft) = (
+            Copier { calls: &Semaphore::new(1), level: Level::NEWEST, until: Instant::now() },
+            shard.draft(),
+        );
         copier.copy_all(&shard, &mut draft, vec![(&tenant.key, Dated(&tenant, times))]).await.unwrap();
         shard.commit(draft).await.unwrap();
     }

@@ -27,7 +27,12 @@ pub(crate) fn text(kind: Kind, node: &Node) -> String {
 /// Its file of variables names the archive, and has a bucket's keys.
 pub(crate) fn archiver() -> String {
     let arguments = "--config /etc/keelbox/archiver/archiver.toml archive run";
-    template("archiver", "", arguments, "EnvironmentFile=/etc/keelbox/archiver/environment\n")
+    template(
+        "archiver",
+        "After=remote-fs.target\n",
+        arguments,
+        "EnvironmentFile=/etc/keelbox/archiver/environment\n",
+    )
 }
 
 fn template(what: &str, needs: &str, arguments: &str, settings: &str) -> String {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use keelbox_chain::{Digest, Extent, Head, Point, RunId, TenantId, TenantName, Version};
+use keelbox_machine::level::Level;
 use keelbox_region::Chunk;
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +18,8 @@ pub enum ArchiveRequest {
     Copy { name: TenantName, tenant: TenantId, have: Vec<Extent> },
     /// The archive has points of these marks and ages. It moves only a gauge.
     Stored(Vec<(TenantName, Mark, Duration)>),
+    /// Level 8. The tenants that the host takes for its own, and does not serve.
+    Unserved,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -29,6 +32,7 @@ pub enum ArchiveReply {
     },
     Copy(Vec<Chunk>, Reached),
     Done,
+    Unserved(Vec<TenantName>),
 }
 
 /// What an archive has of a tenant, once it has stored a reply's chunks.
@@ -57,9 +61,12 @@ pub struct Listed {
 pub struct Mark([u8; 16]);
 
 impl Mark {
-    pub fn new(head: &Head, version: Version) -> Self {
+    /// From `level` 8 on, a suspension counts too.
+    pub fn new(head: &Head, version: Version, level: Level) -> Self {
+        let suspension = (level >= Level::EIGHT && head.descriptor().grants.is_suspended()).then_some(1);
         let quota = head.descriptor().quota_bytes.to_le_bytes();
-        let digest = Digest::of(&[&head.tenant().0[..], &version.digest.0, &quota].concat());
+        let digest =
+            Digest::of(&[&head.tenant().0[..], &version.digest.0, &quota, suspension.as_slice()].concat());
         Self(*digest.0.first_chunk().expect("a digest is longer than a mark"))
     }
 }

@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use humantime::format_duration as span_of;
 use keelbox_admin::Code;
 use keelbox_archive::{
-    Archive, Archiver, Found, Location, MAX_SHARDS, Retention, Round, Settings, Share, Terms, Verified,
+    Archive, Archiver, Fault, Found, Location, MAX_SHARDS, Retention, Round, Settings, Shard, Share, Summary,
+    Terms, Verified,
 };
 use keelbox_chain::{Point, TenantName};
 use keelbox_node::process;
@@ -21,7 +22,7 @@ use crate::output::{self, Progress, complain, counted, progress, say};
 
 /// A new archive has a shard for this many hosts, and at least that many, since fleets grow.
 const SHARDS: (usize, u32) = (4, 16);
-pub const SHARDS_AT_ONCE: usize = 8;
+const SHARDS_AT_ONCE: usize = 8;
 const USUAL_KEEP: Duration = Duration::from_secs(30 * 86_400);
 
 #[derive(clap::Subcommand)]
@@ -184,7 +185,7 @@ async fn archive(fleet: &Fleet, args: &Run) -> Result<()> {
         complain(&round.failures);
     };
     tokio::select! {
-        () = archiver.run(report) => Ok(()),
+        failure = archiver.run(report) => failure,
         () = stop => Ok(()),
     }
 }
@@ -220,10 +221,36 @@ fn list_points(found: &Found, format: &Format) -> Result<()> {
     Ok(())
 }
 
+/// In the order of their numbers. One that cannot be read concerns only its own tenants.
+pub async fn read_shards(archive: &Archive) -> Vec<Result<Shard, Fault>> {
+    stream::iter(0..archive.shards())
+        .map(|number| archive.shard(number))
+        .buffered(SHARDS_AT_ONCE)
+        .collect()
+        .await
+}
+
+pub fn unread(shards: &[Result<Shard, Fault>]) -> Vec<anyhow::Error> {
+    let faults =
+        shards.iter().enumerate().filter_map(|(number, it)| Some((number, it.as_ref().err()?.clone())));
+    faults
+        .map(|(number, it)| anyhow::Error::new(it).context(format!("every tenant of shard {number}")))
+        .collect()
+}
+
 async fn list_tenants(archive: &Archive, format: &Format) -> Result<()> {
-    let read = async |number| anyhow::Ok(Vec::from_iter(archive.shard(number).await?.tenants()));
-    let mut tenants =
-        stream::iter(0..archive.shards()).map(read).buffered(SHARDS_AT_ONCE).try_concat().await?;
+    let shards = read_shards(archive).await;
+    let mut failures = unread(&shards);
+    // With --json a failure is the only value that is printed.
+    if failures.is_empty() || !format.json {
+        print_tenants(shards.iter().flatten().flat_map(Shard::tenants).collect(), format)?;
+    }
+    let last = failures.pop();
+    complain(&failures);
+    last.map_or(Ok(()), Err)
+}
+
+fn print_tenants(mut tenants: Vec<Summary>, format: &Format) -> Result<()> {
     tenants.sort_by(|a, b| (&a.name, a.newest).cmp(&(&b.name, b.newest)));
     let rows = tenants
         .iter()
@@ -252,6 +279,10 @@ async fn verify(location: &Location, name: Option<&TenantName>) -> Result<()> {
         bar.inc(1);
     }
     drop(bar);
+    if let Err(fault) = archive.decrees().await {
+        say!("the administrators: {fault}");
+        unread += 1;
+    }
     let Verified { tenants, points, bytes, faults } = verified;
     faults.iter().for_each(|(name, fault)| say!("{name}: {fault}"));
     ensure!(faults.is_empty() && unread == 0, "{location} is not whole; {tenants} other tenants are");

@@ -14,6 +14,7 @@ mod leftovers;
 mod moment;
 pub mod recover;
 mod recover_all;
+mod recovered;
 mod reinstate;
 pub mod status;
 mod tenant;

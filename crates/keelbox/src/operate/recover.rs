@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use futures::{FutureExt, StreamExt, TryStreamExt, future::BoxFuture};
 use keelbox_admin::{Admin, Code, Contents, Created, IdempotencyKey, NewTenant};
-use keelbox_archive::{Found, Location};
+use keelbox_archive::{Archive, Found, Location};
 use keelbox_chain::{Head, HostName, Point, TenantName};
 use serde::Serialize;
 
@@ -93,6 +93,7 @@ pub async fn recover(admin: &Admin, Recover { name, from, at, new }: &Recover) -
     }
     let found = archive::find(from, name).await?;
     let point = choose(&found, name, *at)?;
+    admin.uphold_revocations(&Archive::open(from).await?.decrees().await?).await?;
     if found.points().iter().any(|other| other.head.tenant() != point.head.tenant()) {
         eprintln!(
             "Several tenants have been named {name}, and this is {}. `keelbox archive list {name}` shows them all.",

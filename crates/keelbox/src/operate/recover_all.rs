@@ -2,26 +2,27 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    path::{Path, PathBuf},
+    path::PathBuf,
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use keelbox_admin::{Admin, Credentials, Offers, Place};
-use keelbox_archive::{Archive, Shard};
+use futures::{FutureExt, StreamExt, stream};
+use keelbox_admin::{Admin, Credentials, Place};
+use keelbox_archive::{Archive, Fault, Found, Shard};
 use keelbox_chain::{Head, HostName, TenantId, TenantName};
-use keelbox_fleet::{Access, files};
-use keelbox_machine::Machine;
-use keelbox_seal::Secret;
-use serde::{Deserialize, Serialize};
+use keelbox_fleet::Access;
 
-use super::{archive, bulk, moment, recover::choose};
+use super::{
+    archive, bulk, moment,
+    recover::choose,
+    recovered::{Made, RecoveryFile},
+};
 use crate::output::{Progress, complain, counted, progress, say};
 
 /// Recoveries under way for each host, and in all. Each may have read 48 MiB ahead.
 const AT_ONCE: (usize, usize) = (12, 64);
-/// As many as a secret that is made at random has.
-const SECRET_BYTES: usize = 20;
+/// The tenants whose points are written down together.
+const NOTED_AT_ONCE: usize = 256;
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -48,155 +49,181 @@ pub struct Args {
     suffix: Option<String>,
 }
 
-/// Each secret follows from the seed and the name. The seed is written first, so a repeat knows its own tenants.
-#[derive(Serialize, Deserialize)]
-struct Secrets {
-    recovery_seed: Secret,
-    tenants: Vec<Made>,
+/// One run of the command.
+struct Recovery<'a> {
+    admin: &'a Admin,
+    args: &'a Args,
+    archive: Archive,
+    shards: Vec<Result<Shard, Fault>>,
+    heads: BTreeMap<TenantName, Head>,
+    secrets: RecoveryFile,
 }
 
-#[derive(Serialize, Deserialize)]
-struct Made {
+/// A name that should have a successor.
+struct Lost {
     name: TenantName,
-    secret: Secret,
-    host: HostName,
-    /// Of its point. A run that was killed has not written it down.
-    time: Option<String>,
+    /// The tenants that may have had the name at the time. Their points decide.
+    ids: Vec<TenantId>,
+    new: TenantName,
 }
 
-impl Secrets {
-    fn open(path: &Path) -> Result<Self> {
-        files::update(path, |bytes| {
-            if bytes.is_empty() {
-                *bytes = serde_json::to_vec(&Self {
-                    recovery_seed: Secret::generate(&Machine::os()),
-                    tenants: Vec::new(),
-                })?;
-            }
-            serde_json::from_slice(bytes)
-                .map_err(|_| anyhow!("{} was not written by this command; name a new file", path.display()))
-        })
-    }
-
-    fn of(&self, name: &TenantName) -> Derived {
-        Derived(hex::encode(&self.recovery_seed.authorise(name.as_str().as_bytes())[..SECRET_BYTES]).into())
-    }
-}
-
-struct Derived(Secret);
-
-impl Offers for Derived {
-    fn made(&self) -> Result<Vec<Secret>> {
-        Ok(vec![self.0.clone()])
-    }
-
-    fn add(&mut self, _: Secret) -> Result<()> {
-        Ok(())
-    }
-
-    fn fixed(&self) -> Option<Secret> {
-        Some(self.0.clone())
-    }
+enum Successor {
+    ToMake(Place),
+    /// By an earlier run, which has yet to hand it over.
+    Made(Credentials),
+    Listed(Made),
 }
 
 pub async fn run(admin: &Admin, access: &Access, args: &Args) -> Result<()> {
     let archive = Archive::open(&args.archive.from).await?;
-    let shards = stream::iter(0..archive.shards()).map(|number| archive.shard(number));
-    let shards: Vec<_> = shards.buffered(archive::SHARDS_AT_ONCE).try_collect().await?;
+    admin.uphold_revocations(&archive.decrees().await?).await?;
+    let shards = archive::read_shards(&archive).await;
     let heads = BTreeMap::from_iter(
         admin.heads().await?.into_iter().map(|head| (head.descriptor().name.clone(), head)),
     );
-    let (wanted, mut secrets) = (wanted(args, &shards, &heads)?, Secrets::open(&args.out)?);
-    let (mut failures, mut missing, mut taken) = (Vec::new(), Vec::new(), Vec::new());
-    let mut made =
-        BTreeMap::from_iter(std::mem::take(&mut secrets.tenants).into_iter().map(|it| (it.name.clone(), it)));
-    for (name, id) in &wanted {
-        match format!("{name}{}", args.suffix.as_deref().unwrap_or("")).parse::<TenantName>() {
-            Ok(new) if !heads.contains_key(&new) => missing.push((name, *id, new)),
-            Ok(new) if !heads[&new].is_deleted() => taken.push(heads[&new].clone()),
-            Ok(_) if args.of_hosts.is_empty() => {
-                eprintln!(
-                    "{name} is left out, since this fleet has deleted it. `keelbox tenant recover` brings it back."
-                )
-            }
-            // The deletion has ended the secret that this file would give it again.
-            Ok(new) if made.contains_key(&new) => failures.push(anyhow!(
-                "{new} was recovered, and has been deleted; to recover it again, name a new file"
-            )),
-            Ok(new) => missing.push((name, *id, new)),
-            Err(error) => failures.push(anyhow!("{name} cannot have the suffix: {error}")),
-        }
-    }
-
-    for (Credentials { name, secret, host }, head) in admin.credentials(&taken).await?.into_iter().zip(&taken)
-    {
-        if secrets.of(&name).0.matches(secret.as_str().as_bytes()) {
-            made.entry(name.clone()).or_insert(Made { name, secret, host, time: None });
-        } else if wanted.get(&name) != Some(&head.tenant()) && !made.contains_key(&name) {
-            failures.push(anyhow!(
-                "the name {name} is taken; give that tenant another with `keelbox tenant recover`"
-            ));
-        }
-    }
+    let mut failures = if args.of_hosts.is_empty() { archive::unread(&shards) } else { Vec::new() };
+    let (wanted, secrets) = (wanted(args, &shards, &heads)?, RecoveryFile::begin_run(&args.out)?);
+    let recovery = Recovery { admin, args, archive, shards, heads, secrets };
+    let (missing, mut jobs) = recovery.sort_out(wanted, &mut failures).await?;
 
     let heard = BTreeSet::from_iter(admin.heard_hosts().await?.into_iter().map(|place| place.host));
     let is_usable = |place: &Place| heard.contains(&place.host) && !args.of_hosts.contains(&place.host);
-    let places = bulk::deal(access, is_usable, missing.iter().map(|(_, _, new)| new).enumerate());
+    let names = Vec::from_iter(missing.iter().map(|lost| lost.new.clone()));
+    let places = bulk::deal(access, is_usable, names.iter().enumerate());
     let places = places.context("no host that could take the tenants is running")?;
-    let (bar, earlier) = (progress("recovering", Progress::Items(missing.len())), made.len());
-    admin.require_not_lost(&Vec::from_iter(missing.iter().map(|(_, _, new)| new.clone()))).await?;
-    let recover = async |((name, id, new), place): (&(&TenantName, TenantId, TenantName), Place)| {
-        let recovered = async {
-            let found = shards[archive.shard_of(name) as usize].find(name).await?.only(*id);
-            let point = choose(&found, name, args.at)?;
-            let (supply, quota) =
-                (|| std::future::ready(found.contents(point)).boxed(), point.head.descriptor().quota_bytes);
-            let Credentials { name, secret, host } =
-                admin.create_at(Some(&supply), &mut secrets.of(new), new, quota, Some(&place)).await?;
-            anyhow::Ok(Made { name, secret, host, time: Some(moment::show(point.time)) })
-        };
-        recovered.inspect(|_| bar.inc(1)).await.with_context(|| format!("cannot recover {name}"))
+    admin.require_not_lost(&names).await?;
+    jobs.extend(missing.into_iter().zip(places.into_iter().map(Successor::ToMake)));
+    // What the file says of these is about the tenants of another fleet.
+    let unlisted = jobs.iter().filter(|(_, successor)| !matches!(successor, Successor::Listed(_)));
+    let outdated = BTreeSet::from_iter(unlisted.map(|(lost, _)| lost.new.clone()));
+
+    let bar = progress("recovering", Progress::Items(jobs.len()));
+    let noted = stream::iter(jobs.chunks(NOTED_AT_ONCE)).then(|jobs| recovery.find_and_note(jobs));
+    let recover = async |(found, (lost, successor)): (Result<Found>, &(Lost, Successor))| {
+        let recovered = async { recovery.recover(lost, successor, &found?).await };
+        recovered.inspect(|_| bar.inc(1)).await.with_context(|| format!("cannot recover {}", lost.name))
     };
-    let recoveries = stream::iter(missing.iter().zip(places)).map(recover);
-    for outcome in
-        recoveries.buffer_unordered((AT_ONCE.0 * heard.len()).min(AT_ONCE.1)).collect::<Vec<_>>().await
-    {
-        match outcome {
-            Ok(tenant) => drop(made.insert(tenant.name.clone(), tenant)),
-            Err(error) => failures.push(error),
-        }
-    }
+    let recoveries = noted.flat_map(stream::iter).zip(stream::iter(&jobs)).map(recover);
+    let outcomes: Vec<_> =
+        recoveries.buffer_unordered((AT_ONCE.0 * heard.len()).clamp(1, AT_ONCE.1)).collect().await;
     drop(bar);
-    secrets.tenants = made.into_values().collect();
-    files::write(&args.out, &serde_json::to_vec_pretty(&secrets)?)?;
-    let count = secrets.tenants.len();
-    say!(
-        "Recovered {}. {} has the secrets of {count}.",
-        counted(count - earlier, "tenant"),
-        args.out.display()
-    );
+    let made =
+        Vec::from_iter(outcomes.into_iter().filter_map(|it| it.map_err(|error| failures.push(error)).ok()?));
+    let recovered = counted(made.len(), "tenant");
+    let secrets = RecoveryFile::hand_over(&args.out, &outdated, made)?;
+    say!("Recovered {recovered}. {} has the secrets of {}.", args.out.display(), secrets.listed().len());
     complain(&failures);
-    ensure!(
-        failures.is_empty(),
-        "{} tenants were not recovered; it is safe to run the command again",
-        failures.len()
-    );
+    ensure!(failures.is_empty(), "not every tenant was recovered; it is safe to run the command again");
     Ok(())
 }
 
-/// The tenants that should have a successor.
+impl Recovery<'_> {
+    /// Gives those that have no successor, and those that have one from an earlier run.
+    async fn sort_out(
+        &self,
+        wanted: BTreeMap<TenantName, Vec<TenantId>>,
+        failures: &mut Vec<anyhow::Error>,
+    ) -> Result<(Vec<Lost>, Vec<(Lost, Successor)>)> {
+        let listed = BTreeMap::from_iter(self.secrets.listed().iter().map(|it| (&it.name, it)));
+        let (mut missing, mut taken, mut begun) = (Vec::new(), Vec::new(), Vec::new());
+        for (name, ids) in wanted {
+            let new = format!("{name}{}", self.args.suffix.as_deref().unwrap_or("")).parse::<TenantName>();
+            match new.map(|new| (self.heads.get(&new), new)) {
+                Ok((Some(head), new)) if !head.is_deleted() => taken.push(Lost { name, ids, new }),
+                Ok((Some(_), _)) if self.args.of_hosts.is_empty() => eprintln!(
+                    "{name} is left out, since this fleet has deleted it. `keelbox tenant recover` brings it back."
+                ),
+                Ok((Some(_), new)) if listed.contains_key(&new) => failures.push(anyhow!(
+                    "{new} was recovered, and has been deleted; to recover it again, name a new file"
+                )),
+                Ok((_, new)) => missing.push(Lost { name, ids, new }),
+                Err(error) => failures.push(anyhow!("{name} cannot have the suffix: {error}")),
+            }
+        }
+        let heads = Vec::from_iter(taken.iter().map(|lost| self.heads[&lost.new].clone()));
+        for (lost, found) in taken.into_iter().zip(self.admin.credentials(&heads).await?) {
+            let (Lost { name, new, .. }, id) = (&lost, self.heads[&lost.new].tenant());
+            match listed.get(new).filter(|it| self.secrets.id_of(it) == Some(id) || it.secret == found.secret) {
+                None if self.secrets.offers(new).0.contains(&found.secret) => begun.push((lost, Successor::Made(found))),
+                // The archive's tenant is this very one, so it is not lost.
+                _ if lost.ids.contains(&id) => {}
+                Some(&made) => begun.push((lost, Successor::Listed(made.clone()))),
+                None => failures.push(anyhow!(
+                    "cannot recover {name}: the name {new} is taken; give it another with `keelbox tenant recover`"
+                )),
+            }
+        }
+        Ok((missing, begun))
+    }
+
+    /// Reads each name's points, and writes down which of them this run takes.
+    async fn find_and_note(&self, jobs: &[(Lost, Successor)]) -> Vec<Result<Found>> {
+        let find = async |(Lost { name, ids, .. }, _): &(Lost, Successor)| {
+            let shard = self.shards[self.archive.shard_of(name) as usize].as_ref().map_err(Fault::clone)?;
+            anyhow::Ok(shard.find(name).await?.only(ids))
+        };
+        let found: Vec<_> = stream::iter(jobs).map(find).buffered(AT_ONCE.1).collect().await;
+        let times = jobs.iter().zip(&found).filter_map(|((lost, successor), found)| {
+            let time = moment::show(found.as_ref().ok()?.choose(self.args.at)?.time);
+            matches!(successor, Successor::ToMake(_)).then(|| (lost.new.clone(), time))
+        });
+        match self.secrets.note_times(&self.args.out, times) {
+            Ok(()) => found,
+            Err(error) => jobs.iter().map(|_| Err(anyhow!("{error:#}"))).collect(),
+        }
+    }
+
+    /// Gives the successor's line for the file, unless that has it.
+    async fn recover(
+        &self,
+        lost: &Lost,
+        successor: &Successor,
+        found: &Found,
+    ) -> Result<Option<(Made, TenantId)>> {
+        let (point, new) = (choose(found, &lost.name, self.args.at)?, &lost.new);
+        let asked = moment::show(point.time);
+        let Credentials { name, secret, host } = match successor {
+            Successor::Listed(made) => {
+                let time = made.time.as_ref().unwrap_or(&asked);
+                ensure!(
+                    *time == asked,
+                    "an earlier run made {new} as of {time}, and not of {asked}; `keelbox tenant recover` gives that \
+                     point another name"
+                );
+                return Ok(None);
+            }
+            Successor::Made(credentials) => credentials.clone(),
+            Successor::ToMake(place) => {
+                let supply = || std::future::ready(found.contents(point)).boxed();
+                let (mut offers, quota) = (self.secrets.offers(new), point.head.descriptor().quota_bytes);
+                self.admin.create_at(Some(&supply), &mut offers, new, quota, Some(place)).await?
+            }
+        };
+        // The last that is known of the source counts, whichever point was asked for. Nobody has the new secret yet.
+        let known = found.points().into_iter().map(|it| &it.head).chain(self.heads.get(&lost.name));
+        let source = known.rev().find(|head| head.tenant() == point.head.tenant());
+        if source.is_some_and(|head| head.descriptor().grants.is_suspended()) {
+            self.admin.suspend_tenant(new).await?;
+            eprintln!("{new} is suspended, as it was before. `keelbox tenant resume` ends that.");
+        }
+        let (time, id) = (self.secrets.time_of(new, &secret, asked), self.admin.head(new).await?.tenant());
+        Ok(Some((Made { name, secret, host, time }, id)))
+    }
+}
+
+/// The names that should have a successor, each with the tenants that may have had it at the time.
 fn wanted(
     args: &Args,
-    shards: &[Shard],
+    shards: &[Result<Shard, Fault>],
     heads: &BTreeMap<TenantName, Head>,
-) -> Result<BTreeMap<TenantName, TenantId>> {
+) -> Result<BTreeMap<TenantName, Vec<TenantId>>> {
     if args.of_hosts.is_empty() {
-        let mut living = Vec::from_iter(shards.iter().flat_map(Shard::tenants));
-        living.retain(|it| it.deleted_at.is_none_or(|deleted| args.at.is_some_and(|at| at < deleted)));
-        // A name was last the tenant's that was deleted first after that time, or else that has the newest point.
-        living.sort_by_key(|it| (it.deleted_at.map(std::cmp::Reverse), it.newest));
-        let mut wanted = BTreeMap::new();
-        wanted.extend(living.into_iter().map(|it| (it.name, it.id)));
+        let mut wanted = BTreeMap::<_, Vec<_>>::new();
+        for tenant in shards.iter().flatten().flat_map(Shard::tenants) {
+            if tenant.deleted_at.is_none_or(|deleted| args.at.is_some_and(|at| at < deleted)) {
+                wanted.entry(tenant.name).or_default().push(tenant.id);
+            }
+        }
         return Ok(wanted);
     }
     ensure!(args.suffix.as_ref().is_some_and(|suffix| !suffix.is_empty()), "the suffix is empty");
@@ -208,5 +235,5 @@ fn wanted(
         );
     }
     let lost = living().filter(|(_, head)| args.of_hosts.contains(&head.descriptor().owner.host));
-    Ok(lost.map(|(name, head)| (name.clone(), head.tenant())).collect())
+    Ok(lost.map(|(name, head)| (name.clone(), vec![head.tenant()])).collect())
 }

@@ -1,8 +1,11 @@
 //! The owner's side of an archive.
 //!
-//! Each request names what the archive has, and gets the next bytes of whichever version is then the newest. The reply
-//! that completes a version has its point. So segments are held only while one reply is read from the disk: a slow
-//! archiver delays no cleaning, and a copy goes on at the next owner.
+//! Each request names what the archive has, and gets the next bytes of one version. The reply that completes the version
+//! has its point. The version is the newest when the copy begins, and is [held](super::holds) until it ends, so a copy ends
+//! however fast its tenant writes. If the hold is lost, the copy goes on with the newest version, here or at the next owner.
+//!
+//! No byte is sent before its version is anchored. A reply may pass over frames that are dead in it, and the archive never
+//! asks for those again, so they must be dead in every later version too.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -15,7 +18,13 @@ use keelbox_region::Chunk;
 use keelbox_wire::{Link, rpc};
 use tokio::sync::Semaphore;
 
-use super::{Caller, backup::next_chunk, changes::Changes, unsealable};
+use super::{
+    Caller,
+    backup::next_chunk,
+    changes::Changes,
+    holds::{Held, Holds, Vouched},
+    unsealable,
+};
 
 /// A reply takes no more chunks once it has this many bytes.
 const COPY_BYTES: usize = 4 << 20;
@@ -28,52 +37,82 @@ pub(super) struct Supplier {
     enclave: Enclave,
     changes: Changes,
     readers: Semaphore,
+    held: Held,
 }
 
 impl Supplier {
     pub fn new(enclave: Enclave, changes: Changes) -> Self {
-        Self { enclave, changes, readers: Semaphore::new(READERS) }
+        Self { enclave, changes, readers: Semaphore::new(READERS), held: Held::default() }
     }
 
     pub async fn serve(self: Arc<Self>, caller: Caller, link: Link) {
         // A reply is in memory twice while it is encoded.
         let reply_bytes =
             |request: &_| if matches!(request, ArchiveRequest::Copy { .. }) { 2 * COPY_BYTES } else { 0 };
-        rpc::serve_large(link, reply_bytes, |request| self.clone().answer(caller.clone(), request)).await;
+        let holds = Arc::new(Holds::new(self.held.clone()));
+        let answer = |request| self.clone().answer(caller.clone(), holds.clone(), request);
+        rpc::serve_large(link, reply_bytes, answer).await;
     }
 
-    async fn answer(self: Arc<Self>, caller: Caller, request: ArchiveRequest) -> Result<ArchiveReply, Error> {
+    async fn answer(
+        self: Arc<Self>,
+        caller: Caller,
+        holds: Arc<Holds>,
+        request: ArchiveRequest,
+    ) -> Result<ArchiveReply, Error> {
         match request {
             ArchiveRequest::Changes(cursor) => Ok(self.changes.since(cursor)),
             ArchiveRequest::Copy { name, tenant, have } => {
                 caller.confirm(self.enclave.env(), Some(&name)).await?;
-                self.copy(&name, tenant, &have).await
+                self.copy(&holds, &name, tenant, &have).await
             }
             ArchiveRequest::Stored(points) => {
                 self.changes.note_stored(points);
                 Ok(ArchiveReply::Done)
             }
+            ArchiveRequest::Unserved => {
+                let unserved = self.enclave.report().into_iter().filter(|it| it.served.is_none());
+                Ok(ArchiveReply::Unserved(unserved.map(|it| it.name).collect()))
+            }
         }
     }
 
-    async fn copy(&self, name: &TenantName, id: TenantId, have: &[Extent]) -> Result<ArchiveReply, Error> {
+    async fn copy(
+        &self,
+        holds: &Holds,
+        name: &TenantName,
+        id: TenantId,
+        have: &[Extent],
+    ) -> Result<ArchiveReply, Error> {
+        let (held, patience) = holds.resume(id, have);
+        let tenant = self.enclave.known(name).ok_or(Error::NoSuchTenant)?;
+        let vouched = match held {
+            // A later generation need not keep its segments.
+            Some(held) if tenant.served().await?.0.fence == held.point.head.fence => held,
+            _ => Arc::new(self.vouch(name, id).await?),
+        };
+        let _turn = self.readers.acquire().await;
+        let (chunks, reached) = self.read(&vouched.pinned, &vouched.point.needs, have).await?;
+        if reached == vouched.point.needs {
+            return Ok(ArchiveReply::Copy(chunks, Reached::Point(Box::new(vouched.point.clone()))));
+        }
+        holds.pause(vouched, reached.clone(), patience);
+        Ok(ArchiveReply::Copy(chunks, Reached::Part(reached)))
+    }
+
+    /// Pins the newest version, waits until it is anchored, and signs its point.
+    async fn vouch(&self, name: &TenantName, id: TenantId) -> Result<Vouched, Error> {
         let (env, tenant) = (self.enclave.env(), self.enclave.known(name).ok_or(Error::NoSuchTenant)?);
         let session = tenant.session_without_seat().await?;
         if env.ledger.heard_time(env.ledger.group_of(name)).age() > FRESH_TIME {
             session.now().await?;
         }
-        let turn = self.readers.acquire().await;
         let time = session.time();
         let (pinned, needs) = tenant.pin_newest().await?;
         if pinned.head.tenant() != id {
             return Err(Error::NoSuchTenant);
         }
-        let (chunks, reached) = self.read(&pinned, &needs, have).await?;
         let (generation, version) = (pinned.head.generation(), pinned.version);
-        drop((pinned, turn));
-        if reached != needs {
-            return Ok(ArchiveReply::Copy(chunks, Reached::Part(reached)));
-        }
         let barrier = |txn: &mut Txn| {
             txn.see_everything();
             Ok(())
@@ -89,7 +128,7 @@ impl Supplier {
         let key = env.keys.key_of(&head).map_err(unsealable)?;
         let times = [time, until].map(|time| time.as_millis());
         let point = Point::sign(head, version, needs, times, &key.signing_key());
-        Ok(ArchiveReply::Copy(chunks, Reached::Point(Box::new(point))))
+        Ok(Vouched { pinned, point })
     }
 
     /// One reply's chunks, and how much of `needs` there is with those.

@@ -28,7 +28,7 @@ pub(super) struct Changes {
 struct Table {
     /// How often the heads have been compared.
     looks: u64,
-    /// The last look that found a tenant gone.
+    /// The last look that found a tenant gone, or no longer served.
     shrank: u64,
     rows: BTreeMap<TenantName, Row>,
 }
@@ -37,6 +37,7 @@ struct Row {
     listed: Listed,
     /// The look that found it so.
     changed: u64,
+    is_served: bool,
     stored: Option<Mark>,
     /// The archive has all that this process acknowledged before then.
     safe_at: Instant,
@@ -57,7 +58,7 @@ impl Changes {
         let (table, run) = (self.look(), self.enclave.me().run);
         let since = cursor.filter(|it| it.run == run && it.look >= table.shrank).map(|it| it.look);
         let rows = table.rows.values().filter(|row| Some(row.changed) > since || !row.is_stored());
-        let tenants = rows.map(|row| row.listed.clone()).collect();
+        let tenants = rows.filter(|row| row.is_served).map(|row| row.listed.clone()).collect();
         ArchiveReply::Changes {
             cursor: Cursor { run, look: table.looks },
             is_whole: since.is_none(),
@@ -89,23 +90,27 @@ impl Changes {
         let mut table = self.table.lock();
         table.looks += 1;
         let (now, look, mut before) = (Instant::now(), table.looks, std::mem::take(&mut table.rows));
+        let level = self.enclave.machine().levels.standing().fleet.level;
         for report in self.enclave.report() {
             let mut row = before.remove(&report.name);
             if let Some(head) = report.served.map(|served| served.head) {
-                let (generation, mark) = (head.generation().number, Mark::new(&head, head.version()));
+                let (generation, mark) = (head.generation().number, Mark::new(&head, head.version(), level));
                 let listed = Listed { name: report.name.clone(), tenant: head.tenant(), generation, mark };
                 let row = row.get_or_insert(Row {
                     listed: listed.clone(),
                     changed: look,
+                    is_served: true,
                     stored: None,
                     safe_at: now,
                 });
-                if (row.listed.generation, row.listed.mark) != (generation, mark) {
-                    (row.listed, row.changed) = (listed, look);
+                if !row.is_served || (row.listed.generation, row.listed.mark) != (generation, mark) {
+                    (row.listed, row.changed, row.is_served) = (listed, look, true);
                 }
                 if row.is_stored() {
                     row.safe_at = now;
                 }
+            } else if row.as_mut().is_some_and(|row| std::mem::take(&mut row.is_served)) {
+                table.shrank = look;
             }
             table.rows.extend(row.map(|row| (report.name, row)));
         }

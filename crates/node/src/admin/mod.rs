@@ -7,6 +7,7 @@ mod archive;
 mod backup;
 mod changes;
 mod create;
+mod holds;
 mod inspect;
 mod orders;
 mod permit;
