@@ -70,8 +70,8 @@ def successor(labs: Labs, lost: Path, now: int | None = None) -> Lab:
     return lab
 
 
-def recover_all(archive: Archive) -> list[Tenant]:
-    archive.command("archive", "recover", "--out", out := archive.lab.folder / "secrets.json")
+def recover_all(archive: Archive, *flags: str) -> list[Tenant]:
+    archive.command("archive", "recover", *flags, "--out", out := archive.lab.folder / "secrets.json")
     return [tenant_in(it) for it in json.loads(out.read_text())["tenants"]]
 
 

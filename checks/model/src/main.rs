@@ -9,6 +9,7 @@ use keelbox_model::{
     eras::{self, Eras},
     excuses::{self, Excuses, Found},
     forcing,
+    manifests::{self, Manifests},
     mirrors::{self, Mirrors},
     replicas::{self, Replicas},
     riding::{self, Riding, Setting},
@@ -20,12 +21,13 @@ use keelbox_model::{
     witnesses::{Bounds, Fault, Witnesses},
 };
 
-const MODELS: [&str; 12] = [
+const MODELS: [&str; 13] = [
     "chain",
     "early",
     "eras",
     "excuses",
     "forcing",
+    "manifests",
     "mirrors",
     "replicas",
     "riding",
@@ -90,6 +92,13 @@ fn main() -> ExitCode {
                         format!("forcing {budget:?}"),
                         search(forcing::Forcing { budget, flaw: None }, threads),
                     );
+                }
+            }
+            "manifests" => {
+                for (writers, commits, repeats, put_backs) in [(2, 4, 1, 0), (1, 3, 0, 1)] {
+                    let budget = manifests::Budget { commits, repeats, put_backs };
+                    let model = Manifests { writers, budget, flaw: None };
+                    report(format!("{model:?}"), search(model, threads));
                 }
             }
             "mirrors" => {

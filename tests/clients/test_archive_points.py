@@ -1,0 +1,156 @@
+"""Each tenant gets its points, whole, and keeps them for as long as was asked and no longer."""
+
+import json
+import os
+import shutil
+import time
+from contextlib import closing
+
+import pytest
+from archives import Archive, objects
+from lab import Labs
+from mock_bucket import MockBucket
+from raw import encode
+from s3 import MIB
+from test_archive_faults import seconds
+from test_upgrade import wall_clock
+from waiting import eventually, within
+
+
+@pytest.mark.bug("B826")
+def test_a_copy_past_a_bad_dead_block_keeps_what_a_failed_transaction_deleted(labs: Labs) -> None:
+    archive = Archive.beside(lab := labs.start(hosts=2))
+    records, [mirror] = lab.redis(tenant := lab.tenants[0]), lab.others(tenant)
+    keys = [str(number) for number in range(500)]
+    records.set("dead", os.urandom(40_000))
+    records.mset({key: os.urandom(20_000) for key in keys})
+    records.delete("dead")
+    # An idle region folds its commits, and the deleted value's frames are then dead.
+    time.sleep(6)
+    with max(lab.region(tenant.host, tenant).glob("*.seg"), key=os.path.getsize).open("r+b") as segment:
+        segment.seek(20_000)
+        segment.write(b"damage")
+    lab.kill(mirror)
+    with closing(lab.connect(tenant, timeout=60)) as client:
+        changes = encode("DEL", *keys[:20]) + encode("SET", "large", os.urandom(900_000))
+        client.send(encode("MULTI") + changes + encode("EXEC"))
+        time.sleep(0.1)
+        archive.attempt("archive", "run", "--once")
+    lab.start(mirror)
+    lab.insist(tenant, "SET", "later", 1)
+    archive.once()
+    back = archive.recover(tenant.name, "back")
+    assert lab.insist(back, "MGET", *keys) == lab.insist(tenant, "MGET", *keys)
+
+
+@pytest.mark.bug("B827")
+def test_a_longer_keep_erases_no_point(labs: Labs) -> None:
+    archive = Archive.beside(lab := labs.start(hosts=1))
+    [tenant], seen = lab.tenants, set[str]()
+    # With the second, a pruning is due every five seconds.
+    for keep, span in ("5min", 1), ("10min", 8):
+        archiver, end = archive.start("--every=20ms", f"--keep={keep}"), time.monotonic() + span
+        eventually(
+            "there is a point", lambda: archive.attempt("archive", "list", tenant.name).returncode == 0
+        )
+        while time.monotonic() < end or not seen:
+            lab.insist(tenant, "INCR", "n")
+            seen |= {point["time"] for point in archive.listed(tenant.name)}
+        archiver.kill()
+    assert seen <= {point["time"] for point in archive.listed(tenant.name)}
+
+
+@pytest.mark.bug("B834")
+def test_a_tenant_that_writes_faster_than_it_is_copied_gets_a_point(labs: Labs) -> None:
+    bucket = MockBucket(labs, lab := labs.start(hosts=1))
+    [tenant], keys, packs = lab.tenants, [str(number) for number in range(16)], list[str]()
+
+    def overwrite() -> None:
+        for key in keys:
+            lab.insist(tenant, "SET", key, bytes(MIB))
+
+    def outrun(request: str) -> None:
+        if request.startswith("PUT") and "/packs/" in request and len(packs) < 12:
+            overwrite()
+            packs.append(request)
+
+    overwrite()
+    archiver = bucket.client(outrun).start("--once", "--every=1s")
+    eventually("it ends, or has been outrun", lambda: archiver.poll() is not None or len(packs) == 12, 120)
+    assert len(packs) < 12 and archiver.poll() == 0
+    assert lab.insist(bucket.client().recover(tenant.name, "back"), "EXISTS", *keys) == len(keys)
+
+
+@pytest.mark.bug("B835")
+def test_a_tenant_that_has_run_out_leaves_no_bytes_in_a_shared_pack(labs: Labs) -> None:
+    archive = Archive.beside(lab := labs.start(hosts=1, tenants=2))
+    large, gone = lab.tenants
+    lab.redis(large).set("key", value := os.urandom(900_000))
+    key = bytes.fromhex(json.loads(lab.admin("tenant", "show", gone.name, "--json"))["public_key"])
+    archive.once("--shards=1", "--keep=1s")
+    assert any(key in path.read_bytes() for path in objects(archive.folder))
+    lab.admin("tenant", "delete", gone.name, "--yes")
+    eventually("it runs out", lambda: archive.once() and len(archive.listed()) == 1)
+    assert not any(key in path.read_bytes() for path in objects(archive.folder))
+    assert lab.insist(archive.recover(large.name, "back"), "GET", "key") == value
+
+
+@pytest.mark.bug("B893")
+def test_one_run_does_not_take_the_ledgers_word_for_a_tenant_that_is_not_served(labs: Labs) -> None:
+    """The ledger may have lost the tenant's last writes, which only its holders can tell."""
+    archive = Archive.beside(lab := labs.start("--copies=1", hosts=2))
+    archive.once()
+    lab.kill(lab.tenants[0].host)
+    assert "no host serves it" in archive.failure("archive", "run", "--once", "--timeout=2s")
+
+
+@pytest.mark.bug("B936", open="its last write is lost")
+def test_a_deletion_leaves_its_last_writes_in_a_running_archive(labs: Labs) -> None:
+    archive = Archive.beside(lab := labs.start(hosts=1))
+    archive.start()
+    name = lab.tenants[0].name
+    assert within(60, lambda: archive.attempt("archive", "list", name).returncode == 0)
+    lab.insist(lab.tenants[0], "SET", "key", "last")
+    lab.admin("tenant", "delete", name, "--yes")
+    assert lab.insist(archive.recover(name, "back"), "GET", "key") == b"last", "its last write is lost"
+
+
+@pytest.mark.bug("B894", open="the lag has started again")
+def test_the_lag_outlasts_a_move(labs: Labs) -> None:
+    Archive.beside(lab := labs.start()).once()
+    lab.insist(tenant := lab.tenants[0], "SET", "key", "not archived")
+    written = time.monotonic()
+    time.sleep(5)
+    lab.move(tenant, lab.others(tenant)[0])
+    age = time.monotonic() - written
+    lag = max(host["archive_lag_seconds"] or 0 for host in lab.status()["hosts"])
+    assert lag >= age - 1, "the lag has started again"
+
+
+@pytest.mark.bug("B893")
+def test_one_run_fails_if_the_ledger_has_lost_a_tenant(labs: Labs) -> None:
+    (archive := Archive.beside(lab := labs.start())).once()
+    lab.insist(tenant := lab.tenants[0], "SET", "key", "not archived")
+    lab.kill(*lab.replicas)
+    for replica in lab.replicas:
+        shutil.rmtree(lab.disk(replica))
+        lab.disk(replica).mkdir()
+    lab.start(*lab.replicas)
+    eventually("it can be forced", lambda: lab.operate("ledger", "force").returncode == 3)
+    lab.admin("ledger", "force", "--yes")
+    eventually("it is refused", lambda: [it["state"] for it in lab.status()["tenants"]] == ["refused"])
+    assert f"{tenant.name} has no new point" in archive.failure("archive", "run", "--once", "--timeout=10s")
+
+
+@pytest.mark.bug("B591", open="the point is dated after a write that it lacks")
+def test_a_point_has_the_writes_before_its_time_after_the_clocks_step_back(labs: Labs) -> None:
+    archive = Archive.beside(lab := labs.start(hosts=1))
+    lab.stop(*lab.nodes)
+    lab.start(*lab.nodes, env=labs.enter_context(wall_clock(lab.folder, int(time.time()) + 4)))
+    lab.insist(tenant := lab.tenants[0], "SET", "dated", 1, "EX", 3600)
+    with (lab.folder / "clock.offset").open("r+b") as offset:
+        offset.write(bytes(8))
+    archive.once()
+    lab.insist(tenant, "SET", "later", 1)
+    acknowledged, [point] = time.time(), archive.listed(tenant.name)
+    assert seconds(point["time"]) <= acknowledged, "the point is dated after a write that it lacks"

@@ -1,0 +1,140 @@
+"""`archive recover` gives each name its own data, names whatever it leaves out, and lets nobody back in."""
+
+import json
+import time
+
+import pytest
+import redis
+from archives import Archive
+from fleet import KEELBOX
+from lab import Labs
+from test_archive import names, now
+from test_archive_drill import recover_all, successor
+from waiting import eventually, within
+
+
+def lose(labs: Labs, archive: Archive) -> Archive:
+    """The same archive, with an empty fleet in place of its own."""
+    archive.lab.kill(*filter(archive.lab.is_running, archive.lab.nodes))
+    return Archive(successor(labs, archive.lab.folder), archive.url)
+
+
+@pytest.mark.bug("B831")
+def test_a_second_recovery_with_the_same_file_gives_new_secrets(labs: Labs) -> None:
+    (archive := Archive.beside(labs.start())).once()
+    [earlier] = recover_all(first := lose(labs, archive))
+    second = lose(labs, first)
+    (first.lab.folder / "secrets.json").rename(second.lab.folder / "secrets.json")
+    [later] = recover_all(second)
+    assert second.lab.insist(later, "DBSIZE") == 0
+    with pytest.raises(redis.AuthenticationError):
+        second.lab.redis(earlier, retry=None).ping()
+
+
+@pytest.mark.bug("B832")
+def test_a_lost_tenant_whose_new_name_is_another_lost_tenants_is_named(labs: Labs) -> None:
+    archive = Archive.beside(lab := labs.start("--copies=1", hosts=2, tenants=0))
+    for name in "acme", "acme-new":
+        lab.admin("tenant", "create", name, "--host=host-1")
+    archive.once()
+    lab.kill("host-1")
+    command = ["archive", "recover", "--of-hosts=host-1", "--suffix=-new", f"--out={labs.folder}/out"]
+    assert "cannot recover acme: the name acme-new is taken" in archive.failure(*command)
+
+
+@pytest.mark.bug("B832")
+def test_an_earlier_recoverys_tenant_does_not_pass_for_this_ones(labs: Labs) -> None:
+    archive = Archive.beside(lab := labs.start("--copies=1", hosts=2))
+    [tenant] = lab.tenants
+    command = ["archive", "recover", "--of-hosts", tenant.host, "--suffix=-new", f"--out={labs.folder}/out"]
+    archive.once()
+    archive.command(*command)
+    lab.admin("tenant", "rotate-secret", f"{tenant.name}-new")
+    assert "Recovered 0 tenants" in archive.command(*command)
+    lab.insist(tenant, "SET", "key", "later")
+    archive.once()
+    assert f"an earlier run made {tenant.name}-new" in archive.failure(*command)
+
+
+@pytest.mark.bug("B833")
+def test_a_host_that_returns_does_not_undelete_its_tenant(labs: Labs) -> None:
+    archive = Archive.beside(lab := labs.start("--copies=1", hosts=2))
+    [other] = lab.others(deleted := lab.tenants[0])
+    lab.insist(deleted, "SET", "key", "deleted")
+    archive.once()
+    # A host that has just started would soon read the heads again, and drop the tenant.
+    time.sleep(15)
+    with lab.paused(deleted.host):
+        time.sleep(4)
+        lab.admin("tenant", "delete", deleted.name, "--yes")
+        lab.admin("tenant", "create", deleted.name, "--host", other)
+        archive.once()
+        noted = {it["id"]: it["deleted"] for it in archive.listed()}
+    time.sleep(4)
+    at = now()
+    archive.once()
+    assert {it["id"]: it["deleted"] for it in archive.listed()} == noted
+    [back] = recover_all(new := lose(labs, archive), "--at", at)
+    assert new.lab.insist(back, "DBSIZE") == 0
+
+
+@pytest.mark.bug("B840")
+def test_a_suspended_tenant_comes_back_suspended(labs: Labs) -> None:
+    archive = Archive.beside(lab := labs.start(tenants=2))
+    eventually("nothing changes any more", lambda: "Made 0 points" in archive.once())
+    lab.admin("tenant", "suspend", lab.tenants[1].name)
+    archive.once()
+    served, suspended = recover_all(new := lose(labs, archive))
+    assert new.lab.insist(served, "DBSIZE") == 0
+    with pytest.raises(redis.RedisError, match="suspended"):
+        new.lab.redis(suspended, retry=None).dbsize()
+
+
+@pytest.mark.bug("B840")
+def test_no_tenant_is_recovered_while_a_revoked_operator_could_get_in(labs: Labs) -> None:
+    def replace_admin(archive: Archive) -> None:
+        lab = archive.lab
+        lab.admin("admin", "issue", "heir", "--role=operator", "--out", heir := f"{lab.folder}/heir.toml")
+        lab.cluster["admin_config"] = heir
+        assert lab.operate("admin", "revoke", "admin", "--with-issued").returncode == 0
+
+    replace_admin(archive := Archive.beside(labs.start()))
+    assert archive.start("--once").wait() == 0
+    new = lose(labs, archive)
+    for command in (
+        ["archive", "recover", f"--out={labs.folder}/out"],
+        ["tenant", "recover", archive.lab.tenants[0].name, "--as=back"],
+    ):
+        assert "keelbox admin revoke admin" in new.failure(*command)
+    assert not names(new.lab)
+    replace_admin(new)
+    assert len(recover_all(new)) == 1
+
+
+@pytest.mark.bug("B923")
+def test_a_damaged_shard_keeps_only_its_own_tenants_from_recovery(labs: Labs) -> None:
+    archive = Archive.beside(lab := labs.start(tenants=12))
+    archive.once("--shards=2", "--share=1/2")
+    whole = {it["name"] for it in archive.listed()}
+    archive.once()
+    [manifest] = archive.folder.glob("shards/0001/manifests/*")
+    manifest.write_bytes(b"damage")
+    listed = archive.failure("archive", "list")
+    assert {it.name for it in lab.tenants if it.name in listed} == whole
+    new = lose(labs, archive)
+    assert "every tenant of shard 1" in new.failure("archive", "recover", f"--out={labs.folder}/out")
+    assert names(new.lab) == whole
+
+
+@pytest.mark.bug("B940")
+def test_a_recovery_that_is_killed_keeps_its_points_times(labs: Labs) -> None:
+    (archive := Archive.beside(labs.start(tenants=100))).once()
+    times = {it["name"]: it["newest"] for it in archive.listed()}
+    folder = (new := lose(labs, archive)).lab.folder
+    command = ["archive", "recover", f"--from={archive.url}", f"--out={folder}/secrets.json"]
+    first = new.lab.spawn(KEELBOX, f"--config={folder}", *command)
+    assert within(60, lambda: len(list(folder.glob("*/tenants/*"))) > 120, pause=0.001)
+    first.kill()
+    recover_all(new)
+    made = json.loads((folder / "secrets.json").read_text())["tenants"]
+    assert {it["name"]: it["time"] for it in made} == times
