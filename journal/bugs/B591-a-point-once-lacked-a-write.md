@@ -27,4 +27,6 @@ Unknown. An owner reads a time that has passed, and only then pins its newest se
 
 The run was of `3ae72d3c`, which lacks the fixes of B590 and [B318](B318-a-pause-put-the-time-ahead.md). Neither explains it: B318 spoils one of a replica's samples, and in a group of three it takes two to move an estimate ahead.
 
+A step back of every clock does give this symptom: the ledger's time never goes back, so for a while it dates points ahead of the clients' clocks. `pytest tests/clients -k B591` shows that, and is expected to fail. No fix has been tried.
+
 The test's message now has the whole point, its neighbours, and the times of the writes around it.
