@@ -38,7 +38,7 @@ pub enum Invalid {
     Unrelated,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Body {
     pub tenant: TenantId,
     pub slot: Slot,
@@ -48,14 +48,14 @@ pub(crate) struct Body {
     pub kind: Kind,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Kind {
     Anchor { fence: Digest },
     Fence(Box<Fence>, #[serde(skip)] Option<Box<Ancestry>>),
 }
 
 /// Where a fence comes from. A creation has none, nor has a fence that an earlier release wrote: both are of era 0.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Ancestry {
     pub era: Era,
     /// The generations that led to the fence, oldest first, with none left out in between. Never empty.
@@ -202,6 +202,11 @@ impl Record {
         if let Kind::Fence(fence, _) = &body.kind {
             bytes = join_annex(fence.annex(), &bytes);
         }
+        Self::signed(bytes, body, key)
+    }
+
+    /// A fence that is made from received values may be one that [`parse`](Self::parse) refuses. Its sender checks that.
+    fn signed(mut bytes: Vec<u8>, body: Body, key: &SigningKey) -> Self {
         let signature = key.sign(&bytes);
         bytes.extend_from_slice(signature.as_ref());
         Self::new(bytes.into(), body)
@@ -245,9 +250,7 @@ impl Record {
         }
         let mut bytes = postcard::to_stdvec(&(WITH_LEVEL, level)).expect("a level serialises");
         bytes.extend_from_slice(message);
-        let signature = key.sign(&bytes);
-        bytes.extend_from_slice(signature.as_ref());
-        Self::parse(bytes.into()).expect("it is a fence")
+        Self::signed(bytes, self.0.body.clone(), key)
     }
 
     /// The administrator that ordered this fence.
@@ -257,12 +260,12 @@ impl Record {
 
     /// This fence, naming the administrator that ordered it.
     pub fn on_behalf_of(self, administrator: Label, key: &SigningKey) -> Self {
-        let fence = Fence { asked_by: Some(administrator), ..self.fence().expect("it is a fence").clone() };
+        let mut body = self.0.body.clone();
+        let Kind::Fence(fence, _) = &mut body.kind else { return self };
+        fence.asked_by = Some(administrator);
         let (level, message) = split_level(self.bytes()).expect("it has been parsed");
-        let mut bytes = join_annex(fence.annex(), split_annex(message).expect("it has been parsed").1);
-        let signature = key.sign(&bytes);
-        bytes.extend_from_slice(signature.as_ref());
-        Self::parse(bytes.into()).expect("it is a fence").at_level(level, key)
+        let bytes = join_annex(fence.annex(), split_annex(message).expect("it has been parsed").1);
+        Self::signed(bytes, body, key).at_level(level, key)
     }
 
     pub fn verify(&self, key: &PublicKey) -> Result<(), Invalid> {

@@ -158,6 +158,7 @@ impl Env {
     /// Appends a fence, and remembers it if it is published. A creation lands only if `after` is still the last tenant to have
     /// had the name. It fails, and the fence has no effect, if the ledger has been forced and the holders do not bear it out.
     pub async fn append_fence(&self, fence: &Record, after: Option<TenantId>) -> Result<Verdict, Error> {
+        require_readable(fence)?;
         let head = Head { fence: fence.clone(), last: fence.clone() };
         let group = self.layout.group_of(&head.descriptor().name);
         let verdict = match fence.fence().map(|it| it.kind) {
@@ -191,6 +192,13 @@ impl Env {
     pub(crate) fn ledger_full_until(&self, group: usize) -> Option<Instant> {
         self.ledger_full_until.lock().get(&group).copied()
     }
+}
+
+/// Fails for a new fence that no other node could parse.
+pub(crate) fn require_readable(fence: &Record) -> Result<(), Error> {
+    let cause =
+        "the tenant's next fence would be too large or malformed; if its secret is overlong, rotate that";
+    Record::parse(fence.bytes().clone()).map(drop).map_err(|_| Error::Refused(cause.into()))
 }
 
 /// The head, if its signatures are good.

@@ -7,7 +7,7 @@ use keelbox_enclave::{
 };
 use keelbox_placement::Placer;
 
-use super::{Caller, unsealable};
+use super::{Caller, require_well_formed, unsealable};
 
 pub(super) async fn create(
     placer: &Placer,
@@ -28,6 +28,7 @@ pub(super) async fn admit(
     creation: &Creation,
 ) -> Result<(Vec<HostName>, impl Send + use<>), Error> {
     let (env, Creation { name, copies, force, .. }) = (placer.enclave().env(), creation);
+    require_well_formed(&creation.secret)?;
     if env.copies < *copies {
         let own = env.copies;
         return Err(Error::Refused(format!(

@@ -68,3 +68,11 @@ fn unsealable(error: keelbox_seal::Error) -> Error {
 fn link_failed(error: std::io::Error) -> Error {
     Error::TryAgain(format!("the link to the administrator failed: {error}"))
 }
+
+/// Every fence repeats its tenant's secrets, and has room only for those of the usual size.
+fn require_well_formed(secret: &keelbox_seal::Secret) -> Result<(), Error> {
+    secret
+        .is_well_formed()
+        .then_some(())
+        .ok_or_else(|| Error::Refused("that is not a secret such as Keelbox makes".into()))
+}

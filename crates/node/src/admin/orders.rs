@@ -14,6 +14,7 @@ use super::{
     create::{create, recall},
     inspect::{inspect, verify},
     permit::{Caller, power_for},
+    require_well_formed,
     restore::Restorer,
     unsealable,
 };
@@ -69,9 +70,6 @@ pub(super) async fn obey(
         Order::CreateOnce(creation, request) => create(&placer, &caller, &creation, Some(request)).await?,
         Order::Vacancy => return Ok(Outcome::Vacancy(placer.vacancy().await)),
         Order::Recall(asked) => return recall(enclave, &caller, asked).await,
-        Order::Amend { change: Change::AddCredential { secret, .. }, .. } if !secret.is_well_formed() => {
-            return Err(Error::Refused("that is not a secret such as Keelbox makes".into()));
-        }
         Order::Amend { name, generation, change, from_outside } => {
             if from_outside {
                 amend_from_outside(env, &name, generation, &change, asked_by).await?;
@@ -153,10 +151,15 @@ fn apply(
     match change.clone() {
         Change::NewSecret => next.sealed_secret = seal(Secret::generate(&env.machine)),
         Change::Quota { bytes } => next.quota_bytes = bytes,
+        // An earlier release took secrets that leave a tombstone no room.
+        Change::Delete if env.keys.secret_of(head).is_ok_and(|it| !it.is_well_formed()) => {
+            next.sealed_secret = seal(Secret::generate(&env.machine))
+        }
         Change::Delete => {}
         Change::Suspend => grants.suspended_since = Some(since),
         Change::Resume => grants.suspended_since = None,
         Change::AddCredential { label, is_read_only, secret } => {
+            require_well_formed(&secret)?;
             if grants.credential(&label).is_none() && grants.credentials.len() < MAX_CREDENTIALS {
                 grants.credentials.push(Credential {
                     label,
