@@ -164,3 +164,12 @@ def test_issue_is_safe_to_repeat_and_replaces_no_key(labs: Labs) -> None:
     for label in "ops", "admin":
         assert first.refusal(f"admin issue {label} --role viewer --out new.toml") == "already_exists"
     assert not first.config.with_name("new.toml").exists()
+
+
+@pytest.mark.bug("B841")
+def test_revoking_with_issued_spares_none_of_the_callers_issuers(labs: Labs) -> None:
+    alice = first_of(labs.start(hosts=1)).issue("alice", "operator")
+    alice.issue("carol", "operator")
+    dave = alice.issue("bob", "operator").issue("dave", "operator")
+    dave.json("admin revoke admin --with-issued")
+    assert dave.active() == ["dave"]

@@ -68,7 +68,7 @@ impl Admin {
     }
 
     /// Revokes a credential for good, and returns all the administrators as they then are. `with_issued` also revokes those
-    /// that it has issued, and theirs in turn, except for the branch that the caller is on.
+    /// that it has issued, and theirs in turn, except for the caller and what stems from it.
     pub async fn revoke_administrator(&self, label: &Label, with_issued: bool) -> Result<Vec<Administrator>> {
         self.require(Power::Operate)?;
         let roster = self.roster().await?;
@@ -77,12 +77,21 @@ impl Admin {
             Code::Usage
                 .saying(format!("no administrator has the label {label}; `keelbox admin list` shows them"))
         );
-        let mut spared = roster.issued_by(label);
         if with_issued {
-            spared =
-                &spared & &roster.ancestry(&self.identity.peer.name, Digest::of(&self.identity.certificate));
+            // To spare the caller, a decree must spare its issuers. So each of those then gets a decree of its own.
+            let line =
+                roster.ancestry(&self.identity.peer.name.parse()?, Digest::of(&self.identity.certificate));
+            let certificates = BTreeSet::from_iter(line.iter().map(|(_, certificate)| *certificate));
+            let depth = line.iter().position(|(it, _)| it == label).unwrap_or(0);
+            let issuers = line[..depth].iter().skip(1).rev().map(|(issuer, _)| issuer);
+            let labels = Vec::from_iter([label].into_iter().chain(issuers));
+            for label in labels {
+                let spared = &roster.issued_by(label) & &certificates;
+                self.decree(Some(Act::Revoke { label: label.clone(), spared })).await?;
+            }
+        } else {
+            self.decree(Some(Act::Revoke { label: label.clone(), spared: roster.issued_by(label) })).await?;
         }
-        self.decree(Some(Act::Revoke { label: label.clone(), spared })).await?;
         Ok(self.node.administrators().roster().administrators())
     }
 

@@ -117,14 +117,15 @@ impl Roster {
         own.map(|(certificate, _)| *certificate).collect()
     }
 
-    /// A credential's certificate, its issuer's, and so on.
-    pub fn ancestry(&self, label: &str, certificate: Digest) -> BTreeSet<Digest> {
-        let issuer = |&(label, certificate): &(&str, Digest)| {
-            let entry = self.entry(label, certificate)?;
-            Some((entry.issued_by.as_ref()?.as_str(), entry.issuers_certificate))
+    /// A credential's label and certificate, then its issuer's, and so on.
+    pub fn ancestry(&self, label: &Label, certificate: Digest) -> Vec<(Label, Digest)> {
+        let issuer = |(label, certificate): &(Label, Digest)| {
+            let entry = self.entry(label.as_str(), *certificate)?;
+            Some((entry.issued_by.clone()?, entry.issuers_certificate))
         };
-        let line = std::iter::successors(Some((label, certificate)), issuer).take(self.decrees.len() + 1);
-        line.map(|(_, certificate)| certificate).collect()
+        std::iter::successors(Some((label.clone(), certificate)), issuer)
+            .take(self.decrees.len() + 1)
+            .collect()
     }
 
     /// Adds a new decree, unless the rules forbid it. One that would change nothing is left out.
