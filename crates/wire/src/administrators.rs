@@ -17,12 +17,14 @@ pub(crate) const DISMISSED: &str = "the credential has been revoked";
 #[derive(Clone, Debug)]
 pub struct Administrators {
     roster: watch::Sender<Roster>,
+    /// How many of its decrees are synced, in a process that vouches only for those.
+    saved: watch::Sender<Option<usize>>,
     ca: Arc<[u8]>,
 }
 
 impl Administrators {
     pub(crate) fn new(ca: &[u8]) -> Self {
-        Self { roster: watch::Sender::default(), ca: ca.into() }
+        Self { roster: watch::Sender::default(), saved: watch::Sender::default(), ca: ca.into() }
     }
 
     pub fn roster(&self) -> watch::Ref<'_, Roster> {
@@ -52,10 +54,16 @@ impl Administrators {
         (!news.is_empty()).then_some(news)
     }
 
+    /// Says that the first `count` decrees would outlast a power cut. From the first call on, no command hears of any other.
+    pub fn note_saved(&self, count: usize) {
+        self.saved.send_modify(|saved| *saved = Some(count).max(*saved));
+    }
+
     pub(crate) async fn serve(self, link: Link) {
         rpc::serve(link, |ids: Vec<Digest>| {
             let roster = self.roster();
-            std::future::ready(ids.into_iter().all(|id| roster.has(id)))
+            let is_saved = self.saved.borrow().is_none_or(|count| count == roster.decrees().len());
+            std::future::ready(is_saved && ids.into_iter().all(|id| roster.has(id)))
         })
         .await;
     }

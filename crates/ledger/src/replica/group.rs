@@ -129,6 +129,7 @@ impl Group {
         let (members, volume_bytes) = (self.members().len(), self.process.config.volume_bytes);
         self.incarnation.send_replace(None);
         let machines = self.recall_machines(&folder).await;
+        let decrees = self.recall_roster(&folder).await;
         let (opened, syncs) = (folder.clone(), self.metrics.sync_seconds.clone());
         let store = folder.blocking(move || Store::open(opened, members, volume_bytes, syncs)).await;
         match store.and_then(|store| Incarnation::new(self.clone(), store)) {
@@ -138,6 +139,7 @@ impl Group {
                     biased;
                     ended = incarnation.run() => ended.err().unwrap_or_else(|| io::Error::other("Raft has stopped")),
                     superseded = self.save_machines(&folder, machines) => superseded,
+                    never = self.save_roster(&folder, decrees) => never,
                 }
             }
             Err(error) => error,

@@ -149,6 +149,7 @@ impl Incarnation {
                 outvoted = self.follow_standings() => Err(io::Error::other(outvoted)),
                 ended = self.recover_and_serve() => ended,
                 never = self.show_while_starting() => never,
+                never = self.gather_roster_while_starting() => never,
             }
         };
         self.ended.run_until_cancelled(live).await.unwrap_or_else(|| Err(superseded()))

@@ -2,11 +2,11 @@
 
 use std::{io, sync::Arc, time::Duration};
 
-use keelbox_chain::TenantId;
+use keelbox_chain::{Digest, TenantId};
 use keelbox_ledger_client::{Order, Waiver};
 use keelbox_seal::{Peer, Power, Role, Serial};
 use keelbox_wire::{Link, rpc};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::{Process, group::Group, incarnation::Incarnation};
 use crate::{
@@ -16,6 +16,8 @@ use crate::{
 };
 
 const ADVERTISE_INTERVAL: Duration = Duration::from_secs(1);
+/// How long an order waits for the peers' rosters. Its sender waits a second in all.
+const ROSTER_WAIT: Duration = Duration::from_millis(300);
 /// About the largest page of history.
 const READING_BYTES: usize = 2 << 20;
 
@@ -44,7 +46,7 @@ pub(super) async fn advertise(process: Arc<Process>, groups: Vec<usize>) {
 }
 
 pub(super) async fn serve(group: Arc<Group>, peer: Peer, link: Link) -> io::Result<()> {
-    let (peer, serial) = (Arc::new(peer), link.serial);
+    let (peer, serial, certificate) = (Arc::new(peer), link.serial, link.certificate);
     // The charge also keeps one tenant from queueing thousands of readings ahead of everybody else's.
     let reply_bytes = |inquiry: &Inquiry| match inquiry {
         Inquiry::History { .. } | Inquiry::Trail { .. } | Inquiry::Holder { .. } => READING_BYTES,
@@ -56,15 +58,26 @@ pub(super) async fn serve(group: Arc<Group>, peer: Peer, link: Link) -> io::Resu
     };
     rpc::serve_large(link, reply_bytes, |inquiry| {
         let (group, peer) = (group.clone(), peer.clone());
-        async move { answer(&group, &peer, serial, inquiry).await.unwrap_or(Finding::NotYet) }
+        async move { answer(&group, &peer, serial, certificate, inquiry).await.unwrap_or(Finding::NotYet) }
     })
     .await;
     Ok(())
 }
 
-async fn answer(group: &Group, peer: &Peer, serial: Serial, inquiry: Inquiry) -> Option<Finding> {
+async fn answer(
+    group: &Group,
+    peer: &Peer,
+    serial: Serial,
+    certificate: Digest,
+    inquiry: Inquiry,
+) -> Option<Finding> {
     if group.incarnation().is_some_and(|incarnation| incarnation.has_revoked(peer)) {
         return Some(Finding::Forbidden);
+    }
+    if matches!(inquiry, Inquiry::Order(_)) && peer.role.may(Power::Operate) {
+        // Only a peer's disk may still have the revocation.
+        let _ = timeout(ROSTER_WAIT, group.gather_roster(&Caller::new(INQUIRY_SERVICE))).await;
+        group.process.directory.node().administrators().admit(peer, certificate).ok()?;
     }
     match inquiry {
         Inquiry::Status => Some(Finding::Status(group.status())),
