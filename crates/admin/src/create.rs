@@ -16,8 +16,8 @@ use keelbox_seal::{Power, Secret};
 use serde::Serialize;
 
 use crate::{
-    Admin, Code, Coded, Credentials, Failure, ORDER, Place, QUESTION, Supply, canvass::Canvass, odd_reply,
-    recover::Unusable,
+    Admin, Code, Coded, Credentials, Failure, ORDER, Place, QUESTION, Supply, caller, canvass::Canvass,
+    odd_reply, recover::Unusable,
 };
 
 pub const DEFAULT_QUOTA_BYTES: u64 = 16 << 30;
@@ -263,6 +263,7 @@ impl Creator<'_, '_> {
                             "this idempotency key made {name}, which has since been deleted; a new tenant needs a new key"
                         ))
                     );
+                    caller::require_present()?;
                     if let Some(tombstone) = &tombstone {
                         admin.of_ledger(admin.ledger.unbar(tombstone)).await??;
                     }

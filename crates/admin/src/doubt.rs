@@ -41,5 +41,6 @@ impl Admin {
     /// Comes before each request that can change a tenant or the fleet.
     pub(crate) fn note_change(&self) {
         self.changes_sent.fetch_add(1, SeqCst);
+        crate::caller::note_change();
     }
 }

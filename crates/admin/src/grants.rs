@@ -4,12 +4,12 @@
 //! that is still on its way.
 
 use anyhow::{Result, bail, ensure};
-use keelbox_chain::{Grants, Head, Label, MAX_CREDENTIALS, TenantName};
+use keelbox_chain::{Head, Label, MAX_CREDENTIALS, TenantName};
 use keelbox_enclave::admin::{Change, Order, Outcome};
 use keelbox_seal::{Power, Secret};
 use serde::Serialize;
 
-use crate::{Admin, Code};
+use crate::{Admin, Code, amend::overtaken};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Listed {
@@ -29,13 +29,11 @@ pub struct Issued {
 impl Admin {
     /// Ends every connection and program of the tenant, and turns new ones away. Its data and secrets stay.
     pub async fn suspend_tenant(&self, name: &TenantName) -> Result<()> {
-        self.require(Power::Provision)?;
-        self.change_grants(self.head(name).await?, Change::Suspend, Grants::is_suspended).await.map(drop)
+        self.set_suspended(name, true).await
     }
 
     pub async fn resume_tenant(&self, name: &TenantName) -> Result<()> {
-        self.require(Power::Provision)?;
-        self.change_grants(self.head(name).await?, Change::Resume, |it| !it.is_suspended()).await.map(drop)
+        self.set_suspended(name, false).await
     }
 
     /// Oldest first. The tenant's own secret is not among them.
@@ -54,15 +52,17 @@ impl Admin {
         let secret = Secret::generate(&self.machine);
         let change =
             Change::AddCredential { label: label.clone(), is_read_only: read_only, secret: secret.clone() };
-        let is_over = |it: &Grants| it.credential(label).is_some() || it.credentials.len() >= MAX_CREDENTIALS;
-        let head = match is_over(&head.descriptor().grants) {
-            true => head,
-            false => self.change_grants(head, change, is_over).await?,
+        let require_room = |head: &Head| {
+            let full = Code::Refused
+                .saying(format!("{name} has reached its limit of {MAX_CREDENTIALS} credentials"));
+            if head.descriptor().grants.credentials.len() < MAX_CREDENTIALS { Ok(()) } else { Err(full) }
         };
-        ensure!(
-            head.descriptor().grants.credential(label).is_some(),
-            Code::Refused.saying(format!("{name} has reached its limit of {MAX_CREDENTIALS} credentials"))
-        );
+        require_room(&head)?;
+        let head = self.amend(head, change).await?.after;
+        if head.descriptor().grants.credential(label).is_none() {
+            require_room(&head)?;
+            bail!(overtaken(name));
+        }
         let deadline = self.deadline();
         loop {
             match self.order_near(&head, Order::CredentialSecret(head.clone(), label.clone())).await {
@@ -81,25 +81,19 @@ impl Admin {
     /// must not pass for a revocation.
     pub async fn revoke_credential(&self, name: &TenantName, label: &Label) -> Result<()> {
         self.require(Power::Operate)?;
-        let head = self.head(name).await?;
-        let is_gone = |it: &Grants| it.credential(label).is_none();
-        let was_gone = is_gone(&head.descriptor().grants);
-        self.change_grants(head, Change::RevokeCredential(label.clone()), is_gone).await?;
+        let step = self.amend(self.head(name).await?, Change::RevokeCredential(label.clone())).await?;
         ensure!(
-            !was_gone,
+            step.before.descriptor().grants.credential(label).is_some(),
             Code::NoSuchCredential.saying(format!("{name} has no credential labelled {label}"))
         );
         Ok(())
     }
 
-    async fn change_grants(
-        &self,
-        head: Head,
-        change: Change,
-        holds: impl Fn(&Grants) -> bool,
-    ) -> Result<Head> {
-        let found = head.generation();
-        let done = |it: &Head| it.generation() != found && !it.is_deleted() && holds(&it.descriptor().grants);
-        self.amend(head, change, done).await
+    async fn set_suspended(&self, name: &TenantName, wanted: bool) -> Result<()> {
+        self.require(Power::Provision)?;
+        let change = if wanted { Change::Suspend } else { Change::Resume };
+        let step = self.amend(self.head(name).await?, change).await?;
+        ensure!(step.after.descriptor().grants.is_suspended() == wanted, overtaken(name));
+        Ok(())
     }
 }

@@ -13,7 +13,7 @@ use keelbox_seal::Power;
 use parking_lot::Mutex;
 use tokio::time::{Duration, Instant, sleep};
 
-use crate::{Admin, Code, Failure, Place, QUESTION, RETRY, gave_up};
+use crate::{Admin, Code, Failure, Place, QUESTION, RETRY, amend::name_reused, caller, gave_up};
 
 /// A move copies a whole region, so its progress is watched, and the order itself has no deadline to speak of.
 const MOVE: Duration = Duration::from_secs(24 * 3600);
@@ -56,7 +56,10 @@ impl Admin {
                         .saying(format!("{host} is drained; `keelbox host resume {host}` ends that"))
                 );
                 ensure!(!self.is_revoked(host), Code::Refused.saying(format!("{host} is revoked for good")));
-                let order = Order::MoveHere(name.clone(), self.head(name).await?.generation());
+                let newest = self.head(name).await?;
+                ensure!(newest.tenant() == head.tenant(), name_reused(name));
+                caller::require_present()?;
+                let order = Order::MoveHere(name.clone(), newest.generation());
                 match self.order(&self.place_of(host).await?, order, MOVE).await {
                     Ok(_) => return Ok(()),
                     Err(refusal @ Failure::Declined(_, Error::Refused(_) | Error::TooLarge(_))) => {

@@ -5,9 +5,11 @@
 //! is anchored, and it can be repeated after any crash.
 
 mod administrators;
+mod amend;
 mod archiving;
 pub mod audit;
 pub mod backup;
+mod caller;
 mod canvass;
 pub mod certificate;
 mod code;
@@ -39,6 +41,7 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, ensure};
 pub use archiving::ArchiveLink;
+pub use caller::for_caller;
 pub use code::{Code, Coded};
 pub use create::{Created, DEFAULT_QUOTA_BYTES, IdempotencyKey, NewTenant, Offers};
 pub use doubt::Doubt;

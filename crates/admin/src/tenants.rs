@@ -1,16 +1,13 @@
 //! Changes to a tenant: new secrets, quotas and deletion.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use futures::future::join_all;
-use keelbox_chain::{Head, HostName, Lineage, TenantName};
+use keelbox_chain::{Head, HostName, TenantName};
 use keelbox_enclave::admin::{Change, Order, Outcome};
 use keelbox_seal::{Power, Secret};
 use serde::Serialize;
 
-use crate::{
-    Admin, Code, Failure, ORDER, PAGE_HEADS, Place, QUESTION,
-    rewind::{LEDGER_WENT_BACK, WENT_BACK_ADVICE},
-};
+use crate::{Admin, Code, Failure, PAGE_HEADS, Place, QUESTION, amend::overtaken};
 
 /// What a tenant's clients need.
 #[derive(Clone, Debug, Serialize)]
@@ -48,26 +45,16 @@ impl Admin {
     /// Replaces the tenant's secret, which closes the connections that were made with the old one.
     pub async fn rotate_secret(&self, name: &TenantName) -> Result<Credentials> {
         self.require(Power::Operate)?;
-        let mut head = self.head(name).await?;
-        loop {
-            let (old, era) = (head.descriptor().sealed_secret.clone(), head.era());
-            head = self.amend(head, Change::NewSecret, |head| head.descriptor().sealed_secret != old).await?;
-            // A reinstatement can change the secret too, to one that is already out.
-            if head.era() == era {
-                return Ok(self.credentials(&[head]).await?.remove(0));
-            }
-        }
+        let step = self.amend(self.head(name).await?, Change::NewSecret).await?;
+        Ok(self.credentials(&[step.after]).await?.remove(0))
     }
 
     /// It fences even if the quota is already so, since that voids any earlier order that is still on its way.
     pub async fn set_quota(&self, name: &TenantName, bytes: u64) -> Result<()> {
         self.require(Power::Provision)?;
-        let head = self.head(name).await?;
-        let found = head.generation();
-        let done = |head: &Head| {
-            head.generation() != found && !head.is_deleted() && head.descriptor().quota_bytes == bytes
-        };
-        self.amend(head, Change::Quota { bytes }, done).await.map(drop)
+        let step = self.amend(self.head(name).await?, Change::Quota { bytes }).await?;
+        ensure!(step.after.descriptor().quota_bytes == bytes, overtaken(name));
+        Ok(())
     }
 
     /// Publishes the tombstone, and tells each holder to remove its copy. Returns the holders that could not
@@ -84,7 +71,7 @@ impl Admin {
                 Code::Refused.saying(format!("a new tenant has just been given the name {name}"))
             );
         }
-        let tombstone = self.amend(head, Change::Delete, Head::is_deleted).await?;
+        let tombstone = if head.is_deleted() { head } else { self.amend(head, Change::Delete).await?.after };
         Ok(self.notify_all(tombstone.descriptor().holders(), name).await)
     }
 
@@ -103,54 +90,5 @@ impl Admin {
 
     pub(crate) async fn notify(&self, place: &Place, name: &TenantName) -> Result<(), Failure> {
         self.order(place, Order::Notice(name.clone()), QUESTION).await.map(drop)
-    }
-
-    /// Has `change` fenced, by the owner if it will and else from outside, until the head is `done`.
-    pub(crate) async fn amend(
-        &self,
-        mut head: Head,
-        change: Change,
-        done: impl Fn(&Head) -> bool,
-    ) -> Result<Head> {
-        let (deadline, name, tenant) = (self.deadline(), head.descriptor().name.clone(), head.tenant());
-        let mut from_outside = false;
-        while !done(&head) {
-            ensure!(
-                !head.is_deleted(),
-                Code::NoSuchTenant.saying(format!("the tenant {name} has been deleted"))
-            );
-            let (generation, owner) = (head.generation(), Place::from(&head.descriptor().owner));
-            let order = Order::Amend { name: name.clone(), generation, change: change.clone(), from_outside };
-            let outcome = if from_outside {
-                self.require_undisputed(&head).await?;
-                let outcome = self.order_any(order).await;
-                // An idle owner would not learn of the fence until its next request.
-                let _ = self.notify(&owner, &name).await;
-                outcome
-            } else {
-                self.order(&owner, order, ORDER).await.map_err(Into::into)
-            };
-            let next = self.any_head(&name).await?.filter(|next| next.tenant() == tenant);
-            if next.is_none() {
-                self.require_not_lost(std::slice::from_ref(&name)).await?;
-            }
-            let next = next.with_context(|| {
-                Code::NoSuchTenant.saying(format!("the tenant {name} has been deleted, and its name reused"))
-            })?;
-            // An older head can look like the result. Only a reinstatement may leave a fence behind.
-            ensure!(
-                next.era() > head.era() || Lineage::of(&next).has(&head.fence) != Some(false),
-                "{LEDGER_WENT_BACK}, so {name} may or may not have been changed\n{WENT_BACK_ADVICE}"
-            );
-            head = next;
-            if !done(&head) {
-                // A newer generation shows an owner at work, which gets the next try.
-                from_outside = head.generation() == generation;
-                deadline
-                    .retry_after(outcome.err().map_or("the head has moved".into(), |e| e.to_string()))
-                    .await?;
-            }
-        }
-        Ok(head)
     }
 }

@@ -10,7 +10,7 @@ use axum::{
     response::Response,
     routing::{MethodRouter, get, on},
 };
-use keelbox_admin::{Admin, Code, IdempotencyKey};
+use keelbox_admin::{Admin, Code, IdempotencyKey, for_caller};
 use keelbox_api::{BadRequest, fields::Fields, input};
 use keelbox_fleet::Access;
 use serde::de::DeserializeOwned;
@@ -18,7 +18,7 @@ use tokio::{
     sync::{Semaphore, SemaphorePermit},
     time::Instant,
 };
-use tokio_util::task::LocalPoolHandle;
+use tokio_util::{sync::CancellationToken, task::LocalPoolHandle};
 
 use super::{
     callers::{self, Callers},
@@ -36,7 +36,7 @@ const MAX_SURVEYS: (usize, usize) = (2, 64);
 pub struct Service {
     callers: Callers,
     seen: SeenFile,
-    /// An operation's future cannot change threads. It runs to its end there, whatever becomes of its connection.
+    /// An operation's future cannot change threads. There it can outlast its connection, to finish a change that it has begun.
     workers: LocalPoolHandle,
     operations: Arc<Semaphore>,
     surveys: (Semaphore, Semaphore),
@@ -121,9 +121,13 @@ where
     let call = Call { admin: service.callers.connect(&credential)?, key, service: service.clone() };
     // Before the operation, whose reply may hold a secret that is given only once.
     parts.extensions.get::<Arc<Seat>>().expect("every request has one").take(&call.admin);
+    // This future is dropped when its connection closes.
+    let gone = CancellationToken::new();
+    let _present = gone.clone().drop_guard();
     let operation = async move || {
         let doubt = call.admin.doubt();
-        let (_place, admin, mut outcome) = (place, call.admin.clone(), run(call, path, fields).await);
+        let (_place, admin, mut outcome) =
+            (place, call.admin.clone(), for_caller(gone, run(call, path, fields)).await);
         // A look at the fleet succeeds even if every node refuses it, and an operator may revoke itself.
         if admin.is_revoked_credential() && (outcome.is_err() || parts.method.is_safe()) {
             outcome = Err(doubt.error().unwrap_or_else(callers::revoked));
