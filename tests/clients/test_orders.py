@@ -26,19 +26,22 @@ def call_within(seconds: float, api: Api, method: str, path: str, body: object =
 
 
 @contextmanager
-def stuck_at_the_owner(lab: Lab, *words: str) -> Iterator[None]:
-    """The command has read the head, and stands still until the block ends. It then runs to its end."""
+def stuck_at_the_owner(lab: Lab, method: str, path: str, body: object = None) -> Iterator[None]:
+    """The request has read the head, and stands still until the block ends. It then runs to its end."""
     owner = lab.owner(lab.tenants[0])
     proxy = lab.proxy(lab.address(owner, "peers"))
     proxy.flowing.clear()
-    route = f"--via={owner}=127.0.0.1:{proxy.address[1]}"
-    command = lab.spawn(lab.program, "--config", lab.cluster["admin_config"], route, "tenant", *words)
-    eventually("it dials the owner", lambda: proxy.connections)
-    command.send_signal(signal.SIGSTOP)
-    yield
-    proxy.flowing.set()
-    command.send_signal(signal.SIGCONT)
-    command.wait(90)
+    api = serve(lab, f"--via={owner}=127.0.0.1:{proxy.address[1]}", "--timeout=100s")
+    with ThreadPoolExecutor() as threads:
+        reply = threads.submit(api.call, method, f"/v1/tenants/t00000/{path}", body)
+        eventually("it dials the owner", lambda: proxy.connections)
+        api.process.send_signal(signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            proxy.flowing.set()
+            api.process.send_signal(signal.SIGCONT)
+        reply.result()
 
 
 @pytest.mark.bug("B811")
@@ -65,7 +68,7 @@ def test_an_abandoned_deletion_spares_the_next_tenant_of_that_name(labs: Labs) -
 def test_a_slow_order_does_not_undo_a_later_one(labs: Labs, slow: str, later: str) -> None:
     lab = labs.start()
     lab.admin("tenant", later, "t00000")
-    with stuck_at_the_owner(lab, slow, "t00000"):
+    with stuck_at_the_owner(lab, "POST", slow):
         lab.admin("tenant", later, "t00000")
         lab.admin("tenant", "set-quota", "t00000", "7GiB")
     expected = "SUSPENDED" if later == "suspend" else "PONG"
@@ -75,7 +78,7 @@ def test_a_slow_order_does_not_undo_a_later_one(labs: Labs, slow: str, later: st
 def test_unrelated_orders_and_moves_do_not_stop_an_order(labs: Labs) -> None:
     lab = labs.start()
     tenant = lab.tenants[0]
-    with stuck_at_the_owner(lab, "suspend", tenant.name):
+    with stuck_at_the_owner(lab, "POST", "suspend"):
         lab.admin("tenant", "set-quota", tenant.name, "7GiB")
         lab.add_credential(tenant, "web")
         lab.move(tenant, lab.others(tenant)[0])
@@ -85,7 +88,7 @@ def test_unrelated_orders_and_moves_do_not_stop_an_order(labs: Labs) -> None:
 @pytest.mark.bug("B813")
 def test_a_slow_addition_does_not_bring_a_revoked_label_back(labs: Labs) -> None:
     lab = labs.start()
-    with stuck_at_the_owner(lab, "credential", "add", "t00000", "web"):
+    with stuck_at_the_owner(lab, "POST", "credentials", {"label": "web"}):
         lab.add_credential(lab.tenants[0], "web")
         lab.admin("tenant", "credential", "revoke", "t00000", "web")
     assert "web" not in lab.admin("tenant", "credential", "list", "t00000")
@@ -94,7 +97,7 @@ def test_a_slow_addition_does_not_bring_a_revoked_label_back(labs: Labs) -> None
 @pytest.mark.bug("B884")
 def test_a_revocation_that_found_no_credential_ends_none(labs: Labs) -> None:
     lab = labs.start()
-    with stuck_at_the_owner(lab, "credential", "revoke", "t00000", "web"):
+    with stuck_at_the_owner(lab, "DELETE", "credentials/web"):
         lab.add_credential(lab.tenants[0], "web")
     assert "web" in lab.admin("tenant", "credential", "list", "t00000")
 
