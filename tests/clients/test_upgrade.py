@@ -33,7 +33,7 @@ from unittest import mock
 
 import pytest
 import redis
-from fleet import KEELBOX, ROOT, Fleet, Tenant
+from fleet import KEELBOX, LEVEL, ROOT, Fleet, Tenant
 from namespaces import private
 from programs import Runner, python, read_line
 from redis.backoff import NoBackoff
@@ -188,11 +188,10 @@ def assert_holds_hashes_and_lifetimes(records: redis.Redis) -> None:
 def finish_and_issue(folder: Path) -> None:
     """The release's own admin.toml issues credentials, once the upgrade is finished."""
     issue = ["admin", "issue", "ops", "--role", "operator", "--out", "ops.toml"]
-    assert json.loads(succeeds(folder, "status", "--json"))["level"] == 6
-    for command in issue, ["admin", "list"], ["admin", "revoke", "admin"]:
-        assert "needs level 7" in keelbox(folder, *command).stderr
+    assert json.loads(succeeds(folder, "status", "--json"))["level"] < LEVEL
     succeeds(folder, "host", "revoke", "retired", "--yes", "--retired", "--force")
     succeeds(folder, "upgrade", "finish")
+    assert json.loads(succeeds(folder, "status", "--json"))["level"] == LEVEL
     succeeds(folder, *issue)
     succeeds(folder, "--config", "ops.toml", "audit", "busy")
 
@@ -247,6 +246,8 @@ def test_a_released_fleet_opens_whole(archive: Path, lost_disk: str | None, tmp_
         assert fleet.redis(busy).get("after the upgrade") == b"1"
         assert Store(fleet, busy).get("open") == PART
         assert_holds_everything(fleet, saved, {})
+        if (tmp_path / "archive").exists():
+            succeeds(tmp_path, "archive", "verify", "--from", f"file://{tmp_path}/archive")
 
 
 def lay_out(folder: Path) -> dict[str, Any]:
@@ -320,6 +321,7 @@ def fill_and_cut_the_power(folder: Path) -> None:
         time.sleep(25)
         succeeds(folder, "tenant", "backup", saved.name, "--out", "saved.backup")
         fleet.redis(saved).set("after the backup", 1)
+        succeeds(folder, "archive", "run", "--once", "--to", f"file://{folder}/archive")
         fleet.redis(busy).set("load:first", 1)
         receipt = fleet.redis(busy).execute_command("KEELBOX.RECEIPT").decode()  # type: ignore[no-untyped-call]
         synced = {path: path.read_bytes() for path in folder.glob(f"disks/*/tenants/{busy.name}/*.seg")}

@@ -258,6 +258,7 @@ impl<'a> Boot<'a> {
             overloaded: false.into(),
             ledger_full_until: env.ledger_full_until(group),
             is_damaged: false.into(),
+            reads: Default::default(),
             noted_room: Mutex::default(),
         })
     }

@@ -50,6 +50,7 @@ pub(crate) struct Serving {
     pub retired: CancellationToken,
     pub answering: Mutex<Answering>,
     pub began: Instant,
+    pub reads: Mutex<crate::files::Reads>,
     /// What the fence's version needs. Anything else of an older generation is a stray.
     pub first_needs: Vec<Extent>,
     pub overloaded: AtomicBool,

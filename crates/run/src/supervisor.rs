@@ -55,6 +55,7 @@ pub fn prepare(args: &Args) -> Result<Prepared> {
         is_rehearsed: !args.no_volume && inheritance.is_none(),
         is_controlled: args.control.is_some(),
         wiring: Wiring::like_ours(),
+        secret_file: login.secret_file.clone(),
     };
     let (sandbox, ends) = match Sandbox::build(&plan, Preview::new(login.clone(), &args.volume)) {
         Err(error) if error.is::<CannotRun>() => return Err(error),

@@ -18,7 +18,7 @@ use std::{
 use hyper::StatusCode;
 use keelbox_enclave::{
     COMMIT_WINDOW, Charge, LedgerTime, Session,
-    files::{FileError, FileTxn, Start},
+    files::{FileError, FileTxn, Scope, Start},
 };
 use s3s::S3Error;
 
@@ -163,6 +163,15 @@ impl Call {
         };
         let (found, _charge) = self.transact(charged).await?;
         Ok((found, Passed { _charge }))
+    }
+
+    /// [`Call::read`] for an answer that shows objects.
+    pub async fn show<T: Send + 'static>(
+        &self,
+        scope: Scope,
+        work: impl Fn(&mut FileTxn) -> Result<T> + Send + Sync + 'static,
+    ) -> Result<(T, Passed)> {
+        self.session.files().showing(scope, Box::pin(self.read(work))).await
     }
 
     /// Runs a transaction that may write.

@@ -16,6 +16,7 @@ mod form;
 #[doc(hidden)]
 pub mod fuzz;
 mod http;
+mod isolation;
 mod names;
 mod object;
 mod operation;

@@ -50,6 +50,8 @@ const SUBRESOURCES: &str = "accelerate acl analytics attributes cors delete encr
 /// Parameters of ours that clients may leave empty.
 const OPTIONS: &str = "bucket-region continuation-token delimiter encoding-type fetch-owner key-marker list-type marker \
     max-* part-number-marker partNumber prefix response-* start-after upload-id-marker versionId";
+/// Those that only a listing of objects has.
+const OPTIONS_OF_OBJECTS: &str = "delimiter encoding-type fetch-owner list-type marker max-keys start-after";
 /// A signature, a header that has been adopted, or a note for the log.
 const HARMLESS_PARAMETERS: &str =
     "x-* X-* AWSAccessKeyId Expires Signature content-md5 content-type versionId=null";
@@ -99,8 +101,11 @@ impl Operation {
             request.parameters.iter().filter(is_subresource).map(|(name, _)| &**name).collect();
         let is_copy = request.headers.contains_key("x-amz-copy-source");
         let (is_root, is_object) = (request.bucket.is_empty(), !request.key.is_empty());
+        // A client that has put its bucket in the host's name would take a list of buckets for an empty bucket.
+        let lists_objects =
+            || request.parameters.iter().any(|(name, _)| lists(&[OPTIONS_OF_OBJECTS], name, ""));
         Ok(match (request.method.as_str(), is_object, &subresources[..]) {
-            ("GET", _, []) if is_root => Self::ListBuckets,
+            ("GET", _, []) if is_root && !lists_objects() => Self::ListBuckets,
             _ if is_root => {
                 refuse!(NotImplemented, "the path must start with a bucket; use path-style requests")
             }

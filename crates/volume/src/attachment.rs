@@ -122,6 +122,8 @@ impl Attachment {
         volume: Option<Arc<Bound>>,
         (run, position, replaces): (SessionId, Option<Generation>, Option<SessionId>),
     ) -> Result<Result<Self, Failure>, Error> {
+        // Any run may learn another's id, and a read-only one must not be able to take its seat.
+        let run = if session.is_read_only() { SessionId::standing_for(&run.0) } else { run };
         let (early, arrived) = (session.early().await?, session.arrived().await);
         let (generation, switchboard) = (early.generation(), &services.switchboard);
         if let Some(old) =

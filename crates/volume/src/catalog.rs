@@ -71,13 +71,41 @@ pub fn names(txn: &mut Txn) -> Result<Vec<String>, FileError> {
     Ok(found.iter().map(|(key, _)| String::from_utf8_lossy(&key[1..]).into()).collect())
 }
 
-/// Ends the volume at once. [`collect_deleted`] gives its space back.
-pub fn delete(txn: &mut Txn, name: &str) -> Result<bool, FileError> {
-    let Some(id) = layout::volume(txn, name)? else { return Ok(false) };
+/// The volumes that a connection has been shown, each with the session that it had then.
+#[derive(Default)]
+pub struct Sighting(Vec<(VolumeId, Option<SessionId>)>);
+
+impl Sighting {
+    pub fn bytes(&self) -> usize {
+        size_of_val(&self.0[..])
+    }
+}
+
+pub fn list(txn: &mut Txn) -> Result<(Reply, Sighting), FileError> {
+    let (names, mut seen) = (names(txn)?, Vec::new());
+    for name in &names {
+        seen.extend(find(txn, name)?);
+    }
+    Ok((Reply::Volumes(names), Sighting(seen)))
+}
+
+fn find(txn: &mut Txn, name: &str) -> Result<Option<(VolumeId, Option<SessionId>)>, FileError> {
+    let Some(id) = layout::volume(txn, name)? else { return Ok(None) };
+    Ok(Some((id, id.holder(txn)?.map(|holder| holder.session))))
+}
+
+/// Ends the volume at once, if it is as its deleter has `seen` it. So a request that the network has delayed cannot take
+/// what a later run has written. [`collect_deleted`] gives the space back.
+pub fn delete(txn: &mut Txn, name: &str, seen: &Sighting) -> Result<Reply, FileError> {
+    let Some(found @ (id, _)) = find(txn, name)? else { return Ok(Reply::Deleted(false)) };
+    if !seen.0.contains(&found) {
+        let why = "a run has opened the volume since this command began, so it has not been deleted";
+        return Ok(Reply::Failed(Failure::BadRequest(why.into())));
+    }
     txn.delete(Space::Volumes, &key(Kind::Volume, name.as_bytes()))?;
     txn.delete(Space::Holders, &id.0)?;
     txn.put(Space::Volumes, &key(Kind::Deleted, &id.0), Default::default())?;
-    Ok(true)
+    Ok(Reply::Deleted(true))
 }
 
 /// A volume that has been deleted, and still takes space.

@@ -35,7 +35,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     attachment::{Attachment, Outlet, Services, Standing, ending},
-    catalog,
+    catalog::{self, Sighting},
     changes::{Bound, Staged, fetched_bytes},
     lane::Piece,
     onlooker,
@@ -218,6 +218,7 @@ async fn apply(
     let mut attachment: Option<Attachment> = None;
     let presences = services.as_ref().map(|(it, _)| it.switchboard.presences.clone()).unwrap_or_default();
     let mut presence = None;
+    let (mut seen, mut seen_charge) = (Arc::<Sighting>::default(), session.share().empty_charge());
     loop {
         let next = match attached.get() {
             Some(early) => early.ended().run_until_cancelled(received.recv()).await.ok_or_else(ending)?,
@@ -271,8 +272,14 @@ async fn apply(
                 continue;
             }
             Work::Other(_) if bound.is_some() || early.is_some() => return Err(unbound().into()),
+            Work::Other(Request::List) => {
+                let (reply, sighting) = session.transact(transact(catalog::list)).await??;
+                seen_charge.resize(sighting.bytes()).await.map_err(Error::from)?;
+                seen = Arc::new(sighting);
+                MaybeDone::Done(Ok(Ok((reply, false))))
+            }
             Work::Other(request) => {
-                let (mut reply, volume) = manage(session, request).await?;
+                let (mut reply, volume) = manage(session, request, seen.clone()).await?;
                 if let Reply::HeldBy { session: Some(holder), is_connected } = &mut reply {
                     *is_connected = presences.has(session, *holder);
                 }
@@ -315,15 +322,18 @@ async fn submit_change(
 }
 
 /// A request that needs no session. Its reply has passed the gate.
-async fn manage(session: &Session, request: Request) -> Result<(Reply, Option<Bound>), Last> {
+async fn manage(
+    session: &Session,
+    request: Request,
+    seen: Arc<Sighting>,
+) -> Result<(Reply, Option<Bound>), Last> {
     let is_onlooker = session.is_read_only();
     let body = move |txn: &mut Txn| match &request {
         Request::Open { name, .. } if is_onlooker => Ok((onlooker::open(txn, name)?, None)),
         Request::Open { name, session, replaces } => catalog::open(txn, name, *session, *replaces),
         Request::Resume { name, session } => catalog::resume(txn, name, *session, is_onlooker),
-        Request::Delete { name } => Ok((Reply::Deleted(catalog::delete(txn, name)?), None)),
-        Request::Collect => Ok((Reply::Collected(catalog::first_deleted(txn)?.is_none()), None)),
-        _ => Ok((Reply::Volumes(catalog::names(txn)?), None)),
+        Request::Delete { name } => Ok((catalog::delete(txn, name, &seen)?, None)),
+        _ => Ok((Reply::Collected(catalog::first_deleted(txn)?.is_none()), None)),
     };
     Ok(session.transact(transact(body)).await??)
 }

@@ -3,12 +3,20 @@
 //! They guarantee that a volume has one writer, that its changes apply in order and once each, and that a fetch
 //! is answered only from a state that has every change which it needs.
 
+use keelbox_chain::Digest;
 use keelbox_machine::planted::{self, Bug};
 use serde::{Deserialize, Serialize};
 
 /// Random, and fresh for each attempt to open a volume, so that a session which has ended never comes back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct SessionId(pub [u8; 16]);
+
+impl SessionId {
+    /// One that follows from these bytes, and that nobody can make equal to another's.
+    pub(crate) fn standing_for(bytes: &[u8]) -> Self {
+        Self(*Digest::of(bytes).0.first_chunk().expect("a digest is longer"))
+    }
+}
 
 /// The session that holds a volume. It is stored in the same transaction as each of its changes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

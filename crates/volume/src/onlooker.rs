@@ -3,7 +3,6 @@
 //! An onlooker takes the volume from nobody, and its run caches what it reads as if it were the only writer. So it is bound
 //! to one state of the volume, which stands in for a session that has made no change. Any change ends that session.
 
-use keelbox_chain::Digest;
 use keelbox_enclave::{Txn, files::FileError};
 
 use crate::{
@@ -20,8 +19,7 @@ pub fn holder(txn: &mut Txn, name: &str, id: VolumeId) -> Result<Option<Holder>,
         // A restore leaves no holder, and the next generation may start from another restore.
         None => txn.generation().to_le_bytes().into(),
     };
-    let session = SessionId(*Digest::of(&state).0.first_chunk().expect("a digest is longer"));
-    Ok(Some(Holder { session, applied: 0 }))
+    Ok(Some(Holder { session: SessionId::standing_for(&state), applied: 0 }))
 }
 
 /// The answer to an attempt to open the volume: the session to resume.

@@ -83,6 +83,7 @@ pub enum Request {
         fetch: Fetch,
     },
     List,
+    /// It fails if a run has opened that volume since this connection's last `List`.
     Delete {
         name: String,
     },

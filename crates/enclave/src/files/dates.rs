@@ -5,7 +5,7 @@
 //!   A transaction is not answered until the dates that it gave or saw have passed.
 //! - **An upload is dated at its start,** so a local file that changed while it was sent is the newer.
 //! - **No date is before that of an earlier version of its name,** be that replaced, removed or undone. A version knows
-//!   whether one of those had its second.
+//!   whether one of those had its second, or [was read](super::reads) in it.
 //! - **A restore writes every name again,** since any may have had a version that it gave up. So does a reinstatement
 //!   that gives writes up.
 
@@ -14,8 +14,8 @@ use std::time::Duration;
 use keelbox_ledger_client::{HeardTime, MAX_DOUBT};
 use keelbox_region::COMMIT_WINDOW;
 
-use super::{FileError, FileTxn, Files, Metadata};
-use crate::LedgerTime;
+use super::{FileError, FileTxn, Files, Metadata, Reads};
+use crate::{LedgerTime, Tenant, phase::Phase};
 
 const SECOND: Duration = Duration::from_secs(1);
 /// The ledger's readings leave out the fraction of this.
@@ -39,11 +39,31 @@ pub(super) struct Clock {
     pub heard: Option<HeardTime>,
     /// A time that the caller knows the ledger to have reached.
     pub reached: Duration,
+    /// `None` if the caller has chosen the time.
+    pub tenant: Option<Tenant>,
 }
 
 impl Clock {
     pub fn read(&self) -> Duration {
         self.heard.as_ref().map_or(self.reached, |heard| heard.get().since_epoch().max(self.reached))
+    }
+
+    /// The present, however long ago the ledger was heard.
+    pub fn guess(&self) -> Duration {
+        let estimate = self.heard.as_ref().and_then(|heard| heard.estimate(Duration::MAX));
+        estimate.map_or_else(|| self.read(), |now| now.since_epoch())
+    }
+
+    /// Uses the reads of the generation that is being served, and its age.
+    pub fn with_reads<T>(&self, call: impl FnOnce(&mut Reads, Duration) -> T) -> Option<T> {
+        let Phase::Serving(serving) = &*self.tenant.as_ref()?.0.phase.borrow() else { return None };
+        Some(call(&mut serving.reads.lock(), serving.began.elapsed()))
+    }
+
+    fn may_have_shown(&self, name: &[u8], date: Duration) -> bool {
+        let verdict =
+            self.with_reads(|reads, age| reads.may_have(name, date, self.guess().saturating_sub(age)));
+        verdict.unwrap_or(self.tenant.is_some())
     }
 
     /// The present, unless the ledger must be asked for it. The request's client said that it was `signed` already.
@@ -145,7 +165,10 @@ impl FileTxn<'_, '_> {
         let earlier = self.await_credible(earlier);
         // Later if it can be, but a name that changes many times in a millisecond must not run ahead.
         let modified = began.max(earlier).max(now.min(earlier + TICK));
-        let shares_second = modified.as_secs() == earlier.as_secs();
+        let has_second = |date: Duration| date.as_secs() == modified.as_secs();
+        let shares_second = has_second(earlier)
+            || replaced.and_then(|it| it.completed).is_some_and(has_second)
+            || self.clock.may_have_shown(name, modified);
         Ok(Metadata { modified, completed: Some(now.max(modified)), shares_second, ..file })
     }
 
@@ -183,7 +206,7 @@ impl Files {
     pub(super) fn clock(&self, reached: LedgerTime) -> Clock {
         let ledger = &self.session.tenant().0.env.ledger;
         let heard = Some(ledger.heard_time(ledger.group_of(self.session.name())).clone());
-        Clock { heard, reached: reached.since_epoch() }
+        Clock { heard, reached: reached.since_epoch(), tenant: Some(self.session.tenant().clone()) }
     }
 
     /// The start of an upload that begins now, for [`FileTxn::put_upload`]. For `signed`, which may be zero, see

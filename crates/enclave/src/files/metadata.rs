@@ -29,7 +29,7 @@ pub struct Metadata {
     /// When that change took effect. Releases before 0.5.0 did not keep it.
     #[serde(skip)]
     pub completed: Option<Duration>,
-    /// An earlier version of the name may have been dated in the same second.
+    /// An earlier version of the name may have been written or read in the same second.
     #[serde(skip)]
     pub(super) shares_second: bool,
     pub labels: Labels,

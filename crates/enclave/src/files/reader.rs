@@ -23,6 +23,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::{
     EXTENT_BYTES, FileError, FileTxn, RANGED_EXTENT_BYTES, View, charge_ahead, charge_needed,
     content::{Extent, Source, compose},
+    leave::Leave,
 };
 use crate::{Error, Session};
 
@@ -44,11 +45,18 @@ pub struct Reader {
     ahead: VecDeque<Mutex<BoxFuture<'static, Result<Bytes, FileError>>>>,
     /// The view's own memory, and what cuts it off. A stream of one window has neither.
     upkeep: Option<(Charge, AbortOnDropHandle<()>)>,
+    leave: Leave,
 }
 
 impl Reader {
     pub(super) fn new(session: Session, view: View) -> Self {
-        Self { session, unread: Arc::new(Mutex::new(Some(view))), ahead: VecDeque::new(), upkeep: None }
+        Self {
+            session,
+            unread: Arc::new(Mutex::new(Some(view))),
+            ahead: VecDeque::new(),
+            upkeep: None,
+            leave: Leave::new(),
+        }
     }
 
     fn read_ahead(&mut self) -> Result<(), FileError> {
@@ -87,8 +95,10 @@ impl Reader {
     fn poll_window(&mut self, context: &mut Context<'_>) -> Poll<Result<Option<Bytes>, FileError>> {
         self.read_ahead()?;
         let Some(oldest) = self.ahead.front_mut() else { return Poll::Ready(Ok(None)) };
+        ready!(self.leave.poll(&self.session, context))?;
         let window = ready!(oldest.get_mut().poll_unpin(context));
         self.ahead.pop_front();
+        self.leave.count(window.as_ref().map_or(0, Bytes::len));
         Poll::Ready(window.map(Some))
     }
 }

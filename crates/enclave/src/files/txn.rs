@@ -36,7 +36,7 @@ impl<'a, 'txn> FileTxn<'a, 'txn> {
         now: Duration,
         work: impl FnOnce(&mut FileTxn) -> Result<T, FileError>,
     ) -> Result<Result<T, FileError>, keelbox_region::Error> {
-        Self::run_by(txn, Clock { heard: None, reached: now }, work)
+        Self::run_by(txn, Clock { heard: None, reached: now, tenant: None }, work)
     }
 
     pub(super) fn run_by<T>(
@@ -250,6 +250,9 @@ impl<'a, 'txn> FileTxn<'a, 'txn> {
 
     fn fresh_id(&mut self) -> Result<u64, FileError> {
         let mut counter = Counter::load(self.txn)?;
+        if counter.newest_id == 0 {
+            self.clock.with_reads(|reads, _| reads.is_first = true);
+        }
         counter.newest_id += 1;
         counter.store(self.txn)?;
         Ok(counter.newest_id)

@@ -70,16 +70,16 @@ impl Session {
 
     /// For a session that has ended. False only if the ledger says that the tenant still takes its secret, wherever it is served.
     pub(crate) async fn has_lost_its_secret(&self) -> bool {
-        if !self.access.upkeep.closed.is_cancelled() {
-            return true;
-        }
+        !self.access.upkeep.closed.is_cancelled() || !self.has_its_secret().await.unwrap_or(false)
+    }
+
+    /// Whether the chain's head lets this session's secret in.
+    pub(crate) async fn has_its_secret(&self) -> Result<bool, Error> {
         let env = &self.tenant.0.env;
-        let Ok(head) = env.head(self.name()).await else { return true };
-        let has_it =
-            env.keys.secrets_of(&head).is_ok_and(|all| all.iter().any(|(it, _)| it == self.secret()));
-        !has_it
-            || head.tenant() != self.tenant_id()
-            || head.is_deleted()
-            || head.descriptor().grants.is_suspended()
+        let head = env.head(self.name()).await?;
+        Ok(env.keys.secrets_of(&head).is_ok_and(|all| all.iter().any(|(it, _)| it == self.secret()))
+            && head.tenant() == self.tenant_id()
+            && !head.is_deleted()
+            && !head.descriptor().grants.is_suspended())
     }
 }

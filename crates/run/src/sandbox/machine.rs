@@ -4,9 +4,10 @@
 //! pipe. So it is used only where [Landlock](super::outlets) refuses both. Elsewhere a folder is shown through an
 //! overlay. That has inodes of its own, so its sockets and pipes lead nowhere.
 
+use super::hidden::Hidden;
 use super::mounts::{self, READ_ONLY, WRITABLE};
 use super::outlets::Guard;
-use super::scratch::Scratch;
+use super::scratch::{self, Scratch};
 use crate::sys;
 use anyhow::{Context, Result};
 use rustix::io::Errno;
@@ -26,18 +27,36 @@ pub struct Machine {
     root: PathBuf,
     /// The overlays' other layer.
     empty: OwnedFd,
+    /// It is never shown.
+    secret_file: Option<PathBuf>,
     overlays: Vec<OwnedFd>,
     scratches: Vec<Scratch>,
     left_out: Vec<String>,
 }
 
 impl Machine {
-    pub fn new(mount_points: BTreeSet<PathBuf>, root: &Path, empty: OwnedFd) -> Self {
-        Self { mount_points, root: root.into(), empty, overlays: vec![], scratches: vec![], left_out: vec![] }
+    pub fn new(
+        mount_points: BTreeSet<PathBuf>,
+        root: &Path,
+        empty: OwnedFd,
+        secret_file: Option<PathBuf>,
+    ) -> Self {
+        Self {
+            mount_points,
+            root: root.into(),
+            empty,
+            secret_file,
+            overlays: vec![],
+            scratches: vec![],
+            left_out: vec![],
+        }
     }
 
     /// Shows a file or folder read-only, at the same path. What cannot be shown safely is left out.
     pub fn show(&mut self, path: &Path, guard: Guard) -> Result<()> {
+        if self.secret_file.as_deref() == Some(path) {
+            return Ok(());
+        }
         let target = self.target(path);
         let needs_overlay = fs::symlink_metadata(path).and_then(|metadata| {
             if !target.exists() {
@@ -49,7 +68,7 @@ impl Machine {
             Ok(metadata.is_dir())
         });
         match needs_overlay {
-            Ok(true) => return self.show_overlaid(path),
+            Ok(true) => return self.show_overlaid(path, None),
             Ok(false) => {}
             Err(error) => self.leave_out(path, &error),
         }
@@ -66,13 +85,35 @@ impl Machine {
         let machines = mounts::copy(&real, READ_ONLY)?;
         mounts::attach(&machines, &target)?;
         let stand_ins = mounts::create("tmpfs", &[], WRITABLE, &target)?.root;
-        self.show_overlaid(path)?;
+        self.show_overlaid(path, None)?;
         sys::restrict_mount(stand_ins.as_fd(), READ_ONLY, false)?;
-        self.scratches.push(Scratch::cover(&target, machines)?);
+        let secret =
+            self.secret_file.as_deref().filter(|it| it.parent() == Some(&real)).and_then(Path::file_name);
+        self.scratches.push(Scratch::cover(&target, machines, secret)?);
         Ok(())
     }
 
-    fn show_overlaid(&mut self, path: &Path) -> Result<()> {
+    /// Shows a folder again, without the secret's file.
+    pub fn hide(&mut self, hidden: &Hidden) -> Result<()> {
+        let paths =
+            BTreeSet::from_iter(scratch::shown_at(&hidden.folder).into_iter().chain([hidden.folder.clone()]));
+        // A scratch folder leaves the name out by itself.
+        for path in paths.iter().filter(|path| !scratch::FOLDERS.iter().any(|own| *path == Path::new(own))) {
+            let target = self.target(path);
+            if !target.exists() || ["/", "/dev"].iter().any(|own| path == Path::new(own)) {
+                continue;
+            }
+            let stand_ins = mounts::create("tmpfs", &[("mode", "755")], WRITABLE, &target)?.root;
+            match &hidden.mask {
+                Some(mask) => self.show_overlaid(path, Some(mask))?,
+                None => hidden.show_other_files(&target)?,
+            }
+            sys::restrict_mount(stand_ins.as_fd(), READ_ONLY, false)?;
+        }
+        Ok(())
+    }
+
+    fn show_overlaid(&mut self, path: &Path, mask: Option<&OwnedFd>) -> Result<()> {
         let mut below: Vec<PathBuf> = Vec::new();
         for point in self.mount_points.iter().filter(|point| point.starts_with(path) && *point != path) {
             if !below.last().is_some_and(|outer| point.starts_with(outer)) {
@@ -80,7 +121,11 @@ impl Machine {
             }
         }
         // The dot follows a link, which `/tmp` may be.
-        let rest = match mounts::overlay(&path.join("."), &self.empty, &self.target(path)) {
+        let overlay = match mask {
+            Some(mask) => mounts::masked(&path.join("."), mask, &self.target(path)),
+            None => mounts::overlay(&path.join("."), &self.empty, &self.target(path)),
+        };
+        let rest = match overlay {
             Ok(overlay) => {
                 self.overlays.push(overlay.settings);
                 below
@@ -129,7 +174,7 @@ impl Machine {
 }
 
 /// Copies a symbolic link, or makes an empty file or folder to mount on.
-fn stand_in(path: &Path, metadata: &fs::Metadata, target: &Path) -> io::Result<()> {
+pub fn stand_in(path: &Path, metadata: &fs::Metadata, target: &Path) -> io::Result<()> {
     if metadata.is_symlink() {
         symlink(fs::read_link(path)?, target)?;
     } else if metadata.is_file() {

@@ -12,6 +12,7 @@ mod connections;
 mod direct_calls;
 mod errands;
 pub mod flusher;
+mod hidden;
 mod home;
 mod init;
 mod launch;
@@ -82,6 +83,8 @@ pub struct Plan {
     /// Whether it takes [`Errand`]s.
     pub is_controlled: bool,
     pub wiring: Wiring,
+    /// The command must not be able to read it.
+    pub secret_file: Option<std::path::PathBuf>,
 }
 
 /// The outer ends of everything that crosses the sandbox's wall.

@@ -67,6 +67,13 @@ pub fn overlay(folder: &Path, empty: &OwnedFd, at: &Path) -> io::Result<Mount> {
     }
 }
 
+/// An [`overlay`] that lacks the names which `mask` takes out.
+pub fn masked(folder: &Path, mask: &OwnedFd, at: &Path) -> io::Result<Mount> {
+    let folder = locate(folder)?;
+    let layers = [path_of(mask), path_of(&folder)].join(":");
+    create("overlay", &[("lowerdir", &layers), ("xino", "off")], READ_ONLY, at)
+}
+
 /// Reconfiguring a filesystem, even with no change, drops every name that is not in use.
 pub fn forget_names(settings: impl AsFd) {
     // Without the flag it asks to be writable. An overlay refuses that, and `settings` is then of no more use.

@@ -1,5 +1,6 @@
 //! The sandbox's root folder.
 
+use super::hidden::Hidden;
 use super::machine::Machine;
 use super::mounts::{self, DEVICES, READ_ONLY, WRITABLE, path_of};
 use super::outlets::Guard;
@@ -23,6 +24,7 @@ const DEVICE_LINKS: [(&str, &str); 5] = [
     ("stderr", "/proc/self/fd/2"),
     ("ptmx", "pts/ptmx"),
 ];
+const NOT_HIDDEN: &str = "cannot hide the secret's file from the command";
 
 /// Only a descriptor that was opened in this user namespace can be mounted in it.
 pub fn open_fuse() -> Result<fs::File> {
@@ -48,19 +50,27 @@ pub fn build(plan: &Plan) -> Result<(OwnedFd, Machine, Guard)> {
     let workshop = mounts::create("tmpfs", &[], WRITABLE, &inside("/dev"))?.root;
     let guard = Guard::probe(&inside("/dev")).context("cannot try Landlock")?;
     fs::create_dir(inside("/dev/empty"))?;
-    let mut machine = Machine::new(mount_points, &root, mounts::locate(&inside("/dev/empty"))?);
+    let hidden = plan.secret_file.as_ref().map(|path| Hidden::new(path, &inside("/dev/mask")));
+    let hidden = hidden.transpose().context(NOT_HIDDEN)?.flatten();
+    let secret_file = hidden.as_ref().map(|it| it.file.clone());
+    let mut machine = Machine::new(mount_points, &root, mounts::locate(&inside("/dev/empty"))?, secret_file);
     for entry in fs::read_dir("/")? {
         let path = entry?.path();
         if !OWN_FOLDERS.iter().any(|own| path == Path::new(own)) {
             machine.show(&path, guard)?;
         }
     }
+    // The scratch folders come later, and the names must lie on top.
+    let (in_scratch, elsewhere): (Vec<_>, _) =
+        hidden.iter().partition(|it| scratch::shown_at(&it.folder).is_some());
+    elsewhere.into_iter().try_for_each(|it| machine.hide(it)).context(NOT_HIDDEN)?;
     plan.names.cover_files(&inside("/dev"), &inside("/etc")).context("cannot give it its names")?;
     sys::restrict_mount(workshop.as_fd(), READ_ONLY, false).context("it needs Linux 6.6 or later")?;
     devices(&inside("/dev")).context("cannot make its /dev")?;
     for folder in scratch::FOLDERS {
         machine.show_as_scratch(Path::new(folder)).with_context(|| format!("cannot show {folder}"))?;
     }
+    in_scratch.into_iter().try_for_each(|it| machine.hide(it)).context(NOT_HIDDEN)?;
 
     let processes = mounts::create("proc", &[], WRITABLE, &inside("/proc"))
         .context("cannot mount its /proc; a container must not mask parts of its own")?;

@@ -26,6 +26,8 @@ pub struct Scratch {
     /// The machine's folder itself. Its sockets and pipes work, so it is covered, and only this leads there.
     machines: OwnedFd,
     shown: HashMap<OsString, Shown>,
+    /// The secret's file, if that is here.
+    hidden: Option<OsString>,
     /// When the machine's folder had last changed, at each of the last two listings. One is not enough, since a change
     /// just after it can have the same time.
     listed_at: [Option<(i64, i64)>; 2],
@@ -45,10 +47,16 @@ struct Shown {
 
 impl Scratch {
     /// Mounts it on `at`, where the machine's folder is shown through overlays. Under those is `machines`.
-    pub fn cover(at: &Path, machines: OwnedFd) -> Result<Self> {
+    pub fn cover(at: &Path, machines: OwnedFd, hidden: Option<&OsStr>) -> Result<Self> {
         let overlaid = mounts::locate(at)?;
         let own = mounts::create("tmpfs", &[], WRITABLE, at)?.root;
-        let mut scratch = Self { own, machines, shown: HashMap::new(), listed_at: [None; 2] };
+        let mut scratch = Self {
+            own,
+            machines,
+            shown: HashMap::new(),
+            hidden: hidden.map(Into::into),
+            listed_at: [None; 2],
+        };
         let entries = scratch.list()?;
         ensure!(entries.len() <= MAX_ENTRIES, "it has over {MAX_ENTRIES} entries; move some into a folder");
         for (name, entry) in entries {
@@ -145,6 +153,7 @@ impl Scratch {
             let entry = entry?;
             if let Ok(kind) = entry.file_type()
                 && (kind.is_dir() || kind.is_file() || kind.is_symlink())
+                && self.hidden != Some(entry.file_name())
             {
                 entries.insert(entry.file_name(), Entry { inode: entry.ino(), is_folder: kind.is_dir() });
             }
@@ -172,6 +181,14 @@ impl Scratch {
         let _ = mount::unmount(&at, UnmountFlags::DETACH | UnmountFlags::NOFOLLOW);
         let _ = fs::remove_file(&at).or_else(|_| fs::remove_dir(&at));
     }
+}
+
+/// Where a scratch folder shows this path of the machine's, if one does. `/tmp` may be a link.
+pub fn shown_at(real: &Path) -> Option<PathBuf> {
+    FOLDERS
+        .iter()
+        .map(Path::new)
+        .find_map(|own| Some(own.join(real.strip_prefix(own.canonicalize().ok()?).ok()?)))
 }
 
 fn within(folder: &OwnedFd, name: &OsStr) -> PathBuf {

@@ -238,7 +238,7 @@ impl Volume {
     /// Starts a barrier now, whether or not the result is polled. It covers all that the program can see.
     pub fn barrier(&self) -> Barrier {
         let (pass, passed) = oneshot::channel();
-        let rests_on_nothing = |state: &State| state.lost.is_none() && !state.has_position();
+        let rests_on_nothing = |state: &State| state.lost.is_none() && state.is_settled();
         if !self.has_files && rests_on_nothing(&self.shared.state.lock()) {
             let _ = pass.send(Ok(()));
         } else {

@@ -2,7 +2,7 @@
 
 use std::ops;
 
-use keelbox_enclave::files::{FileTxn, Labels};
+use keelbox_enclave::files::{FileTxn, Labels, Scope};
 use s3s::dto::*;
 
 use super::{multipart::PartTarget, write::Target};
@@ -18,7 +18,7 @@ use crate::{
     request::Request,
 };
 
-struct Source {
+pub struct Source {
     bucket: String,
     key: String,
     conditions: Conditions,
@@ -26,7 +26,9 @@ struct Source {
 
 impl Source {
     fn of(request: &Request) -> Result<Self> {
-        let Ok(source) = CopySource::parse(request.header("x-amz-copy-source")?.unwrap_or_default()) else {
+        // It is escaped as a query is, where a plus stands for a space.
+        let source = request.header("x-amz-copy-source")?.unwrap_or_default().replace('+', "%20");
+        let Ok(source) = CopySource::parse(&source) else {
             refuse!(InvalidArgument, "x-amz-copy-source must be a bucket and a key, escaped as in a URL")
         };
         match source {
@@ -54,8 +56,20 @@ impl Source {
     }
 }
 
-pub async fn copy_object(call: &Call, request: &Request) -> Result<Reply> {
-    let (source, target, headers) = (Source::of(request)?, Target::of(request)?, &request.headers);
+/// A copy reads its source.
+pub async fn from_source<'a, F: Future<Output = Result<Reply>>>(
+    call: &'a Call,
+    request: &'a Request,
+    copy: impl FnOnce(&'a Call, &'a Request, Source) -> F,
+) -> Result<Reply> {
+    let source = Source::of(request)?;
+    let (name, is_itself) = (source.name(), (&source.bucket, &source.key) == (&request.bucket, &request.key));
+    let copy = Box::pin(copy(call, request, source));
+    if is_itself { copy.await } else { call.session.files().showing(Scope::name(&name), copy).await }
+}
+
+pub async fn copy_object(call: &Call, request: &Request, source: Source) -> Result<Reply> {
+    let (target, headers) = (Target::of(request)?, &request.headers);
     let replaces = request.header("x-amz-metadata-directive")? == Some(MetadataDirective::REPLACE);
     let attributes = if replaces { Some(encode_label(&Headers::of(headers)?)) } else { None };
     let algorithm = Algorithm::asked_in(headers, "x-amz-checksum-algorithm")?;
@@ -130,8 +144,8 @@ async fn copy_with_new_checksum(
     .await
 }
 
-pub async fn upload_part_copy(call: &Call, request: &Request) -> Result<Reply> {
-    let (source, target) = (Source::of(request)?, PartTarget::of(request)?);
+pub async fn upload_part_copy(call: &Call, request: &Request, source: Source) -> Result<Reply> {
+    let target = PartTarget::of(request)?;
     let (range, foreseen) = (request.header("x-amz-copy-source-range")?.map(String::from), target.clone());
     let look = move |txn: &mut FileTxn| {
         let range = source_range(range.as_deref(), source.find(txn)?.file.len)?;

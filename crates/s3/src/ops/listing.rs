@@ -2,6 +2,7 @@
 
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
 use keelbox_enclave::files::FileTxn;
+use keelbox_enclave::files::Scope;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use s3s::{dto, dto::*};
 
@@ -82,7 +83,8 @@ async fn objects_after(
 ) -> Result<(Page, Passed)> {
     let bucket = request.bucket.clone();
     let query = Query::of(request, names::object(&bucket, ""), after, limit)?;
-    call.read(move |txn| require_bucket(txn, &bucket).and_then(|()| query.run(txn))).await
+    let scope = Scope::prefix(&names::object(&bucket, request.option("prefix").unwrap_or_default()));
+    call.show(scope, move |txn| require_bucket(txn, &bucket).and_then(|()| query.run(txn))).await
 }
 
 pub async fn list_objects(call: &Call, request: &Request) -> Result<Reply> {

@@ -60,7 +60,8 @@ impl Query {
 
     pub fn run(&self, txn: &mut FileTxn) -> Result<Page> {
         let prefix = [&self.root, self.prefix.as_bytes()].concat();
-        let mut from = [&self.root, self.after.as_bytes(), &self.after_suffix, &[0]].concat();
+        let after_suffix = if self.after.is_empty() { &[][..] } else { &self.after_suffix };
+        let mut from = [&self.root, self.after.as_bytes(), after_suffix, &[0]].concat();
         let (mut page, mut last) = (Page::default(), None);
         // Reading far ahead is wasted if the next name starts a common prefix, so batches start small.
         let mut batch = if self.delimiter.is_some() { 1 } else { usize::MAX };

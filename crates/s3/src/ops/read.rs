@@ -9,7 +9,10 @@ use hyper::{
     body::Frame,
     header::{ACCEPT_RANGES, CONTENT_LENGTH, CONTENT_RANGE, ETAG, HeaderValue, LAST_MODIFIED},
 };
-use keelbox_enclave::{Traffic, files::FileTxn};
+use keelbox_enclave::{
+    Traffic,
+    files::{FileTxn, Scope},
+};
 use s3s::{Body, S3Error, S3ErrorCode, dto::*, s3_error};
 
 use super::buckets::if_exists;
@@ -17,6 +20,7 @@ use crate::{
     call::{Call, Reply},
     conditions::{self, Conditions},
     error::{Result, custom, header_value, refuse, set_header},
+    isolation::isolate,
     names,
     object::{KEPT_HEADERS, Object, date_header},
     reply::{self, Response},
@@ -130,12 +134,17 @@ fn overrides(request: &Request) -> Result<HeaderMap> {
     Ok(headers)
 }
 
+fn scope(request: &Request) -> Scope {
+    Scope::name(&names::object(&request.bucket, &request.key))
+}
+
 fn response(mut headers: HeaderMap, overrides: HeaderMap, body: Body) -> Response {
     let mut response = Response::new(body);
     if headers.contains_key(CONTENT_RANGE) {
         *response.status_mut() = StatusCode::PARTIAL_CONTENT;
     }
     headers.extend(overrides);
+    isolate(&mut headers);
     *response.headers_mut() = headers;
     response
 }
@@ -149,7 +158,7 @@ pub async fn get_object(call: &Call, request: &Request) -> Result<Reply> {
         let headers = query.headers(&object, part.as_ref());
         Ok((headers, txn.view(&names::object(&bucket, &key), part.unwrap_or(0..object.file.len))?))
     };
-    let ((headers, view), passed) = call.read(look).await?;
+    let ((headers, view), passed) = call.show(scope(request), look).await?;
     // A failure in the first piece, and so in any small object, can still be told as a status. A later one
     // breaks the connection off short of its `Content-Length`.
     let (session, mut reader) = (call.session.clone(), call.session.files().reader(view));
@@ -168,7 +177,7 @@ pub async fn head_object(call: &Call, request: &Request) -> Result<Reply> {
         let object = Object::existing(txn, &bucket, &key)?;
         Ok(query.headers(&object, query.select(&object)?.as_ref()))
     };
-    let (headers, passed) = call.read(look).await?;
+    let (headers, passed) = call.show(scope(request), look).await?;
     Ok(passed.reply(response(headers, overrides, Body::empty())))
 }
 

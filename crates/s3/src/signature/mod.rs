@@ -22,6 +22,8 @@ use crate::{
 /// How far a client's clock may be from the ledger's.
 const MAX_SKEW: Duration = Duration::from_secs(15 * 60);
 const MAX_PRESIGNED_LIFE: Duration = Duration::from_secs(7 * 24 * 3600);
+/// A URL can carry these headers, beside every `x-amz-*`. Version 2 signs no others.
+const CONTENT_HEADERS: [&str; 2] = ["content-md5", "content-type"];
 
 /// What a request says about its signature. Nothing has been verified.
 pub struct Claim {

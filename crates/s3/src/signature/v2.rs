@@ -5,14 +5,12 @@ use std::{collections::BTreeSet, time::Duration};
 use aws_lc_rs::hmac;
 use base64::{Engine, prelude::BASE64_STANDARD};
 
-use super::{Claim, Scheme, Validity, coverage, joined, mismatch, required};
+use super::{CONTENT_HEADERS, Claim, Scheme, Validity, coverage, joined, mismatch, required};
 use crate::{
     error::{Result, refuse},
     request::Request,
 };
 
-/// The headers that this version signs, beside every `x-amz-*`.
-const SIGNED_HEADERS: [&str; 2] = ["content-md5", "content-type"];
 /// The parameters that this version signs. They include all that choose an operation which we support.
 const SIGNED_PARAMETERS: &str = "accelerate acl analytics cors defaultObjectAcl delete inventory lifecycle location \
     logging metrics notification object-lock partNumber policy replication requestPayment response-cache-control \
@@ -22,13 +20,15 @@ const SIGNED_PARAMETERS: &str = "accelerate acl analytics cors defaultObjectAcl 
 
 pub fn claim(request: &mut Request) -> Result<Claim> {
     // The signature covers all such headers, so nobody can add one to the URL.
-    request.adopt_headers(|name| name.starts_with("x-amz-") || SIGNED_HEADERS.contains(&name))?;
+    request.adopt_headers(|name| name.starts_with("x-amz-") || CONTENT_HEADERS.contains(&name))?;
     coverage::require_no_listing(request)?;
-    coverage::require_headers_covered(request, &SIGNED_HEADERS.map(String::from))?;
+    coverage::require_headers_covered(request, &CONTENT_HEADERS.map(String::from))?;
     require_unambiguous_values(request)?;
     let Ok(expires) = required(request, "Expires")?.parse().map(Duration::from_secs) else {
         refuse!(AuthorizationQueryParametersError, "Expires must be a number of seconds since 1970")
     };
+    // Sums of dates must not overflow, and this is still too late to be taken.
+    let expires = expires.min(Duration::from_secs(1 << 40));
     let signature = BASE64_STANDARD.decode(required(request, "Signature")?).unwrap_or_default();
     Ok(Claim {
         access_key: required(request, "AWSAccessKeyId")?.to_owned(),

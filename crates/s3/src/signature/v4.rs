@@ -6,7 +6,10 @@ use aws_lc_rs::{digest, hmac};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use time::{PrimitiveDateTime, macros::format_description};
 
-use super::{MAX_PRESIGNED_LIFE, Scheme, Validity, coverage, joined, mismatch, required, too_long_lived};
+use super::{
+    CONTENT_HEADERS, MAX_PRESIGNED_LIFE, Scheme, Validity, coverage, joined, mismatch, required,
+    too_long_lived,
+};
 use crate::{
     conditions::http_date,
     error::{Result, refuse},
@@ -45,6 +48,15 @@ struct Fields<'a> {
 
 impl Claim {
     pub fn in_header(request: &mut Request) -> Result<super::Claim> {
+        // A URL's signature would match here too, and be free of its expiry and its other limits.
+        if let Some((name, _)) =
+            request.parameters.iter().find(|(name, _)| OWN_PARAMETERS.contains(&&*name.to_ascii_lowercase()))
+        {
+            refuse!(
+                InvalidArgument,
+                "{name} belongs to a presigned URL, which takes no Authorization header"
+            );
+        }
         let authorization = request.header("authorization")?.unwrap_or_default();
         let Some(fields) = authorization.strip_prefix(ALGORITHM) else {
             refuse!(NotImplemented, "sign requests with AWS Signature Version 4")
@@ -210,6 +222,7 @@ pub fn date(text: &str) -> Result<Duration> {
 /// The signature covers every parameter, so nobody can add a header that way.
 fn is_header(parameter: &str) -> bool {
     parameter.starts_with("x-amz-") && !OWN_PARAMETERS.contains(&parameter)
+        || CONTENT_HEADERS.contains(&parameter)
 }
 
 fn sha256(bytes: &[u8]) -> String {

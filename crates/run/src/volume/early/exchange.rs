@@ -4,7 +4,9 @@
 //!
 //! - whatever the program says leaves in order, behind every change that it had made, and names the last of them;
 //! - the run has a **position** from when it hears anything until a barrier that was made after that has passed;
-//! - it takes nothing from a new generation until an owner has accepted that position.
+//! - it takes nothing from a new generation until an owner has accepted that position;
+//! - it is not **settled** from when it says anything to the records until a barrier has followed that. So no output can
+//!   tell of a write that it has given up while that write is still on its way.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -30,6 +32,8 @@ pub struct Exchange {
     is_attached: bool,
     /// The first barrier that covers all that has been heard.
     covered_by: u64,
+    /// The first barrier that follows all that has been said to the records.
+    followed_by: u64,
     lanes_made: u64,
     /// The lanes to the records, which end with their connection.
     records: BTreeMap<u64, Inlet>,
@@ -52,6 +56,13 @@ impl Exchange {
 
     pub fn position<C: Default, F>(&self, client: &Client<C, F>) -> Option<Generation> {
         self.generation.filter(|_| client.barriers_passed() < self.covered_by)
+    }
+
+    /// Whether a barrier has passed since it last heard anything, or said anything to the records.
+    pub fn is_settled<C: Default, F>(&self, client: &Client<C, F>) -> bool {
+        self.position(client).is_none()
+            && self.uncollected.is_empty()
+            && client.barriers_passed() >= self.followed_by
     }
 
     /// An owner has accepted the position.
@@ -97,6 +108,9 @@ impl Exchange {
         {
             self.collected += 1;
             let needs = client.seal_all();
+            if matches!(way, Way::Records) {
+                self.followed_by = client.barriers_made() + 1;
+            }
             match way {
                 Way::Peer(channel) => self.peers.push(channel, needs, lane, piece),
                 Way::Records if !self.records.contains_key(&lane) => {}

@@ -82,7 +82,7 @@ impl Volume {
     /// to its peers that they should call its successor.
     pub async fn cover(&self) -> Result<(), Lost> {
         let had_peers = self.shared.state.lock().exchange.peers.part();
-        let must_wait = had_peers || self.shared.state.lock().has_position();
+        let must_wait = had_peers || !self.shared.state.lock().is_settled();
         if must_wait { self.barrier_without_collecting().await } else { Ok(()) }
     }
 
@@ -151,7 +151,7 @@ impl Receipt {
 }
 
 impl State {
-    pub(super) fn has_position(&self) -> bool {
-        self.exchange.position(&self.store.client).is_some()
+    pub(super) fn is_settled(&self) -> bool {
+        self.exchange.is_settled(&self.store.client)
     }
 }

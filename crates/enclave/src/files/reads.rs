@@ -1,0 +1,115 @@
+//! The seconds in which names have been read. A reader may take such a second for the date of what it saw, so no later
+//! version may pass for unmodified since then.
+//!
+//! A generation keeps this in bounded memory. Whatever it has forgotten, or was not there to see, counts as read.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use super::Files;
+use crate::LedgerTime;
+
+/// They take about 14 bytes each.
+const MAX_NOTES: usize = 8192;
+/// For a request's way here or its answer's way back, and the error in the time.
+const MARGIN: Duration = Duration::from_millis(100);
+
+/// What a read can show.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Scope {
+    /// [`u16::MAX`] for one name.
+    prefix_len: u16,
+    hash: [u8; 4],
+}
+
+impl Scope {
+    pub fn name(name: &[u8]) -> Self {
+        Self { prefix_len: u16::MAX, ..Self::prefix(name) }
+    }
+
+    /// Every name that starts with it.
+    pub fn prefix(prefix: &[u8]) -> Self {
+        let hash = *blake3::hash(prefix).as_bytes().first_chunk().expect("a hash has 32 bytes");
+        Self { prefix_len: prefix.len() as u16, hash }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Reads {
+    /// Seconds since the Unix epoch, with what was read in them.
+    notes: BTreeSet<(u32, Scope)>,
+    /// Notes of this second and those before it may be missing.
+    forgotten: u32,
+    /// This generation made the tenant's first file, so no other has shown any.
+    pub(super) is_first: bool,
+}
+
+impl Reads {
+    fn note(&mut self, scope: Scope, time: Duration) {
+        for time in [time.saturating_sub(MARGIN), time + MARGIN] {
+            self.notes.insert((time.as_secs() as u32, scope));
+        }
+        while self.notes.len() > MAX_NOTES {
+            self.forgotten = self.forgotten.max(self.notes.pop_first().map_or(0, |(second, _)| second));
+        }
+    }
+
+    /// Whether `name` may have been read in the second of `date`. The generation `began` by the same clock.
+    pub(super) fn may_have(&self, name: &[u8], date: Duration, began: Duration) -> bool {
+        let second = date.as_secs() as u32;
+        if second <= self.forgotten || !self.is_first && date.as_secs() <= (began + MARGIN).as_secs() {
+            return true;
+        }
+        let len_from = |prefix_len| {
+            let (noted, scope) = self.notes.range((second, Scope { prefix_len, hash: [0; 4] })..).next()?;
+            (*noted == second && usize::from(scope.prefix_len) <= name.len()).then_some(scope.prefix_len)
+        };
+        let lens = std::iter::successors(len_from(0), |len| len_from(len + 1));
+        let mut scopes = lens.map(|len| Scope::prefix(&name[..len.into()])).chain([Scope::name(name)]);
+        scopes.any(|scope| self.notes.contains(&(second, scope)))
+    }
+}
+
+impl Files {
+    /// Runs `read`, whose answer shows files to somebody who may later ask whether they are
+    /// [unmodified since](super::Metadata::is_unmodified_since) the time of that read.
+    pub async fn showing<T>(&self, scope: Scope, read: impl Future<Output = T>) -> T {
+        let clock = self.clock(LedgerTime::ZERO);
+        let note = || clock.with_reads(|reads, _| reads.note(scope, clock.guess()));
+        // A write that comes too soon to find this note is one that the read will see.
+        note();
+        let answer = read.await;
+        note();
+        answer
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn has(reads: &Reads, name: &str, second: u64) -> bool {
+        reads.may_have(name.as_bytes(), Duration::from_secs(second), Duration::from_secs(5))
+    }
+
+    #[test]
+    fn a_read_counts_for_its_own_names_and_second() {
+        let mut reads = Reads::default();
+        for scope in [Scope::name(b"b/key"), Scope::prefix(b"b/in/"), Scope::prefix(b"c/")] {
+            reads.note(scope, Duration::from_millis(10_500));
+        }
+        assert!(["b/key", "b/in/", "b/in/x", "c/key"].iter().all(|name| has(&reads, name, 10)));
+        assert!(!["b/keys", "b/ke", "b/in", "d/"].iter().any(|name| has(&reads, name, 10)));
+        assert_eq!([5, 6, 9, 11].map(|second| has(&reads, "b/key", second)), [true, false, false, false]);
+    }
+
+    #[test]
+    fn what_is_forgotten_counts_as_read() {
+        let mut reads = Reads::default();
+        (0..=MAX_NOTES)
+            .for_each(|it| reads.note(Scope::name(&it.to_le_bytes()), Duration::from_millis(10_500)));
+        assert_eq!(
+            (reads.notes.len(), has(&reads, "other", 10), has(&reads, "other", 11)),
+            (MAX_NOTES, true, false)
+        );
+    }
+}

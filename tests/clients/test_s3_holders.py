@@ -1,0 +1,117 @@
+"""What the holder of a URL, a date or a running download can and cannot get."""
+
+import base64
+import email.utils
+import hashlib
+import time
+from contextlib import closing
+from urllib.parse import parse_qsl, quote, urlsplit
+
+import pytest
+from botocore.auth import S3SigV4QueryAuth
+from botocore.awsrequest import AWSRequest
+from botocore.credentials import Credentials
+from fleet import Fleet, Tenant
+from lab import Labs
+from s3 import BUCKET, MIB, Store
+
+TARGET = f"/{BUCKET}/key"
+
+
+@pytest.fixture
+def store(fleet: Fleet, tenant: Tenant) -> Store:
+    return Store.with_bucket(fleet, tenant)
+
+
+def presigned(store: Store, method: str, target: str) -> str:
+    request = AWSRequest(method, store.endpoint + target)
+    S3SigV4QueryAuth(Credentials(store.tenant.name, store.tenant.secret), "s3", "here-1").add_auth(request)
+    return str(request.url)
+
+
+@pytest.mark.bug("B836")
+def test_a_urls_signature_is_no_good_in_a_header(store: Store) -> None:
+    store.put("key", b"private")
+    url = presigned(store, "GET", TARGET)
+    fields = dict(parse_qsl(urlsplit(url).query))
+    parts = ", ".join(f"{it}={fields['X-Amz-' + it]}" for it in ["Credential", "SignedHeaders", "Signature"])
+    headers = {"Authorization": f"AWS4-HMAC-SHA256 {parts}", "Date": fields["X-Amz-Date"]}
+    headers["x-amz-content-sha256"] = "UNSIGNED-PAYLOAD"
+    assert store.send("GET", url) == (200, b"private")
+    assert store.send("GET", url.split("&X-Amz-Signature=")[0], headers)[0] == 400
+
+
+@pytest.mark.bug("B870")
+def test_an_md5_in_a_url_is_checked(store: Store) -> None:
+    digest = quote(base64.b64encode(hashlib.md5(b"right").digest()), safe="")
+    url = presigned(store, "PUT", f"{TARGET}?content-md5={digest}")
+    assert [store.send("PUT", url, body=body)[0] for body in (b"right", b"wrong")] == [200, 400]
+
+
+@pytest.mark.bug("B821")
+def test_a_plus_in_a_copys_source_is_a_space(store: Store) -> None:
+    for key in "a b", "a+b":
+        store.put(key, key.encode())
+    for source, body in ("a+b", b"a b"), ("a%20b", b"a b"), ("a%2Bb", b"a+b"):
+        assert store.send_signed("PUT", TARGET, {"x-amz-copy-source": f"{BUCKET}/{source}"})[0] == 200
+        assert store.get("key") == body
+
+
+@pytest.mark.bug("B822")
+@pytest.mark.parametrize("read", [("GET", TARGET), ("HEAD", TARGET), ("GET", f"/{BUCKET}?prefix=k")])
+def test_the_time_of_a_read_takes_no_later_version_for_the_one_that_it_saw(
+    store: Store, read: tuple[str, str]
+) -> None:
+    store.put("key", b"old")
+    time.sleep(3 - time.time() % 1)
+    assert store.send_signed(*read)[0] == 200
+    read_at = email.utils.formatdate(usegmt=True)
+    store.put("key", b"new")
+    time.sleep(2)
+    assert store.send_signed("GET", TARGET, {"If-Modified-Since": read_at}) == (200, b"new")
+    assert store.send_signed("PUT", TARGET, {"If-Unmodified-Since": read_at}, b"stale")[0] == 412
+
+
+@pytest.mark.bug("B869")
+def test_a_date_does_not_undo_a_delete(store: Store) -> None:
+    store.put("key")
+    since = {"If-Unmodified-Since": store.head("key")["ResponseMetadata"]["HTTPHeaders"]["last-modified"]}
+    assert store.send_signed("DELETE", TARGET)[0] == 204
+    assert store.send_signed("PUT", TARGET, since, b"stale")[0] == 412
+
+
+@pytest.mark.bug("B871")
+def test_an_upload_whose_key_starts_with_nul_is_listed(store: Store) -> None:
+    upload = store.s3.create_multipart_upload(Bucket=BUCKET, Key="\0key")["UploadId"]
+    assert upload.encode() in store.send_signed("GET", f"/{BUCKET}?uploads")[1]
+
+
+@pytest.mark.bug("B1100")
+def test_a_listing_with_its_bucket_in_the_hosts_name_does_not_look_empty(store: Store) -> None:
+    for query in "list-type=2", "delimiter=x", "encoding-type=url":
+        assert store.send_signed("GET", f"/?{query}")[0] == 501
+
+
+@pytest.mark.bug("B844")
+@pytest.mark.parametrize("kind", ["text/html", "image/svg+xml", "video/x+xml", "video/mp4; a, text/html"])
+def test_a_page_gets_an_origin_of_its_own(store: Store, kind: str) -> None:
+    store.put("key", b"<script></script>", ContentType=kind)
+    headers = store.s3.get_object(Bucket=BUCKET, Key="key")["ResponseMetadata"]["HTTPHeaders"]
+    policy = headers.get("content-security-policy", "")
+    assert policy.startswith("sandbox ") and "allow-same-origin" not in policy
+
+
+@pytest.mark.bug("B842")
+def test_a_download_waits_while_the_ledger_cannot_vouch_for_its_secret(labs: Labs) -> None:
+    lab, size, got = labs.start(hosts=1), 96 * MIB, 0
+    store = Store.with_bucket(lab, lab.tenants[0])
+    store.put("key", bytes(size))
+    patient = store.s3.get_object(Bucket=BUCKET, Key="key")["Body"]
+    with closing(store.connect()) as connection:
+        connection.request("GET", TARGET, headers=store.signed("GET", TARGET))
+        body = connection.getresponse()
+        connection.sock.settimeout(2)
+        with lab.paused(*lab.replicas), pytest.raises(TimeoutError):
+            while piece := body.read(MIB):
+                got += len(piece)
+    assert got < size == len(patient.read())
