@@ -9,7 +9,10 @@ use tokio::time::Instant;
 use super::{Conversation, Stage, flight::Arrival, multi::unguarded, outage::Owner};
 use crate::{
     batch::{Answer, Batch, Draft, FULL_BYTES, Kind, MAX_COMMANDS, Order, Terms},
-    commands::Command,
+    commands::{
+        Command,
+        table::{self, Role},
+    },
     reply::Reply,
 };
 
@@ -146,6 +149,9 @@ impl Conversation {
     /// What has come of the next batch, if that is long. `None` while an earlier one has yet to be sent.
     pub fn draft(&self) -> Option<Draft<'_>> {
         let words = if self.parser.held_bytes() > FULL_BYTES { self.parser.words() } else { &[] };
+        // Only these reach the owner word for word. A subscription, for one, loses the names that change nothing.
+        let role = words.first().and_then(|name| table::named(name)).map(|spec| spec.role);
+        let words = if matches!(role, Some(Role::Keys | Role::Watch)) { words } else { &[] };
         (self.exchange.sent == self.asked.len()).then(|| match self.multi.queued() {
             Some((number, commands)) if self.multi.held_bytes() > FULL_BYTES || !words.is_empty() => {
                 Draft { number: Some(number), commands, words }
