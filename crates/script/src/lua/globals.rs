@@ -11,7 +11,7 @@ use rilua::{
 use super::{
     bit, cjson, cmsgpack,
     compiler::compile,
-    mended, redis,
+    mended, random, redis,
     state::{Given, Library, State, fail},
     structs,
 };
@@ -39,12 +39,17 @@ pub fn install(state: &mut LuaState) -> Val {
     let libraries = StdLib::BASE | StdLib::STRING | StdLib::TABLE | StdLib::MATH | StdLib::COROUTINE;
     open_libs_selective(state, libraries).expect("a new state takes them");
     let (standard, globals) = (Val::Table(state.global), state.library(REPLACED, &[]));
-    let [tables, strings, next] = [(standard, "table"), (standard, "string"), (globals, "next")]
-        .map(|(table, name)| state.field(table, name));
+    let [tables, strings, math, next] =
+        [(standard, "table"), (standard, "string"), (standard, "math"), (globals, "next")]
+            .map(|(table, name)| state.field(table, name));
     let insert: Library = &[("insert", |state| refuse_view(state).and_then(mended::insert))];
-    for (table, functions) in
-        [(globals, mended::BASE), (strings, mended::STRING), (tables, mended::TABLE), (tables, insert)]
-    {
+    for (table, functions) in [
+        (globals, mended::BASE),
+        (strings, mended::STRING),
+        (tables, mended::TABLE),
+        (tables, insert),
+        (math, random::MATH),
+    ] {
         state.add_functions(table, functions, &[]);
     }
     state.add_functions(globals, &[("pairs", pairs)], &[next]);

@@ -6,6 +6,7 @@ mod cmsgpack;
 mod compiler;
 mod globals;
 mod mended;
+mod random;
 mod redis;
 mod replies;
 mod state;
