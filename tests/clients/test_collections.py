@@ -280,3 +280,12 @@ def test_through_failures_a_push_stays_until_it_is_popped_and_no_pop_comes_back(
     # A stream keeps what it has delivered, so there no doubt excuses a loss.
     entries = client("XREADGROUP", "GROUP", "group", "me", "STREAMS", "stream", 0)[0][1]
     assert queues[-1].pushed <= {int(fields[1]) for _, fields in entries}
+
+
+@pytest.mark.bug("B820")
+def test_a_range_of_names_is_right_if_the_scores_rise_with_them(fleet: Fleet, tenant: Tenant) -> None:
+    client = fleet.redis(tenant)
+    client.zadd("months", {f"2026-{month:02}": month for month in range(1, 13)})
+    assert client.zrangebylex("months", "[2026-03", "(2026-05") == [b"2026-03", b"2026-04"]
+    assert client.zremrangebylex("months", "[2026-11", "+") == 2
+    assert client.zremrangebylex("months", "-", "[2026-03") == 3

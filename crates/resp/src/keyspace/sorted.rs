@@ -89,10 +89,21 @@ impl SortedSet {
 
     /// The same for a score and a member, which need not be there.
     pub fn rank(&mut self, txn: &mut Txn, score: f64, member: &Bytes, counts_equal: bool) -> Result<u64> {
-        let (entries, bits, own_name) = (self.header.entries, bits_of(score), name_in(txn, member)?);
+        self.rank_of_member(txn, Some(score), member, counts_equal)
+    }
+
+    /// Without a `score` it compares only the members, which means something if they rise with their ranks.
+    pub fn rank_of_member(
+        &mut self,
+        txn: &mut Txn,
+        score: Option<f64>,
+        member: &Bytes,
+        counts_equal: bool,
+    ) -> Result<u64> {
+        let (entries, bits, own_name) = (self.header.entries, score.map(bits_of), name_in(txn, member)?);
         self.ranks.rank(txn, |txn, key| {
             let ([other_bits], name) = unpack(key)?;
-            let order = match other_bits.cmp(&bits) {
+            let order = match bits.map_or(Ordering::Equal, |bits| other_bits.cmp(&bits)) {
                 Ordering::Equal if name == own_name => Ordering::Equal,
                 Ordering::Equal if name.len() >= LONG_BYTES && member.starts_with(&name[..PREFIX_BYTES]) => {
                     member_of(txn, entries, name)?.cmp(member)

@@ -76,11 +76,7 @@ impl Edge {
             _ if set.len() == 0 => Ok(0),
             Self::All(end) => Ok(end.of(set.len(), 0).start),
             Self::Score(score, side) => set.rank_of_score(txn, *score, *side == High),
-            // Such a run means something only if all the scores are the same.
-            Self::Member(member, side) => {
-                let score = set.range(txn, 0..1)?[0].score;
-                set.rank(txn, score, member, *side == High)
-            }
+            Self::Member(member, side) => set.rank_of_member(txn, None, member, *side == High),
         }
     }
 }
