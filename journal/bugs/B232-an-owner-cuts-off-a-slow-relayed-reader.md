@@ -26,4 +26,6 @@ An owner keeps such a client's replies for as long as it goes on reading, as it 
 
 ## What failed
 
-At first the owner looked at the relay once, when the limit passed. The model that read this paused the relay for 4 s at just that moment, and redis-py wrote twice again. A relay must now be unheard at two such moments in a row. By reading, those two may be far apart, since a reply that is taken in between does not clear the first.
+At first the owner looked at the relay once, when the limit passed. The model that read this paused the relay for 4 s at just that moment, and redis-py wrote twice again. Next a relay had to be unheard at two such moments in a row, and two pauses a minute apart did the same.
+Clearing the first mark when a reply is taken would not help, since a relay takes nothing for minutes while its client reads 8 MiB.
+Once the limit has passed, the owner now looks every second, and ends the tunnel only after 60 s in which it has never heard the relay.

@@ -314,8 +314,8 @@ def test_a_move_cuts_no_pipeline_for_the_sake_of_a_slow_upload_beside_it(labs: L
 
 
 @pytest.mark.bug("B232")
-@pytest.mark.parametrize("pauses", [False, True], ids=["plain", "with a pause of the relay"])
-def test_an_owner_does_not_cut_off_a_relayed_client_that_reads_slowly(labs: Labs, pauses: bool) -> None:
+@pytest.mark.parametrize("pauses", [0, 1, 2], ids=["plain", "with a pause of the relay", "with two"])
+def test_an_owner_does_not_cut_off_a_relayed_client_that_reads_slowly(labs: Labs, pauses: int) -> None:
     lab = labs.start("--copies=1", hosts=2)
     [tenant] = lab.tenants
     lab.insist(tenant, "SET", "page", bytes(MIB))
@@ -324,12 +324,13 @@ def test_an_owner_does_not_cut_off_a_relayed_client_that_reads_slowly(labs: Labs
     client.send(encode("MGET", *["page"] * 16))
     expected, heard, began = encode(*[bytes(MIB)] * 16), b"", time.monotonic()
     # An owner waits 60 s for a client that takes nothing.
-    for _ in range(630):
+    moments = [57, 117][:pauses]
+    for _ in range(1200 if pauses == 2 else 630):
         heard += client.read(2000)
         time.sleep(0.1)
-        if pauses and time.monotonic() > began + 57:
+        if moments and time.monotonic() > began + moments[0]:
             with lab.paused(relay):
                 time.sleep(4)
-            pauses = False
+            del moments[0]
     heard += client.read(len(expected) - len(heard))
     assert len(heard) == len(expected) and client("PING") == "PONG"

@@ -5,6 +5,7 @@ use std::{
     io,
     sync::Arc,
     task::{Context, Poll},
+    time::Duration,
     vec,
 };
 
@@ -27,8 +28,10 @@ use crate::{
     reply::{Dialect, Encoder, Output, Reply},
     room,
     runner::{Means, Runner},
-    stall::Stall,
+    stall::{STALL_LIMIT, Stall},
 };
+
+const RELAY_POLL: Duration = Duration::from_secs(1);
 
 struct Far {
     wire: Wire,
@@ -53,8 +56,8 @@ struct Far {
     owes_word: bool,
     stage: Stage,
     stall: Stall,
-    /// When the limit on a stall last passed.
-    was_relay_unheard: bool,
+    /// Since when the relay has been unheard at every look, in a stall that is past its limit.
+    unheard_since: Option<Instant>,
     charge: Charge,
     alarm: Alarm,
 }
@@ -139,7 +142,7 @@ impl Far {
             owes_word: false,
             stage: Stage::Open,
             stall: Stall::default(),
-            was_relay_unheard: false,
+            unheard_since: None,
             alarm: Alarm::default(),
         })
     }
@@ -292,15 +295,16 @@ impl Far {
         let has_sent = self.wire.send(context)?;
         if has_sent {
             self.stall.note_taken(usize::MAX);
+            self.unheard_since = None;
         } else if !self.wire.output.is_empty() && clock.is_past(self.stall.note_full(clock.now)) {
             // A relay takes replies in bursts, and only it can tell whether its client is reading.
-            // It may have paused just now, so it must be unheard twice in a row.
-            let is_unheard = !self.relayer.as_ref().is_none_or(Relayer::is_waiting);
-            if std::mem::replace(&mut self.was_relay_unheard, is_unheard) && is_unheard {
+            // It may have paused just now, so it must stay unheard for as long again.
+            if self.relayer.as_ref().is_none_or(Relayer::is_waiting) {
+                self.unheard_since = None;
+            } else if clock.now >= *self.unheard_since.get_or_insert(clock.now) + STALL_LIMIT {
                 return Err(io::ErrorKind::TimedOut.into());
             }
-            self.stall.note_taken(0);
-            clock.is_past(self.stall.note_full(clock.now));
+            clock.is_past(clock.now + RELAY_POLL);
         }
         Ok(has_sent)
     }
