@@ -16,9 +16,19 @@ That did not show with an interval of 1 s.
 
 The library logs in within the same call, and takes the login's `REFUSED` for an overflow, as in [B9](B9-django-redis-loses-increments.md). Its `GET` and `SET` succeed if the refusal has ended meanwhile.
 
-## Why it is open
+## Fix
 
-`LOADING` before that error would close it, but would change a released reply for every client.
+A login's `REFUSED` has `LOADING` before it, which the library passes on as a broken connection.
+
+## Test
+
+`pytest tests/clients -k B694`.
+
+## Cost
+
+It changes a released reply for every client, which is why 0.7.0 left it open. A client that repeats a login after `LOADING` now does so for a refused tenant.
+
+## What failed
 
 [B690's way](B690-a-resumption-lost-increments.md) lets a good secret log in, and refuses the next request. A refused tenant has no generation that could check the secret.
 If the ledger has gone back, its head may even grant a secret that has been revoked. So such a login could say `OK` to a wrong secret.

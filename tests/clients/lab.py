@@ -243,7 +243,7 @@ class Lab(Fleet):
         client.socket.settimeout(timeout)
         if (verdict := client("AUTH", tenant.name, tenant.secret)) != "OK":
             client.close()
-            raise ConnectionError(re.sub("^LOADING (?=TRYAGAIN|FENCED)", "", verdict))
+            raise ConnectionError(re.sub("^LOADING (?=TRYAGAIN|FENCED|REFUSED)", "", verdict))
         return client
 
     def ask(self, tenant: Tenant, *words: Word) -> Any:

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
+import pytest
 import redis
 from fleet import KEELBOX, ROOT, Fleet, running
 from redis.backoff import ConstantBackoff
@@ -28,6 +29,7 @@ def test_the_guide_shows_the_whole_example() -> None:
     assert source[source.index("use ") :] in (ROOT / "docs/internals/embedding.md").read_text()
 
 
+@pytest.mark.bug("B1042")
 def test_embedded_code_writes_what_clients_read_and_what_the_plain_enclave_serves(tmp_path: Path) -> None:
     with running(tmp_path, "--hosts", "2", "--tenants", "2", "--copies", "1") as fleet:
         tenant = fleet.tenants[0]
@@ -38,6 +40,7 @@ def test_embedded_code_writes_what_clients_read_and_what_the_plain_enclave_serve
             assert embedded.stdout
             shown = [embedded.stdout.readline().split() for _ in range(3)]
             assert shown == [[tenant.name, str(count)] for count in (1, 2, 3)]
+            assert fleet.redis(tenant).eval("return 7", 0) == 7
             fleet.admin("tenant", "move", tenant.name, "--to", "host-1")
             embedded.terminate()
             last = [*shown, *map(str.split, embedded.stdout)][-1]

@@ -1,6 +1,7 @@
 """django-redis counts with two scripts, and falls back to a read and a write if they are refused."""
 
 import importlib
+import shutil
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import suppress
 from typing import Any
@@ -162,3 +163,17 @@ def test_an_increment_that_logs_in_to_a_suspended_tenant_is_not_taken_for_an_ove
     for query in ["", "&protocol=2", "&db=3&client_name=web&health_check_interval=30"]:
         with pytest.raises(redis.BusyLoadingError, match="SUSPENDED"):
             new_cache(fleet, tenant, relayed, query).incr("hits")
+
+
+@pytest.mark.bug("B694")
+def test_an_increment_that_logs_in_to_a_refused_tenant_is_not_taken_for_an_overflow(labs: Labs) -> None:
+    lab = labs.start(hosts=1)
+    [tenant] = lab.tenants
+    lab.insist(tenant, "SET", "k", "v")
+    lab.stop("host-0")
+    for folder in lab.region("host-0", tenant), lab.disk("host-0") / "log":
+        shutil.rmtree(folder, ignore_errors=True)
+    lab.start("host-0")
+    eventually("it is refused", lambda: "REFUSED" in str(lab.ask(tenant, "GET", "k")))
+    with pytest.raises(redis.BusyLoadingError, match="REFUSED"):
+        new_cache(lab, tenant, relayed=False).incr("hits")

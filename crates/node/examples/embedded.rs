@@ -15,7 +15,6 @@ struct Cli {
 }
 
 fn main() {
-    process::enable_scripts();
     process::main(|| enclave::run_with(Cli::parse().enclave, keep_counting).map(|()| ExitCode::SUCCESS))
 }
 

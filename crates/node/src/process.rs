@@ -44,8 +44,10 @@ impl Final {
     pub const STATUS: u8 = 78;
 }
 
-/// Prepares the process, runs `command`, and ends the process with its status or its error.
+/// Prepares the process, runs `command`, and ends the process with its status or its error. Call it first, since each sandbox
+/// for scripts runs the program up to here.
 pub fn main(command: impl FnOnce() -> Result<ExitCode>) -> ! {
+    enable_scripts();
     // With huge pages, each short-lived disk thread pins megabytes, and zeroing them stalls commits.
     let _ = rustix::thread::disable_transparent_huge_pages(true);
     // The usual limit of 1,024 is less than one host's connections.

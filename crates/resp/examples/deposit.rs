@@ -37,7 +37,9 @@ fn deposit(connection: &mut Connection, id: &str, amount: i64) -> Result<i64> {
 }
 
 fn is_passing(error: &RedisError) -> bool {
-    error.is_io_error() || matches!(error.code(), Some("LOADING" | "TRYAGAIN" | "FENCED" | "UNKNOWN"))
+    let is_refused = error.detail().is_some_and(|rest| rest.starts_with("REFUSED "));
+    error.is_io_error()
+        || !is_refused && matches!(error.code(), Some("LOADING" | "TRYAGAIN" | "FENCED" | "UNKNOWN"))
 }
 
 fn main() -> Result<()> {

@@ -148,6 +148,7 @@ impl Server {
         let Some(error) = find_error(&reply) else { return Ok(reply) };
         let said = format!("{self} says: {} {}", error.code(), error.details().unwrap_or_default());
         Err(match error.code() {
+            "LOADING" if said.contains("LOADING REFUSED ") => anyhow!(said),
             "TRYAGAIN" | "LOADING" | "FENCED" | "UNKNOWN" | "BUSY" => Trouble::TryAgain(said).into(),
             "ERR" if said.contains("invalid cursor") => Trouble::LostCursor(said).into(),
             "ERR" | "EXECABORT" | "WRONGTYPE" | "NOGROUP" => Trouble::OfKey(said).into(),

@@ -245,7 +245,13 @@ pub fn login(cluster: &Cluster, host: &str, tenant: &str, secret: &str) -> Redis
 
 /// The first word of the error, or `""` if there was none.
 pub fn verdict<T>(result: RedisResult<T>) -> String {
-    result.err().map_or(String::new(), |error| error.code().unwrap_or("closed").to_owned())
+    result.err().map_or(String::new(), |error| code(&error).to_owned())
+}
+
+/// The first word of an error, after any `LOADING`.
+pub fn code(error: &redis::RedisError) -> &str {
+    let second = error.detail().and_then(|rest| rest.split(' ').next());
+    error.code().map_or("closed", |first| second.filter(|_| first == "LOADING").unwrap_or(first))
 }
 
 /// The whole HTTP response of a node's monitoring port.

@@ -63,9 +63,9 @@ fn await_refusals(fleet: &Fleet, tenants: &[(&str, &str)]) {
                 let answer = login(&fleet.cluster, &host.name, tenant, secret)
                     .and_then(|mut it| it.get::<_, String>("k"));
                 assert_ne!(answer, Ok("old".to_owned()));
-                answer
-                    .err()
-                    .filter(|error| error.code() == Some("REFUSED") && error.to_string().contains(WENT_BACK))
+                answer.err().filter(|error| {
+                    crate::harness::code(error) == "REFUSED" && error.to_string().contains(WENT_BACK)
+                })
             });
         }
         assert!(fleet.await_state(tenant, "refused")["reason"].as_str().unwrap().contains(WENT_BACK));
@@ -90,7 +90,7 @@ fn an_old_ledger_is_refused_until_it_is_replaced_or_brought_forward() {
         let mut client = login(&fleet.cluster, "host-0", "t00000", &first);
         let written = client.as_mut().map(|it| it.set::<_, _, ()>("other", "x"));
         assert!(!matches!(written, Ok(Ok(()))));
-        client.err().filter(|error| error.code() == Some("REFUSED"))
+        client.err().filter(|error| crate::harness::code(error) == "REFUSED")
     });
     let hosts = fleet.cluster.hosts.clone();
     hosts.iter().for_each(|host| fleet.kill(&host.name));

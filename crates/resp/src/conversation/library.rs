@@ -121,11 +121,11 @@ impl Habit {
     /// a broken connection, which django-redis passes on. That [invites a resend](invites_resend).
     pub fn failure(self, error: &str) -> Cow<'_, str> {
         match (self, error.split(' ').next()) {
-            (Self::Counting | Self::Login, Some("TRYAGAIN" | "FENCED"))
-            | (Self::Counting, Some("REFUSED" | "OOM" | "SUSPENDED")) => format!("LOADING {error}").into(),
-            // Only a stalled sandbox, or the host's clock, can take so short a script past a limit.
+            (Self::Counting | Self::Login, Some("TRYAGAIN" | "FENCED" | "REFUSED"))
+            | (Self::Counting, Some("OOM" | "SUSPENDED")) => format!("LOADING {error}").into(),
+            // Only a stalled sandbox, or the host's clock, can take so short a script past a limit. An embedded enclave may run none.
             (Self::Counting, _)
-                if ["ERR the script is ", "ERR the transaction is "]
+                if ["ERR the script is ", "ERR the transaction is ", "ERR this enclave's program "]
                     .iter()
                     .any(|limit| error.starts_with(limit)) =>
             {
@@ -156,6 +156,7 @@ mod tests {
         };
         let django = "\n  return redis.call('INCRBY', KEYS[1], ARGV[1])\n";
         assert!(told(django, "ERR the script is over its limit of 1 s"));
+        assert!(told(django, "ERR this enclave's program has not called enable_scripts"));
         assert!(!told(django, "ERR increment or decrement would overflow"));
         assert!(!told(
             "\nredis.call('incr', KEYS[1]) return redis.error_reply('REFUSED by me')",
