@@ -93,6 +93,17 @@ impl<'a> Access<'a> {
         if self.is_overtaken { Err(Error::Cold) } else { self.peek(call) }
     }
 
+    /// Hides the keys whose deadlines are `before` this. Every other transaction under way starts over, as it may have found
+    /// one of them alive.
+    pub fn report_expired(&mut self, before: u64) -> Result<(), Error> {
+        self.writes_before = Some(self.with(|state| {
+            state.expired.report(before);
+            state.writes += 1;
+            Ok(state.writes)
+        })?);
+        Ok(())
+    }
+
     pub fn let_go(&mut self) {
         if self.mode == Mode::Optimistic {
             self.guard = None;

@@ -56,7 +56,12 @@ impl Expired {
 impl Txn<'_> {
     /// Whether a key with this deadline is known to have expired.
     pub fn has_passed(&mut self, deadline: u64) -> bool {
-        deadline < self.heard() || self.access.peek(|state| deadline < state.expired.before)
+        deadline < self.heard() || deadline < self.expired_before()
+    }
+
+    /// The first deadline that has not passed. It is the same throughout a transaction.
+    pub fn expired_before(&mut self) -> u64 {
+        self.heard().max(self.access.peek(|state| state.expired.before))
     }
 
     /// Whether `Due` lists a deadline that is before `now`, and has not been heard to pass.
@@ -109,10 +114,10 @@ impl Txn<'_> {
             // Another transaction may have taken the same step, since neither writes.
             if tally.cursor == from.cursor {
                 *tally = Tally { keys: tally.keys + rest.len() as i64, cursor };
-                state.expired.report(heard);
             }
             Ok(())
         })?;
+        self.access.report_expired(heard)?;
         Ok(rest.len())
     }
 

@@ -77,7 +77,7 @@ pub struct Txn<'a> {
     last_meta: Option<(Key, Option<Blob>)>,
     meter: Meter,
     /// Keys that count as written for those who watch them.
-    touched: Vec<Key>,
+    touched: watch::Touched,
     foreign: Vec<Blob>,
     /// They count only once it is applied. Until then each run must take the way that its dry run took.
     found_gaps: Vec<std::ops::Range<Key>>,
@@ -152,7 +152,7 @@ impl<'a> Txn<'a> {
             ahead: None,
             last_meta: None,
             meter: Meter::default(),
-            touched: Vec::new(),
+            touched: watch::Touched::default(),
             foreign: Vec::new(),
             found_gaps: Vec::new(),
             promised_bytes: None,
@@ -175,12 +175,7 @@ impl<'a> Txn<'a> {
         }
         if !self.wrote() {
             if let Some(time) = self.counted_at {
-                // A transaction that has found one of those keys alive must start over.
-                self.access.with(|state| {
-                    state.expired.report(time);
-                    state.writes += 1;
-                    Ok(())
-                })?;
+                self.access.report_expired(time)?;
             }
             let saw = self.access.saw;
             return Ok(Applied { value, saw, basis: saw.min(self.basis), wrote: false });
@@ -202,7 +197,7 @@ impl<'a> Txn<'a> {
             }
             state.open.absorb(&mut self.writes);
             state.expired.report(self.counted_at.unwrap_or(0));
-            self.touched.iter().for_each(|key| state.watches.touch(key));
+            self.touched.keys.iter().for_each(|key| state.watches.touch(key));
             state.writes += 1;
             Ok(Applied { value, saw: state.visible(), basis: state.visible(), wrote: true })
         })
@@ -342,7 +337,7 @@ impl<'a> Txn<'a> {
     pub fn rollback(&mut self) {
         self.writes.take();
         self.choice.shelves = None;
-        self.touched.clear();
+        self.touched = watch::Touched::default();
         self.foreign.clear();
     }
 

@@ -1,10 +1,11 @@
 //! Noticing that a key has been written.
 
 use std::{
-    collections::BTreeMap,
-    sync::{Arc, Weak},
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
 };
 
+use parking_lot::Mutex;
 use tokio::sync::SetOnce;
 
 use super::Txn;
@@ -17,64 +18,86 @@ use crate::{
     },
 };
 
+/// The keys that are watched now. It has a lock of its own, since a watch may end with or without the region's.
+type Flags = Arc<Mutex<BTreeMap<Arc<[u8]>, Flag>>>;
+
+#[derive(Debug, Default)]
+struct Flag {
+    written: Arc<SetOnce<()>>,
+    watchers: usize,
+}
+
 #[derive(Clone, Debug)]
-pub struct Watch {
-    lineage: Arc<()>,
+pub struct Watch(Arc<Watcher>);
+
+#[derive(Debug)]
+struct Watcher {
+    /// It also stands for the generations that have kept it.
+    flags: Flags,
+    key: Arc<[u8]>,
     written: Arc<SetOnce<()>>,
 }
 
 impl Watch {
     /// Resolves when a transaction writes the key, which may be long before that is anchored.
     pub async fn written(self) {
-        self.written.wait().await;
+        self.0.written.wait().await;
+    }
+}
+
+impl Drop for Watcher {
+    fn drop(&mut self) {
+        let flags = &mut *self.flags.lock();
+        if let Some(flag) = flags.get_mut(&self.key).filter(|it| Arc::ptr_eq(&it.written, &self.written)) {
+            flag.watchers -= 1;
+            if flag.watchers == 0 {
+                flags.remove(&self.key);
+            }
+        }
     }
 }
 
 #[derive(Default)]
-pub struct Watches {
-    /// Stands for the generations that have kept these flags.
-    lineage: Arc<()>,
-    flags: BTreeMap<Key, Weak<SetOnce<()>>>,
-    /// Watches that were dropped are swept out when there are more than this.
-    sweep_at: usize,
-}
+pub struct Watches(Flags);
 
 impl Watches {
-    fn flag(&mut self, key: Key) -> Arc<SetOnce<()>> {
-        if self.flags.len() > self.sweep_at {
-            self.flags.retain(|_, flag| flag.strong_count() > 0);
-            self.sweep_at = 2 * self.flags.len() + 8;
-        }
-        let slot = self.flags.entry(key).or_default();
-        let flag = slot.upgrade().unwrap_or_default();
-        *slot = Arc::downgrade(&flag);
-        flag
+    fn watch(&self, key: &[u8]) -> Watch {
+        let flags = &mut *self.0.lock();
+        let entry = flags.entry(key.into());
+        let (key, flag) = (entry.key().clone(), entry.or_default());
+        flag.watchers += 1;
+        Watch(Arc::new(Watcher { flags: self.0.clone(), key, written: flag.written.clone() }))
     }
 
     /// Goes through the writes or the watches, whichever are fewer.
     pub fn touch_all(&mut self, writes: &Changes) {
         let counts = |change: &Change| change.basis == WRITTEN;
-        if writes.map.len() <= self.flags.len() {
-            return writes
-                .map
-                .iter()
-                .filter(|(_, change)| counts(change))
-                .for_each(|(key, _)| self.touch(key));
+        if writes.map.len() > self.0.lock().len() {
+            return self.touch_if(|key| writes.map.get(key).is_some_and(counts));
         }
-        let written = self.flags.extract_if(.., |key, _| writes.map.get(key).is_some_and(counts));
-        written.filter_map(|(_, flag)| flag.upgrade()).for_each(|flag| _ = flag.set(()));
+        writes.map.iter().filter(|(_, change)| counts(change)).for_each(|(key, _)| self.touch(key));
     }
 
     pub fn touch_shelves(&mut self, is_chosen: impl Fn(u8) -> bool) {
-        let chosen = self.flags.keys().filter(|key| shelf::of_records(key[0]).is_some_and(&is_chosen));
-        Vec::from_iter(chosen.cloned()).iter().for_each(|key| self.touch(key));
+        self.touch_if(|key| shelf::of_records(key[0]).is_some_and(&is_chosen));
+    }
+
+    fn touch_if(&mut self, is_written: impl Fn(&[u8]) -> bool) {
+        self.0.lock().extract_if(.., |key, _| is_written(key)).for_each(|(_, flag)| _ = flag.written.set(()));
     }
 
     pub fn touch(&mut self, key: &[u8]) {
-        if let Some(flag) = self.flags.remove(key).and_then(|flag| flag.upgrade()) {
-            _ = flag.set(());
+        if let Some(flag) = self.0.lock().remove(key) {
+            _ = flag.written.set(());
         }
     }
+}
+
+/// The keys that a transaction has [touched](Txn::touch), and their memory.
+#[derive(Default)]
+pub(super) struct Touched {
+    pub keys: BTreeSet<Key>,
+    pub bytes: u64,
 }
 
 impl Region {
@@ -88,23 +111,23 @@ impl Region {
 impl Txn<'_> {
     pub fn watch(&mut self, space: Space, key: &[u8]) -> Watch {
         let key = self.key(space, key);
-        self.access.peek(|State { watches, .. }| Watch {
-            lineage: watches.lineage.clone(),
-            written: watches.flag(key),
-        })
+        self.access.peek(|State { watches, .. }| watches.watch(&key))
     }
 
     /// Makes the key count as written, if this transaction writes anything.
     pub fn touch(&mut self, space: Space, key: &[u8]) {
         let key = self.key(space, key);
-        self.touched.push(key);
+        let bytes = (2 * size_of::<Key>() + key.len()) as u64;
+        if self.touched.keys.insert(key) {
+            self.touched.bytes += bytes;
+        }
     }
 
     /// Whether an applied transaction has written the key since the watch began, or the tenant has booted.
     pub fn changed(&mut self, watch: &Watch) -> bool {
         // The flag counts only if no transaction has written since this one began.
-        let is_kept = self.access.peek(|state| Arc::ptr_eq(&watch.lineage, &state.watches.lineage));
-        let is_written = watch.written.initialized();
+        let is_kept = self.access.peek(|state| Arc::ptr_eq(&watch.0.flags, &state.watches.0));
+        let is_written = watch.0.written.initialized();
         if is_written {
             // The flag does not say by which commit, and that may never be anchored.
             self.see_everything();

@@ -105,7 +105,9 @@ fn first_ready<'k>(call: &mut Call, keys: &'k [Bytes], seconds: &[u8]) -> Result
 fn bpop(call: &mut Call, words: &[Bytes], end: End) -> Result<Reply> {
     let [_, keys @ .., seconds] = words else { unreachable!("its arity has been checked") };
     let Some((key, list)) = first_ready(call, keys, seconds)? else { return Ok(Reply::NIL_ARRAY) };
-    Ok(Reply::Array(vec![call.string(key.clone())?, take(call, key, list, end, 1)?.remove(0)]))
+    // A dry run may find the list gone at its second look.
+    let value = take(call, key, list, end, 1)?.pop().unwrap_or(Reply::NIL);
+    Ok(Reply::Array(vec![call.string(key.clone())?, value]))
 }
 
 fn blmpop(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
@@ -129,7 +131,7 @@ fn shift(call: &mut Call, words: &[Bytes], [from, to]: [End; 2], seconds: Option
         return Ok(Reply::NIL);
     }
     let mut other = (words[1] != words[2]).then(|| List::open(&mut call.keys, &words[2])).transpose()?;
-    let value = source.pop(call.keys.txn, from, 1)?.remove(0);
+    let Some(value) = source.pop(call.keys.txn, from, 1)?.pop() else { return Ok(Reply::NIL) };
     other.as_mut().unwrap_or(&mut source).push(call.keys.txn, to, value.clone())?;
     call.keys.save(&words[1], source.0)?;
     other.map_or(Ok(()), |other| call.keys.save(&words[2], other.0))?;

@@ -17,6 +17,7 @@
 //! - a key is taken to be alive only against a time of the ledger's that is no earlier than the request. Either that
 //!   time is known beforehand, or the reply is checked against [`Keyspace::presumed_until`] at the gate. A write then
 //!   leaves no trace that outlives the key, or has a deadline that comes before the key's;
+//! - no key expires within a transaction;
 //! - a tenant that has only plain strings reads and writes nothing but `Records`.
 
 mod collection;
@@ -31,6 +32,8 @@ mod sorted;
 mod stream;
 mod timeline;
 mod upkeep;
+
+use std::{cell::OnceCell, sync::Arc};
 
 use bytes::Bytes;
 pub use keelbox_enclave::records::{Expiry, Kind, Meta};
@@ -146,6 +149,8 @@ pub struct Watched {
 pub struct Keyspace<'a, 'txn> {
     pub txn: &'a mut Txn<'txn>,
     timeline: &'a Timeline,
+    /// The starts of lifetimes, as they were when it first needed one.
+    starts: OnceCell<Arc<timeline::Known>>,
     moment: Moment,
     has_meta: HasMeta,
     /// How long a key must have left for the running command to presume that it is alive. `None` for a write that could
@@ -178,6 +183,7 @@ impl<'a, 'txn> Keyspace<'a, 'txn> {
         Self {
             txn,
             timeline,
+            starts: OnceCell::new(),
             moment,
             has_meta: HasMeta::Unknown,
             margin_millis: None,
@@ -475,7 +481,7 @@ impl<'a, 'txn> Keyspace<'a, 'txn> {
     /// The expiry of a key that is to live for `millis` from this request.
     pub fn lifetime(&mut self, millis: u64) -> Result<Expiry> {
         Ok(match self.now() {
-            Ok(now) => Expiry::At(now.saturating_add(millis)),
+            Ok(now) => Expiry::At(now.max(self.txn.expired_before()).saturating_add(millis)),
             Err(wait) if self.timeline.is_start_awaited() => return Err(wait),
             Err(_) if planted::is_on(Bug::LifetimeStartsAtTimeLastHeard) => Expiry::At(self.heard() + millis),
             Err(_) => Expiry::After {
@@ -493,13 +499,18 @@ impl<'a, 'txn> Keyspace<'a, 'txn> {
             Expiry::At(time) => Deadline::At(time),
             Expiry::After { generation, ticket, millis, latest_start } => {
                 let latest = latest_start.unwrap_or(u64::MAX).saturating_add(millis);
-                match self.timeline.start_of(
+                let known = self.starts.get_or_init(|| self.timeline.known());
+                let start = self.timeline.start_of(
+                    known,
                     generation,
                     ticket,
                     latest_start.is_some(),
                     self.txn.generation(),
-                )? {
-                    Some(start) => Deadline::At(start.saturating_add(millis).min(latest)),
+                )?;
+                // A request may have waited since it got its ticket, and its lifetime starts no sooner than it ran.
+                let date = latest_start.unwrap_or(0).saturating_sub(COMMIT_WINDOW.as_millis() as u64);
+                match start.filter(|_| !self.is_own(expiry)) {
+                    Some(start) => Deadline::At(start.max(date).saturating_add(millis).min(latest)),
                     None => Deadline::After { latest },
                 }
             }
@@ -527,20 +538,28 @@ impl<'a, 'txn> Keyspace<'a, 'txn> {
         matches!(expiry, Expiry::At(time) if time < self.heard())
     }
 
+    /// Whether this transaction has set the lifetime, which therefore has not begun.
+    fn is_own(&self, expiry: Expiry) -> bool {
+        // A backup can bring in another tenant's ticket with the same numbers, but not with this date.
+        let own = (
+            self.txn.generation(),
+            self.moment.ticket,
+            Some(self.heard() + COMMIT_WINDOW.as_millis() as u64),
+        );
+        matches!(expiry, Expiry::After { generation, ticket, latest_start, .. } if (generation, ticket, latest_start) == own)
+    }
+
     fn is_alive(&mut self, expiry: Expiry) -> Result<bool> {
         let (Deadline::At(time) | Deadline::After { latest: time }) = self.deadline(expiry)? else {
             return Ok(true);
         };
-        let own = (self.txn.generation(), self.moment.ticket);
-        let is_own =
-            matches!(expiry, Expiry::After { generation, ticket, .. } if (generation, ticket) == own);
         let left_millis = time.saturating_sub(self.heard() + self.moment.doubt_millis);
         match self.margin_millis {
+            _ if self.is_own(expiry) => {}
             _ if self.txn.has_passed(time) => {
                 self.txn.hide_expired();
                 return Ok(false);
             }
-            _ if is_own => {}
             _ if self.moment.now.is_some_and(|now| time < now) => return Err(Wait::Time.into()),
             None if self.moment.now.is_some() => _ = self.txn.date(),
             _ if self.moment.now.is_some() || planted::is_on(Bug::AliveByTimeLastHeard) => {}

@@ -44,7 +44,7 @@ impl Moment {
 #[derive(Default)]
 pub struct Timeline {
     tickets: AtomicU64,
-    known: Mutex<Known>,
+    known: Mutex<Arc<Known>>,
     has_had_meta: [AtomicBool; 2 * keelbox_enclave::DATABASES as usize],
     awaited: AwaitsStart,
 }
@@ -54,8 +54,9 @@ pub struct Timeline {
 #[derive(Clone, Default)]
 pub struct AwaitsStart(Arc<()>);
 
-#[derive(Default)]
-struct Known {
+/// It is copied on write, so that a transaction keeps to what it first saw.
+#[derive(Clone, Default)]
+pub(super) struct Known {
     /// Every request with this ticket or an earlier one had arrived by this time. Both rise.
     starts: VecDeque<(u64, u64)>,
     /// A generation, and when the ledger took the last of what it found in the region.
@@ -70,10 +71,11 @@ impl Timeline {
 
     /// `millis` must come from a ledger operation that began after the ticket was issued.
     pub fn note(&self, ticket: u64, millis: u64) {
-        let starts = &mut self.known.lock().starts;
-        if starts.back().is_some_and(|(newest, _)| ticket <= *newest) {
+        let known = &mut *self.known.lock();
+        if known.starts.back().is_some_and(|(newest, _)| ticket <= *newest) {
             return;
         }
+        let starts = &mut Arc::make_mut(known).starts;
         // The earlier requests had arrived by then too.
         while starts.pop_back_if(|(_, time)| millis <= *time).is_some() {}
         starts.push_back((ticket, millis));
@@ -102,22 +104,27 @@ impl Timeline {
     /// Ends a [`Wait::InheritedTime`].
     pub async fn inherit(&self, session: &Session) -> Result<(), Error> {
         let (generation, time) = session.inherited_time().await?;
-        let inherited = &mut self.known.lock().inherited;
+        let known = &mut *self.known.lock();
+        let inherited = &mut Arc::make_mut(known).inherited;
         if inherited.is_none_or(|(known, _)| known < generation) {
             *inherited = Some((generation, time));
         }
         Ok(())
     }
 
+    pub(super) fn known(&self) -> Arc<Known> {
+        self.known.lock().clone()
+    }
+
     /// When the lifetime with this ticket of this generation began, if it has. `serving` is the generation that asks.
     pub(super) fn start_of(
         &self,
+        known: &Known,
         generation: u64,
         ticket: u64,
         is_dated: bool,
         serving: u64,
     ) -> Result<Option<u64>, Wait> {
-        let known = self.known.lock();
         // A backup can bring in the tickets of another tenant's generation with the same number.
         if generation == serving && ticket <= self.tickets.load(SeqCst) {
             let first = known.starts.partition_point(|(newest, _)| *newest < ticket);
@@ -153,19 +160,20 @@ mod tests {
         timeline.note(second, 100);
         timeline.note(first, 105);
         timeline.note(third, 110);
-        let starts = [first, second, third, fourth].map(|ticket| timeline.start_of(7, ticket, true, 7));
+        let starts = [first, second, third, fourth]
+            .map(|ticket| timeline.start_of(&timeline.known(), 7, ticket, true, 7));
         assert_eq!(starts, [Some(100), Some(100), Some(110), None].map(Ok));
-        assert_eq!(timeline.start_of(6, first, true, 7), Err(Wait::InheritedTime));
+        assert_eq!(timeline.start_of(&timeline.known(), 6, first, true, 7), Err(Wait::InheritedTime));
         timeline.note(fourth, 9000);
         timeline.note(timeline.ticket(), 120);
         assert_eq!(
-            timeline.start_of(7, fourth, true, 7),
+            timeline.start_of(&timeline.known(), 7, fourth, true, 7),
             Ok(Some(120)),
             "a wrong clock's time does not stick"
         );
         (0..MAX_STARTS as u64).for_each(|step| timeline.note(timeline.ticket(), 200 + step));
         assert_eq!(
-            timeline.start_of(7, first, true, 7),
+            timeline.start_of(&timeline.known(), 7, first, true, 7),
             Ok(Some(200)),
             "what is forgotten starts later, never sooner"
         );
