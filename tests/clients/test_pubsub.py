@@ -195,3 +195,51 @@ def test_names_and_subscriptions_have_limits(fleet: Fleet, tenant: Tenant) -> No
     assert "bytes of subscriptions" in client("SUBSCRIBE", *range(50_000, 100_000))
     assert fleet.redis(tenant).publish("49999", "last") == 1
     assert client.value() == [b"message", b"49999", b"last"]
+
+
+@pytest.mark.bug("B816")
+def test_a_long_relayed_request_changes_just_the_subscriptions_that_it_names(
+    fleet: Fleet, tenant: Tenant
+) -> None:
+    names = [f"user:{number}:events" for number in range(3000)]
+    listener, other = Resp.logged_in(fleet, tenant, relayed=True), Resp.logged_in(fleet, tenant)
+
+    def counts_after(verb: str, some: list[str]) -> Any:
+        listener.send(encode(verb, *some))
+        assert [listener.value()[1].decode() for _ in some] == some
+        return other("PUBSUB", "NUMSUB", *names)[1::2]
+
+    counts_after("SUBSCRIBE", names[:500])
+    assert set(counts_after("SUBSCRIBE", names)) == {1}
+    counts_after("UNSUBSCRIBE", names[:-1])
+    assert set(counts_after("UNSUBSCRIBE", names)) == {0}
+
+
+@pytest.mark.bug("B837")
+@pytest.mark.parametrize("relayed", [False, True])
+def test_a_revoked_subscriber_that_is_behind_hears_nothing_new(
+    fleet: Fleet, tenant: Tenant, relayed: bool
+) -> None:
+    listener = Resp.logged_in(fleet, fleet.add_credential(tenant, "reader", "--read-only"), relayed)
+    publisher = Resp.logged_in(fleet, tenant)
+    listener("SUBSCRIBE", "news")
+    assert publisher.many([("PUBLISH", "news", bytes(100_000))] * 240) == [1] * 240
+    fleet.admin("tenant", "credential", "revoke", tenant.name, "reader")
+    eventually("it is published", lambda: isinstance(publisher("PUBLISH", "news", "secret"), int))
+    with pytest.raises(ConnectionError):
+        while True:
+            assert listener.value()[-1] != b"secret"
+
+
+@pytest.mark.bug("B850")
+def test_a_subscriber_is_closed_if_a_new_owner_could_not_keep_its_messages(labs: Labs) -> None:
+    lab = labs.start()
+    [tenant] = lab.tenants
+    relay, heir = lab.others(tenant)
+    listener = subscriber(lab, relay)
+    with lab.paused(relay):
+        lab.move(tenant, heir)
+        for _ in range(10):
+            lab.insist(via(tenant, heir), "PUBLISH", "news", bytes(10**6))
+    with pytest.raises(ConnectionError):
+        listener.value()

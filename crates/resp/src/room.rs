@@ -1,6 +1,6 @@
 //! Memory for the replies of one transaction, charged while they are made.
 
-use keelbox_enclave::{Charge, FREE_BYTES, Share};
+use keelbox_enclave::{Charge, FREE_BYTES, Share, TxnError};
 
 use crate::{
     keyspace::{Result, Wait},
@@ -21,6 +21,8 @@ pub struct Room {
     /// What the connection may still hold without a charge.
     free_bytes: usize,
     taken_bytes: usize,
+    /// What its messages have been charged.
+    published_bytes: usize,
     /// What the running command's reply has so far.
     reply_bytes: usize,
     reply_strings: usize,
@@ -31,7 +33,14 @@ pub struct Outer([usize; 3]);
 
 impl Room {
     pub fn new(share: &Share, free_bytes: usize) -> Self {
-        Self { charge: share.empty_charge(), free_bytes, taken_bytes: 0, reply_bytes: 0, reply_strings: 0 }
+        Self {
+            charge: share.empty_charge(),
+            free_bytes,
+            taken_bytes: 0,
+            published_bytes: 0,
+            reply_bytes: 0,
+            reply_strings: 0,
+        }
     }
 
     pub fn share(&self) -> &Share {
@@ -39,7 +48,19 @@ impl Room {
     }
 
     pub fn taken_bytes(&self) -> usize {
-        self.taken_bytes
+        self.taken_bytes + self.published_bytes
+    }
+
+    /// A charge of its own for a message, which outlives its request for as long as any mailbox has it.
+    pub fn charge_message(&mut self, bytes: usize) -> Result<Charge> {
+        self.published_bytes += bytes;
+        if self.published_bytes > MAX_REPLY_BYTES {
+            let (what, limit_bytes) = ("what a transaction publishes", MAX_REPLY_BYTES as u64);
+            return Err(TxnError::TooLarge { what, limit_bytes }.into());
+        }
+        let mut charge = self.share().empty_charge();
+        charge.resize_or_claim(bytes).map_err(|_| Wait::Room(self.charge.bytes() + self.published_bytes))?;
+        Ok(charge)
     }
 
     pub fn begin_reply(&mut self) {

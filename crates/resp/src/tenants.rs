@@ -12,7 +12,7 @@ use tokio_util::sync::CancellationToken;
 use crate::{
     cursors::{AllCursors, Cursors},
     keyspace::Timeline,
-    stay::Stay,
+    stay::{Budgets, Stay},
     sweeper::Sweeper,
 };
 
@@ -29,6 +29,7 @@ pub struct Shared {
 
 pub struct Tenants {
     cursors: AllCursors,
+    budgets: Budgets,
     sandboxes: Arc<Pool>,
     /// By id, so that a new tenant with an old name inherits nothing.
     shared: Mutex<BTreeMap<TenantId, Entry>>,
@@ -58,7 +59,12 @@ impl Tenants {
         let memory_bytes = env.limits.client_memory_bytes;
         // No tenant has an empty name.
         let sandboxes = Pool::new(env.shares.of(""), memory_bytes);
-        Self { cursors: AllCursors::new(memory_bytes), sandboxes, shared: Mutex::default() }
+        Self {
+            cursors: AllCursors::new(memory_bytes),
+            budgets: Budgets::new(memory_bytes),
+            sandboxes,
+            shared: Mutex::default(),
+        }
     }
 
     pub fn shared(&self, session: &Session) -> Arc<Shared> {
@@ -84,7 +90,7 @@ impl Tenants {
         let mut all = self.shared.lock();
         let new = || Entry {
             shared: Arc::new(new()),
-            stay: Arc::default(),
+            stay: Stay::new(&self.budgets),
             used: Instant::now(),
             ending: session.for_upkeep().ending(),
             users: BTreeMap::new(),
@@ -92,7 +98,7 @@ impl Tenants {
         let entry = all.entry(session.tenant_id()).or_insert_with(new);
         entry.drop_unusable_cursors();
         if entry.ending.is_cancelled() {
-            (entry.ending, entry.stay) = (session.for_upkeep().ending(), Arc::default());
+            (entry.ending, entry.stay) = (session.for_upkeep().ending(), Stay::new(&self.budgets));
         }
         entry.used = Instant::now();
         read(entry)

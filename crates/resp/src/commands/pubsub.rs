@@ -11,7 +11,7 @@ use super::{
 };
 use crate::{
     glob,
-    keyspace::Result,
+    keyspace::{Result, Stop},
     message::{
         Message,
         Scope::{self, Channel, Pattern, Shard},
@@ -41,6 +41,8 @@ pub static COMMANDS: &[Spec] = &[
 /// The work of putting a message in one mailbox, and of looking at one name besides its bytes.
 const DELIVERY_WORK: u64 = KEY_WORK / 2;
 const NAME_WORK: u64 = KEY_WORK / 32;
+/// The memory of a message without its words: itself, its charge, and its place in a post.
+const MESSAGE_BYTES: usize = 3 * size_of::<Message>();
 
 pub fn check_channel(name: &Bytes) -> Result<(), Reply> {
     if name.len() > MAX_KEY_BYTES {
@@ -56,21 +58,26 @@ fn matches(call: &mut Call, pattern: &[u8], channel: &[u8]) -> Result<bool> {
     Ok(call.keys.txn.spend(NAME_WORK + steps).map(|()| fits)?)
 }
 
+/// Has `word` carry the charge for a message that holds so many `bytes` of its own.
+fn charged(call: &mut Call, word: Bytes, bytes: usize) -> Result<Bytes> {
+    let charge = call.room.charge_message(MESSAGE_BYTES + bytes);
+    if let Err(Stop::Wait(_)) = charge {
+        call.stay.hub.forget_delivered();
+    }
+    Ok(charge?.attach(word))
+}
+
 fn publish(call: &mut Call, words: &[Bytes], scope: Scope) -> Result<Reply> {
     check_channel(&words[1])?;
-    let mut message =
-        Message { scope, pattern: Bytes::new(), channel: words[1].clone(), payload: words[2].clone() };
-    call.hold(message.bytes())?;
-    // It outlives its request, for as long as any mailbox has it.
-    let mut charge = call.room.share().empty_charge();
-    charge.force(message.bytes());
-    message.payload = charge.attach(message.payload);
+    // Copies, since a word can hold its connection's whole buffer.
+    let [channel, payload] = [&words[1], &words[2]].map(|word| Bytes::copy_from_slice(word));
+    let payload = charged(call, payload, words[1].len() + words[2].len())?;
+    let message = Message { scope, pattern: Bytes::new(), channel, payload };
     let (mut publication, patterns) = call.stay.hub.address(message);
     for (pattern, audience) in patterns.iter().take_while(|_| scope == Channel) {
         if matches(call, pattern, &words[1])? {
-            call.hold(2 * size_of::<Message>())?;
-            let message =
-                Message { scope: Pattern, pattern: pattern.clone(), ..Message::clone(&publication.message) };
+            let pattern = charged(call, pattern.clone(), pattern.len())?;
+            let message = Message { scope: Pattern, pattern, ..Message::clone(&publication.message) };
             publication.deliveries.push((Arc::new(message), audience.clone()));
         }
     }

@@ -22,6 +22,7 @@ use crate::{
 
 #[path = "../../../enclave/examples/support/mod.rs"]
 mod support;
+mod time;
 
 struct Rig {
     region: Region,
@@ -59,7 +60,7 @@ impl Rig {
                 keys,
                 room,
                 cursors: &self.cursors,
-                stay: &Stay::default(),
+                stay: &Stay::new(&crate::stay::Budgets::new(0)),
                 waiting: None,
                 dialect: Dialect::Resp3,
                 server_began: Instant::now(),

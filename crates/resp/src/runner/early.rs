@@ -29,13 +29,10 @@ impl Runner {
         let post = ran.post.take();
         if post.is_some() || ticket.is_some() {
             let job: Arc<Job> = self.job.clone();
-            let mut charge = job.session.share().empty_charge();
-            charge.force(post.as_ref().map_or(0, |post| post.bytes()));
             tokio::spawn(async move {
                 let Ok(((), now)) = covered.timed().await else { return };
                 post.into_iter().for_each(|post| post.release());
                 ticket.into_iter().for_each(|ticket| job.shared.timeline.note(ticket, now.as_millis()));
-                drop(charge);
             });
         }
         Ok(ran)

@@ -10,6 +10,7 @@ use crate::{
     batch::{Answer, Batch, Kind},
     clock::ROOM_POLL,
     commands::{Command, table::Role},
+    parser::Limits,
     stay::{Lookout, hub::Subscriber, mailbox::Contents},
 };
 
@@ -20,15 +21,20 @@ const AHEAD_BYTES: usize = 256 << 10;
 const SLOW_BYTES: usize = 8 << 20;
 /// So is one whose mailbox itself must grow past this, for more subscriptions or thousands of messages.
 const MODEST_BYTES: usize = 4 * FREE_BYTES;
+/// So is one that has been more than that behind for this long, once its tenant lacks room for as much again, or for the
+/// longest message. A publisher waits longer than this for room.
+const BEHIND: Duration = Duration::from_secs(1);
+const SPARE_BYTES: usize = Limits::AFTER_AUTH.argument_bytes + FREE_BYTES;
 /// How long a runner that is leaving waits for others' messages that are at the gate.
 const LAST_POST: Duration = Duration::from_millis(250);
 
 pub struct Mail {
-    subscriber: Arc<Subscriber>,
+    pub subscriber: Arc<Subscriber>,
     /// Those of a run.
     early: Option<(Session, Early)>,
     pub bytes: usize,
     leaving_since: Option<Instant>,
+    behind_since: Option<Instant>,
     _lookout: Lookout,
 }
 
@@ -53,6 +59,22 @@ impl Drop for Mail {
     }
 }
 
+impl Mail {
+    /// Whether the `bytes` in its mailbox wait for a slow client, and may keep the tenant from publishing.
+    fn is_in_the_way(&mut self, bytes: usize, ahead_bytes: usize, means: &mut Means) -> bool {
+        if bytes <= MODEST_BYTES {
+            self.behind_since = None;
+            return false;
+        }
+        let now = means.clock.now;
+        // A publisher that finds no room sends nothing that would wake it.
+        means.clock.is_past(now + BEHIND / 4);
+        now >= *self.behind_since.get_or_insert(now) + BEHIND
+            && ahead_bytes > 0
+            && means.charge.share().try_charge(bytes.min(SPARE_BYTES)).is_err()
+    }
+}
+
 impl Runner {
     /// Call it once the batch's answer is at the gate, which its messages must follow.
     pub(super) fn change_subscriptions(&mut self, batch: &Batch) {
@@ -60,9 +82,10 @@ impl Runner {
         let mail = self.mail.get_or_insert_with(|| {
             let (subscriber, _lookout) =
                 (Arc::new(Subscriber::new(&stay.hub, self.client)), stay.lookout(&self.job.session));
+            subscriber.mailbox.serve(&self.job.session);
             let early =
                 self.job.guard.as_ref().map(|guard| (self.job.session.for_upkeep(), guard.early.clone()));
-            Box::new(Mail { subscriber, early, bytes: 0, leaving_since: None, _lookout })
+            Box::new(Mail { subscriber, early, bytes: 0, leaving_since: None, behind_since: None, _lookout })
         });
         let changes = batch.commands.iter().filter_map(|command| match command {
             Command::Keys(spec, words) if let Role::Subscription { scope, is_on } = spec.role => {
@@ -84,7 +107,9 @@ impl Runner {
             0 => it.bytes < SLOW_BYTES || means.charge.is_within_share(),
             more => means.charge.resize_or_claim(means.charge.bytes() + more).is_ok(),
         };
-        let Some(contents) = mail.subscriber.mailbox.look(context).filter(has_room) else {
+        let contents = mail.subscriber.mailbox.look(context).filter(has_room);
+        let ahead_bytes = self.gate.mail_bytes + means.unsent_bytes;
+        let Some(contents) = contents.filter(|it| !mail.is_in_the_way(it.bytes, ahead_bytes, means)) else {
             self.mail = None;
             self.gate.push(Answer::MessagesLost, false);
             return true;
@@ -93,7 +118,6 @@ impl Runner {
         if contents.bytes == 0 {
             return self.mail.take_if(|_| is_last_look || !contents.has_subscriptions).is_some();
         }
-        let ahead_bytes = self.gate.mail_bytes + means.unsent_bytes;
         let free_bytes = (FREE_BYTES / 2).saturating_sub(ahead_bytes);
         let bytes = match contents.bytes.min(STEP_BYTES).max(contents.first_bytes) {
             _ if ahead_bytes >= AHEAD_BYTES => return false,

@@ -362,6 +362,7 @@ impl Runner {
             return;
         };
         self.closed = Rare::new(Box::pin(session.ending().cancelled_owned()));
+        self.mail.iter().for_each(|mail| mail.subscriber.mailbox.serve(&session));
         self.job = Job::new(&self.job.server, session, None);
         self.answer(1, Answer::one(Reply::OK));
     }

@@ -3,17 +3,20 @@
 //! - A message is delivered only once its transaction has passed the gate, and in the order of the transactions.
 //! - It goes to those who had subscribed when it was published, and to nobody twice.
 //! - After a move, publishers may be here before subscribers. So a new hub keeps its first messages for those who bring
-//!   subscriptions from an earlier one.
+//!   subscriptions from an earlier one. If it has had to drop any, it tells them that they have lost messages.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet},
     sync::{Arc, Weak},
     time::Duration,
 };
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore},
+    time::Instant,
+};
 
 use super::mailbox::Mailbox;
 use crate::{
@@ -25,6 +28,28 @@ use crate::{
 /// an owner that has hung or been replaced unawares.
 const OPENING: Duration = Duration::from_secs(15);
 const OPENING_BYTES: usize = 8 << 20;
+/// A hub that keeps more than this leaves half of the host's budget to those that keep less.
+const QUIET_BYTES: usize = 64 << 10;
+
+/// What all of a host's new hubs may keep.
+#[derive(Clone)]
+pub struct Budget {
+    free: Arc<Semaphore>,
+    bytes: usize,
+}
+
+impl Budget {
+    pub fn new(bytes: usize) -> Self {
+        let bytes = bytes.min(Semaphore::MAX_PERMITS);
+        Self { free: Arc::new(Semaphore::new(bytes)), bytes }
+    }
+
+    /// Room for `more` bytes, for a hub that has `kept` so many.
+    fn take(&self, kept: usize, more: usize) -> Option<OwnedSemaphorePermit> {
+        let limit = if self.free.available_permits() > self.bytes / 2 { OPENING_BYTES } else { QUIET_BYTES };
+        (kept + more <= limit).then(|| self.free.clone().try_acquire_many_owned(more as u32).ok())?
+    }
+}
 
 /// The subscribers to one name.
 pub type Audience = Arc<BTreeMap<u64, Arc<Mailbox>>>;
@@ -45,8 +70,11 @@ struct State {
 
 struct Opening {
     until: Instant,
-    delivered: VecDeque<Arc<Message>>,
+    budget: Budget,
+    delivered: Vec<(Arc<Message>, OwnedSemaphorePermit)>,
     bytes: usize,
+    /// It has given those up, and keeps no more.
+    has_gap: bool,
     /// Any of these may have had those messages.
     known: BTreeSet<ClientId>,
     latecomers: Vec<Weak<Mailbox>>,
@@ -68,15 +96,19 @@ pub struct Post {
     publications: Option<Vec<Publication>>,
 }
 
-impl Default for Hub {
-    fn default() -> Self {
-        let (delivered, bytes, known, latecomers) = Default::default();
-        let opening = Some(Opening { until: Instant::now() + OPENING, delivered, bytes, known, latecomers });
+impl Hub {
+    pub fn new(budget: Budget) -> Self {
+        let (until, (delivered, bytes, has_gap, known, latecomers)) =
+            (Instant::now() + OPENING, Default::default());
+        let opening = Some(Opening { until, budget, delivered, bytes, has_gap, known, latecomers });
         Self(Mutex::new(State { opening, ..State::default() }))
     }
-}
 
-impl Hub {
+    /// Gives up what it keeps for latecomers, whose room is needed.
+    pub fn forget_delivered(&self) {
+        self.0.lock().opening.iter_mut().filter(|opening| opening.bytes > 0).for_each(Opening::give_up);
+    }
+
     pub fn audiences(&self, scope: Scope) -> Audiences {
         self.0.lock().audiences[scope as usize].clone()
     }
@@ -109,10 +141,6 @@ impl Hub {
 }
 
 impl Post {
-    pub fn bytes(&self) -> usize {
-        self.publications.iter().flatten().map(|publication| publication.message.bytes()).sum()
-    }
-
     /// Its transaction has passed the gate.
     pub fn release(mut self) {
         let state = &mut *self.hub.0.lock();
@@ -166,11 +194,17 @@ impl Opening {
             .iter()
             .filter_map(Weak::upgrade)
             .for_each(|mailbox| mailbox.offer(&message));
-        self.bytes += message.bytes();
-        self.delivered.push_back(message);
-        while let Some(oldest) = self.delivered.pop_front_if(|_| self.bytes > OPENING_BYTES) {
-            self.bytes -= oldest.bytes();
+        match self.budget.take(self.bytes, message.bytes()).filter(|_| !self.has_gap) {
+            Some(room) => {
+                self.bytes += message.bytes();
+                self.delivered.push((message, room));
+            }
+            None => self.give_up(),
         }
+    }
+
+    fn give_up(&mut self) {
+        (self.delivered, self.bytes, self.has_gap) = (Vec::new(), 0, true);
     }
 }
 
@@ -195,7 +229,10 @@ impl Subscriber {
         changes.for_each(|(scope, name, is_on)| state.set(self, scope, name, is_on));
         let Some(opening) = &mut state.opening else { return };
         if opening.known.insert(self.client) && are_brought {
-            opening.delivered.iter().for_each(|message| self.mailbox.offer(message));
+            if opening.has_gap {
+                return self.mailbox.refuse_messages();
+            }
+            opening.delivered.iter().for_each(|(message, _)| self.mailbox.offer(message));
             opening.latecomers.push(Arc::downgrade(&self.mailbox));
         }
     }

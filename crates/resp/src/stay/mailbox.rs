@@ -7,7 +7,9 @@ use std::{
 };
 
 use bytes::Bytes;
+use keelbox_enclave::Session;
 use parking_lot::Mutex;
+use tokio_util::sync::CancellationToken;
 
 use crate::{
     glob,
@@ -29,6 +31,10 @@ struct State {
     bytes: usize,
     matching_steps: u64,
     is_closed: bool,
+    /// The end of its client's session, and of the tenant's stay.
+    endings: [CancellationToken; 2],
+    /// Its client's secret has ended, so it gets nothing new.
+    is_shut_out: bool,
     reader: Option<Waker>,
 }
 
@@ -43,6 +49,12 @@ pub struct Contents {
 
 impl State {
     fn put(&mut self, message: Arc<Message>) {
+        // A session that has ended with the stay is still owed the last messages.
+        let [session, stay] = &self.endings;
+        self.is_shut_out |= session.is_cancelled() && !stay.is_cancelled();
+        if self.is_shut_out {
+            return;
+        }
         self.bytes += message.bytes();
         self.messages.push_back(message);
         if self.is_closed || self.bytes > MAX_BYTES {
@@ -58,6 +70,16 @@ impl State {
 }
 
 impl Mailbox {
+    /// From now on, it takes messages for as long as this session's secret holds.
+    pub fn serve(&self, session: &Session) {
+        let endings = [session.ending(), session.for_upkeep().ending()];
+        let state = &mut *self.0.lock();
+        state.endings = endings;
+        if state.is_shut_out {
+            state.close();
+        }
+    }
+
     pub(super) fn set(&self, scope: Scope, name: &Bytes, is_on: bool) {
         self.0.lock().subscriptions.set(scope, name, is_on);
     }

@@ -18,7 +18,20 @@ use self::{hub::Hub, lines::Lines};
 
 const LOOKOUT_PAUSE: Duration = Duration::from_secs(2);
 
-#[derive(Default)]
+/// Bounds what all of a host's stays keep beyond their clients' requests.
+pub struct Budgets {
+    openings: hub::Budget,
+    scripts: Arc<Mutex<scripts::Texts>>,
+}
+
+impl Budgets {
+    /// For a host that has `memory_bytes` for its clients.
+    pub fn new(memory_bytes: usize) -> Self {
+        let scripts = Arc::new(Mutex::new(scripts::Texts::new(memory_bytes / 16)));
+        Self { openings: hub::Budget::new(memory_bytes / 4), scripts }
+    }
+}
+
 pub struct Stay {
     pub lines: Arc<Lines>,
     pub hub: Arc<Hub>,
@@ -31,6 +44,15 @@ pub struct Stay {
 pub type Lookout = Arc<AbortOnDropHandle<()>>;
 
 impl Stay {
+    pub fn new(budgets: &Budgets) -> Arc<Self> {
+        Arc::new(Self {
+            lines: Arc::default(),
+            hub: Arc::new(Hub::new(budgets.openings.clone())),
+            scripts: scripts::Unstored::new(budgets.scripts.clone()),
+            lookout: Mutex::default(),
+        })
+    }
+
     pub fn lookout(&self, session: &Session) -> Lookout {
         let shared = &mut *self.lookout.lock();
         shared.upgrade().unwrap_or_else(|| {

@@ -1,0 +1,76 @@
+//! No key expires within a transaction, whatever others learn meanwhile.
+
+use std::cell::Cell;
+
+use keelbox_region::{Allowance, Config, Pins, Time, Txn};
+
+use super::Rig;
+use crate::keyspace::{Expiry, Keyspace, Moment, Result, Stop};
+
+impl Rig {
+    /// Runs `body` as long work, which lets go of the region's lock between its lookups.
+    fn at<T>(&self, heard: u64, ticket: u64, body: impl Fn(&mut Keyspace) -> Result<T>) -> T {
+        let moment = Moment { now: None, doubt_millis: 0, ticket };
+        let body = |txn: &mut Txn| {
+            txn.set_time(Time { heard, now: None });
+            txn.allow(Allowance { work: u64::MAX, memory: None, is_alone: true });
+            let mut keys = Keyspace::new(txn, &self.timeline, moment);
+            keys.margin_millis = Some(0);
+            body(&mut keys).map_err(|stop| match stop {
+                Stop::Region(error) => error,
+                _ => panic!("it waits or fails"),
+            })
+        };
+        self.region.transact(&Pins::default(), &body).unwrap().value
+    }
+
+    /// Whether the key exists before and after something happens, once, amid a transaction.
+    fn looks_around(&self, heard: u64, event: impl Fn()) -> [bool; 2] {
+        let has_happened = Cell::new(false);
+        self.at(heard, self.timeline.ticket(), |keys| {
+            let before = exists(keys)?;
+            keys.txn.spend(0)?;
+            if !has_happened.replace(true) {
+                event();
+            }
+            Ok([before, exists(keys)?])
+        })
+    }
+}
+
+fn exists(keys: &mut Keyspace) -> Result<bool> {
+    Ok(keys.find(b"k")?.is_some())
+}
+
+fn set_for_a_second(keys: &mut Keyspace) -> Result<()> {
+    let expiry = keys.lifetime(1000)?;
+    keys.set(b"k", "v".into(), expiry)
+}
+
+/// B818
+#[tokio::test]
+async fn a_transaction_that_has_waited_gives_its_key_a_whole_lifetime() {
+    let rig = Rig::new(Config::default()).await;
+    let ticket = rig.timeline.ticket();
+    rig.timeline.note(rig.timeline.ticket(), 1000);
+    assert!(rig.at(5000, ticket, |keys| set_for_a_second(keys).and_then(|()| exists(keys))));
+    assert_eq!([6000, 6001].map(|heard| rig.at(heard, rig.timeline.ticket(), exists)), [true, false]);
+}
+
+/// B818
+#[tokio::test]
+async fn a_start_that_is_learned_amid_a_transaction_expires_no_key_there() {
+    let rig = Rig::new(Config::default()).await;
+    let ticket = rig.timeline.ticket();
+    rig.at(1000, ticket, set_for_a_second);
+    assert_eq!(rig.looks_around(5000, || rig.timeline.note(ticket, 1000)), [true, true]);
+}
+
+/// B819
+#[tokio::test]
+async fn a_transaction_starts_over_if_a_tally_hides_its_key() {
+    let rig = Rig::new(Config::default()).await;
+    rig.at(0, rig.timeline.ticket(), |keys| keys.set(b"k", "v".into(), Expiry::At(2000)));
+    let tally = || assert!(rig.at(3000, rig.timeline.ticket(), |keys| Ok(keys.txn.tally_expired()?)));
+    assert_eq!(rig.looks_around(1000, tally), [false, false]);
+}
