@@ -3,6 +3,7 @@
 import shutil
 
 import pytest
+from installed import install
 from lab import Lab, Labs
 from test_administrators import Administrator, first_of
 from waiting import eventually, within
@@ -38,3 +39,16 @@ def test_only_a_standing_operator_commands_starting_replicas(labs: Labs, order: 
     eventually(
         "it is obeyed", lambda: is_obeyed(successor) or successor.json("status")["ledger"][0]["leader"]
     )
+
+
+@pytest.mark.root
+@pytest.mark.bug("B839", open="a spare has shut the replica out")
+def test_a_revoked_operators_spare_replaces_no_replica(labs: Labs) -> None:
+    lab = install(labs, hosts=1, tenants=0, top="copies = 1")
+    first_of(lab).issue("successor", "operator").json("admin revoke admin")
+    bundle, disk = next(lab.folder.rglob("spares/ledger-0/3.bundle")), labs.new_folder()
+    files = ["--bundle", str(bundle), "--platform-key", str(bundle.with_name("platform.key"))]
+    lab.spawn(
+        lab.program, "ledger", *files, "--disk", disk, "--peers=127.0.3.1:7400", "--metrics=127.0.3.1:7401"
+    )
+    assert not within(10, lambda: not lab.is_running("ledger-0")), "a spare has shut the replica out"
