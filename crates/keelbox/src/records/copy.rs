@@ -1,16 +1,16 @@
 //! Copying some keys of one database.
 //!
 //! A key appears in the target whole and with its lifetime, or not at all, so any step can be repeated. A small one is
-//! written in a transaction. A large one is built under another name, and then renamed.
+//! written in a transaction. A large one is built as a **draft**, counted, and then renamed. Each try has a draft of its
+//! own, which no other run and no late request can add to.
 
 use std::{
     collections::BTreeSet,
-    hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
     sync::Mutex,
     time::{Duration, Instant},
 };
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use redis::{Pipeline, cmd};
 
 use super::{
@@ -20,7 +20,19 @@ use super::{
     stream,
 };
 
-const DRAFT_PREFIX: &str = "keelbox-partial-copy:";
+pub const DRAFT_PREFIX: &str = "keelbox-partial-copy:";
+/// A key is left out once the target has lost so many of its drafts.
+const MAX_LOST_DRAFTS: usize = 3;
+
+#[derive(Debug, thiserror::Error)]
+#[error("the target dropped a part of it meanwhile, as a cache does when it is full")]
+struct LostDraft;
+
+/// A draft that is evicted or deleted begins afresh with its next write, and only its count shows that.
+pub fn require_count(target: &mut Link, counter: &str, draft: &[u8], added: usize) -> Result<()> {
+    ensure!(target.ask::<usize>(cmd(counter).arg(draft))? == added, LostDraft);
+    Ok(())
+}
 
 #[derive(Default)]
 pub struct Tally {
@@ -104,7 +116,7 @@ pub struct Copier<'a> {
     source: Link<'a>,
     target: Link<'a>,
     has_expiring_fields: bool,
-    /// The large keys that any worker has begun. A scan can give a key twice, and two must not share its draft.
+    /// The large keys that any worker has begun. A scan can give a key twice.
     begun: &'a Mutex<BTreeSet<Word>>,
 }
 
@@ -125,13 +137,7 @@ impl<'a> Copier<'a> {
             if !lock(self.begun).insert(key.name.to_vec()) {
                 continue;
             }
-            let hash = BuildHasherDefault::<DefaultHasher>::new().hash_one(key.name);
-            let draft = format!("{DRAFT_PREFIX}{hash:016x}");
-            let outcome = patiently(|| self.copy_large(key, draft.as_bytes()));
-            if outcome.is_err() {
-                let _ = self.target.ask::<()>(cmd("DEL").arg(draft));
-            }
-            tally.note(key.name, outcome)?;
+            tally.note(key.name, self.copy_large(key))?;
         }
         Ok(tally)
     }
@@ -180,8 +186,32 @@ impl<'a> Copier<'a> {
         writes.send(&mut self.target, &mut tally).map(|()| (tally, large))
     }
 
-    fn copy_large(&mut self, key: &Key, draft: &[u8]) -> Result<bool> {
-        self.target.ask::<()>(cmd("DEL").arg(draft))?;
+    fn copy_large(&mut self, key: &Key) -> Result<bool> {
+        let mut drafts = Vec::new();
+        for _ in 0..MAX_LOST_DRAFTS {
+            let outcome = patiently(|| {
+                self.remove(&drafts)?;
+                let draft = format!("{DRAFT_PREFIX}{:032x}", rand::random::<u128>());
+                drafts.push(draft.clone());
+                self.copy_by(key, draft.as_bytes())
+            });
+            match outcome {
+                Ok(true) if drafts.len() == 1 => {}
+                Ok(_) => patiently(|| self.remove(&drafts))?,
+                Err(_) => _ = self.remove(&drafts),
+            }
+            if !outcome.as_ref().is_err_and(|error| error.is::<LostDraft>()) {
+                return outcome;
+            }
+        }
+        bail!(Trouble::OfKey(LostDraft.to_string()))
+    }
+
+    fn remove(&mut self, drafts: &[String]) -> Result<()> {
+        if drafts.is_empty() { Ok(()) } else { self.target.ask(cmd("DEL").arg(drafts)) }
+    }
+
+    fn copy_by(&mut self, key: &Key, draft: &[u8]) -> Result<bool> {
         match Kind::named(&key.kind) {
             Some(kind) if !self.copy_members(key.name, kind, draft)? => return Ok(false),
             Some(_) => {}
@@ -190,6 +220,10 @@ impl<'a> Copier<'a> {
             }
             None => bail!(Trouble::OfKey(format!("Keelbox has no type like {:?}", key.kind))),
         }
+        // The pages of a key that expires just stop.
+        if !self.source.ask::<bool>(cmd("EXISTS").arg(key.name))? {
+            return Ok(false);
+        }
         let mut commands = Pipeline::new();
         key.at_once(&mut commands, |it| _ = it.cmd("RENAME").arg((draft, key.name)));
         self.target.run(&commands).map(|()| true)
@@ -197,7 +231,7 @@ impl<'a> Copier<'a> {
 
     /// Says whether there were any.
     fn copy_members(&mut self, key: &[u8], kind: Kind, draft: &[u8]) -> Result<bool> {
-        let (mut next, mut pager, mut words) = (Some(0), Pager::FIRST, 0);
+        let (mut next, mut pager, mut added) = (Some(0), Pager::FIRST, 0);
         while let Some(from) = next {
             let page = pager.next(|members| {
                 self.source.send(Pipeline::new().add_command(kind.request(key, from, members)))?;
@@ -215,16 +249,9 @@ impl<'a> Copier<'a> {
                     ));
                 }
             }
-            let mut commands = Pipeline::new();
-            kind.write(draft, &page.words, &mut commands);
-            self.target.run(&commands)?;
-            (next, words) = (page.next, words + page.words.len());
+            (next, added) = (page.next, added + kind.add(draft, &page.words, &mut self.target)?);
         }
-        // Only in a list would it show if an earlier try's command had arrived late.
-        if kind == Kind::List && self.target.ask::<usize>(cmd("LLEN").arg(draft))? != words {
-            bail!(Trouble::TryAgain("something else is writing the same copy".into()));
-        }
-        Ok(words > 0)
+        require_count(&mut self.target, kind.counter(), draft, added).map(|()| added > 0)
     }
 
     fn may_have_expiring_fields(&self, kind: Kind) -> bool {

@@ -75,6 +75,28 @@ impl Kind {
         })
     }
 
+    /// The command that counts a key's members.
+    pub fn counter(self) -> &'static str {
+        match self {
+            Self::String => "EXISTS",
+            Self::Hash => "HLEN",
+            Self::List => "LLEN",
+            Self::Set => "SCARD",
+            Self::SortedSet => "ZCARD",
+        }
+    }
+
+    /// Adds members to a key, and returns how many were new. A scan can give one twice.
+    pub fn add(self, key: &[u8], words: &[Word], target: &mut Link) -> Result<usize> {
+        let mut commands = Pipeline::new();
+        self.write(key, words, &mut commands);
+        target.send(&commands)?;
+        match self {
+            Self::String | Self::List => target.confirm(commands.len()).map(|()| words.len()),
+            _ => Ok(target.receive_all::<usize>(commands.len())?.into_iter().sum()),
+        }
+    }
+
     pub fn write(self, key: &[u8], words: &[Word], commands: &mut Pipeline) {
         let (name, words_per_member) = match self {
             Self::String => ("SET", 1),

@@ -16,7 +16,7 @@ use keelbox_run::LoginArgs;
 use redis::cmd;
 
 use self::{
-    copy::{Copier, Tally},
+    copy::{Copier, DRAFT_PREFIX, Tally},
     server::{Database, Link, Server, Trouble, Word, patiently},
 };
 use crate::output::{Progress, complain, progress, say};
@@ -82,15 +82,12 @@ pub fn run(command: &Command) -> Result<()> {
         }
     }
     let bar = progress("copying keys", Progress::Items(databases.iter().map(|it| it.keys).sum()));
-    let mut tally = Tally::default();
+    let (mut tally, evictions) = (Tally::default(), target.evictions()?);
     for &database in &databases {
-        let keys = Mutex::new(Keys {
-            link: source.link(database.number),
-            cursor: Some(0),
-            found: Vec::new(),
-            last: None,
-            repeats_until: None,
-        });
+        if taken.iter().any(|it| it.number == database.number) {
+            remove_drafts(&target, database.number)?;
+        }
+        let keys = Mutex::new(Keys::of(source.link(database.number), None));
         let large = Mutex::default();
         let work = || {
             let (mut copier, mut tally) = (Copier::new(&source, &target, database, &large), Tally::default());
@@ -113,12 +110,27 @@ pub fn run(command: &Command) -> Result<()> {
     say!("Copied {} keys in {} databases from {source} to {target}.", tally.copied, databases.len());
     complain(&tally.failures);
     ensure!(tally.failures.is_empty(), "{} keys were left out", tally.failures.len());
+    let evicted = target.evictions()?.saturating_sub(evictions);
+    ensure!(
+        evicted == 0,
+        "{target} has evicted {evicted} keys meanwhile, perhaps copied ones; give it more memory, and run the command again with --replace"
+    );
+    Ok(())
+}
+
+/// Removes what interrupted runs have left. One that is still at work notices, and begins its key again.
+fn remove_drafts(target: &Server, database: i64) -> Result<()> {
+    let mut drafts = Keys::of(target.link(database), Some(format!("{DRAFT_PREFIX}*")));
+    while let Some(names) = drafts.next()? {
+        patiently(|| drafts.link.ask::<()>(cmd("DEL").arg(&names)))?;
+    }
     Ok(())
 }
 
 /// The keys of a database that no worker has taken.
 struct Keys<'a> {
     link: Link<'a>,
+    pattern: Option<String>,
     cursor: Option<u64>,
     found: Vec<Word>,
     last: Option<Word>,
@@ -126,10 +138,16 @@ struct Keys<'a> {
     repeats_until: Option<Word>,
 }
 
-impl Keys<'_> {
+impl<'a> Keys<'a> {
+    fn of(link: Link<'a>, pattern: Option<String>) -> Self {
+        Self { link, pattern, cursor: Some(0), found: Vec::new(), last: None, repeats_until: None }
+    }
+
     fn next(&mut self) -> Result<Option<Vec<Word>>> {
         while let Some(cursor) = self.cursor.take_if(|_| self.found.is_empty()) {
-            let scan = || self.link.ask::<(u64, _)>(cmd("SCAN").arg(cursor).arg("COUNT").arg(KEYS_PER_SCAN));
+            let filter = self.pattern.as_ref().map(|it| ("MATCH", it));
+            let scan =
+                || self.link.ask::<(u64, _)>(cmd("SCAN").arg((cursor, "COUNT", KEYS_PER_SCAN, filter)));
             (self.cursor, self.found) = match patiently(scan) {
                 Ok((next, keys)) => (Some(next).filter(|next| *next != 0), keys),
                 Err(error) if cursor != 0 && matches!(error.downcast_ref(), Some(Trouble::LostCursor(_))) => {

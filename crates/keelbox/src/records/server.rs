@@ -1,13 +1,14 @@
 //! Either end of a copy: its connections, and what to do about each of its errors.
 
 use std::{
+    collections::BTreeSet,
     fmt,
     sync::OnceLock,
     thread,
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use keelbox_run::LoginArgs;
 use redis::{
     Client, Cmd, Connection, FromRedisValue, IntoConnectionInfo, Pipeline, ProtocolVersion, RedisError,
@@ -98,8 +99,20 @@ impl Server {
     pub fn at(url: &str) -> Result<(Self, Option<i64>)> {
         const FORM: &str = "a server's URL is like redis://HOST:6379, or rediss://USER:PASSWORD@HOST:6380/1";
         let url = redis::parse_redis_url(url.trim()).context(FORM)?;
-        let names_one =
-            url.has_host() && url.path().len() > 1 || url.query_pairs().any(|(name, _)| name == "db");
+        let mut numbers = Vec::from_iter(
+            Some(url.path().trim_matches('/').to_owned()).filter(|it| url.has_host() && !it.is_empty()),
+        );
+        for (name, value) in url.query_pairs() {
+            match &*name {
+                "db" => numbers.push(value.into_owned()),
+                "protocol" => {}
+                "user" | "pass" if !url.has_host() => {}
+                _ => bail!("the URL's parameter {name:?} is not supported; {FORM}"),
+            }
+        }
+        let number = |it: &String| it.trim().parse::<u32>().context("the URL's database is not a number");
+        let numbers = numbers.iter().map(number).collect::<Result<BTreeSet<_>>>()?;
+        ensure!(numbers.len() <= 1, "the URL names more than one database");
         let user = Some(url.username().to_owned()).filter(|user| !user.is_empty());
         let info = url.into_connection_info().context(FORM)?;
         let (name, given) = (info.addr().to_string(), info.redis_settings().clone());
@@ -107,7 +120,7 @@ impl Server {
         let login = password.map(|it| cmd("AUTH").arg(given.username().or(user.as_deref())).arg(it).clone());
         let plain = redis::RedisConnectionInfo::default().set_protocol(ProtocolVersion::RESP2);
         let clients = vec![Client::open(info.set_redis_settings(plain))?];
-        Ok((Self { name, clients, login, run: OnceLock::new() }, names_one.then_some(given.db())))
+        Ok((Self { name, clients, login, run: OnceLock::new() }, numbers.first().map(|&it| it.into())))
     }
 
     pub fn of_tenant(login: &LoginArgs) -> Result<Self> {
@@ -129,9 +142,32 @@ impl Server {
         Link { server: self, database, connection: None, owed: 0, has_lost_one: false }
     }
 
+    /// A server that is loading its keys answers too, with only those that it has reached. This waits for the rest.
+    fn info(&self) -> Result<String> {
+        const LOADING: [&str; 3] = ["loading:1", "async_loading:1", "master_sync_in_progress:1"];
+        let mut link = self.link(0);
+        // One that cannot be reached at all is not waited for.
+        let mut first = Some(link.ask::<String>(&cmd("INFO"))?);
+        patiently(|| {
+            let info = first.take().map_or_else(|| link.ask(&cmd("INFO")), Ok)?;
+            let is_loading = info.lines().any(|line| LOADING.contains(&line));
+            ensure!(!is_loading, Trouble::TryAgain(format!("{self} is still loading its keys")));
+            Ok(info)
+        })
+    }
+
+    /// How many keys it has dropped for want of memory.
+    pub fn evictions(&self) -> Result<u64> {
+        if self.run.get() == Some(&Run::Keelbox) {
+            return Ok(0);
+        }
+        let info = patiently(|| self.info())?;
+        Ok(info.lines().find_map(|line| line.strip_prefix("evicted_keys:")?.parse().ok()).unwrap_or(0))
+    }
+
     /// Those that have keys.
     pub fn databases(&self) -> Result<Vec<Database>> {
-        let info: String = self.link(0).ask(&cmd("INFO"))?;
+        let info = self.info()?;
         if info.contains("cluster_enabled:1") {
             eprintln!("{self} is one node of a cluster, and has only a part of its keys.");
         }
@@ -209,7 +245,11 @@ impl Link<'_> {
 
     /// Reads so many replies, and fails with the first error among them.
     pub fn confirm(&mut self, replies: usize) -> Result<()> {
-        Vec::from_iter((0..replies).map(|_| self.receive::<()>())).into_iter().collect()
+        self.receive_all::<()>(replies).map(drop)
+    }
+
+    pub fn receive_all<T: FromRedisValue>(&mut self, replies: usize) -> Result<Vec<T>> {
+        Vec::from_iter((0..replies).map(|_| self.receive())).into_iter().collect()
     }
 
     fn with<T>(&mut self, call: impl FnOnce(&mut Connection) -> Result<T, RedisError>) -> Result<T> {

@@ -6,6 +6,7 @@ use anyhow::{Context, Result};
 use redis::{FromRedisValue, Pipeline, Value, cmd};
 
 use super::{
+    copy::require_count,
     kind::{Pager, bytes_of},
     server::{Link, Word},
 };
@@ -95,7 +96,7 @@ fn copy_entries(
     draft: &[u8],
     mut pending: BTreeSet<Id>,
 ) -> Result<Vec<Id>> {
-    let (mut next, mut pager, mut stand_ins) = (Some(0), Pager::FIRST, Vec::new());
+    let (mut next, mut pager, mut stand_ins, mut added) = (Some(0), Pager::FIRST, Vec::new(), 0);
     while let Some(from) = next.take() {
         let entries = pager.next(|members| {
             let entries: Vec<Value> =
@@ -116,10 +117,11 @@ fn copy_entries(
                 vec![Word::new(); 2]
             });
         }
+        added += entries.len();
         entries.into_iter().for_each(|(id, fields)| _ = commands.cmd("XADD").arg((draft, show(id), fields)));
         target.run(&commands)?;
     }
-    Ok(stand_ins)
+    require_count(target, "XLEN", draft, added).map(|()| stand_ins)
 }
 
 /// An id, its consumer, for how many milliseconds it has been idle, and how often it has been delivered.
