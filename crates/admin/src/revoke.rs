@@ -1,14 +1,14 @@
 //! Shutting a host out for good, once every tenant that it holds has been read whole somewhere else.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use futures::{
     FutureExt, StreamExt, TryStreamExt,
     stream::{self, FuturesUnordered},
 };
-use keelbox_chain::{Head, HostName};
-use keelbox_enclave::admin::{Order, Outcome};
+use keelbox_chain::{Head, HostName, RunId, SegmentId, TenantId};
+use keelbox_enclave::admin::{Order, Outcome, Unread};
 use keelbox_seal::{Power, Revocation};
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -16,6 +16,18 @@ use tokio::time::Instant;
 use crate::{Admin, Deadline, ORDER, Place, QUESTION};
 
 const INSPECTIONS_AT_ONCE: usize = 64;
+/// Tenants move and grow while copies are read, so each pass reads what is new since the last. That ends with the first
+/// pass after another that reads no more than this, or else after so many.
+const SHORT_PASS_BYTES: u64 = 4 << 20;
+const MAX_PASSES: usize = 4;
+
+/// What the check has found so far.
+#[derive(Default)]
+struct Findings {
+    checked: Checked,
+    /// The process whose copy of each tenant has been read through, and how far in each segment.
+    read: BTreeMap<TenantId, (RunId, BTreeMap<SegmentId, u64>)>,
+}
 
 /// How far the check before a revocation has come.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -50,31 +62,59 @@ impl Admin {
             self.note_change();
             return Ok(self.of_ledger(self.ledger.revoke(&order)).await??);
         }
+        let findings = Mutex::<Findings>::default();
+        let is_running = heard.iter().any(|it| it.owner.host == *host && it.silence < QUESTION);
         loop {
             // No copy on one of these is counted on below.
             let revoked = self.ledger.revoked().borrow().clone();
             self.require_keeps_nothing_lost(host).await?;
-            let mut heads = self.heads_on(host).await?;
-            heads.retain(|head| !head.is_deleted());
-            let mut others = self.places(heads.iter(), &heard);
-            others.retain(|place| place.host != *host);
-            let checked = Mutex::new(Checked { tenants: heads.len(), ..Checked::default() });
-            let note = |whole, read_bytes| {
-                let checked = &mut *checked.lock();
-                (checked.whole, checked.read_bytes) =
-                    (checked.whole + whole, checked.read_bytes + read_bytes);
-                progress(*checked);
-            };
-            let checks = Vec::from_iter(heads.into_iter().map(|head| async {
-                self.require_copy(head, &others, host, |bytes| note(0, bytes)).await.map(|()| note(1, 0))
-            }));
-            stream::iter(checks).buffer_unordered(INSPECTIONS_AT_ONCE).try_collect::<()>().await?;
+            for pass in 0..MAX_PASSES {
+                let before = findings.lock().checked.read_bytes;
+                self.require_copies(self.heads_on(host).await?, host, is_running, &findings, &progress)
+                    .await?;
+                if pass > 0 && findings.lock().checked.read_bytes - before <= SHORT_PASS_BYTES {
+                    break;
+                }
+            }
             self.note_change();
             if self.of_ledger(self.ledger.revoke_after(&order, revoked)).await?? {
-                return Ok(());
+                break;
             }
             deadline.retry_after("other hosts are being revoked").await?;
         }
+        // Only now can the host gain no more. A tenant that has a mirror has each write on two hosts.
+        let mut unmirrored = self.heads_on(host).await?;
+        unmirrored.retain(|head| head.descriptor().mirrors.is_empty());
+        let checked = self.require_copies(unmirrored, host, false, &findings, &progress).await;
+        checked.with_context(|| {
+            format!("{host} is revoked, but took a tenant at the last moment, so keep its disk")
+        })
+    }
+
+    async fn require_copies(
+        &self,
+        mut heads: Vec<Head>,
+        host: &HostName,
+        is_running: bool,
+        findings: &Mutex<Findings>,
+        progress: &impl Fn(Checked),
+    ) -> Result<()> {
+        heads.retain(|head| !head.is_deleted());
+        let heard = self.of_ledger(self.ledger.hosts()).await?;
+        let mut others = self.places(heads.iter(), &heard);
+        others.retain(|place| place.host != *host);
+        {
+            let Findings { checked, read } = &mut *findings.lock();
+            checked.tenants = read.len() + heads.iter().filter(|it| !read.contains_key(&it.tenant())).count();
+        }
+        let (others, nowhere) = (&others, &BTreeSet::new());
+        let is_safe = |head: Head| async move {
+            // With no mirror, the one copy that counts is on the host or on its way there. Any other is about to go.
+            let places = if is_running && head.descriptor().mirrors.is_empty() { nowhere } else { others };
+            self.is_whole_at_any(places, &head, findings, progress).await
+        };
+        let checks = Vec::from_iter(heads.into_iter().map(|head| self.require_copy(head, host, &is_safe)));
+        stream::iter(checks).buffer_unordered(INSPECTIONS_AT_ONCE).try_collect().await
     }
 
     /// Releases before 0.5.0 kept no signed order, which hosts need to give a revocation back to a ledger that has lost it.
@@ -88,16 +128,16 @@ impl Admin {
         Ok(())
     }
 
-    /// Fails unless a holder at one of the `others` finds every byte of the tenant's version. An owner's word for a mirror may be old.
-    async fn require_copy(
+    /// Fails if the tenant stays on the host, and no head of it `is_safe`.
+    async fn require_copy<F: Future<Output = bool>>(
         &self,
         mut head: Head,
-        others: &BTreeSet<Place>,
         host: &HostName,
-        has_read: impl Fn(u64),
+        is_safe: &impl Fn(Head) -> F,
     ) -> Result<()> {
         let mut deadline = None;
-        while !head.is_deleted() && !self.is_whole_at_any(others, &head, &has_read).await {
+        let is_held = |head: &Head| !head.is_deleted() && head.descriptor().holders().any(|it| it == host);
+        while is_held(&head) && !is_safe(head.clone()).await {
             // A busy tenant's head is soon out of date.
             let deadline =
                 deadline.get_or_insert(Deadline { at: Instant::now() + QUESTION, ..self.deadline() });
@@ -113,7 +153,14 @@ impl Admin {
     }
 
     /// The first holder to open the version reads it through, and another only if that fails.
-    async fn is_whole_at_any(&self, places: &BTreeSet<Place>, head: &Head, has_read: impl Fn(u64)) -> bool {
+    /// An owner's word for a mirror may be old.
+    async fn is_whole_at_any(
+        &self,
+        places: &BTreeSet<Place>,
+        head: &Head,
+        findings: &Mutex<Findings>,
+        progress: &impl Fn(Checked),
+    ) -> bool {
         let verify =
             |place, unread| self.order(place, Order::Verify(head.clone(), unread), self.patience.max(ORDER));
         let mut copies = FuturesUnordered::new();
@@ -122,15 +169,40 @@ impl Admin {
                 copies.push(verify(place, None).map(move |step| (place, step)));
             }
         }
-        while let Some((place, mut step)) = copies.next().await {
-            while let Ok(Outcome::Verified { read_bytes, unread }) = step {
-                has_read(read_bytes);
+        let (reader, mut read) = findings.lock().read.get(&head.tenant()).cloned().unzip();
+        let mut passed_over = Vec::new();
+        loop {
+            let (place, mut unread): (_, Unread) = match copies.next().await {
+                Some((place, Ok(Outcome::Verified { unread: Some(unread), .. }))) => {
+                    if reader.is_some_and(|run| run != unread.run) {
+                        passed_over.push((place, unread));
+                        continue;
+                    }
+                    (place, unread)
+                }
+                Some(_) => continue,
+                None => match passed_over.pop() {
+                    Some(copy) => copy,
+                    None => return false,
+                },
+            };
+            let whole = (unread.run, unread.needs.iter().map(|it| (it.segment, it.len)).collect());
+            if let Some(read) = read.take_if(|_| reader == Some(unread.run)) {
+                unread.needs.retain(|it| read.get(&it.segment) < Some(&it.len));
+            }
+            let mut rest = Some(unread);
+            while let Ok(Outcome::Verified { read_bytes, unread }) = verify(place, rest).await {
+                let Findings { checked, read } = &mut *findings.lock();
+                checked.read_bytes += read_bytes;
                 if unread.is_none() {
+                    read.insert(head.tenant(), whole);
+                    checked.whole = read.len();
+                    progress(*checked);
                     return true;
                 }
-                step = verify(place, unread).await;
+                progress(*checked);
+                rest = unread;
             }
         }
-        false
     }
 }

@@ -44,7 +44,8 @@ async fn read_on(env: &Env, folder: Folder, mut unread: Unread) -> Result<Outcom
     while began.elapsed() < STEP {
         let files = folder.files();
         let read = move || {
-            // A segment that has gone since the version opened has been cleaned away.
+            // A segment that has gone since the version opened may have been cleaned away. The caller tells, by
+            // opening the newest version here afterwards.
             let judge = |damage: Mismatch| match files.read(damage.wants[0].segment, 0, 0) {
                 Err(keelbox_store::Error::Mismatch(it)) if it.kind == MismatchKind::Missing => Ok(()),
                 _ => Err(RegionError::Mismatch(damage)),
