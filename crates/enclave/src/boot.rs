@@ -128,6 +128,7 @@ impl<'a> Boot<'a> {
                 Ok(opened) => return Ok(opened),
                 Err(lack) => lack,
             };
+            self.folder.files().expect_other_files();
             rounds += 1;
             let is_stuck = rounds > MAX_HEALING_ROUNDS || healed.as_ref() == Some(&mismatch);
             let Some(wanted) = cargo.leaves(&mismatch).filter(|_| !is_stuck) else {
@@ -176,8 +177,13 @@ impl<'a> Boot<'a> {
         };
         let (folder, version) = (self.folder.clone(), head.version());
         let copied = healed || head.descriptor().owner.host != env.me.host;
+        let is_only_copy = head.descriptor().mirrors.is_empty();
         let open = move || {
             let opened = folder.open(&version)?;
+            // Any other is flushed when it is compared, and counts only then.
+            if is_only_copy {
+                folder.files().flush(opened.needs().iter().map(|need| need.segment).collect())?;
+            }
             let gaps = if copied { find_gaps(&folder, &opened.needs(), version.number)? } else { None };
             if fully {
                 opened.verify_all()?;

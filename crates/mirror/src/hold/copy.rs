@@ -90,8 +90,9 @@ enum Job {
 }
 
 impl State {
-    fn end_claim(&mut self, why: &str) {
+    fn end_claim(&mut self, folder: &Folder, why: &str) {
         if let Some(Claim { ticket, link }) = self.claim.take() {
+            folder.set_has_other_copies(false);
             self.last_claimed = self.last_claimed.max(link.last_heard());
             link.outbox.tell(Notice::Detached(ticket, why.to_owned()));
         }
@@ -141,8 +142,8 @@ impl Copy {
         if seen > known || !state.wanted || !self.host.keeps(&state.head) {
             self.note_change();
         }
-        self.folder.set_has_other_copies(head.descriptor().holders().count() > 1);
         if seen > known {
+            self.folder.set_has_other_copies(false);
             if let Some(Claim { ticket, link }) = state.claim.take() {
                 link.outbox.tell(Notice::Superseded(ticket, head.clone()));
             }
@@ -151,7 +152,7 @@ impl Copy {
         }
         state.wanted = self.host.keeps(&state.head);
         if !state.wanted {
-            state.end_claim(NOT_KEPT);
+            state.end_claim(&self.folder, NOT_KEPT);
         }
     }
 
@@ -175,7 +176,7 @@ impl Copy {
         let mut state = self.state.lock();
         self.note_change();
         state.wanted = false;
-        state.end_claim(NOT_KEPT);
+        state.end_claim(&self.folder, NOT_KEPT);
         drop(state);
         self.host.suspect(&self.name, self.tenant);
     }
@@ -308,7 +309,9 @@ impl Copy {
             return false;
         }
         self.note_change();
-        state.end_claim("the owner has attached again");
+        state.end_claim(&self.folder, "the owner has attached again");
+        // Commits go only to segments that the claim's owner has itself written, from their first byte.
+        self.folder.set_has_other_copies(true);
         (state.claim, state.was_claimed) = (Some(claim.clone()), true);
         (state.compared, state.promised) = (None, Ranges::default());
         state.jobs.push_back(Job::Compare { claim, generation: head.generation().number, keep });
@@ -318,7 +321,7 @@ impl Copy {
     pub(super) fn detach(&self, ticket: Ticket, why: &str) {
         let mut state = self.state.lock();
         if state.is_claimed_by(ticket) {
-            state.end_claim(why);
+            state.end_claim(&self.folder, why);
             self.note_change();
         }
     }
@@ -326,7 +329,7 @@ impl Copy {
     pub(super) fn end_claim(&self, why: &str) {
         let mut state = self.state.lock();
         if state.claim.is_some() {
-            state.end_claim(why);
+            state.end_claim(&self.folder, why);
             self.note_change();
         }
     }
@@ -339,7 +342,7 @@ impl Copy {
     pub fn fault(&self, error: &Error) {
         self.host.metrics.faults.inc();
         tracing::debug!(tenant = %self.name, %error, "a copy has a fault");
-        self.state.lock().end_claim(&error.to_string());
+        self.state.lock().end_claim(&self.folder, &error.to_string());
         self.note_change();
     }
 

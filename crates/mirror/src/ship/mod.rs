@@ -43,6 +43,8 @@ const COMPARISON_DEADLINE: Duration = Duration::from_millis(500);
 pub struct Progress {
     /// False once no mirror has been whole for a second. New writes should then be turned away.
     pub writable: bool,
+    /// The owner's own folder has been compared, and has all that it lacked when the generation began.
+    pub is_owner_whole: bool,
     /// The other hosts whose copies are whole, or less than a second behind. Once the shipper is closed, exactly
     /// those that have all that is durable.
     pub whole: Vec<HostName>,

@@ -78,6 +78,8 @@ pub(super) struct State {
     /// Segments that no host can read, and that are all that a mirror lacks.
     pub unreadable: Vec<SegmentId>,
     open: bool,
+    /// See [`Progress::is_owner_whole`].
+    is_owner_whole: bool,
     is_resting: bool,
     /// It has had a commit since it was last tended.
     has_committed: bool,
@@ -210,6 +212,7 @@ impl Shipment {
                 mirrors,
                 unreadable: Vec::new(),
                 open: true,
+                is_owner_whole: false,
                 is_resting: false,
                 has_committed: false,
                 was_mirrored: false,
@@ -321,6 +324,7 @@ impl Shipment {
         if !std::mem::take(&mut state.open) {
             return;
         }
+        self.folder.set_has_other_copies(false);
         let level =
             attachments(&mut state.mirrors).filter(|(index, it)| it.compared && state.tally.is_whole(*index));
         let whole = level.map(|(index, _)| self.peers[index].name.clone()).collect();
@@ -498,7 +502,7 @@ impl Shipment {
         }
     }
 
-    /// Brings [`Progress`] up to date. Unless `review` is set or a mirror has become whole, only the durable
+    /// Brings [`Progress`] up to date. Unless `review` is set or a holder has become whole, only the durable
     /// commit can have changed.
     pub fn publish(&self, state: &mut State, mut review: bool) {
         if !state.open {
@@ -517,11 +521,17 @@ impl Shipment {
                 (attachment.current, review) = (true, true);
             }
         }
+        if !state.is_owner_whole && state.tally.is_whole(state.tally.owner()) {
+            (state.is_owner_whole, review) = (true, true);
+        }
         if std::mem::replace(&mut state.announced, state.tally.durable()) != state.announced {
             (self.on_durable)();
         }
         if review {
             let now = Instant::now();
+            // With no mirror, a write is acknowledged before a move's target has it.
+            self.folder
+                .set_has_other_copies(state.has_current() && !self.head.descriptor().mirrors.is_empty());
             if state.has_current() || self.head.descriptor().mirrors.is_empty() {
                 (state.writable_until, state.is_write_waiting) = (now + WRITABLE_GRACE, false);
                 state.was_mirrored = true;
@@ -539,6 +549,7 @@ impl Shipment {
             };
             let new = Progress {
                 writable: now < state.writable_until,
+                is_owner_whole: state.is_owner_whole,
                 whole: those(Mirror::is_current),
                 catching_up: those(|mirror| {
                     !mirror.is_current() && mirror.is_compared() && !mirror.dismissed

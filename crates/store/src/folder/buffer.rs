@@ -173,7 +173,7 @@ impl Folder {
         self.authenticate(&chunk).map(|()| self.take(vec![chunk], Origin::Replayed))
     }
 
-    /// Says whether other hosts keep the tenant too. If so, a bad block may be replaced to make way for the buffer.
+    /// Says whether another host is known to have a whole copy. Only then may a bad block be replaced to make way for the buffer.
     pub fn set_has_other_copies(&self, has_other_copies: bool) {
         self.0.buffer.lock().has_other_copies = has_other_copies;
     }

@@ -34,6 +34,8 @@ pub struct Holdings {
     /// The segments whose files this process has looked at. Of any other it knows only what the note says, and the
     /// note may name one that has been removed since.
     seen: BTreeMap<SegmentId, Incarnation>,
+    /// The segments whose files this process has synced. Any other may have been copied here with its note, unsynced.
+    flushed: BTreeSet<SegmentId>,
     incarnations: u64,
     unnoted_bytes: u64,
     noted_at: Option<Instant>,
@@ -110,6 +112,7 @@ impl Holdings {
 
     pub fn forget(&mut self, segment: SegmentId) {
         self.seen.remove(&segment);
+        self.flushed.remove(&segment);
         self.prefixes.remove(&segment);
         self.unsynced.remove(&segment);
     }
@@ -173,6 +176,7 @@ impl Folder {
         }
         for (segment, put) in unsynced {
             if holdings.is_current(segment, put.incarnation) {
+                holdings.flushed.extend(has_new_names.then_some(segment));
                 put.ranges.into_iter().for_each(|range| holdings.add(segment, range));
             }
         }
@@ -236,7 +240,7 @@ impl Folder {
         segments.sort_unstable();
         segments.dedup();
         let mut found = Vec::new();
-        for segment in segments {
+        for &segment in &segments {
             let naming = self.0.naming.lock();
             let (size, incarnation) =
                 self.distrust_if_shorter(segment, || Ok(self.file_size(segment)?.unwrap_or(0)))?;
@@ -264,8 +268,30 @@ impl Folder {
             }
         }
         drop(holdings);
+        self.flush(segments)?;
         self.note_if_due();
         Ok(())
+    }
+
+    /// Syncs the files and names of these segments, unless this process has done so before.
+    pub fn flush(&self, mut segments: Vec<SegmentId>) -> Result<(), Error> {
+        segments.retain(|segment| !self.0.holdings.lock().flushed.contains(segment));
+        let mut flushed = Vec::new();
+        for segment in segments {
+            let Some(file) = self.readable(segment)? else { continue };
+            file.sync().map_err(|error| self.0.holdings.lock().lose_unsynced(error))?;
+            flushed.push(segment);
+        }
+        if !flushed.is_empty() {
+            self.sync_names()?;
+        }
+        self.0.holdings.lock().flushed.extend(flushed);
+        Ok(())
+    }
+
+    /// The folder has been found wanting, so an operator may put other files in the place of any. No I/O.
+    pub fn expect_other_files(&self) {
+        self.0.holdings.lock().flushed.clear();
     }
 
     /// Whether the holdings, as last seen, cover `extent`. No I/O. A put that finds its file rewound shortens them.
@@ -322,6 +348,7 @@ impl Folder {
     pub fn add_own(&self, segment: SegmentId, len: u64) {
         let mut holdings = self.0.holdings.lock();
         holdings.see(segment);
+        holdings.flushed.insert(segment);
         holdings.add(segment, 0..len);
     }
 
