@@ -143,11 +143,20 @@ impl Admin {
         }
         let answered: BTreeMap<_, _> = reports.iter().map(|report| (&report.me.host, report)).collect();
         let copies = self.wanted_copies(&reports);
+        let zones = heard.iter().filter_map(|it| Some((&it.owner.host, it.ties.as_ref()?.zone.as_deref()?)));
+        let zones = BTreeMap::from_iter(zones);
+        let zone_count = BTreeSet::from_iter(zones.values()).len();
         let mut tenants = Vec::new();
         for head in heads() {
             let claims = claims.remove(&head.descriptor().name).unwrap_or_default();
             if !head.is_deleted() {
-                tenants.push(judge(head, &claims, answered.contains_key(&head.descriptor().owner.host)).0);
+                let mut status = judge(head, &claims, answered.contains_key(&head.descriptor().owner.host)).0;
+                if let Some(zone) =
+                    crowded_zone(head, &zones, zone_count).filter(|_| status.reason.is_empty())
+                {
+                    status.reason = format!("several of its copies are in zone {zone}");
+                }
+                tenants.push(status);
             }
         }
         // What is left is of groups that did not answer, or was created a moment ago.
@@ -264,6 +273,15 @@ impl Admin {
         let asked = places.iter().filter(|place| wanted(&place.host)).map(|place| self.report(place));
         join_all(asked).await.into_iter().flatten().collect()
     }
+}
+
+/// A zone that has several of the tenant's copies, while another of the fleet's has none.
+fn crowded_zone<'a>(head: &Head, zones: &BTreeMap<&HostName, &'a str>, zone_count: usize) -> Option<&'a str> {
+    let (descriptor, mut used) = (head.descriptor(), BTreeSet::new());
+    let held =
+        descriptor.mirrors.iter().chain([&descriptor.owner.host]).filter_map(|it| zones.get(it).copied());
+    let repeated = Vec::from_iter(held.filter(|zone| !used.insert(*zone)));
+    repeated.first().copied().filter(|_| used.len() < zone_count)
 }
 
 fn generation_of(report: &TenantReport) -> Option<u64> {

@@ -304,6 +304,7 @@ impl Planner {
             spares.sort_by_key(|it| {
                 view.status_of(it).map(|it| held.quota_bytes.saturating_sub(it.room_bytes))
             });
+            spares.sort_by_key(|it| view.hosts.shares_a_zone(it, [&view.me.host]));
             Replacement { old: Some(lost.clone()), spares }
         });
         Succession { placement, turn, stand_in: stand_in.filter(|it| !it.spares.is_empty()) }

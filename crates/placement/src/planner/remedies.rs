@@ -68,7 +68,11 @@ pub(super) fn remedies(view: &View, owned: &Owned) -> Remedies {
         lost.is_some() || !progress.writable && progress.catching_up.is_empty() && !is_attaching;
     let urgency = if is_stranded { Urgency::Stranded } else { Urgency::InTurn };
     let replace = |old: Option<&HostName>, urgency| {
-        let spares = Some(spares(view, owned)).filter(|spares| !spares.is_empty())?;
+        let mut spares = Some(spares(view, owned)).filter(|spares| !spares.is_empty())?;
+        let staying = || lineup.counted().filter(|it| Some(*it) != old);
+        // Writes that wait go on soonest with a copy that is whole already.
+        let ends_a_wait = |it: &HostName| urgency != Urgency::InTurn && progress.whole.contains(it);
+        spares.sort_by_key(|it| !ends_a_wait(it) && view.hosts.shares_a_zone(it, staying()));
         Some(Remedy::Replace(Replacement { old: old.cloned(), spares }, urgency))
     };
     let is_ready = |home: &HostName| view.status_of(home).is_some_and(|status| status.is_settled());
@@ -117,6 +121,7 @@ fn leave(view: &View, owned: &Owned) -> Option<Remedy> {
     let mirrors = owned.lineup.mirrors.iter().filter(|it| !owned.progress.is_absent(it)).cloned();
     let mut heirs = Vec::from_iter(mirrors.chain(spares(view, owned)));
     heirs.retain(|heir| view.status_of(heir).is_some_and(|it| view.can_own(heir, it, owned.lineup.group)));
+    heirs.sort_by_key(|heir| view.status_of(heir).is_some_and(|it| it.well_for.is_zero()));
     (!heirs.is_empty()).then_some(Remedy::Leave(heirs))
 }
 
@@ -131,6 +136,9 @@ fn without(hosts: &[HostName], host: &HostName) -> Vec<HostName> {
 /// The fleet has shrunk, and the tenant has all its copies without that mirror.
 fn do_without(view: &View, owned: &Owned, unwanted: &HostName) -> Option<Remedy> {
     let Lineup { mirrors, former, .. } = &owned.lineup;
+    if !owned.progress.is_owner_whole {
+        return None;
+    }
     // Silence may end, so only the operator's word takes a tenant's last mirror away.
     if view.copies == 1 && mirrors.iter().all(|it| view.is_retired(it)) {
         return Some(narrow(Vec::new(), former.clone()));
@@ -177,6 +185,12 @@ fn drop_former(view: &View, owned: &Owned) -> Option<Remedy> {
     // A host of the cell, or one that would get its seat back, would only be sent its copy again.
     let stays =
         |it: &&HostName| view.hosts.mirrors().contains(it) && view.is_willing(it) || view.hosts.has_seat(it);
-    let staying = Vec::from_iter(former.iter().filter(stays).cloned());
-    (staying != *former && owned.is_whole()).then(|| narrow(mirrors.clone(), staying))
+    // After a move, the new owner may share a zone with a mirror until the tenant has joined its cell.
+    let counted = || owned.lineup.counted();
+    let is_crowded = is_astray(view, owned) && view.hosts.shares_a_zone(&view.me.host, mirrors);
+    let adds_a_zone =
+        |it: &HostName| is_crowded && view.is_willing(it) && !view.hosts.shares_a_zone(it, counted());
+    let staying = Vec::from_iter(former.iter().filter(|it| stays(it) || adds_a_zone(it)).cloned());
+    (staying != *former && owned.is_whole() && owned.progress.is_owner_whole)
+        .then(|| narrow(mirrors.clone(), staying))
 }

@@ -108,6 +108,24 @@ impl Hosts {
             (self.mirrors, self.mirrors_since) = (mirrors, now);
         }
         self.standbys = cell.standbys;
+        // A member whose drive fails keeps its seat, so each zone of the cell needs a standby of its own.
+        for member in self.mirrors.iter().chain([&self.me.host]) {
+            let (before, after) = self.all.split_at(self.all.partition_point(|it| it.owner.host <= *member));
+            let others = after.iter().chain(before).filter(|it| is_eligible(it)).map(|it| &it.owner.host);
+            let mut outsiders = others.filter(|it| **it != self.me.host && !self.mirrors.contains(it));
+            if !self.shares_a_zone(member, &self.standbys) {
+                let standby = outsiders.find(|it| self.shares_a_zone(member, [*it])).cloned();
+                self.standbys.extend(standby);
+            }
+        }
+    }
+
+    pub fn zone_of(&self, host: &HostName) -> Option<&str> {
+        find(&self.all, host)?.ties.as_ref()?.zone.as_deref()
+    }
+
+    pub fn shares_a_zone<'a>(&self, host: &HostName, others: impl IntoIterator<Item = &'a HostName>) -> bool {
+        self.zone_of(host).is_some_and(|zone| others.into_iter().any(|it| self.zone_of(it) == Some(zone)))
     }
 
     /// Works out what to say in the list, from the lineups of the tenants that this host holds, and how many have each.

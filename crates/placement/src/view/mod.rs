@@ -189,6 +189,13 @@ impl View {
         self.liveness.clock().since_tick(self.at) >= HUNG
     }
 
+    /// With one copy, a tenant that its owner does not serve may be on a drive that is yet to be put back. That would hide
+    /// whatever the host had been given meanwhile.
+    fn may_lack_its_drive(&self) -> bool {
+        self.copies == 1
+            && self.tenants.held.count(|it| it.lineup.owner.host == self.me.host && !it.is_shipped) > 0
+    }
+
     pub fn status(&self) -> Status {
         let Health { vitals, disk, well_since, last_disk_fault, .. } = &self.health;
         Status {
@@ -198,7 +205,11 @@ impl View {
             leaving: vitals.is_leaving,
             age: self.now - Moment::START,
             // A process that wakes may be asked before its next tick.
-            well_for: if self.has_hung() { Duration::ZERO } else { self.now - *well_since },
+            well_for: if self.has_hung() || self.may_lack_its_drive() {
+                Duration::ZERO
+            } else {
+                self.now - *well_since
+            },
             disk_lag: disk.usual_lag(),
             chore_bytes: vitals.chore_bytes,
             promised: vitals.promised,

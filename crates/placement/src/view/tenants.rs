@@ -38,6 +38,11 @@ impl Lineup {
         [&self.owner.host].into_iter().chain(self.others())
     }
 
+    /// The holders that are there to stay: the owner and the mirrors.
+    pub fn counted(&self) -> impl Iterator<Item = &HostName> {
+        [&self.owner.host].into_iter().chain(&self.mirrors)
+    }
+
     pub fn others(&self) -> impl Iterator<Item = &HostName> {
         self.mirrors.iter().chain(&self.former)
     }

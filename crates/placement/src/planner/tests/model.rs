@@ -248,7 +248,7 @@ impl Model {
             .filter(|&&it| self.hosts[it].as_ref().is_some_and(|it| !it.vitals.is_disk_failing))
             .map(|&it| host_name(it));
         let (whole, catching_up): (Vec<_>, _) = up.partition(|it| stored[&number(it.as_str())] == bytes);
-        let progress = Progress { writable: !whole.is_empty(), whole, catching_up };
+        let progress = Progress { writable: !whole.is_empty(), is_owner_whole: true, whole, catching_up };
         for &host in stored.keys() {
             let Some(process) = &mut self.hosts[host] else { continue };
             let was_claimed = is_served | process.told.remove(&tenant).is_some_and(|it| it.was_claimed);
