@@ -23,21 +23,22 @@ class Valkey:
         self.url = f"redis://:p%40ss@127.0.0.1:{self.port}"
         self.start()
 
-    def start(self) -> None:
+    def start(self, *more: str) -> None:
         flags = f"--bind 127.0.0.1 --port {self.port} --requirepass p@ss --databases 20".split()
-        flags += ["--save", "", "--dir", str(self.lab.folder), "--dbfilename", f"{self.port}.rdb"]
+        flags += ["--save", "", "--dir", str(self.lab.folder), "--dbfilename", f"{self.port}.rdb", *more]
         self.process = self.lab.spawn(str(shutil.which("valkey-server")), *flags, stdout=subprocess.DEVNULL)
         eventually("it listens", self.is_ready)
+        eventually("it has loaded", lambda: bool(more) or not self.database(0).info()["loading"])
 
-    def restart(self) -> None:
+    def restart(self, *flags: str) -> None:
         """It comes back with what it last saved."""
         self.process.kill()
         self.process.wait()
-        self.start()
+        self.start(*flags)
 
     def is_ready(self) -> bool:
         with suppress(redis.ConnectionError):
-            return bool(self.database(0).ping())
+            return bool(self.database(0).info())
         return False
 
     def database(self, number: int) -> Any:
@@ -204,4 +205,36 @@ def test_an_export_of_a_large_hash_outlasts_a_move(labs: Labs) -> None:
         lab.move(tenant, lab.others(tenant)[0])
         valkey.process.send_signal(signal.SIGCONT)
         assert "Copied 1 keys" in copied.result()
+    assert target.keys() == [b"hash"] and target.hlen("hash") == 50_000
+
+
+@pytest.mark.bug("B823")
+def test_an_import_waits_for_a_server_that_is_loading(labs: Labs) -> None:
+    valkey = Valkey(lab := labs.start(hosts=1))
+    valkey.database(0).mset({f"plain{it}": it for it in range(2000)})
+    valkey.database(1).set("last", "value")
+    valkey.database(0).save()
+    valkey.restart("--key-load-delay", "2000", "--loading-process-events-interval-bytes", "1024")
+    assert "Copied 2001 keys in 2 databases" in copy(lab, "import", valkey.url)
+
+
+@pytest.mark.bug("B824")
+def test_a_urls_parameter_names_the_database(labs: Labs) -> None:
+    valkey = Valkey(lab := labs.start(hosts=1))
+    for number in 0, 1:
+        valkey.database(number).set("key", number)
+    assert "more than one database" in copy(lab, "import", f"{valkey.url}/0?db=1", status=1)
+    assert "not supported" in copy(lab, "import", f"{valkey.url}?database=1", status=1)
+    copy(lab, "import", f"{valkey.url}?db=1")
+    assert [lab.redis(lab.tenants[0], db=it).get("key") for it in (0, 1)] == [None, b"1"]
+
+
+@pytest.mark.bug("B825")
+def test_a_draft_that_the_target_drops_leaves_no_part_of_a_key(labs: Labs) -> None:
+    target = (valkey := Valkey(lab := labs.start(hosts=1, rtt="200ms"))).database(0)
+    lab.redis(lab.tenants[0]).hset("hash", mapping={it: it for it in range(50_000)})
+    with ThreadPoolExecutor() as pool:
+        copied = pool.submit(copy, lab, "export", valkey.url)
+        target.delete(*within(60, lambda: target.keys("keelbox-partial-copy:*"), pause=0.001))
+        copied.result()
     assert target.keys() == [b"hash"] and target.hlen("hash") == 50_000

@@ -6,6 +6,7 @@
 
 use std::{
     collections::BTreeSet,
+    hash::{BuildHasher, RandomState},
     sync::Mutex,
     time::{Duration, Instant},
 };
@@ -191,7 +192,7 @@ impl<'a> Copier<'a> {
         for _ in 0..MAX_LOST_DRAFTS {
             let outcome = patiently(|| {
                 self.remove(&drafts)?;
-                let draft = format!("{DRAFT_PREFIX}{:032x}", rand::random::<u128>());
+                let draft = format!("{DRAFT_PREFIX}{:016x}", RandomState::new().hash_one(key.name));
                 drafts.push(draft.clone());
                 self.copy_by(key, draft.as_bytes())
             });
