@@ -13,6 +13,8 @@ pub struct Shape {
     pub copies: usize,
     /// Each host is a zone of its own, so that cells are of neighbours by name.
     pub has_zones: bool,
+    /// The hosts are instead dealt out in turn among so many zones.
+    pub shared_zones: Option<usize>,
     pub tenants: usize,
     pub replicas: usize,
     pub groups: usize,
@@ -60,6 +62,7 @@ impl Default for Shape {
             hosts: 3,
             copies: 1,
             has_zones: false,
+            shared_zones: None,
             tenants: 3,
             replicas: 3,
             groups: 1,

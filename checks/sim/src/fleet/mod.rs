@@ -224,8 +224,10 @@ impl Fleet {
             })
         } else {
             let Shape { region, limits, .. } = self.shape.clone();
+            let place = self.hosts.iter().position(|&host| host == site);
+            let shared = place.zip(self.shape.shared_zones).map(|(place, zones)| (place % zones).to_string());
             let config = keelbox_enclave::Config {
-                zone: self.shape.has_zones.then(|| bundle.identity.peer.name.clone()),
+                zone: shared.or(self.shape.has_zones.then(|| bundle.identity.peer.name.clone())),
                 region,
                 limits,
                 ..keelbox_enclave::Config::new(bundle, DISK.into(), listen)

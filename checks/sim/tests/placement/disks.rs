@@ -1,11 +1,13 @@
 //! A disk that fails, in whatever way and whatever its host holds, is found out and left alone.
 
+use std::path::Path;
+
 use keelbox_enclave::Condition;
-use keelbox_machine::memory::Faults;
+use keelbox_machine::memory::{Faults, Snapshot};
 use keelbox_sim::{Fleet, world::Site};
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 
-use crate::{SECOND, generations, heads, play_seed, until, write};
+use crate::{SECOND, generations, heads, owned_by, play_in_zones, play_seed, until, write};
 
 fn says_failing(fleet: &mut Fleet, host: Site) -> bool {
     let conditions = fleet.in_enclave(host, async |enclave| enclave.conditions());
@@ -92,4 +94,21 @@ fn a_dead_disk_loses_its_tenants_to_mirrors_that_have_just_had_other_trouble() {
             fleet.world.disk(hosts[0]).set_faults(Faults::default());
         });
     }
+}
+
+/// B809.
+#[test]
+fn a_host_without_its_drive_is_given_no_only_copies() {
+    play_in_zones(2, 1, 16, |fleet, hosts| {
+        fleet.world.kill(hosts[1]);
+        let drive = fleet.world.disk(hosts[1]).snapshot();
+        fleet.exposed.extend(fleet.names.clone().into_iter().skip(1).step_by(2));
+        fleet.world.disk(hosts[1]).rewind(&Snapshot::default(), Path::new("/disk"));
+        fleet.restart(hosts[1]);
+        fleet.run_for(80 * SECOND);
+        assert_eq!(owned_by(fleet, hosts[0]), 8);
+        fleet.world.kill(hosts[1]);
+        fleet.world.disk(hosts[1]).rewind(&drive, Path::new("/disk"));
+        fleet.restart(hosts[1]);
+    });
 }

@@ -13,6 +13,7 @@ mod returns;
 mod sign_ups;
 mod sizes;
 mod starts;
+mod zones;
 
 use std::path::Path;
 
