@@ -2,6 +2,7 @@
 
 import os
 import platform
+import pty
 import select
 import shutil
 import signal
@@ -146,6 +147,14 @@ class Runner:
                 yield process
             finally:
                 process.kill()
+
+    @contextmanager
+    def start_at_keyboard(self, command: Sequence[str], *flags: str, **options: Any) -> Iterator[Process]:
+        """Its input is a terminal, which unlike a pipe that has been read allows a fresh start."""
+        ours, theirs = (os.fdopen(end, "wb", 0) for end in pty.openpty())
+        with ours, theirs, self.start(command, *flags, stdin=theirs, **options) as process:
+            process.stdin = os.fdopen(os.dup(ours.fileno()), "wb", 0)
+            yield process
 
     def finish(
         self, command: Sequence[str], *flags: str, stdin_bytes: bytes = b"", **options: Any

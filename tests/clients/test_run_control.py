@@ -1,6 +1,7 @@
 """`keelbox exec` works beside a run's command, and `keelbox restart` replaces it."""
 
 import http.client
+import os
 import random
 import shlex
 import signal
@@ -407,7 +408,7 @@ def test_a_replacement_stays_when_the_run_starts_afresh(labs: Labs, control: Con
     second = python(
         "import redis; r = redis.Redis(); print('second', r.get('n')); input(); print(r.incr('n')); input()"
     )
-    with runner.start(IDLE, control.flag, "--records=6379", "--restart") as run:
+    with runner.start_at_keyboard(IDLE, control.flag, "--records=6379", "--restart") as run:
         assert read_line(run.stdout) == "ready\n" and run.stdin is not None
         control.restart(second)
         assert read_line(run.stdout) == "second None\n"
@@ -448,3 +449,83 @@ def test_a_job_never_takes_half_its_input_for_the_whole(control: Control, cut: s
 def test_a_restart_fails_if_a_command_with_no_port_ends_at_once(control: Control, idle: Process) -> None:
     status, _, errors = control.finish(["sleep", "0.15"], "restart")
     assert status == 125 and "the new command has ended" in errors and idle.wait(PATIENCE) == 0
+
+
+@pytest.mark.bug("B600")
+@pytest.mark.usefixtures("idle")
+def test_a_job_whose_input_was_cut_is_killed_only_if_it_waits_for_it(control: Control) -> None:
+    watch = "it = select.{}(); it.register(0); it.poll()"
+    waits = [
+        "time.sleep(600)",
+        "input()",
+        "select.select([0], [], [])",
+        *map(watch.format, ["poll", "epoll"]),
+    ]
+    are_alive = []
+    for wait in waits:
+        with control.start(["nohup", *python(f"import os, select, time; print(os.getpid()); {wait}")]) as job:
+            are_alive.append(["test", "-d", f"/proc/{int(read_line(job.stdout))}"])
+            job.kill()
+            job.wait()
+    eventually(lambda: all(control.finish(it)[0] == 1 for it in are_alive[1:]))
+    assert control.finish(are_alive[0])[0] == 0
+
+
+@pytest.mark.bug("B875")
+@pytest.mark.usefixtures("idle")
+def test_output_that_nobody_got_is_no_success(runner: Runner, control: Control) -> None:
+    reader, writer = os.pipe()
+    os.close(reader)
+    with open(writer, "wb") as deaf:
+        for argv in [
+            runner.argv(["echo", "report"], "--no-volume"),
+            control.argv("exec", ["echo", "report"]),
+        ]:
+            done = subprocess.run(
+                argv, stdout=deaf, stderr=subprocess.PIPE, env=runner.environment, timeout=PATIENCE
+            )
+            assert done.returncode == 125 and b"not delivered" in done.stderr
+
+
+@pytest.mark.bug("B877")
+@pytest.mark.parametrize("handler", ["signal.SIG_DFL", "finish_one_and_die"])
+def test_a_restart_resets_the_answers_that_its_sigterm_cuts(
+    runner: Runner, control: Control, handler: str
+) -> None:
+    server = f"""
+import signal, socket, time
+def finish_one_and_die(*_):
+    clients[0].sendall(b"rest"), clients[0].close(), input()
+    signal.signal(signal.SIGTERM, signal.SIG_DFL), signal.raise_signal(signal.SIGTERM)
+signal.signal(signal.SIGTERM, {handler})
+listener, clients = socket.create_server(("127.0.0.1", 8000)), []
+while True:
+    clients.append(listener.accept()[0])
+    clients[-1].sendall(b"half")
+"""
+    port = free_port()
+    with (
+        runner.start(python(server), control.flag, f"--publish=127.0.0.1:{port}=8000") as run,
+        dial(port) as first,
+    ):
+        assert first.recv(100) == b"half" and run.stdin is not None
+        with dial(port) as second, ThreadPoolExecutor() as pool:
+            assert second.recv(100) == b"half"
+            restart = pool.submit(control.restart)
+            if handler == "finish_one_and_die":
+                assert first.makefile("rb").read() == b"rest"
+                run.stdin.write(b"\n")
+            with pytest.raises(ConnectionResetError):
+                second.recv(100)
+            restart.result()
+
+
+@pytest.mark.bug("B878")
+def test_a_deploy_that_is_rolled_back_before_it_listens_fails(runner: Runner, control: Control) -> None:
+    server = python("import socket; it = socket.create_server(('127.0.0.1', 8000)); print('good'); input()")
+    with runner.start(server, control.flag, f"--publish=127.0.0.1:{free_port()}=8000") as run:
+        assert read_line(run.stdout) == "good\n"
+        with control.start(IDLE, "restart") as deploy:
+            assert read_line(run.stdout) == "ready\n"
+            control.restart(server)
+            assert deploy.wait(PATIENCE) == 125 and "another restart" in read_line(deploy.stderr)

@@ -327,7 +327,7 @@ server.accept()[0].sendall(b"hello")
     flags = [*RECORDS, f"--publish=127.0.0.1:{port}=8080", *["--restart"] * restarts]
     idle_script = f"{CLIENT}print(r.incr('idle')); input(); print(r.incr('idle'))"
     with (
-        runner.start(python(script), *flags, wrapper=["prlimit", "--nofile=999:"]) as run,
+        runner.start_at_keyboard(python(script), *flags, wrapper=["prlimit", "--nofile=999:"]) as run,
         runner.start(python(idle_script), "--no-volume", *RECORDS) as idle,
     ):
         assert read_line(run.stdout) == "found None [] 999 False\n" and read_line(idle.stdout) == "1\n"
@@ -444,7 +444,7 @@ def test_a_signal_to_reload_spares_a_run_that_is_starting_afresh(labs: Labs) -> 
     ca.write_bytes(authority)
     lab.ca, owner = str(ca), lab.owner(runner.tenant)
     script = CLIENT + "print(r.get('n')); input(); print(r.incr('n')); input()"
-    with runner.start(python(script), *RECORDS, "--restart") as run:
+    with runner.start_at_keyboard(python(script), *RECORDS, "--restart") as run:
         assert read_line(run.stdout) == "None\n"
         # The new run stands still here, until this is written.
         ca.unlink()

@@ -127,8 +127,10 @@ def first_answer_of_postgres(port: int, source: str) -> bytes:
         return connection.recv(4096)
 
 
+@pytest.mark.bug("B1123")
 @pytest.mark.needs("pg_config")
-def test_postgresql(runner: Runner) -> None:
+def test_postgresql(runner: Runner, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("PGPASSWORD", "a password")
     port, told = free_port(), 0
     command, flags = recipe("PostgreSQL", port)
     server = {"PGHOST": "127.0.0.1", "PGPORT": str(port), "PGUSER": "postgres", "PGCONNECT_TIMEOUT": "60"}
@@ -155,7 +157,8 @@ psql -Atc 'SELECT coalesce(max(n), 0) FROM told HAVING {balanced}'"""
             eventually(lambda: client("pg_isready -q; echo ready"))
             if kills == 0:
                 client(create)
-                assert first_answer_of_postgres(port, "127.0.0.1").startswith(b"R\0\0\0\x08\0\0\0\0")
+                assert b"SCRAM-SHA-256" in first_answer_of_postgres(port, "127.0.0.1")
+                assert client("PGPASSWORD=wrong psql -Atc 'SELECT 1'") == ""
                 refusal = first_answer_of_postgres(port, "127.0.0.2")
                 assert b'no pg_hba.conf entry for host "127.0.0.2"' in refusal
             kept = int(client(check))

@@ -256,6 +256,12 @@ def test_an_input_that_was_never_readable_is_empty(runner: Runner) -> None:
 
 
 @pytest.mark.bug("B130")
+def test_a_folder_is_no_empty_input(runner: Runner) -> None:
+    status, _, errors = runner.finish(["cat"], wrapper=[*shell('exec "$@" </'), "sh"])
+    assert status == 125 and "Is a directory" in errors
+
+
+@pytest.mark.bug("B130")
 def test_an_input_that_the_program_has_closed_may_break(runner: Runner) -> None:
     with socket.create_server(("127.0.0.1", 0)) as listener:
         peer, ours = socket.create_connection(listener.getsockname()), listener.accept()[0]

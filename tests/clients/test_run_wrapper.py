@@ -108,12 +108,14 @@ class Terminal:
         self.master = master
         self.screen = ""
 
-    def type(self, keys: str, expected: str) -> None:
+    def type(self, keys: str, expected: str) -> str:
+        """Gives what was shown before."""
         os.write(self.master, keys.encode())
         while expected not in self.screen:
             assert select.select([self.master], [], [], PATIENCE)[0], self.screen
             self.screen += os.read(self.master, 4096).decode()
-        self.screen = self.screen.split(expected, 1)[1]
+        before, self.screen = self.screen.split(expected, 1)
+        return before
 
     def resize(self, rows: int, columns: int) -> None:
         fcntl.ioctl(self.master, termios.TIOCSWINSZ, struct.pack("4H", rows, columns, 0, 0))
@@ -140,6 +142,26 @@ def test_a_program_that_has_redirected_all_its_streams_still_has_its_terminal(ru
         terminal.type(shlex.join(runner.argv(shell(script))) + "\n", "19999\r\n20000\r\n")
         terminal.type("twice\n", "twicetwice")
         terminal.type("", "outer> ")
+
+
+@pytest.mark.bug("B1120")
+@pytest.mark.parametrize("redirection", [">log", ">log 2>&1", "2>/dev/null | cat >log"])
+def test_a_password_is_hidden_wherever_the_output_goes(
+    runner: Runner, tmp_path: Path, redirection: str
+) -> None:
+    run = shlex.join(runner.argv(python("import getpass; print(getpass.getpass().upper())")))
+    with login_shell(runner) as terminal:
+        terminal.type(f"cd {tmp_path}; before=$(stty -g); {run} {redirection}; cat log\n", "Password:")
+        assert "hunter" not in terminal.type("hunter\n", "HUNTER")
+        terminal.type('test $before = $(stty -g); echo "same $?"\n', "same 0")
+
+
+@pytest.mark.bug("B1121")
+@pytest.mark.parametrize("redirection", ["", "| cat"])
+def test_keys_that_are_typed_ahead_keep_their_meaning(runner: Runner, redirection: str) -> None:
+    run = shlex.join(runner.argv(python("import sys; print([sys.stdin.read()])")))
+    with login_shell(runner) as terminal:
+        terminal.type(f"{run} {redirection}\none\ntwo\x04\x04", r"['one\ntwo']")
 
 
 def test_a_shell_inside_has_a_terminal_and_job_control(runner: Runner) -> None:

@@ -3,14 +3,17 @@
 //! A sandbox can be built only by a process with one thread, so this executes `keelbox` again. It keeps its process id, its
 //! standard streams and its published ports, at which clients wait meanwhile.
 
+use crate::cli::Args;
+use crate::signals::{GROUP_SIGNALS, OTHER_SIGNALS};
 use crate::sys;
 use anyhow::{Context, Result};
 use keelbox_volume::holder::SessionId;
 use rustix::io::{FdFlags, fcntl_setfd};
-use rustix::process::{self, Resource, Rlimit};
+use rustix::process::{self, Resource, Rlimit, Signal};
 use std::ffi::OsString;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
 use std::{env, process::Command};
 
 /// The session that has ended, and the descriptors of its listeners. The command does not get it.
@@ -22,16 +25,26 @@ pub struct Inheritance {
     pub listeners: Vec<OwnedFd>,
 }
 
-/// What the command inherits, and this process changes for itself once the sandbox is built.
+/// What the command inherits, and what may change for this process once the sandbox is built.
 pub struct Settings {
     open_files: Rlimit,
     has_no_huge_pages: bool,
+    ignored_signals: Vec<Signal>,
+    /// A deploy may put another folder at this path.
+    folder: Option<PathBuf>,
 }
 
 impl Settings {
     pub fn read() -> Self {
         let has_no_huge_pages = rustix::thread::transparent_huge_pages_are_disabled().unwrap_or_default();
-        Self { open_files: process::getrlimit(Resource::Nofile), has_no_huge_pages }
+        let ignored_signals =
+            GROUP_SIGNALS.into_iter().chain(OTHER_SIGNALS).filter(|&it| sys::is_ignored(it)).collect();
+        Self {
+            open_files: process::getrlimit(Resource::Nofile),
+            has_no_huge_pages,
+            ignored_signals,
+            folder: env::current_dir().ok(),
+        }
     }
 }
 
@@ -46,8 +59,15 @@ impl Inheritance {
         Ok(Some(Self { session, listeners }))
     }
 
-    /// Returns only if it fails. Our arguments end with the command as it was `given`, and `latest` takes its place.
-    pub fn pass_on(self, settings: &Settings, given: &[OsString], latest: &[OsString]) -> Result<u8> {
+    /// Returns only if it fails. Our arguments end with the command as it was given, and `latest` takes its place.
+    pub fn pass_on(self, settings: &Settings, args: &Args, latest: &[OsString]) -> Result<u8> {
+        if let Some(folder) = settings.folder.as_ref().filter(|&it| env::current_dir().ok().as_ref() != Some(it))
+            && let Err(error) = env::set_current_dir(folder)
+            // Any other command starts in its volume.
+            && args.no_volume
+        {
+            return Err(error).context(format!("cannot start again in {}", folder.display()));
+        }
         let mut text = u128::from_be_bytes(self.session.0).to_string();
         for listener in &self.listeners {
             fcntl_setfd(listener, FdFlags::empty())?;
@@ -55,9 +75,10 @@ impl Inheritance {
         }
         process::setrlimit(Resource::Nofile, settings.open_files)?;
         let _ = rustix::thread::disable_transparent_huge_pages(settings.has_no_huge_pages);
-        let mut words = env::args_os().take(env::args_os().len() - given.len());
+        let mut words = env::args_os().take(env::args_os().len() - args.command.len());
         let mut again = Command::new("/proc/self/exe");
         again.arg0(words.next().unwrap_or_default()).args(words).args(latest).env(VARIABLE, text);
+        settings.ignored_signals.iter().copied().for_each(sys::ignore);
         crate::signals::hold_requests();
         Err(again.exec()).context("cannot start again")
     }

@@ -2,7 +2,7 @@
 
 use crate::cli::Args;
 use crate::control::ControlSocket;
-use crate::gate::{self, Desk, Gate, Ports};
+use crate::gate::{self, Delivery, Desk, Gate, Ports};
 use crate::restart::{Inheritance, Settings};
 use crate::sandbox::sync_calls::SyncCall;
 use crate::sandbox::{CannotRun, Ends, Event, Plan, Sandbox, Wiring, killed_by};
@@ -15,7 +15,6 @@ use keelbox_machine::Machine;
 use keelbox_resp::Port;
 use parking_lot::Mutex;
 use rustix::process::{self, Signal};
-use rustix::stdio::{stderr, stdout};
 use std::fmt::Display;
 use std::io;
 use std::sync::Arc;
@@ -140,7 +139,7 @@ pub fn run(args: &Args, prepared: Prepared) -> Result<u8> {
         );
         tokio::spawn(gate::hold_locks(gate.clone(), lock_calls));
         let (note_key, signals) = signals::listen(GROUP_SIGNALS.into_iter().chain(OTHER_SIGNALS))?;
-        let terminal = Terminal::take(plan.wiring.interactive, streams.windows()?)?;
+        let terminal = Terminal::take(&plan.wiring, streams.windows()?)?;
         let streams = gate::insulate(streams)?;
         sandbox.proceed()?;
         published.into_iter().try_for_each(|(listener, port)| ports.publish(listener, port))?;
@@ -160,8 +159,15 @@ pub fn run(args: &Args, prepared: Prepared) -> Result<u8> {
         }
         if let Some(listener) = control {
             let (ports, volume, command) = (ports.clone(), volume.clone(), command.clone());
-            Desk { ports, volume, requests: errands, offered: args.offered_ports(), command }
-                .open(listener)?;
+            Desk {
+                ports,
+                volume,
+                requests: errands,
+                offered: args.offered_ports(),
+                command,
+                restarts: 0.into(),
+            }
+            .open(listener)?;
         }
         let fed = spawn_blocking(move || gate::feed_input(streams.input, note_key));
         let fed = async { fed.await? };
@@ -172,13 +178,18 @@ pub fn run(args: &Args, prepared: Prepared) -> Result<u8> {
             }
         });
         let progress = Arc::new(Notify::new());
-        let outputs = [Some((streams.output, stdout())), streams.errors.map(|errors| (errors, stderr()))];
-        let outputs = outputs.into_iter().flatten().map(|(commands, ours)| {
-            let (gate, progress) = (gate.clone(), progress.clone());
-            spawn_blocking(move || gate::pass_output(&Handle::current(), &gate, commands, ours, &progress))
+        let outputs = streams.outputs.into_iter().zip(plan.wiring.destinations()).map(|(commands, ours)| {
+            let (gate, progress, may_start_afresh) = (gate.clone(), progress.clone(), args.restart);
+            spawn_blocking(move || {
+                let delivery = gate::pass_output(&Handle::current(), &gate, commands, ours, &progress)?;
+                if !may_start_afresh {
+                    gate::close_output(ours)?;
+                }
+                Ok(delivery)
+            })
         });
         let outputs = futures::future::join_all(outputs);
-        let written = async { outputs.await.into_iter().try_for_each(|passed| passed?) };
+        let written = async { outputs.await.into_iter().map(|passed| passed?).collect() };
         let supervisor = Supervisor { sandbox, volume, terminal, ports, progress };
         crate::notices::during(&supervisor.volume, &wants_stop, supervisor.supervise(signals, fed, written))
             .await
@@ -187,8 +198,13 @@ pub fn run(args: &Args, prepared: Prepared) -> Result<u8> {
     runtime.shutdown_background();
     match (status, legacy.filter(|_| !is_stopping.into_inner())) {
         (Err(error), Some(legacy)) if error.downcast_ref().is_some_and(Lost::is_of_answers) => {
+            if !gate::rewind_input() {
+                return Err(
+                    error.context("cannot start the command again, since its input cannot be read twice")
+                );
+            }
             crate::say(&format!("{error}; starting the command again"));
-            legacy.pass_on(&settings, &args.command, &command.lock())
+            legacy.pass_on(&settings, args, &command.lock())
         }
         (status, _) => status,
     }
@@ -217,7 +233,7 @@ impl Supervisor {
         &self,
         mut signals: impl Stream<Item = Arrival> + Unpin,
         fed: impl Future<Output = Result<()>>,
-        written: impl Future<Output = Result<()>>,
+        written: impl Future<Output = Result<Vec<Delivery>>>,
     ) -> Result<u8> {
         let sandbox = self.sandbox.clone();
         let mut ended = spawn_blocking(move || sandbox.wait());
@@ -245,7 +261,7 @@ impl Supervisor {
         };
         let silent = async { while !self.volume.is_silent_for(STOP_PATIENCE).await {} };
         tokio::select! {
-            finished = self.finish(written, is_stopping) => finished?,
+            finished = self.finish(written, is_stopping) => gate::check_delivery(status, &finished?)?,
             () = silent, if is_stopping => return Err(stopped().into()),
             () = given_up => return Err(stopped().into()),
         }
@@ -255,7 +271,11 @@ impl Supervisor {
     }
 
     /// Waits for the last changes and output of a command that has ended.
-    async fn finish(&self, written: impl Future<Output = Result<()>>, is_stopping: bool) -> Result<()> {
+    async fn finish(
+        &self,
+        written: impl Future<Output = Result<Vec<Delivery>>>,
+        is_stopping: bool,
+    ) -> Result<Vec<Delivery>> {
         // Every process has gone, and whatever they had mapped has been collected.
         self.volume.barrier().await?;
         // Linux wakes a writer only once much of its buffer is free, so a slow reader shows only in what is left there.
@@ -277,7 +297,7 @@ impl Supervisor {
         let (drained, written) = tokio::join!(self.ports.drain(), written);
         // The command need not have waited for the replies to its last commands.
         self.volume.cover().await?;
-        written.and(drained)
+        written.and_then(|outputs| drained.map(|()| outputs))
     }
 
     /// Follows the command to its end, and gives what the sandbox had to say of it.

@@ -98,6 +98,20 @@ pub fn mask_signals(signals: &[rustix::process::Signal], are_blocked: bool) {
     }
 }
 
+pub fn is_ignored(signal: rustix::process::Signal) -> bool {
+    // SAFETY: it only writes one `sigaction`, which holds only numbers.
+    unsafe {
+        let mut action: libc::sigaction = std::mem::zeroed();
+        libc::sigaction(signal.as_raw(), std::ptr::null(), &mut action);
+        action.sa_sigaction == libc::SIG_IGN
+    }
+}
+
+pub fn ignore(signal: rustix::process::Signal) {
+    // SAFETY: it installs no handler.
+    unsafe { libc::signal(signal.as_raw(), libc::SIG_IGN) };
+}
+
 /// Applies a seccomp filter, and gives the descriptor that it notifies. Once a call has been received from that, only a
 /// fatal signal ends its wait.
 pub fn listen_to_calls(filter: &[seccompiler::sock_filter]) -> io::Result<OwnedFd> {

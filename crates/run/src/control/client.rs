@@ -8,7 +8,6 @@ use crate::{FAILED, LOST, gate, say_as};
 use anyhow::{Context, Result, bail, ensure};
 use futures::{Stream, StreamExt, future::try_join_all};
 use rustix::process::Signal;
-use rustix::stdio::{stderr, stdout};
 use std::ffi::OsString;
 use std::os::fd::OwnedFd;
 use std::path::{Path, PathBuf};
@@ -70,7 +69,8 @@ impl ExecArgs {
 
     async fn follow(self) -> Result<Outcome> {
         let wiring = Wiring::like_ours();
-        let terminal_type = std::env::var_os("TERM").filter(|_| wiring.terminals.contains(&true));
+        let terminal_type =
+            std::env::var_os("TERM").filter(|_| wiring.outputs().any(|is_terminal| is_terminal));
         let run = ask(&self.control, &Errand::Job { command: self.command, wiring, terminal_type })?;
         let mut ends = Vec::new();
         while ends.len() < 1 + wiring.outputs().map(|is_terminal| 1 + usize::from(is_terminal)).sum::<usize>()
@@ -88,7 +88,7 @@ impl ExecArgs {
         let (outputs, windows): (Vec<OwnedFd>, Vec<_>) =
             wiring.outputs().map(|is_terminal| (next(), is_terminal.then(&mut next))).unzip();
         let (note_key, mut signals) = signals::listen(SIGNALS.into_iter().chain(OTHER_SIGNALS))?;
-        let terminal = Terminal::take(wiring.interactive, windows)?;
+        let terminal = Terminal::take(&wiring, windows)?;
         run.send(&Request::Start, None).context("the run has ended")?;
 
         let fed = spawn_blocking(move || gate::feed_input(input, note_key));
@@ -98,7 +98,7 @@ impl ExecArgs {
             let _ = run.send(if fed.is_ok() { &Request::EndInput } else { &kill }, None);
             fed
         };
-        let copies = outputs.into_iter().zip([stdout(), stderr()]);
+        let copies = outputs.into_iter().zip(wiring.destinations());
         let written = try_join_all(copies.map(|(gated, ours)| {
             let copy = spawn_blocking(move || gate::copy_output(gated, ours));
             async { copy.await? }
@@ -114,7 +114,10 @@ impl ExecArgs {
             sleep(STOP_PATIENCE).await;
         };
         tokio::select! {
-            written = written => written.map(|_| outcome),
+            written = written => match (outcome, written?) {
+                ((status, None), outputs) => gate::check_delivery(status, &outputs).map(|()| (status, None)),
+                (failure, _) => Ok(failure),
+            },
             () = given_up => Ok((LOST, Some("stopped before all of the command's output was written".into()))),
         }
     }

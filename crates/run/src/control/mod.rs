@@ -12,7 +12,7 @@ pub use socket::ControlSocket;
 use serde::{Deserialize, Serialize};
 
 /// The first message. A run may outlive the release that started it, so any change to the others raises this.
-pub const VERSION: u8 = 2;
+pub const VERSION: u8 = 3;
 
 /// The client sends an [`Errand`](crate::sandbox::Errand), and for a job these.
 #[derive(Serialize, Deserialize)]

@@ -4,8 +4,11 @@ use super::Ports;
 use super::hold::Output;
 use super::ports::STARTUP_PATIENCE;
 use super::source::Source;
+use super::sweeps::Stop;
 use crate::control::{Reply, Request, VERSION};
-use crate::sandbox::{CannotRun, Channel, Errand, Event, Order, Streams, Watched, Wiring, killed_by};
+use crate::sandbox::{
+    CannotRun, Channel, Connections, Errand, Event, Order, Sandbox, Streams, Watched, Wiring, killed_by,
+};
 use crate::signals::STOP_PATIENCE;
 use crate::volume::{Lost, Volume};
 use crate::{FAILED, LOST, sys};
@@ -20,9 +23,13 @@ use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{
+    AtomicUsize,
+    Ordering::{Relaxed, SeqCst},
+};
 use std::time::Duration;
 use tokio::io::Interest;
+use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
@@ -30,6 +37,8 @@ use tokio_util::sync::CancellationToken;
 const PLACES_PER_ERRAND: usize = 4;
 /// A command with no port cannot show that it has started, so it must last this long.
 const PROBATION: Duration = Duration::from_secs(1);
+/// A job whose input was cut has this long to act on its SIGHUP, and is then looked at this often.
+const STARVING_PERIOD: Duration = Duration::from_secs(5);
 const LOOK_PERIOD: Duration = Duration::from_millis(25);
 
 /// What every errand needs.
@@ -42,6 +51,8 @@ pub struct Desk {
     pub offered: Vec<u16>,
     /// What the command was last started as.
     pub command: Arc<Mutex<Vec<OsString>>>,
+    /// How many have come as far as stopping the command.
+    pub restarts: AtomicUsize,
 }
 
 impl Desk {
@@ -126,17 +137,18 @@ impl Desk {
             }
         }
         let mut ends = ends.into_iter();
-        let Streams { input, output, errors } =
+        let Streams { input, outputs: ungated } =
             Streams::receive(wiring, || ends.next().context("it has no end"))?;
         let hand_over = |end: OwnedFd| client.send(&Reply::Descriptor, Some(end.as_fd()));
-        let input_ended = CancellationToken::new();
+        let (input_ended, is_deserted) = (CancellationToken::new(), CancellationToken::new());
         if !wiring.interactive {
-            let kept = keep_open(input.try_clone()?)?;
+            let kept =
+                keep_open(input.try_clone()?, self.ports.command.sandbox.clone(), is_deserted.clone())?;
             tokio::spawn(input_ended.clone().run_until_cancelled_owned(kept));
         }
         hand_over(input)?;
         let mut outputs = Vec::new();
-        for output in [Some(output), errors].into_iter().flatten() {
+        for output in ungated {
             let (ours, theirs) = UnixStream::pair()?;
             hand_over(theirs.into())?;
             isatty(&output).then(|| hand_over(output.try_clone()?)).transpose()?;
@@ -169,7 +181,10 @@ impl Desk {
         };
         tokio::select! {
             done = done => done,
-            stopped = self.forward(client, job, &has_ended, &input_ended) => Err(stopped.into()),
+            stopped = self.forward(client, job, &has_ended, &input_ended) => {
+                is_deserted.cancel();
+                Err(stopped.into())
+            }
             failure = stalled => failure,
         }
     }
@@ -228,28 +243,46 @@ impl Desk {
         }
     }
 
+    /// Notes which connections are cut on the way. `whole` has them as they were while the old command last ran.
+    async fn replace_command(&self, errand: &Errand, stop: Stop<'_>, whole: Connections) -> Result<()> {
+        let command = &self.ports.command;
+        let (mut stop, mut whole, mut listed) = (Some(stop), Some(whole), None);
+        let inside = self.send(errand)?;
+        loop {
+            match inside.receive().await?.map(|it| it.0) {
+                Some(Event::Stopping) => listed = command.connections().await.ok(),
+                Some(Event::StillRuns) => {
+                    whole = listed.take();
+                    stop.iter().for_each(Stop::note_life);
+                }
+                Some(Event::Stopped) => stop = None,
+                Some(Event::Sweeping { has_died }) => {
+                    command.sweeps.begin(if has_died {
+                        whole.take()
+                    } else {
+                        command.connections().await.ok()
+                    });
+                }
+                Some(Event::Swept) => command.sweeps.end(command.connections().await.ok()),
+                Some(Event::Ready) => return Ok(()),
+                other => return Err(failure(other)),
+            }
+            inside.send(&Order::Proceed, None)?;
+        }
+    }
+
     /// It goes on if its client leaves.
     async fn restart(&self, errand: &Errand, replacement: &[OsString]) -> Result<()> {
         let command = &self.ports.command;
         let closed = command.door.close().await;
-        let before = command.connections().await?;
+        let (stop, before) = (command.sweeps.stop(), command.connections().await?);
         let mut awaited =
             Vec::from_iter(self.offered.iter().copied().filter(|&port| before.listens_on(port)));
         if awaited.is_empty() {
             awaited = self.offered.clone();
         }
-        let inside = self.send(errand)?;
-        loop {
-            match inside.receive().await?.map(|it| it.0) {
-                Some(Event::Sweeping) => {
-                    command.sweeps.begin(async { command.connections().await.ok() }).await
-                }
-                Some(Event::Swept) => command.sweeps.end(command.connections().await.ok()),
-                Some(Event::Ready) => break,
-                other => return Err(failure(other)),
-            }
-            inside.send(&Order::Proceed, None)?;
-        }
+        let number = self.restarts.fetch_add(1, SeqCst) + 1;
+        self.replace_command(errand, stop, before).await?;
         if !replacement.is_empty() {
             *self.command.lock() = replacement.to_vec();
         }
@@ -258,6 +291,10 @@ impl Desk {
         loop {
             let now = command.connections().await?;
             ensure!(!command.ending.is_cancelled(), "the new command has ended, and the run with it");
+            ensure!(
+                self.restarts.load(SeqCst) == number,
+                "another restart has stopped the new command before it was ready"
+            );
             if self.offered.is_empty() && began.elapsed() < PROBATION {
                 sleep(LOOK_PERIOD).await;
                 continue;
@@ -277,10 +314,27 @@ impl Desk {
 #[error("stopped before the command's last changes or output were confirmed")]
 struct Stopped;
 
-/// Keeps a pipe's readers from seeing its end, for as long as it has any.
-fn keep_open(pipe: OwnedFd) -> io::Result<impl Future<Output = ()>> {
-    let pipe = sys::watch(pipe)?;
-    Ok(async move { drop(pipe.ready(Interest::ERROR).await) })
+/// Keeps a pipe's readers from seeing its end, for as long as it has any. Once it `is_deserted`, one that waits for more is killed.
+fn keep_open(
+    pipe: OwnedFd,
+    sandbox: Arc<Sandbox>,
+    is_deserted: CancellationToken,
+) -> io::Result<impl Future<Output = ()>> {
+    let (inode, pipe) = (rustix::fs::fstat(&pipe)?.st_ino, sys::watch(pipe)?);
+    let kill_readers = async move {
+        is_deserted.cancelled().await;
+        loop {
+            sleep(STARVING_PERIOD).await;
+            let sandbox = sandbox.clone();
+            let _ = spawn_blocking(move || sandbox.kill_readers(inode)).await;
+        }
+    };
+    Ok(async move {
+        tokio::select! {
+            _ = pipe.ready(Interest::ERROR) => {}
+            () = kill_readers => {}
+        }
+    })
 }
 
 fn source(stream: OwnedFd) -> io::Result<Arc<Source>> {

@@ -135,7 +135,7 @@ impl Relay {
             sent_bytes.fetch_add(bytes.len() as u64, Relaxed);
             to_peer.write_all(&bytes).await?;
         }
-        if !self.was_closed_by_command() {
+        if !self.was_closed_by_command().await {
             bail!("the process that had the connection was killed");
         }
         to_peer.shutdown().await?;

@@ -7,6 +7,7 @@
 mod door;
 mod errands;
 mod hold;
+mod input;
 mod inward;
 mod locks;
 mod lookups;
@@ -21,7 +22,8 @@ mod sweeps;
 
 pub use errands::Desk;
 pub use hold::Gate;
+pub use input::{feed_input, pass_typed_lines, rewind_input};
 pub use locks::hold_locks;
 pub use pipes::insulate;
 pub use ports::{BACKLOG, Ports};
-pub use stdio::{copy_output, feed_input, pass_output, unread_output};
+pub use stdio::{Delivery, check_delivery, close_output, copy_output, pass_output, unread_output};

@@ -15,9 +15,9 @@ use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 
-pub fn insulate(Streams { input, output, errors }: Streams) -> io::Result<Streams> {
+pub fn insulate(Streams { input, outputs }: Streams) -> io::Result<Streams> {
     let input = stand_in(input, |[pipe, socket]| pump(&socket, &pipe))?;
-    Ok(Streams { input, output: insulate_output(output)?, errors: errors.map(insulate_output).transpose()? })
+    Ok(Streams { input, outputs: outputs.into_iter().map(insulate_output).collect::<io::Result<_>>()? })
 }
 
 pub fn insulate_output(output: OwnedFd) -> io::Result<OwnedFd> {

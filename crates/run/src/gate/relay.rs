@@ -138,7 +138,7 @@ impl Relay {
                 Output::Closed => break,
             }
         }
-        if !self.was_closed_by_command() {
+        if !self.was_closed_by_command().await {
             self.patiently(outer, taken(outer, 0)).await?;
             bail!("the process that had the connection was killed");
         }
@@ -181,7 +181,8 @@ impl Relay {
     }
 
     /// Whether the close that we have read is the command's own, and not the kernel's for a process that we killed.
-    pub fn was_closed_by_command(&self) -> bool {
+    pub async fn was_closed_by_command(&self) -> bool {
+        self.command.sweeps.settled().await;
         match self.command.last_connections.get() {
             _ if self.flow.is_some_and(|flow| self.exposure.has_cut(flow)) => false,
             Some(last) => self.flow.is_none_or(|flow| last.is_closed(flow).unwrap_or(!self.is_late)),

@@ -1,15 +1,23 @@
-//! Which connections a restart has cut, by killing what the old command left. The kernel closes those in order, and
+//! Which connections a restart has cut, by killing the old command or what it left. The kernel closes those in order, and
 //! their peers must get a reset.
 
 use crate::sandbox::{Connections, Flow};
 use parking_lot::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
+use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
-/// It holds the sweep that is under way, or else the next.
 #[derive(Default)]
-pub struct Sweeps(Mutex<Arc<Sweep>>);
+pub struct Sweeps {
+    /// The sweep that is under way, or else the next.
+    current: Mutex<Arc<Sweep>>,
+    /// While the command is being stopped, how often it has been seen to run on.
+    signs_of_life: watch::Sender<Option<u64>>,
+}
+
+/// While this lives, the command may die of our SIGTERM at any moment.
+pub struct Stop<'a>(&'a Sweeps);
 
 #[derive(Default)]
 struct Sweep {
@@ -43,22 +51,48 @@ pub struct Exposure {
 
 impl Sweeps {
     pub fn now(&self) -> Moment {
-        Moment(self.0.lock().clone())
+        Moment(self.current.lock().clone())
     }
 
-    /// Call it before the kill.
-    pub async fn begin(&self, list: impl Future<Output = Option<Connections>>) {
-        let sweep = self.0.lock().clone();
-        sweep.has_begun.store(true, SeqCst);
-        let _ = sweep.before.set(list.await);
+    /// Call it before the SIGTERM, and keep it until any sweep has ended.
+    pub fn stop(&self) -> Stop<'_> {
+        self.current.lock().has_begun.store(true, SeqCst);
+        self.signs_of_life.send_replace(Some(0));
+        Stop(self)
+    }
+
+    /// Waits until it is known whether a close that has been read came of the command's death.
+    pub async fn settled(&self) {
+        let mut signs = self.signs_of_life.subscribe();
+        let Some(seen) = *signs.borrow() else { return };
+        // The next may have been on its way already.
+        let _ = signs.wait_for(|count| count.is_none_or(|count| count >= seen + 2)).await;
+    }
+
+    /// `before` was listed before any process was killed.
+    pub fn begin(&self, before: Option<Connections>) {
+        let _ = self.current.lock().before.set(before);
     }
 
     /// `left` is listed once the killed have all gone.
     pub fn end(&self, left: Option<Connections>) {
         let next = Arc::<Sweep>::default();
-        let mut current = self.0.lock();
+        let mut current = self.current.lock();
         let _ = current.after.set((left, next.clone()));
         std::mem::replace(&mut *current, next).has_ended.cancel();
+    }
+}
+
+impl Stop<'_> {
+    pub fn note_life(&self) {
+        self.0.signs_of_life.send_modify(|count| *count = count.map(|count| count + 1));
+    }
+}
+
+impl Drop for Stop<'_> {
+    fn drop(&mut self) {
+        self.0.current.lock().has_begun.store(false, SeqCst);
+        self.0.signs_of_life.send_replace(None);
     }
 }
 

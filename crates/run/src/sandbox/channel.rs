@@ -47,10 +47,19 @@ pub enum Event {
         /// Some process that descends from it still runs.
         has_left_any: bool,
     },
-    /// What an old command has left is killed at the next [`Order::Proceed`].
-    Sweeping,
-    /// It has all gone, and the new command starts at the next.
+    /// An old command has had SIGTERM. It is looked at after the next [`Order::Proceed`].
+    Stopping,
+    /// It had not begun to end by then.
+    StillRuns,
+    /// What it has left is killed at the next.
+    Sweeping {
+        /// SIGTERM has killed the command itself.
+        has_died: bool,
+    },
+    /// That has all gone.
     Swept,
+    /// With or without a sweep, nothing is left. The new command starts at the next.
+    Stopped,
     /// Text for the user.
     Complaint(String),
 }

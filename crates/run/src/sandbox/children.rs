@@ -7,10 +7,9 @@ use super::shepherd::Shepherd;
 use anyhow::{Result, ensure};
 use parking_lot::{Condvar, Mutex, RwLock, RwLockReadGuard};
 use rustix::io::retry_on_intr;
-use rustix::process::{self, Pid, PidfdFlags, Signal, WaitId, WaitIdOptions, WaitOptions, WaitStatus};
+use rustix::process::{self, Pid, Signal, WaitId, WaitIdOptions, WaitOptions, WaitStatus};
 use std::collections::HashSet;
 use std::io;
-use std::os::fd::OwnedFd;
 use std::process::Command;
 
 pub(super) const ENDING: &str = "the run is ending";
@@ -39,6 +38,8 @@ struct Births {
 struct Lead {
     /// `None` once it has been reaped.
     pid: Option<Pid>,
+    /// That of the last one to be reaped.
+    status: u8,
     is_restarting: bool,
     /// The run has been asked to stop, so the command gets no successor.
     is_stopping: bool,
@@ -54,13 +55,12 @@ pub(super) struct Job<'a> {
 /// While this lives, the command's end is not the run's.
 pub(super) struct Succession<'a> {
     children: &'a Children,
-    /// Readable once the old command has ended.
-    pub old: OwnedFd,
+    pub old: Pid,
 }
 
 impl Children {
     pub fn new(command: Pid) -> Self {
-        let lead = Lead { pid: Some(command), is_restarting: false, is_stopping: false };
+        let lead = Lead { pid: Some(command), status: 0, is_restarting: false, is_stopping: false };
         Self {
             births: Mutex::default(),
             lead: lead.into(),
@@ -96,10 +96,9 @@ impl Children {
         let (_births, mut lead) = (self.births.lock(), self.lead.lock());
         let Some(pid) = lead.pid.filter(|_| !lead.is_stopping) else { anyhow::bail!(ENDING) };
         ensure!(!lead.is_restarting, "another restart is under way");
-        let old = process::pidfd_open(pid, PidfdFlags::empty())?;
         lead.is_restarting = true;
         send(pid, Signal::TERM, false);
-        Ok(Succession { children: self, old })
+        Ok(Succession { children: self, old: pid })
     }
 
     /// Reaps until the command has ended with no successor, and gives its status.
@@ -119,7 +118,7 @@ impl Children {
             if lead.pid != Some(pid) {
                 continue;
             } else if let Some(status) = as_a_shell_gives(status) {
-                lead.pid = None;
+                (lead.pid, lead.status) = (None, status);
                 self.has_restarted.wait_while(&mut lead, |lead| lead.is_restarting);
                 if lead.pid.is_none() {
                     return Ok(status);
@@ -152,6 +151,11 @@ impl Drop for Job<'_> {
 }
 
 impl Succession<'_> {
+    pub fn old_status(&self) -> Option<u8> {
+        let lead = self.children.lead.lock();
+        lead.pid.is_none().then_some(lead.status)
+    }
+
     pub fn is_called_off(&self) -> bool {
         self.children.lead.lock().is_stopping
     }

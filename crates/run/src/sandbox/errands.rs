@@ -4,7 +4,7 @@
 //! table of descriptors of their own, since a fork would otherwise copy, and then flush, the files that the syncer holds.
 
 use super::channel::{CannotRun, Channel, Event, Order};
-use super::children::{self, Children};
+use super::children::{self, Children, Succession, killed_by};
 use super::launch::Launch;
 use super::leftovers;
 use super::shepherd::Shepherd;
@@ -12,7 +12,7 @@ use super::streams::{self, Inner, Wiring};
 use crate::sys;
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::retry_on_intr;
 use rustix::process::{self, Resource, Rlimit, Signal};
 use serde::{Deserialize, Serialize};
@@ -21,10 +21,13 @@ use std::fs::File;
 use std::os::fd::AsFd;
 use std::process::Command;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 use std::{io, thread};
 
 /// A command that is to be restarted is killed if it has not ended this long after SIGTERM.
-const GRACE: Timespec = Timespec { tv_sec: 30, tv_nsec: 0 };
+const GRACE: Duration = Duration::from_secs(30);
+/// If SIGTERM kills it, the connections that it closed since the last look are reset too.
+const LOOK_PERIOD: Duration = Duration::from_millis(5);
 
 /// Each comes with a channel of its own, and may end with [`Event::CannotRun`] or [`Event::Complaint`].
 #[derive(Serialize, Deserialize)]
@@ -125,15 +128,14 @@ impl Runner {
         let Errands { launch, children, command, wiring } = &self.errands;
         let mut command = command.lock();
         let succession = children.begin_restart()?;
-        retry_on_intr(|| poll(&mut [PollFd::new(&succession.old, PollFlags::IN)], Some(&GRACE)))?;
-        if leftovers::are_there(children)? {
-            // The gate must learn which connections the kill will close.
-            channel.send(&Event::Sweeping, None)?;
-            await_order(channel)?;
+        let has_died = await_end(channel, &succession)? == Some(killed_by(Signal::TERM.as_raw()));
+        if has_died || leftovers::are_there(children)? {
+            // The gate must learn which connections the kill closes.
+            tell(channel, &Event::Sweeping { has_died })?;
             leftovers::kill(children)?;
-            channel.send(&Event::Swept, None)?;
-            await_order(channel)?;
+            tell(channel, &Event::Swept)?;
         }
+        tell(channel, &Event::Stopped)?;
         let start = |words: &[OsString]| {
             let mut next = self.command(words);
             sys::undo_our_settings(&mut next, self.open_files);
@@ -151,6 +153,25 @@ impl Runner {
         let sequel = if start(&command).is_ok() { "; the old command has been started again" } else { "" };
         Ok(Event::CannotRun(CannotRun::new(failure.status, format!("{failure}{sequel}"))))
     }
+}
+
+/// Gives the old command's status, unless it outlasts its time. The gate learns meanwhile which closes are its own.
+#[allow(clippy::disallowed_methods, reason = "the simulator runs no sandbox")]
+fn await_end(channel: &Channel, succession: &Succession) -> Result<Option<u8>> {
+    let began = Instant::now();
+    while succession.old_status().is_none() && began.elapsed() < GRACE {
+        tell(channel, &Event::Stopping)?;
+        if leftovers::has_its_files(succession.old) {
+            tell(channel, &Event::StillRuns)?;
+        }
+        thread::sleep(LOOK_PERIOD);
+    }
+    Ok(succession.old_status())
+}
+
+fn tell(channel: &Channel, event: &Event) -> Result<()> {
+    channel.send(event, None)?;
+    await_order(channel)
 }
 
 fn await_order(channel: &Channel) -> Result<()> {

@@ -1,6 +1,7 @@
 //! What an old command has left running. It must go before the next one starts, as it would at the run's end.
 
 use super::children::{self, Children};
+use super::processes::numbers_in;
 use rustix::process::{Pid, Signal};
 use std::collections::HashSet;
 use std::time::Duration;
@@ -10,11 +11,19 @@ const LOOK_PERIOD: Duration = Duration::from_millis(2);
 
 struct Process {
     parent: i32,
+    is_exiting: bool,
     has_ended: bool,
 }
 
 pub(super) fn are_there(children: &Children) -> io::Result<bool> {
     children.with_jobs(find).map(|found| !found.is_empty())
+}
+
+/// Linux closes a process's files only once all its threads are exiting.
+pub(super) fn has_its_files(pid: Pid) -> bool {
+    numbers_in(&format!("/proc/{}/task", pid.as_raw_pid()))
+        .filter_map(|thread| describe(thread as i32))
+        .any(|it| !it.is_exiting)
 }
 
 /// Returns once they have all closed their files.
@@ -56,5 +65,6 @@ fn describe(pid: i32) -> Option<Process> {
     let [state, parent] = *fields.first_chunk()?;
     let threads = *fields.get(17)?;
     let has_ended = threads == "0" || (threads == "1" && ["Z", "X"].contains(&state));
-    Some(Process { parent: parent.parse().ok()?, has_ended })
+    let is_exiting = fields[6].parse::<u32>().ok()? & libc::PF_EXITING as u32 != 0;
+    Some(Process { parent: parent.parse().ok()?, is_exiting, has_ended })
 }

@@ -5,11 +5,12 @@
 //! cannot be opened to write, so `fcntl` gives only locks to read.
 
 use super::caller::Caller;
+use super::processes;
 use crate::sys::{self, Answer};
 use rustix::fs::{FileType, StatVfsMountFlags, fstatvfs};
 use std::os::fd::{AsFd, AsRawFd, OwnedFd, RawFd};
 use std::sync::Arc;
-use std::{fs, thread};
+use std::thread;
 use tokio::sync::mpsc;
 
 /// At most one for each thread inside, which waits meanwhile.
@@ -82,31 +83,12 @@ impl LockedFile {
         if self.is_at(self.seen) {
             return true;
         }
-        let mut processes = vec![self.init];
-        while let Some(process) = processes.pop() {
-            let mut descriptors = numbers_in(&format!("/proc/{process}/fd")).map(|it| (process, it as RawFd));
-            if let Some(found) = descriptors.find(|&place| self.is_at(place)) {
-                self.seen = found;
-                return true;
-            }
-            for thread in numbers_in(&format!("/proc/{process}/task")) {
-                let children = fs::read_to_string(format!("/proc/{process}/task/{thread}/children"));
-                processes
-                    .extend(children.unwrap_or_default().split(' ').filter_map(|it| it.parse::<u32>().ok()));
-            }
-        }
-        false
+        let mut descriptors = processes::below(self.init)
+            .flat_map(|process| processes::descriptors(process).map(move |it| (process, it)));
+        descriptors.find(|&place| self.is_at(place)).map(|found| self.seen = found).is_some()
     }
 
     fn is_at(&self, (thread, descriptor): (u32, RawFd)) -> bool {
         sys::is_same_open_file(self.copy.as_fd(), thread, descriptor)
     }
-}
-
-/// There are none if the process has ended.
-fn numbers_in(folder: &str) -> impl Iterator<Item = u32> + use<> {
-    fs::read_dir(folder)
-        .into_iter()
-        .flatten()
-        .filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok())
 }

@@ -26,11 +26,13 @@ mod network;
 mod outlets;
 mod privileges;
 pub mod probe;
+mod processes;
 mod rehearsal;
 mod root;
 mod routes;
 mod scratch;
 mod shepherd;
+mod starved;
 mod streams;
 pub mod sync_calls;
 pub mod syncer;
@@ -221,6 +223,11 @@ impl Sandbox {
     pub fn signal(&self, signal: Signal, group: bool) {
         // It fails only if the command has ended.
         let _ = self.orders.lock().send(&Order::Signal { number: signal.as_raw(), group }, None);
+    }
+
+    /// Kills any job that waits to read the pipe with this inode. It blocks for some milliseconds.
+    pub fn kill_readers(&self, pipe: u64) {
+        starved::kill_readers(self.pid, pipe);
     }
 
     /// A fresh, non-blocking TCP socket in the sandbox's network, whose connection will seem to come from `client`.

@@ -9,13 +9,19 @@ use rustix::pty::{self, OpenptFlags};
 use rustix::stdio::{self, stderr, stdin, stdout};
 use rustix::termios::{self, isatty};
 use serde::{Deserialize, Serialize};
+use std::fs::File;
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::process::CommandExt;
 use std::process::Command;
+use std::sync::LazyLock;
 
 /// A larger pipe means fewer switches between the command and the gate.
 const PIPE_BYTES: usize = 1 << 20;
+
+/// Where prompts and echoes go if neither our output nor our errors go to a terminal.
+static OUR_TERMINAL: LazyLock<Option<File>> =
+    LazyLock::new(|| File::options().write(true).open("/dev/tty").ok());
 
 /// Which of our own streams are the same, and which are terminals.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -36,33 +42,39 @@ impl Wiring {
         };
         let in_foreground = termios::tcgetpgrp(stdin()) == Ok(rustix::process::getpgrp());
         let terminals = [stdout(), stderr()].map(isatty);
-        Self { interactive: in_foreground && terminals[0], merged: same(stdout(), stderr()), terminals }
+        Self { interactive: in_foreground, merged: same(stdout(), stderr()), terminals }
     }
 
-    /// For each of the command's separate outputs, whether it is a terminal.
+    /// For each of the command's separate outputs, whether it is a terminal. A person types at the first that is.
     pub fn outputs(&self) -> impl Iterator<Item = bool> + use<> {
-        self.terminals.into_iter().take(if self.merged { 1 } else { 2 })
+        let prompts = self.interactive && !self.terminals.contains(&true);
+        self.terminals.into_iter().take(if self.merged { 1 } else { 2 }).chain(prompts.then_some(true))
+    }
+
+    /// Where each of those goes.
+    pub fn destinations(&self) -> Vec<BorrowedFd<'static>> {
+        let standard = [stdout()].into_iter().chain((!self.merged).then(stderr));
+        let prompts = std::iter::once_with(|| OUR_TERMINAL.as_ref().map_or(stdin(), File::as_fd));
+        standard.chain(prompts).take(self.outputs().count()).collect()
     }
 }
 
 /// The outer ends.
 pub struct Streams {
     pub input: OwnedFd,
-    pub output: OwnedFd,
-    /// `None` if they are merged with the output.
-    pub errors: Option<OwnedFd>,
+    /// In the order of [`Wiring::outputs`].
+    pub outputs: Vec<OwnedFd>,
 }
 
 impl Streams {
     /// Takes what [`create`] gave, in its order.
     pub fn receive(wiring: &Wiring, mut next: impl FnMut() -> Result<OwnedFd>) -> Result<Self> {
-        Ok(Self { input: next()?, output: next()?, errors: (!wiring.merged).then(next).transpose()? })
+        Ok(Self { input: next()?, outputs: wiring.outputs().map(|_| next()).collect::<Result<_>>()? })
     }
 
     /// The terminal behind each output, if it has one.
     pub fn windows(&self) -> io::Result<Vec<Option<OwnedFd>>> {
-        let outputs = [Some(&self.output), self.errors.as_ref()].into_iter().flatten();
-        outputs.map(|output| isatty(output).then(|| output.try_clone()).transpose()).collect()
+        self.outputs.iter().map(|output| isatty(output).then(|| output.try_clone()).transpose()).collect()
     }
 }
 
@@ -83,22 +95,14 @@ impl Inner {
 
 /// Also gives the outer ends. Whoever has the real terminal sets the modes and size of one that stands for it.
 pub(super) fn create(wiring: &Wiring) -> Result<(Inner, Vec<OwnedFd>)> {
-    let output = new_output(wiring.terminals[0])?;
-    let input = if wiring.interactive {
-        Pair { inner: output.inner.try_clone()?, outer: output.outer.try_clone()? }
-    } else {
-        let (inner, outer) = pipe()?;
-        Pair { inner, outer }
+    let outputs = wiring.outputs().map(new_output).collect::<Result<Vec<_>>>()?;
+    let input = match outputs.iter().find(|it| wiring.interactive && isatty(&it.inner)) {
+        Some(terminal) => Pair { inner: terminal.inner.try_clone()?, outer: terminal.outer.try_clone()? },
+        None => pipe().map(|(inner, outer)| Pair { inner, outer })?,
     };
-    let mut ends = vec![input.outer, output.outer];
-    let errors = if wiring.merged {
-        output.inner.try_clone()?
-    } else {
-        let errors = new_output(wiring.terminals[1])?;
-        ends.push(errors.outer);
-        errors.inner
-    };
-    Ok((Inner([input.inner, output.inner, errors]), ends))
+    let [output, errors] = [0, usize::from(!wiring.merged)].map(|at| outputs[at].inner.try_clone());
+    let ends = [input.outer].into_iter().chain(outputs.into_iter().map(|it| it.outer)).collect();
+    Ok((Inner([input.inner, output?, errors?]), ends))
 }
 
 /// Makes the command's terminal that of our session, and lets go of the streams that we inherited.
@@ -108,7 +112,7 @@ pub(super) fn adopt(Inner([input, ..]): &Inner, wiring: &Wiring) -> Result<()> {
         // A terminal seems to end when nobody has it open, yet `/dev/tty` can open this one again until we exit.
         std::mem::forget(input.try_clone()?);
     }
-    let null = std::fs::File::options().read(true).write(true).open("/dev/null")?;
+    let null = File::options().read(true).write(true).open("/dev/null")?;
     Ok([stdio::dup2_stdin, stdio::dup2_stdout, stdio::dup2_stderr]
         .iter()
         .try_for_each(|replace| replace(&null))?)

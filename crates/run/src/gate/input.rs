@@ -1,0 +1,106 @@
+//! From our standard input to the command's. It is read ahead, on a thread of its own.
+
+use super::stdio::{is_device, wait_for, write_all};
+use crate::sys;
+use anyhow::{Context, Result};
+use parking_lot::Mutex;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::fs::SeekFrom;
+use rustix::io::Errno;
+use rustix::process::Signal;
+use rustix::stdio::stdin;
+use rustix::termios::{self, LocalModes, SpecialCodeIndex, isatty};
+use std::io;
+use std::os::fd::{AsFd, OwnedFd};
+use std::time::Duration;
+
+const INPUT_CHUNK_BYTES: usize = 64 << 10;
+/// A terminal has no way to say that we have come to the foreground.
+const BACKGROUND_POLL: Duration = Duration::from_millis(200);
+/// A read of our input blocks only on a stalled filesystem, or if another process has taken what was there.
+const READ_PATIENCE: Duration = Duration::from_secs(1);
+
+/// How much of our input has been read. Whoever reads it holds this.
+static TAKEN_BYTES: Mutex<i64> = Mutex::new(0);
+
+/// Blocks until our input ends, or the command closes its own. Our terminal is raw while the command has one, so
+/// `note_key` is told of the keys that would have stopped us.
+///
+/// A pipe cannot pass a failure on. So after one it is left open, and the caller must end the command.
+pub fn feed_input(command: OwnedFd, mut note_key: impl FnMut(Signal)) -> Result<()> {
+    let mut buffer = vec![0; INPUT_CHUNK_BYTES];
+    let in_background = || termios::tcgetpgrp(stdin()).is_ok_and(|group| group != rustix::process::getpgrp());
+    loop {
+        // Reading a terminal from the background would suspend us, though the command may never want input.
+        wait_for(stdin(), PollFlags::IN);
+        if in_background() {
+            std::thread::sleep(BACKGROUND_POLL);
+            continue;
+        }
+        let read = read_input(&mut TAKEN_BYTES.lock(), &mut buffer);
+        match read {
+            Ok(length @ 1..) => {
+                stop_keys(&command, &buffer[..length]).for_each(&mut note_key);
+                if write_all(command.as_fd(), &buffer[..length]).is_err() {
+                    return Ok(());
+                }
+            }
+            Err(Errno::INTR | Errno::AGAIN) => {}
+            // `nohup` leaves an input that cannot be read.
+            Ok(_) | Err(Errno::BADF) => return Ok(()),
+            // So does a socket that was never connected. A file gives this error when its FUSE daemon has died.
+            Err(Errno::NOTCONN) if rustix::net::sockopt::socket_type(stdin()).is_ok() => return Ok(()),
+            Err(Errno::IO) if rustix::fs::fstat(stdin()).is_ok_and(is_device) => return Ok(()),
+            Err(_) if sys::has_hung_up(command.as_fd()) => return Ok(()),
+            Err(error) => {
+                std::mem::forget(command);
+                return Err(io::Error::from(error)).context("cannot read the command's input");
+            }
+        }
+    }
+}
+
+/// The signals to stop that the command's terminal, if it has one, will make of these keys.
+fn stop_keys(command: &OwnedFd, keys: &[u8]) -> impl Iterator<Item = Signal> {
+    let modes = termios::tcgetattr(command).ok().filter(|modes| modes.local_modes.contains(LocalModes::ISIG));
+    let is_typed = move |code| {
+        modes.as_ref().is_some_and(|modes| {
+            let key = modes.special_codes[code];
+            key != libc::_POSIX_VDISABLE && keys.contains(&key)
+        })
+    };
+    [(SpecialCodeIndex::VINTR, Signal::INT), (SpecialCodeIndex::VQUIT, Signal::QUIT)]
+        .into_iter()
+        .filter_map(move |(code, signal)| is_typed(code).then_some(signal))
+}
+
+/// Fails with `EAGAIN` rather than wait.
+fn read_input(taken_bytes: &mut i64, buffer: &mut [u8]) -> Result<usize, Errno> {
+    if poll(&mut [PollFd::new(&stdin(), PollFlags::IN)], Some(&Timespec::default()))? == 0 {
+        return Err(Errno::AGAIN);
+    }
+    rustix::io::read(stdin(), buffer).inspect(|&length| *taken_bytes += length as i64)
+}
+
+/// Gives the command's terminal the whole lines that wait in ours, each with the key that ended it.
+pub fn pass_typed_lines(command: &OwnedFd, end_key: u8) {
+    let Some(mut taken_bytes) = TAKEN_BYTES.try_lock_for(READ_PATIENCE) else { return };
+    let (mut keys, mut line) = (Vec::new(), vec![0; INPUT_CHUNK_BYTES]);
+    // A terminal that has hung up gives empty lines for ever.
+    while isatty(stdin())
+        && keys.len() < INPUT_CHUNK_BYTES
+        && let Ok(length) = read_input(&mut taken_bytes, &mut line)
+    {
+        keys.extend(&line[..length]);
+        keys.extend((!line[..length].ends_with(b"\n")).then_some(end_key));
+    }
+    // Like any terminal, one that is full drops keys.
+    let _ = rustix::io::write(command, &keys);
+}
+
+/// Stops reading our input for good, and says whether it is again as we found it. A person can type theirs again.
+pub fn rewind_input() -> bool {
+    let Some(taken) = TAKEN_BYTES.try_lock_for(READ_PATIENCE) else { return isatty(stdin()) };
+    let taken_bytes = *parking_lot::MutexGuard::leak(taken);
+    taken_bytes == 0 || isatty(stdin()) || rustix::fs::seek(stdin(), SeekFrom::Current(-taken_bytes)).is_ok()
+}

@@ -1,0 +1,67 @@
+"""With `--restart`, a fresh start is like the first, or the run fails."""
+
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+from lab import Lab, Labs
+from programs import PATIENCE, Process, eventually, python, read_line, shell
+from test_run_early import CLIENT, RECORDS, start_lab, tell
+
+FLAGS = ["--no-volume", "--restart", *RECORDS]
+WORKER = f"""{CLIENT}
+import os
+r.ping()
+print("ready", file=sys.stderr)
+while not os.path.exists("/tmp/keelbox-ask"):
+    time.sleep(0.02)
+r.incr("n")
+open("/tmp/keelbox-heard", "w")
+time.sleep(600)
+"""
+
+
+def worker_after(script: str) -> list[str]:
+    return [*shell(f'{script}; exec "$@"'), "sh", *python(WORKER)]
+
+
+def lose_an_answer(lab: Lab, run: Process) -> None:
+    assert read_line(run.stderr) == "ready\n"
+    sandbox = int(subprocess.check_output(["ps", "-o", "pid=", "--ppid", str(run.pid)]))
+    scratch, owner = Path(f"/proc/{sandbox}/root/tmp"), lab.owner(lab.tenants[0])
+    with lab.paused(*lab.replicas):
+        time.sleep(1.2)
+        (scratch / "keelbox-ask").touch()
+        eventually((scratch / "keelbox-heard").exists)
+        lab.kill(owner, *lab.replicas)
+    lab.start(*lab.replicas)
+
+
+@pytest.mark.bug("B872", "B873", "B874", "B935")
+def test_a_fresh_start_has_the_same_path_streams_and_signals(labs: Labs, tmp_path: Path) -> None:
+    lab, runner = start_lab(labs)
+    for name in ["app", "next"]:
+        (tmp_path / name).mkdir()
+        (tmp_path / name / "release").write_text(name)
+    (given := tmp_path / "input").write_text("skipped given")
+    command = worker_after("echo $(cat release) $(cat) $(grep SigIgn /proc/self/status); exec >&-")
+    with given.open("rb", 0) as stdin:
+        stdin.seek(len("skipped "))
+        with runner.start(command, *FLAGS, wrapper=["nohup"], cwd=tmp_path / "app", stdin=stdin) as run:
+            release, *first = read_line(run.stdout).split()
+            assert (release, first[0]) == ("app", "given") and int(first[-1], 16) >> (signal.SIGHUP - 1) & 1
+            (tmp_path / "app").rename(tmp_path / "old")
+            (tmp_path / "next").rename(tmp_path / "app")
+            lose_an_answer(lab, run)
+            assert read_line(run.stdout).split() == ["next", *first]
+
+
+@pytest.mark.bug("B873")
+def test_a_run_whose_input_cannot_be_read_again_fails(labs: Labs) -> None:
+    lab, runner = start_lab(labs)
+    with runner.start(worker_after("read line"), *FLAGS) as run:
+        tell(run)
+        lose_an_answer(lab, run)
+        assert run.wait(PATIENCE) == 75 and b"cannot be read twice" in run.communicate()[1]
