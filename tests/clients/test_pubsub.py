@@ -2,6 +2,7 @@
 
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from itertools import takewhile
 from typing import Any
 
@@ -22,6 +23,14 @@ def subscriber(lab: Lab, host: str, command: str = "SUBSCRIBE", tenant: int = 0)
 
 def payloads(client: Resp) -> list[bytes]:
     return list(iter(lambda: client.value()[-1], b"end"))
+
+
+def payloads_until_closed(client: Resp) -> list[bytes]:
+    heard = []
+    with pytest.raises(ConnectionError):
+        while True:
+            heard.append(client.value()[-1])
+    return heard
 
 
 # What the subscriber sends, what the publisher then sends, and how many replies or messages the first gets.
@@ -96,7 +105,8 @@ def test_messages_come_in_the_order_of_their_transactions(labs: Labs) -> None:
     assert [payloads(listener) for listener in listeners] == [expected] * 3
 
 
-def test_moves_lose_no_message_and_a_failover_repeats_none(labs: Labs) -> None:
+@pytest.mark.bug("B851")
+def test_moves_lose_no_message_and_a_failover_closes_the_subscribers(labs: Labs) -> None:
     lab = labs.start(hosts=4, rtt="10ms")
     [tenant], [*lasting, doomed] = lab.tenants, lab.hosts
     listeners = [subscriber(lab, host, it) for host in lasting for it in ("SUBSCRIBE", "PSUBSCRIBE")]
@@ -114,7 +124,7 @@ def test_moves_lose_no_message_and_a_failover_repeats_none(labs: Labs) -> None:
         return count
 
     with ThreadPoolExecutor(8) as pool:
-        heard = [pool.submit(payloads, listener) for listener in listeners]
+        heard = [pool.submit(payloads_until_closed, listener) for listener in listeners]
         pool.submit(publish)
         try:
             for host in [*lasting[::-1], *lasting[::-1], doomed]:
@@ -123,13 +133,14 @@ def test_moves_lose_no_message_and_a_failover_repeats_none(labs: Labs) -> None:
             moved = await_more()
             lab.kill(doomed)
             lab.insist(tenant, "SET", "is", "back")
-            recovered = await_more() + 5
+            await_more()
         finally:
             is_over = True
     assert all(isinstance(reply, int) for reply in replies[:moved])
     for numbers in (list(map(int, it.result())) for it in heard):
         assert numbers == sorted(set(numbers))
-        assert {*range(moved), *range(recovered, len(replies))} - set(numbers) == set()
+        acknowledged = (it for it in range(numbers[-1]) if isinstance(replies[it], int))
+        assert {*range(moved), *acknowledged} - set(numbers) == set()
         assert all(isinstance(replies[it], int) or replies[it].startswith("UNKNOWN") for it in numbers)
 
 
@@ -155,7 +166,9 @@ def test_clients_that_only_listen_leave_an_owner_that_was_replaced_while_it_hung
     with lab.paused(tenant.host):
         lab.insist(elsewhere, "SET", "is", "back")
         lab.connect(elsewhere).many(words("RPUSH q 1 2 3; PUBLISH news once; PUBLISH news end"))
-    assert [payloads(listener) for listener in listeners] == [[b"once"]] * 3
+    for listener in listeners:
+        with suppress(ConnectionError):
+            assert payloads(listener) == [b"once"]
     assert sorted(popper.value()[1] for popper in poppers) == [b"1", b"2", b"3"]
 
 
@@ -243,3 +256,74 @@ def test_a_subscriber_is_closed_if_a_new_owner_could_not_keep_its_messages(labs:
             lab.insist(via(tenant, heir), "PUBLISH", "news", bytes(10**6))
     with pytest.raises(ConnectionError):
         listener.value()
+
+
+@pytest.mark.bug("B854")
+@pytest.mark.parametrize("moves", [1, 2])
+def test_a_subscriber_that_is_behind_outlasts_one_move_and_is_closed_by_two(labs: Labs, moves: int) -> None:
+    lab = labs.start()
+    [tenant] = lab.tenants
+    relay, heir = lab.others(tenant)
+    listener, publisher = subscriber(lab, relay), lab.connect(via(tenant, relay))
+    backlog = [bytes([number]) * 100_000 for number in range(240)]
+    assert publisher.many([("PUBLISH", "news", it) for it in backlog]) == [1] * 240
+    for host in [heir, tenant.host][:moves]:
+        lab.move(tenant, host)
+        assert publisher("PUBLISH", "news", host) == 0
+    publisher("PUBLISH", "news", "end")
+    if moves == 1:
+        assert payloads(listener) == [*backlog, heir.encode()]
+    else:
+        assert payloads_until_closed(listener) == backlog
+
+
+@pytest.mark.bug("B855")
+@pytest.mark.parametrize("relayed", [False, True])
+def test_unsubscribe_is_confirmed_behind_the_messages_that_came_before_it(
+    fleet: Fleet, tenant: Tenant, relayed: bool
+) -> None:
+    listener, publisher = Resp.logged_in(fleet, tenant, relayed), Resp.logged_in(fleet, tenant)
+    listener("SUBSCRIBE", "news")
+    assert publisher.many([("PUBLISH", "news", bytes(100_000))] * 240) == [1] * 240
+    listener.send(encode("UNSUBSCRIBE"))
+    assert list(iter(lambda: listener.value()[0], b"unsubscribe")) == [b"message"] * 240
+    assert publisher("PUBLISH", "news", "late") == 0 and listener("GET", "nothing") is None
+
+
+def is_push(reply: bytes) -> bool:
+    return reply.startswith(b">")
+
+
+@pytest.mark.bug("B856")
+def test_a_long_pipeline_keeps_its_subscriptions_and_its_watch(labs: Labs) -> None:
+    lab = labs.start(hosts=1)
+    client, publisher = lab.connect(lab.tenants[0]), lab.connect(lab.tenants[0])
+    client.pipeline(*words("HELLO 3; SUBSCRIBE news; WATCH untouched"))
+    slow = encode("EVAL", "while os.clock() < 0.05 do end return redis.call('incr', 'n')", 0)
+    client.send(slow * 140 + encode("PING"))
+    counts = []
+    with ThreadPoolExecutor() as pool:
+        replies = pool.submit(lambda: list(iter(client.reply, b"+PONG\r\n")))
+        while not replies.done():
+            counts.append(publisher("PUBLISH", "news", "x"))
+    assert set(counts) == {1}
+    assert all(is_push(client.reply()) for _ in counts[sum(map(is_push, replies.result())) :])
+    assert client.pipeline(*words("MULTI; EXISTS n; EXEC"))[-1] == b"*1\r\n:1\r\n"
+
+
+@pytest.mark.bug("B857")
+def test_a_new_subscriber_finds_a_write_or_hears_its_message(labs: Labs) -> None:
+    lab = labs.start(hosts=1)
+    listener, writer = lab.connect(lab.tenants[0]), lab.connect(lab.tenants[0])
+    listener.call("HELLO", 3)
+    others = [("SET", number, 1) for number in range(300)]
+    for turn in range(600):
+        name = f"flag-{turn}"
+        writer.many([("MULTI",), ("SET", name, 1), ("PUBLISH", name, 1), *others])
+        writer.send(encode("EXEC"))
+        until = time.perf_counter() + turn % 30 * 1e-5
+        while time.perf_counter() < until:
+            pass
+        listener.send(encode("SUBSCRIBE", name) + encode("EXISTS", name))
+        found = next(reply for reply in iter(listener.reply, b"") if not is_push(reply))
+        assert writer.value()[1] == 1 or found == b":1\r\n"

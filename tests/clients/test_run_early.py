@@ -462,3 +462,47 @@ def test_a_signal_to_reload_spares_a_run_that_is_starting_afresh(labs: Labs) -> 
         assert read_line(run.stdout) == "None\n"
         run.send_signal(signal.SIGUSR1)
         assert run.wait(PATIENCE) == 128 + signal.SIGUSR1
+
+
+SUBSCRIBER = """
+import socket
+link = socket.create_connection(("127.0.0.1", 6379))
+link.sendall(b"SUBSCRIBE news\\r\\n")
+for line in link.makefile():
+    if line.startswith(("subscribe", "#")):
+        print(line.strip())
+print("closed")
+"""
+
+
+@pytest.mark.bug("B852")
+@pytest.mark.bug("B853")
+def test_a_programs_subscriber_outlasts_planned_changes_and_is_closed_by_a_gap(labs: Labs) -> None:
+    lab, runner = start_lab(labs)
+    tenant, sent = runner.tenant, 0
+    relay, heir = lab.others(tenant)
+
+    def change() -> None:
+        for number, host in enumerate([heir, tenant.host, heir], 1):
+            lab.admin("tenant", "set-quota", tenant.name, f"{number}GiB")
+            lab.move(tenant, host)
+            lab.settle()
+
+    with runner.start(python(SUBSCRIBER), "--no-volume", *RECORDS) as run, ThreadPoolExecutor() as pool:
+        assert read_line(run.stdout) == "subscribe\n"
+        publisher, changes = lab.connect(via(tenant, relay)), pool.submit(change)
+        while not changes.done():
+            assert isinstance(publisher("PUBLISH", "news", f"#{sent}"), int)
+            sent += 1
+        changes.result()
+        for number in range(sent):
+            assert read_line(run.stdout) == f"#{number}\n"
+        # The run is away for longer than its messages can be kept.
+        run.send_signal(signal.SIGSTOP)
+        try:
+            lab.admin("tenant", "set-quota", tenant.name, "4GiB")
+            for _ in range(40):
+                publisher("PUBLISH", "news", bytes(10**6))
+        finally:
+            run.send_signal(signal.SIGCONT)
+        assert read_line(run.stdout) == "closed\n"

@@ -4,6 +4,8 @@
 //! take five seconds, if its connection ends first, or if its first reply is `TRYAGAIN`. Each write adds one to a key of its
 //! own, so the keys say afterwards how often each took effect.
 
+pub mod messages;
+
 use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
 use keelbox_machine::{Machine, Stream};

@@ -2,14 +2,18 @@
 
 use std::collections::BTreeMap;
 
-use keelbox_sim::stock::{Weather, delay_an_exec, run};
+use keelbox_sim::stock::{Weather, delay_an_exec, messages, run};
+
+fn seeds(default: u64) -> std::ops::Range<u64> {
+    let asked = std::env::var("STOCK_SEEDS").unwrap_or(format!("0..{default}"));
+    let (first, end) = asked.split_once("..").expect("STOCK_SEEDS is FIRST..END");
+    first.parse().unwrap()..end.parse().unwrap()
+}
 
 /// Fails with every seed that misled a client, and otherwise returns how often each error was given.
 fn errors_in(weather: Weather, default_seeds: u64) -> BTreeMap<String, u64> {
-    let asked = std::env::var("STOCK_SEEDS").unwrap_or(format!("0..{default_seeds}"));
-    let (first, end) = asked.split_once("..").expect("STOCK_SEEDS is FIRST..END");
     let (mut errors, mut failed) = (BTreeMap::new(), Vec::new());
-    for seed in first.parse().unwrap()..end.parse().unwrap() {
+    for seed in seeds(default_seeds) {
         let told = run(seed, weather);
         println!("seed {seed}: {} writes, {} resends, {:?}", told.writes, told.resends, told.errors);
         assert!(told.writes > 100, "seed {seed} did next to nothing");
@@ -39,5 +43,15 @@ fn a_write_that_a_relay_has_called_unknown_never_passes_a_later_one() {
         let told = delay_an_exec(seed, stalled_for);
         assert!(told[0].starts_with("-UNKNOWN "), "{told:?}");
         assert_eq!(told[1..], ["+OK", "$5 later"]);
+    }
+}
+
+/// B851
+#[test]
+fn a_subscriber_hears_every_message_or_is_closed_and_no_move_closes_it() {
+    for (seed, has_faults) in seeds(4).flat_map(|seed| [(seed, false), (seed, true)]) {
+        let heard = messages::run(seed, has_faults);
+        println!("seed {seed}: {heard:?}");
+        assert!(heard.messages > 1000 && heard.wrongs.is_empty() && (has_faults || heard.closes == 0));
     }
 }

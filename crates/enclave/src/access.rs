@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio_util::sync::CancellationToken;
 
-use crate::Error;
+use crate::{Error, Tenure};
 
 /// It lasts through reboots, until its secret ends, the tenant is suspended, or the tenant leaves.
 pub(crate) struct Pass {
@@ -36,6 +36,7 @@ pub(crate) struct Access {
     pub upkeep: Arc<Pass>,
     /// See [`crate::Session::calls_to_settle`].
     pub settler: Arc<Mutex<Option<mpsc::UnboundedSender<oneshot::Sender<()>>>>>,
+    pub tenure: Arc<Tenure>,
 }
 
 impl Access {
@@ -70,6 +71,8 @@ impl Access {
             clients: keys.secrets_of(head)?.into_iter().map(pass).collect(),
             stranger: new(no_secret(), true),
             settler: earlier.map(|it| it.settler.clone()).unwrap_or_default(),
+            tenure: earlier
+                .map_or_else(|| Tenure::new(head.generation().number).into(), |it| it.tenure.clone()),
             upkeep,
         }))
     }

@@ -25,7 +25,7 @@ use tokio::{
 
 pub use self::submit::SLICE_WORK;
 use crate::{
-    Error, Pending, Tenant,
+    Error, Pending, Tenant, Tenure,
     access::{Access, Pass},
     phase::Phase,
     replies::Replies,
@@ -83,6 +83,11 @@ impl Session {
 
     pub fn tenant(&self) -> &Tenant {
         &self.tenant
+    }
+
+    /// That in which the session began. It outlives none.
+    pub fn tenure(&self) -> &Tenure {
+        &self.access.tenure
     }
 
     /// Adds to what the tenant is billed for. Front ends call it for their clients' requests.

@@ -8,9 +8,10 @@ use tokio::time::Instant;
 
 use crate::{
     commands::{Command, table::Role},
-    message::Message,
+    message::{Bookmark, Message},
     parser::Limits,
     reply::{Dialect, Reply},
+    stay::hub::Change,
 };
 
 /// A batch of commands takes no more once it has so many, or so much.
@@ -43,13 +44,25 @@ pub enum Kind {
     /// Their commands name the subscriptions that change, which they do whatever the answer is. Only the first is confirmed.
     Subscribe,
     Unsubscribe,
-    /// Those that the client had at an earlier owner.
+    /// Those that the client had at an earlier runner, which gave it no bookmark.
     Resubscribe,
     Receipt,
     /// Once it has been answered, the connection speaks the protocol of volumes.
     Volumes,
     /// Its one command is an `AUTH` that has been checked. The batches behind it have that secret's rights.
     Login,
+    /// [`Kind::Resubscribe`] with a bookmark. From level 8.
+    Resume(Bookmark),
+}
+
+impl Kind {
+    pub fn brings_subscriptions(self) -> bool {
+        matches!(self, Self::Resubscribe | Self::Resume(_))
+    }
+
+    pub fn changes_subscriptions(self) -> bool {
+        matches!(self, Self::Subscribe | Self::Unsubscribe) || self.brings_subscriptions()
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -101,7 +114,7 @@ impl Batch {
                 }
                 Kind::Login => count == 1 && all(|role| role == Role::Login),
                 Kind::Watch(_) => count == 1 && all(|role| role == Role::Watch),
-                Kind::Subscribe | Kind::Unsubscribe | Kind::Resubscribe => {
+                Kind::Subscribe | Kind::Unsubscribe | Kind::Resubscribe | Kind::Resume(_) => {
                     all(|role| matches!(role, Role::Subscription { .. }))
                 }
                 Kind::Unwatch | Kind::Receipt | Kind::Volumes => count == 0,
@@ -111,6 +124,16 @@ impl Batch {
     /// The commands of some of its requests.
     pub fn commands_of(&self, requests: std::ops::Range<usize>) -> &[Command] {
         if self.kind == Kind::Commands { &self.commands[requests] } else { &self.commands }
+    }
+
+    pub fn subscriptions(&self) -> impl Iterator<Item = Change<'_>> {
+        let changes = self.commands.iter().filter_map(|command| match command {
+            Command::Keys(spec, words) if let Role::Subscription { scope, is_on } = spec.role => {
+                Some(words[1..].iter().map(move |name| (scope, name, is_on)))
+            }
+            _ => None,
+        });
+        changes.flatten()
     }
 
     pub fn may_write(&self, requests: std::ops::Range<usize>) -> bool {
@@ -172,8 +195,10 @@ pub enum Answer<'a> {
     /// It is that client's turn to make another.
     Woken,
     Messages(Vec<Arc<Message>>),
-    /// The owner has no room for the client's messages or subscriptions, and has dropped them.
+    /// The client may have missed a message, and its subscriptions have ended.
     MessagesLost,
+    /// No more messages will come from this runner.
+    Bookmark(Bookmark),
     /// The owner's last word: no request that is unanswered has had an effect, or will. They may be sent again.
     Left,
 }

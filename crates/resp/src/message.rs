@@ -22,6 +22,15 @@ impl Scope {
     pub const ALL: [Self; 3] = [Self::Channel, Self::Pattern, Self::Shard];
 }
 
+/// How much a subscriber had been sent when its runner left.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Bookmark {
+    /// Every message of the generation with this number, and of the earlier ones.
+    Through(u64),
+    /// Only that owner can have the rest.
+    Midway,
+}
+
 /// A message as the subscribers to one name get it.
 #[derive(Clone, Debug)]
 pub struct Message {

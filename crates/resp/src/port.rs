@@ -13,7 +13,7 @@ use std::{
 use futures::{FutureExt, future::BoxFuture};
 use keelbox_chain::TenantName;
 use keelbox_enclave::{Charge, Error, Exhausted, Share, Traffic};
-use keelbox_machine::{Machine, Stream};
+use keelbox_machine::{Machine, Stream, level::Levels};
 use keelbox_shares::Shares;
 use keelbox_volume::lane::{Inlet, Lane, Piece};
 use tokio::{
@@ -40,11 +40,13 @@ const MEMORY_BYTES: usize = 1 << 40;
 pub struct Port {
     tenant: TenantName,
     share: Share,
+    levels: Levels,
 }
 
 struct Client<Dial> {
     stream: Stream,
     dial: Dial,
+    levels: Levels,
     conversation: Conversation,
     route: Option<(Route, Inlet)>,
     search: Option<BoxFuture<'static, Result<Lane, Error>>>,
@@ -57,9 +59,11 @@ struct Client<Dial> {
 }
 
 impl Port {
+    /// The `machine` must be the one that dials the fleet, and so hears of its level.
     pub fn new(machine: Machine, tenant: &str) -> Result<Self, Error> {
         Ok(Self {
             tenant: tenant_name(tenant.as_bytes())?,
+            levels: machine.levels.clone(),
             share: Shares::new(machine, MEMORY_BYTES).of(tenant),
         })
     }
@@ -74,6 +78,7 @@ impl Port {
             stream,
             dial: || dial().boxed(),
             conversation: Conversation::bound_to(self.tenant.clone(), number, began),
+            levels: self.levels.clone(),
             route: None,
             search: None,
             last: None,
@@ -152,7 +157,7 @@ impl<Dial: Fn() -> BoxFuture<'static, Lane>> Client<Dial> {
             && let Ok(lane) = lane
         {
             let inlet = lane.inlet();
-            self.route = Some((Route::Away(Link::on_lane(Box::new(lane))), inlet));
+            self.route = Some((Route::Away(Link::on_lane(Box::new(lane), &self.levels)), inlet));
         }
         true
     }

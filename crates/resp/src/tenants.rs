@@ -87,10 +87,11 @@ impl Tenants {
             sweeper: Sweeper::default(),
             sandboxes: self.sandboxes.tenant(session.share().clone()),
         };
+        let new_stay = || Stay::new(&self.budgets, session.tenure().first);
         let mut all = self.shared.lock();
         let new = || Entry {
             shared: Arc::new(new()),
-            stay: Stay::new(&self.budgets),
+            stay: new_stay(),
             used: Instant::now(),
             ending: session.for_upkeep().ending(),
             users: BTreeMap::new(),
@@ -98,7 +99,7 @@ impl Tenants {
         let entry = all.entry(session.tenant_id()).or_insert_with(new);
         entry.drop_unusable_cursors();
         if entry.ending.is_cancelled() {
-            (entry.ending, entry.stay) = (session.for_upkeep().ending(), Stay::new(&self.budgets));
+            (entry.ending, entry.stay) = (session.for_upkeep().ending(), new_stay());
         }
         entry.used = Instant::now();
         read(entry)
@@ -112,7 +113,7 @@ impl Tenants {
             self.shared.lock().retain(|_, entry| {
                 entry.shared.sandboxes.end_idle_sandbox();
                 entry.drop_unusable_cursors();
-                entry.stay.hub.end_opening_if_due(now);
+                entry.stay.forget_overdue(now);
                 if Arc::strong_count(&entry.shared) > 1 {
                     entry.used = now;
                 }

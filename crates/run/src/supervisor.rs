@@ -105,7 +105,9 @@ pub fn run(args: &Args, prepared: Prepared) -> Result<u8> {
         let device = device.transpose().context("cannot mount a volume")?;
         let tenant = login.tenant.clone();
         crate::headroom::check()?;
-        let volume = match Volume::open(Machine::os(), login, args.terms(succeeds), Limits::default()).await {
+        let machine = Machine::os();
+        let volume = match Volume::open(machine.clone(), login, args.terms(succeeds), Limits::default()).await
+        {
             Err(why) if !why.is_end_of_session() => return Err(cannot_open(args, why)),
             opened => opened?,
         };
@@ -152,7 +154,7 @@ pub fn run(args: &Args, prepared: Prepared) -> Result<u8> {
             ports.link(listener, volume.clone(), link.volume.clone(), link.served)?;
         }
         if let Some(listener) = listeners.next() {
-            ports.records(listener, volume.clone(), Port::new(Machine::os(), &tenant)?)?;
+            ports.records(listener, volume.clone(), Port::new(machine, &tenant)?)?;
         }
         if !args.serve.is_empty() {
             ports.serve(volume.clone());

@@ -35,8 +35,8 @@ use crate::{
 
 /// A lane's task and runner, with what any connection may hold without a charge.
 const LANE_BYTES: usize = 2 * FREE_BYTES;
-/// How long the lanes of a connection that is ending have to give their last answers.
-const LAST_ANSWERS: Duration = Duration::from_secs(1);
+/// How long the lanes of a connection that is ending have to give their last answers. A subscriber's include the last messages of the generation.
+const LAST_ANSWERS: Duration = Duration::from_millis(2500);
 
 /// The replies that wait for no gate. Their charges bound them.
 pub type Outlet = mpsc::UnboundedSender<(Reply, Option<Charge>)>;

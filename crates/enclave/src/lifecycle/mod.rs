@@ -173,6 +173,7 @@ impl Lifecycle {
     /// A drain stops reads too, and lasts until every write has its answer. So the tenant is served for as long as the
     /// writes that came before the order are waiting.
     async fn prepare_to_drain(&self, serving: &Serving) {
+        serving.access.tenure.await_clients().await;
         let ordered = Instant::now();
         let _ = timeout(SETTLING, serving.access.settle()).await;
         let is_behind_write =
@@ -344,6 +345,7 @@ impl Lifecycle {
         if let Some(earlier) = self.drained.take().filter(|it| only_changes_holders(&it.head.lock(), &head)) {
             serving.region.inherit_watches(&earlier.region);
         }
+        serving.access.tenure.begin(&serving);
         if let Some(earlier) = self.access.replace(serving.access.clone()) {
             earlier.give_way_to(Some(&serving.access));
         }

@@ -17,6 +17,7 @@ use crate::{
         Scope::{self, Channel, Pattern, Shard},
     },
     reply::{Reply, quote},
+    stay::hub,
 };
 
 const fn subscription(name: &'static str, scope: Scope, is_on: bool, summary: &'static str) -> Spec {
@@ -62,7 +63,7 @@ fn matches(call: &mut Call, pattern: &[u8], channel: &[u8]) -> Result<bool> {
 fn charged(call: &mut Call, word: Bytes, bytes: usize) -> Result<Bytes> {
     let charge = call.room.charge_message(MESSAGE_BYTES + bytes);
     if let Err(Stop::Wait(_)) = charge {
-        call.stay.hub.forget_delivered();
+        call.stay.forget_kept_messages();
     }
     Ok(charge?.attach(word))
 }
@@ -73,6 +74,8 @@ fn publish(call: &mut Call, words: &[Bytes], scope: Scope) -> Result<Reply> {
     let [channel, payload] = [&words[1], &words[2]].map(|word| Bytes::copy_from_slice(word));
     let payload = charged(call, payload, words[1].len() + words[2].len())?;
     let message = Message { scope, pattern: Bytes::new(), channel, payload };
+    // Whoever subscribes too late for this message must find the writes of its transaction.
+    call.keys.txn.exclude_others();
     let (mut publication, patterns) = call.stay.hub.address(message);
     for (pattern, audience) in patterns.iter().take_while(|_| scope == Channel) {
         if matches(call, pattern, &words[1])? {
@@ -81,10 +84,19 @@ fn publish(call: &mut Call, words: &[Bytes], scope: Scope) -> Result<Reply> {
             publication.deliveries.push((Arc::new(message), audience.clone()));
         }
     }
-    let receivers: u64 = publication.deliveries.iter().map(|(_, audience)| audience.len() as u64).sum();
-    call.keys.txn.spend(receivers * DELIVERY_WORK)?;
+    let receivers = publication.deliveries.iter().map(|(_, it)| receivers(call, it)).sum::<Result<_>>()?;
     call.keys.published.push(publication);
-    Ok(Reply::from(receivers))
+    Ok(Reply::count(receivers))
+}
+
+fn receivers(call: &mut Call, audience: &hub::Audience) -> Result<usize> {
+    call.keys.txn.spend(audience.len() as u64 * DELIVERY_WORK)?;
+    Ok(hub::count(audience))
+}
+
+/// Those that have a subscriber.
+fn names(audiences: &hub::Audiences) -> impl Iterator<Item = &Bytes> {
+    audiences.iter().filter(|(_, audience)| hub::count(audience) > 0).map(|(name, _)| name)
 }
 
 fn pubsub(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
@@ -97,7 +109,7 @@ fn pubsub(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
         }
         [verb, channels @ ..] if is(verb, "numsub") => count(call, Channel, channels),
         [verb, channels @ ..] if is(verb, "shardnumsub") => count(call, Shard, channels),
-        [verb] if is(verb, "numpat") => Ok(Reply::count(call.stay.hub.audiences(Pattern).len())),
+        [verb] if is(verb, "numpat") => Ok(Reply::count(names(&call.stay.hub.audiences(Pattern)).count())),
         _ => error(format_args!(
             "ERR unknown subcommand '{}' of 'pubsub', or wrong arguments for it",
             quote(&words[1])
@@ -108,7 +120,7 @@ fn pubsub(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
 fn list(call: &mut Call, scope: Scope, pattern: Option<&Bytes>) -> Result<Reply> {
     pattern.map(check_channel).transpose()?;
     let mut items = Vec::new();
-    for channel in call.stay.hub.audiences(scope).keys() {
+    for channel in names(&call.stay.hub.audiences(scope)) {
         if matches(call, pattern.map_or(b"*", |pattern| pattern), channel)? {
             items.push(call.string(channel.clone())?);
         }
@@ -121,7 +133,7 @@ fn count(call: &mut Call, scope: Scope, channels: &[Bytes]) -> Result<Reply> {
     for channel in channels {
         items.extend([
             call.string(channel.clone())?,
-            Reply::count(audiences.get(channel).map_or(0, |it| it.len())),
+            Reply::count(audiences.get(channel).map_or(0, hub::count)),
         ]);
     }
     Ok(Reply::Array(items))

@@ -60,7 +60,7 @@ impl Rig {
                 keys,
                 room,
                 cursors: &self.cursors,
-                stay: &Stay::new(&crate::stay::Budgets::new(0)),
+                stay: &Stay::new(&crate::stay::Budgets::new(0), 1),
                 waiting: None,
                 dialect: Dialect::Resp3,
                 server_began: Instant::now(),

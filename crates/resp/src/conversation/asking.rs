@@ -6,7 +6,13 @@ use bytes::Bytes;
 use keelbox_enclave::{Error, PATIENCE};
 use tokio::time::Instant;
 
-use super::{Conversation, Stage, flight::Arrival, multi::unguarded, outage::Owner};
+use super::{
+    Conversation, Stage,
+    flight::Arrival,
+    multi::unguarded,
+    outage::{HOPELESS, Owner},
+    subscribing::Hearing,
+};
 use crate::{
     batch::{Answer, Batch, Draft, FULL_BYTES, Kind, MAX_COMMANDS, Order, Terms},
     commands::{
@@ -197,8 +203,8 @@ impl Conversation {
             Answer::Blocked(blocked) if is_attempt() => self.note_blocked(blocked),
             Answer::Woken => self.wake(),
             Answer::Messages(messages) => self.note_messages(&messages),
-            // A close is how a subscriber learns that it has missed some.
-            Answer::MessagesLost => self.note_end_of_input(),
+            Answer::MessagesLost => self.note_gap(Duration::ZERO),
+            Answer::Bookmark(bookmark) => self.note_bookmark(bookmark),
             answer => return self.note_fate(answer),
         }
         Ok(())
@@ -217,6 +223,9 @@ impl Conversation {
             return Err(Ending::Broken);
         }
         self.outbox.first.may_have_effect |= answer.may_have_run() && oldest.batch.may_write(range);
+        if oldest.batch.kind.brings_subscriptions() && !self.has_gap() {
+            self.hearing = Hearing::Whole;
+        }
         self.exchange.silent_since = None;
         if answer.is_progress() && (requests > 0 || self.exchange.is_torn) {
             self.renew(arrival);
@@ -345,6 +354,9 @@ impl Conversation {
         let is_in_doubt = self.doubts > 0;
         self.doubts -= usize::from(is_in_doubt);
         self.outbox.first.may_have_effect |= is_in_doubt;
+        if matches!(self.asked[0].batch.kind, Kind::Subscribe | Kind::Unsubscribe) {
+            self.note_gap(HOPELESS);
+        }
         if matches!(self.asked[0].batch.kind, Kind::Watch(_)) {
             return self.answer(1, |it| it.outbox.push_one(Reply::OK, it.clock.now));
         } else if !is_in_doubt && self.outlasts(error) {
@@ -380,6 +392,7 @@ impl Conversation {
         }
         self.owner = Owner::Lost { since: self.clock.now, searched: None };
         self.exchange.unsent_bytes = self.asked.iter().map(Asked::commands_bytes).sum();
+        self.interrupt_hearing(ending);
         if ending == Ending::Broken {
             let writers = (1..).zip(self.asked.range(..sent).flat_map(Asked::writers));
             self.doubts = writers.filter(|(_, may_write)| *may_write).last().map_or(0, |(count, _)| count);

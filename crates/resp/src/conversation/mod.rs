@@ -11,7 +11,7 @@
 //!
 //! - when its client asks, cannot be followed, or has taken no replies for a minute;
 //! - when the secret has ended;
-//! - when a subscriber is so far behind that it would miss a message;
+//! - when a subscriber may have missed a message;
 //! - if the owner is lost in the middle of a reply that was too long to keep back;
 //! - [between two flights](parting), when the host is stopping or can reach no owner;
 //! - when the host is stopping and finds no owner, if nothing that the client would send again has had an effect.
@@ -56,6 +56,7 @@ use self::{
     outage::{Owner, Purpose},
     outbox::Outbox,
     parting::Parting,
+    subscribing::Hearing,
     waiting::Wait,
 };
 use crate::{
@@ -136,6 +137,7 @@ pub struct Conversation {
     search: Option<Purpose>,
     /// So many of the oldest requests are, or come before, writes that a lost owner may have run or may yet run.
     doubts: usize,
+    hearing: Hearing,
 
     outbox: Outbox,
     /// Replies are taken from the owner until this much is unread.
@@ -172,6 +174,7 @@ impl Conversation {
             exchange: Exchange::default(),
             search: None,
             doubts: 0,
+            hearing: Hearing::Whole,
             outbox: Outbox::new(now),
             unread_limit: 0,
             stall: Stall::default(),
@@ -208,6 +211,7 @@ impl Conversation {
         self.turn_down_overdue()
             | self.judge_login()
             | self.judge_wait()
+            | self.judge_hearing()
             | self.judge_first(socket_bytes)
             | self.judge_parting(socket_bytes)
     }

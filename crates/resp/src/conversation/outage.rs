@@ -15,7 +15,7 @@ const RETRY: (Duration, Duration) = (Duration::from_millis(50), Duration::from_s
 /// they had no effect, which it could not from a closed connection.
 const CLOSING_LIMIT: Duration = Duration::from_millis(500);
 /// A host that has been unable to reach any owner for this long lets its clients try another.
-const HOPELESS: Duration = Duration::from_secs(10);
+pub const HOPELESS: Duration = Duration::from_secs(10);
 
 pub enum Owner {
     /// None is wanted.

@@ -1,12 +1,16 @@
 //! A client's subscriptions. The conversation keeps them and words the replies, and tells each owner in turn.
 //!
 //! So subscribing never fails for want of an owner. Its reply waits for one, for as long as any request does.
+//!
+//! A subscriber that may have missed a message is closed, which is how a Redis client learns of that. The close waits a while for
+//! the next owner, so that the client can subscribe again at once.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use tokio::time::Instant;
 
-use super::{Conversation, MEAGRE_BYTES, dispatch::Cause, flight::Arrival};
+use super::{Conversation, Ending, MEAGRE_BYTES, dispatch::Cause, flight::Arrival, outage::HOPELESS};
 use crate::{
     batch::Kind,
     commands::{
@@ -14,13 +18,27 @@ use crate::{
         pubsub::{self, check_channel},
         table::{Role, Spec},
     },
-    message::{Message, Scope, Subscriptions},
+    message::{Bookmark, Message, Scope, Subscriptions},
     reply::{Dialect, Reply},
 };
 
 /// The memory of one client's subscriptions: about 80,000 with short names.
 const MAX_BYTES: usize = 32 << 20;
+/// How long after an outage a subscriber is closed. Celery then reads its results, and only after that subscribes again, so the
+/// writes that the outage has held up must land first.
+const BACKLOG_PAUSE: Duration = Duration::from_secs(1);
 const NOTHING: Reply = Reply::Notice(b"");
+
+/// Whether a client has been sent all the messages for its subscriptions.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Hearing {
+    /// Its runner would say if it had not.
+    Whole,
+    /// Its last runner has left in order, and the next is to go on from there.
+    Paused(Option<Bookmark>),
+    /// It is to be closed at this time.
+    Gap(Instant),
+}
 
 impl Conversation {
     /// In RESP2 a subscriber could not tell another reply from a message.
@@ -90,21 +108,63 @@ impl Conversation {
         self.append(Reply::Encoded(reply.into()));
     }
 
-    /// Tells a new owner of the subscriptions that the client has been told of, ahead of all else.
-    pub(super) fn resubscribe(&mut self) {
-        if self.profile.subscriptions.is_empty()
-            || self.asked.front().is_some_and(|it| it.batch.kind == Kind::Resubscribe)
-        {
-            return;
-        }
+    /// The subscriptions that the client has been told of.
+    fn told_subscriptions(&self) -> Subscriptions {
         let mut told = self.profile.subscriptions.clone();
-        for asked in self.asked.iter().filter(|asked| asked.batch.kind == Kind::Subscribe) {
-            if let Command::Keys(Spec { role: Role::Subscription { scope, .. }, .. }, words) =
-                &asked.batch.commands[0]
-            {
-                words[1..].iter().for_each(|name| _ = told.set(*scope, name, false));
+        let unanswered = self.asked.iter().rev().filter(|asked| !asked.batch.kind.brings_subscriptions());
+        for (scope, name, is_on) in unanswered.flat_map(|asked| asked.batch.subscriptions()) {
+            told.set(scope, name, !is_on);
+        }
+        told
+    }
+
+    pub(super) fn note_bookmark(&mut self, bookmark: Bookmark) {
+        if !self.has_gap() {
+            self.hearing = Hearing::Paused(Some(bookmark));
+        }
+    }
+
+    pub(super) fn interrupt_hearing(&mut self, ending: Ending) {
+        if self.hearing == Hearing::Whole && !self.told_subscriptions().is_empty() {
+            match ending {
+                Ending::Orderly => self.hearing = Hearing::Paused(None),
+                Ending::Broken => self.note_gap(HOPELESS),
             }
         }
+    }
+
+    pub(super) fn has_gap(&self) -> bool {
+        matches!(self.hearing, Hearing::Gap(_))
+    }
+
+    /// The client gets no more messages, and is closed `within` so long.
+    pub(super) fn note_gap(&mut self, within: Duration) {
+        let closing = self.clock.now + within;
+        if !matches!(self.hearing, Hearing::Gap(sooner) if sooner < closing) {
+            self.hearing = Hearing::Gap(closing);
+        }
+    }
+
+    /// Says whether anything has happened. The requests that have been read still get their replies.
+    pub(super) fn judge_hearing(&mut self) -> bool {
+        let Hearing::Gap(closing) = self.hearing else { return false };
+        let is_due = self.inbox.last_words.is_none() && !self.is_over() && self.clock.is_past(closing);
+        if is_due {
+            self.note_end_of_input();
+        }
+        is_due
+    }
+
+    /// Tells a new owner of the subscriptions that the client has been told of, ahead of all else.
+    pub(super) fn resubscribe(&mut self) {
+        let told = self.told_subscriptions();
+        let kind = match self.hearing {
+            Hearing::Whole => return,
+            Hearing::Gap(_) => return self.note_gap(BACKLOG_PAUSE),
+            Hearing::Paused(_) if told.is_empty() => return self.hearing = Hearing::Whole,
+            _ if self.asked.front().is_some_and(|it| it.batch.kind.brings_subscriptions()) => return,
+            Hearing::Paused(bookmark) => bookmark.map_or(Kind::Resubscribe, Kind::Resume),
+        };
         let commands = pubsub::COMMANDS.iter().filter_map(|spec| match spec.role {
             Role::Subscription { scope, is_on: true } if !told.of(scope).is_empty() => Some(Command::Keys(
                 spec,
@@ -113,12 +173,12 @@ impl Conversation {
             _ => None,
         });
         let arrival = self.asked.front().map_or(Arrival::at(self.clock.now), |oldest| oldest.arrival);
-        self.ask(Kind::Resubscribe, commands.collect(), arrival).instead = Some(NOTHING);
+        self.ask(kind, commands.collect(), arrival).instead = Some(NOTHING);
         self.asked.rotate_right(1);
     }
 
     pub(super) fn note_messages(&mut self, messages: &[Arc<Message>]) {
-        if !self.is_over() {
+        if !self.is_over() && !self.has_gap() {
             self.outbox.billed_bytes += messages.iter().map(|message| message.sent_bytes()).sum::<usize>();
             self.outbox.push(messages.iter().map(|message| message.reply()).collect(), self.clock.now);
         }

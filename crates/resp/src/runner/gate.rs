@@ -15,6 +15,7 @@ use crate::{
     clock::Clock,
     message::Message,
     reply::Reply,
+    stay::hub::Stake,
     tenants::Shared,
 };
 
@@ -47,6 +48,7 @@ pub struct Gated {
     deadline: Instant,
     is_renewable: bool,
     pub has_published: bool,
+    pub stake: Option<Stake>,
     /// What is said in place of its reply.
     pub blocked: Option<Box<Blocked>>,
 }
@@ -54,6 +56,14 @@ pub struct Gated {
 /// The cause of a wait that [`PATIENCE`] has ended.
 pub fn lateness() -> String {
     format!("the ledger, a disk or the tenant's earlier work has held it up for {} s", PATIENCE.as_secs())
+}
+
+/// Passes a transaction's outcome on. If that is in doubt, so are its messages.
+pub fn settle<T>(stake: Option<Stake>, outcome: Result<T, Error>) -> Result<T, Error> {
+    if let (Some(stake), Err(Error::Unknown(_))) = (stake, &outcome) {
+        stake.lose();
+    }
+    outcome
 }
 
 fn due(deadline: Instant, is_renewable: bool, renewed: Option<Instant>) -> Instant {
@@ -81,8 +91,16 @@ impl Gate {
     ) -> &mut Gated {
         let (deadline, is_renewable) = (order.deadline, order.terms.is_renewable);
         let may_write = order.batch.may_write(order.done..order.done + requests);
-        let gated =
-            Gated { pending, requests, ticket, deadline, is_renewable, has_published: false, blocked: None };
+        let gated = Gated {
+            pending,
+            requests,
+            ticket,
+            deadline,
+            is_renewable,
+            has_published: false,
+            stake: None,
+            blocked: None,
+        };
         self.add(Err(gated), may_write, bytes);
         self.entries.back_mut().and_then(|entry| entry.answer.as_mut().err()).expect("it has just been added")
     }
@@ -123,7 +141,7 @@ impl Gate {
                     }
                     Poll::Pending => break,
                 };
-                let known = match outcome {
+                let known = match settle(gated.stake.take(), outcome) {
                     Ok((ran, now)) => gated.replies(ran, now.as_millis(), shared),
                     Err(error) => Answer::Failed { error, requests: gated.requests },
                 };
@@ -152,8 +170,9 @@ impl Gate {
             |entry: &Entry| entry.may_write && entry.answer.as_ref().map_or(true, Answer::may_have_run);
         if is_leaving && (self.entries.is_empty() || self.is_fenced()) {
             if !self.entries.iter().any(may_have_written) {
-                let is_mail =
-                    |it: &Entry| matches!(it.answer, Ok(Answer::Messages(_) | Answer::MessagesLost));
+                let is_mail = |it: &Entry| {
+                    matches!(it.answer, Ok(Answer::Messages(_) | Answer::MessagesLost | Answer::Bookmark(_)))
+                };
                 return match self.entries.iter().position(is_mail) {
                     Some(index) => self.remove(index),
                     None => (!awaits_mail).then_some(Answer::Left),
@@ -186,10 +205,10 @@ impl Drop for Gate {
         {
             runtime.spawn(async {
                 let deadline = Instant::now() + PATIENCE;
-                for Gated { pending, .. } in gated {
-                    if let Ok(Ok(Ran { post: Some(post), .. })) =
-                        tokio::time::timeout_at(deadline, pending).await
-                    {
+                for Gated { mut pending, stake, .. } in gated {
+                    let outcome = tokio::time::timeout_at(deadline, &mut pending).await;
+                    let outcome = outcome.unwrap_or_else(|_| Err(Error::Unknown(lateness())));
+                    if let Ok(Ran { post: Some(post), .. }) = settle(stake, outcome) {
                         post.release();
                     }
                 }

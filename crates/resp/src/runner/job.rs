@@ -15,7 +15,7 @@ use crate::{
     room::Room,
     stay::{
         Stay,
-        hub::Post,
+        hub::{Post, Stake},
         lines::{Lack, Ticket},
     },
     sweeper,
@@ -47,6 +47,7 @@ pub enum Progress {
         ticket: u64,
         charge: Charge,
         has_published: bool,
+        stake: Option<Stake>,
     },
     Watched(Vec<Watched>),
     /// A blocking command has found nothing, in this generation.
@@ -217,6 +218,7 @@ impl Step {
             ticket: self.moment.ticket,
             charge: call.room.charge,
             has_published: ran.post.is_some(),
+            stake: ran.post.as_ref().filter(|_| call.keys.txn.has_effect()).map(|post| post.stake()),
         })
     }
 

@@ -1,17 +1,26 @@
 //! A runner's part in pub/sub: it keeps its client's subscriptions, and puts their messages among its answers.
+//!
+//! One that leaves puts its subscriber in a locker, for the client's next runner at this owner, and gives the client a bookmark,
+//! for one at the next owner.
 
 use std::{sync::Arc, task::Context, time::Duration};
 
-use keelbox_enclave::{Early, FREE_BYTES, Session, Traffic, Txn};
+use keelbox_enclave::{Early, FREE_BYTES, Session, Tide, Traffic, Txn};
+use keelbox_machine::level::Level;
 use tokio::time::{Instant, sleep};
 
 use super::{Means, Runner, State};
 use crate::{
     batch::{Answer, Batch, Kind},
-    clock::ROOM_POLL,
-    commands::{Command, table::Role},
+    clock::{Clock, ROOM_POLL},
+    message::Bookmark,
     parser::Limits,
-    stay::{Lookout, hub::Subscriber, mailbox::Contents},
+    reply::Reply,
+    stay::{
+        Absentee, Lookout,
+        hub::Subscriber,
+        mailbox::{Contents, MODEST_BYTES, Presence},
+    },
 };
 
 /// The messages that are taken from a mailbox at once, and ahead of their client. Each subscriber is charged for those.
@@ -19,14 +28,22 @@ const STEP_BYTES: usize = 64 << 10;
 const AHEAD_BYTES: usize = 256 << 10;
 /// A subscriber that is this far behind is given up as soon as its tenant has no room.
 const SLOW_BYTES: usize = 8 << 20;
-/// So is one whose mailbox itself must grow past this, for more subscriptions or thousands of messages.
-const MODEST_BYTES: usize = 4 * FREE_BYTES;
+/// So is one whose mailbox itself must grow past [`MODEST_BYTES`], for more subscriptions or thousands of messages.
 /// So is one that has been more than that behind for this long, once its tenant lacks room for as much again, or for the
 /// longest message. A publisher waits longer than this for room.
 const BEHIND: Duration = Duration::from_secs(1);
 const SPARE_BYTES: usize = Limits::AFTER_AUTH.argument_bytes + FREE_BYTES;
-/// How long a runner that is leaving waits for others' messages that are at the gate.
-const LAST_POST: Duration = Duration::from_millis(250);
+/// How long a runner that is leaving waits for the last messages of a generation that is ending.
+const LAST_POST: Duration = Duration::from_secs(2);
+
+/// What the answer to an `UNSUBSCRIBE` waits for.
+#[derive(Clone, Copy)]
+pub enum Withdrawal {
+    /// The posts up to this mark to pass the gate.
+    Posts(u64),
+    /// The mailbox's messages before this one to be taken.
+    Messages(u64),
+}
 
 pub struct Mail {
     pub subscriber: Arc<Subscriber>,
@@ -35,6 +52,8 @@ pub struct Mail {
     pub bytes: usize,
     leaving_since: Option<Instant>,
     behind_since: Option<Instant>,
+    presence: Presence,
+    is_in_locker: bool,
     _lookout: Lookout,
 }
 
@@ -44,7 +63,10 @@ impl Drop for Mail {
     fn drop(&mut self) {
         let Some((session, early)) = self.early.take() else { return };
         let (subscriber, mut charge) = (self.subscriber.clone(), session.share().empty_charge());
-        subscriber.mailbox.refuse_messages();
+        if !self.is_in_locker {
+            subscriber.mailbox.refuse_messages();
+        }
+        let presence = self.presence.clone();
         charge.force(self.bytes);
         tokio::spawn(async move {
             let cover = move |txn: &mut Txn| Ok(early.admits(txn));
@@ -54,7 +76,7 @@ impl Drop for Mail {
             {
                 sleep(ROOM_POLL).await;
             }
-            drop((subscriber, charge));
+            drop((subscriber, presence, charge));
         });
     }
 }
@@ -78,31 +100,85 @@ impl Mail {
 impl Runner {
     /// Call it once the batch's answer is at the gate, which its messages must follow.
     pub(super) fn change_subscriptions(&mut self, batch: &Batch) {
-        let stay = &self.job.stay;
+        let (stay, session) = (&self.job.stay, &self.job.session);
+        let absentee = stay.absentees.take(self.client).filter(|_| batch.kind.brings_subscriptions());
         let mail = self.mail.get_or_insert_with(|| {
-            let (subscriber, _lookout) =
-                (Arc::new(Subscriber::new(&stay.hub, self.client)), stay.lookout(&self.job.session));
-            subscriber.mailbox.serve(&self.job.session);
-            let early =
-                self.job.guard.as_ref().map(|guard| (self.job.session.for_upkeep(), guard.early.clone()));
-            Box::new(Mail { subscriber, early, bytes: 0, leaving_since: None, behind_since: None, _lookout })
+            let new = || Arc::new(Subscriber::new(&stay.hub, self.client));
+            let subscriber = absentee.as_ref().map_or_else(new, |it| it.subscriber.clone());
+            subscriber.mailbox.serve(session);
+            Box::new(Mail {
+                presence: subscriber.mailbox.attend(),
+                subscriber,
+                early: self.job.guard.as_ref().map(|guard| (session.for_upkeep(), guard.early.clone())),
+                bytes: 0,
+                leaving_since: None,
+                behind_since: None,
+                is_in_locker: false,
+                _lookout: stay.lookout(session),
+            })
         });
-        let changes = batch.commands.iter().filter_map(|command| match command {
-            Command::Keys(spec, words) if let Role::Subscription { scope, is_on } = spec.role => {
-                Some(words[1..].iter().map(move |name| (scope, name, is_on)))
+        let changes = batch.subscriptions();
+        match (batch.kind, absentee) {
+            (Kind::Resubscribe, None) => mail.subscriber.bring(changes, None),
+            (Kind::Resume(bookmark), None) => mail.subscriber.bring(changes, Some(bookmark)),
+            _ => mail.subscriber.change(changes),
+        }
+    }
+
+    /// Answers the next request once the messages that were published before it are at the gate. Says whether it has.
+    pub(super) fn unsubscribe(&mut self, clock: &mut Clock) -> bool {
+        if let Some(Mail { subscriber, .. }) = self.mail.as_deref() {
+            let withdraw =
+                || Withdrawal::Posts(subscriber.withdraw(self.queue[0].order.batch.subscriptions()));
+            let withdrawal = self.head.withdrawal.get_or_insert_with(withdraw);
+            if matches!(*withdrawal, Withdrawal::Posts(mark) if self.job.stay.hub.has_passed(mark)) {
+                *withdrawal = Withdrawal::Messages(subscriber.mailbox.waiting().end);
             }
-            _ => None,
-        });
-        mail.subscriber.change(changes.flatten(), batch.kind == Kind::Resubscribe);
+            match *withdrawal {
+                Withdrawal::Posts(_) => return clock.is_past(clock.now + ROOM_POLL),
+                Withdrawal::Messages(end) if subscriber.mailbox.waiting().start < end => return false,
+                Withdrawal::Messages(_) => {}
+            }
+        }
+        self.answer(1, Answer::one(Reply::OK));
+        true
+    }
+
+    /// What its client will have been sent once the mailbox is empty. `None` while more is to come.
+    fn bookmark(&mut self, clock: &mut Clock) -> Option<Bookmark> {
+        let is_late = clock.now >= *self.mail.as_mut()?.leaving_since.get_or_insert(clock.now) + LAST_POST;
+        match self.session().tenure().tide() {
+            Tide::Ended(generation) if self.job.stay.hub.is_settled() => Some(Bookmark::Through(generation)),
+            tide => (tide == Tide::Serving || is_late).then_some(Bookmark::Midway),
+        }
+    }
+
+    fn hand_mail_on(&mut self, bookmark: Bookmark) {
+        let (mut mail, session) = (self.mail.take().expect("it has a bookmark"), &self.job.session);
+        let is_run = self.job.guard.is_some();
+        if !session.is_closed() {
+            mail.is_in_locker = true;
+            let absentee = Absentee {
+                subscriber: mail.subscriber.clone(),
+                // A run may have gone for good.
+                _presence: (!is_run).then(|| mail.presence.clone()),
+                _expected: session.tenure().expect_client(),
+            };
+            self.job.stay.absentees.put(self.client, absentee, session.share(), mail.bytes);
+        }
+        if self.takes_bookmarks || !is_run && session.machine().levels.allow(Level::EIGHT) {
+            self.gate.push(Answer::Bookmark(bookmark), false);
+        }
     }
 
     /// Says whether anything has happened.
     pub(super) fn take_mail(&mut self, context: &mut Context, means: &mut Means) -> bool {
+        let (now, is_leaving) = (means.clock.now, self.state == State::Leaving);
+        if self.mail.is_some() && (is_leaving || self.gate.is_fenced()) {
+            means.clock.is_past(now + ROOM_POLL);
+        }
+        let bookmark = is_leaving.then(|| self.bookmark(means.clock)).flatten();
         let Some(mail) = &mut self.mail else { return false };
-        let now = means.clock.now;
-        let is_last_look = (self.state == State::Leaving || self.gate.is_fenced())
-            && !means.clock.is_past(now + ROOM_POLL)
-            && (self.job.stay.hub.is_settled() || now >= *mail.leaving_since.get_or_insert(now) + LAST_POST);
         let has_room = |it: &Contents| match it.own_bytes.saturating_sub(mail.bytes.max(MODEST_BYTES)) {
             0 => it.bytes < SLOW_BYTES || means.charge.is_within_share(),
             more => means.charge.resize_or_claim(means.charge.bytes() + more).is_ok(),
@@ -116,7 +192,14 @@ impl Runner {
         };
         mail.bytes = contents.own_bytes;
         if contents.bytes == 0 {
-            return self.mail.take_if(|_| is_last_look || !contents.has_subscriptions).is_some();
+            match bookmark {
+                Some(_) if contents.is_shut_out => self.hand_mail_on(Bookmark::Midway),
+                Some(bookmark) => self.hand_mail_on(bookmark),
+                // An `UNSUBSCRIBE` whose answer has not been taken may yet be left to the next owner.
+                None if !contents.has_subscriptions && self.gate.bytes == 0 => self.mail = None,
+                None => {}
+            }
+            return self.mail.is_none();
         }
         let free_bytes = (FREE_BYTES / 2).saturating_sub(ahead_bytes);
         let bytes = match contents.bytes.min(STEP_BYTES).max(contents.first_bytes) {

@@ -25,7 +25,7 @@ use tokio_util::sync::{ReusableBoxFuture, WaitForCancellationFutureOwned};
 use self::{
     gate::{Gate, lateness},
     job::{Job, Progress, Ran, Step},
-    mail::Mail,
+    mail::{Mail, Withdrawal},
     task::{Outcome, Task},
     turn::Waiter,
 };
@@ -74,6 +74,8 @@ pub struct Runner {
     /// The last pause of this host after which it has made sure of the tenant.
     checked_pause: Option<Instant>,
     must_check: bool,
+    /// Its client is a run, and has said so.
+    pub takes_bookmarks: bool,
 }
 
 struct Queued {
@@ -110,14 +112,17 @@ struct Head {
     awaits_start: Option<AwaitsStart>,
     has_asked_early: bool,
     is_covered: bool,
+    withdrawal: Option<Withdrawal>,
 }
 
 #[derive(Default)]
-struct Watching {
+pub struct Watching {
     watches: Watches,
     keys: Option<Arc<Vec<Watched>>>,
     bytes: usize,
     shed: Shed,
+    /// How many of them an earlier runner had. A later `WATCH` may be one of those again, which the count would not show.
+    inherited: Option<usize>,
 }
 
 /// What a runner is told at each turn.
@@ -144,9 +149,11 @@ impl Runner {
         guard: Option<Guard>,
     ) -> Box<Self> {
         let ending = guard.as_ref().map_or_else(|| session.ending(), |guard| guard.ended.clone());
+        let job = Job::new(server, session, guard);
         Box::new(Self {
+            watching: job.stay.watches.take(client).unwrap_or_default(),
             closed: Rare::new(Box::pin(ending.cancelled_owned())),
-            job: Job::new(server, session, guard),
+            job,
             queue: VecDeque::new(),
             queued_bytes: 0,
             task: ReusableBoxFuture::new(std::future::pending()),
@@ -154,12 +161,12 @@ impl Runner {
             state: State::Idle,
             head: Head::default(),
             gate: Gate::default(),
-            watching: Watching::default(),
             client,
             waiter: None,
             mail: None,
             checked_pause: None,
             must_check: false,
+            takes_bookmarks: false,
         })
     }
 
@@ -246,7 +253,21 @@ impl Runner {
                 _ => self.state = State::Leaving,
             }
         }
-        self.gate.pop(self.state == State::Leaving, self.mail.is_some())
+        let answer = self.gate.pop(self.state == State::Leaving, self.mail.is_some());
+        // Its watches are just those that the client has been told of, unless an answer has been left out.
+        if matches!(answer, Some(Answer::Left))
+            && self.gate.bytes == 0
+            && self.watching.bytes > 0
+            && self.watching.inherited.is_none_or(|count| count == self.watching.watches.count)
+            && !self.session().is_closed()
+        {
+            let inherited = Some(self.watching.watches.count);
+            let watching =
+                Watching { shed: Shed::default(), inherited, ..std::mem::take(&mut self.watching) };
+            let bytes = watching.bytes;
+            self.job.stay.watches.put(self.client, watching, self.session().share(), bytes);
+        }
+        answer
     }
 
     /// Takes a step, and says whether anything has happened.
@@ -334,7 +355,8 @@ impl Runner {
                 self.answer(1, Answer::one(Reply::Encoded(format!("+OK {level}{rights}\r\n").into())))
             }
             Kind::Login => self.change_secret(),
-            Kind::Unwatch | Kind::Unsubscribe | Kind::Resubscribe => self.answer(1, Answer::one(Reply::OK)),
+            Kind::Unsubscribe => return self.unsubscribe(means.clock),
+            Kind::Unwatch | Kind::Resubscribe | Kind::Resume(_) => self.answer(1, Answer::one(Reply::OK)),
             _ if std::mem::take(&mut self.must_check) => self.start(Task::Check, requests),
             Kind::Receipt => self.start(Task::Receipt, 1),
             // Nobody has watched their keys since an earlier owner did, so they count as changed.
@@ -455,16 +477,22 @@ impl Runner {
 
     /// Drops the task. A transaction's body may be running on another thread, and undoes itself unless it has got to its end.
     fn give_up(&mut self, requests: usize, is_overdue: bool) {
+        let has_run = self.forsake_step();
         self.task.set(std::future::pending());
         (self.provisional, self.state) = (None, State::Idle);
-        match self.job.end_step() {
-            Some(Progress::Ran { requests, agenda, .. }) => {
-                self.job.schedule(agenda);
-                self.fail(requests, Error::Unknown(lateness()));
-            }
+        match has_run {
+            Some(requests) => self.fail(requests, Error::Unknown(lateness())),
             _ if is_overdue => self.fail(requests, Error::TryAgain(lateness())),
             _ => {}
         }
+    }
+
+    /// Ends a step whose outcome nobody will await. Returns how many requests may have taken effect.
+    fn forsake_step(&mut self) -> Option<usize> {
+        let Progress::Ran { requests, agenda, stake, .. } = self.job.end_step()? else { return None };
+        self.job.schedule(agenda);
+        stake.into_iter().for_each(|stake| stake.lose());
+        Some(requests)
     }
 
     /// Acts on how far a transaction's body has got.
@@ -476,7 +504,15 @@ impl Runner {
                 self.gate.push_pending(pending, &self.queue[0].order, requests, None, 0);
                 self.advance(requests);
             }
-            Some(Progress::Ran { requests, reply_bytes, agenda, ticket, charge, has_published }) => {
+            Some(Progress::Ran {
+                requests,
+                reply_bytes,
+                agenda,
+                ticket,
+                charge,
+                has_published,
+                mut stake,
+            }) => {
                 self.job.schedule(agenda);
                 let order = &self.queue[0].order;
                 let may_write = order.batch.may_write(order.done..order.done + requests);
@@ -484,11 +520,11 @@ impl Runner {
                     self.job.shared.sweeper.note_write();
                 }
                 let ticket = agenda.unstarted.map(|_| ticket);
-                match self.answer_early(pending, ticket) {
+                match self.answer_early(pending, ticket, &mut stake) {
                     Ok(ran) => self.gate.push_early(ran.replies, may_write, reply_bytes, means.clock.now),
                     Err(pending) => {
-                        self.gate.push_pending(pending, order, requests, ticket, reply_bytes).has_published =
-                            has_published
+                        let gated = self.gate.push_pending(pending, order, requests, ticket, reply_bytes);
+                        (gated.has_published, gated.stake) = (has_published, stake);
                     }
                 }
                 means.charge.merge(charge);
@@ -563,9 +599,7 @@ impl Runner {
             match order.batch.kind {
                 Kind::Exec(_) | Kind::Unwatch => self.watching = Watching::default(),
                 Kind::Blocking(_) => self.waiter = None,
-                Kind::Subscribe | Kind::Unsubscribe | Kind::Resubscribe => {
-                    self.change_subscriptions(&order.batch)
-                }
+                kind if kind.changes_subscriptions() => self.change_subscriptions(&order.batch),
                 _ => {}
             }
         }
@@ -578,6 +612,6 @@ impl Runner {
 /// A connection can be dropped in the middle of a step, whose body must then undo itself.
 impl Drop for Runner {
     fn drop(&mut self) {
-        drop(self.job.end_step());
+        self.forsake_step();
     }
 }

@@ -3,12 +3,13 @@
 //! - A message is delivered only once its transaction has passed the gate, and in the order of the transactions.
 //! - It goes to those who had subscribed when it was published, and to nobody twice.
 //! - After a move, publishers may be here before subscribers. So a new hub keeps its first messages for those who bring
-//!   subscriptions from an earlier one. If it has had to drop any, it tells them that they have lost messages.
+//!   subscriptions from an earlier one.
+//! - It takes such a latecomer only if it can prove that nothing is missing. Any other is told that it has lost messages.
+//! - So is a subscriber whose message is dropped, though the writes of its transaction may have taken effect.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::{Arc, Weak},
-    time::Duration,
 };
 
 use bytes::Bytes;
@@ -18,15 +19,13 @@ use tokio::{
     time::Instant,
 };
 
-use super::mailbox::Mailbox;
+use super::{ARRIVAL_LIMIT, mailbox::Mailbox};
 use crate::{
-    message::{Message, Scope},
+    message::{Bookmark, Message, Scope},
     tunnel::ClientId,
 };
 
-/// For how long a new hub keeps its messages, and how much of them. A subscriber finds it within a few seconds, even from
-/// an owner that has hung or been replaced unawares.
-const OPENING: Duration = Duration::from_secs(15);
+/// How much of its first messages a new hub keeps.
 const OPENING_BYTES: usize = 8 << 20;
 /// A hub that keeps more than this leaves half of the host's budget to those that keep less.
 const QUIET_BYTES: usize = 64 << 10;
@@ -56,6 +55,11 @@ pub type Audience = Arc<BTreeMap<u64, Arc<Mailbox>>>;
 /// Those to all the names of a scope. It is copied on write, so that patterns are matched with no lock held.
 pub type Audiences = Arc<BTreeMap<Bytes, Audience>>;
 
+/// How many of them are told of to other clients.
+pub fn count(audience: &Audience) -> usize {
+    audience.values().filter(|mailbox| mailbox.is_attended()).count()
+}
+
 pub struct Hub(Mutex<State>);
 
 #[derive(Default)]
@@ -64,8 +68,11 @@ struct State {
     /// The last number given to a post or a subscriber.
     last_number: u64,
     /// The posts that are at the gate, and what those behind them have published.
-    posts: BTreeMap<u64, Option<Vec<Publication>>>,
+    posts: BTreeMap<u64, Option<Arc<[Publication]>>>,
+    first_generation: u64,
+    /// For as long as it has every message that it has delivered.
     opening: Option<Opening>,
+    latecomers: Vec<Weak<Mailbox>>,
 }
 
 struct Opening {
@@ -73,11 +80,8 @@ struct Opening {
     budget: Budget,
     delivered: Vec<(Arc<Message>, OwnedSemaphorePermit)>,
     bytes: usize,
-    /// It has given those up, and keeps no more.
-    has_gap: bool,
     /// Any of these may have had those messages.
     known: BTreeSet<ClientId>,
-    latecomers: Vec<Weak<Mailbox>>,
 }
 
 /// One `PUBLISH`.
@@ -93,20 +97,21 @@ pub struct Publication {
 pub struct Post {
     hub: Arc<Hub>,
     number: u64,
-    publications: Option<Vec<Publication>>,
+    publications: Option<Arc<[Publication]>>,
 }
 
+/// The messages of a transaction that has also written.
+pub struct Stake(Arc<Hub>, Arc<[Publication]>);
+
 impl Hub {
-    pub fn new(budget: Budget) -> Self {
-        let (until, (delivered, bytes, has_gap, known, latecomers)) =
-            (Instant::now() + OPENING, Default::default());
-        let opening = Some(Opening { until, budget, delivered, bytes, has_gap, known, latecomers });
-        Self(Mutex::new(State { opening, ..State::default() }))
+    pub fn new(budget: Budget, first_generation: u64) -> Self {
+        let (until, (delivered, bytes, known)) = (Instant::now() + ARRIVAL_LIMIT, Default::default());
+        let opening = Some(Opening { until, budget, delivered, bytes, known });
+        Self(Mutex::new(State { opening, first_generation, ..State::default() }))
     }
 
-    /// Gives up what it keeps for latecomers, whose room is needed.
-    pub fn forget_delivered(&self) {
-        self.0.lock().opening.iter_mut().filter(|opening| opening.bytes > 0).for_each(Opening::give_up);
+    pub(super) fn forget_delivered(&self) {
+        self.0.lock().opening.take_if(|opening| opening.bytes > 0);
     }
 
     pub fn audiences(&self, scope: Scope) -> Audiences {
@@ -118,7 +123,7 @@ impl Hub {
         let (message, state) = (Arc::new(message), self.0.lock());
         let audience = state.audiences[message.scope as usize].get(&message.channel);
         let deliveries = Vec::from_iter(audience.map(|audience| (message.clone(), audience.clone())));
-        let latecomers = state.opening.as_ref().map_or(0, |opening| opening.latecomers.len());
+        let latecomers = state.latecomers.len();
         (Publication { message, deliveries, latecomers }, state.audiences[Scope::Pattern as usize].clone())
     }
 
@@ -127,7 +132,7 @@ impl Hub {
         let state = &mut *self.0.lock();
         state.last_number += 1;
         state.posts.insert(state.last_number, None);
-        Post { hub: self.clone(), number: state.last_number, publications: Some(publications) }
+        Post { hub: self.clone(), number: state.last_number, publications: Some(publications.into()) }
     }
 
     /// Whether no message is at the gate.
@@ -135,12 +140,34 @@ impl Hub {
         self.0.lock().posts.is_empty()
     }
 
-    pub fn end_opening_if_due(&self, now: Instant) {
+    /// The same for those that had been posted by a [mark](Subscriber::withdraw).
+    pub fn has_passed(&self, mark: u64) -> bool {
+        self.0.lock().posts.range(..=mark).next().is_none()
+    }
+
+    pub(super) fn end_opening_if_due(&self, now: Instant) {
         self.0.lock().opening.take_if(|opening| opening.until <= now);
     }
 }
 
+impl Stake {
+    /// Nobody will learn whether the transaction has taken effect. Call it before the post is dropped.
+    pub fn lose(self) {
+        let state = &mut *self.0.0.lock();
+        state.opening = None;
+        for Publication { deliveries, latecomers, .. } in &*self.1 {
+            let addressed = deliveries.iter().flat_map(|(_, audience)| audience.values().cloned());
+            let later = state.latecomers[*latecomers..].iter().filter_map(Weak::upgrade);
+            addressed.chain(later).for_each(|mailbox| mailbox.refuse_messages());
+        }
+    }
+}
+
 impl Post {
+    pub fn stake(&self) -> Stake {
+        Stake(self.hub.clone(), self.publications.clone().expect("it has not been released"))
+    }
+
     /// Its transaction has passed the gate.
     pub fn release(mut self) {
         let state = &mut *self.hub.0.lock();
@@ -162,18 +189,19 @@ impl Drop for Post {
 impl State {
     fn deliver(&mut self) {
         while let Some(first) = self.posts.first_entry().filter(|first| first.get().is_some()) {
-            for Publication { message, deliveries, latecomers } in first.remove().into_iter().flatten() {
+            for Publication { message, deliveries, latecomers } in &*first.remove().unwrap_or_default() {
                 for (message, audience) in deliveries {
-                    audience.values().for_each(|mailbox| mailbox.put(&message));
+                    audience.values().for_each(|mailbox| mailbox.put(message));
                 }
-                if let Some(opening) = &mut self.opening {
-                    opening.keep(message, latecomers);
+                for mailbox in self.latecomers[*latecomers..].iter().filter_map(Weak::upgrade) {
+                    mailbox.offer(message);
                 }
+                self.opening.take_if(|opening| !opening.keep(message));
             }
         }
     }
 
-    fn set(&mut self, subscriber: &Subscriber, scope: Scope, name: &Bytes, is_on: bool) {
+    fn set_audience(&mut self, subscriber: &Subscriber, (scope, name, is_on): Change) {
         let audiences = Arc::make_mut(&mut self.audiences[scope as usize]);
         let audience = Arc::make_mut(audiences.entry(name.clone()).or_default());
         if is_on {
@@ -184,29 +212,30 @@ impl State {
         if audience.is_empty() {
             audiences.remove(name);
         }
-        subscriber.mailbox.set(scope, name, is_on);
+    }
+
+    /// Says whether the opening lasts, and had not met this client.
+    fn change<'a>(&mut self, subscriber: &Subscriber, changes: impl Iterator<Item = Change<'a>>) -> bool {
+        for change @ (scope, name, is_on) in changes {
+            self.set_audience(subscriber, change);
+            subscriber.mailbox.set(scope, name, is_on);
+        }
+        self.opening.as_mut().is_some_and(|opening| opening.known.insert(subscriber.client))
     }
 }
 
 impl Opening {
-    fn keep(&mut self, message: Arc<Message>, addressed: usize) {
-        self.latecomers[addressed..]
-            .iter()
-            .filter_map(Weak::upgrade)
-            .for_each(|mailbox| mailbox.offer(&message));
-        match self.budget.take(self.bytes, message.bytes()).filter(|_| !self.has_gap) {
-            Some(room) => {
-                self.bytes += message.bytes();
-                self.delivered.push((message, room));
-            }
-            None => self.give_up(),
-        }
-    }
-
-    fn give_up(&mut self) {
-        (self.delivered, self.bytes, self.has_gap) = (Vec::new(), 0, true);
+    /// Says whether it had room.
+    fn keep(&mut self, message: &Arc<Message>) -> bool {
+        let Some(room) = self.budget.take(self.bytes, message.bytes()) else { return false };
+        self.bytes += message.bytes();
+        self.delivered.push((message.clone(), room));
+        true
     }
 }
+
+/// A subscription, and whether it is to be on.
+pub type Change<'a> = (Scope, &'a Bytes, bool);
 
 /// One client's subscriptions at a hub, which end when it is dropped.
 pub struct Subscriber {
@@ -223,18 +252,28 @@ impl Subscriber {
         Self { hub: hub.clone(), number: state.last_number, client, mailbox: Arc::default() }
     }
 
-    /// Turns subscriptions on or off. If they `are_brought` from an earlier owner, it also gets what it has missed here.
-    pub fn change<'a>(&self, changes: impl Iterator<Item = (Scope, &'a Bytes, bool)>, are_brought: bool) {
+    pub fn change<'a>(&self, changes: impl Iterator<Item = Change<'a>>) {
+        self.hub.0.lock().change(self, changes);
+    }
+
+    /// Makes the subscriptions that it had at an earlier owner, and gets what it has missed here.
+    pub fn bring<'a>(&self, changes: impl Iterator<Item = Change<'a>>, bookmark: Option<Bookmark>) {
         let state = &mut *self.hub.0.lock();
-        changes.for_each(|(scope, name, is_on)| state.set(self, scope, name, is_on));
-        let Some(opening) = &mut state.opening else { return };
-        if opening.known.insert(self.client) && are_brought {
-            if opening.has_gap {
-                return self.mailbox.refuse_messages();
-            }
-            opening.delivered.iter().for_each(|(message, _)| self.mailbox.offer(message));
-            opening.latecomers.push(Arc::downgrade(&self.mailbox));
-        }
+        // Level 7 has no bookmarks, so a fleet that is still at it must take the client to come from the last owner.
+        let follows = bookmark.is_none_or(|it| it == Bookmark::Through(state.first_generation - 1));
+        let is_new = state.change(self, changes);
+        let Some(opening) = state.opening.as_ref().filter(|_| follows && is_new) else {
+            return self.mailbox.refuse_messages();
+        };
+        opening.delivered.iter().for_each(|(message, _)| self.mailbox.offer(message));
+        state.latecomers.push(Arc::downgrade(&self.mailbox));
+    }
+
+    /// Has no more messages addressed to these subscriptions. Returns a mark behind the posts that may have some.
+    pub fn withdraw<'a>(&self, changes: impl Iterator<Item = Change<'a>>) -> u64 {
+        let state = &mut *self.hub.0.lock();
+        changes.for_each(|(scope, name, _)| state.set_audience(self, (scope, name, false)));
+        state.last_number
     }
 }
 
@@ -243,7 +282,6 @@ impl Drop for Subscriber {
         let all = &self.mailbox.close();
         self.change(
             Scope::ALL.into_iter().flat_map(|it| all.of(it).iter().map(move |name| (it, name, false))),
-            false,
         );
     }
 }

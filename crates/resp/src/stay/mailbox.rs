@@ -7,7 +7,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use keelbox_enclave::Session;
+use keelbox_enclave::{FREE_BYTES, Session};
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
@@ -21,14 +21,22 @@ const MAX_BYTES: usize = 32 << 20;
 /// The same if its patterns take more steps than this over the messages that it has missed, which no transaction pays for.
 const MAX_MATCHING_STEPS: u64 = 32 << 20;
 
+/// What a mailbox may hold even while its tenant has no room.
+pub const MODEST_BYTES: usize = 4 * FREE_BYTES;
+
 #[derive(Default)]
-pub struct Mailbox(Mutex<State>);
+pub struct Mailbox(Mutex<State>, Presence);
+
+/// `PUBLISH` and `PUBSUB` count a subscriber while one of these is held.
+pub type Presence = Arc<()>;
 
 #[derive(Default)]
 struct State {
     subscriptions: Subscriptions,
     messages: VecDeque<Arc<Message>>,
     bytes: usize,
+    /// How many messages have been taken.
+    taken: u64,
     matching_steps: u64,
     is_closed: bool,
     /// The end of its client's session, and of the tenant's stay.
@@ -45,6 +53,7 @@ pub struct Contents {
     /// The memory that it does not share.
     pub own_bytes: usize,
     pub has_subscriptions: bool,
+    pub is_shut_out: bool,
 }
 
 impl State {
@@ -78,6 +87,24 @@ impl Mailbox {
         if state.is_shut_out {
             state.close();
         }
+    }
+
+    pub fn attend(&self) -> Presence {
+        self.1.clone()
+    }
+
+    pub(super) fn is_attended(&self) -> bool {
+        Arc::strong_count(&self.1) > 1
+    }
+
+    pub(super) fn is_behind(&self) -> bool {
+        self.0.lock().bytes > MODEST_BYTES
+    }
+
+    /// The numbers of its messages, among all that it has had.
+    pub fn waiting(&self) -> std::ops::Range<u64> {
+        let state = self.0.lock();
+        state.taken..state.taken + state.messages.len() as u64
     }
 
     pub(super) fn set(&self, scope: Scope, name: &Bytes, is_on: bool) {
@@ -128,6 +155,7 @@ impl Mailbox {
         (!state.is_closed).then(|| Contents {
             bytes: state.bytes,
             has_subscriptions: !state.subscriptions.is_empty(),
+            is_shut_out: state.is_shut_out,
             first_bytes: state.messages.front().map_or(0, |first| first.bytes()),
             own_bytes: state.subscriptions.bytes + state.messages.capacity() * size_of::<Arc<Message>>(),
         })
@@ -138,7 +166,7 @@ impl Mailbox {
         let (state, mut taken) = (&mut *self.0.lock(), Vec::new());
         let kept_bytes = state.bytes.saturating_sub(bytes);
         while let Some(message) = state.messages.pop_front_if(|it| state.bytes - it.bytes() >= kept_bytes) {
-            state.bytes -= message.bytes();
+            (state.bytes, state.taken) = (state.bytes - message.bytes(), state.taken + 1);
             taken.extend(state.subscriptions.of(message.scope).contains(message.name()).then_some(message));
         }
         if state.messages.is_empty() {

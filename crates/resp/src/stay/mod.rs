@@ -2,6 +2,7 @@
 
 pub mod hub;
 pub mod lines;
+mod lockers;
 pub mod mailbox;
 mod scripts;
 
@@ -12,10 +13,20 @@ use std::{
 
 use keelbox_enclave::Session;
 use parking_lot::Mutex;
-use tokio_util::task::AbortOnDropHandle;
+use tokio::time::Instant;
+use tokio_util::task::{AbortOnDropHandle, task_tracker::TaskTrackerToken};
 
-use self::{hub::Hub, lines::Lines};
+use self::{
+    hub::{Hub, Subscriber},
+    lines::Lines,
+    lockers::Lockers,
+    mailbox::Presence,
+};
+use crate::runner::Watching;
 
+/// For how long an owner keeps things for a client that is on its way. A client finds it within a few seconds, even from an
+/// owner that has hung or been replaced unawares.
+const ARRIVAL_LIMIT: Duration = Duration::from_secs(15);
 const LOOKOUT_PAUSE: Duration = Duration::from_secs(2);
 
 /// Bounds what all of a host's stays keep beyond their clients' requests.
@@ -36,7 +47,17 @@ pub struct Stay {
     pub lines: Arc<Lines>,
     pub hub: Arc<Hub>,
     pub scripts: scripts::Unstored,
+    pub absentees: Lockers<Absentee>,
+    pub watches: Lockers<Watching>,
     lookout: Mutex<Weak<AbortOnDropHandle<()>>>,
+}
+
+/// A subscriber between two runners. Its mailbox goes on filling.
+pub struct Absentee {
+    pub subscriber: Arc<Subscriber>,
+    pub _presence: Option<Presence>,
+    /// Holds the tenant's next planned change up.
+    pub _expected: TaskTrackerToken,
 }
 
 /// An idle owner does not learn that it has been replaced, and its clients would wait there for ever. While any of them
@@ -44,13 +65,27 @@ pub struct Stay {
 pub type Lookout = Arc<AbortOnDropHandle<()>>;
 
 impl Stay {
-    pub fn new(budgets: &Budgets) -> Arc<Self> {
+    pub fn new(budgets: &Budgets, first_generation: u64) -> Arc<Self> {
         Arc::new(Self {
             lines: Arc::default(),
-            hub: Arc::new(Hub::new(budgets.openings.clone())),
+            hub: Arc::new(Hub::new(budgets.openings.clone(), first_generation)),
             scripts: scripts::Unstored::new(budgets.scripts.clone()),
+            absentees: Lockers::default(),
+            watches: Lockers::default(),
             lookout: Mutex::default(),
         })
+    }
+
+    /// Gives up the messages that it keeps for subscribers who are on their way, since their room is needed.
+    pub fn forget_kept_messages(&self) {
+        self.hub.forget_delivered();
+        self.absentees.empty_if(|it| it.subscriber.mailbox.is_behind());
+    }
+
+    pub fn forget_overdue(&self, now: Instant) {
+        self.hub.end_opening_if_due(now);
+        self.absentees.empty_overdue(now);
+        self.watches.empty_overdue(now);
     }
 
     pub fn lookout(&self, session: &Session) -> Lookout {

@@ -231,6 +231,7 @@ impl Far {
             ToOwner::Command => self.gathering.end_command()?,
             ToOwner::Answered { is_error } => self.gathering.end_answered(is_error)?,
             ToOwner::Forget => self.gathering = Gathering::default(),
+            ToOwner::TakesBookmarks => self.runner.takes_bookmarks = true,
             ToOwner::Bill(_) if self.relayer.is_none() => {}
             ToOwner::Bill(traffic) => {
                 self.runner.session().count(traffic);
@@ -243,7 +244,7 @@ impl Far {
                 self.billed_requests += if terms.is_billed && self.relayer.is_some() { requests } else { 0 };
                 match kind {
                     Kind::Exec(_) if is_dropped => self.runner.refuse(Answer::one(discarded())),
-                    Kind::Subscribe | Kind::Unsubscribe | Kind::Resubscribe if is_dropped => {
+                    _ if is_dropped && kind.changes_subscriptions() => {
                         self.runner.refuse(Answer::MessagesLost);
                         self.runner.refuse(Answer::one(Reply::OK));
                     }
@@ -337,6 +338,7 @@ impl Far {
                     self.messages = messages.into_iter();
                 }
                 Some(Answer::MessagesLost) => self.wire.put(&ToRelay::MessagesLost),
+                Some(Answer::Bookmark(bookmark)) => self.wire.put(&ToRelay::Bookmark(bookmark)),
                 Some(Answer::Left) => {
                     // A lane's other end is the tenant's, which finds its own way.
                     let heir = self.relayer.as_ref().and_then(|_| self.runner.heir());

@@ -31,7 +31,7 @@ pub use self::{
 };
 use crate::{
     batch::{Blocked, Kind, Terms},
-    message::Scope,
+    message::{Bookmark, Scope},
     reply::Dialect,
 };
 
@@ -66,6 +66,8 @@ enum ToOwner {
     Run { kind: Kind, dialect: Dialect, database: u8, requests: usize, deadline: Duration, terms: Terms },
     /// The traffic of which the owner sees nothing.
     Bill(Traffic),
+    /// A run can read [`ToRelay::Bookmark`]. From level 8, at which every relay can.
+    TakesBookmarks,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -86,6 +88,7 @@ enum ToRelay {
     Noted,
     /// With the sum of the bills that have been taken, and the head that has taken the tenant, if one has.
     Left(Traffic, Option<Head>),
+    Bookmark(Bookmark),
 }
 
 /// One end of a tunnel.

@@ -8,7 +8,10 @@ use std::{
 use bytes::{Buf, Bytes, BytesMut};
 use keelbox_chain::{Head, Owner, TenantName};
 use keelbox_enclave::{Charge, Error, OwnersClock, Traffic};
-use keelbox_machine::Stream;
+use keelbox_machine::{
+    Stream,
+    level::{Level, Levels},
+};
 use tokio::{io::AsyncWriteExt, time::Instant};
 
 use super::{Admission, BUFFER_BYTES, Login, Ticket, ToOwner, ToRelay, Wire};
@@ -40,6 +43,8 @@ pub struct Link {
     is_catching_up: bool,
     /// The next bytes will be those of volumes.
     is_finished: bool,
+    /// It has yet to say [`ToOwner::TakesBookmarks`].
+    wants_bookmarks: bool,
     /// The bills that are to be sent, and the sum of those that have been.
     unsent: Traffic,
     sent: Traffic,
@@ -68,8 +73,10 @@ impl Link {
     }
 
     /// A run's lane, which needs no login.
-    pub fn on_lane(lane: Stream) -> Box<Self> {
-        Self::new(Wire::new(lane), None, None)
+    pub fn on_lane(lane: Stream, levels: &Levels) -> Box<Self> {
+        let mut link = Self::new(Wire::new(lane), None, None);
+        link.wants_bookmarks = levels.allow(Level::EIGHT);
+        link
     }
 
     fn new(wire: Wire, owner: Option<Owner>, clock: Option<OwnersClock>) -> Box<Self> {
@@ -84,6 +91,7 @@ impl Link {
             is_lagging: false,
             is_catching_up: true,
             is_finished: false,
+            wants_bookmarks: false,
             unsent: Traffic::default(),
             sent: Traffic::default(),
         })
@@ -156,6 +164,9 @@ impl Link {
         if !self.encode(Some(batch.number), batch.commands_of(range.clone()), &[], dialect) {
             self.order = Some(order);
             return false;
+        }
+        if kind.changes_subscriptions() && std::mem::take(&mut self.wants_bookmarks) {
+            self.wire.put(&ToOwner::TakesBookmarks);
         }
         let deadline = self.clock.as_ref().map_or_else(|| *deadline - Instant::now(), |it| it.at(*deadline));
         self.wire.put(&ToOwner::Run {
@@ -236,6 +247,7 @@ impl Link {
                 Some((ToRelay::Blocked(blocked), len)) => (Answer::Blocked(blocked), len),
                 Some((ToRelay::Woken, len)) => (Answer::Woken, len),
                 Some((ToRelay::MessagesLost, len)) => (Answer::MessagesLost, len),
+                Some((ToRelay::Bookmark(bookmark), len)) => (Answer::Bookmark(bookmark), len),
                 Some((ToRelay::Message(scope, lens), len)) => {
                     let (input, end) =
                         (&mut self.wire.input, lens.iter().fold(len, |sum, it| sum + *it as usize));

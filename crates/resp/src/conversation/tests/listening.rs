@@ -1,7 +1,10 @@
 //! Clients that wait, or subscribe.
 
 use super::*;
-use crate::batch::{Attempt, Blocked};
+use crate::{
+    batch::{Attempt, Blocked},
+    message::Bookmark,
+};
 
 impl Driver {
     fn blocked(requests: &str, timeout: Option<Duration>) -> Self {
@@ -87,12 +90,40 @@ fn a_new_owner_is_first_told_the_subscriptions_that_have_been_confirmed() {
         ("subscribeSubscribe, psubscribeSubscribe", "")
     );
     driver.succeed();
-    for _ in 0..2 {
-        driver.lose_owner(Broken);
+    for ending in [Orderly, Broken] {
+        driver.lose_owner(ending);
         driver.find_owner();
         assert_eq!(driver.sent(), "subscribeResubscribe, psubscribeSubscribe");
     }
     assert_eq!(driver.told(), "*3 $9 subscribe $1 a :1");
+}
+
+/// B851
+#[test]
+fn a_subscriber_is_closed_after_a_broken_route_whether_or_not_an_owner_is_found() {
+    for is_found in [true, false] {
+        let mut driver = Driver::asking("SUBSCRIBE a\n");
+        driver.sent();
+        driver.succeed();
+        driver.lose_owner(Broken);
+        if is_found {
+            driver.find_owner();
+        }
+        driver.wait(if is_found { SECOND } else { 10 * SECOND });
+        driver.told();
+        assert_eq!((driver.sent().as_str(), driver.conversation.outcome()), ("", Some(Outcome::Close)));
+    }
+}
+
+#[test]
+fn a_subscription_is_resumed_until_its_end_has_been_confirmed() {
+    let mut driver = Driver::asking("SUBSCRIBE a\nUNSUBSCRIBE a\n");
+    driver.sent();
+    driver.succeed();
+    driver.answer(Answer::Bookmark(Bookmark::Through(7)));
+    driver.lose_owner(Orderly);
+    driver.find_owner();
+    assert_eq!(driver.next_order().unwrap().batch.kind, Kind::Resume(Bookmark::Through(7)));
 }
 
 #[test]

@@ -1,0 +1,29 @@
+# B857: a new subscriber missed both a write and its message
+
+## Found by
+
+The model that tested the Redis protocol.
+
+## How it showed
+
+A client subscribed, found a flag unset, and never heard the message of the transaction that set it.
+
+## Cause
+
+`PUBLISH` chose its audience before its transaction held the region's lock, so a `SUBSCRIBE` and a read fitted in between.
+
+## Fix
+
+`PUBLISH` takes the lock first.
+
+## Test
+
+`pytest tests/clients -k B857` tries the race 600 times.
+
+## Cost
+
+A transaction that publishes holds the lock from then on, and not only at its end. That was not measured.
+
+## What failed
+
+Nothing else was tried.
