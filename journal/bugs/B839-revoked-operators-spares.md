@@ -10,20 +10,22 @@ A revoked operator started two spare bundles. The real replicas exited 78, and e
 
 ## Cause
 
-Nodes take any higher serial that the authority has signed. Only the command `ledger replace` checks a credential.
+Nodes took any higher serial that the authority had signed.
 
 ## Fix
 
-None: it is open. A serial should count only with an order that a standing operator has signed, shown in the greeting and passed on with the address. That needs new messages, and a rule for the serials already in use.
+Once an operator is revoked, a later machine counts only with a warrant that a standing operator has signed. [The design](../warrants.md) has its own page.
+
+It needs level 8. A replica that 0.7.0 replaced has no warrant, so a copy of that very spare can still run as its twin until it is replaced again.
 
 ## Test
 
-`pytest tests/clients -k B839`, which is expected to fail.
+`pytest tests/clients -k B839`, and `cargo test -p keelbox-wire --test serials`.
 
 ## Cost
 
-None yet.
+One more decree at the first revocation of an operator. A replaced replica signs once for each link, and its peers look at the roster at each read and write. That was not measured.
 
 ## What failed
 
-No fix has been tried.
+See the design.

@@ -4,6 +4,8 @@ import json
 import shutil
 import signal
 import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -173,3 +175,18 @@ def test_revoking_with_issued_spares_none_of_the_callers_issuers(labs: Labs) -> 
     dave = alice.issue("bob", "operator").issue("dave", "operator")
     dave.json("admin revoke admin --with-issued")
     assert dave.active() == ["dave"]
+
+
+@pytest.mark.bug("B937")
+def test_a_plain_revocation_spares_what_is_issued_while_it_runs(labs: Labs) -> None:
+    lab = labs.start(hosts=1, tenants=0)
+    first = first_of(lab)
+    leaver = first.issue("leaver", "operator")
+    # Each command waits for the hung replica between its first read of the roster and its decree.
+    with lab.paused("ledger-2"), ThreadPoolExecutor() as pool:
+        issuing = pool.submit(leaver.run, "admin issue billing --role viewer --out billing.toml")
+        time.sleep(0.5)
+        first.json("admin revoke leaver")
+        is_issued = issuing.result().returncode == 0
+    billing = [it["revoked"] for it in first.json("admin list") if it["label"] == "billing"]
+    assert billing == [False] or not (billing or is_issued)

@@ -3,7 +3,6 @@
 import shutil
 
 import pytest
-from installed import install
 from lab import Lab, Labs
 from test_administrators import Administrator, first_of
 from waiting import eventually, within
@@ -41,14 +40,21 @@ def test_only_a_standing_operator_commands_starting_replicas(labs: Labs, order: 
     )
 
 
-@pytest.mark.root
-@pytest.mark.bug("B839", open="a spare has shut the replica out")
-def test_a_revoked_operators_spare_replaces_no_replica(labs: Labs) -> None:
-    lab = install(labs, hosts=1, tenants=0, top="copies = 1")
-    first_of(lab).issue("successor", "operator").json("admin revoke admin")
-    bundle, disk = next(lab.folder.rglob("spares/ledger-0/3.bundle")), labs.new_folder()
-    files = ["--bundle", str(bundle), "--platform-key", str(bundle.with_name("platform.key"))]
-    lab.spawn(
-        lab.program, "ledger", *files, "--disk", disk, "--peers=127.0.3.1:7400", "--metrics=127.0.3.1:7401"
-    )
-    assert not within(10, lambda: not lab.is_running("ledger-0")), "a spare has shut the replica out"
+@pytest.mark.bug("B838")
+@pytest.mark.parametrize("resigns", [False, True], ids=["by another", "by itself"])
+def test_a_revocation_succeeds_only_once_most_replicas_have_saved_it(labs: Labs, resigns: bool) -> None:
+    lab = labs.start(hosts=1, tenants=0)
+    successor = first_of(lab).issue("successor", "operator")
+    files = [lab.disk(replica) / "group-0" / "administrators" for replica in lab.replicas]
+    eventually("all have saved the roster", lambda: all(file.exists() for file in files))
+    successor.issue("leaver", "operator")
+    successor.json("admin revoke leaver")
+    eventually("they are at rest", lambda: len({file.stat().st_size for file in files}) == 1)
+    for file in files[:2]:
+        file.unlink()
+        file.mkdir()
+    revoker = first_of(lab) if resigns else successor
+    assert revoker.refusal("--timeout 4s admin revoke admin") == "unavailable"
+    for file in files[:2]:
+        file.rmdir()
+    successor.json("admin revoke admin")

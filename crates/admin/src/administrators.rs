@@ -3,20 +3,21 @@
 //! The ledger's first group judges each decree. The command then copies it to the other groups, and waits for the running nodes
 //! to hear it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, anyhow, ensure};
 use futures::{FutureExt, future::join_all};
 use keelbox_chain::{Digest, Label};
 use keelbox_ledger_client::protocol::FIRST_GROUP;
+use keelbox_machine::level::Level;
 use keelbox_seal::{Act, Administrator, Decree, Identity, Objection, Peer, Power, Role, Roster};
 use keelbox_wire::{ROSTER_SERVICE, rpc};
 use tokio::{sync::watch, time::Instant};
 
-use crate::{Admin, Code, Deadline, QUESTION};
-
-/// A node, and the address at which to try it.
-type Whereabouts = (Peer, String);
+use crate::{
+    Admin, Code, Deadline, QUESTION,
+    upgrade::{Nodes, Whereabouts},
+};
 
 impl Admin {
     /// Fails at once if the nodes would refuse this credential's role.
@@ -64,7 +65,10 @@ impl Admin {
             return Err(coded(Objection::LabelIsTaken(label)));
         }
         let is_listed = roster.lists(&credential.certificate.as_slice().into());
-        self.decree((!is_listed).then_some(Act::Issue { label, role: *role, certificate })).await
+        self.decree(false, |_| {
+            (!is_listed).then(|| Act::Issue { label: label.clone(), role: *role, certificate })
+        })
+        .await
     }
 
     /// Revokes a credential for good, and returns all the administrators as they then are. `with_issued` also revokes those
@@ -77,6 +81,15 @@ impl Admin {
             Code::Usage
                 .saying(format!("no administrator has the label {label}; `keelbox admin list` shows them"))
         );
+        if roster.administrators().iter().any(|it| it.label == *label && it.role == Role::Administrator) {
+            // A command that is turned down must have changed nothing.
+            let trial = Act::Revoke { label: label.clone(), spared: roster.issued_by(label) };
+            roster.clone().enact(&Decree::sign(&self.identity, trial)?).map_err(coded)?;
+            self.end_spares(&roster).await?;
+        }
+        let revocation = |roster: &Roster, label: &Label, issued: BTreeSet<Digest>| {
+            Some(Act::Revoke { label: label.clone(), spared: &issued | &roster.appointments() })
+        };
         if with_issued {
             // To spare the caller, a decree must spare its issuers. So each of those then gets a decree of its own.
             let line =
@@ -86,13 +99,40 @@ impl Admin {
             let issuers = line[..depth].iter().skip(1).rev().map(|(issuer, _)| issuer);
             let labels = Vec::from_iter([label].into_iter().chain(issuers));
             for label in labels {
-                let spared = &roster.issued_by(label) & &certificates;
-                self.decree(Some(Act::Revoke { label: label.clone(), spared })).await?;
+                self.decree(false, |now| revocation(now, label, &now.issued_by(label) & &certificates))
+                    .await?;
             }
         } else {
-            self.decree(Some(Act::Revoke { label: label.clone(), spared: roster.issued_by(label) })).await?;
+            self.decree(true, |now| revocation(now, label, now.issued_by(label))).await?;
         }
         Ok(self.node.administrators().roster().administrators())
+    }
+
+    /// For the operators that were revoked before level 8.
+    pub(crate) async fn end_revoked_spares(&self) -> Result<()> {
+        let roster = self.roster().await?;
+        let is_due = roster.administrators().iter().any(|it| it.is_revoked && it.role == Role::Administrator);
+        if is_due { self.end_spares(&roster).await } else { Ok(()) }
+    }
+
+    /// An operator keeps its copies of the spare bundles. So once any is revoked, a new machine needs an appointment.
+    async fn end_spares(&self, roster: &Roster) -> Result<()> {
+        if roster.has_ended_spares() || !self.machine.levels.allow(Level::EIGHT) {
+            return Ok(());
+        }
+        let deadline = self.deadline();
+        let serials = loop {
+            match self.ledger.serials_in_use().await.into_iter().collect::<Option<Vec<_>>>() {
+                Some(groups) => break BTreeSet::from_iter(groups.concat()),
+                None => deadline.retry_after("no replica of some group answers").await?,
+            }
+        };
+        self.decree(false, |now| {
+            // Each replica's highest comes last, and stays.
+            let unappointed = serials.iter().filter(|(name, serial)| !now.has_appointed(name, *serial));
+            Some(Act::EndSpares { in_use: BTreeMap::from_iter(unappointed.cloned()) })
+        })
+        .await
     }
 
     /// Succeeds only once this fleet turns away every credential that an earlier fleet's `decrees` have revoked.
@@ -108,8 +148,10 @@ impl Admin {
             let roster = self.roster().await?;
             if !roster.knows(&label) {
                 // Only a known label can be revoked. No certificate has this digest.
-                self.decree(Some(Act::Issue { label: label.clone(), role, certificate: Digest::default() }))
-                    .await?;
+                self.decree(false, |_| {
+                    Some(Act::Issue { label: label.clone(), role, certificate: Digest::default() })
+                })
+                .await?;
                 self.revoke_administrator(&label, true).await?;
                 continue;
             }
@@ -125,13 +167,11 @@ impl Admin {
         Ok(())
     }
 
-    /// Enacts `act`, and spreads the whole roster, so that it also finishes an interrupted command's work.
-    async fn decree(&self, act: Option<Act>) -> Result<()> {
-        let (nodes, mut roster) = (self.nodes().await, self.roster().await?);
-        let decree = act.map(|act| Decree::sign(&self.identity, act)).transpose()?;
-        decree.iter().try_for_each(|decree| roster.enact(decree)).map_err(coded)?;
-        self.note_change();
-        let logged = self.log_everywhere(decree).await;
+    /// Enacts what `act` makes of the roster, and spreads the whole roster, so that it also finishes an interrupted command's
+    /// work. `spares_all` is for a revocation that must end nothing else.
+    async fn decree(&self, spares_all: bool, act: impl Fn(&Roster) -> Option<Act>) -> Result<()> {
+        let (nodes, mut roster) = (self.nodes().await, Roster::default());
+        let logged = self.log_everywhere(spares_all, act, &mut roster).await;
         // An operator that revokes itself is cut off before the answer. The other groups then fetch the decree themselves.
         let resigns = roster.has_revoked(&self.identity.peer.name, Digest::of(&self.identity.certificate));
         if resigns && self.is_revoked_credential() {
@@ -139,23 +179,37 @@ impl Admin {
         } else {
             logged?;
         }
-        self.await_roster_at(nodes, resigns).await
+        self.await_roster_at(&nodes).await
     }
 
-    async fn log_everywhere(&self, decree: Option<Decree>) -> Result<()> {
+    /// Sets `meant` to the roster as it is with the last decree that was sent.
+    async fn log_everywhere(
+        &self,
+        spares_all: bool,
+        act: impl Fn(&Roster) -> Option<Act>,
+        meant: &mut Roster,
+    ) -> Result<()> {
         let deadline = self.deadline();
-        while let Some(decree) = &decree
-            && !self.of_ledger(self.ledger.enact(decree.clone())).await??
-        {
-            self.roster().await?.enact(decree).map_err(coded)?;
+        loop {
+            let mut roster = self.roster().await?;
+            let decree = act(&roster).map(|act| Decree::sign(&self.identity, act)).transpose()?;
+            decree.iter().try_for_each(|decree| roster.enact(decree)).map_err(coded)?;
+            *meant = roster;
+            self.note_change();
+            let Some(decree) = decree else { break };
+            if self.of_ledger(self.ledger.enact(decree, spares_all)).await?? {
+                break;
+            }
+            *meant = Roster::default();
             deadline.retry_after("the ledger is getting its roster back").await?;
         }
         Ok(self.of_ledger(self.ledger.copy_roster()).await??)
     }
 
-    /// Waits until each of `nodes` that answers has this process's roster, and with `needs_majorities`, most of each group.
+    /// Waits until each of `nodes` that answers has this process's roster, and so has most of each group.
     /// A node that is cut off from the ledger gets only a short while, or one host could fail every such command.
-    async fn await_roster_at(&self, mut nodes: BTreeSet<Whereabouts>, needs_majorities: bool) -> Result<()> {
+    async fn await_roster_at(&self, fleet: &Nodes) -> Result<()> {
+        let mut nodes = fleet.all();
         let ids = Vec::from_iter(self.node.administrators().roster().decrees().iter().map(Decree::id));
         let deadline = Deadline { dismissal: Default::default(), ..self.deadline() };
         let grace_ends = Instant::now() + QUESTION;
@@ -164,10 +218,10 @@ impl Admin {
             let answers = join_all(asked).await;
             let mut each = answers.iter();
             nodes.retain(|_| each.next() != Some(&Some(true)));
-            let lacks =
-                |name: &&String| nodes.iter().any(|(peer, _)| *peer == Peer::new(Role::Ledger, *name));
-            let is_short = |group: &Vec<String>| 2 * group.iter().filter(lacks).count() >= group.len();
-            let lacks_majority = needs_majorities && self.ledger.layout().groups.iter().any(is_short);
+            let is_short = |group: &Vec<Whereabouts>| {
+                2 * group.iter().filter(|it| nodes.contains(it)).count() >= group.len()
+            };
+            let lacks_majority = fleet.groups.iter().any(is_short);
             if !lacks_majority && (!answers.contains(&Some(false)) || Instant::now() >= grace_ends) {
                 return Ok(());
             }

@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use keelbox_ledger_client::{GroupStatus, Waiver, give_up_advice, protocol::Members};
-use keelbox_seal::Serial;
+use keelbox_seal::{Power, Serial};
 use serde::Serialize;
 
 use crate::{Admin, Code};
@@ -37,8 +37,12 @@ pub fn lost_disks(group: &GroupStatus) -> &[String] {
 
 impl Admin {
     /// The newest serial of a replica's machines that the ledger knows of. It waits a second at most, and needs no quorum.
-    pub async fn newest_serial(&self, replica: &str) -> Serial {
-        self.ledger.newest_serial(replica).await
+    /// It fails if this credential is known to be unable to appoint the next.
+    pub async fn serial_to_replace(&self, replica: &str) -> Result<Serial> {
+        self.require(Power::Operate)?;
+        let serials = self.ledger.serials_in_use().await.into_iter().flatten().flatten();
+        ensure!(!self.is_revoked_credential(), crate::administrators::dismissed());
+        Ok(serials.filter(|(name, _)| name == replica).map(|(_, serial)| serial).max().unwrap_or_default())
     }
 
     /// All groups, or `only` one, once each has a leader or has counted its lost disks. That takes every replica's answer.

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail};
 use futures::future::join_all;
+use keelbox_ledger_client::GroupStatus;
 use keelbox_machine::level::{Level, Standing};
 use keelbox_seal::{Peer, Power, Role};
 use keelbox_wire::Greeting;
@@ -16,6 +17,20 @@ use tokio::time::timeout;
 use crate::{Admin, Code, QUESTION};
 
 const NAMED_NODES: usize = 8;
+
+/// A node, and the address at which to try it.
+pub(crate) type Whereabouts = (Peer, String);
+
+pub(crate) struct Nodes {
+    pub groups: Vec<Vec<Whereabouts>>,
+    hosts: Vec<Whereabouts>,
+}
+
+impl Nodes {
+    pub fn all(&self) -> BTreeSet<Whereabouts> {
+        self.groups.iter().flatten().chain(&self.hosts).cloned().collect()
+    }
+}
 
 /// One process of the fleet.
 #[derive(Clone, Debug, Serialize)]
@@ -86,18 +101,23 @@ fn some_of(names: &[&str]) -> String {
 }
 
 impl Admin {
-    /// Every replica, and every host that is not revoked, at each address that it may have.
-    pub(crate) async fn nodes(&self) -> BTreeSet<(Peer, String)> {
+    /// Each group's members, and every host that is not revoked, at each address that it may have.
+    pub(crate) async fn nodes(&self) -> Nodes {
         let (groups, heard) = tokio::join!(self.ledger.status(), timeout(QUESTION, self.ledger.hosts()));
-        let replicas = groups.iter().flat_map(|group| group.replicas.iter().zip(&group.addresses));
-        let replicas = replicas.map(|((name, _), address)| (Peer::new(Role::Ledger, name), address.clone()));
+        let members = |group: GroupStatus| {
+            let peers = group.replicas.into_iter().map(|(name, _)| Peer::new(Role::Ledger, name));
+            peers.zip(group.addresses).collect()
+        };
         let hosts = self.places([].into_iter(), &heard.unwrap_or_default()).into_iter();
-        replicas.chain(hosts.map(|place| (place.peer(), place.address))).collect()
+        Nodes {
+            groups: groups.into_iter().map(members).collect(),
+            hosts: hosts.map(|place| (place.peer(), place.address)).collect(),
+        }
     }
 
     /// Every replica's process, every host of the fleet file that is not revoked, and any other host that answers.
     pub async fn releases(&self) -> Releases {
-        let all = self.nodes().await;
+        let all = self.nodes().await.all();
         let asked = all.iter().map(async |(peer, address)| {
             let greeting = timeout(QUESTION, self.node.ask_greeting(address, peer)).await;
             (peer, NodeRelease::new(peer, address, greeting.ok().and_then(Result::ok)))
@@ -149,7 +169,8 @@ impl Admin {
             let now = self.releases().await;
             let behind = now.nodes.iter().filter(|node| node.level_in_force < Some(level));
             let behind = Vec::from_iter(behind.map(|node| node.name.as_str()));
-            if behind.is_empty() {
+            if behind.is_empty() && self.machine.levels.allow(level) {
+                self.end_revoked_spares().await?;
                 return Ok(before.level < Some(level));
             }
             let setback =

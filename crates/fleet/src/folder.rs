@@ -199,7 +199,10 @@ impl FleetFolder {
             files::write(&paths.platform_key, PlatformKey::generate(machine).to_file_text().as_bytes())?;
         }
         let serial = if kind == Kind::Replica { Spares::of(self, node).taken()? } else { Serial::default() };
-        let bundle = Self::bundle(machine, root, kind, node, serial)?;
+        let mut bundle = Self::bundle(machine, root, kind, node, serial)?;
+        if serial > Serial::default() {
+            bundle.warrant = Some(root.authority.warrant(machine, &bundle.identity)?);
+        }
         files::write(&paths.bundle, &bundle.seal(machine, &PlatformKey::read(&paths.platform_key)?))?;
         files::write_public(&self.unit(node), unit::text(kind, node).as_bytes())
     }

@@ -16,7 +16,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use keelbox_chain::HostName;
 use keelbox_machine::Machine;
-use keelbox_seal::{Bundle, PlatformKey, Serial};
+use keelbox_seal::{Bundle, PlatformKey, Serial, Warrant};
 
 use crate::{Access, FleetFolder, Kind, Node, files, plan::address_of_a_node, port, unit};
 
@@ -120,6 +120,7 @@ impl Access {
             "{} is another fleet's",
             spares.0.display()
         );
+        let warrant = Some(Warrant::issue(&machine, &self.credential, &spare.identity)?);
         let mut access = self.clone();
         access.replicas.iter_mut().filter(|it| it.name == *name).for_each(|it| *it = node.clone());
         let listed = node.takes.as_ref().map_or(name.to_string(), |it| format!("{}/{}", it.from, it.group));
@@ -131,7 +132,10 @@ impl Access {
         files::write(&spares.0.join("taken"), format!("{serial}\n").as_bytes())?;
         let (paths, key) = (folder.node(name), PlatformKey::generate(&machine));
         files::write(&paths.platform_key, key.to_file_text().as_bytes())?;
-        files::write(&paths.bundle, &Bundle { ledger: access.ledger.clone(), ..spare }.seal(&machine, &key))?;
+        files::write(
+            &paths.bundle,
+            &Bundle { ledger: access.ledger.clone(), warrant, ..spare }.seal(&machine, &key),
+        )?;
         files::write_public(&folder.unit(&node), unit::text(Kind::Replica, &node).as_bytes())?;
         access.write(&self.path)?;
         files::remove(&spares.bundle(serial))?;

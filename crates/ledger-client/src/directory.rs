@@ -94,7 +94,7 @@ impl Directory {
     pub fn learn_of(&self, group: usize, name: &str, Whereabouts { address, serial }: &Whereabouts) {
         let is_member = self.groups.get(group).is_some_and(|members| members.iter().any(|it| it == name));
         if is_member
-            && self.node.note_serial(name, &group.to_string(), *serial) == *serial
+            && self.node.note_serial(name, &group.to_string(), *serial) <= *serial
             && let Some(address) = address
         {
             self.learn(group, name, address);

@@ -117,25 +117,25 @@ impl Client {
         join_all((0..self.groups()).map(|group| self.group_status(group))).await
     }
 
-    /// The newest serial of `replica`, in any group, that any member which answers knows of.
-    pub async fn newest_serial(&self, replica: &str) -> Serial {
-        let inquirer = &self.0.around.inquirer;
-        let ask = async |(group, members): (usize, &Vec<String>)| {
-            let place = members.iter().position(|name| name == replica)?;
-            let ask = |member| {
-                inquirer.ask((group, member), Inquiry::Addresses { group, mine: Vec::new() }, STATUS_DEADLINE)
-            };
-            let serial = |finding| {
-                if let Some(Finding::Addresses(all)) = finding { Some(all.get(place)?.serial) } else { None }
-            };
-            join_all((0..members.len()).map(ask)).await.into_iter().filter_map(serial).max()
+    /// For each group, each member's newest serial that any member which answers knows of. `None` if none answers.
+    pub async fn serials_in_use(&self) -> Vec<Option<Vec<(String, Serial)>>> {
+        join_all(Vec::from_iter((0..self.groups()).map(|group| self.serials_in(group)))).await
+    }
+
+    async fn serials_in(&self, group: usize) -> Option<Vec<(String, Serial)>> {
+        let (inquirer, members) = (&self.0.around.inquirer, &self.0.layout.groups[group]);
+        let ask = |member| {
+            inquirer.ask((group, member), Inquiry::Addresses { group, mine: Vec::new() }, STATUS_DEADLINE)
         };
-        join_all(self.0.layout.groups.iter().enumerate().map(ask))
-            .await
-            .into_iter()
-            .flatten()
-            .max()
-            .unwrap_or_default()
+        let mut is_heard = false;
+        for finding in join_all(Vec::from_iter((0..members.len()).map(ask))).await {
+            if let Some(Finding::Addresses(all)) = finding {
+                inquirer.directory.learn_all(group, &all);
+                is_heard = true;
+            }
+        }
+        let serials = inquirer.directory.whereabouts(group).into_iter().map(|it| it.serial);
+        is_heard.then(|| members.iter().cloned().zip(serials).collect())
     }
 
     pub async fn group_status(&self, group: usize) -> GroupStatus {

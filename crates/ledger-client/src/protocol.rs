@@ -339,6 +339,8 @@ pub enum Write {
     Enact(Box<Decree>),
     /// From level 7 on. Decrees that the first group has once enacted.
     Decrees(Vec<Decree>),
+    /// From level 8 on. `Enact` for a revocation, unless it fails to spare something that its label has issued.
+    EnactSparing(Box<Decree>),
 }
 
 /// A generation's newest anchor, with all its cargo.

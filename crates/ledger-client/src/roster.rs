@@ -4,6 +4,7 @@
 //! the read began.
 
 use futures::future::try_join_all;
+use keelbox_machine::level::Level;
 use keelbox_seal::Decree;
 
 use crate::{
@@ -17,9 +18,12 @@ impl Client {
         self.run_states(group, &[]).await;
     }
 
-    /// Has the first group judge a new decree, and returns whether it had no objection.
-    pub async fn enact(&self, decree: Decree) -> Result<bool, Forbidden> {
-        self.mark(FIRST_GROUP, Write::Enact(Box::new(decree))).await
+    /// Has the first group judge a new decree, and returns whether it had no objection. If `spares_all`, it also objects to a
+    /// revocation that was signed before its label's last decree.
+    pub async fn enact(&self, decree: Decree, spares_all: bool) -> Result<bool, Forbidden> {
+        let is_checked = spares_all && self.0.around.machine.levels.allow(Level::EIGHT);
+        let write = if is_checked { Write::EnactSparing } else { Write::Enact };
+        self.mark(FIRST_GROUP, write(Box::new(decree))).await
     }
 
     /// Puts this process's roster in the log of every other group.

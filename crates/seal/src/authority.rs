@@ -15,7 +15,8 @@ use rustls::ClientConfig;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Bundle, Error, FleetKey, Identity, LedgerLayout, Peer, Role, Serial, ServerCertificate, client_tls_config,
+    Bundle, Error, FleetKey, Identity, LedgerLayout, Peer, Role, Serial, ServerCertificate, Warrant,
+    client_tls_config,
 };
 
 /// A fleet's root of trust. Whoever holds it can make an enclave, and so read every tenant.
@@ -59,6 +60,12 @@ impl Authority {
         Identity { peer, ca: self.links.certificate.clone(), certificate, key: key.serialize_der() }
     }
 
+    /// Appoints a machine of `replica` in the authority's own name: the signer has a label that nobody has, so none is revoked.
+    pub fn warrant(&self, machine: &Machine, replica: &Identity) -> Result<Warrant, Error> {
+        let label = format!("init-{:016x}", u64::from_le_bytes(machine.random()));
+        Warrant::issue(machine, &self.identity(machine, Peer::new(Role::Administrator, label)), replica)
+    }
+
     /// Issues the certificate that clients see, for these DNS names and IP addresses.
     pub fn server_certificate(&self, names: &[String]) -> Result<ServerCertificate, Error> {
         let key = p256_key();
@@ -81,6 +88,7 @@ impl Authority {
             ledger: ledger.clone(),
             copies,
             server: self.server_certificate(server_names)?,
+            warrant: None,
         })
     }
 

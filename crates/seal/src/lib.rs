@@ -21,6 +21,7 @@ mod roster;
 mod sealer;
 mod signature;
 mod tagged;
+mod warrant;
 
 #[cfg(feature = "issuer")]
 pub use authority::Authority;
@@ -36,6 +37,7 @@ pub use revocation::Revocation;
 pub use roster::{Act, Administrator, Decree, FIRST_LABEL, MAX_ADMINISTRATORS, Objection, Roster};
 pub use sealer::{PlatformKey, Sealer};
 pub use tagged::TaggedFile;
+pub use warrant::{Warrant, WarrantProof};
 
 /// Why sealed bytes or a certificate cannot be used.
 #[derive(Debug, thiserror::Error)]

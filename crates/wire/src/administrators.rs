@@ -59,19 +59,27 @@ impl Administrators {
         self.saved.send_modify(|saved| *saved = Some(count).max(*saved));
     }
 
+    fn is_saved(&self, roster: &Roster) -> bool {
+        self.saved.borrow().is_none_or(|count| count == roster.decrees().len())
+    }
+
     pub(crate) async fn serve(self, link: Link) {
         rpc::serve(link, |ids: Vec<Digest>| {
             let roster = self.roster();
-            let is_saved = self.saved.borrow().is_none_or(|count| count == roster.decrees().len());
-            std::future::ready(is_saved && ids.into_iter().all(|id| roster.has(id)))
+            std::future::ready(self.is_saved(&roster) && ids.into_iter().all(|id| roster.has(id)))
         })
         .await;
     }
 
     /// Fails if `peer` is an administrator that is known to be revoked.
     pub fn admit(&self, peer: &Peer, certificate: Digest) -> Result<(), String> {
-        let is_revoked = peer.role.may(Power::Look) && self.roster().has_revoked(&peer.name, certificate);
-        if is_revoked { Err(DISMISSED.to_owned()) } else { Ok(()) }
+        let roster = self.roster();
+        match peer.role.may(Power::Look) && roster.has_revoked(&peer.name, certificate) {
+            false => Ok(()),
+            true if self.is_saved(&roster) => Err(DISMISSED.to_owned()),
+            // An operator that has revoked itself hears nothing else, and waits for the other answer.
+            true => Err(format!("{DISMISSED}, which is not yet saved here")),
+        }
     }
 
     /// A stream that carries no more bytes once `peer` is revoked.

@@ -217,9 +217,18 @@ pub(crate) async fn write_two(
 /// Reads one frame of a greeting, and not a byte more, so that the stream can be handed on. It passes over whatever
 /// a later release has added to the frame.
 pub(crate) async fn read_one<T: DeserializeOwned>(stream: &mut Stream, max_bytes: usize) -> io::Result<T> {
+    Ok(read_extended::<T, ()>(stream, max_bytes).await?.0)
+}
+
+/// The same, with what follows in the frame, unless an earlier release has sent it.
+pub(crate) async fn read_extended<T: DeserializeOwned, Added: DeserializeOwned>(
+    stream: &mut Stream,
+    max_bytes: usize,
+) -> io::Result<(T, Option<Added>)> {
     let mut body = vec![0; within(stream.read_u32_le().await? as usize, max_bytes)?];
     stream.read_exact(&mut body).await?;
-    postcard::from_bytes(&body).map_err(invalid)
+    let (first, rest) = postcard::take_from_bytes(&body).map_err(invalid)?;
+    Ok((first, (!rest.is_empty()).then(|| postcard::from_bytes(rest)).transpose().map_err(invalid)?))
 }
 
 fn encode(message: &impl Serialize, buffer: &mut Vec<u8>) -> io::Result<()> {

@@ -8,10 +8,9 @@ use std::{
 };
 
 use futures::{FutureExt, future::BoxFuture};
-use keelbox_chain::Digest;
 use keelbox_machine::{Listener, Machine, Stream, level::Level};
-use keelbox_seal::{Identity, Peer, Power, Role, Serial};
-use rustls::ServerConfig;
+use keelbox_seal::{Identity, Peer, Power, Role, Serial, Warrant};
+use rustls::{ServerConfig, Side};
 use tokio::{io::BufReader, time::timeout};
 use tokio_rustls::TlsConnector;
 use tokio_util::sync::CancellationToken;
@@ -21,10 +20,10 @@ use crate::{
     administrators::{Administrators, DISMISSED, ROSTER_SERVICE},
     auditors::{Allowance, Auditors},
     greeting::{GREETING_SERVICE, Greeter, Greeting, Hello, MAX_GREETING_BYTES, Welcome, before_levels},
-    link::{Link, read_one, write_two},
+    link::{Link, read_extended, read_one, write_two},
     refusals::{NO_SUCH_SERVICE, Refusals},
-    serials::{Place, REPLACED, Serials},
-    tls,
+    serials::{Introduction, Place, Serials},
+    tls::{self, Handshake},
 };
 
 /// The time allowed for TCP, TLS and the greeting together.
@@ -75,20 +74,24 @@ impl Services {
 
     async fn greet(
         &self,
-        (peer, serial, certificate): (&Peer, Serial, Digest),
+        peer: &Peer,
+        handshake: &Handshake,
         mut stream: Stream,
         node: &Inner,
     ) -> io::Result<(&Handler, Allowance, Stream)> {
         let hello: Hello = read_one(&mut stream, MAX_GREETING_BYTES).await?;
-        let theirs = match hello.level >= Level::FIRST {
-            true => Ok(read_one::<Greeting>(&mut stream, MAX_GREETING_BYTES).await?.standing),
-            false => Err(before_levels()),
-        };
-        let place = self.among_members.get(&hello.service).and_then(|it| node.serials.meet(peer, serial, it));
-        let found = node.refusals.admit(peer).and(theirs).and_then(|theirs| {
-            if place.as_ref().is_some_and(Place::is_replaced) {
-                return Err(REPLACED.to_owned());
+        let (theirs, introduction) = match hello.level >= Level::FIRST {
+            true => {
+                let (greeting, introduction): (Greeting, _) =
+                    read_extended(&mut stream, MAX_GREETING_BYTES).await?;
+                (Ok(greeting.standing), introduction)
             }
+            false => (Err(before_levels()), None),
+        };
+        let (certificate, run) = (handshake.certificate, self.among_members.get(&hello.service));
+        let place = node.serials.meet(peer, handshake, introduction.as_ref(), run.map(String::as_str));
+        let found = node.refusals.admit(peer).and(theirs).and_then(|theirs| {
+            place.iter().try_for_each(Place::welcome)?;
             node.greeter.meet(peer, &theirs)?;
             node.administrators.admit(peer, certificate)?;
             Ok((self.find(peer, &hello)?, self.auditors.allow(peer)?, theirs))
@@ -98,7 +101,12 @@ impl Services {
         if peer.role != Role::Auditor {
             node.refusals.note(peer, welcome.as_ref().copied());
         }
-        write_two(&mut stream, &welcome, &node.greeter.greeting(peer)).await?;
+        write_two(
+            &mut stream,
+            &welcome,
+            &(node.greeter.greeting(peer), node.serials.introduction(handshake)),
+        )
+        .await?;
         let (handler, allowance, theirs) = found.map_err(io::Error::other)?;
         let stream = node.administrators.guard(peer, certificate, Place::guard(place, stream));
         Ok((handler, allowance, node.refusals.guard(peer, node.greeter.guard(peer, theirs, stream))))
@@ -126,18 +134,28 @@ impl Node {
     /// `via` maps a peer's name or address to the address that is really dialled. Fails if the identity's
     /// certificates or key are malformed.
     pub fn new(machine: Machine, identity: &Identity, via: BTreeMap<String, String>) -> io::Result<Self> {
+        Self::with_warrant(machine, identity, None, via)
+    }
+
+    /// The same for a replica, which shows its warrant on every link.
+    pub fn with_warrant(
+        machine: Machine,
+        identity: &Identity,
+        warrant: Option<Warrant>,
+        via: BTreeMap<String, String>,
+    ) -> io::Result<Self> {
         let administrators = Administrators::new(&identity.ca);
         let (client, server) = tls::mutual(identity, administrators.clone()).map_err(io::Error::other)?;
         let (connector, server) = (TlsConnector::from(Arc::new(client)), Arc::new(server));
         Ok(Self(Arc::new(Inner {
             greeter: Greeter::new(machine.levels.clone()),
+            serials: Serials::new(administrators.clone(), machine.levels.clone(), warrant),
             machine,
             me: identity.peer.clone(),
             connector,
             server,
             via,
             refusals: Refusals::default(),
-            serials: Serials::default(),
             administrators,
             dismissal: CancellationToken::new(),
         })))
@@ -167,15 +185,15 @@ impl Node {
         &self.0.dismissal
     }
 
-    /// Whether `peer` refused the last link because this administrator is revoked.
+    /// Whether `peer` refused the last link because this administrator is revoked, and would after a power cut too.
     pub fn is_dismissed_by(&self, peer: &Peer) -> bool {
         self.refusals().get(peer).is_some_and(|cause| cause == DISMISSED)
     }
 
-    /// Notes that a machine with this serial runs `scope` for the replica `name`, and returns the newest that is known to.
+    /// Notes that a machine with this serial runs `scope` for the replica `name`, and returns the newest that counts.
     /// No link to or from an earlier one opens, or carries anything more.
     pub fn note_serial(&self, name: &str, scope: &str, serial: Serial) -> Serial {
-        Serial(self.0.serials.newest(name, scope).fetch_max(serial.0, Relaxed)).max(serial)
+        Serial(self.0.serials.note(name, scope, serial).load(Relaxed))
     }
 
     /// Returns once a peer has turned this node away as an earlier machine.
@@ -225,20 +243,25 @@ impl Node {
         refusals.admit(peer).map_err(denied)?;
         let socket = BufReader::with_capacity(SOCKET_BUFFER_BYTES, machine.net.connect(address).await?);
         let stream = connector.connect(peer.server_name(), socket).await?;
-        let place = serials.meet(peer, tls::serial_of(stream.get_ref().1), service);
-        let mut stream = Place::guard(place, Box::new(stream));
+        let handshake = Handshake::of(stream.get_ref().1, Side::Client)?;
+        let mut stream: Stream = Box::new(stream);
         let ours = greeter.greeting(peer);
         let hello = Hello { level: ours.standing.newest, service: service.to_owned() };
-        write_two(&mut stream, &hello, &ours).await?;
+        write_two(&mut stream, &hello, &(ours, serials.introduction(&handshake))).await?;
         let welcome: Welcome = read_one(&mut stream, MAX_GREETING_BYTES).await?;
-        if peer.role == Role::Ledger && welcome.as_ref().is_err_and(|why| why == REPLACED) {
-            serials.replaced.cancel();
+        // A release from before levels refuses, and says no more.
+        let theirs = read_extended::<Greeting, Introduction>(&mut stream, MAX_GREETING_BYTES).await;
+        let introduction = theirs.as_ref().ok().and_then(|(_, it)| it.as_ref());
+        // A machine of the same name may run only other groups, so its serial counts here only if it accepts.
+        let place = serials.meet(peer, &handshake, introduction, welcome.is_ok().then_some(service));
+        place.iter().try_for_each(Place::admit).map_err(denied)?;
+        if theirs.is_ok() {
+            serials.hear(peer, &welcome, introduction);
         }
-        if peer.role == Role::Ledger && welcome.as_ref().is_err_and(|why| why == DISMISSED) {
+        if peer.role == Role::Ledger && welcome.as_ref().is_err_and(|why| why.starts_with(DISMISSED)) {
             self.0.dismissal.cancel();
         }
-        // A release from before levels refuses, and says no more.
-        let theirs = read_one::<Greeting>(&mut stream, MAX_GREETING_BYTES).await;
+        let (theirs, stream) = (theirs.map(|(greeting, _)| greeting), Place::guard(place, stream));
         let welcome = welcome.and(theirs.as_ref().map_or(Ok(()), |it| greeter.meet(peer, &it.standing)));
         refusals.note(peer, welcome.as_ref().copied());
         let theirs = theirs.map_err(|error| welcome.clone().err().map_or(error, denied))?;
@@ -267,18 +290,14 @@ impl Node {
             let (services, node) = (services.clone(), node.clone());
             async move {
                 let Some(peer) = tls::peer_of(stream.get_ref().1) else { return };
-                let serial = tls::serial_of(stream.get_ref().1);
-                let certificate = tls::certificate_of(stream.get_ref().1);
-                match timeout(
-                    CONNECT_DEADLINE,
-                    services.greet((&peer, serial, certificate), Box::new(stream), &node),
-                )
-                .await
+                let Ok(handshake) = Handshake::of(stream.get_ref().1, Side::Server) else { return };
+                match timeout(CONNECT_DEADLINE, services.greet(&peer, &handshake, Box::new(stream), &node))
+                    .await
                 {
                     Ok(Ok((handler, allowance, stream))) => {
                         admission.authenticated();
                         let mut link = allowance.limit(Link::new(stream));
-                        (link.serial, link.certificate) = (serial, certificate);
+                        (link.serial, link.certificate) = (handshake.serial, handshake.certificate);
                         handler(peer, link).await;
                     }
                     Ok(Err(error)) => tracing::debug!(?peer, %error, "a link was not opened"),

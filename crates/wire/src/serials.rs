@@ -1,10 +1,11 @@
-//! Shutting out a replica's earlier machines.
+//! Shutting out a replica's earlier machines, and those that no standing operator has appointed.
 //!
-//! One name can be on several machines, each running other groups. So the newest serial is kept for each name and
-//! **scope**, which is what follows the `/` in a service's name.
+//! One name can be on several machines, each running other groups. So serials are kept for each name and **scope**, which is
+//! what follows the `/` in a service's name. The roster says which of them count, and may come after them. So a node that has
+//! let the wrong machine in puts that right once it has the roster.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     io,
     sync::{
         Arc,
@@ -12,60 +13,147 @@ use std::{
     },
 };
 
-use keelbox_machine::Stream;
-use keelbox_seal::{Peer, Role, Serial};
+use keelbox_chain::Digest;
+use keelbox_machine::{
+    Stream,
+    level::{Level, Levels},
+};
+use keelbox_seal::{Peer, Role, Serial, Warrant, WarrantProof};
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tokio_util::sync::CancellationToken;
 
-use crate::guarded::guarded;
+use crate::{Administrators, greeting::Welcome, guarded::guarded, tls::Handshake};
 
 /// What an earlier machine is told.
-pub(crate) const REPLACED: &str = "a later machine has replaced this one";
+const REPLACED: &str = "a later machine has replaced this one";
 const REPLACED_THERE: &str = "the machine there has been replaced";
+const UNAPPOINTED: &str =
+    "no standing operator has appointed this machine of the replica: see `keelbox ledger replace`";
+/// The serials that are kept of one name and scope.
+const MAX_SERIALS: usize = 256;
 
-/// It has an entry at most for each member of each group.
-#[derive(Default)]
+/// From level 8 on, this follows a greeting in its frame, where an earlier release passes over it.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Introduction {
+    /// Those of the sender's roster.
+    endings: usize,
+    warrant: Option<WarrantProof>,
+}
+
 pub(crate) struct Serials {
-    /// Each is shared with the open links that it can end.
-    newest: Mutex<BTreeMap<(String, String), Arc<AtomicU32>>>,
-    /// A peer has said [`REPLACED`].
+    /// It has an entry at most for each member of each group.
+    seats: Mutex<BTreeMap<(String, String), Seat>>,
+    administrators: Administrators,
+    levels: Levels,
+    warrant: Option<Warrant>,
+    /// A peer that can know has said [`REPLACED`].
     pub replaced: CancellationToken,
 }
 
-/// One link's serial, and the newest of its name and scope.
-pub(crate) struct Place(Serial, Arc<AtomicU32>);
+#[derive(Default)]
+struct Seat {
+    heard: BTreeSet<Serial>,
+    /// The highest of them that counts. It is shared with the open links that it can end.
+    newest: Arc<AtomicU32>,
+}
+
+/// The machine at the other end of a link.
+pub(crate) struct Place {
+    name: String,
+    serial: Serial,
+    /// The id of the one that it has proved to be its own.
+    appointment: Option<Digest>,
+    /// Of its name and the link's scope, if it runs that.
+    newest: Option<Arc<AtomicU32>>,
+    administrators: Administrators,
+}
 
 impl Serials {
-    pub fn newest(&self, name: &str, scope: &str) -> Arc<AtomicU32> {
-        self.newest.lock().entry((name.to_owned(), scope.to_owned())).or_default().clone()
+    pub fn new(administrators: Administrators, levels: Levels, warrant: Option<Warrant>) -> Self {
+        Self { seats: Mutex::default(), administrators, levels, warrant, replaced: CancellationToken::new() }
     }
 
-    /// Notes the machine of a replica that runs the scope of `service`. `None` for any other link.
-    pub fn meet(&self, peer: &Peer, serial: Serial, service: &str) -> Option<Place> {
-        let (_, scope) = service.split_once('/').filter(|_| peer.role == Role::Ledger)?;
-        let newest = self.newest(&peer.name, scope);
-        newest.fetch_max(serial.0, Relaxed);
-        Some(Place(serial, newest))
+    /// Returns the newest serial of this name and scope.
+    pub fn note(&self, name: &str, scope: &str, serial: Serial) -> Arc<AtomicU32> {
+        let mut seats = self.seats.lock();
+        let Seat { heard, newest } = seats.entry((name.to_owned(), scope.to_owned())).or_default();
+        if heard.insert(serial) && heard.len() > MAX_SERIALS {
+            heard.pop_first();
+        }
+        let roster = self.administrators.roster();
+        newest.store(heard.iter().rfind(|it| roster.admits_serial(name, **it)).map_or(0, |it| it.0), Relaxed);
+        newest.clone()
+    }
+
+    pub fn introduction(&self, handshake: &Handshake) -> Introduction {
+        let warrant = self.warrant.as_ref().map(|it| it.prove(&handshake.ours));
+        Introduction { endings: self.administrators.roster().endings(), warrant }
+    }
+
+    /// Takes in a replica's appointment. `None` for any other peer. Give `service` only if the peer is known to run its scope.
+    pub fn meet(
+        &self,
+        peer: &Peer,
+        handshake: &Handshake,
+        theirs: Option<&Introduction>,
+        service: Option<&str>,
+    ) -> Option<Place> {
+        let (name, serial) = ((peer.role == Role::Ledger).then_some(&peer.name)?, handshake.serial);
+        let decree =
+            theirs.and_then(|it| it.warrant.as_ref()?.appointment_of(name, serial, &handshake.theirs));
+        let is_taken = |decree: &&_| {
+            let roster = self.administrators.roster();
+            (self.levels.allow(Level::EIGHT) || roster.has_ended_spares())
+                && !roster.has_revoked_signer_of(decree)
+        };
+        self.administrators.learn(decree.filter(is_taken).cloned().as_slice());
+        let (appointment, administrators) = (decree.map(|it| it.id()), self.administrators.clone());
+        let place = Place { name: name.clone(), serial, appointment, newest: None, administrators };
+        let scope = service.and_then(|it| it.split_once('/')).filter(|_| place.counts());
+        Some(Place { newest: scope.map(|(_, scope)| self.note(name, scope, serial)), ..place })
+    }
+
+    /// A replica that lacks a revocation may have taken a revoked operator's machine for the later one.
+    pub fn hear(&self, peer: &Peer, welcome: &Welcome, theirs: Option<&Introduction>) {
+        if peer.role == Role::Ledger
+            && welcome.as_ref().is_err_and(|why| why == REPLACED)
+            && theirs.is_none_or(|it| it.endings >= self.administrators.roster().endings())
+        {
+            self.replaced.cancel();
+        }
     }
 }
 
 impl Place {
-    pub fn is_replaced(&self) -> bool {
-        self.1.load(Relaxed) > self.0.0
+    fn counts(&self) -> bool {
+        self.serial == Serial::default()
+            || self.administrators.roster().admits_machine(&self.name, self.serial, self.appointment)
     }
 
-    fn check(&self) -> io::Result<()> {
-        if self.is_replaced() {
-            Err(io::Error::new(io::ErrorKind::PermissionDenied, REPLACED_THERE))
-        } else {
-            Ok(())
+    fn check(&self, if_replaced: &'static str) -> Result<(), &'static str> {
+        match &self.newest {
+            _ if !self.counts() => Err(UNAPPOINTED),
+            Some(newest) if newest.load(Relaxed) > self.serial.0 => Err(if_replaced),
+            _ => Ok(()),
         }
     }
 
-    /// A stream that carries no more bytes once a later machine is known.
+    /// What the machine is told when it dials.
+    pub fn welcome(&self) -> Welcome {
+        self.check(REPLACED).map_err(str::to_owned)
+    }
+
+    /// Whether a link to it may open.
+    pub fn admit(&self) -> Welcome {
+        self.check(REPLACED_THERE).map_err(str::to_owned)
+    }
+
+    /// A stream that carries no more bytes once a later machine is known, or this one has ceased to count.
     pub fn guard(place: Option<Self>, stream: Stream) -> Stream {
+        let denied = |why| io::Error::new(io::ErrorKind::PermissionDenied, why);
         match place {
-            Some(place) => guarded(stream, move || place.check(), || ()),
+            Some(place) => guarded(stream, move || place.admit().map_err(denied), || ()),
             None => stream,
         }
     }

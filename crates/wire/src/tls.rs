@@ -1,12 +1,12 @@
 //! The TLS settings of links between nodes.
 
-use std::sync::Arc;
+use std::{io, sync::Arc};
 
 use keelbox_chain::Digest;
 use keelbox_seal::{FixedDate, Identity, Peer, Serial};
 use rustls::{
-    ClientConfig, CommonState, DigitallySignedStruct, DistinguishedName, Error, ServerConfig,
-    SignatureScheme,
+    ClientConfig, CommonState, ConnectionCommon, DigitallySignedStruct, DistinguishedName, Error,
+    ServerConfig, Side, SignatureScheme,
     client::Resumption,
     client::danger::HandshakeSignatureValid,
     pki_types::{CertificateDer, UnixTime},
@@ -90,10 +90,30 @@ pub(crate) fn peer_of(connection: &CommonState) -> Option<Peer> {
     Peer::from_certificate(connection.peer_certificates()?.first()?).ok()
 }
 
-pub(crate) fn certificate_of(connection: &CommonState) -> Digest {
-    connection.peer_certificates().and_then(<[_]>::first).map(|it| Digest::of(it)).unwrap_or_default()
+/// What else a finished handshake has proved.
+pub(crate) struct Handshake {
+    /// Both are the peer's.
+    pub certificate: Digest,
+    pub serial: Serial,
+    /// Secrets of this link, for each end to sign if it has a warrant. They differ, so that no proof can be sent back.
+    pub ours: [u8; 32],
+    pub theirs: [u8; 32],
 }
 
-pub(crate) fn serial_of(connection: &CommonState) -> Serial {
-    connection.peer_certificates().and_then(<[_]>::first).map(Serial::from_certificate).unwrap_or_default()
+impl Handshake {
+    pub fn of<Data>(connection: &ConnectionCommon<Data>, side: Side) -> io::Result<Self> {
+        let secret = |is_diallers: bool| {
+            let context = [u8::from(is_diallers)];
+            connection
+                .export_keying_material([0; 32], b"keelbox warrant", Some(&context))
+                .map_err(io::Error::other)
+        };
+        let certificate = connection.peer_certificates().and_then(<[_]>::first);
+        Ok(Self {
+            certificate: certificate.map(|it| Digest::of(it)).unwrap_or_default(),
+            serial: certificate.map(Serial::from_certificate).unwrap_or_default(),
+            ours: secret(side == Side::Client)?,
+            theirs: secret(side == Side::Server)?,
+        })
+    }
 }

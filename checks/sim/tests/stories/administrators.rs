@@ -109,7 +109,7 @@ fn hosts_and_replicas_hold_each_role_to_its_powers() {
                     ledger.set_draining(&victim, true).await,
                     ledger.revoke(&Revocation::sign(&signer, victim).unwrap()).await,
                     ledger.raise_level(Level::NEWEST).await,
-                    ledger.enact(Decree::sign(&signer, coup).unwrap()).await.map(drop),
+                    ledger.enact(Decree::sign(&signer, coup).unwrap(), false).await.map(drop),
                 ];
                 (opened, answers)
             });

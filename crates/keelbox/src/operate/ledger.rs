@@ -189,7 +189,7 @@ async fn replace(
     address: &str,
     listen: Option<IpAddr>,
 ) -> Result<ExitCode> {
-    let known = admin.newest_serial(access.replica(name)?.identity().as_str()).await;
+    let known = admin.serial_to_replace(access.replica(name)?.identity().as_str()).await?;
     let _lock = keelbox_fleet::lock(access.folder(), "another keelbox command")?;
     let Replaced { node, spares_left } = Access::read(&access.path)?.replace(name, address, listen, known)?;
     let (folder, address) = (access.folder().display(), &node.address);

@@ -128,8 +128,8 @@ impl Group {
     async fn live(self: &Arc<Self>, folder: Folder) -> io::Error {
         let (members, volume_bytes) = (self.members().len(), self.process.config.volume_bytes);
         self.incarnation.send_replace(None);
-        let machines = self.recall_machines(&folder).await;
         let decrees = self.recall_roster(&folder).await;
+        let machines = self.recall_machines(&folder).await;
         let (opened, syncs) = (folder.clone(), self.metrics.sync_seconds.clone());
         let store = folder.blocking(move || Store::open(opened, members, volume_bytes, syncs)).await;
         match store.and_then(|store| Incarnation::new(self.clone(), store)) {

@@ -108,6 +108,8 @@ async fn answer(
         }
         Inquiry::Order(order) => group.incarnation()?.obey(order).then_some(Finding::Obeyed),
         Inquiry::InheritedTime { .. } if peer.role != Role::Enclave => Some(Finding::Forbidden),
+        // The host's revocation may be in a part of the log that this start has yet to apply.
+        _ if peer.role == Role::Enclave && !group.incarnation()?.has_applied_all() => None,
         Inquiry::InheritedTime { tenant, generation } => {
             let incarnation = judged(group)?;
             let mut time = incarnation.inherited_time(tenant, generation)?;

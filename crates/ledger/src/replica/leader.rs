@@ -359,9 +359,12 @@ impl Proposer<'_> {
             self.level_told = level;
         }
         if self.level_told != level_before
-            || writes
-                .iter()
-                .any(|write| matches!(write, Write::Revoke(..) | Write::Enact(_) | Write::Decrees(_)))
+            || writes.iter().any(|write| {
+                matches!(
+                    write,
+                    Write::Revoke(..) | Write::Enact(_) | Write::EnactSparing(_) | Write::Decrees(_)
+                )
+            })
         {
             // Every link looks at its notice again.
             self.incarnation.leader.send_modify(|_| ());

@@ -118,7 +118,12 @@ impl Replica {
         let memberships = memberships(&config.bundle, config.group, is_run)?;
         let (os, bundle, disk) = (machine.clone(), config.bundle.clone(), config.disk.clone());
         machine.blocking(move || claim(&os, &bundle, &disk)).await?;
-        let node = Node::new(machine.clone(), &config.bundle.identity, config.via.clone())?;
+        let node = Node::with_warrant(
+            machine.clone(),
+            &config.bundle.identity,
+            config.bundle.warrant.clone(),
+            config.via.clone(),
+        )?;
         let listener = machine.net.listen(&config.listen).await.map_err(|error| {
             io::Error::new(error.kind(), format!("cannot listen on {}: {error}", config.listen))
         })?;

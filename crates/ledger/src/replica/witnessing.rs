@@ -131,6 +131,11 @@ impl Incarnation {
         Some(read.index())
     }
 
+    /// Whether it has applied all that was committed before this start.
+    pub fn has_applied_all(&self) -> bool {
+        self.witnessing.initialized() || self.leader.borrow().is_some()
+    }
+
     pub fn is_witness(&self) -> bool {
         self.witnessing.initialized() && !self.ended.is_cancelled()
     }

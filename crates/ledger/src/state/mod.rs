@@ -327,7 +327,10 @@ impl State {
                 self.stored.level = self.stored.level.max(*level);
                 Answer::Flag(true)
             }
-            Write::Enact(decree) => Answer::Flag(self.stored.roster.enact(decree).is_ok()),
+            Write::EnactSparing(decree) if !self.stored.roster.is_spared_by(decree) => Answer::Flag(false),
+            Write::Enact(decree) | Write::EnactSparing(decree) => {
+                Answer::Flag(self.stored.roster.enact(decree).is_ok())
+            }
             Write::Decrees(decrees) => Answer::Flag(self.stored.roster.merge(decrees)),
             Write::SetDraining(host, true) => Answer::Flag(self.stored.draining.insert(host.clone())),
             Write::SetDraining(host, false) => Answer::Flag(self.stored.draining.remove(host)),

@@ -1,12 +1,12 @@
-//! An operator's signed order that issues or revokes an administrator's credential.
+//! An operator's signed order about an administrator's credential, or a replica's machine.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use keelbox_chain::{Digest, Label};
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Identity, Power, Role, Roster, signature};
+use crate::{Error, Identity, Power, Role, Roster, Serial, signature};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Act {
@@ -15,10 +15,21 @@ pub enum Act {
         role: Role,
         certificate: Digest,
     },
-    /// Also ends each credential that `label` has issued or will issue, unless its certificate is `spared`.
+    /// Also ends each credential that `label` has issued or will issue, unless its certificate is `spared`. Its
+    /// appointments end likewise, unless their ids are.
     Revoke {
         label: Label,
         spared: BTreeSet<Digest>,
+    },
+    /// From level 8 on. The machine that has this key may run the replica with this serial. It brings the decree itself.
+    Appoint {
+        replica: String,
+        serial: Serial,
+        key: [u8; 32],
+    },
+    /// From level 8 on. A machine needs an appointment if its serial is past its replica's here, which is 0 if not given.
+    EndSpares {
+        in_use: BTreeMap<String, Serial>,
     },
 }
 

@@ -5,6 +5,7 @@
 //! issuing needs no key but an operator's own. A certificate of the fleet's authority counts until its label is revoked.
 
 mod decree;
+mod machines;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -30,6 +31,7 @@ pub struct Roster {
     issued: BTreeMap<Label, BTreeMap<Digest, Administrator>>,
     /// Each revoked label, with the certificates that all its revocations spare.
     revoked: BTreeMap<Label, BTreeSet<Digest>>,
+    machines: machines::Machines,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -90,6 +92,10 @@ impl Roster {
         self.revoked.contains_key(label) || self.entry(label, certificate).is_some_and(|it| it.is_void)
     }
 
+    pub fn has_revoked_signer_of(&self, decree: &Decree) -> bool {
+        self.has_revoked(decree.by.as_str(), Digest::of(&decree.certificate))
+    }
+
     /// Whether no credential with this label is left.
     pub fn has_ended(&self, label: &Label) -> bool {
         self.revoked.contains_key(label)
@@ -117,6 +123,12 @@ impl Roster {
         own.map(|(certificate, _)| *certificate).collect()
     }
 
+    /// Whether `decree` would end nothing that its label has issued or appointed.
+    pub fn is_spared_by(&self, decree: &Decree) -> bool {
+        let Act::Revoke { label, spared } = &decree.act else { return true };
+        self.has(decree.id()) || (&self.issued_by(label) | &self.appointments()).is_subset(spared)
+    }
+
     /// A credential's label and certificate, then its issuer's, and so on.
     pub fn ancestry(&self, label: &Label, certificate: Digest) -> Vec<(Label, Digest)> {
         let issuer = |(label, certificate): &(Label, Digest)| {
@@ -132,7 +144,7 @@ impl Roster {
     pub fn enact(&mut self, decree: &Decree) -> Result<(), Objection> {
         match &decree.act {
             _ if self.has(decree.id()) => return Ok(()),
-            _ if self.has_revoked(decree.by.as_str(), Digest::of(&decree.certificate)) => {
+            _ if self.has_revoked_signer_of(decree) => {
                 return Err(Objection::SignerIsRevoked(decree.by.clone()));
             }
             Act::Issue { label, .. } if self.knows(label) => {
@@ -151,7 +163,7 @@ impl Roster {
         if !after.iter().any(|it| it.role == Role::Administrator && !it.is_revoked) {
             return Err(Objection::LastOperator(decree.by.clone()));
         }
-        if after != self.administrators() {
+        if after != self.administrators() || next.has_ended_spares() != self.has_ended_spares() {
             *self = next;
         }
         Ok(())
@@ -211,7 +223,9 @@ impl Roster {
                 let by_all = self.revoked.entry(label).or_insert_with(|| spared.clone());
                 by_all.retain(|certificate| spared.contains(certificate));
             }
+            Act::Appoint { .. } | Act::EndSpares { .. } => {}
         }
+        self.machines.insert(&decree);
         self.ids.insert(decree.id());
         self.decrees.push(decree);
     }

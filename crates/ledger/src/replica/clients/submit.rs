@@ -97,7 +97,7 @@ impl Connection<'_> {
                 let roster = self.incarnation.administrators().roster();
                 order.is_authentic(&self.incarnation.group.process.config.bundle.identity, &roster)
             }
-            (_, Op::Write(Write::Enact(decree))) => {
+            (_, Op::Write(Write::Enact(decree) | Write::EnactSparing(decree))) => {
                 is_first_group && self.may_decree(std::slice::from_ref(decree))
             }
             (_, Op::Write(Write::Decrees(decrees))) => !is_first_group && self.may_decree(decrees),

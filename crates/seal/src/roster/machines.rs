@@ -1,0 +1,93 @@
+//! Which of a replica's later machines count.
+//!
+//! Until spares are ended, any does that the authority has signed. From then on it needs an appointment that **stands**: its
+//! signer is not revoked, or a revocation has spared it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use keelbox_chain::{Digest, Label};
+
+use super::{Act, Decree, Roster};
+use crate::Serial;
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(super) struct Machines {
+    /// By the ids of their decrees.
+    appointments: BTreeMap<Digest, Appointment>,
+    /// What any revocation has spared.
+    spared: BTreeSet<Digest>,
+    /// For each replica, the last serial that needs no appointment. `None` until spares are ended.
+    unappointed: Option<BTreeMap<String, Serial>>,
+    endings: usize,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+struct Appointment {
+    replica: String,
+    serial: Serial,
+    by: (Label, Digest),
+}
+
+impl Machines {
+    pub fn insert(&mut self, decree: &Decree) {
+        match decree.act.clone() {
+            Act::Issue { .. } => {}
+            Act::Appoint { replica, serial, .. } => {
+                let by = (decree.by.clone(), Digest::of(&decree.certificate));
+                self.appointments.insert(decree.id(), Appointment { replica, serial, by });
+            }
+            Act::Revoke { spared, .. } => {
+                self.spared.extend(spared);
+                self.endings += 1;
+            }
+            Act::EndSpares { in_use } => {
+                let unappointed = self.unappointed.get_or_insert_default();
+                for (replica, serial) in in_use {
+                    let last = unappointed.entry(replica).or_default();
+                    *last = serial.max(*last);
+                }
+                self.endings += 1;
+            }
+        }
+    }
+}
+
+impl Roster {
+    pub fn has_ended_spares(&self) -> bool {
+        self.machines.unappointed.is_some()
+    }
+
+    /// How many of its decrees can make a machine cease to count.
+    pub fn endings(&self) -> usize {
+        self.machines.endings
+    }
+
+    fn standing(&self) -> impl Iterator<Item = (&Digest, &Appointment)> {
+        self.machines.appointments.iter().filter(|(id, it)| self.stands(id, it))
+    }
+
+    fn stands(&self, id: &Digest, Appointment { by, .. }: &Appointment) -> bool {
+        !self.has_revoked(by.0.as_str(), by.1) || self.machines.spared.contains(id)
+    }
+
+    /// The ids of those that stand. A revocation spares them all, since their machines have started.
+    pub fn appointments(&self) -> BTreeSet<Digest> {
+        self.standing().map(|(id, _)| *id).collect()
+    }
+
+    pub fn has_appointed(&self, replica: &str, serial: Serial) -> bool {
+        self.standing().any(|(_, it)| it.replica == replica && it.serial == serial)
+    }
+
+    /// Whether a machine counts that has proved this appointment to be its own, or none.
+    pub fn admits_machine(&self, replica: &str, serial: Serial, appointment: Option<Digest>) -> bool {
+        let Machines { appointments, unappointed, .. } = &self.machines;
+        unappointed.as_ref().is_none_or(|last| serial <= last.get(replica).copied().unwrap_or_default())
+            || appointment.is_some_and(|id| appointments.get(&id).is_some_and(|it| self.stands(&id, it)))
+    }
+
+    /// Whether some machine with this serial counts.
+    pub fn admits_serial(&self, replica: &str, serial: Serial) -> bool {
+        self.admits_machine(replica, serial, None) || self.has_appointed(replica, serial)
+    }
+}

@@ -1,0 +1,68 @@
+//! Which machines of a replica a node has links with.
+
+use std::collections::BTreeMap;
+
+use keelbox_machine::Machine;
+use keelbox_seal::{Act, Authority, Decree, Peer, Role, Serial, Warrant};
+use keelbox_wire::{Node, Services};
+
+struct Fleet {
+    authority: Authority,
+    host: Node,
+    /// The longest name makes the longest greeting.
+    replica: Peer,
+}
+
+impl Fleet {
+    fn new() -> Self {
+        let authority = Authority::generate(&Machine::os());
+        let host = authority.identity(&Machine::os(), Peer::new(Role::Enclave, "host"));
+        let host = Node::new(Machine::os(), &host, BTreeMap::new()).unwrap();
+        Self { authority, host, replica: Peer::new(Role::Ledger, "r".repeat(63)) }
+    }
+
+    /// Starts a machine that offers `service`, and returns its address.
+    async fn start(&self, serial: u32, appointed_by: Option<&str>, service: &str) -> String {
+        let os = Machine::os();
+        let identity = self.authority.identity_with(&os, self.replica.clone(), Serial(serial));
+        let operator =
+            appointed_by.map(|it| self.authority.identity(&os, Peer::new(Role::Administrator, it)));
+        let warrant = operator.map(|it| Warrant::issue(&os, &it, &identity).unwrap());
+        let (listener, mut services) = (os.net.listen("127.0.0.1:0").await.unwrap(), Services::new());
+        services.add(service, &[Role::Enclave], |_, _| async {});
+        let address = listener.address();
+        tokio::spawn(
+            Node::with_warrant(os, &identity, warrant, BTreeMap::new()).unwrap().serve(listener, services),
+        );
+        address
+    }
+
+    async fn reaches(&self, address: &str, service: &str) -> bool {
+        self.host.connect(address, &self.replica, service).await.is_ok()
+    }
+}
+
+#[tokio::test]
+async fn a_later_machine_shuts_out_nobody_in_a_group_that_it_does_not_run() {
+    let fleet = Fleet::new();
+    let (later, sibling) = (fleet.start(1, None, "ledger/0").await, fleet.start(0, None, "ledger/1").await);
+    assert!(!fleet.reaches(&later, "ledger/1").await);
+    assert!(fleet.reaches(&sibling, "ledger/1").await);
+    assert!(fleet.reaches(&fleet.start(2, None, "ledger/1").await, "ledger/1").await);
+    assert!(!fleet.reaches(&sibling, "ledger/1").await);
+}
+
+#[tokio::test]
+async fn once_spares_are_ended_only_the_machine_in_use_and_an_appointed_one_count() {
+    let fleet = Fleet::new();
+    let operator = fleet.authority.identity(&Machine::os(), Peer::new(Role::Administrator, "admin"));
+    let (in_use, spare) = (fleet.start(1, None, "ledger/0").await, fleet.start(3, None, "ledger/0").await);
+    assert!(fleet.reaches(&spare, "ledger/0").await);
+    let ending = Act::EndSpares { in_use: [(fleet.replica.name.clone(), Serial(1))].into() };
+    fleet.host.administrators().learn(&[Decree::sign(&operator, ending).unwrap()]);
+    assert!(!fleet.reaches(&spare, "ledger/0").await);
+    assert!(fleet.reaches(&in_use, "ledger/0").await);
+    assert!(fleet.reaches(&fleet.start(2, Some(&"o".repeat(63)), "ledger/0").await, "ledger/0").await);
+    assert!(!fleet.reaches(&fleet.start(2, None, "ledger/0").await, "ledger/0").await);
+    assert!(!fleet.reaches(&in_use, "ledger/0").await);
+}

@@ -1,0 +1,85 @@
+"""A spare bundle replaces a replica only on the order of an operator that is not revoked."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+from installed import install
+from lab import Lab, Labs
+from test_administrators import Administrator, first_of
+from test_ledger_disks import wait_for_replicas
+from waiting import eventually, within
+
+pytestmark = [pytest.mark.root, pytest.mark.bug("B839")]
+
+
+def with_spares(lab: Lab, who: Administrator) -> Administrator:
+    shutil.copytree(lab.folder / "fleet/spares", who.config.parent / "spares")
+    return who
+
+
+def prepare(who: Administrator, replica: str, address: str = "127.0.0.1") -> Path:
+    done = who.run(f"ledger replace {replica} --address {address}")
+    assert done.returncode == 0, done.stderr
+    return who.config.parent / "nodes" / replica / "bundle"
+
+
+def replace(lab: Lab, who: Administrator, replica: str) -> None:
+    files = prepare(who, replica).parent
+    lab.kill(replica)
+    shutil.rmtree(lab.disk(replica))
+    shutil.copytree(files, lab.folder / "fleet/nodes" / replica, dirs_exist_ok=True)
+    lab.start(replica)
+    wait_for_replicas(lab)
+
+
+def assert_turned_away(lab: Lab, labs: Labs, bundle: Path) -> None:
+    """The machine is left running."""
+    disk, key = labs.new_folder(), bundle.with_name("platform.key")
+    address, log = f"127.0.3.{labs.count}:7400", disk.with_suffix(".log")
+    flags = [f"--bundle={bundle}", f"--platform-key={key}", f"--peers={address}", f"--advertise={address}"]
+    with log.open("w") as out:
+        lab.spawn(lab.program, "ledger", *flags, "--disk", disk, stderr=out)
+    eventually("it is heard", lambda: "no standing operator" in log.read_text() or has_lost_a_replica(lab))
+    assert not within(2, lambda: has_lost_a_replica(lab)), "a spare has shut the replica out"
+
+
+def has_lost_a_replica(lab: Lab) -> bool:
+    return not all(map(lab.is_running, lab.replicas))
+
+
+@pytest.mark.parametrize("is_prepared", [False, True], ids=["a bare spare", "prepared before"])
+def test_a_revoked_operators_spare_replaces_no_replica(labs: Labs, is_prepared: bool) -> None:
+    lab = install(labs, hosts=1, top="copies = 1\nledger_groups = 1")
+    leaver = with_spares(lab, first_of(lab).issue("leaver", "operator"))
+    spare = leaver.config.parent / "spares/ledger-0/3.bundle"
+    bundle = prepare(leaver, "ledger-0", "127.0.3.2") if is_prepared else spare
+    first_of(lab).json("admin revoke leaver")
+    assert_turned_away(lab, labs, bundle)
+    assert "revoked" in leaver.run("ledger replace ledger-1 --address 127.0.3.9").stderr
+
+    # A replica with no roster meets the spare first, and tells the real machine that it is replaced.
+    lab.kill(*lab.nodes)
+    shutil.rmtree(lab.disk("ledger-1"))
+    lab.start("ledger-1")
+    eventually("it takes the spare", (lab.disk("ledger-1") / "group-0/machines").exists)
+    lab.start("ledger-0")
+    eventually("the real one is told", lambda: "a later machine" in lab.log("ledger-0"))
+    lab.start("ledger-2", *lab.hosts)
+    wait_for_replicas(lab)
+    assert lab.insist(lab.tenants[0], "SET", "k", "v") == "OK"
+
+
+def test_a_machine_outlasts_its_operator_and_a_copy_of_its_spare_is_no_twin(labs: Labs) -> None:
+    lab = install(labs, hosts=1, top="copies = 1\nledger_groups = 1")
+    first = first_of(lab)
+    early, late = (with_spares(lab, first.issue(label, "operator")) for label in ("early", "late"))
+    for label, who, replica in ("early", early, "ledger-0"), ("late", late, "ledger-1"):
+        replace(lab, who, replica)
+        first.json(f"admin revoke {label} --with-issued")
+        assert_turned_away(lab, labs, lab.folder / f"fleet/spares/{replica}/1.bundle")
+    lab.kill(*lab.nodes)
+    lab.start(*lab.nodes)
+    wait_for_replicas(lab)
+    lab.kill("ledger-2")
+    assert lab.insist(lab.tenants[0], "SET", "k", "v") == "OK"
