@@ -1,5 +1,6 @@
 """`keelbox run` under a suspension, a revocation and a read-only credential."""
 
+import dataclasses
 import subprocess
 from pathlib import Path
 
@@ -99,3 +100,15 @@ def test_a_read_only_run_cannot_write_through_the_records_or_another_run(
         )
         assert ran.returncode == status
     assert ran.stdout == b"main\n"
+
+
+@pytest.mark.bug("B919")
+def test_a_read_only_run_on_a_clone_outlasts_a_generation(fleet: Fleet, runner: Runner) -> None:
+    runner.output(shell("echo one >a; echo two >b"))
+    name = f"{runner.tenant.name}-copy"
+    fleet.admin("tenant", "clone", runner.tenant.name, "--as", name)
+    clone = fleet.add_credential(dataclasses.replace(runner.tenant, name=name), "reports", "--read-only")
+    with Runner(fleet, clone).start(shell("cat a; read line; cat b")) as run:
+        assert read_line(run.stdout) == "one\n"
+        fleet.admin("tenant", "set-quota", name, "20GiB")
+        assert run.communicate(b"\n", PATIENCE)[0] == b"two\n" and run.returncode == 0

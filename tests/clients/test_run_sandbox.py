@@ -479,3 +479,16 @@ def test_an_ordinary_user_gets_a_volume_of_its_own(runner: Runner) -> None:
         for size in ["2", "4"]:
             said = subprocess.check_output([*wrapper, *argv], env=runner.environment, text=True).split()
             assert said == ["1234", size, "CapEff:", "0" * 16]
+
+
+@pytest.mark.bug("B879", open="a signal has failed an unlock")
+def test_no_signal_fails_an_unlock(runner: Runner) -> None:
+    source = """
+import ctypes, fcntl, os, signal
+flock, lock = ctypes.CDLL(None).flock, os.open("lock", os.O_RDWR | os.O_CREAT)
+signal.signal(signal.SIGALRM, lambda *_: None)
+signal.setitimer(signal.ITIMER_REAL, 0.001, 0.001)
+print(any(flock(lock, fcntl.LOCK_UN) for _ in range(5000)))
+signal.setitimer(signal.ITIMER_REAL, 0)
+"""
+    assert runner.output(python(source)) == "False\n", "a signal has failed an unlock"

@@ -12,6 +12,7 @@ Uploads and lifetimes grow old by the replicas' clocks. So a fleet is made on a 
 hour later by its nodes' and clients' clocks, whatever the real date. That of 0.1.0 was made a century ahead.
 """
 
+import dataclasses
 import fcntl
 import json
 import os
@@ -35,7 +36,7 @@ import pytest
 import redis
 from fleet import KEELBOX, LEVEL, ROOT, Fleet, Tenant
 from namespaces import private
-from programs import Runner, python, read_line
+from programs import Runner, python, read_line, shell
 from redis.backoff import NoBackoff
 from redis.retry import Retry
 from s3 import BUCKET, Store
@@ -248,6 +249,18 @@ def test_a_released_fleet_opens_whole(archive: Path, lost_disk: str | None, tmp_
         assert_holds_everything(fleet, saved, {})
         if (tmp_path / "archive").exists():
             succeeds(tmp_path, "archive", "verify", "--from", f"file://{tmp_path}/archive")
+
+
+@pytest.mark.bug("B925")
+def test_a_read_only_run_reads_a_volume_that_has_no_home_folder_yet(tmp_path: Path) -> None:
+    archive = Path(__file__).parent / "upgrades/0.5.0.tar.xz"
+    subprocess.run(["tar", "-xf", archive, "--no-same-owner", "-C", tmp_path], check=True)
+    with started(tmp_path, MADE_AT + HOUR):
+        fleet = settled(tmp_path, tenants=2)
+        finish_and_issue(tmp_path)
+        add = ["tenant", "credential", "add", "saved", "reports", "--read-only", "--json"]
+        reader = dataclasses.replace(fleet.tenants[1], secret=json.loads(succeeds(tmp_path, *add))["secret"])
+        assert Runner(fleet, reader).output(shell("ls -A ~; wc -c <soft")) == "20000\n"
 
 
 def lay_out(folder: Path) -> dict[str, Any]:

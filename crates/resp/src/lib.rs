@@ -41,11 +41,12 @@ use futures::FutureExt;
 use keelbox_enclave::{Client, Enclave, Protocol, Relayer, Session};
 use keelbox_machine::{Listener, Stream};
 use keelbox_volume::{Services, Switchboard};
-pub use port::Port;
+pub use port::{Port, Served};
 use rustls::ServerConfig;
 use tenants::Tenants;
 use tokio::time::Instant;
 use tunnel::Seats;
+pub use tunnel::may_hold_answer;
 
 /// The Redis front end of one enclave, which must have no other.
 pub struct Server {

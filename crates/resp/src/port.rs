@@ -35,6 +35,19 @@ use crate::{
 /// A run's clients are its own, and each conversation bounds itself. So nothing is refused for want of this.
 const MEMORY_BYTES: usize = 1 << 40;
 
+/// A client that closes with replies unread resets its connection, and its kernel drops what it has yet to send. A burst
+/// of less than this has left at once.
+const SURE_BURST_BYTES: u64 = 16 << 10;
+
+/// What a client that has gone knows of its writes.
+pub enum Served {
+    /// Each was made, or the client has read why not.
+    Whole,
+    /// The same, if it was still there for its last replies.
+    WithLateFailure,
+    InDoubt,
+}
+
 /// One run's port.
 #[derive(Clone)]
 pub struct Port {
@@ -56,6 +69,11 @@ struct Client<Dial> {
     alarm: Alarm,
     began: Instant,
     received_bytes: u64,
+    /// That, and the count of failed writes, when the client was last silent and owed nothing.
+    at_last_rest: (u64, u64),
+    /// A reply could not be written, so the rest are dropped. What the client has sent still runs.
+    is_deaf: bool,
+    was_reset: bool,
 }
 
 impl Port {
@@ -69,7 +87,7 @@ impl Port {
     }
 
     /// Serves the client with this `number` for as long as it stays. `dial` opens a lane to the owner, once there is one.
-    pub async fn serve<F>(&self, stream: Stream, number: u64, dial: impl Fn() -> F) -> io::Result<()>
+    pub async fn serve<F>(&self, stream: Stream, number: u64, dial: impl Fn() -> F) -> Served
     where
         F: Future<Output = Lane> + Send + 'static,
     {
@@ -86,17 +104,46 @@ impl Port {
             alarm: Alarm::default(),
             began,
             received_bytes: 0,
+            at_last_rest: (0, 0),
+            is_deaf: false,
+            was_reset: false,
         };
-        while !poll_fn(|context| client.turn(context)).await? {
-            consume_budget().await;
+        let is_whole = client.converse().await.is_ok();
+        let ((rested_bytes, old_failures), failures) =
+            (client.at_last_rest, client.conversation.failed_writes);
+        let is_long = client.received_bytes - rested_bytes >= SURE_BURST_BYTES;
+        match () {
+            () if (client.was_reset || !is_whole) && (failures > 0 || is_long) => Served::InDoubt,
+            () if !is_whole && client.conversation.is_urgent() => Served::InDoubt,
+            () if failures == old_failures => Served::Whole,
+            () if client.is_deaf => Served::InDoubt,
+            () => Served::WithLateFailure,
         }
-        client.route = None;
-        client.stream.shutdown().await?;
-        timeout(LINGER, tokio::io::copy(&mut client.stream, &mut tokio::io::sink())).await?.map(drop)
     }
 }
 
 impl<Dial: Fn() -> BoxFuture<'static, Lane>> Client<Dial> {
+    /// Fails if the client takes no replies for too long.
+    async fn converse(&mut self) -> io::Result<()> {
+        while !poll_fn(|context| self.turn(context)).await? {
+            consume_budget().await;
+        }
+        self.route = None;
+        let _ = self.stream.shutdown().await;
+        if let Ok(Err(error)) =
+            timeout(LINGER, tokio::io::copy(&mut self.stream, &mut tokio::io::sink())).await
+        {
+            self.note_failure(&error);
+        }
+        Ok(())
+    }
+
+    /// A reset that follows an orderly close has another error.
+    fn note_failure(&mut self, error: &io::Error) {
+        self.is_deaf = true;
+        self.was_reset |= error.kind() == io::ErrorKind::ConnectionReset;
+    }
+
     /// Does a little of all that can be done. Ready with whether the conversation is over.
     fn turn(&mut self, context: &mut Context) -> Poll<io::Result<bool>> {
         let mut clock = Clock::at(Instant::now());
@@ -124,10 +171,16 @@ impl<Dial: Fn() -> BoxFuture<'static, Lane>> Client<Dial> {
                 // The client has no other way to the records, so a pause cannot make a request pass a later one.
                 self.conversation.note_input(buffer.filled(), now, self.began);
             }
-            Poll::Ready(_) => self.conversation.note_end_of_input(),
+            Poll::Ready(end) => {
+                end.unwrap_or_else(|error| self.note_failure(&error));
+                self.conversation.note_end_of_input();
+            }
             Poll::Pending => {
                 if has_budget_remaining() {
                     self.conversation.note_silence();
+                    if !self.conversation.is_owed() {
+                        self.at_last_rest = (self.received_bytes, self.conversation.failed_writes);
+                    }
                 }
                 return false;
             }
@@ -187,9 +240,16 @@ impl<Dial: Fn() -> BoxFuture<'static, Lane>> Client<Dial> {
         if output.is_empty() {
             return Ok(false);
         }
-        let Poll::Ready(count) = Pin::new(&mut self.stream).poll_write(context, output)? else {
+        let all = output.len();
+        let written = if self.is_deaf {
+            Poll::Ready(Ok(all))
+        } else {
+            Pin::new(&mut self.stream).poll_write(context, output)
+        };
+        let Poll::Ready(written) = written else {
             return self.conversation.note_full().ok_or(io::ErrorKind::TimedOut.into());
         };
+        let count = written.inspect_err(|error| self.note_failure(error)).unwrap_or(all);
         self.conversation.note_written(count);
         if self.conversation.output().is_empty() {
             self.conversation.note_flushed();

@@ -12,29 +12,42 @@ use std::{
         Arc, OnceLock,
         atomic::{AtomicU64, AtomicUsize, Ordering::SeqCst},
     },
+    task::{Context, Poll, ready},
     time::Duration,
 };
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use keelbox_enclave::{
-    Arrived, Charge, Early, Error, FREE_BYTES, Generation, Session, Txn, TxnError, files::FileError,
+    Arrived, Charge, Early, Error, FREE_BYTES, Generation, Session, Share, Txn, TxnError, files::FileError,
 };
 use keelbox_machine::planted::{self, Bug};
 use parking_lot::Mutex;
-use tokio::{sync::mpsc, time::timeout};
-use tokio_util::{sync::CancellationToken, task::TaskTracker};
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore, mpsc},
+    time::timeout,
+};
+use tokio_util::{
+    sync::{CancellationToken, PollSemaphore},
+    task::TaskTracker,
+};
 
 use crate::{
     changes::Bound,
     holder::SessionId,
     lane::{Inlet, Lane, Piece, WINDOW_BYTES},
+    layout,
     protocol::{Address, Failure, Reply},
     switchboard::{Line, Switchboard},
+    transact,
 };
 
 /// A lane's task and runner, with what any connection may hold without a charge.
 const LANE_BYTES: usize = 2 * FREE_BYTES;
+/// Out of that, it may have this much waiting to be sent while its tenant has no room.
+const FREE_PIECE_BYTES: usize = FREE_BYTES / 2;
+/// What a piece takes while it waits to be sent, besides its bytes.
+const PIECE_OVERHEAD_BYTES: usize = 256;
 /// How long the lanes of a connection that is ending have to give their last answers. A subscriber's include the last messages of the generation.
 const LAST_ANSWERS: Duration = Duration::from_millis(2500);
 
@@ -96,11 +109,41 @@ struct End {
 }
 
 impl End {
-    /// Says how much that is.
+    /// Says how much that is. It only shrinks the charge, with which those bytes came.
     fn charge_unread(&self) -> usize {
+        let mut charge = self.charge.lock();
         let bytes = self.inlet.unread_bytes();
-        self.charge.lock().force(bytes.saturating_sub(FREE_BYTES / 4));
+        charge.force(bytes.saturating_sub(FREE_BYTES / 4));
         bytes
+    }
+}
+
+/// The one piece of a lane's that needs no charge.
+struct FreePiece {
+    bytes: Vec<u8>,
+    _place: Option<OwnedSemaphorePermit>,
+}
+
+impl AsRef<[u8]> for FreePiece {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+/// Charges a lane's bytes until they have been sent. Without room, it goes on with one small piece at a time.
+fn charged_to(share: Share) -> impl FnMut(&mut Context, &[u8]) -> Poll<Bytes> {
+    let mut place = PollSemaphore::new(Arc::new(Semaphore::new(1)));
+    move |context, bytes| {
+        Poll::Ready(match share.try_charge(PIECE_OVERHEAD_BYTES + bytes.len()) {
+            Ok(charge) => charge.attach(Bytes::copy_from_slice(bytes)),
+            Err(_) => {
+                let _place = ready!(place.poll_acquire(context));
+                Bytes::from_owner(FreePiece {
+                    bytes: bytes[..bytes.len().min(FREE_PIECE_BYTES)].into(),
+                    _place,
+                })
+            }
+        })
     }
 }
 
@@ -142,9 +185,8 @@ impl Attachment {
             .filter(|_| !session.is_read_only())
             .into_iter()
             .for_each(|replaced| switchboard.bury(session, generation, replaced));
-        let name = volume.as_ref().filter(|it| !it.is_onlooker).map(|volume| volume.name.clone());
         let _ = outlet.send((Reply::Attached(generation), None));
-        let _line = switchboard.connect(&early, run, name, outlet.clone());
+        let _line = switchboard.connect(&early, run, outlet.clone());
         let guard =
             Guard { ended: early.ended().clone(), early, run, arrived, volume, needs: Arc::default() };
         let (session, lanes, tasks) = (session.clone(), Arc::default(), TaskTracker::new());
@@ -167,8 +209,14 @@ impl Attachment {
         }
     }
 
-    /// Takes a piece of a lane to the records.
-    pub fn take(&self, needs: u64, lane: u64, piece: Piece, standing: &Standing) -> Result<(), Failure> {
+    /// Takes a piece of a lane to the records, with the charge of its frame.
+    pub fn take(
+        &self,
+        needs: u64,
+        lane: u64,
+        (piece, charge): (Piece, Charge),
+        standing: &Standing,
+    ) -> Result<(), Failure> {
         self.guard.needs.fetch_max(needs, SeqCst);
         if let Piece::Credit(bytes) = piece {
             let taken =
@@ -181,43 +229,51 @@ impl Attachment {
             if piece.is_last() {
                 end.ended.cancel();
             }
+            // The lane's task must not shrink the charge in between.
+            let mut held = end.charge.lock();
+            held.merge(charge);
             end.inlet.take(piece);
+            drop(held);
             let is_within_credit = end.charge_unread() <= WINDOW_BYTES;
             return is_within_credit
                 .then_some(())
                 .ok_or_else(|| Failure::BadRequest("a lane is past its credit".into()));
         };
-        let (send, mut lanes) = (self.sender(lane), self.lanes.lock());
+        let mut lanes = self.lanes.lock();
         let is_welcome = !self.guard.ended.is_cancelled() && !lanes.contains_key(&lane);
         let (Ok(seat), true) = (self.session.share().connection_charge(LANE_BYTES), is_welcome) else {
-            send(if is_welcome { Piece::NoRoom } else { Piece::Unheard });
+            let piece = if is_welcome { Piece::NoRoom } else { Piece::Unheard };
+            let _ = self.outlet.send((Reply::Records { lane, piece }, Some(charge)));
             return Ok(());
         };
         let guard = Guard { ended: self.guard.ended.child_token(), ..self.guard.clone() };
         let charge = Mutex::new(self.session.share().empty_charge());
         let end = Arc::new(End { inlet: Inlet::default(), ended: guard.ended.clone(), charge });
         lanes.insert(lane, end.clone());
+        let (outlet, seat) = (self.outlet.clone(), Mutex::new(Some(seat)));
         // An answer or a credit follows whatever has been read.
         let stream = end.inlet.clone().lane(move |piece| {
+            let charge = match piece {
+                // It takes the place of the many more bytes that have been read.
+                Piece::Credit(_) => {
+                    let mut charge = end.charge.lock().share().empty_charge();
+                    charge.force(PIECE_OVERHEAD_BYTES);
+                    Some(charge)
+                }
+                Piece::End => seat.lock().take(),
+                // Bytes carry their own charge.
+                _ => None,
+            };
             end.charge_unread();
-            send(piece)
+            let _ = outlet.send((Reply::Records { lane, piece }, charge));
         });
+        let stream = stream.packed_by(charged_to(self.session.share().clone()));
         let (served, lanes) = ((self.services.records)(guard, client, stream), self.lanes.clone());
         self.session.share().spawn(self.tasks.track_future(async move {
             served.await;
             lanes.lock().remove(&lane);
-            drop(seat);
         }));
         Ok(())
-    }
-
-    fn sender(&self, lane: u64) -> impl Fn(Piece) + Send + Sync + use<> {
-        let (outlet, share) = (self.outlet.clone(), self.session.share().clone());
-        move |piece| {
-            let mut charge = share.empty_charge();
-            charge.force(piece.bytes());
-            let _ = outlet.send((Reply::Records { lane, piece }, Some(charge)));
-        }
     }
 
     /// Passes a packet to another run. One that says nothing of the program `needs` no change.
@@ -235,8 +291,20 @@ impl Attachment {
                 return Err(ending());
             }
         }
-        let Guard { early, run, .. } = &self.guard;
-        self.services.switchboard.pass(early.generation(), *run, &to, packet, charge);
+        let Guard { early, run, arrived, .. } = &self.guard;
+        let to = match to {
+            Address::Run(run) => Some(run),
+            // A run that has lost the volume may still be attached.
+            Address::Volume(name) => {
+                let holder =
+                    move |txn: &mut Txn| layout::volume(txn, &name)?.map_or(Ok(None), |id| id.holder(txn));
+                let holder = self.session.read_ungated(arrived.as_ref(), transact(holder)).await?;
+                holder.ok().flatten().map(|it| it.session)
+            }
+        };
+        if let Some(to) = to {
+            self.services.switchboard.pass(early.generation(), *run, to, packet, charge);
+        }
         Ok(())
     }
 }
@@ -249,4 +317,34 @@ impl Drop for Attachment {
 
 pub fn ending() -> Error {
     Error::try_again("the generation gives this connection no more early answers")
+}
+
+#[cfg(test)]
+mod tests {
+    use std::task::Waker;
+
+    use keelbox_machine::Machine;
+    use keelbox_shares::Shares;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn lanes_that_nobody_reads_stay_within_their_share() {
+        const POOL_BYTES: usize = 16 << 20;
+        let share = Shares::new(Machine::os(), POOL_BYTES).of("tenant");
+        let (context, mut queue) = (&mut Context::from_waker(Waker::noop()), Vec::new());
+        let mut lanes = Vec::from_iter((0..500).map(|_| charged_to(share.clone())));
+        for pack in &mut lanes {
+            let before = queue.len();
+            while let Poll::Ready(piece) = pack(context, &[0; 32 << 10]) {
+                queue.push(piece);
+            }
+            assert!(queue.len() > before);
+        }
+        assert!(
+            queue.iter().map(Bytes::len).sum::<usize>() <= POOL_BYTES / 2 + lanes.len() * FREE_PIECE_BYTES
+        );
+        queue.pop();
+        assert!(lanes[499](context, &[0; 32 << 10]).is_ready());
+    }
 }

@@ -258,7 +258,7 @@ async fn apply(
                 continue;
             }
             Work::Other(Request::Records { needs, lane, piece }) => {
-                attachment.as_ref().ok_or_else(unattached)?.take(needs, lane, piece, standing)?;
+                attachment.as_ref().ok_or_else(unattached)?.take(needs, lane, (piece, charge), standing)?;
                 keelbox_enclave::pause().await;
                 continue;
             }

@@ -3,10 +3,14 @@
 //! Each has its own credit, so a reader that stalls holds up nobody else, and whoever reads the shared stream never waits.
 
 use std::{
+    future::poll_fn,
     io,
     pin::Pin,
-    sync::Arc,
-    task::{Context, Poll, Waker},
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    task::{Context, Poll, Waker, ready},
 };
 
 use bytes::{Buf, Bytes, BytesMut};
@@ -18,6 +22,8 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 pub const WINDOW_BYTES: usize = 128 << 10;
 /// The most in one piece, and the least that is worth a piece of credit.
 const PIECE_BYTES: usize = WINDOW_BYTES / 4;
+/// While the lanes of one [`Flight`] have this much under way, each may have only one piece.
+const FLIGHT_BYTES: usize = 16 << 20;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Piece {
@@ -40,6 +46,13 @@ pub enum Piece {
 #[derive(Clone, Default)]
 pub struct Inlet(Arc<Mutex<State>>);
 
+/// What some lanes have written, in all, that has not been credited.
+#[derive(Clone, Default)]
+pub struct Flight(Arc<AtomicUsize>);
+
+/// Copies some of the bytes that are being written, once there is memory for them.
+type Pack = dyn FnMut(&mut Context, &[u8]) -> Poll<Bytes> + Send + Sync;
+
 #[derive(Default)]
 struct State {
     unread: BytesMut,
@@ -47,6 +60,7 @@ struct State {
     read_bytes: usize,
     /// What has been written, and not credited.
     written_bytes: usize,
+    flight: Flight,
     is_unlimited: bool,
     is_closed: bool,
     is_answered: bool,
@@ -59,6 +73,7 @@ struct State {
 pub struct Lane {
     inlet: Inlet,
     send: Box<dyn Fn(Piece) + Send + Sync>,
+    pack: Box<Pack>,
 }
 
 impl Piece {
@@ -75,7 +90,11 @@ impl Piece {
 impl Inlet {
     /// The lane itself. `send` must not wait, and is called with no lock held.
     pub fn lane(&self, send: impl Fn(Piece) + Send + Sync + 'static) -> Lane {
-        Lane { inlet: self.clone(), send: Box::new(send) }
+        Lane {
+            inlet: self.clone(),
+            send: Box::new(send),
+            pack: Box::new(|_, bytes| Poll::Ready(Bytes::copy_from_slice(bytes))),
+        }
     }
 
     /// What has come, and has not been read.
@@ -89,11 +108,16 @@ impl Inlet {
         match piece {
             _ if state.last.is_some() => {}
             Piece::Bytes(bytes) => state.unread.extend_from_slice(&bytes),
-            Piece::Credit(bytes) => state.written_bytes = state.written_bytes.saturating_sub(bytes as usize),
+            Piece::Credit(bytes) => state.credit(bytes as usize),
             Piece::Close => state.is_closed = true,
             Piece::Open(_) | Piece::End | Piece::Unheard | Piece::NoRoom => state.last = Some(piece),
         }
         state.wake();
+    }
+
+    /// Waits until a write would not, and says how much it may take.
+    pub async fn room(&self) -> usize {
+        poll_fn(|context| self.0.lock().poll_room(context)).await
     }
 
     /// Lets this end write its last bytes without credit.
@@ -115,12 +139,50 @@ impl Inlet {
 }
 
 impl State {
+    fn poll_room(&mut self, context: &mut Context) -> Poll<usize> {
+        let window = if self.flight.0.load(Relaxed) < FLIGHT_BYTES { WINDOW_BYTES } else { PIECE_BYTES };
+        if self.is_unlimited || self.last.is_some() {
+            Poll::Ready(PIECE_BYTES)
+        } else if self.written_bytes < window {
+            Poll::Ready(PIECE_BYTES.min(window - self.written_bytes))
+        } else {
+            self.writer = Some(context.waker().clone());
+            Poll::Pending
+        }
+    }
+
+    fn credit(&mut self, bytes: usize) {
+        let bytes = bytes.min(self.written_bytes);
+        self.written_bytes -= bytes;
+        self.flight.0.fetch_sub(bytes, Relaxed);
+    }
+
     fn wake(&mut self) {
         [self.reader.take(), self.writer.take()].into_iter().flatten().for_each(Waker::wake);
     }
 }
 
+impl Drop for State {
+    fn drop(&mut self) {
+        self.credit(usize::MAX);
+    }
+}
+
 impl Lane {
+    /// Call it before any write.
+    pub fn sharing(self, flight: &Flight) -> Self {
+        self.inlet.0.lock().flight = flight.clone();
+        self
+    }
+
+    pub fn packed_by(
+        mut self,
+        pack: impl FnMut(&mut Context, &[u8]) -> Poll<Bytes> + Send + Sync + 'static,
+    ) -> Self {
+        self.pack = Box::new(pack);
+        self
+    }
+
     pub fn inlet(&self) -> Inlet {
         self.inlet.clone()
     }
@@ -159,18 +221,18 @@ impl AsyncRead for Lane {
 
 impl AsyncWrite for Lane {
     fn poll_write(self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        let mut state = self.inlet.0.lock();
-        let room = if state.is_unlimited { PIECE_BYTES } else { WINDOW_BYTES - state.written_bytes };
+        let Self { inlet, send, pack } = self.get_mut();
+        let mut state = inlet.0.lock();
         if state.last.is_some() {
             return Poll::Ready(Err(io::ErrorKind::BrokenPipe.into()));
-        } else if room == 0 {
-            state.writer = Some(context.waker().clone());
-            return Poll::Pending;
         }
-        let count = bytes.len().min(room).min(PIECE_BYTES);
+        let room = ready!(state.poll_room(context));
+        let packed = ready!(pack(context, &bytes[..bytes.len().min(room)]));
+        let count = packed.len();
         state.written_bytes += count;
+        state.flight.0.fetch_add(count, Relaxed);
         drop(state);
-        (self.send)(Piece::Bytes(Bytes::copy_from_slice(&bytes[..count])));
+        send(Piece::Bytes(packed));
         Poll::Ready(Ok(count))
     }
 
@@ -211,6 +273,24 @@ mod tests {
         assert!(writer.write(&bytes).now_or_never().is_none());
         reader.read_exact(&mut bytes).now_or_never().unwrap().unwrap();
         writer.write_all(&bytes).now_or_never().unwrap().unwrap();
+    }
+
+    #[test]
+    fn many_stalled_lanes_hold_a_piece_each_and_stop_no_other() {
+        let (flight, mut bytes) = (Flight::default(), vec![7; WINDOW_BYTES]);
+        let mut stalled = Vec::new();
+        for (writer, reader) in std::iter::repeat_with(pair).take(1000) {
+            let mut writer = writer.sharing(&flight);
+            writer.write_all(&bytes).now_or_never();
+            stalled.push((writer, reader));
+        }
+        let held_bytes: usize = stalled.iter().map(|(_, reader)| reader.inlet.unread_bytes()).sum();
+        assert!(held_bytes <= FLIGHT_BYTES + stalled.len() * PIECE_BYTES);
+        let (writer, reader) = stalled.last_mut().unwrap();
+        reader.read_exact(&mut bytes[..PIECE_BYTES]).now_or_never().unwrap().unwrap();
+        writer.write_all(&bytes[..PIECE_BYTES]).now_or_never().unwrap().unwrap();
+        drop(stalled);
+        assert_eq!(flight.0.load(Relaxed), 0);
     }
 
     #[test]

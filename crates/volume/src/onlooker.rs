@@ -16,8 +16,8 @@ pub fn holder(txn: &mut Txn, name: &str, id: VolumeId) -> Result<Option<Holder>,
     let state = match id.holder(txn)? {
         Some(Holder { session, applied }) => [&session.0[..], &applied.to_le_bytes()].concat(),
         None if layout::volume(txn, name)? != Some(id) => return Ok(None),
-        // A restore leaves no holder, and the next generation may start from another restore.
-        None => txn.generation().to_le_bytes().into(),
+        // A restore leaves no holder, and the next restore may leave other files.
+        None => txn.restored_at()?.unwrap_or(txn.generation()).to_le_bytes().into(),
     };
     Ok(Some(Holder { session: SessionId::standing_for(&state), applied: 0 }))
 }

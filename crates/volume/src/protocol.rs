@@ -292,7 +292,10 @@ impl Request {
     pub fn parse(body: &[u8]) -> Result<Self, Failure> {
         let request = decode(body)?;
         match &request {
-            Self::Open { name, .. } | Self::Resume { name, .. } | Self::Delete { name } => check_name(name)?,
+            Self::Open { name, .. }
+            | Self::Resume { name, .. }
+            | Self::Delete { name }
+            | Self::Packet { to: Address::Volume(name), .. } => check_name(name)?,
             Self::Change { change, .. } => change.check()?,
             Self::Fetch { fetch: Fetch::Rows { from, limit }, .. } => {
                 at_most(from.len(), MAX_KEY_BYTES + 1, "a key's length")?;

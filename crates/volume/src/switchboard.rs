@@ -14,7 +14,7 @@ use crate::{
     attachment::Outlet,
     holder::SessionId,
     presence::Presences,
-    protocol::{Address, PEER_PATIENCE, Reply},
+    protocol::{PEER_PATIENCE, Reply},
 };
 
 /// A run is remembered as gone until its peers would have given it up by themselves.
@@ -30,7 +30,7 @@ pub struct Switchboard {
 type Key = (Generation, [u8; 16]);
 
 enum Seat {
-    Attached { volume: Option<String>, outlet: Outlet, ended: CancellationToken },
+    Attached { outlet: Outlet, ended: CancellationToken },
     Gone,
 }
 
@@ -43,15 +43,9 @@ pub struct Line {
 
 impl Switchboard {
     /// Ends the run's earlier connection, if that is still here.
-    pub fn connect(
-        self: &Arc<Self>,
-        early: &Early,
-        run: SessionId,
-        volume: Option<String>,
-        outlet: Outlet,
-    ) -> Line {
+    pub fn connect(self: &Arc<Self>, early: &Early, run: SessionId, outlet: Outlet) -> Line {
         let key = (early.generation(), run.0);
-        let seat = Seat::Attached { volume, outlet: outlet.clone(), ended: early.ended().clone() };
+        let seat = Seat::Attached { outlet: outlet.clone(), ended: early.ended().clone() };
         self.seats.lock().insert(key, seat).into_iter().for_each(Seat::vacate);
         Line { switchboard: self.clone(), key, outlet }
     }
@@ -61,9 +55,14 @@ impl Switchboard {
         let Ok(charge) = session.share().connection_charge(size_of::<(Key, Seat)>()) else { return };
         let (key, mut seats) = ((generation, run.0), self.seats.lock());
         seats.insert(key, Seat::Gone).into_iter().for_each(Seat::vacate);
-        seats
-            .range(all_of(generation))
-            .for_each(|(_, seat)| seat.tell(Reply::Gone(run), charge.share().empty_charge()));
+        for (_, seat) in seats.range(all_of(generation)) {
+            // Without room, a peer learns of it with its next packet.
+            session
+                .share()
+                .try_charge(2 * size_of::<Reply>())
+                .into_iter()
+                .for_each(|it| seat.tell(Reply::Gone(run), it));
+        }
         let switchboard = self.clone();
         tokio::spawn(async move {
             tokio::time::sleep(MOURNING).await;
@@ -75,17 +74,17 @@ impl Switchboard {
         });
     }
 
-    pub fn pass(&self, generation: Generation, from: SessionId, to: &Address, packet: Bytes, charge: Charge) {
+    pub fn pass(
+        &self,
+        generation: Generation,
+        from: SessionId,
+        to: SessionId,
+        packet: Bytes,
+        charge: Charge,
+    ) {
         let seats = self.seats.lock();
-        let seat = match to {
-            Address::Run(run) => seats.get(&(generation, run.0)),
-            Address::Volume(name) => seats
-                .range(all_of(generation))
-                .map(|(_, seat)| seat)
-                .find(|seat| matches!(seat, Seat::Attached { volume: Some(volume), .. } if volume == name)),
-        };
-        match (seat, to, seats.get(&(generation, from.0))) {
-            (Some(Seat::Gone), Address::Run(run), Some(sender)) => sender.tell(Reply::Gone(*run), charge),
+        match (seats.get(&(generation, to.0)), seats.get(&(generation, from.0))) {
+            (Some(Seat::Gone), Some(sender)) => sender.tell(Reply::Gone(to), charge),
             (Some(seat), ..) => seat.tell(Reply::Packet { from, packet }, charge),
             (None, ..) => {}
         }
@@ -93,9 +92,8 @@ impl Switchboard {
 }
 
 impl Seat {
-    fn tell(&self, reply: Reply, mut charge: Charge) {
+    fn tell(&self, reply: Reply, charge: Charge) {
         if let Self::Attached { outlet, .. } = self {
-            charge.force(charge.bytes().max(2 * size_of::<Reply>()));
             let _ = outlet.send((reply, Some(charge)));
         }
     }

@@ -170,7 +170,7 @@ impl Conversation {
     }
 
     /// Input that has not been parsed may hold a write.
-    pub(super) fn is_urgent(&self) -> bool {
+    pub fn is_urgent(&self) -> bool {
         self.flight.has_written || self.inbox.has_requests()
     }
 
@@ -288,7 +288,9 @@ impl Conversation {
     /// Ends the oldest request with an error, which depends on whether it may write.
     fn fail(&mut self, error: impl FnOnce(bool) -> Reply) {
         let oldest = &self.asked[0];
-        let error = error(oldest.writers().next() == Some(true));
+        let may_write = oldest.writers().next() == Some(true);
+        self.failed_writes += u64::from(may_write);
+        let error = error(may_write);
         if let (Kind::Watch(number), Reply::Error(why)) = (oldest.batch.kind, &error)
             && self.failed_watch.as_ref().is_none_or(|(failed, _)| *failed != number)
         {
@@ -402,6 +404,7 @@ impl Conversation {
 
     /// Ends the conversation with its requests unanswered.
     pub(super) fn abandon(&mut self) {
+        self.failed_writes += u64::from(self.awaits_write());
         (self.asked, self.asked_bytes, self.exchange) = Default::default();
         self.end();
     }

@@ -138,6 +138,8 @@ pub struct Conversation {
     /// So many of the oldest requests are, or come before, writes that a lost owner may have run or may yet run.
     doubts: usize,
     hearing: Hearing,
+    /// The requests that may write, and have failed or gone unanswered.
+    pub failed_writes: u64,
 
     outbox: Outbox,
     /// Replies are taken from the owner until this much is unread.
@@ -175,6 +177,7 @@ impl Conversation {
             search: None,
             doubts: 0,
             hearing: Hearing::Whole,
+            failed_writes: 0,
             outbox: Outbox::new(now),
             unread_limit: 0,
             stall: Stall::default(),
@@ -267,7 +270,7 @@ impl Conversation {
     }
 
     /// Whether the client has yet to be sent a reply.
-    fn is_owed(&self) -> bool {
+    pub fn is_owed(&self) -> bool {
         !self.asked.is_empty()
             || self.unread_bytes() > 0
             || matches!(self.stage, Stage::LoggingIn(_) | Stage::Blocking(_))

@@ -91,6 +91,25 @@ enum ToRelay {
     Bookmark(Bookmark),
 }
 
+/// Whether these bytes of an owner's may tell a client anything of the records.
+///
+/// The rest of a long frame can look as if it did not. But all that it says had been applied before its start was sent.
+pub fn may_hold_answer(mut bytes: &[u8]) -> bool {
+    while let Ok((
+        ToRelay::Woken
+        | ToRelay::MessagesLost
+        | ToRelay::Bookmark(_)
+        | ToRelay::Noted
+        | ToRelay::Left(..)
+        | ToRelay::Failed { error: Error::TryAgain(_) | Error::Fenced(_), .. },
+        rest,
+    )) = postcard::take_from_bytes(bytes)
+    {
+        bytes = rest;
+    }
+    !bytes.is_empty()
+}
+
 /// One end of a tunnel.
 struct Wire {
     stream: Stream,

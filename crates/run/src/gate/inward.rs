@@ -4,12 +4,13 @@
 
 use super::Ports;
 use super::ports::STARTUP_PATIENCE;
-use super::relay::{Relay, Undelivered, reset_on_close};
+use super::relay::{Relay, Undelivered, reset_on_close, taken};
 use super::source::Source;
+use crate::sys;
 use crate::volume::{PeerLane, Volume};
-use anyhow::{Result, bail};
-use keelbox_resp::Port;
-use keelbox_volume::lane::Lane;
+use anyhow::{Result, bail, ensure};
+use keelbox_resp::{Port, Served};
+use keelbox_volume::lane::{Inlet, Lane};
 use rustix::net::{self, Shutdown};
 use std::io;
 use std::net::Ipv4Addr;
@@ -20,7 +21,9 @@ use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
-const READ_BYTES: usize = 32 << 10;
+const READ_BYTES: usize = 16 << 10;
+/// A larger queue in the kernel would hide a slow reader's progress from the run that writes.
+const MAX_UNSENT_BYTES: i32 = 32 << 10;
 
 impl Ports {
     /// Serves the tenant's records to each connection that the command makes to this listener.
@@ -30,8 +33,23 @@ impl Ports {
             let (volume, port, number) = (volume.clone(), port.clone(), clients.fetch_add(1, Relaxed) + 1);
             async move {
                 let stream = TcpStream::from_std(inner.as_fd().try_clone_to_owned()?.into())?;
-                drop(inner);
-                Ok(port.serve(Box::new(stream), number, || volume.clone().open_records(number)).await?)
+                let is_delivered = match port
+                    .serve(Box::new(stream), number, || volume.clone().open_records(number))
+                    .await
+                {
+                    Served::Whole => true,
+                    // The close counts as a byte.
+                    Served::WithLateFailure => taken(&inner, 1).await.is_ok(),
+                    Served::InDoubt => false,
+                };
+                ensure!(
+                    is_delivered,
+                    Undelivered(
+                        "it left replies of the records unread, and some writes may not have been made"
+                            .into()
+                    )
+                );
+                Ok(())
             }
         })
     }
@@ -79,10 +97,12 @@ impl Ports {
 impl Relay {
     /// Lasts until the peer's run has taken every byte.
     async fn join(self, PeerLane { lane, receipt }: PeerLane) -> Result<()> {
+        sys::limit_unsent(self.inner.as_fd(), MAX_UNSENT_BYTES)?;
+        let inlet = lane.inlet();
         let (from_peer, to_peer) = tokio::io::split(lane);
         let (closed, sent_bytes) = (CancellationToken::new(), AtomicU64::new(0));
         let outward = async {
-            self.send(to_peer, &sent_bytes).await?;
+            self.send(to_peer, &inlet, &sent_bytes).await?;
             if self.inner.has_spoken() {
                 receipt.answered().await;
             }
@@ -126,9 +146,9 @@ impl Relay {
         }
     }
 
-    async fn send(&self, mut to_peer: WriteHalf<Lane>, sent_bytes: &AtomicU64) -> Result<()> {
+    async fn send(&self, mut to_peer: WriteHalf<Lane>, inlet: &Inlet, sent_bytes: &AtomicU64) -> Result<()> {
         loop {
-            let bytes = self.inner.read().await?;
+            let bytes = self.inner.read_at_most(inlet.room().await).await?;
             if bytes.is_empty() {
                 break;
             }

@@ -211,7 +211,7 @@ impl Relay {
 }
 
 /// Waits until the peer has acknowledged all but `spare` bytes, and fails if it resets the connection first.
-async fn taken(outer: &Source, spare: usize) -> io::Result<()> {
+pub async fn taken(outer: &Source, spare: usize) -> io::Result<()> {
     let mut pause = FIRST_LOOK;
     loop {
         let is_connected = net::getpeername(outer);

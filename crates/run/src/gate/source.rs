@@ -45,16 +45,22 @@ impl Source {
 
     /// Reads what there is, or nothing at the end. An idle stream holds no buffer.
     pub async fn read(&self) -> io::Result<Vec<u8>> {
+        self.read_at_most(CHUNK_BYTES).await
+    }
+
+    pub async fn read_at_most(&self, bytes: usize) -> io::Result<Vec<u8>> {
         thread_local!(static BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; CHUNK_BYTES]));
         let once = |source: &OwnedFd| {
             let mut history = self.history.lock();
-            BUFFER.with_borrow_mut(|buffer| match rustix::io::read(source, &mut buffer[..]) {
-                // The second is how a terminal ends.
-                Ok(0) | Err(Errno::IO) => history.failure.map_or(Ok(Vec::new()), Err),
-                read => {
-                    let length = history.note(read)?;
-                    history.has_spoken = true;
-                    Ok(buffer[..length].to_vec())
+            BUFFER.with_borrow_mut(|buffer| {
+                match rustix::io::read(source, &mut buffer[..bytes.min(CHUNK_BYTES)]) {
+                    // The second is how a terminal ends.
+                    Ok(0) | Err(Errno::IO) => history.failure.map_or(Ok(Vec::new()), Err),
+                    read => {
+                        let length = history.note(read)?;
+                        history.has_spoken = true;
+                        Ok(buffer[..length].to_vec())
+                    }
                 }
             })
         };

@@ -25,6 +25,8 @@ use super::{Login, Lost};
 /// How long a host may be silent before the next is tried. It doubles when no host has answered within it.
 const LEAST_PATIENCE: Duration = Duration::from_secs(3);
 const MOST_PATIENCE: Duration = Duration::from_secs(60);
+/// A handshake needs no owner, so it gets only this part of that. A dead address then costs less than a request can wait.
+const HANDSHAKES_PER_PATIENCE: u32 = 3;
 const LEAST_PAUSE: Duration = Duration::from_millis(10);
 const MOST_PAUSE: Duration = Duration::from_millis(250);
 /// How long the fleet is tried by a command that has not reached it yet. A failover takes less.
@@ -137,20 +139,21 @@ impl Dialer {
         }
     }
 
-    /// Moves on to the next address. Returns why, unless the volume is lost.
+    /// Picks the address to try next. Returns why, unless the volume is lost.
     pub fn note_end(&mut self, end: End) -> Result<String, Lost> {
+        // A host that has worked until now, and ends a connection, is more likely to be well than the next is.
+        let stays = matches!(end, End::Retry(_)) && self.has_connected && self.trouble.lock().is_none();
         let why = match end {
             End::Lost(lost) => return Err(lost),
             End::Retry(why) | End::Untrusted(why) => why,
             End::Silent => {
-                let patience = self.patience();
                 self.silences += 1;
-                format!("no answer within {patience:?}")
+                "no answer in time".into()
             }
         };
         let why = format!("{}: {why}", self.address());
         *self.trouble.lock() = Some(why.clone());
-        self.failures += 1;
+        self.failures += usize::from(!stays);
         Ok(why)
     }
 
@@ -227,8 +230,13 @@ impl Dialer {
         let (turn, index) = (self.failures / self.widths.len(), self.failures % self.widths.len());
         self.widths[index] = hosts.len().max(1);
         let host = hosts.get(turn % self.widths[index]).unwrap_or(address);
-        let socket = BufReader::with_capacity(RECEIVE_BYTES, self.machine.net.connect(host).await?);
-        let mut stream: Stream = Box::new(self.tls.connect(name, socket).await?);
+        let handshake = async {
+            let socket = BufReader::with_capacity(RECEIVE_BYTES, self.machine.net.connect(host).await?);
+            self.tls.connect(name, socket).await
+        };
+        let patience = self.patience()
+            / if self.round() > 1 && self.has_connected { HANDSHAKES_PER_PATIENCE } else { 1 };
+        let mut stream: Stream = Box::new(timeout(patience, handshake).await.map_err(|_| End::Silent)??);
         self.authenticate(&mut stream).await?;
         let (levels, own) = (&self.machine.levels, self.machine.levels.standing());
         let said = command(&mut stream, &["KEELBOX.VOLUMES", &own.newest.to_string()]).await?;

@@ -263,9 +263,7 @@ impl Filesystem for Mount {
     }
 
     fn getattr(&self, _: &fuser::Request, number: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
-        match self.call(|tree| {
-            if number.0 == HOME && !tree.has_home() { Ok(new_root()) } else { tree.inode(number.0) }
-        }) {
+        match self.call(|tree| tree.inode(number.0)) {
             Some(inode) => reply.attr(&KEPT, &attributes(number.0, &inode)),
             // A program that lies outside a vacant volume can still be tried.
             None if [INodeNo::ROOT.0, HOME].contains(&number.0) && self.is_vacant() => {

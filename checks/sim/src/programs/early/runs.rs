@@ -1,10 +1,10 @@
 //! The programs: a database on a volume, and callers that use it and the records.
 
-use std::{convert::Infallible, io, sync::Arc, time::Duration};
+use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use keelbox_machine::Machine;
-use keelbox_resp::Port;
+use keelbox_resp::{Port, Served};
 use keelbox_run::volume::{
     PeerLane, Volume,
     tree::{NewInode, format::ROOT},
@@ -34,7 +34,7 @@ pub struct Run {
 }
 
 /// A client of a run's records port.
-pub struct Records(BufReader<DuplexStream>, #[allow(dead_code)] AbortOnDropHandle<io::Result<()>>);
+pub struct Records(BufReader<DuplexStream>, #[allow(dead_code)] AbortOnDropHandle<Served>);
 
 impl Records {
     pub fn open(machine: &Machine, volume: &Volume) -> Self {

@@ -11,7 +11,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use keelbox_volume::{
-    lane::{Inlet, Piece},
+    lane::{Flight, Inlet, Piece},
     protocol::{self, Generation, Reply, Request},
 };
 
@@ -43,6 +43,8 @@ pub struct Exchange {
     uncollected: VecDeque<(Way, u64, Piece)>,
     collected: u64,
     pub peers: Peers,
+    /// That of the lanes to them.
+    pub flight: Flight,
 }
 
 impl Exchange {
@@ -152,7 +154,9 @@ impl Exchange {
                 } else {
                     self.records.get(&lane).cloned()
                 };
-                inlet.map(|inlet| inlet.take(piece)).is_some()
+                // An owner that has been replaced still ends its lanes, which tells the program nothing.
+                let is_news = matches!(&piece, Piece::Bytes(bytes) if keelbox_resp::may_hold_answer(bytes));
+                inlet.map(|inlet| inlet.take(piece)).is_some() && is_news
             }
             // A peer of another release is as good as none.
             Reply::Packet { from, packet } => {

@@ -100,7 +100,8 @@ impl Volume {
     fn peer_lane(&self, channel: ChannelId, lane: u64, inlet: &Inlet) -> PeerLane {
         let stranded = self.shared.state.lock().exchange.peers.stranded(channel);
         let receipt = Receipt { volume: self.clone(), channel, lane, stranded, call: None };
-        PeerLane { lane: self.lane(Way::Peer(channel), lane, inlet), receipt }
+        let flight = self.shared.state.lock().exchange.flight.clone();
+        PeerLane { lane: self.lane(Way::Peer(channel), lane, inlet).sharing(&flight), receipt }
     }
 
     fn lane(&self, way: Way, lane: u64, inlet: &Inlet) -> Lane {

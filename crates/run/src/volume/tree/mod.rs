@@ -62,7 +62,7 @@ impl Tree<'_> {
             let root = Inode { accessed: self.now(), modified: self.now(), ..Inode::root(uid, gid) };
             self.add_inode(&root);
             root
-        } else if self.mounted.superblock.format < FORMAT {
+        } else if self.mounted.superblock.format < FORMAT && !self.store.is_read_only {
             self.inode(ROOT)?
         } else {
             return Ok(());
@@ -83,12 +83,12 @@ impl Tree<'_> {
         Ok(true)
     }
 
-    /// Only a volume that has not been mounted can lack one.
-    pub(super) fn has_home(&self) -> bool {
-        self.mounted.superblock.format == FORMAT
-    }
-
     pub fn inode(&mut self, number: u64) -> Result<Inode, Stop> {
+        // Until a writer has mounted it, a volume of format 1 shows an empty home folder.
+        if number == HOME && self.mounted.superblock.format < FORMAT {
+            let root = self.inode(ROOT)?;
+            return Ok(Inode { parent: HOME, ..Inode::root(root.uid, root.gid) });
+        }
         Ok(decode(&self.store.get(&key(number, Part::Inode, &[]))?.ok_or(Errno::STALE)?)?)
     }
 

@@ -1,0 +1,145 @@
+"""Links and the records port, when a program does not read or a run or host stands still."""
+
+import re
+import signal
+import socket
+import time
+from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
+from lab import Labs
+from programs import PATIENCE, Runner, eventually, python, read_line
+from test_run_early import APPEND, CLIENT, LINKED, LOG_SERVER, RECORDS, SERVER, start_lab, tell
+
+
+@pytest.mark.bug("B876")
+def test_a_write_that_fails_after_its_sender_has_closed_gives_125(labs: Labs) -> None:
+    lab = labs.start(hosts=1)
+    source = "import socket; print('up'); input(); it = socket.create_connection(('127.0.0.1', 6379))\n"
+    source += "it.sendall(b'INCR n\\r\\n')\n"
+    runner = Runner(lab, lab.tenants[0])
+    with (
+        runner.start(python(source), "--no-volume", *RECORDS) as deaf,
+        runner.start(python(source + "it.shutdown(1); print(it.recv(999))"), "--no-volume", *RECORDS) as told,
+    ):
+        assert read_line(deaf.stdout) == read_line(told.stdout) == "up\n"
+        lab.kill("host-0")
+        # Each says that it waits for the fleet.
+        assert read_line(deaf.stderr) and read_line(told.stderr)
+        tell(deaf)
+        tell(told)
+        assert deaf.wait(PATIENCE) == 125 and b"not delivered" in deaf.communicate()[1]
+        assert told.wait(PATIENCE) == 0 and read_line(told.stdout).startswith(("b'-", 'b"-'))
+
+
+@pytest.mark.bug("B876")
+@pytest.mark.parametrize(("count", "statuses"), [(1000, [0]), (50_000, [0, 125])])
+def test_a_pipeline_whose_replies_are_not_read_runs_or_fails(
+    runner: Runner, count: int, statuses: list[int]
+) -> None:
+    source = (
+        f"import socket; socket.create_connection(('127.0.0.1', 6379)).sendall(b'INCR n\\r\\n' * {count})"
+    )
+    status = runner.finish(python(source), "--no-volume", *RECORDS)[0]
+    assert status in statuses
+    assert status == 125 or runner.fleet.redis(runner.tenant).get("n") == b"%d" % count
+
+
+@pytest.mark.bug("B918")
+def test_an_old_owners_farewell_kills_no_idle_program(labs: Labs) -> None:
+    lab, runner = start_lab(labs)
+    owner = lab.owner(runner.tenant)
+    lab.hosts = dict(sorted(lab.hosts.items(), key=lambda it: it[0] != owner))
+    with runner.start(python(f"{CLIENT}print(r.incr('n')); print(input())"), *RECORDS) as run:
+        assert read_line(run.stdout) == "1\n"
+        # So it cannot give the owner up before that has woken.
+        run.send_signal(signal.SIGSTOP)
+        with lab.paused(owner):
+            eventually(lambda: lab.owner(runner.tenant) != owner)
+        time.sleep(2)
+        run.send_signal(signal.SIGCONT)
+        assert run.communicate(b"alive\n", PATIENCE)[0] == b"alive\n" and run.returncode == 0
+
+
+@pytest.mark.bug("B919")
+def test_a_new_quota_sends_no_run_to_a_silent_address(labs: Labs) -> None:
+    lab = labs.start(hosts=1)
+    silent = labs.enter_context(socket.create_server(("127.0.0.1", 0)))
+    flags = [*RECORDS, f"--address=127.0.0.1:{silent.getsockname()[1]}"]
+    source = f"{CLIENT}print(r.incr('n')); input(); print(r.incr('n'))"
+    with Runner(lab, lab.tenants[0]).start(python(source), *flags) as run:
+        assert read_line(run.stdout) == "1\n"
+        lab.admin("tenant", "set-quota", lab.tenants[0].name, "20GiB")
+        assert run.communicate(b"\n", PATIENCE)[0] == b"2\n"
+
+
+@pytest.mark.bug("B920")
+def test_a_link_waits_for_a_slow_reader(runner: Runner) -> None:
+    server = """
+import socket, time
+client, count, began = socket.create_server(("127.0.0.1", 7000)).accept()[0], 0, time.monotonic()
+while data := client.recv(8192):
+    count += len(data)
+    time.sleep(0.1 if time.monotonic() < began + 14 else 0)
+print(count)
+"""
+    sender = "import socket; socket.create_connection(('127.0.0.1', 7000)).sendall(bytes(5_000_000))"
+    with runner.start(python(server), *SERVER) as run:
+        runner.output(python(sender), *LINKED)
+        assert read_line(run.stdout) == "5000000\n"
+
+
+@pytest.mark.bug("B921")
+def test_a_link_never_leads_to_a_run_that_has_lost_the_volume(runner: Runner) -> None:
+    with ExitStack() as servers:
+        for count in range(1, 6):
+            server = servers.enter_context(runner.start(python(LOG_SERVER), *SERVER))
+            assert read_line(server.stdout) == "serving\n"
+            assert runner.output(python(f"import socket{APPEND}print(append(1))"), *LINKED) == f"{count}\n"
+            server.send_signal(signal.SIGSTOP)
+            runner.output(["true"], "--volume=db")
+
+
+@pytest.mark.bug("B1122")
+def test_stalled_links_take_little_memory(runner: Runner) -> None:
+    start = "import resource, socket, time\nresource.setrlimit(resource.RLIMIT_NOFILE, (4000, 4000))"
+    server = f"""{start}
+listener = socket.create_server(("127.0.0.1", 7000), backlog=4096)
+listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+print("ready")
+links = [listener.accept() for _ in range(1500)]
+print("accepted")
+input()
+"""
+    client = f"""{start}
+print("ready"), input()
+links = [socket.create_connection(("127.0.0.1", 7000)) for _ in range(1500)]
+input()
+for link in links:
+    link.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1 << 15)
+    link.setblocking(False)
+left, quiet = dict.fromkeys(links, 512 << 10), 0
+while quiet < 10:
+    time.sleep(0.1)
+    quiet += 1
+    for link in filter(left.get, links):
+        try:
+            left[link], quiet = left[link] - link.send(bytes(min(left[link], 1 << 16))), 0
+        except BlockingIOError:
+            pass
+print(sum(map(bool, left.values()))), input()
+"""
+    with runner.start(python(server), *SERVER) as serving, runner.start(python(client), *LINKED) as calling:
+
+        def resident_kib() -> int:
+            statuses = "".join(Path(f"/proc/{run.pid}/status").read_text() for run in (serving, calling))
+            return sum(map(int, re.findall(r"RssAnon:\s*(\d+)", statuses)))
+
+        assert read_line(serving.stdout) == read_line(calling.stdout) == "ready\n"
+        before = resident_kib()
+        tell(calling)
+        assert read_line(serving.stdout) == "accepted\n"
+        tell(calling)
+        assert read_line(calling.stdout) == "1500\n", "the links took in all that was sent"
+        assert (resident_kib() - before) / 1500 < 160
