@@ -166,23 +166,29 @@ def test_a_multipart_upload_is_dated_alike_by_the_tenants_next_host(labs: Labs) 
 
 def test_writers_that_race_by_dates_lose_no_update_among_other_writes(fleet: Fleet, store: Store) -> None:
     store.put("key", b"0")
-    until = time.time() + 3
+    writers = [Store(fleet, store.tenant, relayed=number % 2 == 1) for number in range(8)]
 
     def count(number: int) -> int:
-        own, wins = Store(fleet, store.tenant, relayed=number % 2 == 1), 0
-        while time.time() < until or int(read(own).body) < 3:
+        own, wins, until = writers[number], 0, time.time() + 1.5
+        while time.time() < until:
             old = read(own)
             status = put_if_unmodified(own, old, b"%d" % (int(old.body) + 1))
             assert status in (200, 412)
             wins += status == 200
             if status == 412 and time.time() >= old.seconds + 1:
-                # No date matches the second version of a second, so one writer renews it.
                 own.send_signed("PUT", TARGET, {"If-Match": md5(old.body).hexdigest()}, old.body + b" ")
             own.put(f"other/{number}")
         return wins
 
+    wins = 0
     with ThreadPoolExecutor(8) as pool:
-        assert sum(pool.map(count, range(8))) == int(read(store).body)
+        for _ in range(3):
+            # A date matches only a version that was alone in its second, with no read before it.
+            time.sleep(1.5)
+            store.put("key", b"%d" % wins)
+            won = sum(pool.map(count, range(8)))
+            wins += won
+            assert won > 0 and int(read(store).body) == wins
 
 
 def is_stopped(pid: int) -> bool:

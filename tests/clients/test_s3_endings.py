@@ -4,6 +4,7 @@ import http.client
 import socket
 import ssl
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 
 import pytest
@@ -129,3 +130,32 @@ def test_a_body_that_is_cut_on_its_way_can_be_sent_again(labs: Labs) -> None:
         answer = upload.getresponse()
         assert (answer.status, answer.getheader("x-keelbox-error", "").split()[:1]) == (503, ["TRYAGAIN"])
     assert Store(lab, store.tenant, config=NO_RETRIES).keys() == []
+
+
+@pytest.mark.bug("B932")
+@pytest.mark.parametrize("command", ["rotate-secret", "suspend"])
+def test_an_idle_connection_outlasts_a_move_and_not_its_secret(labs: Labs, command: str) -> None:
+    lab = labs.start()
+    tenant = lab.tenants[0]
+    idle = labs.enter_context(closing(begin(Store.with_bucket(lab, tenant), "HEAD", f"/{BUCKET}")))
+    assert idle.getresponse().status == 200
+    lab.admin("tenant", "move", tenant.name, "--to", lab.others(tenant)[1])
+    assert not is_closed(idle.sock)
+    lab.admin("tenant", command, tenant.name)
+    eventually("it is closed", lambda: is_closed(idle.sock), 20)
+
+
+@pytest.mark.bug("B931")
+def test_a_relayed_download_outlasts_a_short_pause_of_its_former_owner(labs: Labs) -> None:
+    lab = labs.start()
+    tenant = lab.tenants[0]
+    direct, relayed = stores(lab)
+    direct.put("key", bytes(48 * MIB))
+    download = labs.enter_context(closing(begin(relayed, "GET", TARGET))).getresponse()
+    assert download.read(MIB) == bytes(MIB)
+    lab.admin("tenant", "move", tenant.name, "--to", lab.others(tenant)[1])
+    with ThreadPoolExecutor() as pool:
+        with lab.paused(tenant.host):
+            rest = pool.submit(download.read)
+            time.sleep(1)
+        assert len(rest.result()) == 47 * MIB

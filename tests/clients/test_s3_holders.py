@@ -4,6 +4,7 @@ import base64
 import email.utils
 import hashlib
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from urllib.parse import parse_qsl, quote, urlsplit
 
@@ -115,3 +116,28 @@ def test_a_download_waits_while_the_ledger_cannot_vouch_for_its_secret(labs: Lab
             while piece := body.read(MIB):
                 got += len(piece)
     assert got < size == len(patient.read())
+
+
+@pytest.mark.bug("B928")
+def test_a_url_carries_headers_in_capitals(store: Store) -> None:
+    digest = quote(base64.b64encode(hashlib.md5(b"right").digest()), safe="")
+    query = f"Cache-Control=no-cache&Content-MD5={digest}&Content-Type=image%2Fpng"
+    url = presigned(store, "PUT", f"{TARGET}?{query}")
+    assert [store.send("PUT", url, body=body)[0] for body in (b"right", b"wrong")] == [200, 400]
+    assert {"ContentType": "image/png", "CacheControl": "no-cache"}.items() <= store.head("key").items()
+
+
+@pytest.mark.bug("B1103")
+def test_a_reads_date_is_before_any_write_that_it_missed(labs: Labs) -> None:
+    lab = labs.start()
+    store = Store.with_bucket(lab, lab.tenants[0])
+    store.put("key", b"old")
+    with ThreadPoolExecutor() as pool, lab.paused(*lab.replicas):
+        read = pool.submit(store.s3.get_object, Bucket=BUCKET, Key="key")
+        time.sleep(0.3)
+        written = pool.submit(store.put, "key", b"new")
+        time.sleep(1.2)
+    written.result()
+    date = read.result()["ResponseMetadata"]["HTTPHeaders"]["date"]
+    status, _ = store.send_signed("PUT", TARGET, {"If-Unmodified-Since": date}, b"edited")
+    assert status == 412 or read.result()["Body"].read() == b"new"

@@ -1,5 +1,7 @@
 """Nothing unsigned widens a signed URL, and no option of a write is dropped."""
 
+import base64
+import hashlib
 import re
 
 import pytest
@@ -73,3 +75,15 @@ def test_a_copy_with_a_condition_that_is_no_date_is_refused(store: Store) -> Non
     }
     assert store.send_signed("PUT", f"/{BUCKET}/copy", headers)[0] == 400
     assert store.keys() == ["key"]
+
+
+@pytest.mark.bug("B929")
+def test_a_batch_delete_reads_any_character_reference(fleet: Fleet, tenant: Tenant) -> None:
+    store = Store.with_bucket(fleet, tenant)
+    codes = [0x26, 0xE9, 0x10000, 0x1F600, 0x10FFFD]
+    for key in ["kept", *(f"a{chr(code)}" for code in codes)]:
+        store.put(key)
+    body = f"<Delete>{''.join(f'<Object><Key>a&#{code};</Key></Object>' for code in codes)}</Delete>".encode()
+    digest = base64.b64encode(hashlib.md5(body).digest()).decode()
+    assert store.send_signed("POST", f"/{BUCKET}?delete=", {"Content-MD5": digest}, body)[0] == 200
+    assert store.keys() == ["kept"]

@@ -131,10 +131,12 @@ def test_cleaning_does_not_cut_the_download_of_a_live_object(labs: Labs) -> None
 
 @pytest.mark.bug("B97")
 @pytest.mark.parametrize(("quota", "status"), [("4MiB", 403), ("1GiB", 412)])
-def test_a_slow_upload_hears_its_refusal(labs: Labs, quota: str, status: int) -> None:
+@pytest.mark.parametrize("relayed", [False, pytest.param(True, marks=pytest.mark.bug("B930"))])
+def test_a_slow_upload_hears_its_refusal(labs: Labs, quota: str, status: int, relayed: bool) -> None:
     lab = labs.start()
-    lab.admin("tenant", "set-quota", lab.tenants[0].name, quota)
-    bucket = Bucket(lab, lab.tenants[0])
+    tenant = lab.tenants[0]
+    lab.admin("tenant", "set-quota", tenant.name, quota)
+    bucket = Bucket(lab, via(tenant, lab.others(tenant)[0]) if relayed else tenant)
     bucket.insist("key", b"first")
     headers = {"If-None-Match": "*"} if status == 412 else {}
     assert bucket.stream("PUT", "key", 16 * MIB, paced(16 * MIB, MIB), headers).status == status

@@ -77,7 +77,7 @@ pub fn parse<T: for<'xml> Deserialize<'xml>>(text: &[u8], max_items: usize) -> R
 }
 
 /// Bounds the document's shape, and turns its CDATA sections into text. `s3s` would drop them, and what is left
-/// of a key may name another object.
+/// of a key may name another object. It also spells out references to characters past U+FFFF, most of which `s3s` refuses.
 fn tidy(text: &[u8], max_items: usize) -> Result<Vec<u8>> {
     const MAX_DEPTH: usize = 8;
     let (mut reader, mut writer) = (Reader::from_reader(text), Writer::new(Vec::with_capacity(text.len())));
@@ -94,6 +94,12 @@ fn tidy(text: &[u8], max_items: usize) -> Result<Vec<u8>> {
             Event::CData(data) => match str::from_utf8(&data) {
                 Ok(data) => writer.write_event(Event::Text(BytesText::new(data))),
                 Err(_) => refuse!(MalformedXML, "the body must be UTF-8"),
+            },
+            Event::GeneralRef(reference) => match reference.resolve_char_ref() {
+                Ok(Some(wide @ '\u{10000}'..)) => {
+                    writer.write_event(Event::Text(BytesText::new(&wide.to_string())))
+                }
+                _ => writer.write_event(Event::GeneralRef(reference)),
             },
             other => writer.write_event(other),
         };

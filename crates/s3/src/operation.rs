@@ -6,6 +6,7 @@
 use crate::{
     error::{Result, refuse},
     request::Request,
+    signature::is_standard_header,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -53,8 +54,7 @@ const OPTIONS: &str = "bucket-region continuation-token delimiter encoding-type 
 /// Those that only a listing of objects has.
 const OPTIONS_OF_OBJECTS: &str = "delimiter encoding-type fetch-owner list-type marker max-keys start-after";
 /// A signature, a header that has been adopted, or a note for the log.
-const HARMLESS_PARAMETERS: &str =
-    "x-* X-* AWSAccessKeyId Expires Signature content-md5 content-type versionId=null";
+const HARMLESS_PARAMETERS: &str = "x-* X-* AWSAccessKeyId Expires Signature versionId=null";
 
 /// Headers that operations either honour or have no use for, or that ask for what is true of everything here.
 const HARMLESS_HEADERS: &str = "x-amz-content-sha256 x-amz-date x-amz-decoded-content-length x-amz-trailer x-amz-te \
@@ -171,7 +171,7 @@ impl Operation {
         };
         for (name, value) in request.parameters.iter().filter(|(_, value)| !value.is_empty()) {
             let is_screened = !request.method.is_safe() || name == "versionId";
-            if is_screened && !lists(&[HARMLESS_PARAMETERS, own], name, value) {
+            if is_screened && !is_standard_header(name) && !lists(&[HARMLESS_PARAMETERS, own], name, value) {
                 refuse!(
                     NotImplemented,
                     "{self:?} does not support the parameter {name:?}, or this value of it"

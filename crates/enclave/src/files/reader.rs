@@ -34,8 +34,6 @@ const PATIENCE: Duration = Duration::from_secs(60);
 /// A tenant that has waited in vain is refused at once for a while.
 const MEMORY_POLL: Duration = Duration::from_millis(100);
 const OVERSTAY_CHECK: Duration = Duration::from_millis(250);
-/// How often a stream whose tenant has moved away asks the ledger whether its secret still stands.
-const SECRET_CHECK: Duration = Duration::from_millis(500);
 
 /// The bytes of a [`View`], in order. It yields all of them, or ends with an error.
 pub struct Reader {
@@ -120,10 +118,7 @@ impl Stream for Reader {
 /// A consumer that does not read never polls its stream, so this is a task of its own.
 async fn watch_over(session: Session, unread: Arc<Mutex<Option<View>>>) {
     let end_with_secret = async {
-        session.closed().await;
-        while !session.has_lost_its_secret().await {
-            tokio::time::sleep(SECRET_CHECK).await;
-        }
+        session.secret_ended().await;
         *unread.lock() = None;
     };
     tokio::join!(biased; keep_readable(session.clone(), &unread), end_with_secret);

@@ -1,6 +1,6 @@
 //! Whom a session stands for, and the ways from one such session to another.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use keelbox_chain::TenantId;
 use keelbox_seal::Secret;
@@ -8,6 +8,9 @@ use tokio::sync::Semaphore;
 
 use super::Session;
 use crate::{Error, access::Pass, phase::Phase, serving::Serving};
+
+/// How often the ledger is asked whether a secret still stands, once its tenant has moved away.
+const SECRET_CHECK: Duration = Duration::from_millis(500);
 
 impl Session {
     pub fn tenant_id(&self) -> TenantId {
@@ -68,9 +71,12 @@ impl Session {
         admitted.map(|(session, ())| session).filter(|it| it.tenant_id() == self.tenant_id())
     }
 
-    /// For a session that has ended. False only if the ledger says that the tenant still takes its secret, wherever it is served.
-    pub(crate) async fn has_lost_its_secret(&self) -> bool {
-        !self.access.upkeep.closed.is_cancelled() || !self.has_its_secret().await.unwrap_or(false)
+    /// Resolves once the session has ended, and the ledger no longer says that the tenant takes its secret, wherever it is served.
+    pub async fn secret_ended(&self) {
+        self.closed().await;
+        while self.access.upkeep.closed.is_cancelled() && self.has_its_secret().await.unwrap_or(false) {
+            tokio::time::sleep(SECRET_CHECK).await;
+        }
     }
 
     /// Whether the chain's head lets this session's secret in.

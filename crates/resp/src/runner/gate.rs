@@ -31,6 +31,8 @@ pub struct Gate {
     pub is_urgent: bool,
     /// When the client is taken to have last started its time-out afresh.
     pub renewed: Option<Instant>,
+    /// When a wait was last given up. Replies that were held behind it are no sign that the rest will come.
+    gave_up: Option<Instant>,
 }
 
 struct Entry {
@@ -137,6 +139,7 @@ impl Gate {
                 let outcome = match gated.pending.poll_timed(context) {
                     Poll::Ready(outcome) => outcome,
                     Poll::Pending if self.is_urgent && clock.is_past(due) => {
+                        self.gave_up = Some(clock.now);
                         Err(Error::Unknown(format!("the write may or may not take effect: {}", lateness())))
                     }
                     Poll::Pending => break,
@@ -145,7 +148,8 @@ impl Gate {
                     Ok((ran, now)) => gated.replies(ran, now.as_millis(), shared),
                     Err(error) => Answer::Failed { error, requests: gated.requests },
                 };
-                if known.is_progress() && clock.now < due {
+                let was_held = self.gave_up.is_some_and(|at| gated.deadline < at + PATIENCE);
+                if known.is_progress() && clock.now < due && !was_held {
                     self.renewed = Some(clock.now);
                 }
                 *answer = Ok(known);

@@ -47,6 +47,11 @@ impl Hold {
         shared.link.take().into_iter().for_each(Waker::wake);
     }
 
+    /// The owner has found the signature good.
+    pub fn trust(&self) {
+        self.0.lock().body.iter_mut().for_each(RequestBody::drain_however_slow);
+    }
+
     /// The request, unless its body has been released.
     pub fn take_back(self) -> Option<Request<RequestBody>> {
         let shared = &mut *self.0.lock();

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use keelbox_enclave::{Enclave, Error, Session};
+use keelbox_enclave::Session;
 use tokio::sync::SetOnce;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -18,15 +18,11 @@ pub struct Seat {
 }
 
 impl Seat {
-    pub fn new(enclave: Enclave, session: Session, ending: Ending) -> Self {
+    pub fn new(session: Session, ending: Ending) -> Self {
         let watched = session.clone();
         let watch = async move {
-            watched.closed().await;
-            // After a move the secret stands, and the next request is relayed.
-            if !watched.has_left() || matches!(enclave.tenant(watched.name()).await, Err(Error::NoSuchTenant))
-            {
-                let _ = ending.set(LINGER);
-            }
+            watched.secret_ended().await;
+            let _ = ending.set(LINGER);
         };
         Self { session, _watch: AbortOnDropHandle::new(tokio::spawn(watch)) }
     }

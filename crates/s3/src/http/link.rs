@@ -7,26 +7,37 @@ use std::{
     io,
     pin::Pin,
     task::{Context, Poll, ready},
+    time::Duration,
 };
 
 use keelbox_machine::Stream;
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     sync::oneshot,
+    time::{Sleep, sleep},
 };
+
+/// How long a body may pause once the tunnel has given its host up. A former owner still finishes its downloads.
+const BODY_PATIENCE: Duration = Duration::from_secs(2);
+
+/// Has a token out while an answer's body is being passed on.
+pub type Bodies = tokio_util::task::TaskTracker;
 
 pub struct Link {
     stream: Stream,
     /// From then on all that is written is dropped, so the owner never sees a body with a gap.
     has_failed: bool,
     shut: oneshot::Receiver<()>,
+    bodies: Bodies,
+    /// Runs while a body pauses.
+    pause: Option<Pin<Box<Sleep>>>,
 }
 
 impl Link {
     /// The second result shuts its sending side, which `hyper` has no call for.
-    pub fn new(stream: Stream) -> (Self, oneshot::Sender<()>) {
+    pub fn new(stream: Stream, bodies: Bodies) -> (Self, oneshot::Sender<()>) {
         let (shutter, shut) = oneshot::channel();
-        (Self { stream, has_failed: false, shut }, shutter)
+        (Self { stream, has_failed: false, shut, bodies, pause: None }, shutter)
     }
 
     /// Polls `write`, or gives `dropped` once any write has failed.
@@ -52,7 +63,17 @@ impl AsyncRead for Link {
             let _ = self.as_mut().poll_shutdown(context);
             self.has_failed = true;
         }
-        Pin::new(&mut self.stream).poll_read(context, into)
+        match Pin::new(&mut self.stream).poll_read(context, into) {
+            // Such a tunnel can still be read, and wakes its reader when more comes.
+            Poll::Ready(Err(error)) if error.kind() == io::ErrorKind::TimedOut && !self.bodies.is_empty() => {
+                let pause = self.pause.get_or_insert_with(|| Box::pin(sleep(BODY_PATIENCE)));
+                pause.as_mut().poll(context).map(|()| Err(error))
+            }
+            read => {
+                self.pause = None;
+                read
+            }
+        }
     }
 }
 

@@ -4,14 +4,16 @@ use std::{
     future::poll_fn,
     pin::{Pin, pin},
     task::Poll,
+    time::Duration,
 };
 
-use hyper::header::{DATE, HeaderValue};
-use keelbox_enclave::{Error, FREE_BYTES, Relayer, Session, Traffic};
+use hyper::header::{DATE, HeaderMap, HeaderValue, LAST_MODIFIED};
+use keelbox_enclave::{Error, FREE_BYTES, LedgerTime, Relayer, Session, Traffic};
 
 use super::{BUFFER_BYTES, Connection, Kept, RequestBody, Seat, relay::AUTHENTIC};
 use crate::{
     call::{Call, Reply},
+    conditions::http_date,
     cutoff::Cutoff,
     error::{Failure, Result, refuse},
     object::date_header,
@@ -42,8 +44,7 @@ pub(super) async fn answer(
             kept.payer.admit_soon(session.share(), BUFFER_BYTES).await?;
         }
         if kept.seat.as_ref().is_none_or(|seat| seat.session.secret() != session.secret()) {
-            kept.seat =
-                Some(Seat::new(connection.enclave.clone(), session.clone(), connection.ending.clone()));
+            kept.seat = Some(Seat::new(session.clone(), connection.ending.clone()));
         }
         Ok((session, verified))
     };
@@ -58,6 +59,7 @@ pub(super) async fn answer(
             return response;
         }
     };
+    let began = session.time();
     let relayer = connection.relayer.as_ref().filter(|_| !request.method.is_safe());
     let is_given_up = || progress.has_ended() && !relayer.is_none_or(Relayer::has_stayed);
     let outcome =
@@ -72,7 +74,9 @@ pub(super) async fn answer(
     }
     let sent_bytes = body_bytes(&request, &response);
     let headers = response.headers_mut();
-    headers.insert(DATE, date_header(session.time().since_epoch()));
+    let date =
+        if request.method.is_safe() { date_of_read(began, headers) } else { session.time().since_epoch() };
+    headers.insert(DATE, date_header(date));
     if operation.is_some_and(Operation::reports_encryption) {
         headers.insert("x-amz-server-side-encryption", HeaderValue::from_static("AES256"));
     }
@@ -81,6 +85,13 @@ pub(super) async fn answer(
     }
     session.count(Traffic { requests: 1, received_bytes: progress.received_bytes(), sent_bytes });
     response
+}
+
+/// A client may ask whether an object is unmodified since this, so it is before any write that the read has missed.
+fn date_of_read(began: LedgerTime, headers: &HeaderMap) -> Duration {
+    let modified = headers.get(LAST_MODIFIED).and_then(|it| http_date(it.to_str().ok()?));
+    let seconds = modified.and_then(|it| it.unix_timestamp().try_into().ok());
+    began.since_epoch().max(Duration::from_secs(seconds.unwrap_or(0)))
 }
 
 /// A write must not go on once its relay may have told the client to try again, or it could land over a later one.

@@ -2,6 +2,7 @@
 
 use std::{pin::pin, sync::Arc, time::Duration};
 
+use http_body_util::BodyExt;
 use hyper::{
     Request, StatusCode, Version,
     body::Body as _,
@@ -18,7 +19,7 @@ use tokio::sync::oneshot;
 use super::{
     BUFFER_BYTES, Ending, Payer, RequestBody,
     awaited::{self, Awaited},
-    link::Link,
+    link::{Bodies, Link},
 };
 use crate::{
     cutoff::Cutoff,
@@ -44,6 +45,7 @@ pub struct Relay {
     sender: SendRequest<Awaited>,
     /// Tells the owner to begin no write. It still answers for one that has begun.
     shutter: Option<oneshot::Sender<()>>,
+    bodies: Bodies,
 }
 
 pub enum Forwarded {
@@ -56,7 +58,8 @@ pub enum Forwarded {
 
 impl Relay {
     pub async fn over(stream: Stream, share: Share, tenant: TenantName, ending: Ending) -> Result<Self> {
-        let (link, shutter) = Link::new(stream);
+        let bodies = Bodies::default();
+        let (link, shutter) = Link::new(stream, bodies.clone());
         let (sender, connection) = http1::Builder::new()
             .max_buf_size(BUFFER_BYTES)
             .max_headers(MAX_ANSWER_HEADERS)
@@ -71,7 +74,7 @@ impl Relay {
                 let _ = ending.set(Duration::MAX);
             }
         });
-        Ok(Self { tenant, share, sender, _ending: ending, shutter: Some(shutter) })
+        Ok(Self { tenant, share, sender, _ending: ending, shutter: Some(shutter), bodies })
     }
 
     /// The relay of the last request, if it leads to `tenant` and is still open.
@@ -110,6 +113,7 @@ impl Relay {
         let (continued, held) = (admit.clone(), hold.clone());
         hyper::ext::on_informational(&mut request, move |_| {
             continued();
+            held.trust();
             held.release();
         });
         let mut answer = pin!(self.sender.try_send_request(request));
@@ -121,6 +125,9 @@ impl Relay {
             }
             response = &mut answer => response,
         };
+        if response.as_ref().is_ok_and(|response| response.headers().contains_key(AUTHENTIC)) {
+            hold.trust();
+        }
         // A body that was not asked for is dropped, and so drained, whatever becomes of the link.
         let unsent = hold.take_back();
         // An owner that has asked for a body does nothing before it has all of it. An upload always needs its body.
@@ -140,11 +147,17 @@ impl Relay {
         {
             return Ok(Forwarded::Moved(request.into()));
         }
+        let under_way = self.bodies.token();
         let is_paid_for = response.headers_mut().remove(AUTHENTIC).is_some() && admit();
         if is_paid_for && self.shutter.is_some() && response.status() != StatusCode::SERVICE_UNAVAILABLE {
             *kept = Some(self);
         }
-        Ok(Forwarded::Answered(response.map(Body::from)))
+        // The body owns the token through this, and unlike `map_frame` it keeps the body's length.
+        let holding = move |error| {
+            let _held = &under_way;
+            error
+        };
+        Ok(Forwarded::Answered(response.map(|body| Body::http_body(body.map_err(holding)))))
     }
 }
 
@@ -178,8 +191,14 @@ mod tests {
         let (link, _owner) = tokio::io::duplex(BUFFER_BYTES);
         let (sender, connection) = http1::handshake(TokioIo::new(link)).await.unwrap();
         let share = Shares::new(Machine::os(), 256 << 20).of("demo");
-        let relay =
-            Relay { tenant: "demo".parse().unwrap(), share, sender, _ending: Arc::default(), shutter: None };
+        let relay = Relay {
+            tenant: "demo".parse().unwrap(),
+            share,
+            sender,
+            _ending: Arc::default(),
+            shutter: None,
+            bodies: Bodies::default(),
+        };
         let while_in_use = Arc::downgrade(&relay._ending);
         let task = Arc::new(Eager { while_in_use, could_end_the_client: OnceLock::new() });
         let mut connection = pin!(connection);

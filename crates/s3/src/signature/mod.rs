@@ -166,3 +166,8 @@ fn joined(request: &Request, name: &str, tidy: impl Fn(&str) -> String) -> Strin
     let values = request.headers.get_all(name).iter();
     values.map(|value| tidy(&String::from_utf8_lossy(value.as_bytes()))).collect::<Vec<_>>().join(",")
 }
+
+/// Whether a URL's parameter stands for one of HTTP's own headers. SDKs spell these in either case.
+pub fn is_standard_header(parameter: &str) -> bool {
+    CONTENT_HEADERS.iter().chain(&["cache-control"]).any(|name| name.eq_ignore_ascii_case(parameter))
+}

@@ -5,7 +5,9 @@ use std::{collections::BTreeSet, time::Duration};
 use aws_lc_rs::hmac;
 use base64::{Engine, prelude::BASE64_STANDARD};
 
-use super::{CONTENT_HEADERS, Claim, Scheme, Validity, coverage, joined, mismatch, required};
+use super::{
+    CONTENT_HEADERS, Claim, Scheme, Validity, coverage, is_standard_header, joined, mismatch, required,
+};
 use crate::{
     error::{Result, refuse},
     request::Request,
@@ -19,8 +21,8 @@ const SIGNED_PARAMETERS: &str = "accelerate acl analytics cors defaultObjectAcl 
     versions website";
 
 pub fn claim(request: &mut Request) -> Result<Claim> {
-    // The signature covers all such headers, so nobody can add one to the URL.
-    request.adopt_headers(|name| name.starts_with("x-amz-") || CONTENT_HEADERS.contains(&name))?;
+    // The signature covers them as it does headers that are sent, so adding one to the URL gains nothing.
+    request.adopt_headers(|name| name.starts_with("x-amz-") || is_standard_header(name))?;
     coverage::require_no_listing(request)?;
     coverage::require_headers_covered(request, &CONTENT_HEADERS.map(String::from))?;
     require_unambiguous_values(request)?;

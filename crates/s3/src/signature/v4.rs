@@ -7,7 +7,7 @@ use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use time::{PrimitiveDateTime, macros::format_description};
 
 use super::{
-    CONTENT_HEADERS, MAX_PRESIGNED_LIFE, Scheme, Validity, coverage, joined, mismatch, required,
+    MAX_PRESIGNED_LIFE, Scheme, Validity, coverage, is_standard_header, joined, mismatch, required,
     too_long_lived,
 };
 use crate::{
@@ -221,8 +221,7 @@ pub fn date(text: &str) -> Result<Duration> {
 
 /// The signature covers every parameter, so nobody can add a header that way.
 fn is_header(parameter: &str) -> bool {
-    parameter.starts_with("x-amz-") && !OWN_PARAMETERS.contains(&parameter)
-        || CONTENT_HEADERS.contains(&parameter)
+    parameter.starts_with("x-amz-") && !OWN_PARAMETERS.contains(&parameter) || is_standard_header(parameter)
 }
 
 fn sha256(bytes: &[u8]) -> String {

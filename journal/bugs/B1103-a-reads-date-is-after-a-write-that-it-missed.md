@@ -1,0 +1,29 @@
+# B1103: a read's `Date` was after a write that it had missed
+
+## Found by
+
+The model that tested the clients, while it tried to break B822's fix.
+
+## How it showed
+
+A write landed while a read's answer waited for the ledger, and a second ended in that wait. `If-Unmodified-Since` with the answer's `Date` then overwrote that write, in 8 of 8 tries.
+
+## Cause
+
+`Date` was stamped after the wait.
+
+## Fix
+
+A read's `Date` is the ledger's time as last heard before the read began, or its `Last-Modified` if that is later.
+
+## Test
+
+`pytest tests/clients -k B1103`, which fails on 0.7.0.
+
+## Cost
+
+A read's `Date` is older by the time that the read took.
+
+## What failed
+
+The same happens with a time that the client takes from its own clock once the answer has come. That time is after the write, so the object really is unmodified since then. The answer may take any time to arrive, so no margin would cover it. Nobody else has tried to refute that.
