@@ -1,5 +1,6 @@
 """An order acts at most once, on the tenant that it found, and never over a later order."""
 
+import os
 import random
 import signal
 import time
@@ -61,6 +62,26 @@ def test_an_abandoned_deletion_spares_the_next_tenant_of_that_name(labs: Labs) -
     eventually("the request ends", lambda: "DELETE" in api.certificate.with_name("api.log").read_text())
     lab.admin("tenant", "credential", "list", heir.name)
     assert lab.insist(heir, "GET", "key") == b"value"
+
+
+@pytest.mark.bug("B1104")
+@pytest.mark.parametrize(
+    "behind", ["\r\n", "GET /health HTTP/1.1\r\nHost: x\r\n\r\n"], ids=["line", "request"]
+)
+def test_a_close_is_seen_behind_other_bytes(labs: Labs, behind: str) -> None:
+    lab = labs.start()
+    api = serve(lab)
+    with closing(api.connect()) as link:
+        assert api.call("GET", "/v1/tenants", link=link).status == 200
+        api.process.send_signal(signal.SIGSTOP)
+        os.waitpid(api.process.pid, os.WUNTRACED)
+        head = f"DELETE /v1/tenants/t00000 HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer {api.token}\r\n\r\n"
+        link.sock.sendall((head + behind).encode())
+    lab.admin("tenant", "delete", "t00000", "--yes")
+    heir = create(lab, "t00000")
+    api.process.send_signal(signal.SIGCONT)
+    within(5, lambda: "DELETE" in api.certificate.with_name("api.log").read_text())
+    assert api.call("GET", f"/v1/tenants/{heir.name}/credentials").status == 200
 
 
 @pytest.mark.bug("B812")

@@ -139,7 +139,8 @@ def test_a_slow_upload_hears_its_refusal(labs: Labs, quota: str, status: int, re
     bucket = Bucket(lab, via(tenant, lab.others(tenant)[0]) if relayed else tenant)
     bucket.insist("key", b"first")
     headers = {"If-None-Match": "*"} if status == 412 else {}
-    assert bucket.stream("PUT", "key", 16 * MIB, paced(16 * MIB, MIB), headers).status == status
+    rate = 4 * MIB if relayed else MIB
+    assert bucket.stream("PUT", "key", 16 * rate, paced(16 * rate, rate), headers).status == status
 
 
 @pytest.mark.bug("B98")

@@ -264,7 +264,7 @@ impl<'a> Boot<'a> {
             overloaded: false.into(),
             ledger_full_until: env.ledger_full_until(group),
             is_damaged: false.into(),
-            reads: Default::default(),
+            reads: crate::files::Reads::new(&env.readers).into(),
             noted_room: Mutex::default(),
         })
     }

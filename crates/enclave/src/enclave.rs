@@ -116,6 +116,7 @@ impl Enclave {
             ledger_full_until: Mutex::default(),
             layout: bundle.ledger,
             copies: bundle.copies,
+            readers: Default::default(),
             relayed_clients: Default::default(),
             usage: crate::usage::Usage::start(&machine, &config.disk, &keys, &me).await,
             verify_full: config.verify_full,

@@ -58,6 +58,7 @@ pub struct Env {
     pub leaving: CancellationToken,
     /// Changes whenever a clone is found to have one of this host's tenants.
     pub(crate) lost_to_clone: watch::Sender<()>,
+    pub(crate) readers: crate::files::Readers,
     pub(crate) pulse: OnceLock<Pulse>,
     pub(crate) verify_full: bool,
     pub(crate) metrics: Metrics,

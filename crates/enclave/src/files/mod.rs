@@ -42,8 +42,8 @@ pub use dates::{Start, restored_date};
 pub use extents::{EXTENT_BYTES, Extents, RANGED_EXTENT_BYTES};
 pub use metadata::{Entry, Labels, Metadata};
 pub use reader::Reader;
-pub(crate) use reads::Reads;
 pub use reads::Scope;
+pub(crate) use reads::{Readers, Reads};
 pub use txn::FileTxn;
 pub use writer::Writer;
 

@@ -3,13 +3,21 @@
 //!
 //! A generation keeps this in bounded memory. Whatever it has forgotten, or was not there to see, counts as read.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::BTreeSet,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use super::Files;
 use crate::LedgerTime;
 
-/// They take about 14 bytes each.
+/// For a tenant, and for all of a host's together. They take about 24 bytes each.
 const MAX_NOTES: usize = 8192;
+const MAX_NOTES_OF_HOST: usize = 1 << 20;
 /// For a request's way here or its answer's way back, and the error in the time.
 const MARGIN: Duration = Duration::from_millis(100);
 
@@ -41,14 +49,38 @@ pub(crate) struct Reads {
     forgotten: u32,
     /// This generation made the tenant's first file, so no other has shown any.
     pub(super) is_first: bool,
+    readers: Readers,
+}
+
+/// Counts a host's notes. Each of its generations has a clone, and an equal part.
+#[derive(Clone, Default)]
+pub(crate) struct Readers(Arc<AtomicUsize>);
+
+impl Drop for Reads {
+    fn drop(&mut self) {
+        self.readers.0.fetch_sub(self.notes.len(), Relaxed);
+    }
 }
 
 impl Reads {
+    pub fn new(readers: &Readers) -> Self {
+        Self { notes: BTreeSet::new(), forgotten: 0, is_first: false, readers: readers.clone() }
+    }
+
+    fn is_overfull(&self) -> bool {
+        let part = MAX_NOTES_OF_HOST / Arc::strong_count(&self.readers.0);
+        // Idle tenants keep what was their part when the host had fewer.
+        let is_host_full = self.readers.0.load(Relaxed) > MAX_NOTES_OF_HOST;
+        self.notes.len() > MAX_NOTES.min(if is_host_full { part / 8 } else { part })
+    }
+
     fn note(&mut self, scope: Scope, time: Duration) {
         for time in [time.saturating_sub(MARGIN), time + MARGIN] {
-            self.notes.insert((time.as_secs() as u32, scope));
+            let is_new = self.notes.insert((time.as_secs() as u32, scope));
+            self.readers.0.fetch_add(is_new.into(), Relaxed);
         }
-        while self.notes.len() > MAX_NOTES {
+        while self.is_overfull() {
+            self.readers.0.fetch_sub(1, Relaxed);
             self.forgotten = self.forgotten.max(self.notes.pop_first().map_or(0, |(second, _)| second));
         }
     }
@@ -100,6 +132,21 @@ mod tests {
         assert!(["b/key", "b/in/", "b/in/x", "c/key"].iter().all(|name| has(&reads, name, 10)));
         assert!(!["b/keys", "b/ke", "b/in", "d/"].iter().any(|name| has(&reads, name, 10)));
         assert_eq!([5, 6, 9, 11].map(|second| has(&reads, "b/key", second)), [true, false, false, false]);
+    }
+
+    #[test]
+    fn a_hosts_notes_are_bounded_however_many_tenants_come() {
+        let readers = Readers::default();
+        let fill = |_| {
+            let mut reads = Reads::new(&readers);
+            let scope = Scope::name(b"key");
+            (0..MAX_NOTES as u64).for_each(|it| reads.note(scope, Duration::from_millis(1000 * it + 500)));
+            reads
+        };
+        let all = Vec::from_iter((0..400).map(fill));
+        assert!(all.iter().map(|it| it.notes.len()).sum::<usize>() < MAX_NOTES_OF_HOST * 5 / 4);
+        drop(all);
+        assert_eq!(readers.0.load(Relaxed), 0);
     }
 
     #[test]

@@ -15,12 +15,22 @@ use keelbox_admin::Admin;
 use keelbox_machine::Listener;
 use keelbox_wire::{Admission, Limits, accept_clients};
 use rustls::ServerConfig;
-use tokio::{sync::SetOnce, time::timeout};
+use tokio::{
+    io::{AsyncRead, AsyncReadExt, AsyncWriteExt, DuplexStream},
+    sync::SetOnce,
+    time::timeout,
+};
 use tokio_io_timeout::TimeoutWriter;
-use tokio_util::{sync::CancellationToken, task::TaskTracker};
+use tokio_util::{
+    sync::CancellationToken,
+    task::{AbortOnDropHandle, TaskTracker},
+};
 
 const MAX_CONNECTIONS: usize = 2048;
 const MAX_HEADER_BYTES: usize = 16 << 10;
+/// How much a caller may send ahead of its replies, and how long more than that may wait to be read.
+const AHEAD_BYTES: usize = 64 << 10;
+const ROOM_LIMIT: Duration = Duration::from_secs(1);
 /// The longest wait for a request's headers, and for a caller to take more of a reply. Balancers usually close an idle
 /// connection after a minute, and should be the first to.
 const IDLE_LIMIT: Duration = Duration::from_secs(90);
@@ -29,6 +39,8 @@ const IDLE_LIMIT: Duration = Duration::from_secs(90);
 pub struct Seat {
     admission: Admission,
     holder: SetOnce<Arc<Admin>>,
+    /// Cancelled once the caller has hung up, or may have.
+    pub gone: CancellationToken,
 }
 
 impl Seat {
@@ -40,6 +52,17 @@ impl Seat {
 
     async fn forfeited(&self) {
         self.holder.wait().await.dismissed().await;
+    }
+}
+
+/// `hyper` does not look for a connection's end while it has bytes that followed a request, so this does.
+async fn read_ahead(mut input: impl AsyncRead + Unpin, mut ahead: DuplexStream, gone: CancellationToken) {
+    let (_present, mut buffer) = (gone.drop_guard(), vec![0; 4 << 10]);
+    while let Ok(len @ 1..) = input.read(&mut buffer).await {
+        // The end could hide behind what finds no room, so that counts as the end.
+        if !matches!(timeout(ROOM_LIMIT, ahead.write_all(&buffer[..len])).await, Ok(Ok(()))) {
+            return;
+        }
     }
 }
 
@@ -55,18 +78,20 @@ pub async fn serve<T>(
     let shared = (connections.clone(), stopping.clone(), TowerToHyperService::new(router));
     let limits = Limits { connections: MAX_CONNECTIONS, ..Limits::default() };
     let accepting = accept_clients(listener, tls, limits, move |stream, admission| {
-        let seat = Arc::new(Seat { admission, holder: SetOnce::new() });
+        let seat = Arc::new(Seat { admission, holder: SetOnce::new(), gone: CancellationToken::new() });
         let ((connections, stopping, router), offered) = (shared.clone(), seat.clone());
         let service = service_fn(move |mut request: Request<_>| {
             request.extensions_mut().insert(offered.clone());
             router.call(request)
         });
-        let mut stream = TimeoutWriter::new(stream);
+        let ((input, output), (ahead, unread)) = (tokio::io::split(stream), tokio::io::duplex(AHEAD_BYTES));
+        let mut stream = TimeoutWriter::new(tokio::io::join(unread, output));
         stream.set_timeout(Some(IDLE_LIMIT));
         let mut http = http1::Builder::new();
         http.timer(TokioTimer::new()).header_read_timeout(IDLE_LIMIT).max_buf_size(MAX_HEADER_BYTES);
         let connection = http.serve_connection(TokioIo::new(Box::pin(stream)), service);
         connections.track_future(async move {
+            let _reader = AbortOnDropHandle::new(tokio::spawn(read_ahead(input, ahead, seat.gone.clone())));
             let mut connection = pin!(connection);
             tokio::select! {
                 biased;

@@ -18,7 +18,7 @@ use tokio::{
     sync::{Semaphore, SemaphorePermit},
     time::Instant,
 };
-use tokio_util::{sync::CancellationToken, task::LocalPoolHandle};
+use tokio_util::task::LocalPoolHandle;
 
 use super::{
     callers::{self, Callers},
@@ -120,9 +120,10 @@ where
     let place = service.operations.clone().try_acquire_owned().ok().context(too_busy())?;
     let call = Call { admin: service.callers.connect(&credential)?, key, service: service.clone() };
     // Before the operation, whose reply may hold a secret that is given only once.
-    parts.extensions.get::<Arc<Seat>>().expect("every request has one").take(&call.admin);
+    let seat = parts.extensions.get::<Arc<Seat>>().expect("every request has one");
+    seat.take(&call.admin);
     // This future is dropped when its connection closes.
-    let gone = CancellationToken::new();
+    let gone = seat.gone.child_token();
     let _present = gone.clone().drop_guard();
     let operation = async move || {
         let doubt = call.admin.doubt();

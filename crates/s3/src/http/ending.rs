@@ -21,7 +21,11 @@ impl Seat {
     pub fn new(session: Session, ending: Ending) -> Self {
         let watched = session.clone();
         let watch = async move {
-            watched.secret_ended().await;
+            watched.closed().await;
+            // After a move the secret may stand, and the next request is relayed.
+            if watched.has_left() {
+                watched.secret_ended().await;
+            }
             let _ = ending.set(LINGER);
         };
         Self { session, _watch: AbortOnDropHandle::new(tokio::spawn(watch)) }
