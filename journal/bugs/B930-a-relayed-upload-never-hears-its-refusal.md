@@ -14,7 +14,7 @@ The relay drained the body for only as long as it would a stranger's.
 
 ## Fix
 
-The relay trusts the body as soon as the owner asks for it, or calls the request authentic. The first covers a refusal in mid-body.
+The relay trusts the body if the owner calls the request authentic, and its session has not ended.
 
 ## Test
 
@@ -23,3 +23,7 @@ The relay trusts the body as soon as the owner asks for it, or calls the request
 ## Cost
 
 None.
+
+## What failed
+
+Trusting every body that the owner had asked for kept a revoked client's upload open, which B19's test caught. The first test sent 16 MiB, and passed on 0.7.0 too; it takes more.

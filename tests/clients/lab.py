@@ -305,12 +305,13 @@ class Labs(ExitStack):
         hosts: int = 3,
         tenants: int = 1,
         rtt: str = "0",
+        threads: int = 2,
         disks: Mapping[str, Disk] = {},
         program: Path = KEELBOX,
     ) -> Lab:
         """Runs `keelbox dev`, with more `flags` if any. Each node in `disks` gets that filesystem."""
         folder = self.new_folder()
-        flags = (f"--hosts={hosts}", f"--ledger-rtt={rtt}", "--threads=2", *flags)
+        flags = (f"--hosts={hosts}", f"--ledger-rtt={rtt}", f"--threads={threads}", *flags)
         if disks:
             # `dev` starts a new fleet only where it finds no disks.
             with running(folder, "--tenants=0", *flags, program=program):

@@ -1,6 +1,7 @@
 """An ended secret ends its requests, and a broken one gets no answer that a client takes as final."""
 
 import http.client
+import itertools
 import socket
 import ssl
 import time
@@ -159,3 +160,25 @@ def test_a_relayed_download_outlasts_a_short_pause_of_its_former_owner(labs: Lab
             rest = pool.submit(download.read)
             time.sleep(1)
         assert len(rest.result()) == 47 * MIB
+
+
+@pytest.mark.bug("B1106")
+@pytest.mark.flood
+def test_new_generations_beside_writes_hang_no_host(labs: Labs) -> None:
+    lab = labs.start(threads=4)
+    tenant, until = lab.tenants[0], time.monotonic() + 10
+    store = Store.with_bucket(lab, tenant)
+
+    def write(writer: int) -> None:
+        headers = store.signed("PUT", f"{TARGET}{writer}")
+        with closing(store.connect()) as link:
+            while time.monotonic() < until:
+                link.request("PUT", f"{TARGET}{writer}", b"x", headers)
+                answer = link.getresponse()
+                assert (answer.read(), answer.status) == (b"", 200)
+
+    with ThreadPoolExecutor(32) as pool:
+        writers = pool.map(write, range(32))
+        for quota in itertools.takewhile(lambda _: time.monotonic() < until, itertools.count(100)):
+            lab.admin("tenant", "set-quota", tenant.name, f"{quota}MiB")
+        assert len(list(writers)) == len(store.keys())

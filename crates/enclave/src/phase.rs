@@ -15,7 +15,10 @@ use crate::{env::Env, serving::Serving, stall::Stall};
 pub(crate) struct Entry {
     pub name: TenantName,
     pub env: Arc<Env>,
+    /// A transaction runs with this borrowed. To borrow it again there deadlocks with a change of phase.
     pub phase: watch::Sender<Phase>,
+    /// The generation that last began to serve.
+    pub newest: parking_lot::Mutex<std::sync::Weak<Serving>>,
     /// The last head that somebody has shown to this enclave, for a wait that it makes pointless.
     pub noticed: watch::Sender<Option<Head>>,
     /// Tells a boot that a client is waiting for it.

@@ -32,6 +32,7 @@ impl Tenant {
                 name: name.clone(),
                 env: env.clone(),
                 phase: watch::Sender::new(Phase::Elsewhere),
+                newest: Default::default(),
                 noticed: watch::Sender::new(None),
                 wanted: Notify::new(),
                 sessions: Arc::new(Semaphore::new(env.limits.sessions_per_tenant)),

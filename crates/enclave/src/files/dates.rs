@@ -15,7 +15,7 @@ use keelbox_ledger_client::{HeardTime, MAX_DOUBT};
 use keelbox_region::COMMIT_WINDOW;
 
 use super::{FileError, FileTxn, Files, Metadata, Reads};
-use crate::{LedgerTime, Tenant, phase::Phase};
+use crate::{LedgerTime, Tenant};
 
 const SECOND: Duration = Duration::from_secs(1);
 /// The ledger's readings leave out the fraction of this.
@@ -54,9 +54,9 @@ impl Clock {
         estimate.map_or_else(|| self.read(), |now| now.since_epoch())
     }
 
-    /// Uses the reads of the generation that is being served, and its age.
+    /// Uses the reads of the newest generation, and its age.
     pub fn with_reads<T>(&self, call: impl FnOnce(&mut Reads, Duration) -> T) -> Option<T> {
-        let Phase::Serving(serving) = &*self.tenant.as_ref()?.0.phase.borrow() else { return None };
+        let serving = self.tenant.as_ref()?.0.newest.lock().upgrade()?;
         Some(call(&mut serving.reads.lock(), serving.began.elapsed()))
     }
 

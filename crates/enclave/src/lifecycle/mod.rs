@@ -356,6 +356,7 @@ impl Lifecycle {
         let scrub = crate::scrub::run(self.entry.clone(), serving.clone());
         tokio::spawn(serving.retired.clone().run_until_cancelled_owned(scrub));
         tracing::debug!(tenant = %self.entry.name, generation = serving.generation.number, "serving");
+        *self.entry.newest.lock() = Arc::downgrade(&serving);
         self.entry.phase.send_replace(Phase::Serving(serving.clone()));
         self.env.begun.lock().insert(self.entry.name.clone());
         Ok(Next::Serve(Running { serving, ended, began: Instant::now() }))

@@ -10,7 +10,10 @@ use std::{
 use hyper::header::{DATE, HeaderMap, HeaderValue, LAST_MODIFIED};
 use keelbox_enclave::{Error, FREE_BYTES, LedgerTime, Relayer, Session, Traffic};
 
-use super::{BUFFER_BYTES, Connection, Kept, RequestBody, Seat, relay::AUTHENTIC};
+use super::{
+    BUFFER_BYTES, Connection, Kept, RequestBody, Seat,
+    relay::{AUTHENTIC, ENDED},
+};
 use crate::{
     call::{Call, Reply},
     conditions::http_date,
@@ -81,7 +84,7 @@ pub(super) async fn answer(
         headers.insert("x-amz-server-side-encryption", HeaderValue::from_static("AES256"));
     }
     if kept.payer.client.is_relayed() {
-        headers.insert(AUTHENTIC, HeaderValue::from_static("1"));
+        headers.insert(AUTHENTIC, HeaderValue::from_static(if session.is_closed() { ENDED } else { "1" }));
     }
     session.count(Traffic { requests: 1, received_bytes: progress.received_bytes(), sent_bytes });
     response

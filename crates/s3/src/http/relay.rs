@@ -29,6 +29,8 @@ use crate::{
 
 /// The owner's word to the relay that the request had the tenant's signature. The client never sees it.
 pub const AUTHENTIC: &str = "x-keelbox-authentic";
+/// Its value if that session has since ended.
+pub const ENDED: &str = "ended";
 /// A former owner's word to the relay that the tenant is elsewhere.
 pub const MOVED: &str = "x-keelbox-moved";
 const CONTINUE: &str = "100-continue";
@@ -113,7 +115,6 @@ impl Relay {
         let (continued, held) = (admit.clone(), hold.clone());
         hyper::ext::on_informational(&mut request, move |_| {
             continued();
-            held.trust();
             held.release();
         });
         let mut answer = pin!(self.sender.try_send_request(request));
@@ -125,7 +126,7 @@ impl Relay {
             }
             response = &mut answer => response,
         };
-        if response.as_ref().is_ok_and(|response| response.headers().contains_key(AUTHENTIC)) {
+        if response.as_ref().is_ok_and(|it| it.headers().get(AUTHENTIC).is_some_and(|it| it != ENDED)) {
             hold.trust();
         }
         // A body that was not asked for is dropped, and so drained, whatever becomes of the link.
