@@ -17,6 +17,7 @@ from pathlib import Path
 from fleet import Fleet, running
 from processes import Pid
 from s3 import BUCKET, Store
+from waiting import eventually
 
 KEYS = ["a", "b", "c"]
 
@@ -69,9 +70,8 @@ class Load:
                 assert int(answer.body) != newest or date >= int(self.sent[key][newest])
                 kept = answer
 
-    def count(self) -> list[int]:
-        """The values that it has written to a counter, each on the condition that it had not changed."""
-        written = []
+    def count(self, written: list[int], renews: bool) -> None:
+        """Adds the values that it has written to a counter, each on the condition that it had not changed."""
         while not self.stop.is_set():
             old = self.send("GET", "counter", {})
             if old.status == 200:
@@ -79,10 +79,11 @@ class Load:
                 status = self.send("PUT", "counter", {"If-Unmodified-Since": old.date}, b"%d" % new).status
                 assert status in (200, 412, 503)
                 written += [new] * (status == 200)
-                if status == 412 and time.time() >= seconds(old.date) + 1:
-                    # No date matches the second version of a second, so one writer renews it.
-                    self.send("PUT", "counter", {"If-Match": md5(old.body).hexdigest()}, old.body + b" ")
-        return written
+                if status == 412 and (phase := time.time() % 2) > 1.5:
+                    # A date matches only a version that was alone in its second, with no read before it.
+                    time.sleep((2.2 if renews else 2.6) - phase)
+                    if renews:
+                        self.send("PUT", "counter", {"If-Match": md5(old.body).hexdigest()}, old.body + b" ")
 
     def goes_on(self) -> None:
         before, deadline = dict(self.acknowledged), time.monotonic() + 60
@@ -106,7 +107,8 @@ def test_no_date_misleads_while_owners_are_paused_and_killed(tmp_path: Path) -> 
         load.stores[0].put("counter", b"0")
         with ThreadPoolExecutor(16) as pool:
             others = [pool.submit(job, key) for job in (load.write, load.cache, load.cache) for key in KEYS]
-            counters = [pool.submit(load.count) for _ in range(4)]
+            written: list[int] = []
+            others += [pool.submit(load.count, written, number == 0) for number in range(4)]
             try:
                 load.goes_on()
                 paused = owners_pid(fleet)
@@ -116,9 +118,10 @@ def test_no_date_misleads_while_owners_are_paused_and_killed(tmp_path: Path) -> 
                 load.goes_on()
                 owners_pid(fleet).send_signal(signal.SIGKILL)
                 load.goes_on()
+                before = max(len(written), 1)
+                eventually("the counter goes on", lambda: len(written) > before, 60)
             finally:
                 load.stop.set()
         for job in others:
             job.result()
-        written = [value for counter in counters for value in counter.result()]
         assert len(set(written)) == len(written) > 1
