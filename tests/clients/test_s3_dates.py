@@ -97,6 +97,8 @@ def test_versions_of_one_second_are_told_apart(store: Store, replace: Callable[[
     # Any date after the newest version stands for it.
     newest = Version(body, email.utils.formatdate(time.time() + 1, usegmt=True))
     assert store.send_signed("GET", TARGET, {"If-Modified-Since": newest.date})[0] == 304
+    # A read counts for the next second too, if that is within 100 ms.
+    time.sleep(0.15)
     time.sleep(1 - time.time() % 1)
     assert put_if_unmodified(store, newest, b"next") == 200
     # So does its own, if it is the first of its second.
