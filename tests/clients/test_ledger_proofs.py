@@ -61,9 +61,7 @@ def test_a_holder_that_was_long_away_still_shows_what_the_ledger_has_lost(
             "they expire", lambda: json.loads(lab.admin("audit", tenant.name, "--json"))["fences"] == 1
         )
     lab.start(away)
-    # Once the fences have expired, holders remember 128 generations. Past that they take the ledger's word.
-    assert within(10, lambda: "REFUSED" in str(lab.ask(tenant, "GET", "k"))) == (fences <= 128)
-    assert fences <= 128 or lab.insist(tenant, "GET", "k") == b"old"
+    assert within(10, lambda: "REFUSED" in str(lab.ask(tenant, "GET", "k")))
 
 
 @pytest.mark.bug("B55")

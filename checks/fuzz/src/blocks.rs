@@ -27,11 +27,12 @@ pub fn examples() -> Vec<Vec<u8>> {
     let (previous, links) = (Previous::new(&Version::EMPTY, id), vec![Link { number: 1, id, len: 9 }]);
     let segments = vec![Listed { link: links[0], live_bytes: 9, holds_nodes: true }];
     let mut header = Header { number: 1, segment: 1, previous, links, checkpoint: None };
-    let plain = Commit::encode(&header, &run);
+    let plain = Commit::encode(None, &header, &run);
     header.checkpoint.insert(Checkpoint { segments, ..Checkpoint::default() }).tree.levels[1].root =
         Some(place);
     let ending = commit::encode_ending(&[place], &run);
-    vec![leaf, branch, run_leaf, run_branch, plain, Commit::encode(&header, &run), ending]
+    let stamp = keelbox_chain::Stamp { era: keelbox_chain::Era(0), published: 1, milestone: None };
+    vec![leaf, branch, run_leaf, run_branch, plain, Commit::encode(Some(stamp), &header, &run), ending]
 }
 
 pub fn check(input: &[u8]) {

@@ -7,6 +7,9 @@
 //! the record of a forcing.
 //!
 //! Owners may outlast a loss, with riders that the old ledger has published and that no holder has yet.
+//!
+//! A **mishap** is a rewind that the ledger cannot notice, a fence that replaces a holder, a bad block under every copy of
+//! the newest commits, or a command that reports a change.
 
 use stateright::{Model, Property};
 
@@ -34,6 +37,17 @@ pub enum Flaw {
     AttachesUnconfirmed,
     /// Two hosts keep clones with disks of their own. No rule can cover this, and the manual says so.
     TwoHostsHide,
+    /// Commits do not say what their owner had heard from the ledger (B801).
+    NoStamps,
+    /// Damage to the ledger's last frames passes for a power cut (B802). So does a rewind to that very moment, which no
+    /// rule can cover.
+    LastMomentIsLostUnnoticed,
+    /// The check hears only the holders that the ledger's head names (B803).
+    OnlyNamedHostsAreHeard,
+    /// Commits whose version does not open leave the head as the default (B804).
+    DamagedTailIsDropped,
+    /// A command succeeds before any host has synced its fence (B805).
+    ChangeIsNotRemembered,
 }
 
 /// How much may happen.
@@ -46,6 +60,7 @@ pub struct Budget {
     pub wipes: u8,
     /// The losses that owners outlast.
     pub pauses: u8,
+    pub mishaps: u8,
 }
 
 pub struct Forcing {
@@ -54,6 +69,7 @@ pub struct Forcing {
 }
 
 pub const KEPT: &str = "no fence but by the operator's choice lacks an acknowledged write";
+pub const LASTS: &str = "no fence but by the operator's choice undoes a change that was reported";
 pub const OPENS: &str = "a default reinstatement names a version that somebody has";
 pub const OFFERED: &str = "the operator is offered a version that opens and has every acknowledged write";
 
@@ -103,6 +119,16 @@ pub struct State {
     seen: Vec<Head>,
     acknowledged: Set,
     has_kept_a_tail: bool,
+    /// The commits whose stamps name something that `saved` lacks.
+    telling: Set,
+    /// The ledger has gone back, and does not know it.
+    is_rewound: bool,
+    /// The generations whose fences have replaced a holder.
+    moves: Set,
+    is_damaged: bool,
+    /// The generations whose fences are an administrator's changes, and those of them that were reported as done.
+    changes: Set,
+    reported: Set,
     broken: Option<&'static str>,
 }
 
@@ -123,6 +149,15 @@ pub enum Step {
         owners_outlast: bool,
     },
     Wipe(usize),
+    /// Across a power cut, every replica gets an old disk.
+    Rewind,
+    /// A host finds a stamp that the ledger is behind.
+    Doubt,
+    /// The fence just made has put a spare host in the place of a holder.
+    Move,
+    Damage,
+    /// A command reports the change just made.
+    Report,
     /// An owner that outlasts the loss is a clone with a disk of its own. That counts as a wipe.
     Hide(usize),
     Attach(usize),
@@ -200,6 +235,10 @@ impl State {
             (self.generation(parent).lineage | 1 << generation, is_served.then_some(version));
         self.generations.push(Generation::new(rank, lineage, tip));
         (self.ledger, self.is_unchecked) = (Some(Head { generation, version }), false);
+        self.is_rewound = false;
+        if !within(self.reported, lineage) {
+            self.broken = Some(LASTS);
+        }
         if !within(self.acknowledged, version) {
             self.broken = Some(KEPT);
         }
@@ -227,10 +266,24 @@ impl Forcing {
     }
 
     fn passes_the_check(&self, state: &State, head: Head) -> bool {
-        let heard = state.holders.iter().take(if self.has(Flaw::TwoHoldersAreEnough) { 2 } else { 3 });
+        if state.rivals().iter().any(|&it| it != head) {
+            return false;
+        }
+        if state.is_rewound && !state.is_unchecked {
+            // A boot waits for no silent holder.
+            return !self.shows_a_rewind(state, head, state.holders[0] | state.holders[1]);
+        }
+        let misses_a_host = self.has(Flaw::TwoHoldersAreEnough)
+            || (self.has(Flaw::OnlyNamedHostsAreHeard)
+                && !within(state.moves, state.generation(head).lineage));
+        let heard = state.holders.iter().take(if misses_a_host { 2 } else { 3 });
         let counts = |number| number == state.generation(head).number || !self.has(Flaw::OwnGenerationOnly);
         let is_ahead = heard.flat_map(|&held| state.beyond(head, held)).any(|(number, _)| counts(number));
         !state.is_unchecked || !is_ahead || self.has(Flaw::NoCheck)
+    }
+
+    fn shows_a_rewind(&self, state: &State, head: Head, held: Set) -> bool {
+        state.beyond(head, held & state.telling).next().is_some() && !self.has(Flaw::NoStamps)
     }
 
     fn hear_holders(&self, state: &mut State) {
@@ -241,7 +294,12 @@ impl Forcing {
 
     fn default_choice(&self, state: &State) -> Option<(Head, Version)> {
         let rivals = state.rivals();
-        let covers = |head: &&Head| rivals.iter().all(|other| within(other.version, head.version));
+        let changes = |head: Head| state.generation(head).lineage & state.changes;
+        let covers = |head: &&Head| {
+            rivals
+                .iter()
+                .all(|other| within(other.version, head.version) && within(changes(*other), changes(**head)))
+        };
         let head = *rivals.iter().filter(covers).max_by_key(|&&head| Some(head) != state.ledger)?;
         if self.has(Flaw::LongestTail) {
             let versions = members(state.all_held()).map(|it| state.commits[it].1).chain([head.version]);
@@ -252,6 +310,9 @@ impl Forcing {
             Vec::from_iter(rivals.iter().filter(is_doubted).flat_map(|&rival| state.tails(rival)));
         tails.retain(|&(_, tail)| !within(tail, head.version) && !self.has(Flaw::HeadsOnly));
         tails.dedup();
+        if state.is_damaged && !tails.is_empty() {
+            return self.has(Flaw::DamagedTailIsDropped).then_some((head, head.version));
+        }
         match tails[..] {
             [] => (state.opens(head.version) || self.has(Flaw::KeepsWhatNobodyHas))
                 .then_some((head, head.version)),
@@ -265,6 +326,13 @@ impl Forcing {
         match step {
             Step::Commit(generation) => {
                 spend(&mut state.left.commits)?;
+                let own = Head {
+                    generation,
+                    version: state.generations[generation].published & state.acknowledged,
+                };
+                if state.left.mishaps > 0 && state.saved.is_some_and(|saved| !state.descends(saved, own)) {
+                    state.telling |= 1 << state.commits.len();
+                }
                 let Generation { number, tip, .. } = &mut state.generations[generation];
                 *tip.as_mut()? |= 1 << state.commits.len();
                 state.commits.push((*number, (*tip)?));
@@ -298,9 +366,42 @@ impl Forcing {
                     state.holders[holder] |= head.version;
                 }
                 let Generation { era, number, .. } = state.generation(head);
+                if step == Step::Amend && self.budget.mishaps > 0 {
+                    state.changes |= 1 << state.generations.len();
+                }
                 state.fence(head, (era, number + 1), head.version, step != Step::Amend);
             }
-            Step::Save => state.saved = state.ledger.filter(|_| state.left.losses > 0),
+            Step::Save => {
+                require(!state.is_rewound)?;
+                (state.saved, state.telling) = (state.ledger.filter(|_| state.left.losses > 0), 0);
+            }
+            Step::Rewind => {
+                spend(&mut state.left.mishaps).and(spend(&mut state.left.losses))?;
+                let lost = state.acknowledged & !state.saved?.version;
+                require(lost == 0 || lost & state.telling != 0 || self.has(Flaw::LastMomentIsLostUnnoticed))?;
+                (state.ledger, state.is_rewound) = (state.saved, true);
+                state.generations.iter_mut().for_each(|it| (it.tip, it.is_attached) = (None, false));
+            }
+            Step::Doubt => {
+                require(state.is_rewound && self.shows_a_rewind(state, state.ledger?, state.all_held()))?;
+                state.is_unchecked = true;
+            }
+            Step::Move => {
+                spend(&mut state.left.mishaps)?;
+                let head =
+                    state.ledger.filter(|&it| it.generation > 0 && state.generation(it).published == 0)?;
+                state.moves |= 1 << head.generation;
+            }
+            Step::Damage => {
+                spend(&mut state.left.mishaps).filter(|_| state.is_unchecked)?;
+                state.is_damaged = true;
+            }
+            Step::Report => {
+                spend(&mut state.left.mishaps)?;
+                let head = state.ledger.filter(|it| state.changes & 1 << it.generation != 0)?;
+                require(state.seen.contains(&head) || self.has(Flaw::ChangeIsNotRemembered))?;
+                state.reported |= 1 << head.generation;
+            }
             Step::Lose { is_whole, owners_outlast } => {
                 spend(&mut state.left.losses)?;
                 state.ledger = state.saved.filter(|_| !is_whole);
@@ -337,6 +438,8 @@ impl Forcing {
             Step::Choose => {
                 require(state.is_disputed() && self.default_choice(state).is_none())?;
                 self.hear_holders(state);
+                // A reinstatement keeps what the other heads have withdrawn.
+                state.reported = 0;
                 let trusted = state.ledger.filter(|_| !state.is_unchecked).map_or(0, |head| head.version);
                 match state
                     .offers()
@@ -356,7 +459,9 @@ impl Forcing {
             state.acknowledged |= durable.map(|it| 1 << it).sum::<Set>();
         }
         state.holders.sort_unstable();
-        if state.ledger.is_some_and(|head| !state.is_unchecked && !within(state.acknowledged, head.version)) {
+        // No owner outlasts a rewind, so nothing is served before the next fence, which is judged as it is made.
+        let is_served = !state.is_unchecked && !state.is_rewound;
+        if state.ledger.is_some_and(|head| is_served && !within(state.acknowledged, head.version)) {
             state.broken = Some(KEPT);
         }
         Some(())
@@ -380,12 +485,19 @@ impl Model for Forcing {
             seen: vec![first],
             acknowledged: 0,
             has_kept_a_tail: false,
+            telling: 0,
+            is_rewound: false,
+            moves: 0,
+            is_damaged: false,
+            changes: 0,
+            reported: 0,
             broken: None,
         }]
     }
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
         steps.extend([Step::Anchor, Step::Remember, Step::Amend, Step::Save, Step::Reinstate, Step::Choose]);
+        steps.extend([Step::Rewind, Step::Doubt, Step::Move, Step::Damage, Step::Report]);
         for owners_outlast in [false, true] {
             steps.extend([false, true].map(|is_whole| Step::Lose { is_whole, owners_outlast }));
         }

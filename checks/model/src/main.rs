@@ -87,7 +87,7 @@ fn main() -> ExitCode {
             }
             "forcing" => {
                 for (commits, fences, losses, wipes) in [(3, 2, 2, 1), (4, 2, 1, 1)] {
-                    let budget = forcing::Budget { commits, fences, losses, wipes, pauses: 0 };
+                    let budget = forcing::Budget { commits, fences, losses, wipes, pauses: 0, mishaps: 0 };
                     report(
                         format!("forcing {budget:?}"),
                         search(forcing::Forcing { budget, flaw: None }, threads),

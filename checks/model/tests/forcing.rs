@@ -1,16 +1,17 @@
 //! A forced ledger loses nothing that the holders have, and each shortcut does.
 
 use keelbox_model::{
-    forcing::{Budget, Flaw, Forcing, KEPT, OPENS},
+    forcing::{Budget, Flaw, Forcing, KEPT, LASTS, OPENS},
     search,
 };
 
-const ONCE: Budget = Budget { commits: 3, fences: 1, losses: 1, wipes: 1, pauses: 1 };
-const TWICE: Budget = Budget { commits: 2, fences: 2, losses: 2, wipes: 0, pauses: 1 };
+const ONCE: Budget = Budget { commits: 3, fences: 1, losses: 1, wipes: 1, pauses: 1, mishaps: 0 };
+const TWICE: Budget = Budget { commits: 2, fences: 2, losses: 2, wipes: 0, pauses: 1, mishaps: 0 };
+const MISHAP: Budget = Budget { pauses: 0, mishaps: 1, ..ONCE };
 
 #[test]
 fn the_design_is_sound() {
-    for budget in [ONCE, TWICE] {
+    for budget in [ONCE, TWICE, MISHAP] {
         search(Forcing { budget, flaw: None }, 4).assert_sound();
     }
 }
@@ -28,6 +29,11 @@ fn each_shortcut_is_refuted() {
         (Flaw::HolderKeepsCounting, ONCE, KEPT),
         (Flaw::AttachesUnconfirmed, ONCE, KEPT),
         (Flaw::TwoHostsHide, ONCE, KEPT),
+        (Flaw::NoStamps, MISHAP, KEPT),
+        (Flaw::LastMomentIsLostUnnoticed, MISHAP, KEPT),
+        (Flaw::OnlyNamedHostsAreHeard, MISHAP, KEPT),
+        (Flaw::DamagedTailIsDropped, MISHAP, KEPT),
+        (Flaw::ChangeIsNotRemembered, MISHAP, LASTS),
     ] {
         search(Forcing { budget, flaw: Some(flaw) }, 1).assert_breaks(broken);
     }

@@ -122,7 +122,7 @@ impl Fleet {
                     });
                     let kept = match &default {
                         Ok(kept) => *kept,
-                        Err(Obstacle::Tangled) => newest.expect("there is a tail"),
+                        Err(Obstacle::Tangled | Obstacle::Damaged) => newest.expect("there is a tail"),
                         Err(Obstacle::Unheld) => {
                             dispute.options().last().expect("there is an earlier version")
                         }

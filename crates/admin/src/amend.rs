@@ -5,13 +5,10 @@
 //! a failover's, only cost a try.
 
 use anyhow::{Context, Result, ensure};
-use keelbox_chain::{Head, Lineage, TenantName};
+use keelbox_chain::{Head, TenantName};
 use keelbox_enclave::admin::{Change, Order, Outcome};
 
-use crate::{
-    Admin, Code, Coded, ORDER, Place, caller,
-    rewind::{LEDGER_WENT_BACK, WENT_BACK_ADVICE},
-};
+use crate::{Admin, Code, Coded, ORDER, Place, caller};
 
 /// The tenant on either side of one fence.
 pub(crate) struct Step {
@@ -73,6 +70,10 @@ impl Admin {
                     matches!(change, Change::Delete) || !step.after.is_deleted(),
                     Code::NoSuchTenant.saying(format!("the tenant {name} has been deleted"))
                 );
+                // A quota that is undone loses nothing and lets nobody in, so it need not wait for hosts that are down.
+                if !matches!(change, Change::Quota { .. }) {
+                    self.make_lasting(&next).await?;
+                }
                 return Ok(step);
             }
             // A newer generation shows an owner at work, which gets the next try.
@@ -115,11 +116,7 @@ impl Admin {
             self.require_not_lost(std::slice::from_ref(name)).await?;
         }
         let next = next.with_context(|| name_reused(name))?;
-        // An older head can look like the result. Only a reinstatement may leave a fence behind.
-        ensure!(
-            next.era() > head.era() || Lineage::of(&next).has(&head.fence) != Some(false),
-            "{LEDGER_WENT_BACK}, so {name} may or may not have been changed\n{WENT_BACK_ADVICE}"
-        );
+        self.require_descent(head, &next).await?;
         Ok(next)
     }
 

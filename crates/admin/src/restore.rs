@@ -89,6 +89,7 @@ impl Admin {
             let found = self.diagnose(name).await?;
             let holders = found.holders.iter().filter(|holder| holder.role != "former").count();
             if found.status.copies >= holders.min(2) {
+                self.make_lasting(&self.head_to_restore(&of_backup).await?).await?;
                 return Ok(Restored { slot, earlier: slot <= head.slot() });
             }
             deadline

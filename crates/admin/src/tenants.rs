@@ -70,6 +70,7 @@ impl Admin {
                 self.any_head(name).await?.as_ref() == Some(&head),
                 Code::Refused.saying(format!("a new tenant has just been given the name {name}"))
             );
+            self.make_lasting(&head).await?;
         }
         let tombstone = if head.is_deleted() { head } else { self.amend(head, Change::Delete).await?.after };
         Ok(self.notify_all(tombstone.descriptor().holders(), name).await)

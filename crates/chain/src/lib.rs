@@ -17,6 +17,7 @@ mod lineage;
 mod name;
 mod point;
 mod record;
+mod stamp;
 
 pub use anchor::{Anchor, MAX_ANCHOR_BYTES};
 pub use descriptor::{Descriptor, Fence, FenceKind, Origin, Owner, Placement};
@@ -28,3 +29,4 @@ pub use lineage::{Lineage, Span};
 pub use name::{HostName, InvalidName, Label, MAX_NAME_BYTES, TenantName};
 pub use point::Point;
 pub use record::{Departure, Invalid, MAX_RECORD_BYTES, Record, Sequel};
+pub use stamp::{Milestone, Stamp};

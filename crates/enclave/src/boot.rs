@@ -240,6 +240,7 @@ impl<'a> Boot<'a> {
             env: env.clone(),
             group,
             tenant,
+            era: head.era(),
             generation,
             access,
             region,

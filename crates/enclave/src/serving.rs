@@ -28,6 +28,7 @@ pub(crate) struct Serving {
     pub env: Arc<Env>,
     pub group: usize,
     pub tenant: TenantId,
+    pub era: keelbox_chain::Era,
     pub generation: Generation,
     pub access: Arc<Access>,
     pub region: Region,

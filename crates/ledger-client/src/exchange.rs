@@ -43,6 +43,7 @@ pub(crate) struct Shared {
     pub round_trip: Mutex<RoundTrip>,
     /// Changes whenever a link to a replica opens.
     pub relinked: tokio::sync::watch::Sender<()>,
+    pub milestones: Mutex<crate::milestones::Milestones>,
 }
 
 pub(crate) enum Action {
@@ -135,6 +136,7 @@ impl Exchange {
     pub fn handle(&mut self, member: usize, event: Event<ToClient>, now: Instant) {
         match event {
             Event::Opened => {
+                self.shared.milestones.lock().note_link(now);
                 self.shared.relinked.send_replace(());
                 let link =
                     Link { leading: None, sent_id: 0, sent_at: now, waiting_since: None, has_retried: false };
@@ -143,6 +145,9 @@ impl Exchange {
             }
             Event::Closed => self.members[member].link = None,
             Event::Message(ToClient::Decrees(_)) => return,
+            Event::Message(ToClient::Reached(milestone)) => {
+                return self.shared.milestones.lock().hear(milestone);
+            }
             Event::Message(ToClient::Notice(notice)) => {
                 let Some(link) = &mut self.members[member].link else { return };
                 link.leading = notice.leading.filter(|tenure| usize::from(tenure.term.member) == member);

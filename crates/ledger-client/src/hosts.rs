@@ -26,6 +26,8 @@ pub(crate) struct HostList {
     /// Each with when it was read.
     hosts: BTreeMap<HostName, (HostInfo, Instant)>,
     draining: BTreeSet<HostName>,
+    /// Every host that has ever been listed, and its last address.
+    ever: watch::Sender<BTreeMap<HostName, String>>,
     /// This host's, which go with every reading.
     ties: Option<Ties>,
     /// Readings are numbered. These are the last that was begun, and the last that was taken in.
@@ -47,6 +49,9 @@ impl HostList {
         self.taken = self.taken.max(number);
         if self.version.replace(version).is_none_or(|held| held.tenure != version.tenure) {
             self.hosts.clear();
+        }
+        for Owner { host, address, .. } in changed.iter().map(|info| &info.owner) {
+            self.ever.send_if_modified(|ever| ever.insert(host.clone(), address.clone()).is_none());
         }
         self.hosts.extend(changed.into_iter().map(|info| (info.owner.host.clone(), (info, now))));
         self.draining = draining;
@@ -119,6 +124,20 @@ impl Client {
             hosts.update(number, known, *changes, now);
             hosts.all(&client.0.around.revoked.borrow(), now)
         }
+    }
+
+    /// Every host that this client has heard of, with its last address. A leader lists only those that it has heard itself.
+    pub fn known_hosts(&self) -> watch::Receiver<BTreeMap<HostName, String>> {
+        self.0.hosts.lock().ever.subscribe()
+    }
+
+    /// Takes the [known hosts](Self::known_hosts) of another process.
+    pub fn learn_hosts(&self, hosts: BTreeMap<HostName, String>) {
+        self.0.hosts.lock().ever.send_if_modified(|ever| {
+            let before = ever.len();
+            hosts.into_iter().for_each(|(host, address)| _ = ever.entry(host).or_insert(address));
+            ever.len() > before
+        });
     }
 
     /// The processes that `group`'s present leader has heard. Every holder of one of its tenants is among them, if it runs.

@@ -16,6 +16,7 @@ mod inquiry;
 mod link;
 mod majority;
 mod members;
+mod milestones;
 mod open_calls;
 mod orders;
 mod outbox;

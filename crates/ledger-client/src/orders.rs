@@ -42,7 +42,7 @@ impl Order {
 }
 
 /// Tells one forcing from all others. A count would not, since it can be lost with the disks.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ForceId(pub [u8; 8]);
 
 /// One time that a group went on without most of its disks.

@@ -9,7 +9,8 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use keelbox_chain::{
-    Digest, Generation, Head, HostName, Owner, Record, Rejection, RunId, Slot, TenantId, TenantName,
+    Digest, Generation, Head, HostName, Milestone, Owner, Record, Rejection, RunId, Slot, TenantId,
+    TenantName,
 };
 use keelbox_machine::level::{FleetLevel, Level};
 use keelbox_seal::{Decree, Revocation};
@@ -273,6 +274,8 @@ pub enum ToClient {
     },
     /// From level 7 on. What the replica has of the roster, and has not yet sent on this link. It comes before any later reply.
     Decrees(Vec<Decree>),
+    /// From level 8 on. How far a leader has applied the log, which it tells an enclave as that changes.
+    Reached(Milestone),
 }
 
 /// Sent when a link opens, and whenever it changes.
@@ -341,6 +344,9 @@ pub enum Write {
     Decrees(Vec<Decree>),
     /// From level 8 on. `Enact` for a revocation, unless it fails to spare something that its label has issued.
     EnactSparing(Box<Decree>),
+    /// From level 8 on. A holder has shown that this generation's chain may lack records. That bars it and makes it
+    /// unchecked, as a forcing does, if it is still the newest.
+    Doubt(TenantId, Generation),
 }
 
 /// A generation's newest anchor, with all its cargo.
@@ -382,7 +388,7 @@ impl Write {
 
     /// The tenant whose generation this would end.
     pub fn ends(&self) -> Option<TenantId> {
-        if let Self::Bar(tenant, _) = self {
+        if let Self::Bar(tenant, _) | Self::Doubt(tenant, _) = self {
             return Some(*tenant);
         }
         self.record().filter(|record| record.fence().is_some() && record.slot() > Slot(0)).map(Record::tenant)
@@ -420,6 +426,8 @@ pub enum Read {
     },
     /// The generation of this name that `Confirm` would confirm. Since level 7.
     Confirmable(TenantName),
+    /// From level 8 on. Whether the log is known to lack this entry.
+    Lacks(Milestone),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -4,6 +4,7 @@
 //! disks, since it then uses its terms again. But a leader's start has a random id and never leads a term twice, so
 //! two entries with one index, term and start are the same, and so are all the entries before them.
 
+use keelbox_chain::Milestone;
 use serde::{Deserialize, Serialize};
 
 use crate::{StartId, protocol::Term, raft::Position};
@@ -39,6 +40,17 @@ impl Timeline {
 
     pub(crate) fn position(&self, index: u64) -> Option<Position> {
         self.span(index).map(|span| Position { term: span.term, index })
+    }
+
+    /// `None` for an entry that has no author.
+    pub(crate) fn milestone(&self, index: u64) -> Option<Milestone> {
+        Some(Milestone { index, author: *self.span(index)?.author?.0.first_chunk()? })
+    }
+
+    /// An entry whose author is forgotten passes.
+    pub(crate) fn lacks(&self, milestone: Milestone) -> bool {
+        self.spans.first().is_none_or(|oldest| oldest.first <= milestone.index)
+            && self.milestone(milestone.index) != Some(milestone)
     }
 
     fn span(&self, index: u64) -> Option<&Span> {

@@ -8,7 +8,7 @@ use keelbox_ledger_client::Client;
 use keelbox_machine::Machine;
 use keelbox_seal::FleetKey;
 use keelbox_store::{Folder, Log};
-use keelbox_wire::Node;
+use keelbox_wire::{Node, rpc};
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use tokio::sync::watch;
@@ -19,7 +19,7 @@ use crate::{
     directory::Directory,
     metrics::Metrics,
     pace::Pace,
-    seen::{HeadsFile, LineageLinks, lineage_links},
+    seen::{HeadsFile, LineageLinks, MEMO_SERVICE, Memo, lineage_links},
 };
 
 /// The rate at which a host sends copies that no write is waiting for, and at which it takes them in.
@@ -38,6 +38,7 @@ pub(crate) struct Host {
     pub directory: Directory,
     pub heads: Arc<HeadsFile>,
     pub lineage_links: LineageLinks,
+    pub memo_links: rpc::Clients<(), Memo>,
     pub metrics: Metrics,
     pub outgoing: Pace,
     pub incoming: Pace,
@@ -71,6 +72,7 @@ impl Host {
             ledger,
             log,
             lineage_links: lineage_links(&node),
+            memo_links: rpc::Clients::new(&node, MEMO_SERVICE),
             directory: Directory::new(node),
             metrics: Metrics::register(registry),
             outgoing: Pace::new(BACKGROUND_BYTES_PER_SECOND),
@@ -83,6 +85,7 @@ impl Host {
             keys,
             stopped: CancellationToken::new(),
         });
+        host.heads.keep_memos_of(&host.ledger, &host.me.host);
         let shared = host.clone();
         host.spawn(async move { shared.directory.follow(&shared.ledger).await });
         host

@@ -101,15 +101,21 @@ impl Mirrors {
         }
         self.host.spawn(self.host.heads.clone().keep_written());
         self.host.spawn(self.host.heads.clone().keep_synced());
+        self.host.spawn(self.host.clone().keep_hosts_saved());
         self.host.spawn(self.host.clone().watch_for_rewinds());
     }
 
     /// Syncs the heads that have been seen, before a clean stop.
     pub async fn save_seen(&self) {
-        let heads = self.host.heads.clone();
-        if let Err(error) = self.host.machine.blocking(move || heads.save()).await {
+        if let Err(error) = self.sync_seen().await {
             tracing::warn!(%error, "cannot save the heads that were seen");
         }
+    }
+
+    /// Makes the heads that have been seen durable.
+    pub async fn sync_seen(&self) -> io::Result<()> {
+        let heads = self.host.heads.clone();
+        self.host.machine.blocking(move || heads.save()).await
     }
 
     pub fn seen(&self) -> &Seen {
@@ -283,6 +289,16 @@ impl Mirrors {
     /// some bytes came, so the folder is worth opening again.
     pub async fn heal(&self, head: &Head, folder: &Folder, mismatch: &Mismatch) -> Result<(), HealError> {
         self.healer.heal(head, folder, mismatch).await
+    }
+
+    /// As [`heal`](Self::heal), at the pace of background work, and it never offers the tenant to a mirror.
+    pub async fn repair(
+        &self,
+        head: &Head,
+        folder: &Folder,
+        wants: &[keelbox_store::Want],
+    ) -> Result<(), HealError> {
+        self.healer.repair(head, folder, wants).await
     }
 
     /// The tenants whose healing has lately been [`HealError::Large`].

@@ -38,8 +38,10 @@ pub struct Dispute {
     pub(super) force: Option<ForceId>,
     /// Some holder has a commit beyond a head, whether or not its version is whole anywhere.
     is_ahead: bool,
-    /// The hosts that some head names, and that have not answered.
-    silent: BTreeSet<HostName>,
+    /// The heads beyond which a holder has a commit that no version on offer includes.
+    unexplained: Vec<Head>,
+    /// The hosts that some head names, and that have not answered. If the head is unchecked, any host that has not.
+    pub(super) silent: BTreeSet<HostName>,
     /// The hosts that have seen the tenant.
     pub(super) places: BTreeSet<Place>,
     /// An era and a generation above all that were reported.
@@ -115,6 +117,8 @@ pub enum Obstacle {
     Forked,
     /// The holders have commits beyond the heads, which are not one unbroken line of the newest proved generation.
     Tangled,
+    /// A holder has a later commit than any version that is whole, even after healing.
+    Damaged,
     /// No holder has the newest head's version.
     Unheld,
     /// The ledger has no head to keep.
@@ -179,6 +183,7 @@ impl Dispute {
             history: Vec::new(),
             force,
             is_ahead: false,
+            unexplained: Vec::new(),
             silent,
             places,
             next_rank,
@@ -208,7 +213,11 @@ impl Dispute {
             self.is_ahead = true;
             self.next_rank.1 = self.next_rank.1.max(newest.segment.generation + 1);
         }
-        let mut tails = Tail::all(head, &answers, self.heads().filter(|it| it.head() != head));
+        let others = || self.heads().filter(|it| it.head() != head);
+        let mut tails = Tail::all(head, &answers, others());
+        if Tail::leave_a_commit_out(head, &answers, others()) {
+            self.unexplained.push(head.clone());
+        }
         // The ledger keeps the cargo of its own version.
         if self.in_ledger.as_ref().is_none_or(|it| it.head().version() != head.version()) {
             tails.extend(Tail::earlier(head, &answers));
@@ -237,7 +246,10 @@ impl Dispute {
             !kept.has_writes_of(other) || other.head().undone_at() > kept.head().undone_at()
         };
         let is_left_out = |tail: &Tail| tail.kind != TailKind::Unbroken || Some(tail) != kept.tail;
-        !self.silent.is_empty() || self.heads().any(has_more) || self.tails.iter().any(is_left_out)
+        !self.unexplained.is_empty()
+            || !self.silent.is_empty()
+            || self.heads().any(has_more)
+            || self.tails.iter().any(is_left_out)
     }
 
     /// The suspension, revocations and rotations of the other heads, which hold whichever is kept.
@@ -287,6 +299,9 @@ impl Dispute {
             |it: &&Tail| it.kind != TailKind::Earlier && tail.is_none_or(|own| own.version != it.version);
         if self.tails.iter().filter(is_another).any(|other| rivals.clone().any(|it| other.is_of(it))) {
             return Err(Obstacle::Tangled);
+        }
+        if rivals.clone().any(|it| self.unexplained.contains(it.head())) {
+            return Err(Obstacle::Damaged);
         }
         match tail.map(|tail| tail.kind) {
             None | Some(TailKind::Unbroken) => Ok(Kept { lineage, tail }),

@@ -4,6 +4,7 @@
 //! is never applied to a chain that has had a write since the choice was made.
 
 mod choice;
+mod lasting;
 mod tails;
 
 use std::{
@@ -51,6 +52,7 @@ struct Evidence {
     /// The hosts that have answered.
     places: BTreeMap<HostName, Place>,
     unchecked: BTreeMap<TenantId, (Head, ForceId)>,
+    silent: BTreeSet<HostName>,
 }
 
 impl Admin {
@@ -61,7 +63,7 @@ impl Admin {
         let mut unchecked = self.of_ledger(join_all(groups)).await?.concat();
         unchecked.retain(|(head, _)| names.is_none_or(|names| names.contains(&head.descriptor().name)));
         let heard = self.of_ledger(self.ledger.hosts()).await?;
-        let places = self.places(std::iter::empty(), &heard);
+        let places = self.with_hosts_known_to(self.places(std::iter::empty(), &heard)).await;
         let lost = self.lost(&places, names, ORDER).await;
         let mut silent_hosts: BTreeSet<_> = places.iter().map(|place| place.host.clone()).collect();
         silent_hosts.retain(|host| lost.iter().all(|(place, _)| place.host != *host));
@@ -77,7 +79,7 @@ impl Admin {
         let heads: Vec<_> =
             stream::iter(names.clone()).map(read).buffered(NAMES_AT_ONCE).try_collect().await?;
 
-        let places = self.places(lost().chain(unchecked.iter().map(|(head, _)| head)), &heard);
+        let places = &places | &self.places(lost().chain(unchecked.iter().map(|(head, _)| head)), &heard);
         let places = places.iter().filter(|_| !names.is_empty());
         let answers = self.ask_all(places, Order::Seen(tenants.into_iter().collect()), ORDER).await;
         let (mut answered, mut seen) = (BTreeMap::new(), BTreeMap::<_, BTreeMap<TenantId, Vec<_>>>::new());
@@ -93,11 +95,30 @@ impl Admin {
             seen.entry(head.descriptor().name.clone()).or_default().entry(head.tenant()).or_default();
         }
         let unchecked = unchecked.iter().map(|it| (it.0.tenant(), it.clone())).collect();
-        let evidence = Evidence { places: answered, unchecked };
+        let evidence = Evidence { places: answered, unchecked, silent: silent_hosts.clone() };
         let weigh = |(head, name)| self.weigh(seen.remove(&name).unwrap_or_default(), name, head, &evidence);
         let mut names: Vec<_> = stream::iter(heads).map(weigh).buffered(NAMES_AT_ONCE).try_collect().await?;
         names.retain(|disputed| !disputed.tenants.is_empty());
         Ok(Rewind { names, silent_hosts, unchecked: unchecked_names })
+    }
+
+    /// Adds the hosts that those at `places` have heard of. The ledger and this administrator's file may both lack one that is down.
+    async fn with_hosts_known_to(&self, mut places: BTreeSet<Place>) -> BTreeSet<Place> {
+        let asked = Vec::from_iter(
+            places
+                .iter()
+                .filter(|_| self.machine.levels.allow(keelbox_machine::level::Level::EIGHT))
+                .cloned(),
+        );
+        for (_, outcome) in self.ask_all(&asked, Order::KnownHosts, QUESTION).await {
+            let Outcome::Hosts(hosts) = outcome else { continue };
+            for (host, address) in hosts {
+                if !self.is_revoked(&host) && places.iter().all(|it| it.host != host) {
+                    places.insert(Place { host, address });
+                }
+            }
+        }
+        places
     }
 
     /// Sets what was `seen` under one name against the ledger, whose head of that name is `head`.
@@ -106,7 +127,7 @@ impl Admin {
         seen: BTreeMap<TenantId, Vec<(Place, Lineage)>>,
         name: TenantName,
         head: Option<Head>,
-        Evidence { places, unchecked }: &Evidence,
+        Evidence { places, unchecked, silent }: &Evidence,
     ) -> Result<Disputed> {
         let mut tenants = Vec::new();
         for (tenant, seen) in seen {
@@ -126,6 +147,8 @@ impl Admin {
             let Some(mut dispute) = Dispute::new(in_ledger, has_history, seen, places, force) else {
                 continue;
             };
+            // A lost fence may have made any host a holder.
+            dispute.silent.extend(silent.iter().filter(|_| force.is_some() || end.is_none()).cloned());
             let secrets =
                 BTreeSet::from_iter(dispute.heads().map(|it| &it.head().descriptor().sealed_secret));
             if let Some(end) = end.as_ref().filter(|_| secrets.len() > 1) {

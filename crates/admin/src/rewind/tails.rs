@@ -36,15 +36,11 @@ impl Tail {
         others: impl Iterator<Item = &'a Lineage> + Clone,
     ) -> Vec<Self> {
         let own = head.generation().number;
-        let is_of = |other: &Lineage, version: &Version| {
-            let (number, theirs) = (version.segment.generation, other.head().version());
-            (number != own && other.spans().any(|span| span.generation.number == number))
-                || (version.segment == theirs.segment && version.number <= theirs.number)
-        };
         let lines =
             answered.iter().flat_map(|(host, beyond)| beyond.lines.iter().map(move |line| (host, line)));
-        let lines =
-            Vec::from_iter(lines.filter(|(_, it)| !others.clone().any(|other| is_of(other, &it.version))));
+        let lines = Vec::from_iter(
+            lines.filter(|(_, it)| !others.clone().any(|other| is_of(other, head, &it.version))),
+        );
         let is_passed =
             |line: &Line| lines.iter().any(|(_, it)| it.version != line.version && it.passes(&line.version));
         let mut tails = Vec::<Self>::new();
@@ -58,6 +54,18 @@ impl Tail {
             Self::add(&mut tails, head, line.version, kind, host);
         }
         tails
+    }
+
+    /// Whether some holder's newest commit is in no line, and on none of the `others`' branches.
+    pub(super) fn leave_a_commit_out<'a>(
+        head: &Head,
+        answered: &[(HostName, Beyond)],
+        others: impl Iterator<Item = &'a Lineage> + Clone,
+    ) -> bool {
+        let lines = || answered.iter().flat_map(|(_, beyond)| &beyond.lines);
+        answered.iter().filter_map(|(_, beyond)| beyond.newest).any(|newest| {
+            !lines().any(|line| line.passes(&newest)) && !others.clone().any(|it| is_of(it, head, &newest))
+        })
     }
 
     /// The newest version before the head's, if no holder has that one.
@@ -88,4 +96,11 @@ impl Tail {
     pub fn hash(&self) -> Digest {
         Digest::of(&[self.head.0, self.version.digest.0].concat())
     }
+}
+
+/// Whether a commit beyond `head` is on the branch of `other`.
+fn is_of(other: &Lineage, head: &Head, version: &Version) -> bool {
+    let (number, theirs) = (version.segment.generation, other.head().version());
+    (number != head.generation().number && other.spans().any(|span| span.generation.number == number))
+        || (version.segment == theirs.segment && version.number <= theirs.number)
 }

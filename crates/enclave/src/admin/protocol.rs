@@ -82,6 +82,10 @@ pub enum Order {
     Vacancy,
     /// Level 7.
     Recall(Recall),
+    /// Level 8. Syncs this head's fence, or a later one, among the heads that this host has seen.
+    Remember(Head),
+    /// Level 8. Every host that this one has heard of.
+    KnownHosts,
 }
 
 /// An operator's choice. It holds all that the fence needs, so any enclave can carry it out, whatever that remembers.
@@ -143,6 +147,8 @@ pub enum Outcome {
     /// The caller's role lacks the power. Only roles of level 7 get this.
     Forbidden(String),
     Vacancy(Vacancy),
+    /// Each with its address.
+    Hosts(Vec<(HostName, String)>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

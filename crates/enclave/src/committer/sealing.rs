@@ -41,5 +41,6 @@ impl Sealing {
 
 /// Closes and encrypts the open commit, and sees whether writers must now be held back.
 pub(super) fn seal(serving: &Serving) -> Result<Option<Sealed>, Error> {
-    contain(|| serving.region.seal().inspect(|_| serving.gauge_load())).map_err(Error::try_again)
+    contain(|| serving.region.seal_stamped(serving.stamp()).inspect(|_| serving.gauge_load()))
+        .map_err(Error::try_again)
 }

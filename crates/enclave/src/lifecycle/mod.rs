@@ -335,6 +335,12 @@ impl Lifecycle {
         // A takeover does not wait for the holders, one of which is lost. They are told of its fence.
         if self.served.is_none() && head.descriptor().owner.host == self.env.me.host {
             self.env.consult_holders(head).await.map_err(BootError::Failed)?;
+        } else if head.descriptor().owner.run != self.env.me.run
+            && let Some(patience) = self.env.patience_before_takeover(head)
+        {
+            let mirrors =
+                Vec::from_iter(head.descriptor().mirrors.iter().filter(|it| **it != self.env.me.host));
+            self.env.require_no_later_stamp(head, &mirrors, patience).await?;
         }
         Ok(())
     }

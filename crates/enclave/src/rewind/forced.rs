@@ -3,31 +3,40 @@
 //! The ledger may then lack anchors that no host remembers. But an acknowledged write is on two holders. So whoever makes
 //! that fence hears every holder first, and makes none if any has a commit past the ledger's head. The fence would cut
 //! those commits off, and only the operator may decide that. The ledger takes no fence without this check.
+//!
+//! A lost fence may have named other holders, and the one holder that knew may have lost its disk. So every other host
+//! must say what it has seen of the tenant too.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use keelbox_chain::{FenceKind, Generation, Head, HostName, Record, TenantId};
 use keelbox_ledger_client::{ForceId, Verdict};
-use keelbox_region::Beyond;
+use keelbox_region::{Beyond, Folder};
 use keelbox_seal::{Peer, Role};
 use keelbox_wire::{Node, Services, rpc};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
-use super::LEDGER_WENT_BACK;
+use super::{
+    LEDGER_WENT_BACK,
+    stamps::{self, Stamps},
+};
 use crate::{Enclave, Env, Error, checked, chores::contained, phase::Phase};
 
 const SERVICE: &str = "commits-beyond";
 const HOLDER_DEADLINE: Duration = Duration::from_secs(5);
 /// Every tenant of a group is checked at once, which must not take a thread each.
 const LOOKS_AT_ONCE: usize = 8;
+/// Each round fetches what one look at the commits found wanting.
+const MAX_HEALING_ROUNDS: usize = 64;
 
-/// How the cause begins for a tenant that waits for a holder.
-pub const AWAITS_HOLDERS: &str = "the ledger has been forced, so every holder must answer";
+/// How the cause begins for a tenant that waits for a host.
+pub const AWAITS_HOLDERS: &str = "the ledger may have lost records, so every host must answer";
 
 pub(crate) struct Checks {
     links: rpc::Clients<Head, Result<Beyond, Error>>,
+    pub(super) stamp_links: rpc::Clients<Head, Result<Stamps, Error>>,
     looks: Semaphore,
     /// The generations that the ledger has turned a fence after away. Another try would cost it a close for nothing.
     failed: Mutex<BTreeMap<TenantId, (Generation, ForceId)>>,
@@ -36,7 +45,7 @@ pub(crate) struct Checks {
 impl Checks {
     pub fn new(node: &Node) -> Self {
         let (links, looks) = (rpc::Clients::new(node, SERVICE), Semaphore::new(LOOKS_AT_ONCE));
-        Self { links, looks, failed: Mutex::default() }
+        Self { links, stamp_links: rpc::Clients::new(node, stamps::SERVICE), looks, failed: Mutex::default() }
     }
 }
 
@@ -86,21 +95,32 @@ impl Env {
             _ => self.ledger.append(group, fence.clone()).await,
         };
         while let Verdict::Forced(force) = verdict {
-            let heard = self.require_nothing_beyond(fence).await;
+            let heard = self.check_before(fence).await;
             heard.inspect_err(|_| failed.lock().extend(parent.map(|it| (tenant, (it, force)))))?;
             verdict = self.ledger.append_checked(group, fence.clone(), force).await;
         }
         Ok(verdict)
     }
 
-    async fn require_nothing_beyond(&self, fence: &Record) -> Result<(), Error> {
+    async fn check_before(&self, fence: &Record) -> Result<(), Error> {
         let name = &fence.fence().expect("it is a fence").descriptor.name;
         let head = self.head(name).await?;
         // The ledger will reject the fence, and say what has taken its slot.
         if head.admits(fence).is_err() {
             return Ok(());
         }
-        let answers = self.hear_holders(&head, head.descriptor().holders()).await;
+        self.require_nothing_beyond(&head).await
+    }
+
+    /// Fails unless every host answers, no holder has a commit past `head`, and nobody has seen a head that the ledger lacks.
+    pub(super) async fn require_nothing_beyond(&self, head: &Head) -> Result<(), Error> {
+        let (answers, seen) =
+            tokio::join!(self.hear_holders(head, head.descriptor().holders()), self.mirrors.canvass(head));
+        let lineages = seen.iter().flat_map(|(_, lineages)| lineages.iter().flatten());
+        lineages.for_each(|lineage| self.mirrors.seen().note(lineage.head()));
+        if !self.mirrors.seen().beyond(head).is_empty() {
+            self.read_head(&head.descriptor().name).await?;
+        }
         let ahead = answers.iter().filter_map(|(host, beyond)| Some((beyond.as_ref().ok()?.newest?, host)));
         if let Some((newest, host)) = ahead.max_by_key(|(it, _)| (it.segment.generation, it.number)) {
             return Err(Error::Refused(format!(
@@ -109,10 +129,16 @@ impl Env {
                 newest.number
             )));
         }
-        match answers.into_iter().find_map(|(host, beyond)| Some((host, beyond.err()?))) {
-            Some((host, why)) => Err(Error::TryAgain(format!("{AWAITS_HOLDERS}, and {host} has not: {why}"))),
-            None => Ok(()),
+        if let Some((host, why)) = answers.into_iter().find_map(|(host, beyond)| Some((host, beyond.err()?)))
+        {
+            return Err(Error::TryAgain(format!("{AWAITS_HOLDERS}, and {host} has not: {why}")));
         }
+        let silent =
+            Vec::from_iter(seen.iter().filter(|(_, it)| it.is_none()).map(|(host, _)| host.as_str()));
+        if silent.is_empty() {
+            return Ok(());
+        }
+        Err(Error::TryAgain(format!("{AWAITS_HOLDERS}, and there is no answer from {}", silent.join(", "))))
     }
 
     /// What each of `holders` has beyond `head`.
@@ -136,20 +162,41 @@ impl Env {
         holders.into_iter().zip(answers).collect()
     }
 
+    pub(super) fn folder_of(&self, head: &Head) -> Result<Folder, Error> {
+        let name = &head.descriptor().name;
+        let foreign = |_| Error::Refused(format!("that head of {name} was not made by this fleet"));
+        Ok(self.store.folder(name, head.tenant(), &self.keys.key_of(head).map_err(foreign)?))
+    }
+
+    /// [`look_beyond`](Self::look_beyond), once the other holders have given what those commits lack here.
+    pub async fn heal_and_look_beyond(&self, head: Head) -> Result<Beyond, Error> {
+        let (mut beyond, mut asked) = (self.look_beyond(head.clone()).await?, Vec::new());
+        for _ in 0..MAX_HEALING_ROUNDS {
+            let (folder, base) = (self.folder_of(&head)?, head.clone());
+            let files = folder.files();
+            let wants = self.machine.blocking(|| contained(move || folder.wants_beyond(&base))).await;
+            let wants = wants.map_err(|error| self.disk_error(&head.descriptor().name, error))?;
+            if wants.is_empty() || wants == asked || self.mirrors.repair(&head, &files, &wants).await.is_err()
+            {
+                break;
+            }
+            (beyond, asked) = (self.look_beyond(head.clone()).await?, wants);
+        }
+        Ok(beyond)
+    }
+
     /// What this host has beyond `head`, in its folder or in the log of any process on its disk.
     pub async fn look_beyond(&self, head: Head) -> Result<Beyond, Error> {
         let head = checked(head)?;
         let (name, tenant) = (head.descriptor().name.clone(), head.tenant());
-        let key = self.keys.key_of(&head);
-        let key =
-            key.map_err(|_| Error::Refused(format!("that head of {name} was not made by this fleet")))?;
+        let folder = self.folder_of(&head)?;
         // An owner that has outlasted the ledger must not acknowledge a commit that comes after this look.
         self.mirrors.end_claim(tenant, "the ledger may have lost anchors");
         self.log.first_replay().await;
         if !self.log.replay().await {
             return Err(Error::try_again("the host's log cannot be read"));
         }
-        let (_turn, folder) = (self.checks.looks.acquire().await, self.store.folder(&name, tenant, &key));
+        let _turn = self.checks.looks.acquire().await;
         let beyond = self.machine.blocking(|| contained(move || folder.beyond(&head))).await;
         beyond.map_err(|error| self.disk_error(&name, error))
     }

@@ -38,10 +38,12 @@ impl Env {
             let shown: Vec<_> = answers.iter().flatten().flatten().cloned().collect();
             if !shown.is_empty() {
                 shown.iter().for_each(|head| self.mirrors.seen().note(head));
-                return self.read_head(&head.descriptor().name).await.map(drop);
+                self.read_head(&head.descriptor().name).await?;
             }
             if others.is_empty() || answers.iter().any(Option::is_some) || began.elapsed() >= START_WAIT {
-                return Ok(());
+                let running = others.iter().zip(&answers).filter(|(_, answer)| answer.is_some());
+                let running = Vec::from_iter(running.map(|(host, _)| *host));
+                return self.require_no_later_stamp(head, &running, super::stamps::HOLDER_DEADLINE).await;
             }
             sleep(START_RETRY).await;
         }

@@ -11,6 +11,7 @@ mod inquiry;
 mod missing;
 mod reinstate;
 mod saved;
+mod stamps;
 
 use std::{sync::Arc, time::Duration};
 
@@ -39,6 +40,7 @@ pub(crate) fn start(enclave: &Enclave, services: &mut Services) {
     forced::register(&enclave.env, services);
     inquiry::register(&enclave.env, services);
     missing::register(&enclave.env, services);
+    stamps::register(&enclave.env, services);
     tokio::spawn(saved::keep(enclave.env.clone()));
     tokio::spawn(inquiry::run(enclave.env.clone()));
     tokio::spawn(inquiry::note_links(enclave.env.clone()));
@@ -90,6 +92,21 @@ impl Env {
             Some(lost) => Err(went_back(lost)),
             None => Ok(head),
         }
+    }
+
+    /// Makes the fence of `head` durable on this host, so that no loss of the ledger undoes it in silence.
+    pub async fn remember(&self, head: &Head) -> Result<(), Error> {
+        // Only the ledger's word shows that a head was published.
+        let name = &head.descriptor().name;
+        let end = match self.head(name).await? {
+            end if end.tenant() == head.tenant() => end,
+            _ => self.ledger.head_of(name, head.tenant()).await.ok_or(Error::NoSuchTenant)?,
+        };
+        if self.mirrors.lacks(&end, &head.at_fence()).await {
+            return Err(went_back(&Lost { head: head.at_fence(), in_ledger: Some(end), refuses: true }));
+        }
+        self.mirrors.seen().note_read(&end);
+        self.mirrors.sync_seen().await.map_err(Error::try_again)
     }
 
     /// Fails if a name that is about to be given to a new tenant is known to be a lost tenant's.

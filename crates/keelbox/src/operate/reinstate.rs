@@ -21,7 +21,7 @@ const HASH_DIGITS: usize = 12;
 const TAILS_WARNING: &str = "\
 Commits with no anchor are kept, since theirs may be lost. So writes that were reported as failed may appear.";
 const REPEAT_WARNING: &str = "\
-The ledger's last changes may be known to no host: repeat any recent rotation of a secret, revocation, restore, deletion or `host drain`.";
+The ledger's last changes may be known to no host: repeat any recent `host drain`, and any change whose command had not succeeded.";
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -239,6 +239,9 @@ fn advice(name: &TenantName, dispute: &Dispute, obstacle: &Obstacle) -> String {
         }
         Obstacle::Tangled => format!(
             "the commits with no anchor are not one unbroken line of the newest proved generation, so choose with {choose}"
+        ),
+        Obstacle::Damaged => format!(
+            "a holder has later commits, which need bytes that no copy has. Put back any disk that may have those, or give the commits up with {choose}"
         ),
         Obstacle::Unheld => format!(
             "no holder has the newest head's version. Put back any disk that may have it, or choose with {choose}"

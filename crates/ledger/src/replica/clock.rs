@@ -110,6 +110,12 @@ impl Clock {
         self.most_reach(estimates).unwrap_or(LedgerTime::ZERO)
     }
 
+    /// What a majority's wall clocks had reached. Unlike their estimates, those are known before a group's first entry.
+    pub fn reached_by_wall_clocks(&self) -> LedgerTime {
+        let walls = self.samples.iter().flatten().map(|it| it.clocks.wall);
+        LedgerTime::ZERO + self.most_reach(walls).unwrap_or_default()
+    }
+
     /// The latest moment that this replica has heard a majority say has passed.
     pub fn passed(&mut self) -> LedgerTime {
         let readings = self.samples.iter().flatten().map(|it| it.clocks.reading);

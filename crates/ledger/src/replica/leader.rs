@@ -311,7 +311,11 @@ impl Proposer<'_> {
         }
         let (config, now) = (&self.incarnation.group.process.config, Instant::now());
         let (then, time_then) = self.stamped;
-        let time = self.incarnation.clock.lock().reached().max(time_then);
+        let mut time = self.incarnation.clock.lock().reached().max(time_then);
+        if !forcings.is_empty() {
+            // This entry dates them, and no follower has an estimate until it is applied.
+            time = time.max(self.incarnation.clock.lock().reached_by_wall_clocks());
+        }
         self.last_entry = now;
         if time > time_then {
             self.stamped = (now, time);
@@ -325,8 +329,8 @@ impl Proposer<'_> {
             has_witnesses: self.incarnation.has_witnesses(),
             author: Some(self.incarnation.start),
             skips_slots: true,
+            level: self.level(!forcings.is_empty()),
             forcings,
-            level: self.level(),
             writes: mem::take(&mut round.writes),
         };
         let encoded = Encoded::of(round.command.insert(Arc::new(command)));
@@ -335,11 +339,13 @@ impl Proposer<'_> {
         Ok(async move { Some(response.await.ok()?.ok()?.data) }.boxed())
     }
 
-    /// A new fleet begins at its own release's level, and so has no upgrade to finish.
-    fn level(&self) -> Level {
+    /// A new fleet begins at its own release's level, and so has no upgrade to finish. A forced group may be as
+    /// empty, but learns its level from the hosts.
+    fn level(&self, is_forced: bool) -> Level {
         let process = &self.incarnation.group.process;
         let standing = process.machine.levels.standing();
-        let is_new = !standing.fleet.is_confirmed
+        let is_new = !is_forced
+            && !standing.fleet.is_confirmed
             && self.incarnation.store.state.lock().is_unused()
             && !process.directory.node().hears_an_older_release();
         if is_new { standing.newest } else { standing.needed() }

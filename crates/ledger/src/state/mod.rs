@@ -313,6 +313,7 @@ impl State {
                 self.changes.extend(chain.barred.then_some(Change::Barred(*tenant)));
                 chain.head.clone()
             })),
+            Write::Doubt(tenant, generation) => Answer::Flag(self.doubt(*tenant, *generation)),
             Write::RevokeUnsigned(host) => self.revoke(host),
             Write::Revoke(order, Some(known))
                 if !self.stored.revoked.is_subset(known) && !self.stored.revoked.contains(&order.host) =>
@@ -353,7 +354,9 @@ impl State {
     fn lacks_its_close(&self, write: &Write) -> bool {
         let Some(chain) = write.ends().and_then(|tenant| self.chain(tenant)) else { return false };
         let would_end = match write {
-            Write::Bar(_, generation) => !chain.barred && chain.head.generation() == *generation,
+            Write::Bar(_, generation) | Write::Doubt(_, generation) => {
+                !chain.barred && chain.head.generation() == *generation
+            }
             _ => write.record().is_some_and(|fence| chain.head.admits(fence).is_ok()),
         };
         would_end

@@ -3,12 +3,18 @@
 //! A file's own bytes cannot tell the loss of its last frames from a write that a power cut tore. So after each sync the end
 //! is noted in another file. A note is never ahead of what is durable: files that end before it are damaged.
 //!
-//! A lone replica has no peer to ask, so it syncs its note too before the frame counts. In a group a note only decides
-//! whether a disk counts as lost or as old, so no answer waits for it, and the kernel writes it back in its own time.
+//! A frame counts only once its note is synced too. Otherwise a power cut could take the note, and damage to an
+//! acknowledged frame would pass for a torn write. The two syncs cannot run together, or a torn write would pass for damage.
 
-use std::{io, sync::Arc};
+use std::{
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
+};
 
-use keelbox_machine::{File, Open};
+use keelbox_machine::Open;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -30,7 +36,9 @@ pub(super) struct Note<End> {
     name: &'static str,
     frames: Frames,
     /// What this start has written. Syncs overlap, and end in any order.
-    written: Mutex<Option<(End, Arc<dyn File>)>>,
+    written: Mutex<End>,
+    /// The file's name is durable.
+    is_named: AtomicBool,
 }
 
 impl<End: Copy + Default + Ord + Serialize + DeserializeOwned> Note<End> {
@@ -39,7 +47,8 @@ impl<End: Copy + Default + Ord + Serialize + DeserializeOwned> Note<End> {
             folder: folder.clone(),
             name,
             frames: folder.frames(name),
-            written: Mutex::new(None),
+            written: Mutex::default(),
+            is_named: false.into(),
         })
     }
 
@@ -57,26 +66,19 @@ impl<End: Copy + Default + Ord + Serialize + DeserializeOwned> Note<End> {
             .and_then(|file| file.truncate(0).and_then(|()| file.sync()))
     }
 
-    /// For a caller whose syncs do not overlap.
-    pub fn raise_durably(&self, end: End) -> io::Result<()> {
-        let is_first = self.written.lock().is_none();
-        self.write(end)?.sync()?;
-        if is_first { self.folder.sync() } else { Ok(()) }
-    }
-
-    /// A note that fails is only an older one, or none.
-    pub fn raise(&self, end: End) {
-        drop(self.write(end));
-    }
-
-    fn write(&self, end: End) -> io::Result<Arc<dyn File>> {
+    /// Durably notes `end`, or a later one. Calls may overlap.
+    pub fn raise(&self, end: End) -> io::Result<()> {
+        // Opened each time, so that syncs that overlap each hear of a failure.
+        let file = self.folder.open(self.name, Open::OrCreate)?;
         let mut written = self.written.lock();
-        let file = match &*written {
-            Some((noted, file)) if *noted >= end => return Ok(file.clone()),
-            Some((_, file)) => file.clone(),
-            None => self.folder.open(self.name, Open::OrCreate)?,
-        };
-        file.write_at(&self.frames.file_of(&end), 0)?;
-        Ok(written.insert((end, file)).1.clone())
+        *written = end.max(*written);
+        file.write_at(&self.frames.file_of(&*written), 0)?;
+        drop(written);
+        file.sync()?;
+        if !self.is_named.load(SeqCst) {
+            self.folder.sync()?;
+            self.is_named.store(true, SeqCst);
+        }
+        Ok(())
     }
 }

@@ -368,6 +368,9 @@ impl Shared {
             Ok(sync) => append.sync(sync).await,
             Err(error) => Err(error),
         };
+        let has_failed = self.memory.lock().failure.is_some();
+        let synced = synced.and_then(|()| if has_failed { Ok(()) } else { note.raise(extent) });
+        keelbox_machine::next_step().await;
         self.syncs.observe(began.elapsed().as_secs_f64());
         let mut memory = self.memory.lock();
         if let Err(error) = synced {
@@ -384,9 +387,6 @@ impl Shared {
         let result = || failure.clone().map_or(Ok(()), |(kind, cause)| Err(io::Error::new(kind, cause)));
         waiting.into_iter().for_each(|synced| synced(result()));
         drop(append);
-        if failure.is_none() {
-            note.raise(extent);
-        }
     }
 }
 

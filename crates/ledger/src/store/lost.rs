@@ -17,12 +17,14 @@ const NAME: &str = "lost";
 pub(crate) struct LostMark {
     folder: Folder,
     is_set: AtomicBool,
+    is_durable: AtomicBool,
 }
 
 impl LostMark {
     /// `names` are the folder's files, and are durable.
     pub(super) fn read(folder: &Folder, names: &[String]) -> Self {
-        Self { folder: folder.clone(), is_set: names.iter().any(|name| name == NAME).into() }
+        let exists = names.iter().any(|name| name == NAME);
+        Self { folder: folder.clone(), is_set: exists.into(), is_durable: exists.into() }
     }
 
     pub fn is_set(&self) -> bool {
@@ -36,15 +38,17 @@ impl LostMark {
 
     /// After an error it is set in memory alone, and nothing may be repaired. Blocks.
     pub fn set(&self) -> io::Result<()> {
-        if self.is_set.swap(true, SeqCst) {
+        self.set_in_memory(true);
+        if self.is_durable.load(SeqCst) {
             return Ok(());
         }
-        self.folder.open(NAME, Open::New)?.sync()?;
-        self.folder.sync()
+        self.folder.open(NAME, Open::OrCreate)?.sync()?;
+        self.folder.sync().map(|()| self.is_durable.store(true, SeqCst))
     }
 
     /// Blocks.
     pub fn clear(&self) -> io::Result<()> {
+        self.is_durable.store(false, SeqCst);
         self.folder.remove(NAME)?;
         self.folder.sync().map(|()| self.set_in_memory(false))
     }

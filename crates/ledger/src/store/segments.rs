@@ -69,7 +69,6 @@ impl Frame {
 pub(super) struct Segments {
     folder: Folder,
     pub note: Arc<Note<Extent>>,
-    alone: bool,
     segment_bytes: u64,
     /// Each file's number, and the highest index in it. Each has at least one frame.
     files: VecDeque<(u64, u64)>,
@@ -111,7 +110,6 @@ impl Segments {
         let mut segments = Self {
             folder: folder.clone(),
             note: Note::new(folder, "extent"),
-            alone,
             segment_bytes,
             files: VecDeque::new(),
             tail: None,
@@ -224,14 +222,13 @@ impl Segments {
         tail.size = end;
         let (_, last_index) = self.files.back_mut().expect("the tail is listed");
         *last_index = frame.last_index().max(*last_index);
-        let (folder, note, extent) =
-            (self.folder.clone(), self.alone.then(|| self.note.clone()), self.extent());
+        let folder = self.folder.clone();
         Ok(move || {
             file.sync()?;
             if is_new {
                 folder.sync()?;
             }
-            note.map_or(Ok(()), |note| note.raise_durably(extent))
+            Ok(())
         })
     }
 

@@ -26,7 +26,7 @@ use std::{
 
 use keelbox_chain::{Anchor, Record};
 use keelbox_machine::{
-    Append, Open, Overlap,
+    Append, Open, Overlap, next_step,
     planted::{self, Bug},
 };
 use parking_lot::Mutex;
@@ -296,16 +296,15 @@ impl Witnessed {
         self.folder.spawn_steps(async move {
             let began = Instant::now();
             let synced = write(&folder, &files, &append, &frame, begins_lap).await;
-            syncs.observe(began.elapsed().as_secs_f64());
             let are_all_durable = !has_failed.fetch_or(synced.is_err(), Relaxed) && synced.is_ok();
             drop(append);
             let failed = |error: io::Error| {
                 io::Error::new(error.kind(), format!("cannot write witnessed anchors in {folder}: {error}"))
             };
-            drop(done.send(synced.map_err(failed)));
-            if are_all_durable {
-                note.raise(frame.number);
-            }
+            let noted = if are_all_durable { note.raise(frame.number) } else { synced };
+            next_step().await;
+            syncs.observe(began.elapsed().as_secs_f64());
+            drop(done.send(noted.map_err(failed)));
         });
         None
     }

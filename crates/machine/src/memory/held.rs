@@ -27,7 +27,7 @@ pub struct HeldSync {
 
 /// The disk's end of [`HeldSyncs`].
 pub(super) struct Hold {
-    dir: PathBuf,
+    prefix: PathBuf,
     arrive: mpsc::Sender<HeldSync>,
     dooms_next: bool,
 }
@@ -39,10 +39,10 @@ pub(super) struct Caught {
 }
 
 impl MemoryDisk {
-    /// Holds each sync of a file in `dir`. The syncs must run on threads of their own.
-    pub fn hold_syncs(&self, dir: &Path) -> HeldSyncs {
+    /// Holds each sync of a file whose path begins with `prefix`. The syncs must run on threads of their own.
+    pub fn hold_syncs(&self, prefix: &Path) -> HeldSyncs {
         let (arrive, arrivals) = mpsc::channel();
-        self.0.lock().hold = Some(Hold { dir: dir.to_owned(), arrive, dooms_next: false });
+        self.0.lock().hold = Some(Hold { prefix: prefix.to_owned(), arrive, dooms_next: false });
         HeldSyncs { disk: self.clone(), arrivals: Arc::new(arrivals.into()) }
     }
 }
@@ -63,7 +63,7 @@ impl HeldSyncs {
 
 impl Hold {
     pub fn catch(&mut self, file: &Path) -> Option<Caught> {
-        let (_release, released) = file.starts_with(&self.dir).then(mpsc::channel)?;
+        let (_release, released) = file.to_str()?.starts_with(self.prefix.to_str()?).then(mpsc::channel)?;
         self.arrive.send(HeldSync { _release }).ok()?;
         Some(Caught { is_doomed: mem::take(&mut self.dooms_next), released })
     }

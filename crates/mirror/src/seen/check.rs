@@ -147,8 +147,15 @@ impl Host {
             self.borrow_lineages(end).await.iter().chain(known).for_each(|it| lineage.learn_from(it));
         }
         // With no proof either way, the fences since have outlived their retention, which an honest ledger's do.
-        // Fences that are only missing excuse nothing.
-        let has = lineage.has(&seen.last).unwrap_or(fences.is_some() && seen.era() <= end.era());
+        // Fences that are only missing excuse nothing, and nor do those of a group that is known to have gone back.
+        let has = match lineage.has(&seen.last) {
+            Some(has) => has,
+            None if end.is_deleted() || fences.is_none() || seen.era() > end.era() => false,
+            None => {
+                self.borrow_memos(|_| true).await;
+                !self.ledger.has_gone_back(self.ledger.group_of(&end.descriptor().name)).await
+            }
+        };
         Descent { lineage, lacks: !has && !end.is_deleted() }
     }
 
@@ -195,6 +202,9 @@ impl Host {
                     checked_groups.send_modify(|groups| _ = groups.remove(&group));
                     self.check_group(group).await;
                     checked_groups.send_modify(|groups| _ = groups.insert(group));
+                    if self.ledger.has_gone_back(group).await {
+                        tracing::warn!(group, "the ledger's group lacks entries that it once had");
+                    }
                     sleep(self.machine.jitter(GROUP_GAP)).await;
                 };
                 let outdated = async {

@@ -2,21 +2,22 @@
 //!
 //! ```text
 //! file  = format:u8 (2)  entry*
-//! entry = postcard(bytes(postcard(head, earlier generations, mac)))
+//! entry = postcard(bytes(postcard(head, earlier generations, mac)))  |  postcard(bytes(0  mac  postcard(memo)))
 //! ```
 //!
 //! An entry replaces the earlier ones that it descends from, and inherits their generations. Each has a MAC under the
 //! tenant's key, so the host can withhold or replay a head that was published, and cannot make one up. Format 1 has no
-//! earlier generations.
+//! earlier generations. From level 8 on, a [`Memo`] goes with each sync. No head begins with a 0, so older readers skip it.
 //!
 //! A head outlives the process once it is written, so no write waits for a sync. A fresh file takes the writes at once, as
 //! `heads.new`, and gets its name when it has been synced. A start reads both.
 
 use std::{io, path::Path, sync::Arc, time::Duration};
 
-use keelbox_chain::{Head, Lineage, TenantId};
-use keelbox_machine::{File, Machine, Open};
-use keelbox_seal::FleetKey;
+use keelbox_chain::{Head, HostName, Lineage, TenantId};
+use keelbox_ledger_client::Client;
+use keelbox_machine::{File, Machine, Open, level::Level};
+use keelbox_seal::{FleetKey, HostKey};
 use keelbox_store::Store;
 use parking_lot::Mutex;
 use tokio::{
@@ -24,9 +25,10 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::{Named, Rests, Seen};
+use super::{Memo, Named, Rests, Seen};
 
 const FORMAT: u8 = 2;
+const MEMO_TAG: u8 = 0;
 const NAME: &str = "heads";
 const FRESH_NAME: &str = "heads.new";
 const MAX_FILE_BYTES: u64 = 256 << 20;
@@ -44,7 +46,9 @@ pub struct HeadsFile {
     open: Mutex<Option<Appending>>,
     /// Held for each sync, and by a save from its write on. Of two syncs at once, only one might hear of a failure.
     syncing: Mutex<()>,
-    unsynced: Notify,
+    pub(super) unsynced: Notify,
+    /// Where memos come from and go to, and the key of their MACs.
+    memos: std::sync::OnceLock<(Client, HostKey)>,
     /// Told of a fresh file, which is synced at once.
     begun: Notify,
 }
@@ -54,6 +58,8 @@ struct Appending {
     len: u64,
     max_len: u64,
     is_fresh: bool,
+    /// The last that the file has.
+    memo: Memo,
 }
 
 impl HeadsFile {
@@ -67,13 +73,26 @@ impl HeadsFile {
             open: Mutex::default(),
             syncing: Mutex::default(),
             unsynced: Notify::new(),
+            memos: Default::default(),
             begun: Notify::new(),
         })
     }
 
+    pub(crate) fn keep_memos_of(&self, ledger: &Client, host: &HostName) {
+        self.memos.get_or_init(|| (ledger.clone(), self.keys.host_key("keelbox memo key v1", host)));
+    }
+
     /// Blocking. Reads what an earlier process saved.
     pub fn load(&self) -> io::Result<()> {
-        for (lineage, mac) in entries(&self.store)? {
+        let Contents { heads, memos } = contents(&self.store)?;
+        if let Some((ledger, key)) = self.memos.get() {
+            let signed = memos.iter().rev().filter_map(|entry| entry.split_first_chunk());
+            let authentic = signed.filter(|(mac, bytes)| key.has_tagged(bytes, mac));
+            authentic
+                .flat_map(|(_, bytes)| postcard::from_bytes::<Memo>(bytes))
+                .for_each(|it| it.teach(ledger));
+        }
+        for (lineage, mac) in heads {
             if self.mac(&lineage).is_some_and(|right| right == mac) {
                 self.machine.levels.hear_at_least(lineage.head().fence.level());
                 self.seen.table.lock().merge(lineage);
@@ -120,6 +139,10 @@ impl HeadsFile {
     /// Blocking. Makes all that has been seen durable.
     pub fn save(&self) -> io::Result<()> {
         let _turn = self.syncing.lock();
+        self.save_in_turn()
+    }
+
+    fn save_in_turn(&self) -> io::Result<()> {
         loop {
             self.write()?;
             if self.sync()? || self.seen.table.lock().names.is_empty() {
@@ -131,11 +154,16 @@ impl HeadsFile {
     /// Blocking. Makes each fence durable that has given `tenant` a holder, before its copy counts. A ledger that is forced
     /// to go on without that fence does not know the new holders, so nobody would ask them for their commits.
     pub fn save_new_holders(&self, tenant: TenantId) -> io::Result<()> {
+        if !self.seen.table.lock().unsaved_holders.contains_key(&tenant) {
+            return Ok(());
+        }
+        // The sync that this waits for may cover the tenant too.
+        let _turn = self.syncing.lock();
         let table = self.seen.table.lock();
         let (is_unsaved, noted) = (table.unsaved_holders.contains_key(&tenant), table.new_holders);
         drop(table);
         if is_unsaved {
-            self.save()?;
+            self.save_in_turn()?;
             self.seen.table.lock().unsaved_holders.retain(|_, count| *count > noted);
         }
         Ok(())
@@ -183,6 +211,22 @@ impl HeadsFile {
         Ok(appending)
     }
 
+    /// The hosts are written only when they have changed. A memo that fails is only an older one.
+    fn append_memo(&self, appending: &mut Appending) {
+        let Some((ledger, key)) = self.memos.get().filter(|_| self.machine.levels.allow(Level::EIGHT)) else {
+            return;
+        };
+        let memo = Memo::of(ledger);
+        let mut news = memo.clone();
+        news.hosts.retain(|host, address| appending.memo.hosts.get(host) != Some(address));
+        let body = postcard::to_stdvec(&news).expect("a memo can be encoded");
+        let entry = [&[MEMO_TAG][..], &key.tag(&body), &body].concat();
+        let bytes = postcard::to_stdvec(&entry).expect("bytes can be encoded");
+        if memo != appending.memo && self.write_at(&*appending.file, &bytes, appending.len).is_ok() {
+            (appending.len, appending.memo) = (appending.len + bytes.len() as u64, memo);
+        }
+    }
+
     /// Whether the file under its name has grown with it. A clone on this disk puts its own there.
     fn has_its_name(&self, appending: &Appending) -> bool {
         let path = self.store.disk_dir().join(if appending.is_fresh { FRESH_NAME } else { NAME });
@@ -201,11 +245,12 @@ impl HeadsFile {
         let max_len = 2 * len + GROWTH_BYTES;
         // That is what this file grows by, and the next one starts with.
         self.store.headroom().keep_room_for_heads(max_len);
-        Ok(Appending { file, len, max_len, is_fresh: true })
+        Ok(Appending { file, len, max_len, is_fresh: true, memo: Memo::default() })
     }
 
     /// Blocking. Syncs what has been written, and gives a fresh file its name. False if a write has given that file up.
     fn sync(&self) -> io::Result<bool> {
+        self.open.lock().iter_mut().for_each(|it| self.append_memo(it));
         let Some(file) = self.open.lock().as_ref().map(|it| it.file.clone()) else { return Ok(false) };
         let (synced, disk, dir) = (file.sync(), &self.machine.disk, self.store.disk_dir());
         let mut open = self.open.lock();
@@ -252,31 +297,49 @@ impl HeadsFile {
     }
 }
 
-/// Blocking. Each entry of a disk's files that can be read, with its MAC unchecked.
-pub fn entries(store: &Store) -> io::Result<Vec<(Lineage, [u8; 32])>> {
-    let read = |name| entries_in(store, &store.disk_dir().join(name));
-    // One file that cannot be read must not hide the other.
-    match (read(NAME), read(FRESH_NAME).unwrap_or_default()) {
-        (Err(error), fresh) if fresh.is_empty() => Err(error),
-        (named, fresh) => Ok([named.unwrap_or_default(), fresh].concat()),
-    }
+/// The entries that can be read, oldest first, with their MACs unchecked.
+#[derive(Default)]
+struct Contents {
+    heads: Vec<(Lineage, [u8; 32])>,
+    memos: Vec<Vec<u8>>,
 }
 
-fn entries_in(store: &Store, path: &Path) -> io::Result<Vec<(Lineage, [u8; 32])>> {
+/// Blocking. Each head in a disk's files that can be read, with its MAC unchecked.
+pub fn entries(store: &Store) -> io::Result<Vec<(Lineage, [u8; 32])>> {
+    contents(store).map(|it| it.heads)
+}
+
+fn contents(store: &Store) -> io::Result<Contents> {
+    let read = |name| contents_of(store, &store.disk_dir().join(name));
+    // One file that cannot be read must not hide the other.
+    let (mut all, fresh) = match (read(NAME), read(FRESH_NAME).unwrap_or_default()) {
+        (Err(error), fresh) if fresh.heads.is_empty() => return Err(error),
+        (named, fresh) => (named.unwrap_or_default(), fresh),
+    };
+    all.heads.extend(fresh.heads);
+    all.memos.extend(fresh.memos);
+    Ok(all)
+}
+
+fn contents_of(store: &Store, path: &Path) -> io::Result<Contents> {
+    let mut found = Contents::default();
     let file = match store.machine().disk.open(path, Open::Existing) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(found),
         file => file?,
     };
     let mut bytes = vec![0; file.size()?.min(MAX_FILE_BYTES) as usize];
     file.read_at(&mut bytes, 0)?;
-    let Some((&format @ 1..=FORMAT, mut rest)) = bytes.split_first() else { return Ok(Vec::new()) };
-    let mut entries = Vec::new();
+    let Some((&format @ 1..=FORMAT, mut rest)) = bytes.split_first() else { return Ok(found) };
     while let Ok((entry, after)) = postcard::take_from_bytes::<&[u8]>(rest) {
         rest = after;
-        entries.extend(match format {
+        if let [MEMO_TAG, memo @ ..] = entry {
+            found.memos.push(memo.to_vec());
+            continue;
+        }
+        found.heads.extend(match format {
             1 => postcard::from_bytes::<(Head, _)>(entry).map(|(head, mac)| (Lineage::of(&head), mac)),
             _ => postcard::from_bytes(entry),
         });
     }
-    Ok(entries)
+    Ok(found)
 }

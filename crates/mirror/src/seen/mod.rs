@@ -10,6 +10,7 @@
 mod before_eras;
 mod check;
 mod file;
+mod memo;
 mod others;
 mod rests;
 
@@ -23,11 +24,14 @@ use keelbox_machine::planted::{self, Bug};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
-pub(crate) use self::others::{LineageLinks, lineage_links};
 pub use self::{
     check::{Lost, Reading},
     file::{HeadsFile, entries as saved_heads},
     rests::Rests,
+};
+pub(crate) use self::{
+    memo::{MEMO_SERVICE, Memo},
+    others::{LineageLinks, lineage_links},
 };
 
 /// The end of each branch of one tenant. No one of them is proved to descend from another. A check shares them.
@@ -111,14 +115,14 @@ impl Table {
         true
     }
 
-    /// A creation adds none, since a ledger that has lost it names no other holders.
+    /// A creation does too: without that fence, nobody could name the tenant or open its commits.
     fn adds_holder(&self, head: &Head) -> bool {
         let names_all = |known: &Head| {
             known.generation() == head.generation()
                 || head.descriptor().holders().all(|new| known.descriptor().holders().any(|it| it == new))
         };
         let known = self.branches(&head.descriptor().name, head.tenant());
-        head.generation().number > 1 && !known.iter().map(Lineage::head).any(names_all)
+        !known.iter().map(Lineage::head).any(names_all)
     }
 
     /// Puts `new` in the place of the branches that it descends from.

@@ -4,17 +4,36 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use keelbox_chain::{Head, HostName, Lineage, TenantId, TenantName};
-use keelbox_seal::Role;
+use keelbox_seal::{Peer, Role};
 use keelbox_wire::{Services, rpc};
 
+use super::{MEMO_SERVICE, Memo};
 use crate::{Mirrors, host::Host};
 
 const SERVICE: &str = "lineages";
 const DEADLINE: Duration = Duration::from_secs(1);
 
 impl Mirrors {
-    /// Adds the service from which other holders borrow this host's lineages.
+    /// What each other host has seen of `head`'s tenant, or `None` if it is silent. They are all those that the ledger lists,
+    /// or that this host or a holder has ever heard of.
+    pub async fn canvass(&self, head: &Head) -> Vec<(HostName, Option<Vec<Lineage>>)> {
+        let (host, descriptor) = (&self.host, head.descriptor());
+        let listed = tokio::time::timeout(DEADLINE, host.ledger.hosts());
+        let _ = tokio::join!(listed, host.borrow_memos(|it| descriptor.holders().any(|holder| holder == it)));
+        let ask = async |(name, address): (HostName, String)| {
+            let link = host.lineage_links.at(&address, &Peer::new(Role::Enclave, name.as_str()));
+            (name, link.call((descriptor.name.clone(), head.tenant()), DEADLINE).await.ok())
+        };
+        join_all(Vec::from_iter(host.other_hosts().into_iter().map(ask))).await
+    }
+
+    /// Adds the services from which others borrow this host's memo and lineages.
     pub fn lend_lineages(&self, services: &mut Services) {
+        let host = self.host.clone();
+        services.add(MEMO_SERVICE, &[Role::Enclave], move |_, link| {
+            let ledger = host.ledger.clone();
+            host.until_stopped(rpc::serve(link, move |()| std::future::ready(Memo::of(&ledger))))
+        });
         let host = self.host.clone();
         services.add(SERVICE, &[Role::Enclave], move |_, link| {
             let heads = host.heads.clone();

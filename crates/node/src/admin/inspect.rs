@@ -79,6 +79,10 @@ async fn open(env: &Env, folder: Folder, head: Head) -> Result<Result<Vec<Extent
 fn folder_of(env: &Env, head: &Head) -> Result<Folder, Error> {
     let descriptor = head.descriptor();
     let key = env.keys.key_of(head).map_err(unsealable)?;
+    // The region trusts a version's numbers. A head names its own public key, so that must be the tenant's too.
+    if key.signing_key().public_key() != descriptor.public_key || head.verify().is_err() {
+        return Err(Error::Refused(format!("that head of {} was not made by this fleet", descriptor.name)));
+    }
     Ok(env.store.folder(&descriptor.name, head.tenant(), &key))
 }
 

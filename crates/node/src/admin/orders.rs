@@ -95,7 +95,11 @@ pub(super) async fn obey(
             let seen = tenants.iter().flat_map(|(name, tenant)| env.mirrors.seen().of_tenant(name, *tenant));
             return Ok(Outcome::Seen(seen.collect()));
         }
-        Order::Beyond(head) => return env.look_beyond(head).await.map(Outcome::Beyond),
+        Order::Beyond(head) => return env.heal_and_look_beyond(head).await.map(Outcome::Beyond),
+        Order::Remember(head) => env.remember(&head).await?,
+        Order::KnownHosts => {
+            return Ok(Outcome::Hosts(Vec::from_iter(env.ledger.known_hosts().borrow().clone())));
+        }
         Order::Sightings(names) => return Ok(Outcome::Sightings(env.sightings(&names))),
         Order::ReportedBy(keeper) => return Ok(Outcome::Sightings(env.reported_by(&keeper))),
         Order::Reinstate(choice) => env.reinstate(&choice, asked_by).await?,

@@ -25,6 +25,7 @@ pub(super) fn power_for(order: &Order) -> Power {
         | Order::Weigh(_)
         | Order::Recheck(_)
         | Order::Seen(_)
+        | Order::KnownHosts
         | Order::Sightings(_)
         | Order::ReportedBy(_)
         | Order::Leftover(_)
@@ -38,6 +39,7 @@ pub(super) fn power_for(order: &Order) -> Power {
             | Change::AddCredential { .. }
             | Change::RevokeCredential(_) => Power::Operate,
         },
+        Order::Remember(_) => Power::Provision,
         // It ends the owner's attachment, which holds the tenant's writes up.
         Order::Beyond(_) => Power::Operate,
         Order::Secrets(_)
@@ -91,7 +93,10 @@ impl Caller {
 fn tenant_of(order: &Order) -> Option<&TenantName> {
     let head = match order {
         Order::Amend { name, .. } | Order::MoveHere(name, _) | Order::KeepStill(name) => return Some(name),
-        Order::CredentialSecret(head, _) | Order::Verify(head, _) | Order::Beyond(head) => head,
+        Order::CredentialSecret(head, _)
+        | Order::Verify(head, _)
+        | Order::Beyond(head)
+        | Order::Remember(head) => head,
         Order::Secrets(heads) => heads.first()?,
         Order::Reinstate(choice) | Order::ReinstateWithout(choice, _) => choice.kept.head(),
         _ => return None,

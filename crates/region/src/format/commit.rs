@@ -1,7 +1,7 @@
-//! Commits: a header, then a run of entries.
+//! Commits: a stamp if any, a header, then a run of entries.
 
 use bytes::Bytes;
-use keelbox_chain::{Digest, SegmentId, Version};
+use keelbox_chain::{Digest, SegmentId, Stamp, Version};
 use serde::{Deserialize, Serialize};
 
 pub use super::checkpoint::{Checkpoint, Level, Listed, MAX_LEVELS, Summary};
@@ -9,6 +9,8 @@ use super::{entry, frame::Place};
 
 /// A longer commit is cut into pieces of this size, and its own frame holds the last.
 pub const PIECE_BYTES: usize = 256 << 10;
+/// The first byte of a commit with a stamp, from level 8 on. Any other begins with its number, which is never 0.
+const STAMPED: u8 = 0;
 
 #[derive(Serialize, Deserialize)]
 pub struct Header {
@@ -25,7 +27,7 @@ pub struct Header {
 impl Header {
     /// The number of the commit that starts with `bytes`.
     pub fn number(bytes: &[u8]) -> Option<u64> {
-        postcard::from_bytes(bytes).ok()
+        postcard::from_bytes(take_stamp(bytes)?.1).ok()
     }
 }
 
@@ -65,23 +67,36 @@ pub struct Link {
 }
 
 pub struct Commit {
+    pub stamp: Option<Stamp>,
     pub header: Header,
     pub run: Bytes,
 }
 
 impl Commit {
-    pub fn encode(header: &Header, run: &[u8]) -> Vec<u8> {
-        let mut bytes =
-            postcard::to_extend(header, Vec::with_capacity(run.len() + 64)).expect("a header can be encoded");
+    pub fn encode(stamp: Option<Stamp>, header: &Header, run: &[u8]) -> Vec<u8> {
+        let room = Vec::with_capacity(run.len() + 96);
+        let start = match stamp {
+            Some(stamp) => postcard::to_extend(&(STAMPED, stamp, header), room),
+            None => postcard::to_extend(header, room),
+        };
+        let mut bytes = start.expect("a header can be encoded");
         bytes.extend_from_slice(run);
         bytes
     }
 
     pub fn parse(bytes: Bytes) -> Option<Self> {
-        let (header, run) = postcard::take_from_bytes::<Header>(&bytes).ok()?;
+        let (stamp, rest) = take_stamp(&bytes)?;
+        let (header, run) = postcard::take_from_bytes::<Header>(rest).ok()?;
         let in_order =
             header.checkpoint.as_ref().map_or(0, |checkpoint| checkpoint.tree.folded) < header.number;
-        (in_order && entry::is_valid(run)).then(|| Self { header, run: bytes.slice_ref(run) })
+        (in_order && entry::is_valid(run)).then(|| Self { stamp, header, run: bytes.slice_ref(run) })
+    }
+}
+
+fn take_stamp(bytes: &[u8]) -> Option<(Option<Stamp>, &[u8])> {
+    match bytes {
+        [STAMPED, rest @ ..] => postcard::take_from_bytes(rest).ok().map(|(stamp, rest)| (Some(stamp), rest)),
+        _ => Some((None, bytes)),
     }
 }
 

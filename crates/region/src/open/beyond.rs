@@ -4,11 +4,18 @@
 
 use std::collections::BTreeMap;
 
-use keelbox_chain::{Head, SegmentId, Version};
+use keelbox_chain::{Head, SegmentId, Stamp, Version};
+use keelbox_store::read_exact;
 use serde::{Deserialize, Serialize};
 
 use super::{Opened, log::LogReader};
-use crate::{Error, Folder};
+use crate::{
+    Error, Extent, Folder, Want,
+    format::frame::{self, MAX_FRAME_BYTES},
+};
+
+/// Bounds the search for a frame behind damage. Two MiB of ciphertext have about a thousand places that look like one.
+const MAX_FALSE_HEADERS: usize = 2048;
 
 /// What one folder has, set against one head. A generation before the head's has been fenced, so its commits do not count.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -75,16 +82,94 @@ impl Folder {
         })
     }
 
-    fn runs_beyond(&self, head: &Head) -> Result<BTreeMap<SegmentId, Run>, Error> {
-        let (base, generation, mut runs) = (head.version(), head.generation().number, BTreeMap::new());
+    /// Blocking. The generation and stamp of the last commit beyond `head` in each segment.
+    pub fn stamps_beyond(&self, head: &Head) -> Result<Vec<(u64, Stamp)>, Error> {
+        let mut stamps = Vec::new();
+        for last in self.runs_beyond(head)?.values().filter_map(|run| run.commits.last()) {
+            let commit = unless_lacking(LogReader::new(self).commit(last))?;
+            stamps.extend(commit.and_then(|it| it.stamp).map(|stamp| (last.segment.generation, stamp)));
+        }
+        Ok(stamps)
+    }
+
+    /// Blocking. The bytes to heal, so that all that lies beyond `head` can be read and its versions are whole.
+    pub fn wants_beyond(&self, head: &Head) -> Result<Vec<Want>, Error> {
+        let (runs, mut wants) = (self.runs_beyond(head)?, Vec::new());
+        let held = BTreeMap::from_iter(self.holdings()?.into_iter().map(|it| (it.segment, it.len)));
+        let unheld = |Extent { segment, len }| Want {
+            segment,
+            offset: held.get(&segment).copied().unwrap_or(0),
+            end: len,
+        };
+        for (segment, start) in self.places_beyond(head)? {
+            let last = runs.get(&segment).and_then(|run| run.commits.last());
+            let offset = last.map_or(start, end_of);
+            if unless_lacking(self.read(segment, offset, 0).map_err(Error::from))?.is_none() {
+                let end = self.view(segment)?.map_or(Ok(0), |file| file.size())?;
+                wants.push(Want { segment, offset, end });
+            }
+            match last.map(|last| Opened::read(self, *last)) {
+                Some(Ok(opened)) => wants.extend(opened.needs().into_iter().map(unheld)),
+                Some(Err(Error::Mismatch(mismatch))) => wants.extend(mismatch.wants),
+                Some(Err(error)) => return Err(error),
+                None => {}
+            }
+        }
+        wants.retain(|want| want.offset < want.end);
+        Ok(wants)
+    }
+
+    /// Each segment that may have commits beyond `head`, and where those would begin.
+    fn places_beyond(&self, head: &Head) -> Result<Vec<(SegmentId, u64)>, Error> {
+        let (base, mut segments) = (head.version(), self.segments()?);
         // A restore writes its segments ahead of a fence that may never land.
-        for segment in
-            self.segments()?.into_iter().filter(|it| it.generation >= generation && !it.is_of_restore())
+        segments.retain(|it| it.generation >= head.generation().number && !it.is_of_restore());
+        Ok(segments.into_iter().map(|it| (it, if it == base.segment { end_of(&base) } else { 0 })).collect())
+    }
+
+    /// A segment's commits from `offset` on. Damage hides only those that it is in.
+    fn commits_around_damage(&self, segment: SegmentId, offset: u64) -> Result<Vec<Version>, Error> {
+        let (mut all, mut next) = (Vec::new(), Some(offset));
+        while let Some(offset) = next {
+            let commits = self.commits(segment, offset).collect::<Result<Vec<_>, _>>()?;
+            next = self.frame_after_damage(segment, commits.last().map_or(offset, end_of))?;
+            all.extend(commits);
+        }
+        Ok(all)
+    }
+
+    /// Where authentic frames go on after the first damage from `offset`, if that is within two of the longest frames.
+    fn frame_after_damage(&self, segment: SegmentId, mut offset: u64) -> Result<Option<u64>, Error> {
+        let Some(file) = self.view(segment)? else { return Ok(None) };
+        let read = |offset| unless_lacking(self.read(segment, offset, 0).map_err(Error::from));
+        let is_of_log = |bytes: &[u8]| {
+            matches!(frame::header(bytes), Some((frame::Kind::Commit | frame::Kind::Logged, _)))
+        };
+        let size = file.size()?;
+        while offset < size
+            && let Some(chunk) = read(offset)?
         {
-            let offset = if segment == base.segment { base.offset + u64::from(base.len) } else { 0 };
-            let mut commits = self.commits(segment, offset);
+            if !is_of_log(&chunk.bytes) {
+                return Ok(None);
+            }
+            offset = chunk.end();
+        }
+        let len = size.saturating_sub(offset).min(2 * MAX_FRAME_BYTES as u64);
+        let bytes = read_exact(&*file, offset, len as usize)?.unwrap_or_default();
+        for at in (1..bytes.len()).filter(|&at| is_of_log(&bytes[at..])).take(MAX_FALSE_HEADERS) {
+            if read(offset + at as u64)?.is_some() {
+                return Ok(Some(offset + at as u64));
+            }
+        }
+        Ok(None)
+    }
+
+    fn runs_beyond(&self, head: &Head) -> Result<BTreeMap<SegmentId, Run>, Error> {
+        let (base, mut runs) = (head.version(), BTreeMap::new());
+        for (segment, offset) in self.places_beyond(head)? {
+            let commits = self.commits_around_damage(segment, offset)?;
             // A generation that has written nothing can be forgotten, and its number used again from an earlier version.
-            let first = commits.next().transpose()?;
+            let first = commits.first().copied();
             let Some(first) =
                 first.filter(|it| it.number > base.number || segment.generation > base.segment.generation)
             else {
@@ -92,10 +177,7 @@ impl Folder {
             };
             let commit = unless_lacking(LogReader::new(self).commit(&first))?;
             let previous = commit.map(|it| it.header.previous.version(&first));
-            runs.insert(
-                segment,
-                Run { previous, commits: [Ok(first)].into_iter().chain(commits).collect::<Result<_, _>>()? },
-            );
+            runs.insert(segment, Run { previous, commits });
         }
         Ok(runs)
     }
@@ -128,6 +210,10 @@ impl Folder {
         }
         Ok(None)
     }
+}
+
+fn end_of(commit: &Version) -> u64 {
+    commit.offset + u64::from(commit.len)
 }
 
 /// Bytes that are missing or damaged are an answer, and a disk that fails to read is not.

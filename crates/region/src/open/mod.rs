@@ -88,7 +88,7 @@ impl Opened {
             (longest.len, *newest) = (longest.len.max(link.len), user.max(*newest));
         };
         while at.number > checkpoint.as_ref().map_or(0, |checkpoint| checkpoint.tree.folded) {
-            let Commit { header, run } = reader.commit(&at)?;
+            let Commit { header, run, .. } = reader.commit(&at)?;
             let own = Link { number: header.segment, id: at.segment, len: at.offset + u64::from(at.len) };
             header.links.into_iter().chain([own]).for_each(|link| note_use(link, at.number));
             checkpoint = checkpoint.or(header.checkpoint);

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use keelbox_chain::{SegmentId, Version};
+use keelbox_chain::{SegmentId, Stamp, Version};
 use keelbox_store::Buffered;
 
 use super::{Region, changes::Changes};
@@ -61,6 +61,11 @@ impl Region {
     /// Closes the open commit with exactly the writes applied so far, unless it is empty. It encrypts, but does
     /// no I/O, and transactions go on meanwhile. One caller at a time.
     pub fn seal(&self) -> Option<Sealed> {
+        self.seal_stamped(None)
+    }
+
+    /// The same, and the commit carries `stamp`.
+    pub fn seal_stamped(&self, stamp: Option<Stamp>) -> Option<Sealed> {
         let mut state = self.0.state.lock();
         if !state.is_dirty() {
             return None;
@@ -95,7 +100,7 @@ impl Region {
 
         let run = self.append_values(&mut log, &changes);
         let header = Header { number, segment: log.segment.number, previous, links, checkpoint };
-        let version = append_commit(&mut log, &header, &run);
+        let version = append_commit(&mut log, stamp, &header, &run);
         let chunks = log.take();
         let buffered = log.segment.buffer(chunks);
         needs.retain(|extent| extent.segment != log.segment.id);
@@ -169,8 +174,8 @@ impl Region {
     }
 }
 
-fn append_commit(log: &mut Appender, header: &Header, run: &[u8]) -> Version {
-    let bytes = Commit::encode(header, run);
+fn append_commit(log: &mut Appender, stamp: Option<Stamp>, header: &Header, run: &[u8]) -> Version {
+    let bytes = Commit::encode(stamp, header, run);
     let mut pieces = bytes.chunks(PIECE_BYTES);
     let last = pieces.next_back().expect("a commit has a header");
     let earlier: Vec<_> = pieces.map(|piece| log.append(Kind::Logged, piece)).collect();

@@ -3,14 +3,16 @@
 use std::{io, pin::Pin};
 
 use futures::FutureExt;
+use keelbox_chain::Milestone;
 use keelbox_ledger_client::Reading;
+use keelbox_machine::level::Level;
 use keelbox_seal::{Power, Role};
 use keelbox_wire::Sender;
-use tokio::time::MissedTickBehavior;
+use tokio::time::{Instant, MissedTickBehavior};
 
 use super::{Connection, Pending, REVIEW, Step, Unanswered};
 use crate::{
-    protocol::{Answer, Notice, Read, Tenure, ToClient},
+    protocol::{Answer, HEARTBEAT, Notice, Read, Tenure, ToClient},
     replica::reads,
 };
 
@@ -28,6 +30,7 @@ impl Connection<'_> {
         reviews.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (mut told, mut is_review_due) = (None, true);
         let mut decrees_told = 0;
+        let mut milestone_told = None;
         loop {
             if std::mem::take(&mut is_review_due) {
                 let notice = self.notice(leaders.borrow_and_update().as_ref().map(|leader| leader.tenure));
@@ -40,6 +43,7 @@ impl Connection<'_> {
                 }
             }
             self.tell_decrees(&mut sender, &mut decrees_told)?;
+            self.tell_milestone(&mut sender, &mut milestone_told)?;
             sender.flush().await?;
             tokio::select! {
                 biased;
@@ -78,6 +82,27 @@ impl Connection<'_> {
         }
         let news = self.incarnation.administrators().news(told);
         news.map_or(Ok(()), |news| sender.feed(&ToClient::Decrees(news)))
+    }
+
+    /// It shares the packet of another message, at most once a heartbeat.
+    fn tell_milestone(
+        &self,
+        sender: &mut Sender<ToClient>,
+        told: &mut Option<(Instant, Milestone)>,
+    ) -> io::Result<()> {
+        let is_due = self.peer.role == Role::Enclave
+            && sender.buffered_bytes() > 0
+            && told.is_none_or(|(at, _)| at.elapsed() >= HEARTBEAT)
+            && self.incarnation.leader.borrow().is_some()
+            && self.incarnation.group.process.machine.levels.allow(Level::EIGHT);
+        let newest = || {
+            let timeline = &self.incarnation.store.state.lock().stored.timeline;
+            timeline.milestone(timeline.end().checked_sub(1)?)
+        };
+        match is_due.then(newest).flatten().filter(|it| told.is_none_or(|(_, last)| last != *it)) {
+            Some(news) => sender.feed(&ToClient::Reached(told.insert((Instant::now(), news)).1)),
+            None => Ok(()),
+        }
     }
 
     fn notice(&self, leading: Option<Tenure>) -> Notice {

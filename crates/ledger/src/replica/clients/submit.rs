@@ -106,7 +106,7 @@ impl Connection<'_> {
                     && *level <= self.incarnation.group.process.machine.levels.standing().newest
             }
             (Role::Enclave, _) => true,
-            (_, Op::Read(Read::HeadWithCargo(_))) => false,
+            (_, Op::Read(Read::HeadWithCargo(_)) | Op::Write(Write::Doubt(..))) => false,
             (role, op) if role.may(Power::Look) => op.record().is_none() && role.may(power_for(op)),
             (Role::Auditor, Op::Read(Read::Head(name))) => self.peer.audits(name),
             (

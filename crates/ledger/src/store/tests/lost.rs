@@ -115,3 +115,15 @@ async fn the_mark_outlasts_a_power_cut_at_any_step_of_the_repair_until_it_is_cle
         }
     }
 }
+
+/// B1002.
+#[tokio::test]
+async fn a_mark_that_could_not_be_written_is_written_by_the_next_call() {
+    let (disk, _) = used_disk().await;
+    let store = open(&disk).unwrap();
+    disk.stop_after(0);
+    assert!(store.lost.set().is_err() && store.lost.set().is_err());
+    disk.carry_on();
+    store.lost.set().unwrap();
+    assert!(is_lost(&disk.copy_after_power_cut(Loss::All)));
+}

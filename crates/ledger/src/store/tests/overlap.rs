@@ -8,6 +8,7 @@ use tokio::{task::JoinHandle, time::advance};
 use super::*;
 
 const SLOW_SYNC: Duration = Duration::from_millis(10);
+const LOG_FILES: &str = "/disk/group-0/log-";
 
 /// Entry 1 is durable. The syncs of entries 2 and 3 have done their work, and have yet to return.
 struct Overlapped {
@@ -26,7 +27,7 @@ impl Overlapped {
     async fn new(entry_bytes: usize, doomed: Option<u64>) -> Self {
         let disk = formatted(0);
         let store = open(&disk).unwrap();
-        let held = disk.hold_syncs(Path::new("/disk"));
+        let held = disk.hold_syncs(Path::new(LOG_FILES));
         let begin = async |index| {
             if doomed == Some(index) {
                 held.doom_next();
@@ -96,7 +97,7 @@ async fn a_power_cut_at_a_file_boundary_keeps_what_was_acknowledged() {
     let open = |disk: &MemoryDisk| Store::open(folder(disk), 3, 32 << 20, Histogram::new([])).unwrap();
     let disk = formatted(0);
     let store = open(&disk);
-    let held = disk.hold_syncs(Path::new("/disk"));
+    let held = disk.hold_syncs(Path::new(LOG_FILES));
     let size = || disk.machine().disk.size(Path::new("/disk/group-0/log-0000000000")).unwrap_or(0);
     let mut acknowledged = 0;
     while size() + (ENTRY_BYTES as u64) < 8 << 20 {

@@ -1,0 +1,72 @@
+//! What a command must know of a fence before it reports a change, though the ledger may lose records.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Result, ensure};
+use futures::{StreamExt, stream::FuturesUnordered};
+use keelbox_chain::{Head, HostName, Lineage};
+use keelbox_enclave::admin::Order;
+use keelbox_machine::level::Level;
+
+use super::{LEDGER_WENT_BACK, WENT_BACK_ADVICE};
+use crate::{Admin, ORDER, Place, QUESTION};
+
+/// As for a write, so that one lost disk loses nothing.
+const KEEPERS: usize = 2;
+
+impl Admin {
+    /// Returns once `head`'s fence is on as many hosts' disks as a write would be. Other hosts stand in for holders that
+    /// are down, since every host is heard after a forcing.
+    pub(crate) async fn make_lasting(&self, head: &Head) -> Result<()> {
+        if !self.machine.levels.allow(Level::EIGHT) {
+            return Ok(());
+        }
+        let (descriptor, deadline, order) =
+            (head.descriptor(), self.deadline(), Order::Remember(head.at_fence()));
+        let needed = descriptor.holders().count().min(KEEPERS);
+        let mut keepers = BTreeSet::<HostName>::new();
+        loop {
+            let heard = self.of_ledger(self.ledger.heard_by(self.ledger.group_of(&descriptor.name))).await?;
+            let mut places = Vec::from_iter(
+                &self.places([head].into_iter(), &[]) | &heard.iter().map(Place::from).collect(),
+            );
+            let is_stranger = |place: &Place| descriptor.holders().all(|it| *it != place.host);
+            places.sort_by_key(is_stranger);
+            let holders = places.partition_point(|it| !is_stranger(it));
+            let ask = async |(turn, place): (usize, Place)| {
+                tokio::time::sleep(QUESTION / 8 * (turn + 1).saturating_sub(holders) as u32).await;
+                self.ask(&place, &order, ORDER).await.ok().map(|_| place.host)
+            };
+            let mut asked = FuturesUnordered::from_iter(places.into_iter().enumerate().map(ask));
+            while let Some(keeper) = asked.next().await {
+                keepers.extend(keeper);
+                if keepers.len() >= needed {
+                    return Ok(());
+                }
+            }
+            let setback = format!(
+                "the change to {} is in force, but only {} of {needed} hosts have saved it, so a loss of the ledger could undo it",
+                descriptor.name,
+                keepers.len()
+            );
+            deadline.retry_after(setback).await?;
+        }
+    }
+
+    /// Fails unless `next` is proved to follow `earlier`, since another branch's head can look like an order's result. Only
+    /// a reinstatement may leave a fence behind.
+    pub(crate) async fn require_descent(&self, earlier: &Head, next: &Head) -> Result<()> {
+        let mut lineage = Lineage::of(next);
+        if next.era() == earlier.era() && lineage.has(&earlier.fence).is_none() {
+            lineage =
+                Lineage::read(&self.of_ledger(self.ledger.fences(next)).await?.unwrap_or_default(), next);
+        }
+        let (name, has) = (&next.descriptor().name, lineage.has(&earlier.fence));
+        let cause = if has.is_some() { LEDGER_WENT_BACK } else { "the ledger may have gone back" };
+        ensure!(
+            next.era() > earlier.era() || has == Some(true),
+            "{cause}, so {name} may or may not have been changed\n{WENT_BACK_ADVICE}"
+        );
+        Ok(())
+    }
+}

@@ -1,0 +1,130 @@
+//! Finding by the holders' commits that the ledger has gone back, where no host remembers a lost head.
+//!
+//! A crash leaves commits past the head too, so those alone prove nothing. But each is stamped with what its owner had
+//! heard from the ledger, and an honest ledger never falls behind that. If it has, the chain is made unchecked, and
+//! [the check of a forced ledger](super::forced) keeps any fence from cutting the commits off.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::{StreamExt, future::join, stream::FuturesUnordered};
+use keelbox_chain::{Head, HostName, Stamp};
+use keelbox_machine::level::Level;
+use keelbox_seal::{Peer, Role};
+use keelbox_wire::{Services, rpc};
+use tokio::time::timeout;
+
+use crate::{Env, Error, checked, chores::contained, ledger_out_of_reach, serving::Serving};
+
+pub(super) const SERVICE: &str = "stamps-beyond";
+pub(super) const HOLDER_DEADLINE: Duration = Duration::from_secs(2);
+/// The same, for a holder whose links were up a moment ago.
+const LINKED_HOLDER_DEADLINE: Duration = Duration::from_millis(300);
+/// How long the other holders are awaited once one has answered. Two of three have each acknowledged write between them.
+const STRAGGLER_WAIT: Duration = Duration::from_millis(100);
+/// An owner that has outlived a replica's start by this long has checked its heads against the ledger.
+const OWNER_CHECKS_WITHIN: Duration = Duration::from_secs(2);
+
+/// Each with its commit's generation.
+pub(super) type Stamps = Vec<(u64, Stamp)>;
+
+pub(super) fn register(env: &Arc<Env>, services: &mut Services) {
+    let env = env.clone();
+    services.add(SERVICE, &[Role::Enclave], move |_, link| {
+        let env = env.clone();
+        rpc::serve(link, move |head: Head| {
+            let env = env.clone();
+            async move { env.own_stamps(checked(head)?).await }
+        })
+    });
+}
+
+impl Serving {
+    /// The stamp for a commit that is sealed now.
+    pub(crate) fn stamp(&self) -> Option<Stamp> {
+        let (published, milestone) =
+            (self.replies.lock().gate.released(), self.env.ledger.milestone(self.group));
+        self.env.machine.levels.allow(Level::EIGHT).then_some(Stamp { era: self.era, published, milestone })
+    }
+}
+
+impl Env {
+    /// How long to wait for the other mirrors' stamps. `None` if `head`'s owner has been heard here since the ledger could
+    /// last have gone back, and for long enough to have noticed.
+    pub(crate) fn patience_before_takeover(&self, head: &Head) -> Option<Duration> {
+        let name = &head.descriptor().name;
+        let linked_for = self.ledger.linked_for(self.ledger.group_of(name));
+        let copies = self.mirrors.held(name).into_iter().filter(|it| it.head.tenant() == head.tenant());
+        match copies.filter(|it| it.was_claimed).filter_map(|it| linked_for.checked_sub(it.unclaimed)).max() {
+            Some(outlived) => (outlived <= OWNER_CHECKS_WITHIN).then_some(LINKED_HOLDER_DEADLINE),
+            None => Some(HOLDER_DEADLINE),
+        }
+    }
+
+    /// Fails if a commit here or on one of `others` shows that the ledger may have lost records after `head`.
+    pub(crate) async fn require_no_later_stamp(
+        &self,
+        head: &Head,
+        others: &[&HostName],
+        patience: Duration,
+    ) -> Result<(), Error> {
+        // Not the level in force, which an old ledger or an unmarked disk holds down.
+        if self.machine.levels.standing().needed() < Level::EIGHT || head.is_deleted() {
+            return Ok(());
+        }
+        let own = timeout(HOLDER_DEADLINE, self.own_stamps(head.clone()));
+        self.log.first_replay().await;
+        let (own, mut stamps) = join(own, self.stamps_of(head, others, patience)).await;
+        stamps.extend(own.into_iter().flatten().flatten());
+        let is_doubted = timeout(self.limits.boot_wait, self.doubt_if_behind(head, stamps)).await;
+        match is_doubted.map_err(|_| ledger_out_of_reach())?? {
+            Some(fresh) => self.require_nothing_beyond(&fresh).await,
+            None => Ok(()),
+        }
+    }
+
+    /// Makes the chain unchecked and returns its head, if the ledger is behind any of `stamps`.
+    async fn doubt_if_behind(&self, head: &Head, stamps: Stamps) -> Result<Option<Head>, Error> {
+        let name = &head.descriptor().name;
+        for (generation, stamp) in stamps.into_iter().filter(|(_, stamp)| stamp.era >= head.era()) {
+            let lacks_milestone = match stamp.milestone {
+                Some(milestone) => self.ledger.lacks(self.ledger.group_of(name), milestone).await,
+                None => false,
+            };
+            if !lacks_milestone && !stamp.is_past(generation, head) {
+                continue;
+            }
+            // Only a read that began after the stamp was made tells a stale head from an old ledger.
+            let fresh = self.head(name).await?;
+            let is_behind = stamp.is_past(generation, &fresh) || (lacks_milestone && fresh == *head);
+            if is_behind && fresh.tenant() == head.tenant() && !fresh.is_deleted() {
+                self.ledger.doubt(&fresh).await.map_err(Error::try_again)?;
+                return Ok(Some(fresh));
+            }
+        }
+        Ok(None)
+    }
+
+    /// A holder that is silent is left out, since a power cut that leaves a host dead must stop nobody.
+    async fn stamps_of(&self, head: &Head, holders: &[&HostName], patience: Duration) -> Stamps {
+        let ask = async |host: &HostName| {
+            let address = self.mirrors.address_of(host).await?;
+            let link = self.checks.stamp_links.at(&address, &Peer::new(Role::Enclave, host.as_str()));
+            link.call(head.clone(), HOLDER_DEADLINE).await.ok()?.ok()
+        };
+        let mut calls = FuturesUnordered::from_iter(holders.iter().map(|host| ask(host)));
+        let (mut stamps, mut wait) = (Stamps::new(), patience);
+        while let Ok(Some(answer)) = timeout(wait, calls.next()).await {
+            if let Some(more) = answer {
+                stamps.extend(more);
+                wait = STRAGGLER_WAIT;
+            }
+        }
+        stamps
+    }
+
+    async fn own_stamps(&self, head: Head) -> Result<Stamps, Error> {
+        let folder = self.folder_of(&head)?;
+        self.log.first_replay().await;
+        self.machine.blocking(|| contained(move || folder.stamps_beyond(&head))).await.map_err(Error::disk)
+    }
+}

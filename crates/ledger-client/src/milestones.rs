@@ -1,0 +1,107 @@
+//! How far each group was last heard to be, and whether it has gone back from there.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use futures::future::join_all;
+use keelbox_chain::{Head, Milestone};
+use tokio::time::Instant;
+
+use crate::{
+    Client, Forbidden,
+    protocol::{Answer, Read, Write},
+};
+
+/// The most earlier milestones that are kept of one group.
+const MAX_EARLIER: usize = 16;
+
+#[derive(Default)]
+pub(crate) struct Milestones {
+    last: Option<Milestone>,
+    /// No link has opened since `last` was heard, so no replica has started again.
+    is_current: bool,
+    /// Those from before a link opened, until the group has been found to have them.
+    earlier: BTreeSet<Milestone>,
+    linked_at: Option<Instant>,
+}
+
+impl Milestones {
+    pub fn hear(&mut self, milestone: Milestone) {
+        (self.last, self.is_current) = (Some(milestone), true);
+    }
+
+    pub fn note_link(&mut self, now: Instant) {
+        (self.is_current, self.linked_at) = (false, Some(now));
+        self.last.into_iter().for_each(|last| self.keep(last));
+    }
+
+    fn keep(&mut self, milestone: Milestone) {
+        if self.earlier.len() < MAX_EARLIER {
+            self.earlier.insert(milestone);
+        }
+    }
+
+    fn vouches_for(&self, milestone: Milestone) -> bool {
+        self.is_current
+            && self.last.is_some_and(|it| it.author == milestone.author && it.index >= milestone.index)
+    }
+}
+
+impl Client {
+    fn milestones_of(&self, group: usize) -> parking_lot::MutexGuard<'_, Milestones> {
+        self.0.groups[group].shared.milestones.lock()
+    }
+
+    /// The last that a leader of `group` has told this enclave.
+    pub fn milestone(&self, group: usize) -> Option<Milestone> {
+        self.milestones_of(group).last
+    }
+
+    /// The time since a link to `group` last opened. It cannot have gone back in that time.
+    pub fn linked_for(&self, group: usize) -> Duration {
+        self.milestones_of(group).linked_at.map_or(Duration::ZERO, |at| at.elapsed())
+    }
+
+    /// All that could show a group to have gone back, each with its group.
+    pub fn milestones(&self) -> Vec<(usize, Milestone)> {
+        let of = |group| {
+            let known = self.milestones_of(group);
+            Vec::from_iter(known.earlier.iter().chain(&known.last).map(|it| (group, *it)))
+        };
+        (0..self.groups()).flat_map(of).collect()
+    }
+
+    /// Takes the [milestones](Self::milestones) of another process.
+    pub fn learn_milestones(&self, milestones: &[(usize, Milestone)]) {
+        for &(group, milestone) in milestones.iter().filter(|(group, _)| *group < self.groups()) {
+            self.milestones_of(group).keep(milestone);
+        }
+    }
+
+    /// Whether `group` has lost an entry that it had committed.
+    pub async fn lacks(&self, group: usize, milestone: Milestone) -> bool {
+        if self.milestones_of(group).vouches_for(milestone) {
+            return false;
+        }
+        let lacks = self.read(group, Read::Lacks(milestone), |answer| match answer {
+            Answer::Flag(lacks) => Ok(lacks),
+            other => Err(other),
+        });
+        lacks.await
+    }
+
+    /// Whether `group` lacks any of the earlier milestones. Those that it has are forgotten.
+    pub async fn has_gone_back(&self, group: usize) -> bool {
+        let earlier = self.milestones_of(group).earlier.clone();
+        let are_lacking = join_all(Vec::from_iter(earlier.iter().map(|it| self.lacks(group, *it)))).await;
+        for (milestone, _) in earlier.iter().zip(&are_lacking).filter(|(_, is_lacking)| !**is_lacking) {
+            self.milestones_of(group).earlier.remove(milestone);
+        }
+        are_lacking.contains(&true)
+    }
+
+    /// Has the ledger take no fence after `head`'s generation until the hosts have been heard, as if it had been forced.
+    pub async fn doubt(&self, head: &Head) -> Result<(), Forbidden> {
+        let group = self.group_of(&head.descriptor().name);
+        self.mark(group, Write::Doubt(head.tenant(), head.generation())).await.map(drop)
+    }
+}

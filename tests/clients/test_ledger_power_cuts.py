@@ -1,0 +1,198 @@
+"""The ledger loses records in a power cut, before the hosts have synced the heads that they saw."""
+
+import shutil
+import time
+from contextlib import closing
+
+import pytest
+from disks import Disk, run
+from fleet import Tenant
+from lab import Lab, Labs, via
+from operating import WENT_BACK, strangers
+from raw import Error
+from waiting import eventually, within
+
+pytestmark = pytest.mark.root
+
+NODES = [f"{kind}-{number}" for kind in ("host", "ledger") for number in range(3)]
+
+
+def start(labs: Labs) -> tuple[Lab, Tenant]:
+    """Every node has a filesystem of its own, on which `n` = 100 is synced."""
+    lab = labs.start(disks={node: Disk("ext4", 512) for node in NODES})
+    lab.insist(lab.tenants[0], "SET", "n", 0)
+    count(lab, lab.tenants[0], 100)
+    lab.settle()
+    # A sync of the heads that is still due would take later ones along.
+    time.sleep(3)
+    for node in NODES:
+        run("sync", "--file-system", lab.disk(node))
+    return lab, lab.tenants[0]
+
+
+def count(lab: Lab, tenant: Tenant, times: int) -> bytes:
+    with closing(lab.connect(tenant)) as client:
+        return b"%d" % [client("INCR", "n") for _ in range(times)][-1]
+
+
+def cut_power(lab: Lab) -> None:
+    lab.kill(*NODES)
+    for disk in lab.disks.values():
+        disk.cut_power()
+    for disk in lab.disks.values():
+        disk.unmount()
+        disk.mount()
+
+
+def empty(lab: Lab, *nodes: str) -> None:
+    for path in (path for node in nodes for path in lab.disk(node).iterdir()):
+        if path.is_dir():
+            shutil.rmtree(path)
+        else:
+            path.unlink()
+
+
+def force(lab: Lab) -> None:
+    eventually("the ledger is forced", lambda: lab.operate("ledger", "force", "--yes").returncode == 0)
+
+
+def reinstate(lab: Lab, *flags: str) -> None:
+    eventually("all are reinstated", lambda: lab.operate("reinstate", "--yes", *flags).returncode == 0)
+
+
+def lose_the_ledger(lab: Lab) -> None:
+    empty(lab, *lab.replicas)
+    lab.start(*NODES)
+    force(lab)
+    reinstate(lab)
+
+
+@pytest.mark.parametrize(
+    ("writes", "keeps_heads"),
+    [
+        pytest.param(1, True, marks=pytest.mark.bug("B801")),
+        pytest.param(3, False, marks=pytest.mark.bug("B1000")),
+    ],
+)
+def test_the_commits_show_a_ledger_that_has_gone_back(labs: Labs, writes: int, keeps_heads: bool) -> None:
+    lab, tenant = start(labs)
+    with lab.paused(*lab.replicas):
+        for replica in lab.replicas:
+            shutil.copytree(lab.disk(replica), labs.folder / replica)
+
+    def applied() -> float:
+        return max(lab.metric(it, "keelbox_ledger_applied_index") for it in lab.replicas)
+
+    then = applied()
+    eventually("the log moves on", lambda: applied() > then + 3)
+    if not keeps_heads:
+        lab.admin("tenant", "set-quota", tenant.name, "2GiB")
+    acknowledged = count(lab, tenant, writes)
+    cut_power(lab)
+    empty(lab, *lab.replicas)
+    for replica in lab.replicas:
+        shutil.copytree(labs.folder / replica, lab.disk(replica), dirs_exist_ok=True)
+    for host in [] if keeps_heads else lab.hosts:
+        for file in lab.disk(host).glob("heads*"):
+            file.unlink()
+    lab.start(*NODES)
+
+    def is_refused() -> bool:
+        answer = lab.ask(tenant, "GET", "n")
+        assert isinstance(answer, Error), f"{answer!r} is served"
+        return WENT_BACK in answer
+
+    eventually("the tenant is refused", is_refused)
+    if keeps_heads:
+        reinstate(lab)
+    else:
+        # Nobody remembers the fence of those commits, so they are the operator's to choose.
+        rows = lab.operate("reinstate").stdout.splitlines()
+        reinstate(
+            lab, tenant.name, "--keep", next(it for it in rows if "no anchor or fence" in it).split()[2]
+        )
+    assert lab.insist(tenant, "GET", "n") == acknowledged
+
+
+@pytest.mark.bug("B802")
+def test_damage_to_the_last_witnessed_frames_does_not_pass_for_a_power_cut(labs: Labs) -> None:
+    lab, tenant = start(labs)
+    lab.kill("ledger-2")
+    lab.insist(tenant, "SET", "other", 1)
+    files = [file for it in ("ledger-0", "ledger-1") for file in lab.disk(it).glob("group-*/witnessed-*")]
+    before = {file: file.read_bytes() for file in files}
+    eventually(
+        "both witness a write",
+        lambda: count(lab, tenant, 1) and sum(it.read_bytes() != before[it] for it in files) >= 2,
+    )
+    cut_power(lab)
+    for file, old in before.items():
+        file.write_bytes(old)
+    lab.start(*NODES)
+    eventually("the group waits", lambda: "has lost most of its disks" in lab.log("ledger-2"))
+    assert isinstance(lab.ask(tenant, "GET", "n"), Error)
+
+
+@pytest.mark.bug("B803")
+def test_a_forced_ledger_waits_for_a_spare_that_has_become_a_mirror(labs: Labs) -> None:
+    lab = labs.start(hosts=4)
+    tenant = lab.tenants[0]
+    lab.insist(tenant, "SET", "n", 100)
+    lab.settle()
+    (spare,), owner = strangers(lab, tenant), lab.owner(tenant)
+    survivor, third = (host for host in lab.hosts if host not in (spare, owner))
+    # The hosts save who they have heard of a moment later.
+    time.sleep(4)
+    lab.kill(owner, third, "ledger-2")
+    lab.insist(via(tenant, survivor), "SET", "n", 200)
+    lab.kill(*lab.nodes)
+    empty(lab, "ledger-0", "ledger-1", survivor)
+    lab.start(*(node for node in lab.nodes if node != spare))
+    force(lab)
+    assert not within(6, lambda: lab.ask(tenant, "GET", "n") == b"100")
+    waiting = lab.operate("reinstate", "--yes")
+    assert waiting.returncode == 3 and f"start {spare}" in waiting.stdout, waiting
+    lab.start(spare)
+    reinstate(lab)
+    assert lab.insist(tenant, "GET", "n") == b"200"
+
+
+@pytest.mark.bug("B804")
+def test_reinstate_heals_old_blocks_and_keeps_the_commits_behind_them(labs: Labs) -> None:
+    lab, tenant = start(labs)
+    owner, (mirror, away) = lab.owner(tenant), lab.others(tenant)
+    eventually("the folders have the commits", lambda: min(lab.held(it, tenant) for it in lab.hosts) > 6000)
+    for host in lab.hosts:
+        run("sync", "--file-system", lab.disk(host))
+    lab.stop(away)
+    # Until the hosts' logs have been used again, a replay would mend the blocks.
+    time.sleep(6)
+    acknowledged = count(lab, via(tenant, owner), 20)
+    cut_power(lab)
+    for host, place in ((owner, 1000), (mirror, 3000)):
+        segment = max(lab.region(host, tenant).glob("*.seg"), key=lambda it: it.stat().st_size)
+        damaged = bytearray(segment.read_bytes())
+        damaged[place] ^= 1
+        segment.write_bytes(damaged)
+    lose_the_ledger(lab)
+    assert lab.insist(tenant, "GET", "n") == acknowledged
+
+
+@pytest.mark.bug("B805")
+@pytest.mark.parametrize("order", ["rotate-secret", "suspend", "delete --yes"])
+def test_forcing_undoes_no_change_whose_command_has_succeeded(labs: Labs, order: str) -> None:
+    lab, tenant = start(labs)
+    lab.admin("tenant", *order.split(), tenant.name)
+    cut_power(lab)
+    lose_the_ledger(lab)
+    assert not within(3, lambda: lab.ask(tenant, "GET", "n") == b"100")
+
+
+@pytest.mark.bug("B1001")
+def test_forcing_keeps_the_writes_of_a_tenant_that_has_just_been_created(labs: Labs) -> None:
+    lab, _ = start(labs)
+    tenant = lab.new_tenant()
+    lab.insist(tenant, "SET", "k", "first")
+    cut_power(lab)
+    lose_the_ledger(lab)
+    assert within(20, lambda: lab.ask(tenant, "GET", "k") == b"first")
