@@ -53,8 +53,6 @@ A folder that is replaced on the same filesystem is followed, since that is how 
 
 ## What is left
 
-- A host spares only for lost heads that it has seen, or that a holder shows it in the ledger's era. If every host has lost its `heads` and the ledger goes back
-  within a tenant's life, nothing shows the loss, and the strays go.
 - Two replicas of three that start on empty mount points are a majority that has lost its disks. No process can tell that from two replaced drives.
 
 ## What the checks found

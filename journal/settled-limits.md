@@ -31,7 +31,7 @@ Their tests were marked as expected to fail. Any exception satisfied that mark, 
 | B230, B245 | [Promises](../docs/promises.md#what-no-design-can-promise), [mirrors](../docs/internals/mirrors.md) | B230: a refused upload stores nothing, and its repeat is stored. B245's test is unchanged |
 | B29, B262 | [Volumes](../docs/internals/volumes.md) | B29: only `EINTR` or `EIO`, and the bytes are kept. B262 needs an older kernel, and its test is unchanged |
 | B46, B52, B120 | [Promises](../docs/promises.md#a-ledger-that-goes-back) | The command goes through, and the operator must choose once the holder is back. A test with the same set-up already said so, and its failing twin was removed |
-| B55, B162 | The same | Past 128 expired fences the ledger's word is taken; past 128 lost ones the tenant stays refused |
+| B162 | The same | Past 128 lost fences the tenant stays refused |
 | B33, B44 | [Promises](../docs/promises.md#out-of-scope) | They had no test that was expected to fail |
 | B35, B78, B202 | [Promises](../docs/promises.md#what-no-design-can-promise) | The host exits; deletes and programs go on once there is room; another address does not wait |
 | B133, B134, B251 | [The changelog](../CHANGELOG.md) | Removing the labels, or choosing the head, serves all the data |

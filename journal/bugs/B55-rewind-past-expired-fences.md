@@ -19,9 +19,11 @@ The administrator now signs each revocation. Replicas pass the order on, and eac
 
 Each holder already keeps its tenant's last 128 generations. A host that finds no proof in the ledger now borrows those from the other holders.
 
+With no proof even then, it asks every host for the [milestones](../stamps.md) that it has saved. It takes the ledger's word only if the group has them all.
+
 ## Test
 
-`tests/clients/test_ledger_proofs.py` has both. Its case with 140 fences is expected to fail.
+`tests/clients/test_ledger_proofs.py` has both. Its case with 140 fences needs the milestones.
 
 ## Cost
 
@@ -32,12 +34,6 @@ About 500 bytes for each revoked host, in the snapshot, in each notice to a clie
 Two short ways were dropped on paper. Refusing without proof would refuse healthy tenants whenever an old disk comes back. Letting the ledger learn unsigned revocations from hosts would
 let one stolen host revoke all the others for good.
 
-This is still open: a holder takes the ledger's word if it has missed more than 128 generations whose fences have expired, or if no other holder answers. It could save the newest
-entry of each group's [timeline](B33-two-histories.md) beside each head, and ask whether the ledger still has it. That mark would have to travel with every head that hosts show
-each other, in a new format of `heads`, and was not built.
+Release 0.6.0 called the case past 128 generations a limit, and its test demanded the stale value. That was wrong: one mark for each group is enough, and need not travel with each head.
 
 A revoked host that reaches an old ledger before any other host does is let in until one has.
-
-## Settled in 0.6.0
-
-What is left is a limit, and will not be fixed: a majority of the ledger has gone back, and the running nodes cannot tell that from an honest history. See [settled limits](../settled-limits.md) for where it is stated, and what its test now asserts.

@@ -19,7 +19,7 @@ Suspending, resuming, adding a credential and setting a quota go through the sam
 
 The command fails, and says that the ledger has gone back, if a host keeps a tenant that the ledger no longer has, or if the new head's ancestors show that it does not follow the fence that was read before. A head of a later era is still taken, since a reinstatement may leave a fence behind.
 
-A head names only its newest ancestors. So a fork is not noticed here if it has more fences than that between the command's two reads.
+A head names only its newest ancestors. Where those do not reach back far enough, `Admin::require_descent` reads the ledger's fences, and fails unless they prove descent.
 
 ## Test
 

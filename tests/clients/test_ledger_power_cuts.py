@@ -1,12 +1,13 @@
 """The ledger loses records in a power cut, before the hosts have synced the heads that they saw."""
 
+import json
 import shutil
 import time
 from contextlib import closing
 
 import pytest
 from disks import Disk, run
-from fleet import Tenant
+from fleet import LEVEL, Tenant
 from lab import Lab, Labs, via
 from operating import WENT_BACK, strangers
 from raw import Error
@@ -196,3 +197,23 @@ def test_forcing_keeps_the_writes_of_a_tenant_that_has_just_been_created(labs: L
     cut_power(lab)
     lose_the_ledger(lab)
     assert within(20, lambda: lab.ask(tenant, "GET", "k") == b"first")
+
+
+@pytest.mark.bug("B888")
+@pytest.mark.bug("B899")
+def test_a_forced_group_has_the_date_and_leaves_the_level_to_the_hosts(labs: Labs) -> None:
+    lab = labs.start()
+    lab.insist(lab.tenants[0], "SET", "k", "v")
+    lab.stop(*NODES)
+    empty(lab, *lab.replicas)
+    lab.start(*lab.replicas)
+    ordered = time.time()
+    force(lab)
+    # For all that the replicas know, the hosts have the release before.
+    assert json.loads(lab.operate("status", "--json").stdout)["level"] == LEVEL - 1
+    lab.start(*lab.hosts)
+    reinstate(lab)
+    assert lab.insist(lab.tenants[0], "GET", "k") == b"v"
+    eventually("the hosts have told the level", lambda: lab.status()["level"] == LEVEL)
+    (forcing,) = json.loads(lab.admin("audit", lab.tenants[0].name, "--json"))["forcings"]
+    assert ordered - 1 < forcing["time"] / 1000 < time.time()

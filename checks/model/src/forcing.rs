@@ -196,6 +196,10 @@ impl State {
         })
     }
 
+    fn trusted_head(&self) -> Option<Head> {
+        self.ledger.filter(|_| !self.is_unchecked && !self.is_rewound)
+    }
+
     fn all_held(&self) -> Set {
         self.holders.iter().fold(0, |all, held| all | held)
     }
@@ -440,7 +444,7 @@ impl Forcing {
                 self.hear_holders(state);
                 // A reinstatement keeps what the other heads have withdrawn.
                 state.reported = 0;
-                let trusted = state.ledger.filter(|_| !state.is_unchecked).map_or(0, |head| head.version);
+                let trusted = state.trusted_head().map_or(0, |head| head.version);
                 match state
                     .offers()
                     .into_iter()
@@ -460,8 +464,7 @@ impl Forcing {
         }
         state.holders.sort_unstable();
         // No owner outlasts a rewind, so nothing is served before the next fence, which is judged as it is made.
-        let is_served = !state.is_unchecked && !state.is_rewound;
-        if state.ledger.is_some_and(|head| is_served && !within(state.acknowledged, head.version)) {
+        if state.trusted_head().is_some_and(|head| !within(state.acknowledged, head.version)) {
             state.broken = Some(KEPT);
         }
         Some(())
@@ -516,6 +519,7 @@ impl Model for Forcing {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always(KEPT, |_, state: &State| state.broken != Some(KEPT)),
+            Property::always(LASTS, |_, state: &State| state.broken != Some(LASTS)),
             Property::always(OPENS, |_, state: &State| state.broken != Some(OPENS)),
             Property::always(OFFERED, |_, state: &State| state.broken != Some(OFFERED)),
             Property::sometimes("a write with no anchor comes back", |_, state: &State| {

@@ -8,10 +8,11 @@ use keelbox_model::{
 const ONCE: Budget = Budget { commits: 3, fences: 1, losses: 1, wipes: 1, pauses: 1, mishaps: 0 };
 const TWICE: Budget = Budget { commits: 2, fences: 2, losses: 2, wipes: 0, pauses: 1, mishaps: 0 };
 const MISHAP: Budget = Budget { pauses: 0, mishaps: 1, ..ONCE };
+const LOST_FENCE: Budget = Budget { commits: 2, fences: 2, ..MISHAP };
 
 #[test]
 fn the_design_is_sound() {
-    for budget in [ONCE, TWICE, MISHAP] {
+    for budget in [ONCE, TWICE, MISHAP, LOST_FENCE] {
         search(Forcing { budget, flaw: None }, 4).assert_sound();
     }
 }
@@ -31,9 +32,9 @@ fn each_shortcut_is_refuted() {
         (Flaw::TwoHostsHide, ONCE, KEPT),
         (Flaw::NoStamps, MISHAP, KEPT),
         (Flaw::LastMomentIsLostUnnoticed, MISHAP, KEPT),
-        (Flaw::OnlyNamedHostsAreHeard, MISHAP, KEPT),
+        (Flaw::OnlyNamedHostsAreHeard, LOST_FENCE, KEPT),
         (Flaw::DamagedTailIsDropped, MISHAP, KEPT),
-        (Flaw::ChangeIsNotRemembered, MISHAP, LASTS),
+        (Flaw::ChangeIsNotRemembered, LOST_FENCE, LASTS),
     ] {
         search(Forcing { budget, flaw: Some(flaw) }, 1).assert_breaks(broken);
     }

@@ -98,8 +98,8 @@ impl Env {
     pub async fn remember(&self, head: &Head) -> Result<(), Error> {
         // Only the ledger's word shows that a head was published.
         let name = &head.descriptor().name;
-        let end = match self.head(name).await? {
-            end if end.tenant() == head.tenant() => end,
+        let end = match self.mirrors.read_head(name).await.head {
+            Some(end) if end.tenant() == head.tenant() => end,
             _ => self.ledger.head_of(name, head.tenant()).await.ok_or(Error::NoSuchTenant)?,
         };
         if self.mirrors.lacks(&end, &head.at_fence()).await {

@@ -258,7 +258,8 @@ fn a_ledger_that_lost_its_disks_is_forced_and_gets_back_writes_that_no_host_reme
     );
 
     let shown = fleet.run("reinstate").exits(3).stdout;
-    for text in ["(no anchor)", "reported as failed may appear", "repeat any recent rotation"] {
+    for text in ["(no anchor)", "reported as failed may appear", "any change whose command had not succeeded"]
+    {
         assert!(shown.contains(text), "{shown}");
     }
     fleet.run("reinstate --yes").ok();
