@@ -14,7 +14,7 @@ Any failure to read closed the program's pipe.
 
 ## Fix
 
-A pipe cannot carry a failure, so it is left open, and the run ends with 125. An input that could never be read, or a terminal that has hung up, still just ends.
+A pipe cannot carry a failure, so it is left open, and the run ends with 125. A folder is such a failure too. The write-only input that `nohup` leaves, and a socket that was never connected, are empty: nothing of them is cut off. A terminal that has hung up just ends, as it does for any program.
 
 ## Test
 

@@ -41,4 +41,4 @@ Each `flock` on a file of the machine's takes a round trip to the ledger. Where 
 
 ## Test
 
-`test_a_lock_on_a_file_of_the_machines_says_nothing_early`, in `tests/clients/test_run_sandbox.py`.
+`test_a_lock_on_a_file_of_the_machines_says_nothing_early`, in `tests/clients/test_run_sandbox.py`. The test of a read lock beside it is expected to fail.

@@ -13,8 +13,9 @@ Only `keelbox exec` held the pipe's writing end, so any end of that process look
 
 The run keeps the pipe open too, until the client says that the input has ended, or no reader is left. A client whose input fails has the job's group killed.
 
-A job that ignores SIGHUP therefore waits for ever for an input that was cut. Killing it would also kill `nohup` jobs that never read theirs.
+A job that ignores SIGHUP would then wait for ever, and killing every such job would also kill `nohup` jobs that never read their input. So every 5 s, `sandbox/starved.rs` looks in `/proc` for a thread that sleeps in a read, `poll` or `select` of that pipe, or an `epoll` that watches it. It kills that process's group and the job's.
+It misses a job that spins on a read that does not block, and sees nothing where a container withholds a debugger's rights.
 
 ## Test
 
-`test_a_job_never_takes_half_its_input_for_the_whole` in `tests/clients/test_run_control.py`.
+The tests marked B600 in `tests/clients/test_run_control.py`.

@@ -529,3 +529,16 @@ def test_a_deploy_that_is_rolled_back_before_it_listens_fails(runner: Runner, co
             assert read_line(run.stdout) == "ready\n"
             control.restart(server)
             assert deploy.wait(PATIENCE) == 125 and "another restart" in read_line(deploy.stderr)
+
+
+@pytest.mark.bug("B495", open="half the output has passed for the whole")
+def test_output_that_the_command_writes_for_a_job_is_whole_or_fails(runner: Runner, control: Control) -> None:
+    start = "import os, socket; it, path = socket.socket(socket.AF_UNIX), '\\0server'\n"
+    server = "it.bind(path); it.listen(); print('ready')\n"
+    server += "os.write(socket.recv_fds(it.accept()[0], 1, 1)[1][0], b'half\\n'); input()"
+    with runner.start(python(start + server), control.flag) as run:
+        assert read_line(run.stdout) == "ready\n"
+        with control.start(python(start + "it.connect(path); socket.send_fds(it, [b'x'], [1])")) as job:
+            assert read_line(job.stdout) == "half\n"
+            control.restart()
+            assert job.wait(PATIENCE) != 0, "half the output has passed for the whole"

@@ -4,6 +4,7 @@ import re
 import signal
 import socket
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -143,3 +144,20 @@ print(sum(map(bool, left.values()))), input()
         tell(calling)
         assert read_line(calling.stdout) == "1500\n", "the links took in all that was sent"
         assert (resident_kib() - before) / 1500 < 160
+
+
+@pytest.mark.bug("B919", open="a move has failed a request")
+def test_a_move_behind_a_long_transaction_only_pauses_a_program(labs: Labs) -> None:
+    lab, runner = start_lab(labs)
+    outside, target = lab.connect(runner.tenant), lab.others(runner.tenant)[0]
+    for part in range(20):
+        lab.insist(runner.tenant, "SADD", "set", *(f"{part}.{member}" for member in range(20_000)))
+    source = f"{CLIENT}import select\nprint(r.incr('n'))\n"
+    source += "while not select.select([0], [], [], 0.002)[0]: r.incr('n')"
+    with runner.start(python(source), *RECORDS) as run, ThreadPoolExecutor() as pool:
+        assert read_line(run.stdout) == "1\n"
+        pool.submit(outside, "SINTERCARD", 4, *["set"] * 4)
+        time.sleep(0.2)
+        lab.move(runner.tenant, target)
+        errors = run.communicate(timeout=PATIENCE)[1]
+        assert run.returncode == 0, f"a move has failed a request: {errors[-200:]!r}"

@@ -492,3 +492,22 @@ print(any(flock(lock, fcntl.LOCK_UN) for _ in range(5000)))
 signal.setitimer(signal.ITIMER_REAL, 0)
 """
     assert runner.output(python(source)) == "False\n", "a signal has failed an unlock"
+
+
+@pytest.mark.bug("B321", open="the machine learns of work that is not anchored")
+def test_a_lock_to_read_says_nothing_early(runner: Runner, outside: Path) -> None:
+    source = f"import fcntl; it = open('{outside}/lock'); print('ready'); input()\n"
+    source += "open('work', 'w'); fcntl.lockf(it, fcntl.LOCK_SH); input()"
+    with open(outside / "lock", "w") as lock, runner.start(python(source)) as run:
+
+        def is_locked() -> bool:
+            with suppress(BlockingIOError):
+                fcntl.lockf(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                fcntl.lockf(lock, fcntl.LOCK_UN)
+                return False
+            return True
+
+        assert read_line(run.stdout) == "ready\n" and run.stdin is not None
+        with ledger_paused(runner.fleet):
+            run.stdin.write(b"\n")
+            assert not within(1, is_locked), "the machine learns of work that is not anchored"

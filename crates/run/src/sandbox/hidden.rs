@@ -1,59 +1,99 @@
-//! Keeps the file that holds the tenant's secret out of the sandbox.
+//! Keeps the file that holds the tenant's secret out of the sandbox, however it is replaced.
 //!
-//! A mount on the file itself would go as soon as the file was replaced. So its folder is shown without that name.
+//! A mount on the file, or on a folder above it, would go as soon as that was replaced. So the overlays that lead to it
+//! get a layer that takes its name out. A link on its path may be pointed at a new version, whose name is not known. So
+//! the folder into which the link leads shows nothing new.
 
-use super::mounts::{self, READ_ONLY};
+use super::machine::{copy_owner_and_mode, stand_in};
+use super::mounts::{self, READ_ONLY, WRITABLE, path_of};
+use crate::sys;
 use rustix::fs::{CWD, FileType, Mode};
-use std::os::fd::OwnedFd;
-use std::os::unix::ffi::OsStrExt;
-use std::path::{Component, Path, PathBuf};
+use std::collections::BTreeSet;
+use std::os::fd::{AsFd, OwnedFd};
+use std::path::{Path, PathBuf};
 use std::{fs, io};
+
+/// As many as Linux follows.
+const MAX_LINKS: usize = 40;
 
 pub struct Hidden {
     /// With no links in it.
     pub file: PathBuf,
-    pub folder: PathBuf,
-    /// An overlay's top layer, which takes the name out. `None` if the next secret will have another path.
-    pub mask: Option<OwnedFd>,
+    /// The folders into which the links on its path lead, the outer ones first.
+    pub folders_of_versions: BTreeSet<PathBuf>,
+    /// Stands for `/`, and has only the way to the file.
+    masks: OwnedFd,
 }
 
 impl Hidden {
-    /// `None` if the file has no name, as one in memory. The mask is made at `mask`.
-    pub fn new(path: &Path, mask: &Path) -> io::Result<Option<Self>> {
+    /// `None` if the file has no name, as one in memory. The masks are made at `masks`.
+    pub fn new(path: &Path, masks: &Path) -> io::Result<Option<Self>> {
         let file = match path.canonicalize() {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
             file => file?,
         };
-        if leads_through_versions(path) {
-            let folder = std::path::absolute(path)?.with_file_name("").canonicalize()?;
-            return Ok(Some(Self { file, folder, mask: None }));
-        }
-        let (Some(folder), Some(name)) = (file.parent(), file.file_name()) else { return Ok(None) };
-        super::machine::stand_in(folder, &fs::metadata(folder)?, mask)?;
-        let permissions = fs::metadata(mask)?.permissions();
-        rustix::fs::chmod(mask, Mode::RWXU)?;
-        rustix::fs::mknodat(CWD, mask.join(name), FileType::CharacterDevice, Mode::empty(), 0)?;
-        fs::set_permissions(mask, permissions)?;
-        Ok(Some(Self { folder: folder.into(), mask: Some(mounts::locate(mask)?), file }))
-    }
-
-    /// Shows the folder's other files in the empty folder `at`, as they are now.
-    pub fn show_other_files(&self, at: &Path) -> io::Result<()> {
-        for entry in fs::read_dir(&self.folder)? {
-            let entry = entry?;
-            if let Some(file) = entry.path().canonicalize().ok().filter(|it| it.is_file() && *it != self.file)
-            {
-                fs::File::create(at.join(entry.file_name()))?;
-                mounts::bind(&file, READ_ONLY, &at.join(entry.file_name()))?;
+        fs::create_dir(masks)?;
+        make_mask(Path::new("/"), &file, masks)?;
+        let (mut folders_of_versions, mut ways, mut links) =
+            (BTreeSet::new(), vec![std::path::absolute(path)?], BTreeSet::new());
+        while let Some(way) = ways.pop().filter(|_| links.len() <= MAX_LINKS) {
+            for link in way.ancestors().filter(|it| it.is_symlink()) {
+                let link = with_real_folder(link)?;
+                if links.insert(link.clone()) {
+                    let target =
+                        PathBuf::from_iter(link.with_file_name("").join(link.read_link()?).components());
+                    folders_of_versions.extend(with_real_folder(&target)?.parent().map(Into::into));
+                    ways.push(target);
+                }
             }
         }
-        Ok(())
+        Ok(Some(Self { file, folders_of_versions, masks: mounts::locate(masks)? }))
+    }
+
+    /// The top layer for an overlay of this folder, which has no links in it, if it leads to the file.
+    pub fn mask(&self, folder: &Path) -> io::Result<Option<OwnedFd>> {
+        let below_root =
+            folder.strip_prefix("/").ok().filter(|_| self.file.starts_with(folder) && self.file != folder);
+        below_root.map(|it| mounts::locate(&Path::new(&path_of(&self.masks)).join(it))).transpose()
+    }
+
+    /// Has `at`, which shows this folder, keep the entries that it has now.
+    pub fn freeze(&self, folder: &Path, at: &Path) -> io::Result<()> {
+        let shown = mounts::locate(at)?;
+        let frozen = mounts::create("tmpfs", &[("mode", "755")], WRITABLE, at)?.root;
+        // A folder that we may not list shows nothing.
+        for entry in fs::read_dir(path_of(&shown)).into_iter().flatten().flatten() {
+            // Its neighbours may be links through a version that is about to be removed.
+            let real = folder.join(entry.file_name()).canonicalize().ok();
+            let source = real.filter(|it| it.is_file() && it.starts_with(folder)).unwrap_or(entry.path());
+            let Some(kind) = fs::symlink_metadata(&source).ok().filter(|_| source != self.file) else {
+                continue;
+            };
+            stand_in(&source, &kind, &at.join(entry.file_name()))?;
+            if kind.is_file() || kind.is_dir() {
+                mounts::bind(&source, READ_ONLY, &at.join(entry.file_name()))?;
+            }
+        }
+        copy_owner_and_mode(&fs::metadata(folder)?, at)?;
+        sys::restrict_mount(frozen.as_fd(), READ_ONLY, false)
     }
 }
 
-/// Kubernetes makes each secret a link through `..data`, which it points at a new folder for each version.
-fn leads_through_versions(path: &Path) -> bool {
-    fs::read_link(path).is_ok_and(
-        |to| matches!(to.components().next(), Some(Component::Normal(first)) if first.as_bytes().starts_with(b"..")),
-    )
+/// Fills `mask`, which stands for `folder`, with the folders down to `file`, and a whiteout in place of that.
+fn make_mask(folder: &Path, file: &Path, mask: &Path) -> io::Result<()> {
+    let name = file.iter().nth(folder.iter().count()).ok_or(io::ErrorKind::IsADirectory)?;
+    let (next, mask) = (folder.join(name), mask.join(name));
+    if next == file {
+        return Ok(rustix::fs::mknodat(CWD, mask, FileType::CharacterDevice, Mode::empty(), 0)?);
+    }
+    fs::create_dir(&mask)?;
+    make_mask(&next, file, &mask)?;
+    copy_owner_and_mode(&fs::metadata(next)?, &mask)
+}
+
+fn with_real_folder(path: &Path) -> io::Result<PathBuf> {
+    match (path.parent(), path.file_name()) {
+        (Some(folder), Some(name)) => Ok(folder.canonicalize()?.join(name)),
+        _ => path.canonicalize(),
+    }
 }

@@ -27,25 +27,19 @@ pub struct Machine {
     root: PathBuf,
     /// The overlays' other layer.
     empty: OwnedFd,
-    /// It is never shown.
-    secret_file: Option<PathBuf>,
+    hidden: Option<Hidden>,
     overlays: Vec<OwnedFd>,
     scratches: Vec<Scratch>,
     left_out: Vec<String>,
 }
 
 impl Machine {
-    pub fn new(
-        mount_points: BTreeSet<PathBuf>,
-        root: &Path,
-        empty: OwnedFd,
-        secret_file: Option<PathBuf>,
-    ) -> Self {
+    pub fn new(mount_points: BTreeSet<PathBuf>, root: &Path, empty: OwnedFd, hidden: Option<Hidden>) -> Self {
         Self {
             mount_points,
             root: root.into(),
             empty,
-            secret_file,
+            hidden,
             overlays: vec![],
             scratches: vec![],
             left_out: vec![],
@@ -54,21 +48,23 @@ impl Machine {
 
     /// Shows a file or folder read-only, at the same path. What cannot be shown safely is left out.
     pub fn show(&mut self, path: &Path, guard: Guard) -> Result<()> {
-        if self.secret_file.as_deref() == Some(path) {
+        let secret = self.hidden.as_ref().map(|it| &*it.file);
+        if secret == Some(path) {
             return Ok(());
         }
+        let may_bind = guard == Guard::Landlock && !secret.is_some_and(|it| it.starts_with(path));
         let target = self.target(path);
         let needs_overlay = fs::symlink_metadata(path).and_then(|metadata| {
             if !target.exists() {
                 stand_in(path, &metadata, &target)?;
             }
-            if metadata.is_file() || (metadata.is_dir() && guard == Guard::Landlock) {
+            if metadata.is_file() || (metadata.is_dir() && may_bind) {
                 return mounts::bind(path, READ_ONLY, &target).map(|()| false);
             }
             Ok(metadata.is_dir())
         });
         match needs_overlay {
-            Ok(true) => return self.show_overlaid(path, None),
+            Ok(true) => return self.show_overlaid(path),
             Ok(false) => {}
             Err(error) => self.leave_out(path, &error),
         }
@@ -85,35 +81,33 @@ impl Machine {
         let machines = mounts::copy(&real, READ_ONLY)?;
         mounts::attach(&machines, &target)?;
         let stand_ins = mounts::create("tmpfs", &[], WRITABLE, &target)?.root;
-        self.show_overlaid(path, None)?;
+        self.show_overlaid(path)?;
         sys::restrict_mount(stand_ins.as_fd(), READ_ONLY, false)?;
-        let secret =
-            self.secret_file.as_deref().filter(|it| it.parent() == Some(&real)).and_then(Path::file_name);
-        self.scratches.push(Scratch::cover(&target, machines, secret)?);
+        self.scratches.push(Scratch::cover(&target, machines, self.mask(&real)?)?);
         Ok(())
     }
 
-    /// Shows a folder again, without the secret's file.
-    pub fn hide(&mut self, hidden: &Hidden) -> Result<()> {
-        let paths =
-            BTreeSet::from_iter(scratch::shown_at(&hidden.folder).into_iter().chain([hidden.folder.clone()]));
-        // A scratch folder leaves the name out by itself.
-        for path in paths.iter().filter(|path| !scratch::FOLDERS.iter().any(|own| *path == Path::new(own))) {
-            let target = self.target(path);
-            if !target.exists() || ["/", "/dev"].iter().any(|own| path == Path::new(own)) {
-                continue;
+    /// Keeps the secret's next versions out of those of their folders that `is_due` picks.
+    pub fn hide_versions(&self, is_due: impl Fn(&Path) -> bool) -> io::Result<()> {
+        let Some(hidden) = &self.hidden else { return Ok(()) };
+        for folder in &hidden.folders_of_versions {
+            let paths = BTreeSet::from_iter(scratch::shown_at(folder).into_iter().chain([folder.clone()]));
+            let is_own =
+                |path: &Path| ["/", "/dev"].iter().chain(&scratch::FOLDERS).any(|own| path == Path::new(own));
+            for path in
+                paths.iter().filter(|path| is_due(path) && !is_own(path) && self.target(path).is_dir())
+            {
+                hidden.freeze(folder, &self.target(path))?;
             }
-            let stand_ins = mounts::create("tmpfs", &[("mode", "755")], WRITABLE, &target)?.root;
-            match &hidden.mask {
-                Some(mask) => self.show_overlaid(path, Some(mask))?,
-                None => hidden.show_other_files(&target)?,
-            }
-            sys::restrict_mount(stand_ins.as_fd(), READ_ONLY, false)?;
         }
         Ok(())
     }
 
-    fn show_overlaid(&mut self, path: &Path, mask: Option<&OwnedFd>) -> Result<()> {
+    fn mask(&self, path: &Path) -> io::Result<Option<OwnedFd>> {
+        self.hidden.as_ref().map_or(Ok(None), |it| it.mask(&path.canonicalize().unwrap_or(path.into())))
+    }
+
+    fn show_overlaid(&mut self, path: &Path) -> Result<()> {
         let mut below: Vec<PathBuf> = Vec::new();
         for point in self.mount_points.iter().filter(|point| point.starts_with(path) && *point != path) {
             if !below.last().is_some_and(|outer| point.starts_with(outer)) {
@@ -121,10 +115,7 @@ impl Machine {
             }
         }
         // The dot follows a link, which `/tmp` may be.
-        let overlay = match mask {
-            Some(mask) => mounts::masked(&path.join("."), mask, &self.target(path)),
-            None => mounts::overlay(&path.join("."), &self.empty, &self.target(path)),
-        };
+        let overlay = mounts::overlay(&path.join("."), &self.empty, self.mask(path)?, &self.target(path));
         let rest = match overlay {
             Ok(overlay) => {
                 self.overlays.push(overlay.settings);
@@ -181,9 +172,13 @@ pub fn stand_in(path: &Path, metadata: &fs::Metadata, target: &Path) -> io::Resu
         fs::File::create(target)?;
     } else if metadata.is_dir() {
         fs::create_dir(target)?;
-        // A user namespace knows only its own user.
-        let _ = lchown(target, Some(metadata.uid()), Some(metadata.gid()));
-        fs::set_permissions(target, metadata.permissions())?;
+        copy_owner_and_mode(metadata, target)?;
     }
     Ok(())
+}
+
+pub fn copy_owner_and_mode(metadata: &fs::Metadata, target: &Path) -> io::Result<()> {
+    // A user namespace knows only its own user.
+    let _ = lchown(target, Some(metadata.uid()), Some(metadata.gid()));
+    fs::set_permissions(target, metadata.permissions())
 }

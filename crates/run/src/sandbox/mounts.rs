@@ -48,10 +48,15 @@ pub fn create(kind: &str, options: &[(&str, &str)], flags: MountAttrFlags, at: &
 }
 
 /// Shows a folder read-only, without the mounts below it, and with inodes that are not the machine's own.
-pub fn overlay(folder: &Path, empty: &OwnedFd, at: &Path) -> io::Result<Mount> {
+/// It lacks the names that a `mask` takes out.
+pub fn overlay(folder: &Path, empty: &OwnedFd, mask: Option<OwnedFd>, at: &Path) -> io::Result<Mount> {
     /// The kernel logs each refusal, so a way that has lost to a later one is not tried again.
     static FIRST_WAY: AtomicUsize = AtomicUsize::new(0);
     let (folder, mut way) = (locate(folder)?, FIRST_WAY.load(Relaxed));
+    if let Some(mask) = mask {
+        let layers = [path_of(&mask), path_of(&folder)].join(":");
+        return create("overlay", &[("lowerdir", &layers), ("xino", "off")], READ_ONLY, at);
+    }
     loop {
         let (separator, option) = LAYERINGS[way];
         let layers = [path_of(&folder), path_of(empty)].join(separator);
@@ -65,13 +70,6 @@ pub fn overlay(folder: &Path, empty: &OwnedFd, at: &Path) -> io::Result<Mount> {
             made => return made.inspect(|_| FIRST_WAY.store(way, Relaxed)),
         }
     }
-}
-
-/// An [`overlay`] that lacks the names which `mask` takes out.
-pub fn masked(folder: &Path, mask: &OwnedFd, at: &Path) -> io::Result<Mount> {
-    let folder = locate(folder)?;
-    let layers = [path_of(mask), path_of(&folder)].join(":");
-    create("overlay", &[("lowerdir", &layers), ("xino", "off")], READ_ONLY, at)
 }
 
 /// Reconfiguring a filesystem, even with no change, drops every name that is not in use.

@@ -52,8 +52,7 @@ pub fn build(plan: &Plan) -> Result<(OwnedFd, Machine, Guard)> {
     fs::create_dir(inside("/dev/empty"))?;
     let hidden = plan.secret_file.as_ref().map(|path| Hidden::new(path, &inside("/dev/mask")));
     let hidden = hidden.transpose().context(NOT_HIDDEN)?.flatten();
-    let secret_file = hidden.as_ref().map(|it| it.file.clone());
-    let mut machine = Machine::new(mount_points, &root, mounts::locate(&inside("/dev/empty"))?, secret_file);
+    let mut machine = Machine::new(mount_points, &root, mounts::locate(&inside("/dev/empty"))?, hidden);
     for entry in fs::read_dir("/")? {
         let path = entry?.path();
         if !OWN_FOLDERS.iter().any(|own| path == Path::new(own)) {
@@ -61,16 +60,15 @@ pub fn build(plan: &Plan) -> Result<(OwnedFd, Machine, Guard)> {
         }
     }
     // The scratch folders come later, and the names must lie on top.
-    let (in_scratch, elsewhere): (Vec<_>, _) =
-        hidden.iter().partition(|it| scratch::shown_at(&it.folder).is_some());
-    elsewhere.into_iter().try_for_each(|it| machine.hide(it)).context(NOT_HIDDEN)?;
+    let is_in_scratch = |path: &Path| scratch::FOLDERS.iter().any(|own| path.starts_with(own));
+    machine.hide_versions(|path| !is_in_scratch(path)).context(NOT_HIDDEN)?;
     plan.names.cover_files(&inside("/dev"), &inside("/etc")).context("cannot give it its names")?;
     sys::restrict_mount(workshop.as_fd(), READ_ONLY, false).context("it needs Linux 6.6 or later")?;
     devices(&inside("/dev")).context("cannot make its /dev")?;
     for folder in scratch::FOLDERS {
         machine.show_as_scratch(Path::new(folder)).with_context(|| format!("cannot show {folder}"))?;
     }
-    in_scratch.into_iter().try_for_each(|it| machine.hide(it)).context(NOT_HIDDEN)?;
+    machine.hide_versions(is_in_scratch).context(NOT_HIDDEN)?;
 
     let processes = mounts::create("proc", &[], WRITABLE, &inside("/proc"))
         .context("cannot mount its /proc; a container must not mask parts of its own")?;

@@ -26,8 +26,8 @@ pub struct Scratch {
     /// The machine's folder itself. Its sockets and pipes work, so it is covered, and only this leads there.
     machines: OwnedFd,
     shown: HashMap<OsString, Shown>,
-    /// The secret's file, if that is here.
-    hidden: Option<OsString>,
+    /// It takes the secret's file out, if that is here or below.
+    mask: Option<OwnedFd>,
     /// When the machine's folder had last changed, at each of the last two listings. One is not enough, since a change
     /// just after it can have the same time.
     listed_at: [Option<(i64, i64)>; 2],
@@ -47,16 +47,10 @@ struct Shown {
 
 impl Scratch {
     /// Mounts it on `at`, where the machine's folder is shown through overlays. Under those is `machines`.
-    pub fn cover(at: &Path, machines: OwnedFd, hidden: Option<&OsStr>) -> Result<Self> {
+    pub fn cover(at: &Path, machines: OwnedFd, mask: Option<OwnedFd>) -> Result<Self> {
         let overlaid = mounts::locate(at)?;
         let own = mounts::create("tmpfs", &[], WRITABLE, at)?.root;
-        let mut scratch = Self {
-            own,
-            machines,
-            shown: HashMap::new(),
-            hidden: hidden.map(Into::into),
-            listed_at: [None; 2],
-        };
+        let mut scratch = Self { own, machines, shown: HashMap::new(), mask, listed_at: [None; 2] };
         let entries = scratch.list()?;
         ensure!(entries.len() <= MAX_ENTRIES, "it has over {MAX_ENTRIES} entries; move some into a folder");
         for (name, entry) in entries {
@@ -115,7 +109,13 @@ impl Scratch {
         for (name, entry) in entries.into_iter().take(MAX_ENTRIES - self.shown.len()) {
             let interim = OsString::from(format!(".keelbox-arriving-{}", mounted.len()));
             let mount = |at: &Path| match entry.is_folder {
-                true => mounts::overlay(&within(&self.machines, &name), empty, at).map(drop),
+                true => mounts::overlay(
+                    &within(&self.machines, &name),
+                    empty,
+                    self.mask_of(&name).map(|it| mounts::locate(&it)).transpose()?,
+                    at,
+                )
+                .map(drop),
                 false => mounts::attach(&self.file(&name)?, at),
             };
             if self.add(&interim, entry, mount).is_ok() {
@@ -153,12 +153,16 @@ impl Scratch {
             let entry = entry?;
             if let Ok(kind) = entry.file_type()
                 && (kind.is_dir() || kind.is_file() || kind.is_symlink())
-                && self.hidden != Some(entry.file_name())
+                && (kind.is_dir() || self.mask_of(&entry.file_name()).is_none())
             {
                 entries.insert(entry.file_name(), Entry { inode: entry.ino(), is_folder: kind.is_dir() });
             }
         }
         Ok(entries)
+    }
+
+    fn mask_of(&self, name: &OsStr) -> Option<PathBuf> {
+        self.mask.as_ref().map(|mask| within(mask, name)).filter(|it| it.exists())
     }
 
     /// A mount of a file or link of the machine's. A pipe may have taken its name since it was listed.

@@ -1,0 +1,29 @@
+# B1120: a typed password was shown
+
+## Found by
+
+The model that tested the clients.
+
+## How it showed
+
+On a terminal, `keelbox run ... >log` showed what was typed at a prompt for a password.
+
+## Cause
+
+A program got a terminal for its input only if the run's output was one. Otherwise it got a pipe, and could not turn the echo off.
+
+## Fix
+
+It gets one whenever the run is in the foreground of the terminal that is its input. Prompts and echoes go to standard error if that is a terminal, and else through a gated stream of their own. If the output is redirected, the real terminal keeps its signals and its output processing, for the rest of a pipeline. `keelbox exec` does the same.
+
+## Test
+
+`pytest tests/clients -k B1120`, which fails without the fix.
+
+## Cost
+
+Such a run now changes the terminal's modes, so SIGKILL leaves it with no echo. A run that starts in the background and is then brought forward still gives its program a pipe.
+
+## What failed
+
+Copying the program's modes to the real terminal was weighed. Both terminals would then echo, unless the inner one had `EXTPROC`, which loses a Ctrl-D that follows unread input.

@@ -1,0 +1,32 @@
+# B879: a signal fails an unlock
+
+## Found by
+
+The model that tested programs.
+
+## How it showed
+
+With a timer whose handler lacks `SA_RESTART`, about one `flock(LOCK_UN)` or `LOCK_NB` call in some hundreds fails with `EINTR`, even on the volume.
+
+## Cause
+
+[B321](B321-locks-pass-the-gate.md)'s fix stops every `flock` for the seccomp listener, since a filter cannot tell which file a descriptor is. Linux lets a signal end that wait until the listener has received the call, and then does not say whose it was.
+
+## Fix
+
+It is open.
+
+## Test
+
+`pytest tests/clients -k B879`, which is expected to fail.
+
+## What failed
+
+These were weighed, and not built:
+
+| Way out | Its price |
+|---|---|
+| Let those two calls pass | A job's unlock of one of the machine's files shows before the gate, which weakens R25 |
+| Hold the lock on a file of the run's own, and let unlocks pass | The run never learns of an unlock, so a waiter outside hangs |
+| Stop the call with `ptrace`, which no signal ends | Every thread must be traced for ever, so no debugger works |
+| Overlays everywhere | B265 returns |
