@@ -11,7 +11,10 @@ The order began a drain, which stops reads and waits for every write. Giving up 
 ## Fix
 
 An order first waits, with the tenant served, for the writes that came before it. That also covers mirrors whose disks hang while they are heard, which giving up does not. Giving up now reaches a
-drain too, for a write that sticks in the moment between. If only the disks hang in that moment, reads still wait for the 5 s.
+drain too, for a write that sticks in the moment between.
+
+That left a stall if only the disks hung in that moment. So the order now also holds later writes back, and drains only once every commit is on its holders. Writes pause a little earlier for it.
+A checkpoint that is sealed during the drain itself can still meet a hang.
 
 ## Test
 

@@ -11,7 +11,7 @@ So either could give the highest of each. `certificate install` then failed with
 
 ## Fix
 
-A host takes no number that is more than 2^62 past the ledger's time in milliseconds. So a millisecond later there is a higher one, and the command already takes the next.
+A host takes no number that is more than 2^62 past the ledger's time in milliseconds. So a millisecond later there is a higher one, and the command takes the ceiling itself. That also beats a certificate which only a stopped host has.
 
 | Option | Verdict |
 |---|---|
@@ -25,9 +25,8 @@ A chain that nearly filled a message could have done the same harm, since the ho
 
 ## What remains
 
-If only a stopped host has the culprit's certificate, it wins when that host returns, and the operator must install once more.
 If the ledger's time was too late when the culprit chose its number, a host that has since heard the right time takes no renewal until the clock has caught up.
 
 ## Test
 
-`the_highest_number_that_a_host_takes_blocks_no_later_change` searches for that number on real nodes, and then runs the command. It fails without the fix.
+`the_highest_number_that_a_host_takes_blocks_no_later_change` searches for that number on real nodes, and then runs the command. It fails without the fix. `a_certificate_that_only_a_stopped_host_has_does_not_return_with_it` has the stopped host.

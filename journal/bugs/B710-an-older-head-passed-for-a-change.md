@@ -23,4 +23,4 @@ A head names only its newest ancestors. Where those do not reach back far enough
 
 ## Test
 
-`checks/sim/tests/stories/amendments.rs`. Its three tests fail without the fix.
+`checks/sim/tests/stories/amendments.rs`. Its first three tests fail without the fix, and the last has the long fork.

@@ -6,6 +6,7 @@ import shutil
 import subprocess
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from pathlib import Path
 
@@ -138,6 +139,23 @@ def test_a_lifetime_with_no_leader_stops_no_plain_request(labs: Labs) -> None:
     time.sleep(25)
     assert not reads.seen().errors and not writes.seen().errors
     assert lab.ask(tenant, "SET", "session", 1, "EX", 100).startswith("TRYAGAIN")
+
+
+@pytest.mark.bug("B308", open="tenants have stopped")
+@pytest.mark.needs("nft")
+def test_a_move_that_meets_a_lost_leader_stops_no_read(labs: Labs) -> None:
+    lab = labs.start(tenants=8, rtt="100ms")
+    links = Links(lab)
+    lab.settle()
+    moves = [("tenant", "move", it.name, "--to", lab.others(it)[0], "--timeout=2s") for it in lab.tenants]
+    with ThreadPoolExecutor(2 * len(moves)) as pool:
+        for move in moves:
+            pool.submit(lab.operate, *move)
+            time.sleep(0.1)
+        links.cut()
+        time.sleep(5)
+        answers = list(pool.map(lambda it: lab.ask(it, "DBSIZE"), lab.tenants))
+    assert answers == [0] * len(moves), "tenants have stopped"
 
 
 @pytest.mark.bug("B80")

@@ -217,3 +217,48 @@ def test_a_forced_group_has_the_date_and_leaves_the_level_to_the_hosts(labs: Lab
     eventually("the hosts have told the level", lambda: lab.status()["level"] == LEVEL)
     (forcing,) = json.loads(lab.admin("audit", lab.tenants[0].name, "--json"))["forcings"]
     assert ordered - 1 < forcing["time"] / 1000 < time.time()
+
+
+@pytest.mark.parametrize(
+    "keeps_the_owners_heads",
+    [
+        pytest.param(True, marks=pytest.mark.bug("B864")),
+        pytest.param(False, marks=pytest.mark.bug("B864", open="the write has appeared")),
+    ],
+)
+def test_a_write_that_was_told_it_had_no_effect_does_not_appear(
+    labs: Labs, keeps_the_owners_heads: bool
+) -> None:
+    lab = labs.start()
+    lab.insist(lab.tenants[0], "SET", "k", "old")
+    lab.settle()
+    owner, mirrors = lab.owner(lab.tenants[0]), lab.others(lab.tenants[0])
+    tenant = via(lab.tenants[0], owner)
+    with closing(lab.connect(tenant)) as client:
+        lab.pause(*lab.replicas)
+        lab.kill(*mirrors)
+        # Too large to ride, so its anchor is never sent.
+        answer = client("SET", "k", bytes(900_000))
+    assert isinstance(answer, Error)
+    lab.kill(owner, *lab.replicas)
+    for file in [] if keeps_the_owners_heads else lab.disk(owner).glob("heads*"):
+        file.unlink()
+    lose_the_ledger(lab)
+    assert answer.startswith("TRYAGAIN"), answer
+    assert lab.insist(tenant, "STRLEN", "k") == 3, "the write has appeared"
+
+
+@pytest.mark.bug("B887")
+def test_audit_does_not_take_a_lost_reinstatement_for_a_restore(labs: Labs) -> None:
+    lab, tenant = start(labs)
+    receipt = lab.insist(tenant, "KEELBOX.RECEIPT").decode()
+    for _ in range(2):
+        acknowledged = count(lab, via(tenant, lab.owner(tenant)), 5)
+        cut_power(lab)
+        lose_the_ledger(lab)
+        assert lab.insist(tenant, "GET", "n") == acknowledged
+        lab.settle()
+        # Hosts sync the boot's fence a moment later, and without it there is no default.
+        time.sleep(4)
+    found = json.loads(lab.operate("audit", tenant.name, "--receipt", receipt, "--json").stdout)
+    assert not found["restores"] and found["receipt"]["verdict"] in ("descends", "unprovable"), found

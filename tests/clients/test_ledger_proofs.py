@@ -108,3 +108,25 @@ def test_a_lost_file_of_fences_refuses_no_healthy_tenant(labs: Labs) -> None:
     lab.start(away)
     assert not within(10, lambda: "the ledger has gone back" in lab.admin("status"))
     lab.settle()
+
+
+@pytest.mark.bug("B883")
+def test_a_ledger_that_goes_back_raises_the_alarm_though_no_tenant_stays_refused(labs: Labs) -> None:
+    lab = labs.start()
+    writes = lab.probe(lab.tenants[0], "INCR", "n", pause=0.01)
+    eventually("it is busy", lambda: writes.seen().successes > 20)
+    save_ledger(lab)
+    time.sleep(3)
+
+    def is_raised() -> bool:
+        return any('{kind="ledger-went-back"} 1' in lab.monitor(it, "/metrics")[1] for it in lab.hosts)
+
+    lab.kill(*lab.replicas)
+    lab.start(*lab.replicas)
+    lab.insist(lab.tenants[0], "SET", "k", "v")
+    assert not within(2, is_raised)
+    with ledger_going_back(lab):
+        pass
+    # By then a repair is over.
+    time.sleep(6)
+    eventually("the alarm is raised", is_raised, 20)

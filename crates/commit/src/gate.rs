@@ -205,6 +205,11 @@ impl Gate {
         self.phase == Phase::Live
     }
 
+    /// Whether no anchor will ever cover `version`.
+    pub fn has_given_up(&self, version: u64) -> bool {
+        !self.is_live() && self.sent < version
+    }
+
     pub fn is_abandoned(&self) -> bool {
         self.phase == Phase::Abandoned
     }
@@ -253,7 +258,7 @@ impl Gate {
         let is_write = !ticket.is_read();
         match self.phase {
             Phase::Live => waiting,
-            _ if self.sent < ticket.version => Outcome::NotApplied,
+            _ if self.has_given_up(ticket.version) => Outcome::NotApplied,
             _ if self.durable < ticket.version && planted::is_on(Bug::DeniesWhatRode) => Outcome::NotApplied,
             Phase::Closed => waiting,
             Phase::Replaced if is_write => waiting,

@@ -65,6 +65,11 @@ impl Admission {
         self.unpublished.front().map(|it| it.first_applied)
     }
 
+    /// The newest commit that has such a write.
+    pub fn newest_pending(&self) -> Option<u64> {
+        self.unpublished.back().map(|it| it.number)
+    }
+
     /// Releases the oldest commit's memory if `version` covers it, and returns how many transactions it had.
     pub fn release(&mut self, version: u64) -> Option<u32> {
         self.unpublished.pop_front_if(|oldest| oldest.number <= version).map(|it| it.transactions)

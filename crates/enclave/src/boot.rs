@@ -263,6 +263,7 @@ impl<'a> Boot<'a> {
             began: Instant::now(),
             first_needs,
             overloaded: false.into(),
+            is_ending: false.into(),
             ledger_full_until: env.ledger_full_until(group),
             is_damaged: false.into(),
             reads: crate::files::Reads::new(&env.readers).into(),

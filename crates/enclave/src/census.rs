@@ -11,6 +11,9 @@ use prometheus_client::{
 
 use crate::{Condition, Enclave, State, report::Served};
 
+/// For how long the metrics show a ledger that has gone back, though no tenant is refused any more.
+const REWIND_SHOWN: std::time::Duration = std::time::Duration::from_secs(300);
+
 struct Census(Enclave);
 
 pub(crate) fn register(enclave: &Enclave, registry: &mut Registry) {
@@ -33,7 +36,12 @@ impl Collector for Census {
             ConstGauge::new(count as f64).encode(tenants.encode_family(&[("state", state.as_str())])?)?;
         }
 
-        let conditions = self.0.conditions();
+        let mut conditions = self.0.conditions();
+        // Busy owners repair their chains before a scrape, and the operator must still hear of it.
+        let is_recent = self.0.env.ledger.since_rewind().is_some_and(|since| since < REWIND_SHOWN);
+        if is_recent && !conditions.contains(&Condition::LedgerWentBack) {
+            conditions.push(Condition::LedgerWentBack);
+        }
         let help = "Lasting trouble of the whole host, by kind.";
         let mut kinds = encoder.encode_descriptor("host_conditions", help, None, MetricType::Gauge)?;
         for kind in Condition::KINDS {

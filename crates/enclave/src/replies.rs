@@ -8,6 +8,7 @@ use std::{
     task::{Context, Poll, Waker, ready},
 };
 
+use keelbox_chain::Version;
 use keelbox_commit::{Arrival, Gate, Operation, Outcome, Published, Ticket};
 use keelbox_ledger_client::{HeardTime, LedgerTime};
 use parking_lot::{Mutex, MutexGuard};
@@ -27,6 +28,8 @@ pub(crate) struct State {
     pub admission: Admission,
     /// A connection is held up until this commit is durable, so it should not wait for its batch.
     pub awaited: u64,
+    /// The commits that have left for the holders, until they are released or void. Oldest first.
+    pub sealed: VecDeque<Version>,
     /// Why the gate closed. The first cause stands.
     cause: Option<Error>,
     for_holders: BTreeMap<u64, Vec<Waker>>,
@@ -54,6 +57,16 @@ impl State {
         result
     }
 
+    fn to_void(&self) -> impl Iterator<Item = Version> {
+        self.sealed.iter().copied().filter(|it| self.gate.has_given_up(it.number))
+    }
+
+    /// Whether some write or commit is still waiting for its holders.
+    pub fn awaits_holders(&self) -> bool {
+        let newest = self.admission.newest_pending().max(self.sealed.back().map(|it| it.number));
+        newest > Some(self.gate.past_holders())
+    }
+
     /// The generation's next anchors and confirmations count only if they reach the ledger by this time.
     pub fn presumed_until(&self) -> Option<LedgerTime> {
         self.presumptions.iter().map(|(_, until)| *until).min()
@@ -66,6 +79,7 @@ impl Replies {
             gate: Gate::new(version),
             admission: Admission::default(),
             awaited: 0,
+            sealed: VecDeque::new(),
             cause: None,
             for_holders: BTreeMap::new(),
             for_version: BTreeMap::new(),
@@ -140,6 +154,19 @@ impl Replies {
         });
     }
 
+    /// Waits for sealed commits that will never be anchored. `None` once there can be no more.
+    pub async fn next_to_void(&self) -> Option<Vec<Version>> {
+        poll_fn(|context| {
+            let mut state = self.lock();
+            let failed = Vec::from_iter(state.to_void());
+            if failed.is_empty() && !state.gate.is_abandoned() {
+                return enlist(state.for_version.entry(u64::MAX).or_default(), context.waker());
+            }
+            Poll::Ready((!failed.is_empty()).then_some(failed))
+        })
+        .await
+    }
+
     pub fn cause(&self) -> Option<Error> {
         self.lock().cause.clone()
     }
@@ -149,6 +176,11 @@ impl Replies {
         let cause = |state: &State| state.cause.clone().expect("a gate closes with a cause");
         let wakers = match state.gate.outcome(ticket) {
             Outcome::Open(cleared) => return Poll::Ready(Ok((cleared, state.latest))),
+            Outcome::NotApplied
+                if !ticket.is_read() && state.to_void().any(|it| it.number == ticket.version()) =>
+            {
+                state.for_version.entry(ticket.version()).or_default()
+            }
             Outcome::NotApplied => return Poll::Ready(Err(cause(&state))),
             Outcome::Unknown => {
                 let text = format!("the write may or may not have taken effect: {}", cause(&state));

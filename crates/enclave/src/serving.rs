@@ -55,6 +55,8 @@ pub(crate) struct Serving {
     /// What the fence's version needs. Anything else of an older generation is a stray.
     pub first_needs: Vec<Extent>,
     pub overloaded: AtomicBool,
+    /// A drain is about to begin, so writes wait for the next generation.
+    pub is_ending: AtomicBool,
     pub ledger_full_until: Option<Instant>,
     /// A live block is bad, so the next boot must read them all.
     pub is_damaged: AtomicBool,
@@ -118,6 +120,7 @@ impl Serving {
         self.obstacle_outside()
             .or(self.shipper.has_far_to_go().then_some(NO_WHOLE_MIRROR))
             .or(self.overloaded.load(Relaxed).then_some(overloaded))
+            .or(self.is_ending.load(Relaxed).then_some("booting: starting the next generation"))
     }
 
     pub fn obstacle_outside(&self) -> Option<&'static str> {

@@ -1,6 +1,6 @@
 //! How far each group was last heard to be, and whether it has gone back from there.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
 use futures::future::join_all;
 use keelbox_chain::{Head, Milestone};
@@ -19,9 +19,11 @@ pub(crate) struct Milestones {
     last: Option<Milestone>,
     /// No link has opened since `last` was heard, so no replica has started again.
     is_current: bool,
-    /// Those from before a link opened, until the group has been found to have them.
-    earlier: BTreeSet<Milestone>,
+    /// Those from before a link opened, until the group has been found to have them. Each says whether its loss
+    /// would be news: this process has heard it, and has not found it lacking.
+    earlier: BTreeMap<Milestone, bool>,
     linked_at: Option<Instant>,
+    rewound_at: Option<Instant>,
 }
 
 impl Milestones {
@@ -30,13 +32,18 @@ impl Milestones {
     }
 
     pub fn note_link(&mut self, now: Instant) {
-        (self.is_current, self.linked_at) = (false, Some(now));
-        self.last.into_iter().for_each(|last| self.keep(last));
+        let was_current = std::mem::take(&mut self.is_current);
+        self.linked_at = Some(now);
+        self.last.into_iter().for_each(|last| self.keep(last, was_current));
     }
 
-    fn keep(&mut self, milestone: Milestone) {
+    fn keep(&mut self, milestone: Milestone, is_own: bool) {
+        // Lost ones stay for good, and must not crowd this out.
+        if is_own && self.earlier.len() == MAX_EARLIER {
+            self.earlier.pop_first();
+        }
         if self.earlier.len() < MAX_EARLIER {
-            self.earlier.insert(milestone);
+            *self.earlier.entry(milestone).or_default() |= is_own;
         }
     }
 
@@ -65,7 +72,7 @@ impl Client {
     pub fn milestones(&self) -> Vec<(usize, Milestone)> {
         let of = |group| {
             let known = self.milestones_of(group);
-            Vec::from_iter(known.earlier.iter().chain(&known.last).map(|it| (group, *it)))
+            Vec::from_iter(known.earlier.keys().chain(&known.last).map(|it| (group, *it)))
         };
         (0..self.groups()).flat_map(of).collect()
     }
@@ -73,7 +80,7 @@ impl Client {
     /// Takes the [milestones](Self::milestones) of another process.
     pub fn learn_milestones(&self, milestones: &[(usize, Milestone)]) {
         for &(group, milestone) in milestones.iter().filter(|(group, _)| *group < self.groups()) {
-            self.milestones_of(group).keep(milestone);
+            self.milestones_of(group).keep(milestone, false);
         }
     }
 
@@ -91,12 +98,29 @@ impl Client {
 
     /// Whether `group` lacks any of the earlier milestones. Those that it has are forgotten.
     pub async fn has_gone_back(&self, group: usize) -> bool {
-        let earlier = self.milestones_of(group).earlier.clone();
+        let earlier = Vec::from_iter(self.milestones_of(group).earlier.keys().copied());
         let are_lacking = join_all(Vec::from_iter(earlier.iter().map(|it| self.lacks(group, *it)))).await;
-        for (milestone, _) in earlier.iter().zip(&are_lacking).filter(|(_, is_lacking)| !**is_lacking) {
-            self.milestones_of(group).earlier.remove(milestone);
+        for (milestone, is_lacking) in earlier.iter().zip(&are_lacking) {
+            if !is_lacking {
+                self.milestones_of(group).earlier.remove(milestone);
+            } else if self.milestones_of(group).earlier.get_mut(milestone).is_some_and(std::mem::take) {
+                self.note_rewind(group);
+            }
         }
         are_lacking.contains(&true)
+    }
+
+    /// Notes that `group` has gone back while this process ran.
+    pub fn note_rewind(&self, group: usize) {
+        self.milestones_of(group).rewound_at = Some(Instant::now());
+    }
+
+    /// The time since that was last noted of any group.
+    pub fn since_rewind(&self) -> Option<Duration> {
+        (0..self.groups())
+            .filter_map(|group| self.milestones_of(group).rewound_at)
+            .max()
+            .map(|at| at.elapsed())
     }
 
     /// Has the ledger take no fence after `head`'s generation until the hosts have been heard, as if it had been forced.

@@ -38,7 +38,7 @@ pub(crate) struct Host {
     pub directory: Directory,
     pub heads: Arc<HeadsFile>,
     pub lineage_links: LineageLinks,
-    pub memo_links: rpc::Clients<(), Memo>,
+    pub memo_links: rpc::Clients<Option<keelbox_chain::TenantName>, Memo>,
     pub metrics: Metrics,
     pub outgoing: Pace,
     pub incoming: Pace,

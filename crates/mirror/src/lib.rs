@@ -114,8 +114,7 @@ impl Mirrors {
 
     /// Makes the heads that have been seen durable.
     pub async fn sync_seen(&self) -> io::Result<()> {
-        let heads = self.host.heads.clone();
-        self.host.machine.blocking(move || heads.save()).await
+        self.host.heads.clone().save_together().await
     }
 
     pub fn seen(&self) -> &Seen {

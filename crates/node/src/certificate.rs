@@ -11,7 +11,7 @@ use keelbox_enclave::{
     Enclave, Error,
     admin::{
         CERTIFICATE_SERVICE, CertificateOrder, CertificateReply, MAX_CHAIN_BYTES, MAX_CHAIN_CERTIFICATES,
-        PublicCertificate, ShownCertificates,
+        MAX_NUMBER_LEAD, PublicCertificate, ShownCertificates,
     },
 };
 use keelbox_ledger_client::{
@@ -39,9 +39,6 @@ const PEER_PATIENCE: Duration = Duration::from_secs(2);
 /// How long a start keeps browsers waiting for the first round.
 const START_PATIENCE: Duration = Duration::from_secs(1);
 const DISK_PATIENCE: Duration = Duration::from_secs(2);
-/// How far a certificate's number may be past the ledger's time in milliseconds. The ceiling rises, so nobody can take the last
-/// number. It is so high that no wrong clock meets it, nor a host that has yet to hear the time.
-const MAX_LEAD: u64 = 1 << 62;
 
 pub struct Keeper {
     enclave: Enclave,
@@ -178,7 +175,7 @@ impl Keeper {
                 "a chain is limited to {MAX_CHAIN_CERTIFICATES} certificates and {MAX_CHAIN_BYTES} bytes"
             )));
         }
-        if number.saturating_sub(MAX_LEAD)
+        if number.saturating_sub(MAX_NUMBER_LEAD)
             > self.enclave.env().ledger.heard_time(FIRST_GROUP).get().as_millis()
         {
             return Err(Error::try_again("the certificate's number is too far past the ledger's time"));

@@ -355,7 +355,9 @@ fn an_owner_that_can_dial_no_mirror_is_replaced_beside_a_mirrors_lost_clone() {
 
 #[test]
 fn an_order_behind_a_stuck_write_stops_no_read_of_another_key() {
-    for (only_disks_hang, write_after) in [(false, 0), (true, 0), (false, 10), (false, 20), (false, 30)] {
+    for (only_disks_hang, write_after) in
+        [(false, 0), (true, 0), (false, 10), (false, 20), (false, 30), (true, 20), (true, 30)]
+    {
         let shape = keelbox_sim::Shape { clients: 0, ..crate::zoned(3, 3, 1) };
         crate::play_shape(1, shape, |fleet, hosts| {
             fleet.run_for(3 * SECOND);

@@ -250,3 +250,17 @@ fn of_two_operators_that_revoke_each_other_one_is_left_and_cannot_resign() {
         fleet.administer_as(&heir);
     });
 }
+
+/// B1003.
+#[test]
+fn a_host_inspects_no_version_that_the_tenants_key_has_not_signed() {
+    play(mirrored(), |fleet, host| {
+        crate::insist(fleet, host, keelbox_sim::Request::Put(0));
+        let (credential, head) = (fleet.issue("viewer", Role::Viewer), fleet.head(0).unwrap());
+        let version = keelbox_chain::Version { offset: u64::MAX, ..head.version() };
+        let mut forged = head.clone();
+        forged.last = head.anchor(version, &keelbox_chain::SigningKey::from_seed(&[1; 32]));
+        assert!(!obeys(fleet, &credential, host, Order::Inspect(forged)));
+        assert!(obeys(fleet, &credential, host, Order::Inspect(head)));
+    });
+}

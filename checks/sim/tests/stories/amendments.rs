@@ -1,6 +1,6 @@
 //! Changes to a tenant, during which the ledger goes back to a head that looks like their result.
 
-use std::{pin::pin, sync::Arc, time::Duration};
+use std::{path::Path, pin::pin, sync::Arc, time::Duration};
 
 use futures::FutureExt;
 use keelbox_admin::{Admin, rewind::LEDGER_WENT_BACK};
@@ -63,5 +63,38 @@ fn a_tenant_that_the_ledger_loses_is_not_called_deleted() {
             |admin, _| async move { admin.create(&"late".parse()?, 1 << 30, None).await.map(drop) },
             |admin, _| async move { admin.suspend_tenant(&"late".parse()?).await },
         )
+    });
+}
+
+/// B710.
+#[test]
+fn a_rotation_does_not_take_the_secret_of_a_long_fork() {
+    play(mirrored(), |fleet, _| {
+        let (name, hosts) = (fleet.names[0].clone(), fleet.hosts.clone());
+        let rotate = |fleet: &mut Fleet| {
+            let name = fleet.names[0].clone();
+            let rotated = fleet.administer(async move |admin| admin.rotate_secret(&name).await.map(drop));
+            fleet.wait(rotated).unwrap().unwrap();
+        };
+        let (old, disks) =
+            (copy_ledger(fleet), Vec::from_iter(hosts.iter().map(|&it| fleet.world.disk(it).snapshot())));
+        rotate(fleet);
+        let outcome = fleet.administer(async move |admin| {
+            let mut command = pin!(admin.rotate_secret(&name));
+            assert!(command.as_mut().now_or_never().is_none());
+            tokio::time::sleep(Duration::from_secs(25)).await;
+            command.await.map(drop)
+        });
+        fleet.run_for(SAVED);
+        for (&host, disk) in hosts.iter().zip(&disks) {
+            fleet.world.kill(host);
+            fleet.world.disk(host).rewind(disk, Path::new("/"));
+        }
+        put_back(fleet, &old);
+        fleet.start_all();
+        fleet.run_for(SAVED);
+        (0..7).for_each(|_| rotate(fleet));
+        let error = fleet.wait(outcome).unwrap().unwrap_err().to_string();
+        assert!(error.contains(LEDGER_WENT_BACK), "{error}");
     });
 }

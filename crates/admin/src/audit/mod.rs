@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hashes::Hashes;
 use keelbox_chain::{
-    Departure, Digest, Era, FenceKind, Generation, Head, Lineage, PublicKey, Record, Rejection, Slot,
+    Departure, Digest, Era, FenceKind, Generation, Head, Lineage, PublicKey, Record, Rejection, Slot, Span,
     TenantId, TenantName,
 };
 use serde::Serialize;
@@ -233,7 +233,24 @@ impl Audit {
 
     /// Whether `fence`, which is the next record, descends from a restore that no record before it does.
     fn brings_a_restore(&self, fence: &Record) -> bool {
-        fence.ancestors().iter().any(|span| span.is_restore && !self.knows(span.generation))
+        fence.ancestors().iter().any(|span| {
+            span.is_restore && !self.knows(span.generation) && !self.may_be_a_departure(span, fence)
+        })
+    }
+
+    /// A span marks a restore and a departure alike. Without its fence, only the eras of the fences around it can show that
+    /// it was no reinstatement. `later` is one that descends from it.
+    fn may_be_a_departure(&self, span: &Span, later: &Record) -> bool {
+        if !span.is_restore || self.fences.iter().any(|it| it.generation() == span.generation) {
+            return false;
+        }
+        let (head, number) = (head_at(later), span.generation.number);
+        let lineage = Lineage::read(&self.fences, &head);
+        let line = || self.fences.iter().filter(|it| lineage.has(it) == Some(true));
+        let before =
+            line().rfind(|it| it.generation().number < number).map_or(Era(0), |it| head_at(it).era());
+        let after = line().find(|it| it.generation().number > number).unwrap_or(later);
+        head_at(after).era().0 > before.0 + if is_reinstatement(after) { 1 } else { 0 }
     }
 
     /// Whether a fence so far began or names `generation`.
@@ -262,16 +279,19 @@ impl Audit {
             }
         }
         let is_joined = oldest.first == Slot(0) || carried.iter().any(|span| self.knows(span.generation));
+        let unclear = carried.iter().rfind(|span| self.may_be_a_departure(span, fence));
         Reinstatement {
             slot: fence.slot(),
-            era: Head { fence: fence.clone(), last: fence.clone() }.era(),
+            era: head_at(fence).era(),
             kept_generation: kept.generation.number,
             kept_slot: kept.last,
             kept_version: fence.version().number,
             departure: fence.departure(),
             kept_the_ledger,
             anchors_given_up,
-            known_from_generation: (!is_joined).then_some(oldest.generation.number),
+            known_from_generation: unclear
+                .map(|span| span.generation.number + 1)
+                .or((!is_joined).then_some(oldest.generation.number)),
         }
     }
 
@@ -345,18 +365,15 @@ impl Audit {
         let is_later = |number: u64| number > generation.number;
         let departures =
             || self.fences.iter().filter(|it| it.departure().is_some() && lineage.has(it) == Some(true));
-        let has = if departures().any(|it| keeps_commit_of(it, receipt)) {
+        let mut has = if departures().any(|it| keeps_commit_of(it, receipt)) {
             Some(true)
         } else {
             lineage.has(receipt)
         };
         if has == Some(false) {
             // A reinstatement has a higher generation than every head that its operator was told of.
-            let is_reinstatement =
-                |it: &&Record| matches!(it.fence().map(|it| it.kind), Some(FenceKind::Reinstate { .. }));
             let later =
-                self.fences.iter().filter(is_reinstatement).filter(|it| is_later(it.generation().number));
-            let head_at = |fence: &Record| Head { fence: fence.clone(), last: fence.clone() };
+                self.fences.iter().filter(|it| is_reinstatement(it) && is_later(it.generation().number));
             let mut lacking =
                 later.filter(|it| Lineage::read(&self.fences, &head_at(it)).has(receipt) != Some(true));
             return match lacking.next() {
@@ -375,6 +392,7 @@ impl Audit {
             match departures().find(|it| it.generation() == span.generation) {
                 Some(it) if is_unbroken(it) && receipt.version().number <= it.version().number => {}
                 Some(_) => return Standing::GivenUp { slot: span.first, by: "a reinstatement" },
+                None if self.may_be_a_departure(&span, &self.head.fence) => has = None,
                 None => return Standing::GivenUp { slot: span.first, by: "a restore" },
             }
         }
@@ -384,6 +402,14 @@ impl Audit {
             None => Standing::Unprovable,
         }
     }
+}
+
+fn head_at(fence: &Record) -> Head {
+    Head { fence: fence.clone(), last: fence.clone() }
+}
+
+fn is_reinstatement(fence: &Record) -> bool {
+    matches!(fence.fence().map(|it| it.kind), Some(FenceKind::Reinstate { .. }))
 }
 
 fn is_unbroken(fence: &Record) -> bool {

@@ -60,12 +60,16 @@ impl Admin {
     }
 
     /// Returns once every running host shows `chain`, or no public certificate if it is empty. `now` is this machine's
-    /// time in milliseconds, which puts it after one that only stopped hosts have.
+    /// time in milliseconds.
     pub async fn install_certificate(&self, chain: Vec<Vec<u8>>, now: u64) -> Result<Showing> {
         let (before, facts) = (self.certificates().await?, chain.iter().map(|der| Facts::of(der)));
         let facts = facts.collect::<Result<Vec<_>>>()?;
         before.require_free(facts.first().map_or(&[], |it| &it.names))?;
-        let number = now.max(before.newest().public.number.saturating_add(1));
+        // The highest that hosts take is above any that only stopped hosts have. One clock that is ahead must not raise it.
+        let time =
+            self.ledger.heard_time(keelbox_ledger_client::protocol::FIRST_GROUP).get().as_millis().min(now);
+        let number = (keelbox_enclave::admin::MAX_NUMBER_LEAD + time)
+            .max(before.newest().public.number.saturating_add(1));
         let public = PublicCertificate {
             number,
             expires: facts.iter().map(|it| it.expires).min().unwrap_or(0),

@@ -7,6 +7,9 @@ pub const CERTIFICATE_SERVICE: &str = "certificate";
 /// Every handshake carries it.
 pub const MAX_CHAIN_BYTES: usize = 32 << 10;
 pub const MAX_CHAIN_CERTIFICATES: usize = 8;
+/// How far a certificate's number may be past the ledger's time in milliseconds. The ceiling rises, so nobody can take the last
+/// number.
+pub const MAX_NUMBER_LEAD: u64 = 1 << 62;
 
 /// Of two, a host keeps the greater.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -8,7 +8,7 @@ mod protocol;
 pub use archive::{ARCHIVE_SERVICE, ArchiveReply, ArchiveRequest, Cursor, Listed, Mark, Reached};
 pub use certificate::{
     CERTIFICATE_SERVICE, CertificateOrder, CertificateReply, MAX_CHAIN_BYTES, MAX_CHAIN_CERTIFICATES,
-    PublicCertificate, ShownCertificates,
+    MAX_NUMBER_LEAD, PublicCertificate, ShownCertificates,
 };
 pub use creation::{Creation, Recall, RequestId, Vacancy};
 pub use keelbox_mirror::{Leftover, Lost};

@@ -192,7 +192,12 @@ impl Generation {
     /// Starts a commit on its way to the mirrors and to this host's disk, side by side.
     fn persist(&mut self, sealed: Sealed, io: &mut Io) {
         let (serving, now) = (self.serving.clone(), Instant::now());
-        let state = serving.replies.lock();
+        let mut state = serving.replies.lock();
+        // Its writers may have been told already that it had no effect.
+        if !state.gate.is_live() {
+            return;
+        }
+        state.sealed.push_back(sealed.version);
         let (applied, transactions) = state.admission.writes(sealed.version.number).unwrap_or((now, 1));
         let deadline =
             sealed.deadline.into_iter().chain(state.presumed_until().map(LedgerTime::as_millis)).min();
@@ -360,13 +365,14 @@ impl Generation {
     }
 
     /// Moves the head up to the gate. That is before any reply leaves, so that a receipt asked for after it covers the write.
-    fn release(&mut self, State { gate, admission, .. }: &mut State) {
+    fn release(&mut self, State { gate, admission, sealed, .. }: &mut State) {
         let (serving, Some(record)) = (&self.serving, self.pipeline.release(gate)) else { return };
         let number = record.version().number;
         let mut head = serving.head.lock();
         head.advance(record);
         serving.env.mirrors.seen().note_own(&head);
         drop(head);
+        while sealed.pop_front_if(|it| it.number <= number).is_some() {}
         while let Some(transactions) = admission.release(number) {
             serving.env.metrics.published(transactions);
         }

@@ -171,14 +171,22 @@ impl Lifecycle {
     }
 
     /// A drain stops reads too, and lasts until every write has its answer. So the tenant is served for as long as the
-    /// writes that came before the order are waiting.
+    /// writes that came before the order are waiting. After that only reads are, until the later writes are on their holders.
     async fn prepare_to_drain(&self, serving: &Serving) {
         serving.access.tenure.await_clients().await;
         let ordered = Instant::now();
         let _ = timeout(SETTLING, serving.access.settle()).await;
-        let is_behind_write =
-            || serving.replies.lock().admission.oldest_pending().is_some_and(|at| at <= ordered);
-        while is_behind_write() && !self.env.leaving.is_cancelled() && !self.env.stopping.is_cancelled() {
+        self.serve_while(|| {
+            serving.replies.lock().admission.oldest_pending().is_some_and(|at| at <= ordered)
+        })
+        .await;
+        serving.end_early_answers().await;
+        serving.is_ending.store(true, Relaxed);
+        self.serve_while(|| serving.replies.lock().awaits_holders()).await;
+    }
+
+    async fn serve_while(&self, is_waiting: impl Fn() -> bool) {
+        while is_waiting() && !self.env.leaving.is_cancelled() && !self.env.stopping.is_cancelled() {
             if timeout(WRITE_POLL, self.successor()).await.is_ok() {
                 return;
             }
@@ -193,6 +201,7 @@ impl Lifecycle {
         *self.entry.draining.lock() = Some(serving.clone());
         self.entry.phase.send_replace(self.entry.booting(why));
         serving.drain();
+        let voiding = tokio::spawn(serving.clone().void_failed_commits());
         if let Some(keep_open) = serving.region.keep_uploads_open() {
             drop(self.env.machine.blocking(keep_open));
         }
@@ -214,6 +223,9 @@ impl Lifecycle {
             serving.shipper.level().await;
         }
         serving.shipper.close();
+        if self.env.stopping.is_cancelled() {
+            let _ = voiding.await;
+        }
         *self.entry.draining.lock() = None;
         self.entry.stall.note_end(serving);
         self.damaged |= serving.is_damaged.load(Relaxed);

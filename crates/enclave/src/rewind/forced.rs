@@ -10,7 +10,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::future::join_all;
-use keelbox_chain::{FenceKind, Generation, Head, HostName, Record, TenantId};
+use keelbox_chain::{Digest, FenceKind, Generation, Head, HostName, Record, TenantId};
 use keelbox_ledger_client::{ForceId, Verdict};
 use keelbox_region::{Beyond, Folder};
 use keelbox_seal::{Peer, Role};
@@ -188,16 +188,22 @@ impl Env {
     /// What this host has beyond `head`, in its folder or in the log of any process on its disk.
     pub async fn look_beyond(&self, head: Head) -> Result<Beyond, Error> {
         let head = checked(head)?;
-        let (name, tenant) = (head.descriptor().name.clone(), head.tenant());
         let folder = self.folder_of(&head)?;
         // An owner that has outlasted the ledger must not acknowledge a commit that comes after this look.
-        self.mirrors.end_claim(tenant, "the ledger may have lost anchors");
+        self.mirrors.end_claim(head.tenant(), "the ledger may have lost anchors");
         self.log.first_replay().await;
         if !self.log.replay().await {
             return Err(Error::try_again("the host's log cannot be read"));
         }
+        let beyond = self.read_beyond(folder.clone(), head.clone(), Vec::new()).await?;
+        let voids = if beyond.newest.is_some() { self.mirrors.voids(&head).await } else { Vec::new() };
+        if voids.is_empty() { Ok(beyond) } else { self.read_beyond(folder, head, voids).await }
+    }
+
+    async fn read_beyond(&self, folder: Folder, head: Head, voids: Vec<Digest>) -> Result<Beyond, Error> {
+        let name = head.descriptor().name.clone();
         let _turn = self.checks.looks.acquire().await;
-        let beyond = self.machine.blocking(|| contained(move || folder.beyond(&head))).await;
+        let beyond = self.machine.blocking(|| contained(move || folder.beyond(&head, &voids))).await;
         beyond.map_err(|error| self.disk_error(&name, error))
     }
 }

@@ -12,6 +12,7 @@ mod missing;
 mod reinstate;
 mod saved;
 mod stamps;
+mod voids;
 
 use std::{sync::Arc, time::Duration};
 
@@ -58,6 +59,7 @@ async fn refuse_disputed(enclave: Enclave) {
         for name in env.mirrors.seen().newly_disputed().await {
             let tenant = enclave.entry(&name);
             if can_repair(&tenant) {
+                env.ledger.note_rewind(env.ledger.group_of(&name));
                 tokio::spawn(async move {
                     sleep(REPAIR_PATIENCE).await;
                     drop(tenant.0.env.read_head(&name).await);

@@ -4,7 +4,10 @@ use std::{collections::BTreeMap, fs, time::Duration};
 
 use keelbox_enclave::{
     Error,
-    admin::{CERTIFICATE_SERVICE, CertificateOrder, CertificateReply, MAX_CHAIN_BYTES, PublicCertificate},
+    admin::{
+        CERTIFICATE_SERVICE, CertificateOrder, CertificateReply, MAX_CHAIN_BYTES, MAX_NUMBER_LEAD,
+        PublicCertificate,
+    },
 };
 use keelbox_fleet::{Access, port};
 use keelbox_machine::Machine;
@@ -26,6 +29,21 @@ fn give(fleet: &Fleet, host: &str, order: &CertificateOrder) -> Result<PublicCer
     let reply: Result<_, Error> = eventually("the host answers", || runtime.block_on(call()));
     let CertificateReply::Shown(shown) = reply? else { panic!("nobody asked for a signing request") };
     Ok(shown.public)
+}
+
+/// B651.
+#[test]
+fn a_certificate_that_only_a_stopped_host_has_does_not_return_with_it() {
+    let mut fleet = Fleet::start(2, 1, 1);
+    fleet.kill("host-1");
+    let number = MAX_NUMBER_LEAD + std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    let order = CertificateOrder::Install(PublicCertificate { number, expires: i64::MAX, chain: Vec::new() });
+    eventually("the host takes it", || give(&fleet, "host-0", &order).ok());
+    fleet.kill("host-0");
+    fleet.restart("host-1");
+    fleet.run("certificate remove").ok();
+    let newest = give(&fleet, "host-1", &CertificateOrder::Show).unwrap();
+    assert!(newest.number > number, "{newest:?}");
 }
 
 /// B651.

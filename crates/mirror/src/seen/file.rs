@@ -12,7 +12,15 @@
 //! A head outlives the process once it is written, so no write waits for a sync. A fresh file takes the writes at once, as
 //! `heads.new`, and gets its name when it has been synced. A start reads both.
 
-use std::{io, path::Path, sync::Arc, time::Duration};
+use std::{
+    io,
+    path::Path,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
+    time::Duration,
+};
 
 use keelbox_chain::{Head, HostName, Lineage, TenantId};
 use keelbox_ledger_client::Client;
@@ -25,7 +33,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::{Memo, Named, Rests, Seen};
+use super::{Memo, Named, Rests, Seen, memo::Voids};
 
 const FORMAT: u8 = 2;
 const MEMO_TAG: u8 = 0;
@@ -49,6 +57,9 @@ pub struct HeadsFile {
     pub(super) unsynced: Notify,
     /// Where memos come from and go to, and the key of their MACs.
     memos: std::sync::OnceLock<(Client, HostKey)>,
+    pub(super) voids: Mutex<Voids>,
+    /// How many times a save has been asked for, and how many of those the last one covered.
+    saves: (AtomicU64, Arc<tokio::sync::Mutex<u64>>),
     /// Told of a fresh file, which is synced at once.
     begun: Notify,
 }
@@ -74,6 +85,8 @@ impl HeadsFile {
             syncing: Mutex::default(),
             unsynced: Notify::new(),
             memos: Default::default(),
+            voids: Mutex::default(),
+            saves: Default::default(),
             begun: Notify::new(),
         })
     }
@@ -88,9 +101,10 @@ impl HeadsFile {
         if let Some((ledger, key)) = self.memos.get() {
             let signed = memos.iter().rev().filter_map(|entry| entry.split_first_chunk());
             let authentic = signed.filter(|(mac, bytes)| key.has_tagged(bytes, mac));
-            authentic
-                .flat_map(|(_, bytes)| postcard::from_bytes::<Memo>(bytes))
-                .for_each(|it| it.teach(ledger));
+            for mut memo in authentic.flat_map(|(_, bytes)| postcard::from_bytes::<Memo>(bytes)) {
+                self.voids.lock().append(&mut memo.voids);
+                memo.teach(ledger);
+            }
         }
         for (lineage, mac) in heads {
             if self.mac(&lineage).is_some_and(|right| right == mac) {
@@ -140,6 +154,17 @@ impl HeadsFile {
     pub fn save(&self) -> io::Result<()> {
         let _turn = self.syncing.lock();
         self.save_in_turn()
+    }
+
+    /// [`save`](Self::save) on another thread. Callers share saves, so a disk that hangs holds only one thread.
+    pub(crate) async fn save_together(self: Arc<Self>) -> io::Result<()> {
+        let number = self.saves.0.fetch_add(1, SeqCst);
+        let mut covered = self.saves.1.clone().lock_owned().await;
+        if *covered > number {
+            return Ok(());
+        }
+        let (asked, machine) = (self.saves.0.load(SeqCst), self.machine.clone());
+        machine.blocking(move || self.save().map(|()| *covered = asked)).await
     }
 
     fn save_in_turn(&self) -> io::Result<()> {
@@ -211,14 +236,15 @@ impl HeadsFile {
         Ok(appending)
     }
 
-    /// The hosts are written only when they have changed. A memo that fails is only an older one.
+    /// Hosts and voids are written only when they have changed. A memo that fails is only an older one.
     fn append_memo(&self, appending: &mut Appending) {
         let Some((ledger, key)) = self.memos.get().filter(|_| self.machine.levels.allow(Level::EIGHT)) else {
             return;
         };
-        let memo = Memo::of(ledger);
+        let memo = Memo::of(ledger, self.voids.lock().clone());
         let mut news = memo.clone();
         news.hosts.retain(|host, address| appending.memo.hosts.get(host) != Some(address));
+        news.voids.retain(|name, voids| appending.memo.voids.get(name) != Some(voids));
         let body = postcard::to_stdvec(&news).expect("a memo can be encoded");
         let entry = [&[MEMO_TAG][..], &key.tag(&body), &body].concat();
         let bytes = postcard::to_stdvec(&entry).expect("bytes can be encoded");

@@ -1,18 +1,23 @@
 //! What a host has heard of the fleet, and a ledger that has gone back would not say again.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
 use futures::future::join_all;
-use keelbox_chain::{HostName, Milestone};
+use keelbox_chain::{Digest, Head, HostName, Milestone, TenantName, Version};
 use keelbox_ledger_client::Client;
 use keelbox_machine::level::Level;
 use keelbox_seal::{Peer, Role};
 use serde::{Deserialize, Serialize};
 
-use crate::host::Host;
+use crate::{Mirrors, host::Host};
 
 pub(crate) const MEMO_SERVICE: &str = "memo";
 const DEADLINE: Duration = Duration::from_secs(1);
+/// The most void commits that are kept of one tenant. A generation leaves few, and the next fence cuts them off.
+const MAX_VOIDS: usize = 32;
+
+/// The commits that each tenant's owner has given up, oldest first.
+pub(crate) type Voids = BTreeMap<TenantName, Vec<Digest>>;
 
 /// From level 8 on, hosts save this with their heads, and lend it to each other.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -21,11 +26,13 @@ pub(crate) struct Memo {
     pub hosts: BTreeMap<HostName, String>,
     /// Each with its group.
     pub milestones: Vec<(usize, Milestone)>,
+    /// Only this host's own.
+    pub voids: Voids,
 }
 
 impl Memo {
-    pub fn of(ledger: &Client) -> Self {
-        Self { hosts: ledger.known_hosts().borrow().clone(), milestones: ledger.milestones() }
+    pub fn of(ledger: &Client, voids: Voids) -> Self {
+        Self { hosts: ledger.known_hosts().borrow().clone(), milestones: ledger.milestones(), voids }
     }
 
     pub fn teach(self, ledger: &Client) {
@@ -44,12 +51,24 @@ impl Host {
 
     /// Takes in the memos of those hosts that are `chosen`, and answer.
     pub async fn borrow_memos(&self, chosen: impl Fn(&HostName) -> bool) {
+        self.memos(chosen, None).await.into_iter().for_each(|memo| memo.teach(&self.ledger));
+    }
+
+    /// They have only the voids of the tenant that they are `about`.
+    async fn memos(&self, chosen: impl Fn(&HostName) -> bool, about: Option<&TenantName>) -> Vec<Memo> {
         let mut hosts = self.other_hosts();
         hosts.retain(|host, _| chosen(host) && self.machine.levels.allow(Level::EIGHT));
         let calls = Vec::from_iter(hosts.iter().map(|(host, address)| {
-            self.memo_links.at(address, &Peer::new(Role::Enclave, host.as_str())).call((), DEADLINE)
+            self.memo_links
+                .at(address, &Peer::new(Role::Enclave, host.as_str()))
+                .call(about.cloned(), DEADLINE)
         }));
-        join_all(calls).await.into_iter().flatten().for_each(|memo| memo.teach(&self.ledger));
+        join_all(calls).await.into_iter().flatten().collect()
+    }
+
+    pub fn memo(&self, about: Option<TenantName>) -> Memo {
+        let voids = about.and_then(|name| self.heads.voids.lock().get(&name).map(|it| (name, it.clone())));
+        Memo::of(&self.ledger, Voids::from_iter(voids))
     }
 
     pub async fn keep_hosts_saved(self: Arc<Self>) {
@@ -57,5 +76,27 @@ impl Host {
         while hosts.changed().await.is_ok() {
             self.heads.unsynced.notify_one();
         }
+    }
+}
+
+impl Mirrors {
+    /// Durably records that these commits were never acknowledged, and never will be.
+    pub async fn void(&self, name: &TenantName, commits: &[Version]) -> io::Result<()> {
+        {
+            let mut voids = self.host.heads.voids.lock();
+            let voids = voids.entry(name.clone()).or_default();
+            voids.drain(..voids.len().saturating_sub(MAX_VOIDS.saturating_sub(commits.len())));
+            voids.extend(commits.iter().map(|it| it.digest));
+        }
+        self.sync_seen().await
+    }
+
+    /// The void commits of `head`'s tenant that this host knows of, or a holder that answers.
+    pub async fn voids(&self, head: &Head) -> Vec<Digest> {
+        let (name, is_holder) =
+            (&head.descriptor().name, |host: &_| head.descriptor().holders().any(|it| it == host));
+        let mut memos = self.host.memos(is_holder, Some(name)).await;
+        memos.push(self.host.memo(Some(name.clone())));
+        memos.into_iter().flat_map(|memo| memo.voids.into_values().flatten()).collect()
     }
 }

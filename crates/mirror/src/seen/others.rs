@@ -7,7 +7,7 @@ use keelbox_chain::{Head, HostName, Lineage, TenantId, TenantName};
 use keelbox_seal::{Peer, Role};
 use keelbox_wire::{Services, rpc};
 
-use super::{MEMO_SERVICE, Memo};
+use super::MEMO_SERVICE;
 use crate::{Mirrors, host::Host};
 
 const SERVICE: &str = "lineages";
@@ -31,8 +31,8 @@ impl Mirrors {
     pub fn lend_lineages(&self, services: &mut Services) {
         let host = self.host.clone();
         services.add(MEMO_SERVICE, &[Role::Enclave], move |_, link| {
-            let ledger = host.ledger.clone();
-            host.until_stopped(rpc::serve(link, move |()| std::future::ready(Memo::of(&ledger))))
+            let lender = host.clone();
+            host.until_stopped(rpc::serve(link, move |about| std::future::ready(lender.memo(about))))
         });
         let host = self.host.clone();
         services.add(SERVICE, &[Role::Enclave], move |_, link| {

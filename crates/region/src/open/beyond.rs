@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use keelbox_chain::{Head, SegmentId, Stamp, Version};
+use keelbox_chain::{Digest, Head, SegmentId, Stamp, Version};
 use keelbox_store::read_exact;
 use serde::{Deserialize, Serialize};
 
@@ -54,9 +54,11 @@ struct Run {
 }
 
 impl Folder {
-    /// Blocking. It removes nothing, and what it offers as a version it has synced.
-    pub fn beyond(&self, head: &Head) -> Result<Beyond, Error> {
-        let (base, runs) = (head.version(), self.runs_beyond(head)?);
+    /// Blocking. It removes nothing, and what it offers as a version it has synced. It leaves out the `voids`.
+    pub fn beyond(&self, head: &Head, voids: &[Digest]) -> Result<Beyond, Error> {
+        let (base, mut runs) = (head.version(), self.runs_beyond(head)?);
+        runs.values_mut().for_each(|run| run.commits.retain(|it| !voids.contains(&it.digest)));
+        runs.retain(|_, run| !run.commits.is_empty());
         let ends = || runs.values().filter_map(|run| run.commits.last().copied());
         let mut lines = Vec::<Line>::new();
         for end in ends().filter(|end| runs.values().all(|run| run.previous != Some(*end))) {
