@@ -24,7 +24,7 @@ never touches another fleet's, however it got there.
 
 `tests/clients/test_disks_host_log.py`, with and without the label and the heads; `another_fleets_log_is_left_as_it_is` in `crates/store/tests/failures.rs`.
 
-`test_a_host_replaces_no_file_that_is_moved_into_its_folder` shows the gap below, and is expected to fail.
+The last assertion of `test_a_busy_host_exits_when_another_fleets_files_are_moved_into_its_folder` shows the gap below, and is expected to fail.
 
 ## Cost
 

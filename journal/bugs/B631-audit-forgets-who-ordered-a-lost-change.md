@@ -19,3 +19,6 @@ None. It takes the loss of most of a group's disks. The operator's guide now sta
 ## Test
 
 The check demands the reinstatement in place of those two changes, and every other change as before.
+`pytest tests/clients -k B631` shows the bug, and is expected to fail.
+
+A host keeps only the newest fence of each branch, so a fix needs hosts to keep each fence's label too, and a reinstatement to carry those. That was not built.

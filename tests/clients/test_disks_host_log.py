@@ -70,17 +70,19 @@ def test_another_fleets_files_that_are_copied_over_a_running_hosts_keep_their_lo
     assert contents(place / "log").items() >= log.items()
 
 
-@pytest.mark.bug("B35")
+@pytest.mark.bug("B35", open="the other fleet's heads are replaced")
 def test_a_busy_host_exits_when_another_fleets_files_are_moved_into_its_folder(labs: Labs) -> None:
     running, other = labs.start(hosts=1), labs.start(hosts=1)
     kill_with_writes_in_the_log(other)
     writes = running.probe(running.tenants[0], "INCR", "n", pause=0)
     eventually("it is busy", lambda: writes.seen().successes > 100)
     place, label = running.disk(HOST), (other.disk(HOST) / "label").read_bytes()
+    heads = (other.disk(HOST) / "heads").read_bytes()
     for name in "heads", "label":
         (other.disk(HOST) / name).rename(place / name)
     eventually("the host exits", lambda: not running.is_running(HOST), 30)
     assert "of another fleet" in running.log(HOST) and (place / "label").read_bytes() == label
+    assert (place / "heads").read_bytes() == heads, "the other fleet's heads are replaced"
 
 
 @pytest.mark.bug("B36")

@@ -189,6 +189,32 @@ def test_forcing_undoes_no_change_whose_command_has_succeeded(labs: Labs, order:
     assert not within(3, lambda: lab.ask(tenant, "GET", "n") == b"100")
 
 
+@pytest.mark.bug("B631", open="nobody is named")
+def test_audit_says_who_ordered_a_change_that_the_ledger_has_lost(labs: Labs) -> None:
+    lab = labs.start()
+    lab.admin("tenant", "suspend", lab.tenants[0].name)
+    lab.stop(*NODES)
+    lose_the_ledger(lab)
+    changes = json.loads(lab.admin("audit", lab.tenants[0].name, "--json"))["changes"]
+    assert "suspend" in [it["change"] for it in changes], "nobody is named"
+
+
+@pytest.mark.bug("B1004", open="anchors are gone")
+def test_replicas_that_are_emptied_in_turn_keep_every_anchor(labs: Labs) -> None:
+    lab = labs.start()
+    for _ in range(3):
+        count(lab, lab.tenants[0], 20)
+        time.sleep(1.5)
+    for replica in lab.replicas:
+        lab.admin("can-stop", replica, "--wait")
+        lab.stop(replica)
+        empty(lab, replica)
+        lab.start(replica)
+    lab.admin("can-stop", "ledger-0", "--wait")
+    found = json.loads(lab.admin("audit", lab.tenants[0].name, "--json"))
+    assert not found["skipped"], "anchors are gone"
+
+
 @pytest.mark.bug("B1001")
 def test_forcing_keeps_the_writes_of_a_tenant_that_has_just_been_created(labs: Labs) -> None:
     lab, _ = start(labs)
