@@ -27,3 +27,5 @@ None.
 ## What failed
 
 The first fix wrote `ca.pem` at the start, so a refused command had replaced it. The model that read the fix found that. It is now only tried then. By reading, an `--out` that is a link to the `ca.pem` beside it now waits for its own lock for ever.
+
+A test of the known caveats then showed that hang. The two paths are now tried one after the other, and refused if they lead to one file.

@@ -78,7 +78,8 @@ def test_no_tenants_are_created_for_a_file_that_cannot_be_written(labs: Labs) ->
     (blocked / "ca.pem").mkdir(parents=True)
     out.mkdir()
     os.mkfifo(out / "pipe")
-    for path in out / "pipe", out, out / "ca.pem", blocked / "cluster.json":
+    (labs.folder / "link.json").symlink_to("ca.pem")
+    for path in out / "pipe", out, out / "ca.pem", labs.folder / "link.json", blocked / "cluster.json":
         refused = lab.operate("tenant", "create-many", "2", "--prefix=many", "--out", path)
         assert refused.returncode == 1 and "many" not in lab.admin("tenant", "list"), path
     refused = lab.operate("tenant", "create-many", "1", "--prefix=BAD NAME", "--out", out / "cluster.json")

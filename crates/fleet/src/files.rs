@@ -66,6 +66,11 @@ impl Replacement {
         }
     }
 
+    /// The file that it replaces, past every link.
+    pub fn target(&self) -> Result<PathBuf> {
+        Ok(fs::canonicalize(self.file.path())?.with_file_name(self.path.file_name().unwrap_or_default()))
+    }
+
     pub fn file(&self) -> &fs::File {
         self.file.as_file()
     }

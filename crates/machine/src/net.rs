@@ -17,6 +17,10 @@ pub trait Net: Send + Sync + 'static {
     fn resolve<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Vec<String>>> {
         Box::pin(async move { Ok(vec![address.to_owned()]) })
     }
+    /// How many connections and files the process may have open together.
+    fn max_descriptors(&self) -> usize {
+        usize::MAX
+    }
 }
 
 pub trait Listener: Send + Sync + 'static {

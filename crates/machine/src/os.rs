@@ -60,6 +60,11 @@ const LINK_RETRANSMISSION: Duration = Duration::from_millis(20);
 const CLIENT_RETRANSMISSION: Duration = Duration::from_millis(50);
 
 impl Net for Os {
+    fn max_descriptors(&self) -> usize {
+        let limit = rustix::process::getrlimit(rustix::process::Resource::Nofile);
+        limit.current.map_or(usize::MAX, |most| most as usize)
+    }
+
     fn resolve<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Vec<String>>> {
         async move { Ok(resolve(address).await?.iter().map(ToString::to_string).collect()) }.boxed()
     }

@@ -26,6 +26,7 @@ use crate::{
     outlet::Outlet,
     processor::{grow_old, in_slices},
     socket::Socket,
+    sockets::Ticket,
 };
 
 /// Requests and replies that a connection may hold without a charge of their own.
@@ -85,6 +86,9 @@ impl Client {
     /// before doing the tenant's work, which would otherwise take a stranger's slice.
     pub fn admit(&self, share: &Share) -> Result<(), Exhausted> {
         if self.tenant().is_none_or(|current| current.0.id != share.0.id) {
+            if !self.0.is_relayed && !self.0.shares.0.sockets.allow(share.connections()) {
+                return Err(Exhausted);
+            }
             let charge = share.connection_charge(CONNECTION_BYTES)?;
             self.change_payer(&mut self.0.payer.lock(), Payer::Tenant(charge));
             *self.0.refusal_delay.lock() = Duration::ZERO;
@@ -170,6 +174,9 @@ impl Client {
         for (payer, change) in [(&*payer, usize::MAX), (&next, 1)] {
             if let Payer::Tenant(charge) = payer {
                 charge.share().0.connections.fetch_add(change, Relaxed);
+                if !self.0.is_relayed {
+                    self.0.shares.0.sockets.admitted.fetch_add(change, Relaxed);
+                }
             }
         }
         *payer = next;
@@ -207,7 +214,7 @@ impl Shares {
         let greet = async move {
             let mut last_turn = None;
             for greeted in 1_u64.. {
-                let (source, stream) = loop {
+                let (source, (stream, ticket)) = loop {
                     let next = lobby.lock().pop();
                     match next {
                         Some(next) => break next,
@@ -216,6 +223,7 @@ impl Shares {
                 };
                 let (acceptor, handler) = (acceptor.clone(), handler.clone());
                 self.start(stream, source, false, move |socket, client| async move {
+                    let _ticket = ticket;
                     // Boxed, so that neither takes room in the task while the other runs.
                     match Box::pin(timeout(HANDSHAKE_LIMIT, shake_hands(acceptor, socket))).await {
                         Ok(Ok(stream)) => Box::pin(handler(stream, client)).await,
@@ -236,18 +244,29 @@ impl Shares {
     }
 
     /// Leaves nobody in the system's queue, where all sources would wait in one line.
-    async fn fill_lobby(&self, listener: &dyn Listener, lobby: &Mutex<Lobby<Stream>>, arrived: &Notify) {
+    async fn fill_lobby(
+        &self,
+        listener: &dyn Listener,
+        lobby: &Mutex<Lobby<(Stream, Ticket)>>,
+        arrived: &Notify,
+    ) {
+        let make_room = || {
+            if !lobby.lock().close_one() {
+                self.0.strangers.close_one();
+            }
+        };
         for accepted in 1_u64.. {
             match listener.accept_from().await {
                 Ok((stream, address)) => {
-                    lobby.lock().push(Source::new(address), stream);
+                    if self.0.sockets.are_all_open() {
+                        make_room();
+                    }
+                    lobby.lock().push(Source::new(address), (stream, self.0.sockets.ticket()));
                     arrived.notify_one();
                 }
                 Err(error) => {
                     tracing::warn!(%error, address = listener.address(), "cannot accept a connection");
-                    if !lobby.lock().close_one() {
-                        self.0.strangers.close_one();
-                    }
+                    make_room();
                     sleep(ACCEPT_RETRY).await;
                 }
             }

@@ -15,6 +15,7 @@ mod processor;
 mod reserve;
 mod shedding;
 mod socket;
+mod sockets;
 mod strangers;
 
 use std::{
@@ -54,6 +55,7 @@ struct Table {
     /// Strangers take their processor time as one tenant, which new connections make as strong as all the others.
     strangers_share: Share,
     clients: AtomicU64,
+    sockets: sockets::Sockets,
 }
 
 #[derive(Default)]
@@ -115,6 +117,7 @@ impl Shares {
             strangers: Arc::new(Strangers::new(strangers_bytes)),
             strangers_share: Share::new(&host, true),
             clients: AtomicU64::new(0),
+            sockets: sockets::Sockets::new(host.machine.clone()),
             host,
         }))
     }

@@ -39,7 +39,9 @@ const SHEDDING: Duration = Duration::from_secs(1);
 
 /// A tenant has no room for a charge. Nothing was charged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("overloaded: the tenant's requests and unread replies fill its share of the host's memory")]
+#[error(
+    "overloaded: the tenant's requests and unread replies fill its share of the host's memory, or it has too many connections"
+)]
 pub struct Exhausted;
 
 /// They are counted apart, so that a tenant whose requests fill its share can still run them, and still log in.

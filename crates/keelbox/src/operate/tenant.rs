@@ -271,9 +271,12 @@ async fn create_many(
     out: PathBuf,
 ) -> Result<()> {
     // What cannot be written is refused before any tenant is created.
-    ensure!(!out.ends_with(CA_FILE), "{CA_FILE} is put beside the cluster file, which needs another name");
     let (ca, ca_path) = (files::read(&access.folder().join(CA_FILE))?, out.with_file_name(CA_FILE));
-    drop((files::Replacement::begin(&out)?, files::Replacement::begin(&ca_path)?));
+    let target = |path| files::Replacement::begin(path)?.target();
+    ensure!(
+        target(&out)? != target(&ca_path)?,
+        "{CA_FILE} is put beside the cluster file, which needs another name"
+    );
     let names =
         bulk::create_missing(admin, access, prefix, count, quota, bulk::Deleted::AreCreatedAgain).await?;
     let cluster = Cluster {
