@@ -14,7 +14,7 @@ Seeds within one transaction differ only in their high bits, and the Lua library
 
 ## Fix
 
-`script/src/lua/random.rs` keeps 64 bits of state, and steps it with `SmallRng`. The library still checks the arguments and scales each draw. The commands that choose at random already seeded `SmallRng`.
+`script/src/lua/math.rs` seeds a `SmallRng` with all 64 bits. The commands that choose at random already seeded `SmallRng`.
 
 ## Test
 

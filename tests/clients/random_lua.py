@@ -91,11 +91,11 @@ say(n, m, s, a, b, up, t.x, unpack(u)) for _, g in ipairs(later) do say(g()) end
 say((pcall(main, 7, nil))) return table.concat(out, ' ')"""
 
 
-def expand(rng: random.Random, text: str, depth: int) -> str:
+def expand(rng: random.Random, text: str, depth: int, grammar: dict[str, tuple[str, str]] = FORMS) -> str:
     def one(found: re.Match[str]) -> str:
-        flat, deep = FORMS[found[1]]
+        flat, deep = grammar[found[1]]
         forms = deep if deep and depth > 0 and rng.random() < 0.8 else flat
-        return expand(rng, rng.choice(forms.split(";")).strip(), depth - 1)
+        return expand(rng, rng.choice(forms.split(";")).strip(), depth - 1, grammar)
 
     return re.sub("<([A-Z])>", one, text)
 

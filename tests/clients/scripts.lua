@@ -251,3 +251,13 @@ return struct.unpack('i', 'ab')
 return struct.unpack('s', 'ab')
 return struct.unpack('c0', 'ab')
 return struct.unpack('b', 'a', 0)
+-- Operators, and long strings as keys wherever they come from
+local a, b = 5.3, 0.1 return {tostring(a % b), tostring(2^60 % 1000003), 7 % a % 2, '9' % b .. ''}
+local a = 9 local function f() a = 20 return 7 end return a % f()
+local a, t = 1, {} return a % t.x
+local a, b = 1 return a .. b .. 'c'
+local a = 1 return (a % 2).x
+return #string.dump(function(a) return a % 2 .. 'x' end) > 0
+local k = 'a key that has more than thirty-two bytes' local t = {[k] = 1} return {t[k:sub(1, 9) .. k:sub(10)], t[k:upper():lower()], t[table.concat({k})], t[cjson.decode(cjson.encode(k))], t[(k:gsub('a', 'a'))]}
+local function f() return #f end local _, e = pcall(f) local t = {[e .. ''] = 1} return {t[e], t[select(2, coroutine.resume(coroutine.create(f)))], xpcall(f, function(e) return t[e] end)}
+local function f() error('up', 2) end local function g() return f() end return {select(2, pcall(g)), select(2, pcall(function() f() end))}

@@ -23,7 +23,7 @@ __all__ = ["valkey"]
 SCRIPTS = [it for it in (Path(__file__).parent / "scripts.lua").read_text().splitlines() if it[:2] != "--"]
 CALL = "return redis.pcall(unpack(ARGV))"
 RAISE = "redis.call('incr', KEYS[1]) error('too late')"
-OVER_MEMORY = "ERR the script is nested too deeply, or over its limit of 128 MiB of memory"
+OVER_MEMORY = "ERR the script is over its limit of 128 MiB of memory, or of 2 MiB of stack"
 OVER_TIME = "ERR the script is over its limit of 1 s"
 RUNAWAYS = [
     "while true do end",

@@ -91,6 +91,29 @@ async fn every_transaction_is_counted_though_its_commit_is_sealed_on_another_thr
     assert_eq!(counted, Some("256.0"));
 }
 
+/// B911.
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn long_work_stops_once_nobody_waits_for_it() {
+    let folder = tempfile::tempdir().unwrap();
+    let fleet = support::start(folder.path()).await.unwrap();
+    let ((go_on, gone_on), (tell, mut told)) = (mpsc::channel(), tokio::sync::mpsc::channel(2));
+    let (session, gone_on) = (fleet.session.clone(), Mutex::new(gone_on));
+    let body = move |txn: &mut Txn| {
+        txn.spend(2 * SLICE_WORK)?;
+        tell.try_send(txn.put(Records, b"key", "lost".into()).is_ok()).unwrap();
+        gone_on.lock().recv_timeout(Duration::from_secs(60)).unwrap();
+        tell.try_send(txn.spend(1).is_ok()).unwrap();
+        Ok(())
+    };
+    let long = tokio::spawn(async move { session.transact(body).await });
+    assert_eq!(told.recv().await, Some(true));
+    long.abort();
+    assert!(long.await.is_err());
+    go_on.send(()).unwrap();
+    assert_eq!(told.recv().await, Some(false));
+    assert_eq!(fleet.session.transact(|txn| txn.get(Records, b"key")).await, Ok(None));
+}
+
 #[tokio::test]
 async fn endless_work_is_stopped_and_takes_no_effect() {
     let folder = tempfile::tempdir().unwrap();

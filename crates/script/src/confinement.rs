@@ -12,7 +12,7 @@ use seccompiler::{
 };
 
 /// Enough for the nesting that Lua and its libraries allow.
-const STACK_BYTES: u64 = 2 << 20;
+pub const STACK_BYTES: u64 = 2 << 20;
 
 /// From now on the process can only compute within `memory_bytes`, read the clock, use the socket `bell`, and end.
 pub fn confine(memory_bytes: u64, bell: RawFd) -> Result<(), Box<dyn Error>> {

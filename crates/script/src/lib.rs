@@ -28,6 +28,7 @@ use std::fmt;
 
 use aws_lc_rs::digest::{SHA1_FOR_LEGACY_USE_ONLY, digest};
 pub use child::enable_scripts;
+pub use confinement::STACK_BYTES;
 pub use message::{Call, End, Start};
 pub use pool::{Pool, Tenant};
 pub use run::{Event, Halt, Run};

@@ -2,6 +2,7 @@
 //!
 //! A process for each tenant would take more memory than a host has. So tenants take turns in a few that the host pays for,
 //! and a tenant pays for one only while it keeps it: for long work, after a script that would not stop, or when it is kept apart.
+//! Few of those are kept between scripts, and idle ones end when another request needs their memory.
 
 use std::{
     sync::{
@@ -29,11 +30,17 @@ const IDLE_LIMIT: Duration = Duration::from_secs(30);
 const APART: Duration = Duration::from_secs(600);
 /// A transaction, and a dry run that waits for the disk. Long work comes on top.
 const MAX_LENT: usize = 2;
+/// These stay when memory is short: one to run in, and the spare that would only be started again.
+const MIN_IDLE: usize = 2;
 
 /// One host's sandboxes. It starts none until a script needs one.
 pub struct Pool {
     /// The last is used first, since it has the most scripts compiled.
     idle: Mutex<Vec<Sandbox>>,
+    /// Tenants' own between their scripts, by tenant and oldest first.
+    own: Mutex<Vec<(u64, Sandbox)>>,
+    /// How many of those their tenants may pay for.
+    max_own: usize,
     /// One for each that the host may pay for.
     places: Arc<Semaphore>,
     share: Share,
@@ -66,7 +73,6 @@ pub struct Tenant {
 
 #[derive(Default)]
 struct Standing {
-    own: Option<Box<Sandbox>>,
     lent: usize,
     lost_one_at: Option<Instant>,
     /// The script that was running then, until it has had its trial.
@@ -89,15 +95,21 @@ impl Sandbox {
 
 impl Pool {
     /// `share` is no tenant's. The host pays through it, with up to a quarter of the `memory_bytes` that it has for clients.
+    /// Tenants may keep an eighth more.
     pub fn new(share: Share, memory_bytes: usize) -> Arc<Self> {
-        Arc::new(Self {
+        let pool = Arc::new(Self {
             idle: Mutex::default(),
+            own: Mutex::default(),
+            max_own: (memory_bytes / 8 / SMALL_BYTES).max(1),
             places: Arc::new(Semaphore::new((memory_bytes / 4 / SMALL_BYTES).max(1))),
             share,
             large_bytes: (memory_bytes / 3).clamp(2 * SMALL_BYTES, LARGE_BYTES),
             is_starting_spare: AtomicBool::new(false),
             tenants: AtomicU64::new(0),
-        })
+        });
+        let weak = Arc::downgrade(&pool);
+        pool.share.offer_spare_memory(move || weak.upgrade().is_some_and(|pool| pool.end_one(MIN_IDLE)));
+        pool
     }
 
     pub fn tenant(self: &Arc<Self>, share: Share) -> Tenant {
@@ -112,6 +124,19 @@ impl Pool {
     /// Call this every few seconds.
     pub fn end_idle_sandboxes(&self) {
         self.idle.lock().retain(|sandbox| sandbox.used.elapsed() < IDLE_LIMIT);
+    }
+
+    /// Ends the idle one that will be missed least, but leaves so many of the host's. Returns whether there was one.
+    fn end_one(&self, left: usize) -> bool {
+        let own = self.own.lock().extract_if(.., |(_, it)| !it.process.is_busy).next();
+        let idle = &mut *self.idle.lock();
+        own.is_some() || (idle.len() > left).then(|| idle.remove(0)).is_some()
+    }
+
+    /// An idle one gives up its place if need be.
+    fn make_place(&self) -> Option<Payment> {
+        while self.places.available_permits() == 0 && self.end_one(0) {}
+        self.pay()
     }
 
     fn pay(&self) -> Option<Payment> {
@@ -139,14 +164,40 @@ impl Pool {
     }
 }
 
+impl Drop for Tenant {
+    fn drop(&mut self) {
+        self.take_own_if(|_| true);
+    }
+}
+
 impl Tenant {
     /// Call this every few seconds.
     pub fn end_idle_sandbox(&self) {
         let standing = &mut *self.standing.lock();
-        if standing.own.take_if(|own| own.used.elapsed() > IDLE_LIMIT).is_some_and(|own| own.process.is_busy)
-        {
+        if self.take_own_if(|own| own.used.elapsed() > IDLE_LIMIT).is_some_and(|own| own.process.is_busy) {
             standing.lost_one_at = Some(Instant::now());
         }
+    }
+
+    fn take_own_if(&self, is_wanted: impl Fn(&Sandbox) -> bool) -> Option<Sandbox> {
+        let own = &mut *self.pool.own.lock();
+        own.extract_if(.., |(tenant, it)| *tenant == self.number && is_wanted(it)).next().map(|(_, it)| it)
+    }
+
+    /// Gives it back if the host keeps too many. One that is busy never ends for another tenant's sake, so that its own is
+    /// to blame if it does.
+    fn keep(&self, mut sandbox: Sandbox) -> Option<Sandbox> {
+        let own = &mut *self.pool.own.lock();
+        let is_tenants = |it: &Sandbox| it.payment.place.is_none();
+        if own.iter().filter(|(_, it)| is_tenants(it)).count() < self.pool.max_own
+            || own.extract_if(.., |(_, it)| is_tenants(it) && !it.process.is_busy).next().is_some()
+        {
+            self.take_over(&mut sandbox);
+        } else if is_tenants(&sandbox) {
+            return Some(sandbox);
+        }
+        own.push((self.number, sandbox));
+        None
     }
 
     fn pay(&self, bytes: usize) -> Option<Payment> {
@@ -162,8 +213,7 @@ impl Tenant {
         let (is_suspect, is_apart) = (standing.suspect == Some(sha), standing.is_apart());
         let found = match () {
             () if is_suspect || standing.lent >= MAX_LENT && !is_long => None,
-            () if is_apart || standing.own.is_some() => standing.own.take().map(|own| *own),
-            () => self.pool.take(),
+            () => self.take_own_if(|_| true).or_else(|| if is_apart { None } else { self.pool.take() }),
         };
         let mut sandbox = match found {
             Some(sandbox) => sandbox,
@@ -174,7 +224,7 @@ impl Tenant {
                 let by_tenant = [wanted, wanted / 2, wanted / 4, 0]
                     .into_iter()
                     .find_map(|bytes| self.pay(bytes.max(SMALL_BYTES)));
-                let by_host = || if is_suspect || is_apart { None } else { self.pool.pay() };
+                let by_host = || if is_suspect { None } else { self.pool.make_place() };
                 let payment = by_tenant.or_else(by_host).ok_or(Halt::NoRoom(SMALL_BYTES))?;
                 let (started, sandbox) = mpsc::sync_channel(1);
                 on_keeper(move || _ = started.send(Sandbox::start(payment, is_suspect)));
@@ -214,8 +264,8 @@ impl Tenant {
                 return self.pool.idle.lock().push(sandbox);
             }
         }
-        self.take_over(&mut sandbox);
-        if standing.own.replace(Box::new(sandbox)).is_some_and(|other| other.process.is_busy) {
+        let ended = [self.take_own_if(|_| true), self.keep(sandbox)];
+        if ended.iter().flatten().any(|it| it.process.is_busy) {
             standing.lost_one_at = Some(Instant::now());
         }
     }

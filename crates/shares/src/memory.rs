@@ -62,6 +62,7 @@ pub(crate) struct Pool {
     /// The same, counting no more than [`Pool::small_bytes`] for each tenant and use.
     small_used: CachePadded<AtomicUsize>,
     backlog_bytes: OnceLock<Box<dyn Fn() -> usize + Send + Sync>>,
+    end_spare: OnceLock<Box<dyn Fn() -> bool + Send + Sync>>,
     released: Notify,
     waiters: AtomicUsize,
     pub claims: Claims,
@@ -76,6 +77,7 @@ impl Pool {
             used: Default::default(),
             small_used: Default::default(),
             backlog_bytes: OnceLock::new(),
+            end_spare: OnceLock::new(),
             released: Notify::new(),
             waiters: AtomicUsize::new(0),
             claims: Claims::default(),
@@ -175,6 +177,12 @@ impl Shares {
 }
 
 impl Share {
+    /// Says how a [claim](Charge::claim) of any tenant's frees memory that is kept only to save time. Each call frees some, or
+    /// returns false. A host keeps the first way that it is told.
+    pub fn offer_spare_memory(&self, end_some: impl Fn() -> bool + Send + Sync + 'static) {
+        _ = self.0.host.pool.end_spare.set(Box::new(end_some));
+    }
+
     /// A charge of no bytes yet, for a connection's requests and replies.
     pub fn empty_charge(&self) -> Charge {
         Charge { share: self.clone(), of: Use::Clients, bytes: 0, overdrawn_bytes: 0, loan: None }
@@ -320,7 +328,9 @@ impl Charge {
         let (pool, more) = (&self.share.0.host.pool, bytes.saturating_sub(self.bytes));
         let held = self.share.0.held[self.of as usize].load(SeqCst) + more;
         let ceiling = pool.unclaimed_ceiling(held, self.of, &self.share);
-        let missing_bytes = (pool.used_bytes() + more).saturating_sub(ceiling);
+        let missing_bytes = || (pool.used_bytes() + more).saturating_sub(ceiling);
+        while more <= ceiling && missing_bytes() > 0 && pool.end_spare.get().is_some_and(|end| end()) {}
+        let missing_bytes = missing_bytes();
         let all_bytes = self.share.held_bytes() + more;
         let claim = Claim { bytes: all_bytes, against_bytes: (2 * all_bytes).max(pool.bytes() / 6) };
         // Room for as much again saves a growing request most of its rounds.

@@ -221,4 +221,16 @@ mod tests {
         assert!(first.charge(8 * MIB).await.is_err() && second.charge(8 * MIB).await.is_err());
         assert!(clients.iter().all(|client| !client.is_finished()));
     }
+
+    #[tokio::test]
+    async fn a_claim_ends_as_much_spare_memory_as_it_needs() {
+        let shares = Shares::new(Machine::os(), 432 * MIB);
+        let spares = Mutex::new(Vec::from_iter((0..10).map(|_| shares.of("").try_charge(16 * MIB).unwrap())));
+        let host = shares.of("");
+        host.offer_spare_memory(move || spares.lock().pop().is_some());
+        assert!(shares.of("large").empty_charge().resize_or_claim(400 * MIB).is_err());
+        assert_eq!(host.held_bytes(), 160 * MIB);
+        assert!(shares.of("large").empty_charge().resize_or_claim(160 * MIB).is_ok());
+        assert!((64 * MIB..=96 * MIB).contains(&host.held_bytes()));
+    }
 }

@@ -5,7 +5,13 @@
 //! A long transaction runs on another thread, and its tenant's other transactions wait for it without holding one.
 //! Its length is not known beforehand, so it is tried as brief work before it waits among the longest.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use futures::future::{BoxFuture, FutureExt, try_join_all};
 use keelbox_region::{
@@ -62,23 +68,44 @@ struct Attempts {
     timed: Option<(Instant, LedgerTime)>,
 }
 
-struct Memory(Mutex<Charge>);
+struct Memory {
+    charge: Mutex<Charge>,
+    is_given_up: AtomicBool,
+}
+
+/// Dropping it stops an attempt that is running on another thread.
+struct Awaited(Arc<Memory>);
+
+impl Drop for Awaited {
+    fn drop(&mut self) {
+        self.0.is_given_up.store(true, Relaxed);
+    }
+}
 
 impl Grant for Memory {
     fn hold(&self, bytes: u64) -> bool {
-        let charge = &mut *self.0.lock();
+        let charge = &mut *self.charge.lock();
         charge.try_resize(charge.bytes().max(bytes as usize)).is_ok()
+    }
+
+    fn is_given_up(&self) -> bool {
+        self.is_given_up.load(Relaxed)
     }
 }
 
 impl Memory {
     fn take(&self) -> Charge {
-        let charge = &mut *self.0.lock();
+        let charge = &mut *self.charge.lock();
         std::mem::replace(charge, charge.share().transaction_charge())
     }
 }
 
 impl Attempts {
+    fn awaited(&self) -> Awaited {
+        self.memory.is_given_up.store(false, Relaxed);
+        Awaited(self.memory.clone())
+    }
+
     fn allowance(&self) -> Allowance {
         let work = match self.long_turn {
             None => SLICE_WORK,
@@ -139,7 +166,10 @@ impl Session {
     }
 
     fn new_attempts(&self) -> Attempts {
-        let memory = Arc::new(Memory(Mutex::new(self.share.transaction_charge())));
+        let memory = Arc::new(Memory {
+            charge: Mutex::new(self.share.transaction_charge()),
+            is_given_up: false.into(),
+        });
         Attempts { pins: Pins::default(), memory, long_turn: None, late_tries: 0, timed: None }
     }
 
@@ -169,6 +199,7 @@ impl Session {
             if generation.replace(serving.generation) != Some(serving.generation) {
                 attempts.pins = Pins::default();
             }
+            let _awaited = attempts.awaited();
             let outcome;
             (outcome, attempts) = attempt_in_turn(&serving, attempts, body.clone(), arrived.cloned()).await?;
             match outcome {
@@ -282,7 +313,7 @@ impl Session {
                 drop(attempts.memory.take());
                 let mut charge = self.share.transaction_charge();
                 charge.resize(bytes as usize).await?;
-                *attempts.memory.0.lock() = charge;
+                *attempts.memory.charge.lock() = charge;
                 Ok(())
             }
         }

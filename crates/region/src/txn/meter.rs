@@ -19,6 +19,8 @@ const MEMORY_STEP_BYTES: u64 = 64 << 10;
 pub trait Grant: Send + Sync {
     /// Whether it may hold `bytes` in all.
     fn hold(&self, bytes: u64) -> bool;
+    /// Nobody waits for the transaction any more, so it stops.
+    fn is_given_up(&self) -> bool;
 }
 
 /// What a transaction may use. It has no limits until [`Txn::allow`] is called.
@@ -104,6 +106,12 @@ impl Txn<'_> {
         self.spend_reading(work, 0)
     }
 
+    /// [`spend`](Self::spend) for work that only the clock has shown. It does not count in a slice, which is short anyway, or while
+    /// the transaction may have waited for the disk.
+    pub fn spend_if_long(&mut self, work: u64) -> Result<(), Error> {
+        self.spend(if self.is_alone() && matches!(self.source, Source::Memory { .. }) { work } else { 0 })
+    }
+
     /// Counts `work`, and `bytes` that the body is given and may keep.
     pub(super) fn spend_reading(&mut self, work: u64, bytes: u64) -> Result<(), Error> {
         let commit_bytes = self.commit_bytes();
@@ -114,6 +122,9 @@ impl Txn<'_> {
             meter.shortage.get_or_insert(Shortage::Work);
         }
         if let Some(memory) = &meter.allowance.memory {
+            if memory.is_given_up() {
+                meter.shortage.get_or_insert(Shortage::Patience);
+            }
             let pinned_bytes = match &self.source {
                 Source::Memory { pins, .. } => pins.bytes,
                 Source::Disk { pins, .. } => pins.bytes,

@@ -24,8 +24,9 @@ pub const LIBRARY: Library = &[
     }),
 ];
 
+/// As LuaBitOp takes them: the sum has the rounded number in its low bits, up to 2^51.
 fn bits(state: &LuaState, argument: usize) -> LuaResult<u32> {
-    Ok(state.check_number(argument)?.round_ties_even() as i64 as u32)
+    Ok((state.number(argument)? + (3_u64 << 51) as f64).to_bits() as u32)
 }
 
 fn give(state: &mut LuaState, bits: u32) -> Given {

@@ -19,8 +19,8 @@ pub const LIBRARY: Library = &[
         state.give_string(out)
     }),
     ("unpack", |state| unpack(state, 0, 0)),
-    ("unpack_one", |state| unpack(state, 1, state.opt_integer(2, 0)?)),
-    ("unpack_limit", |state| unpack(state, state.check_integer(2)?, state.opt_integer(3, 0)?)),
+    ("unpack_one", |state| unpack(state, 1, state.long_or(2, 0)?)),
+    ("unpack_limit", |state| unpack(state, state.long(2)?, state.long_or(3, 0)?)),
 ];
 
 /// Writing to a vector cannot fail.
@@ -60,33 +60,35 @@ fn pack(state: &LuaState, value: Val, depth: usize, out: &mut Vec<u8>) {
 
 /// With a `limit` or an `offset`, the first result is the next offset, or -1 at the end.
 fn unpack(state: &mut LuaState, limit: i64, offset: i64) -> Given {
-    let (input, is_whole) = (state.check_string(1)?, limit == 0 && offset == 0);
+    let (len, is_whole) = (state.text(1)?.len(), limit == 0 && offset == 0);
     if limit < 0 || offset < 0 {
         return fail(format!("Invalid request to unpack with offset of {offset} and limit of {limit}."));
     }
-    let Some(mut rest) = input.get(offset as usize..) else {
-        return fail(format!("Start offset {offset} greater than input length {}.", input.len()));
-    };
-    let mut values = Vec::new();
-    while !rest.is_empty() && (is_whole || values.len() < limit as usize) {
-        values.push(read(state, &mut rest, 0)?);
+    let (mut at, mut values) = (offset as usize, Vec::new());
+    if at > len {
+        return fail(format!("Start offset {offset} greater than input length {len}."));
     }
-    let next = if rest.is_empty() { -1.0 } else { (input.len() - rest.len()) as f64 };
+    while at < len && (is_whole || values.len() < limit as usize) {
+        values.push(read(state, &mut at, 0)?);
+    }
+    let next = if at == len { -1.0 } else { at as f64 };
     state.give((!is_whole).then_some(Val::Num(next)).into_iter().chain(values))
 }
 
-fn take<'a>(rest: &mut &'a [u8], len: u64) -> LuaResult<&'a [u8]> {
-    rest.split_off(..len as usize).ok_or_else(|| runtime_error("Missing bytes in input."))
+/// Reads on in the first argument.
+fn take<T>(state: &LuaState, at: &mut usize, len: u64, read: fn(&[u8]) -> T) -> LuaResult<T> {
+    let start = std::mem::replace(at, *at + len as usize);
+    state.text(1)?.get(start..*at).map(read).ok_or_else(|| runtime_error("Missing bytes in input."))
 }
 
-fn read(state: &mut LuaState, rest: &mut &[u8], depth: usize) -> LuaResult<Val> {
+fn read(state: &mut LuaState, at: &mut usize, depth: usize) -> LuaResult<Val> {
     use Marker::*;
     if depth > MAX_UNPACKED_DEPTH {
         return fail("Too many nested tables in input.");
     }
-    let marker = Marker::from_u8(take(rest, 1)?[0]);
+    let marker = Marker::from_u8(take(state, at, 1, |bytes| bytes[0])?);
     let mut following =
-        |len| take(rest, len).map(|bytes| bytes.iter().fold(0, |high, low| high << 8 | u64::from(*low)));
+        |len| take(state, at, len, |bytes| bytes.iter().fold(0, |high, low| high << 8 | u64::from(*low)));
     // Its bits, or its length.
     let number = match marker {
         FixPos(number) | FixStr(number) | FixArray(number) | FixMap(number) => number.into(),
@@ -99,23 +101,24 @@ fn read(state: &mut LuaState, rest: &mut &[u8], depth: usize) -> LuaResult<Val> 
     Ok(match marker {
         Null => Val::Nil,
         True | False => Val::Bool(marker == True),
-        FixPos(_) | U8 | U16 | U32 | U64 => Val::Num(number as f64),
+        FixPos(_) | U8 | U16 | U32 => Val::Num(number as f64),
         FixNeg(number) => Val::Num(number.into()),
         I8 => Val::Num((number as i8).into()),
         I16 => Val::Num((number as i16).into()),
         I32 => Val::Num((number as i32).into()),
-        I64 => Val::Num(number as i64 as f64),
+        // Valkey takes both for signed.
+        I64 | U64 => Val::Num(number as i64 as f64),
         F32 => Val::Num(f32::from_bits(number as u32).into()),
         F64 => Val::Num(f64::from_bits(number)),
-        FixStr(_) | Str8 | Str16 | Str32 => state.string(take(rest, number)?),
+        FixStr(_) | Str8 | Str16 | Str32 => state.string(take(state, at, number, <[u8]>::to_vec)?),
         FixArray(_) | Array16 | Array32 => {
-            let items: LuaResult<Vec<_>> = (0..number).map(|_| read(state, rest, depth + 1)).collect();
+            let items: LuaResult<Vec<_>> = (0..number).map(|_| read(state, at, depth + 1)).collect();
             state.array(&items?)
         }
         FixMap(_) | Map16 | Map32 => {
             let table = state.array(&[]);
             for _ in 0..number {
-                let (key, value) = (read(state, rest, depth + 1)?, read(state, rest, depth + 1)?);
+                let (key, value) = (read(state, at, depth + 1)?, read(state, at, depth + 1)?);
                 state.set(table, key, value)?;
             }
             table

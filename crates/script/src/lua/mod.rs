@@ -1,16 +1,23 @@
 //! Lua 5.1 as Valkey's scripts know it. All of this runs in a sandbox, so it may run out of memory or stack.
 
+mod base;
 mod bit;
 mod cjson;
 mod cmsgpack;
 mod compiler;
+mod coroutines;
+mod errors;
 mod globals;
-mod mended;
-mod random;
+mod heap;
+mod math;
+mod numbers;
+mod operators;
 mod redis;
 mod replies;
 mod state;
+mod strings;
 mod structs;
+mod tables;
 #[cfg(test)]
 mod tests;
 
@@ -22,7 +29,7 @@ use std::{
 };
 
 use rilua::{
-    LuaApiMut, LuaError, Val,
+    LuaError, Val,
     vm::state::{LuaState, MASK_COUNT},
 };
 
@@ -82,8 +89,7 @@ struct Script {
 impl Vm {
     pub fn new() -> Self {
         let mut state = LuaState::new();
-        // Whole collections need no write barrier, so none can be missing.
-        state.gc_set_step_multiplier(0);
+        heap::install(&mut state);
         let globals = globals::install(&mut state);
         state.hook.hook_func = state.function("look", look, &[]);
         state.hook.hook_mask = MASK_COUNT;
@@ -101,6 +107,7 @@ impl Vm {
 
     pub fn run(&mut self, start: Start) -> (End, Vec<u8>) {
         let began = Instant::now();
+        heap::begin(&mut self.state);
         let ending = match self.script(start) {
             Err(error) => (End::Uncompiled, format!("ERR {error}").into_bytes()),
             Ok(_) if start.keys.is_none() => (End::Returned, Vec::new()),
@@ -128,7 +135,6 @@ impl Vm {
         self.bytes
     }
 
-    /// The library's own count leaves out what strings and tables hold.
     fn weigh(&mut self) {
         _ = self.state.full_gc();
         let LuaState { gc, stack, call_stack, .. } = &self.state;
@@ -142,8 +148,7 @@ impl Vm {
         self.bytes = (objects.iter().sum::<u32>() as usize + call_stack.capacity() + 8 * self.scripts.len())
             * OBJECT_BYTES
             + stack.capacity() * size_of::<Val>()
-            + gc.string_arena.iter().map(|(_, string, _)| string.len()).sum::<usize>()
-            + gc.tables.iter().map(|(_, table, _)| table.estimated_memory()).sum::<usize>()
+            + heap::content_bytes(&self.state)
             + self.scripts.values().map(|script| script.text_bytes * COMPILED_BYTES).sum::<usize>();
         self.unweighed = Duration::ZERO;
     }
@@ -169,8 +174,7 @@ impl Vm {
         let state = &mut self.state;
         redis::begin(script.may_write, began);
         cjson::begin();
-        state.rng_state = start.seed;
-        state.gc_set_pause(rilua::vm::gc::collector::DEFAULT_GC_PAUSE);
+        math::begin(start.seed);
         (state.hook.base_hook_count, state.hook.hook_count) = (STEPS_PER_LOOK, STEPS_PER_LOOK);
         let at = state.top;
         state.push(script.function);
@@ -210,8 +214,7 @@ fn describe(state: &mut LuaState, error: &LuaError) -> String {
 /// The line of the innermost Lua function's last call.
 fn line(state: &LuaState) -> u32 {
     let lines = state.call_stack[..=state.ci].iter().rev().find_map(|frame| {
-        let Val::Function(function) = state.stack_get(frame.func) else { return None };
-        state.gc.closures.get(function)?.as_lua()?.proto.line_info.get(frame.saved_pc.saturating_sub(1))
+        errors::last_instruction(state, frame).and_then(|(proto, at)| proto.line_info.get(at))
     });
     lines.copied().unwrap_or(0)
 }

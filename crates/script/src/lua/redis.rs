@@ -2,9 +2,10 @@
 
 use std::{borrow::Cow, cell::Cell, time::Instant};
 
-use rilua::{LuaResult, Val, vm::state::LuaState};
+use rilua::{Val, vm::state::LuaState};
 
 use super::{
+    errors::raise,
     line, replies,
     state::{Given, Library, State, fail},
     with_host,
@@ -28,10 +29,10 @@ const FUNCTIONS: Library = &[
     ("error_reply", |state| reply(state, "err", with_code)),
     ("status_reply", |state| reply(state, "ok", <[u8]>::to_vec)),
     ("sha1hex", |state| match state.arguments() {
-        [_] => state.give_string(Sha::of(&state.check_string(1).unwrap_or_default()).to_string()),
+        [_] => state.give_string(Sha::of(&state.text(1).unwrap_or_default()).to_string()),
         _ => refuse(state, "wrong number of arguments"),
     }),
-    ("setresp", |state| match (state.arguments(), state.check_integer(1)) {
+    ("setresp", |state| match (state.arguments(), state.long(1)) {
         ([_], Ok(version @ (2 | 3))) => {
             IS_RESP3.set(version == 3);
             Ok(0)
@@ -40,7 +41,7 @@ const FUNCTIONS: Library = &[
         _ => refuse(state, "server.setresp() requires one argument."),
     }),
     // The host reads the log, so nothing of a tenant's goes there.
-    ("log", |state| match (state.arguments(), state.check_integer(1)) {
+    ("log", |state| match (state.arguments(), state.long(1)) {
         ([] | [_], _) => refuse(state, "server.log() requires two arguments or more."),
         (_, Err(_)) => refuse(state, "First argument must be a number (log level)."),
         (_, Ok(0..=3)) => Ok(0),
@@ -130,12 +131,6 @@ fn words(state: &LuaState) -> Result<Vec<Cow<'_, [u8]>>, &'static str> {
 fn own_error(state: &mut LuaState, text: &str) -> Val {
     let text = state.string(format!("ERR {text}"));
     state.record("err", text)
-}
-
-fn raise<T>(state: &mut LuaState, error: Val) -> LuaResult<T> {
-    state.error_object = Some(error);
-    let text = state.field(error, "err");
-    fail(String::from_utf8_lossy(state.bytes(text).unwrap_or_default()))
 }
 
 fn refuse(state: &mut LuaState, text: &str) -> Given {

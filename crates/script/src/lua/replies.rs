@@ -2,7 +2,7 @@
 
 use rilua::{Val, vm::state::LuaState};
 
-use super::{redis, state::State};
+use super::{numbers, redis, state::State};
 use crate::{End, decimal};
 
 /// Clients read replies by recursion too, and a table may hold itself.
@@ -89,7 +89,7 @@ impl Writer<'_> {
         match value {
             _ if depth > MAX_DEPTH => line(out, b'-', b"ERR reached lua stack limit"),
             Val::Str(_) => string(out, b'$', self.state.bytes(value).unwrap_or_default()),
-            Val::Num(value) => number(out, b':', value as i64),
+            Val::Num(value) => number(out, b':', numbers::signed(value)),
             Val::Bool(holds) if redis::is_resp3() && self.is_resp3 => {
                 line(out, b'#', if holds { b"t" } else { b"f" })
             }

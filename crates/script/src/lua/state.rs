@@ -1,6 +1,9 @@
 //! Short ways to use a Lua state from Rust.
 //!
-//! Garbage is collected only while Lua code runs, and all at once. So a function that calls none may hold values freely.
+//! Garbage is collected only while Lua code runs or a function [gives](State::give) its results, and all at once. So a function
+//! that calls no Lua may hold values freely.
+
+use std::borrow::Cow;
 
 use rilua::{
     LuaResult, RustFn, Val, runtime_error,
@@ -9,6 +12,11 @@ use rilua::{
         state::LuaState,
         table::Table,
     },
+};
+
+use super::{
+    heap,
+    numbers::{self, before_zero, is_space, span},
 };
 
 pub type Library = &'static [(&'static str, RustFn)];
@@ -24,6 +32,26 @@ pub trait State {
     /// From 1, as in Lua's messages.
     fn argument(&self, number: usize) -> Val;
     fn set_argument(&mut self, number: usize, value: Val);
+    /// These check an argument, with Valkey's errors. A default stands for nil.
+    fn any(&self, number: usize) -> LuaResult<Val>;
+    fn text(&self, number: usize) -> LuaResult<Cow<'_, [u8]>>;
+    fn text_or<'a>(&'a self, number: usize, default: &'a [u8]) -> LuaResult<Cow<'a, [u8]>>;
+    fn number(&self, number: usize) -> LuaResult<f64>;
+    fn long(&self, number: usize) -> LuaResult<i64>;
+    fn long_or(&self, number: usize, default: i64) -> LuaResult<i64>;
+    /// It is cut to 32 bits.
+    fn int(&self, number: usize) -> LuaResult<i64>;
+    fn int_or(&self, number: usize, default: i64) -> LuaResult<i64>;
+    fn table_argument(&self, number: usize) -> LuaResult<&Table>;
+    /// A table's.
+    fn len(&self, number: usize) -> LuaResult<i64>;
+    fn function_argument(&self, number: usize) -> LuaResult<Val>;
+    /// These two take strings and numbers.
+    fn as_text(&self, value: Val) -> Option<Cow<'_, [u8]>>;
+    fn as_number(&self, value: Val) -> Option<f64>;
+    /// Gives its first result.
+    fn call(&mut self, function: Val, arguments: &[Val]) -> LuaResult<Val>;
+    fn metafield(&mut self, value: Val, name: &str) -> Val;
     fn give(&mut self, values: impl IntoIterator<Item = Val>) -> Given;
     fn give_string(&mut self, bytes: impl AsRef<[u8]>) -> Given;
     fn string(&mut self, bytes: impl AsRef<[u8]>) -> Val;
@@ -38,8 +66,9 @@ pub trait State {
     fn set(&mut self, table: Val, key: Val, value: Val) -> LuaResult<()>;
     fn pairs(&self, table: Val) -> Vec<(Val, Val)>;
     fn function(&mut self, name: &str, function: RustFn, upvalues: &[Val]) -> Val;
-    /// The running function's first.
-    fn upvalue(&self) -> Val;
+    /// The running function's.
+    fn upvalue(&self, index: usize) -> Val;
+    fn set_upvalue(&mut self, index: usize, value: Val);
     fn library(&mut self, functions: Library, upvalues: &[Val]) -> Val;
     fn add_functions(&mut self, table: Val, functions: Library, upvalues: &[Val]);
 }
@@ -57,9 +86,86 @@ impl State for LuaState {
         self.stack_set(self.base + number - 1, value);
     }
 
+    fn any(&self, number: usize) -> LuaResult<Val> {
+        self.arguments().get(number - 1).copied().ok_or_else(|| self.arg_error(number, "value expected"))
+    }
+
+    fn text(&self, number: usize) -> LuaResult<Cow<'_, [u8]>> {
+        self.as_text(self.argument(number)).ok_or_else(|| self.type_error(number, "string"))
+    }
+
+    fn text_or<'a>(&'a self, number: usize, default: &'a [u8]) -> LuaResult<Cow<'a, [u8]>> {
+        if self.argument(number).is_nil() { Ok(default.into()) } else { self.text(number) }
+    }
+
+    fn number(&self, number: usize) -> LuaResult<f64> {
+        self.as_number(self.argument(number)).ok_or_else(|| self.type_error(number, "number"))
+    }
+
+    fn long(&self, number: usize) -> LuaResult<i64> {
+        self.number(number).map(numbers::signed)
+    }
+
+    fn long_or(&self, number: usize, default: i64) -> LuaResult<i64> {
+        if self.argument(number).is_nil() { Ok(default) } else { self.long(number) }
+    }
+
+    fn int(&self, number: usize) -> LuaResult<i64> {
+        Ok((self.long(number)? as i32).into())
+    }
+
+    fn int_or(&self, number: usize, default: i64) -> LuaResult<i64> {
+        if self.argument(number).is_nil() { Ok(default) } else { self.int(number) }
+    }
+
+    fn table_argument(&self, number: usize) -> LuaResult<&Table> {
+        self.table(self.argument(number)).ok_or_else(|| self.type_error(number, "table"))
+    }
+
+    fn len(&self, number: usize) -> LuaResult<i64> {
+        Ok(self.table_argument(number)?.len(&self.gc.string_arena) as i64)
+    }
+
+    fn function_argument(&self, number: usize) -> LuaResult<Val> {
+        match self.argument(number) {
+            function @ Val::Function(_) => Ok(function),
+            _ => Err(self.type_error(number, "function")),
+        }
+    }
+
+    fn as_text(&self, value: Val) -> Option<Cow<'_, [u8]>> {
+        if let Val::Num(number) = value {
+            Some(numbers::text(number))
+        } else {
+            self.bytes(value).map(Cow::from)
+        }
+    }
+
+    fn as_number(&self, value: Val) -> Option<f64> {
+        value.as_number().or_else(|| {
+            let text = before_zero(self.bytes(value)?);
+            let text = &text[span(text, is_space)..];
+            numbers::leading(text)
+                .and_then(|(number, len)| text[len..].iter().all(is_space).then_some(number))
+        })
+    }
+
+    fn call(&mut self, function: Val, arguments: &[Val]) -> LuaResult<Val> {
+        let at = self.top;
+        [function].iter().chain(arguments).for_each(|value| self.push(*value));
+        self.call_function(at, 1)?;
+        self.top = at;
+        Ok(self.stack_get(at))
+    }
+
+    fn metafield(&mut self, value: Val, name: &str) -> Val {
+        self.table(value).and_then(Table::metatable).map_or(Val::Nil, |it| self.field(Val::Table(it), name))
+    }
+
     fn give(&mut self, values: impl IntoIterator<Item = Val>) -> Given {
         let before = self.top;
         values.into_iter().for_each(|value| self.push(value));
+        self.gc_check()?;
         Ok((self.top - before) as u32)
     }
 
@@ -69,7 +175,7 @@ impl State for LuaState {
     }
 
     fn string(&mut self, bytes: impl AsRef<[u8]>) -> Val {
-        Val::Str(self.gc.intern_string(bytes.as_ref()))
+        heap::intern(self, bytes.as_ref())
     }
 
     fn bytes(&self, value: Val) -> Option<&[u8]> {
@@ -108,11 +214,11 @@ impl State for LuaState {
 
     fn set(&mut self, table: Val, key: Val, value: Val) -> LuaResult<()> {
         let Val::Table(table) = table else { return fail("table expected") };
-        self.gc.tables.get_mut(table).expect("a table in use is not collected").raw_set(
-            key,
-            value,
-            &self.gc.string_arena,
-        )
+        let table = self.gc.tables.get_mut(table).expect("a table in use is not collected");
+        let before = table.estimated_memory();
+        table.raw_set(key, value, &self.gc.string_arena)?;
+        self.gc.gc_state.track_alloc(table.estimated_memory().saturating_sub(before));
+        Ok(())
     }
 
     fn pairs(&self, table: Val) -> Vec<(Val, Val)> {
@@ -125,10 +231,18 @@ impl State for LuaState {
         Val::Function(self.gc.alloc_closure(Closure::Rust(closure)))
     }
 
-    fn upvalue(&self) -> Val {
+    fn upvalue(&self, index: usize) -> Val {
         let Val::Function(running) = self.stack_get(self.ci().func) else { return Val::Nil };
         let running = self.gc.closures.get(running).and_then(Closure::as_rust);
-        running.and_then(|running| running.upvalues.first().copied()).unwrap_or(Val::Nil)
+        running.and_then(|running| running.upvalues.get(index).copied()).unwrap_or(Val::Nil)
+    }
+
+    fn set_upvalue(&mut self, index: usize, value: Val) {
+        if let Val::Function(running) = self.stack_get(self.ci().func)
+            && let Some(Closure::Rust(running)) = self.gc.closures.get_mut(running)
+        {
+            running.upvalues[index] = value;
+        }
     }
 
     fn library(&mut self, functions: Library, upvalues: &[Val]) -> Val {

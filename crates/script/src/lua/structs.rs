@@ -2,7 +2,10 @@
 
 use rilua::{LuaResult, Val, vm::state::LuaState};
 
-use super::state::{Given, Library, State, fail};
+use super::{
+    numbers,
+    state::{Given, Library, State, fail},
+};
 
 const MAX_INTEGER_BYTES: usize = 32;
 
@@ -13,6 +16,8 @@ struct Format<'a> {
     rest: &'a [u8],
     is_big_endian: bool,
     alignment: usize,
+    /// `size` passes over the letters and digits that mean nothing.
+    is_lenient: bool,
 }
 
 struct Field {
@@ -24,7 +29,7 @@ struct Field {
 
 impl<'a> Format<'a> {
     fn new(rest: &'a [u8]) -> Self {
-        Self { rest, is_big_endian: false, alignment: 1 }
+        Self { rest, is_big_endian: false, alignment: 1, is_lenient: false }
     }
 
     fn number_or(&mut self, default: usize) -> LuaResult<usize> {
@@ -76,6 +81,7 @@ impl<'a> Format<'a> {
                 alignment if alignment.is_power_of_two() => self.alignment = alignment,
                 alignment => return fail(format!("alignment {alignment} is not a power of 2")),
             },
+            _ if self.is_lenient && option.is_ascii_alphanumeric() => {}
             _ => return Err(state.arg_error(1, &format!("invalid format option '{}'", char::from(option)))),
         }
         Ok(())
@@ -91,24 +97,24 @@ impl<'a> Format<'a> {
 }
 
 fn pack(state: &mut LuaState) -> Given {
-    let text = state.check_string(1)?;
+    let text = state.text(1)?;
     let (mut format, mut out, mut argument) = (Format::new(&text), Vec::new(), 1);
     while let Some(Field { letter, padding, size }) = format.next(state, out.len())? {
         out.resize(out.len() + padding, 0);
         argument += usize::from(letter != b'x');
         out.extend(match letter {
             b'x' => vec![0],
-            b's' => [state.check_string(argument)?, vec![0]].concat(),
-            b'c' if size == 0 => state.check_string(argument)?,
+            b's' => [&state.text(argument)?[..], &[0]].concat(),
+            b'c' if size == 0 => state.text(argument)?.into(),
             b'c' => state
-                .check_string(argument)?
+                .text(argument)?
                 .get(..size)
                 .ok_or_else(|| state.arg_error(argument + 1, "string too short"))?
                 .into(),
-            b'f' => format.ordered((state.check_number(argument)? as f32).to_le_bytes().into()),
-            b'd' => format.ordered(state.check_number(argument)?.to_le_bytes().into()),
+            b'f' => format.ordered((state.number(argument)? as f32).to_le_bytes().into()),
+            b'd' => format.ordered(state.number(argument)?.to_le_bytes().into()),
             _ => {
-                let mut bytes = (state.check_number(argument)? as i128 as u64).to_le_bytes().to_vec();
+                let mut bytes = numbers::unsigned(state.number(argument)?).to_le_bytes().to_vec();
                 bytes.resize(size, 0);
                 format.ordered(bytes)
             }
@@ -118,17 +124,20 @@ fn pack(state: &mut LuaState) -> Given {
 }
 
 fn unpack(state: &mut LuaState) -> Given {
-    let (text, data, first) = (state.check_string(1)?, state.check_string(2)?, state.opt_integer(3, 1)?);
-    if first < 1 {
+    let (text, len, first) = (state.text(1)?.into_owned(), state.text(2)?.len(), state.long_or(3, 1)?);
+    if first == 0 {
         return Err(state.arg_error(3, "offset must be 1 or greater"));
+    } else if first as usize - 1 > len {
+        return Err(state.arg_error(2, "data string too short"));
     }
     let (mut format, mut values, mut offset) = (Format::new(&text), Vec::new(), first as usize - 1);
     while let Some(Field { letter, padding, size }) = format.next(state, offset)? {
+        let data = state.text(2)?;
         let rest = data.get(offset + padding..);
         let size = match (letter, size, rest) {
-            (b'c', 0, _) => match values.pop() {
-                Some(Val::Num(size)) => size as usize,
-                _ => return fail("format 'c0' needs a previous size"),
+            (b'c', 0, _) => match values.pop().and_then(|size| state.as_number(size)) {
+                Some(size) => numbers::unsigned(size) as usize,
+                None => return fail("format 'c0' needs a previous size"),
             },
             (b's', _, Some(rest)) => match rest.iter().position(|byte| *byte == 0) {
                 Some(len) => len + 1,
@@ -141,14 +150,16 @@ fn unpack(state: &mut LuaState) -> Given {
             .ok_or_else(|| state.arg_error(2, "data string too short"))?;
         offset += padding + size;
         let bits = || format.ordered(bytes.into()).iter().rfold(0, |high, low| high << 8 | u64::from(*low));
-        let unused_bits = 64 - 8 * size.clamp(1, 8);
+        let sign_bits = u64::MAX.wrapping_shl((8 * size).wrapping_sub(1) as u32);
         values.push(match letter {
             b'x' => continue,
-            b'c' => state.string(bytes),
-            b's' => state.string(&bytes[..size - 1]),
+            b'c' | b's' => {
+                let text = Vec::from(&bytes[..size - usize::from(letter == b's')]);
+                state.string(text)
+            }
             b'f' => Val::Num(f32::from_bits(bits() as u32).into()),
             b'd' => Val::Num(f64::from_bits(bits())),
-            b'a'..=b'z' => Val::Num(((bits() << unused_bits) as i64 >> unused_bits) as f64),
+            b'a'..=b'z' if bits() & sign_bits != 0 => Val::Num((bits() | sign_bits) as i64 as f64),
             _ => Val::Num(bits() as f64),
         });
     }
@@ -156,8 +167,8 @@ fn unpack(state: &mut LuaState) -> Given {
 }
 
 fn size(state: &mut LuaState) -> Given {
-    let text = state.check_string(1)?;
-    let (mut format, mut offset) = (Format::new(&text), 0);
+    let text = state.text(1)?;
+    let (mut format, mut offset) = (Format { is_lenient: true, ..Format::new(&text) }, 0);
     while let Some(Field { letter, padding, size }) = format.next(state, offset)? {
         if let (b's' | b'c', 0) = (letter, size) {
             let option = if letter == b's' { "s" } else { "c0" };

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use keelbox_enclave::{Blob, KEY_WORK};
-use keelbox_script::{End, Event, Halt, Run, Sha, Start, raised};
+use keelbox_script::{End, Event, Halt, Run, STACK_BYTES, Sha, Start, raised};
 
 use super::calls;
 use crate::{
@@ -64,8 +64,9 @@ pub fn run(
             Halt::TooLarge(bytes) => (
                 End::Raised,
                 format!(
-                    "ERR the script is nested too deeply, or over its limit of {} MiB of memory",
-                    bytes >> 20
+                    "ERR the script is over its limit of {} MiB of memory, or of {} MiB of stack",
+                    bytes >> 20,
+                    STACK_BYTES >> 20
                 )
                 .into(),
             ),
@@ -119,6 +120,7 @@ fn converse(
         time_left = time_left.saturating_sub(waited);
         call.keys.txn.spend(waited.as_nanos() as u64 * WORK_PER_NANO)?;
         let is_awaited = !matches!(&event, Event::Call(asked, _) if asked.unawaited_on.is_some());
+        let counted = call.keys.txn.work();
         let answer = match (event, text) {
             (Event::End(end, said), _) => return Ok((end, said)),
             (Event::NeedsText, Text::Given(text)) => text.clone(),
@@ -137,6 +139,9 @@ fn converse(
         };
         // Long work lets go of the tenant's lock here, before it waits.
         call.keys.txn.spend(answer.len() as u64)?;
+        // A reply can take far longer to make than its rows count for, and a script can ask for any number of them.
+        let clocked = (began.elapsed() - waited).as_nanos() as u64 * WORK_PER_NANO;
+        call.keys.txn.spend_if_long(clocked.saturating_sub(call.keys.txn.work() - counted))?;
         if is_awaited {
             run.answer(&answer).map_err(Interruption::Halt)?;
         }

@@ -3,7 +3,10 @@
 use rilua::{LuaResult, Val, vm::state::LuaState};
 
 use super::{NULL, Settings};
-use crate::lua::state::{State, fail};
+use crate::lua::{
+    numbers::{self, span},
+    state::{State, fail},
+};
 
 pub fn decode(state: &mut LuaState, text: &[u8], settings: Settings) -> LuaResult<Val> {
     if let [0, _, ..] | [_, 0, ..] = text {
@@ -36,35 +39,13 @@ struct Decoder<'a> {
     token_at: usize,
 }
 
-fn span(text: &[u8], belongs: fn(&u8) -> bool) -> usize {
-    text.iter().take_while(|byte| belongs(byte)).count()
-}
-
 /// The number at the start of `text`, its length, and whether JSON allows it.
 fn number(text: &[u8]) -> Option<(f64, usize, bool)> {
-    let sign = usize::from(matches!(text, [b'+' | b'-', ..]));
-    let unsigned = &text[sign..];
-    if let [b'0', b'x' | b'X', digits @ ..] = unsigned
-        && let len @ 1.. = span(digits, u8::is_ascii_hexdigit)
-    {
-        let digits = digits[..len].iter().filter_map(|digit| char::from(*digit).to_digit(16));
-        let size = digits.fold(0.0, |high, low| high * 16.0 + f64::from(low));
-        return Some((if text[0] == b'-' { -size } else { size }, sign + 2 + len, false));
-    }
-    let is_there =
-        |name: &&str| unsigned.get(..name.len()).is_some_and(|it| it.eq_ignore_ascii_case(name.as_bytes()));
-    let name = ["infinity", "inf", "nan"].into_iter().find(is_there);
-    let digits_from = |at: usize| at + span(&text[at..], u8::is_ascii_digit);
-    let mut len = digits_from(sign);
-    if text.get(len) == Some(&b'.') {
-        len = digits_from(len + 1);
-    }
-    if let [b'e' | b'E', b'0'..=b'9', ..] | [b'e' | b'E', b'+' | b'-', b'0'..=b'9', ..] = text[len..] {
-        len = digits_from(len + 2);
-    }
-    let len = name.map_or(len, |name| sign + name.len());
-    let is_valid = name.is_none() && text[0] != b'+' && !matches!(unsigned, [b'0', b'0'..=b'9', ..]);
-    Some((str::from_utf8(&text[..len]).ok()?.parse().ok()?, len, is_valid))
+    let is_invalid = matches!(
+        text.strip_prefix(b"-").unwrap_or(text),
+        [b'+' | b'i' | b'I' | b'n' | b'N', ..] | [b'0', b'0'..=b'9' | b'x' | b'X', ..]
+    );
+    numbers::leading(text).map(|(number, len)| (number, len, !is_invalid))
 }
 
 /// The character that `\uXXXX`, or a pair of those, at the start of `text` stands for.

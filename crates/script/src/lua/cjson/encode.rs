@@ -3,7 +3,10 @@
 use rilua::{LuaResult, Val, vm::state::LuaState};
 
 use super::Settings;
-use crate::lua::state::{State, fail};
+use crate::lua::{
+    numbers,
+    state::{State, fail},
+};
 
 pub fn encode(state: &LuaState, value: Val, settings: Settings) -> LuaResult<Vec<u8>> {
     let mut encoder = Encoder { state, settings, out: Vec::new() };
@@ -18,21 +21,6 @@ struct Encoder<'a> {
 
 fn refuse<T>(value: Val, why: &str) -> LuaResult<T> {
     fail(format!("Cannot serialise {}: {why}", value.type_name()))
-}
-
-/// C's `%.*g`.
-fn general(number: f64, digits: i64) -> String {
-    fn trimmed(text: &str) -> &str {
-        if text.contains('.') { text.trim_end_matches('0').trim_end_matches('.') } else { text }
-    }
-    let scientific = format!("{number:.0$e}", digits as usize - 1);
-    let (mantissa, exponent) = scientific.split_once('e').expect("a finite number has an exponent");
-    match exponent.parse().expect("that is a number") {
-        exponent if (-4..digits).contains(&exponent) => {
-            trimmed(&format!("{number:.0$}", (digits - 1 - exponent) as usize)).into()
-        }
-        exponent => format!("{}e{exponent:+03}", trimmed(mantissa)),
-    }
 }
 
 impl Encoder<'_> {
@@ -51,7 +39,9 @@ impl Encoder<'_> {
 
     fn number(&self, number: f64) -> LuaResult<String> {
         match self.settings.encodes_invalid {
-            _ if number.is_finite() => Ok(general(number, self.settings.precision[0])),
+            _ if number.is_finite() => {
+                Ok(numbers::float(number, b'g', self.settings.precision[0] as usize, false))
+            }
             [0] => refuse(Val::Num(number), "must not be NaN or Inf"),
             [1] => Ok(number.to_string().to_lowercase()),
             _ => Ok("null".into()),
@@ -74,6 +64,8 @@ impl Encoder<'_> {
     fn table(&mut self, table: Val, depth: i64) -> LuaResult<()> {
         let pairs = self.state.pairs(table);
         let index = |key: Val| key.as_number().filter(|key| *key >= 1.0 && key.fract() == 0.0);
+        // A key past C's `int` makes it an object.
+        let index = |key| index(key).filter(|key| *key <= i32::MAX.into());
         let len = pairs.iter().try_fold(0, |len, (key, _)| Some((index(*key)? as i64).max(len))).unwrap_or(0);
         let [converts, ratio, safe_len] = self.settings.sparse;
         let is_sparse = ratio > 0 && len > safe_len.max(ratio * pairs.len() as i64);

@@ -58,7 +58,7 @@ const FUNCTIONS: Library = &[
     }),
     ("decode", |state| {
         let (text, settings) =
-            (only_argument(state).and_then(|_| state.check_string(1))?, with_settings(state, Cell::get));
+            (only_argument(state).and_then(|_| state.text(1))?.into_owned(), with_settings(state, Cell::get));
         decode::decode(state, &text, settings).and_then(|value| state.give([value]))
     }),
     ("new", |state| {
@@ -88,6 +88,10 @@ pub fn begin() {
 fn instance(state: &mut LuaState, settings: &[Val]) -> Val {
     let table = state.library(FUNCTIONS, settings);
     state.set_field(table, "null", NULL);
+    for (name, text) in [("_NAME", "cjson"), ("_VERSION", "2.1.0")] {
+        let text = state.string(text);
+        state.set_field(table, name, text);
+    }
     table
 }
 
@@ -96,7 +100,7 @@ fn only_argument(state: &LuaState) -> LuaResult<Val> {
 }
 
 fn with_settings<T>(state: &LuaState, call: impl FnOnce(&Cell<Settings>) -> T) -> T {
-    let own = if let Val::Userdata(own) = state.upvalue() { state.gc.userdata.get(own) } else { None };
+    let own = if let Val::Userdata(own) = state.upvalue(0) { state.gc.userdata.get(own) } else { None };
     match own.and_then(Userdata::downcast_ref) {
         Some(own) => call(own),
         None => SETTINGS.with(call),
@@ -114,11 +118,11 @@ fn configure(state: &mut LuaState, kinds: &[Kind], choose: fn(&mut Settings) -> 
             (Val::Nil, _) => *setting,
             (Val::Bool(is_on), Kind::Choice(_)) => is_on.into(),
             (_, Kind::Choice(names)) => {
-                let name = String::from_utf8_lossy(&state.check_string(number)?).into_owned();
+                let name = String::from_utf8_lossy(&state.text(number)?).into_owned();
                 let index = names.iter().position(|known| *known == name);
                 index.ok_or_else(|| state.arg_error(number, &format!("invalid option '{name}'")))? as i64
             }
-            (_, Kind::Between(least, most)) => Some(state.check_integer(number)?)
+            (_, Kind::Between(least, most)) => Some(state.int(number)?)
                 .filter(|value| (least..=most).contains(&value))
                 .ok_or_else(|| state.arg_error(1, &format!("expected integer between {least} and {most}")))?,
         };

@@ -3,12 +3,12 @@
 use rilua::{
     compiler::ast::{BinOp, Expr, TableField, UnOp},
     vm::{
-        instructions::{LFIELDS_PER_FLUSH, MAXARG_C, MAXINDEXRK, OpCode, rk_as_k},
+        instructions::{LFIELDS_PER_FLUSH, MAXARG_C, MAXINDEXRK, OpCode, index_k, is_k, rk_as_k},
         proto::VARARG_NEEDSARG,
     },
 };
 
-use super::{Compiler, Constant, Jump, Register, Variable};
+use super::{Compiler, Constant, Jump, Operator, Register, Variable};
 
 /// How many values there are, unless that is known only as the code runs.
 type Count = Option<u32>;
@@ -90,7 +90,19 @@ impl Compiler<'_> {
             BinOp::Sub => OpCode::Sub,
             BinOp::Mul => OpCode::Mul,
             BinOp::Div => OpCode::Div,
-            BinOp::Mod => OpCode::Mod,
+            BinOp::Mod => {
+                let left = self.operand(left);
+                self.set_top(target + 1);
+                // A local is read only after the right side has run, as for any other operator.
+                for (operand, place) in [(left, target), (self.operand(right), target + 1)] {
+                    if is_k(operand) {
+                        self.emit_wide(OpCode::LoadK, place, index_k(operand));
+                    } else if operand != place {
+                        self.emit(OpCode::Move, place, operand, 0);
+                    }
+                }
+                return self.operate(Operator::Modulo, OpCode::Mod, target, target + 1);
+            }
             BinOp::Pow => OpCode::Pow,
             BinOp::Concat => {
                 self.push(left);
@@ -99,7 +111,7 @@ impl Compiler<'_> {
                     right = rest;
                 }
                 let last = self.push(right);
-                return self.emit(OpCode::Concat, target, target, last);
+                return self.operate(Operator::Concat, OpCode::Concat, target, last);
             }
             BinOp::And | BinOp::Or => {
                 self.push(left);
@@ -117,6 +129,18 @@ impl Compiler<'_> {
         };
         let (left, right) = (self.operand(left), self.operand(right));
         self.emit(op, target, left, right);
+    }
+
+    /// Calls the operator's function on these registers, and runs `op` if that declines. The result is in the first.
+    fn operate(&mut self, operator: Operator, op: OpCode, first: Register, last: Register) {
+        self.set_top(last + 1);
+        let result = self.push_constant(Constant::Operator(operator));
+        self.push_constant(Constant::Bits(f64::from(result - first).to_bits()));
+        self.emit(OpCode::Call, result, field(Some(1)), field(Some(2)));
+        let done = self.jump_if(result + 1, true);
+        self.emit(op, result, first, last);
+        self.land([done]);
+        self.emit(OpCode::Move, first, result, 0);
     }
 
     /// The jumps are taken if the condition's truth is `truth`.

@@ -23,7 +23,10 @@ use rilua::{
     },
 };
 
-use super::state::{State, fail};
+use super::{
+    operators::Operator,
+    state::{State, fail},
+};
 
 type Register = u32;
 /// The place of a jump whose target is not yet known.
@@ -83,6 +86,7 @@ enum Variable {
 enum Constant {
     Bits(u64),
     Text(Vec<u8>),
+    Operator(Operator),
 }
 
 impl Function {
@@ -184,6 +188,7 @@ impl Compiler<'_> {
             all.push(match constant {
                 Constant::Bits(bits) => Val::Num(f64::from_bits(*bits)),
                 Constant::Text(text) => self.state.string(text),
+                Constant::Operator(operator) => self.state.function("operator", operator.function(), &[]),
             });
             all.len() as u32 - 1
         });

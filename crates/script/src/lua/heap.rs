@@ -1,0 +1,112 @@
+//! When a state's garbage is collected, and how its long strings are found again.
+//!
+//! The library judges what is alive by what has been allocated, so each of its collections would wait twice as long as the last.
+//! It also hashes only 32 bytes of a string, so similar strings would all be compared with one another.
+
+use std::{collections::BTreeMap, hash::BuildHasher};
+
+use rilua::{
+    LuaApiMut, Val,
+    vm::{
+        gc::collector::{DEFAULT_GC_PAUSE, EST_STRING_SIZE},
+        state::LuaState,
+        string::StringTable,
+        value::Userdata,
+    },
+};
+
+use super::state::{Given, State};
+
+/// The library hashes every byte of a shorter one.
+const LONG_STRING_BYTES: usize = 32;
+/// Between these, a state may make as much garbage as it has alive.
+const MIN_GARBAGE_BYTES: usize = 64 << 10;
+const MAX_GARBAGE_BYTES: usize = 8 << 20;
+
+/// By hash, and then by order of arrival.
+#[derive(Default)]
+struct LongStrings {
+    all: BTreeMap<(u64, u64), Val>,
+    arrivals: u64,
+    hasher: foldhash::fast::RandomState,
+}
+
+pub fn install(state: &mut LuaState) {
+    // Whole collections need no write barrier, so none can be missing.
+    state.gc_set_step_multiplier(0);
+    let strings = Val::Userdata(state.gc.alloc_userdata(Userdata::new(Box::<LongStrings>::default())));
+    _ = state.set(Val::Table(state.registry), Val::Num(1.0), strings);
+}
+
+/// Call this before each script.
+pub fn begin(state: &mut LuaState) {
+    state.gc_set_pause(DEFAULT_GC_PAUSE);
+    await_collection(state);
+}
+
+/// Leaves one piece of garbage, whose finalizer runs as the next collection ends.
+fn await_collection(state: &mut LuaState) {
+    if !state.gc.userdata.iter().any(|(_, data, _)| data.metatable().is_some() && !data.finalized())
+        && let Val::Table(metatable) = state.library(&[("__gc", after_collection)], &[])
+    {
+        state.gc.alloc_userdata(Userdata::with_metatable(Box::new(()), metatable));
+    }
+}
+
+fn after_collection(state: &mut LuaState) -> Given {
+    with_long_strings(state, |strings, state| strings.all.retain(|_, it| alive(state, *it).is_some()));
+    let garbage_bytes = live_bytes(state).clamp(MIN_GARBAGE_BYTES, MAX_GARBAGE_BYTES);
+    // The library now counts on from its own figure, and collects at twice this one.
+    state.gc.gc_state.estimate = (state.gc.estimate_memory() + garbage_bytes) / 2;
+    await_collection(state);
+    Ok(0)
+}
+
+/// It includes any garbage.
+pub fn live_bytes(state: &LuaState) -> usize {
+    state.gc.estimate_memory() + content_bytes(state)
+}
+
+/// What strings and tables hold, which the library's own count leaves out.
+pub fn content_bytes(state: &LuaState) -> usize {
+    state.gc.string_arena.iter().map(|(_, string, _)| string.len()).sum::<usize>()
+        + state.gc.tables.iter().map(|(_, table, _)| table.estimated_memory()).sum::<usize>()
+}
+
+/// A table knows a key by its identity. So every long string that a script can see must come from here, also one that the
+/// library has made, such as an error's text.
+pub fn intern(state: &mut LuaState, bytes: &[u8]) -> Val {
+    if bytes.len() < LONG_STRING_BYTES {
+        return Val::Str(state.gc.intern_string(bytes));
+    }
+    with_long_strings(state, |strings, state| {
+        let hash = strings.hasher.hash_one(bytes);
+        let mut alike = strings.all.range((hash, 0)..=(hash, u64::MAX)).map(|(_, string)| *string);
+        alike.find(|string| alive(state, *string) == Some(bytes)).unwrap_or_else(|| {
+            let gc = &mut state.gc;
+            gc.gc_state.track_alloc(EST_STRING_SIZE + bytes.len());
+            let string = Val::Str(StringTable::new().intern(bytes, &mut gc.string_arena, gc.current_white));
+            strings.arrivals += 1;
+            strings.all.insert((hash, strings.arrivals), string);
+            string
+        })
+    })
+}
+
+fn alive(state: &LuaState, string: Val) -> Option<&[u8]> {
+    let Val::Str(string) = string else { return None };
+    Some(state.gc.string_arena.get(string)?.data())
+}
+
+fn with_long_strings<T>(state: &mut LuaState, call: impl FnOnce(&mut LongStrings, &mut LuaState) -> T) -> T {
+    fn kept(state: &mut LuaState) -> Option<&mut LongStrings> {
+        let Val::Userdata(kept) = state.gc.tables.get(state.registry)?.get_int(1) else { return None };
+        state.gc.userdata.get_mut(kept)?.downcast_mut()
+    }
+    let place = kept(state).expect("they are installed first");
+    let mut strings =
+        LongStrings { all: std::mem::take(&mut place.all), hasher: place.hasher.clone(), ..*place };
+    let result = call(&mut strings, state);
+    *kept(state).expect("they were there above") = strings;
+    result
+}
