@@ -7,7 +7,7 @@
 use std::{fs, path::Path};
 
 use bytes::Bytes;
-use keelbox_chain::Version;
+use keelbox_chain::{Era, Milestone, Stamp, Version};
 use keelbox_machine::{Disk, Open, memory::MemoryDisk};
 use keelbox_region::{Config, Space};
 
@@ -85,7 +85,8 @@ fn write_golden_files() {
         long_records().try_for_each(|(space, key, value)| txn.put(space, &key, value))
     })
     .unwrap();
-    rig.commit();
+    let milestone = Some(Milestone { index: 1000, author: [7; 4] });
+    rig.commit_stamped(Some(Stamp { era: Era(1), published: rig.anchored.number, milestone }));
     assert!(rig.region.stats().runs > 0);
     rig.region.folder().holdings().unwrap();
 

@@ -164,7 +164,11 @@ impl Rig {
     }
 
     pub fn commit(&mut self) {
-        if let Some(sealed) = self.region.seal() {
+        self.commit_stamped(None);
+    }
+
+    pub fn commit_stamped(&mut self, stamp: Option<keelbox_chain::Stamp>) {
+        if let Some(sealed) = self.region.seal_stamped(stamp) {
             self.region.persist(std::slice::from_ref(&sealed)).unwrap();
             self.anchored = sealed.version;
             self.shipped.extend(sealed.chunks().to_vec());
