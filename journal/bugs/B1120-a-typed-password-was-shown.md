@@ -22,7 +22,7 @@ It gets one whenever the run is in the foreground of the terminal that is its in
 
 ## Cost
 
-Such a run now changes the terminal's modes, so SIGKILL leaves it with no echo. A run that starts in the background and is then brought forward still gives its program a pipe.
+Such a run now changes the terminal's modes, so SIGKILL leaves it with no echo. A run that starts in the background and is then brought forward still gives its program a pipe, and so shows a password. A test of that is expected to fail. The fix also caused B1124.
 
 ## What failed
 

@@ -18,7 +18,7 @@ The overlays that lead to the file, from its folder of `/` down, have a layer th
 
 ## Test
 
-`pytest tests/clients -k B843`, which fails on 0.7.0.
+`pytest tests/clients -k B843`, which fails on 0.7.0. The test of a version in a new place is expected to fail.
 
 ## Cost
 

@@ -22,7 +22,7 @@ While the command is being stopped, the gate lists its connections again and aga
 
 ## Cost
 
-A connection that the command closed in its last few milliseconds before such a death is reset too, after all its bytes. The lists take processor time for as long as the command is stopping.
+A connection that the command closed in its last few milliseconds before such a death was reset too, after all its bytes: see B1125. The lists take processor time for as long as the command is stopping.
 
 ## What failed
 

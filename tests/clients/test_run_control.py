@@ -520,6 +520,63 @@ while True:
             restart.result()
 
 
+@pytest.mark.parametrize(
+    ("start", "end"),
+    [
+        pytest.param("", "os._exit(143)", marks=pytest.mark.bug("B1125"), id="exits"),
+        pytest.param("", "signal.raise_signal(signal.SIGTERM)", marks=pytest.mark.bug("B1125"), id="raises"),
+        pytest.param(
+            "SET_DUMPABLE = 4; ctypes.CDLL(None).prctl(SET_DUMPABLE, 0)",
+            "os._exit(143)",
+            marks=pytest.mark.bug("B1125", open="a whole answer was reset"),
+            id="untraceable",
+        ),
+    ],
+)
+def test_a_restart_closes_in_order_what_the_program_closed_just_before_its_end(
+    runner: Runner, control: Control, start: str, end: str
+) -> None:
+    server = f"""
+import ctypes, os, signal, socket
+{start}
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+listener = socket.create_server(("127.0.0.1", 8000))
+client = listener.accept()[0]
+client.sendall(b"half")
+signal.sigwait([signal.SIGTERM])
+signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGTERM])
+client.sendall(b"rest"), client.close(), {end}
+"""
+    port = free_port()
+    with runner.start(python(server), control.flag, f"--publish=127.0.0.1:{port}=8000"):
+        for _ in range(8):
+            with dial(port) as client:
+                assert client.recv(100) == b"half"
+                control.restart()
+                try:
+                    assert client.makefile("rb").read() == b"rest"
+                except ConnectionResetError as error:
+                    raise AssertionError("a whole answer was reset") from error
+
+
+@pytest.mark.bug("B1125")
+def test_a_program_that_is_being_stopped_can_open_a_file_for_direct_reads(
+    runner: Runner, control: Control
+) -> None:
+    script = """
+import os, signal
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+print("ready")
+signal.sigwait([signal.SIGTERM])
+os.open("data", os.O_CREAT | os.O_RDWR | os.O_DIRECT)
+print("opened")
+"""
+    with runner.start(python(script), control.flag) as run:
+        assert read_line(run.stdout) == "ready\n"
+        control.restart()
+        assert read_line(run.stdout) == "opened\n"
+
+
 @pytest.mark.bug("B878")
 def test_a_deploy_that_is_rolled_back_before_it_listens_fails(runner: Runner, control: Control) -> None:
     server = python("import socket; it = socket.create_server(('127.0.0.1', 8000)); print('good'); input()")

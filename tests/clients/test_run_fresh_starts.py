@@ -1,5 +1,6 @@
 """With `--restart`, a fresh start is like the first, or the run fails."""
 
+import shutil
 import signal
 import subprocess
 import time
@@ -56,6 +57,26 @@ def test_a_fresh_start_has_the_same_path_streams_and_signals(labs: Labs, tmp_pat
             (tmp_path / "next").rename(tmp_path / "app")
             lose_an_answer(lab, run)
             assert read_line(run.stdout).split() == ["next", *first]
+
+
+@pytest.mark.bug("B1126")
+@pytest.mark.parametrize("place", ["--no-volume", "--volume=main"])
+def test_relative_flags_outlast_a_deploy(labs: Labs, tmp_path: Path, place: str) -> None:
+    lab, runner = start_lab(labs)
+    (app := tmp_path / "app").mkdir()
+    (app / "sockets").mkdir()
+    (app / "secret").write_text(runner.tenant.secret)
+    shutil.copy(runner.fleet.ca, app / "ca.pem")
+    with_relative_ca = ["bash", "-c", 'exec "${@/#"$0"/ca.pem}"', runner.fleet.ca]
+    flags = [place, "--restart", *RECORDS, "--secret-file=secret", "--control=sockets/control"]
+    command = worker_after("cat release 2>/dev/null || echo none")
+    with runner.start(command, *flags, wrapper=with_relative_ca, cwd=app) as run:
+        assert read_line(run.stdout) == "none\n"
+        app.rename(tmp_path / "old")
+        app.mkdir()
+        (app / "release").write_text("next\n")
+        lose_an_answer(lab, run)
+        assert read_line(run.stdout) == ("next\n" if place == "--no-volume" else "none\n")
 
 
 @pytest.mark.bug("B873")

@@ -44,6 +44,26 @@ def test_a_scratch_folder_leaves_the_secret_out(runner: Runner) -> None:
         assert runner.output(shell(f"cat {file.name} || true"), f"--secret-file={file.name}") == ""
 
 
+@pytest.mark.bug("B843", open="the next secret was read")
+@pytest.mark.parametrize("is_in_scratch", [False, True])
+def test_a_link_to_a_new_place_does_not_show_the_next_secret(runner: Runner, is_in_scratch: bool) -> None:
+    with (
+        tempfile.TemporaryDirectory(dir="/var/tmp") as first,
+        tempfile.TemporaryDirectory(dir="/var/tmp") as other,
+    ):
+        Path(first, "1").write_text(runner.tenant.secret)
+        (link := Path(first, "secret")).symlink_to("1")
+        command = shell("echo ready; read path; sleep 3; cat $path || true")
+        with runner.start(command, f"--secret-file={link}") as run:
+            assert read_line(run.stdout) == "ready\n"
+            with tempfile.NamedTemporaryFile(dir="/tmp" if is_in_scratch else other) as version:
+                Path(version.name).write_text(runner.tenant.secret)
+                link.unlink()
+                link.symlink_to(version.name)
+                shown = run.communicate(f"{version.name}\n".encode(), PATIENCE)[0]
+                assert not shown, "the next secret was read"
+
+
 # Each makes `now/secret` its version `$1`.
 ROTATIONS = {
     "a link": "mkdir -p now; echo $S >now/$1; ln -sfn $1 now/secret",

@@ -17,7 +17,8 @@ from pathlib import Path
 
 import pytest
 from fleet import KEELBOX
-from programs import PATIENCE, Runner, python, read_line, shell
+from processes import Pid
+from programs import PATIENCE, Runner, eventually, python, read_line, shell
 
 
 @pytest.mark.parametrize(
@@ -154,6 +155,63 @@ def test_a_password_is_hidden_wherever_the_output_goes(
         terminal.type(f"cd {tmp_path}; before=$(stty -g); {run} {redirection}; cat log\n", "Password:")
         assert "hunter" not in terminal.type("hunter\n", "HUNTER")
         terminal.type('test $before = $(stty -g); echo "same $?"\n', "same 0")
+
+
+@pytest.mark.bug("B1120", open="the password was shown")
+def test_a_password_is_hidden_in_a_run_that_is_brought_forward(runner: Runner) -> None:
+    script = "import getpass; print(6 * 7, 'up'); input(); print(getpass.getpass().upper())"
+    with login_shell(runner) as terminal:
+        terminal.type(f"{shlex.join(runner.argv(python(script)))} &\n", "42 up")
+        terminal.type("fg\n", "getpass")
+        terminal.type("go\n", "Password:")
+        assert "hunter" not in terminal.type("hunter\n", "HUNTER"), "the password was shown"
+
+
+@pytest.mark.bug("B1124")
+@pytest.mark.parametrize("is_prompt_first", [False, True])
+def test_another_program_of_a_pipeline_can_ask_for_a_password(
+    runner: Runner, tmp_path: Path, is_prompt_first: bool
+) -> None:
+    run = shlex.join(runner.argv(shell("echo $((6*7)) up >&2; echo dump; exec sleep 600")))
+    run = f"sh -c 'echo $$ >pid; exec \"$@\"' sh {run}; echo $((6*7)) down >&2"
+    ask = shlex.join(python("import getpass; print(getpass.getpass().upper())"))
+    os.mkfifo(tmp_path / "go")
+
+    def stop_run() -> None:
+        Pid(int((tmp_path / "pid").read_text())).send_signal(signal.SIGTERM)
+        terminal.type("", "42 down")
+
+    with login_shell(runner) as terminal:
+        terminal.type(f"cd {tmp_path}; before=$(stty -g)\n", "outer> ")
+        if is_prompt_first:
+            terminal.type(f"(cat go; {run}) | {ask}\n", "Password:")
+            (tmp_path / "go").write_text("")
+            terminal.type("", "42 up")
+        else:
+            terminal.type(f"({run}) | (read _; {ask})\n", "Password:")
+            stop_run()
+        assert "hunter" not in terminal.type("hunter\r", "HUNTER")
+        if is_prompt_first:
+            stop_run()
+        terminal.type('test $before = $(stty -g); echo "same $?"\n', "same 0")
+
+
+@pytest.mark.bug("B1124")
+def test_a_program_in_a_pipeline_gets_the_keys_that_it_polls_for(runner: Runner) -> None:
+    script = "import select; print(6 * 7, 'up'); select.select([0], [], []); print(input().upper())"
+    with login_shell(runner) as terminal:
+        terminal.type(f"{shlex.join(runner.argv(python(script)))} | cat\n", "42 up")
+        terminal.type("word\r", "WORD")
+
+
+@pytest.mark.bug("B1124")
+def test_a_line_that_a_program_in_a_pipeline_waits_for_is_shown_once(runner: Runner) -> None:
+    with login_shell(runner) as terminal:
+        run = shlex.join(runner.argv(python("print(input().upper())")))
+        terminal.type(f"{run} | tac; echo $((6*7)) down\n", "| tac")
+        eventually(lambda: not termios.tcgetattr(terminal.master)[3] & termios.ECHO)
+        shown = terminal.type("word\r", "42 down")
+        assert (shown.count("word"), shown.count("WORD")) == (1, 1)
 
 
 @pytest.mark.bug("B1121")

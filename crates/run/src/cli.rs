@@ -111,6 +111,10 @@ pub struct LoginArgs {
 }
 
 impl LoginArgs {
+    pub(crate) fn files(&self) -> impl Iterator<Item = &PathBuf> {
+        [&self.ca].into_iter().chain(&self.secret_file)
+    }
+
     pub fn read(&self) -> Result<Login> {
         let secret = match &self.secret_file {
             Some(path) => crate::secret::read(path)?,

@@ -6,6 +6,7 @@ mod control;
 #[allow(clippy::disallowed_methods, reason = "the simulator runs only the volume")]
 mod gate;
 mod headroom;
+mod keyboard;
 mod manage;
 #[allow(clippy::disallowed_methods, reason = "the simulator runs only the volume")]
 mod notices;

@@ -54,6 +54,9 @@ pub fn prepare(args: &Args) -> Result<Prepared> {
         is_rehearsed: !args.no_volume && inheritance.is_none(),
         is_controlled: args.control.is_some(),
         wiring: Wiring::like_ours(),
+        callers_folder: inheritance
+            .as_ref()
+            .map_or_else(|| std::env::current_dir().unwrap_or_default(), |it| it.folder.clone()),
         secret_file: login.secret_file.clone(),
     };
     let (sandbox, ends) = match Sandbox::build(&plan, Preview::new(login.clone(), &args.volume)) {
@@ -126,7 +129,11 @@ pub fn run(args: &Args, prepared: Prepared) -> Result<u8> {
         }
         if args.restart {
             let listeners = published.iter().map(|(it, _)| it.try_clone()).collect::<io::Result<_>>()?;
-            legacy = Some(Inheritance { session: volume.session(), listeners });
+            legacy = Some(Inheritance {
+                session: volume.session(),
+                listeners,
+                folder: plan.callers_folder.clone(),
+            });
         }
 
         let (sandbox, gate) = (Arc::new(sandbox), Gate::new(volume.clone()));

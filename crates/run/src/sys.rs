@@ -187,7 +187,7 @@ impl Held {
                 return Err(error);
             }
         }
-        let is_signal = libc::WIFSTOPPED(status) && status >> 16 == 0;
+        let is_signal = libc::WIFSTOPPED(status) && trace_event(status) == 0;
         Ok(Self { thread, signal: if is_signal { libc::WSTOPSIG(status) as usize } else { 0 } })
     }
 
@@ -221,6 +221,29 @@ impl Drop for Held {
         // SAFETY: this request touches no memory of ours.
         unsafe { libc::ptrace(libc::PTRACE_DETACH, self.thread, 0_usize, self.signal) };
     }
+}
+
+/// Has a process's first thread stop for each signal, and as it begins to exit, until the calling thread ends.
+pub fn trace_exit(process: Pid) -> io::Result<()> {
+    let options = libc::PTRACE_O_TRACEEXIT as usize;
+    // SAFETY: this request touches no memory of ours.
+    check(unsafe { libc::ptrace(libc::PTRACE_SEIZE, process.as_raw_pid(), 0_usize, options) })
+}
+
+/// Why a traced thread has stopped, by its wait status. It is 0 for a signal that it is about to take.
+pub fn trace_event(status: i32) -> i32 {
+    status >> 16
+}
+
+/// Lets a process that has stopped with this wait status do what it would have done untraced.
+pub fn pass_stop(process: Pid, status: i32) {
+    let (request, signal) = match (trace_event(status), libc::WSTOPSIG(status)) {
+        (0, signal) => (libc::PTRACE_CONT, signal),
+        (_, libc::SIGTRAP) => (libc::PTRACE_CONT, 0),
+        _ => (libc::PTRACE_LISTEN, 0),
+    };
+    // SAFETY: these requests touch no memory of ours.
+    unsafe { libc::ptrace(request, process.as_raw_pid(), 0_usize, signal as usize) };
 }
 
 /// Adds restrictions to a mount, and with `recursive` to those below it.

@@ -1,7 +1,7 @@
 //! From our standard input to the command's. It is read ahead, on a thread of its own.
 
 use super::stdio::{is_device, wait_for, write_all};
-use crate::sys;
+use crate::{keyboard, sys};
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -35,6 +35,9 @@ pub fn feed_input(command: OwnedFd, mut note_key: impl FnMut(Signal)) -> Result<
         wait_for(stdin(), PollFlags::IN);
         if in_background() {
             std::thread::sleep(BACKGROUND_POLL);
+            continue;
+        }
+        if !keyboard::await_turn() {
             continue;
         }
         let read = read_input(&mut TAKEN_BYTES.lock(), &mut buffer);

@@ -5,7 +5,7 @@ use super::hold::{Gate, Output};
 use super::relay::Undelivered;
 use super::source::{CHUNK_BYTES, Source};
 use crate::sandbox::killed_by;
-use crate::sys;
+use crate::{keyboard, sys};
 use anyhow::{Context, Result, ensure};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::FileType;
@@ -52,6 +52,7 @@ pub fn pass_output(
     let is_file = rustix::fs::fstat(ours).is_ok_and(|it| FileType::from_raw_mode(it.st_mode).is_file());
     let piece_bytes = if is_file { usize::MAX } else { rustix::pipe::PIPE_BUF };
     while let Output::Bytes(bytes) = runtime.block_on(held.release())? {
+        keyboard::follow_command();
         let note_writing = |is| IS_WRITING.get(ours.as_raw_fd() as usize).map(|it| it.store(is, Relaxed));
         note_writing(true);
         let written = pieces(&bytes, piece_bytes)
@@ -76,6 +77,7 @@ pub fn close_output(ours: BorrowedFd) -> io::Result<()> {
 pub fn copy_output(gated: OwnedFd, ours: BorrowedFd) -> Result<Delivery> {
     let mut buffer = vec![0; CHUNK_BYTES];
     while let length @ 1.. = rustix::io::retry_on_intr(|| rustix::io::read(&gated, &mut buffer[..]))? {
+        keyboard::follow_command();
         if !is_read(ours, write_all(ours, &buffer[..length]))? {
             return Ok(Delivery::Cut);
         }

@@ -3,7 +3,9 @@
 //! One thread reaps them all. No child is started once the command has ended for good.
 
 use super::channel::{Channel, Event};
+use super::last_look::{self, Exit};
 use super::shepherd::Shepherd;
+use crate::sys;
 use anyhow::{Result, ensure};
 use parking_lot::{Condvar, Mutex, RwLock, RwLockReadGuard};
 use rustix::io::retry_on_intr;
@@ -11,6 +13,7 @@ use rustix::process::{self, Pid, Signal, WaitId, WaitIdOptions, WaitOptions, Wai
 use std::collections::HashSet;
 use std::io;
 use std::process::Command;
+use std::sync::mpsc::{self, Receiver, Sender};
 
 pub(super) const ENDING: &str = "the run is ending";
 
@@ -41,6 +44,8 @@ struct Lead {
     /// That of the last one to be reaped.
     status: u8,
     is_restarting: bool,
+    /// Takes the wait status of each stop, while a restart traces it.
+    tracer: Option<Sender<i32>>,
     /// The run has been asked to stop, so the command gets no successor.
     is_stopping: bool,
 }
@@ -60,7 +65,8 @@ pub(super) struct Succession<'a> {
 
 impl Children {
     pub fn new(command: Pid) -> Self {
-        let lead = Lead { pid: Some(command), status: 0, is_restarting: false, is_stopping: false };
+        let lead =
+            Lead { pid: Some(command), status: 0, is_restarting: false, tracer: None, is_stopping: false };
         Self {
             births: Mutex::default(),
             lead: lead.into(),
@@ -92,13 +98,15 @@ impl Children {
     }
 
     /// Sends the command SIGTERM.
-    pub fn begin_restart(&self) -> Result<Succession<'_>> {
+    pub fn begin_restart(&self) -> Result<(Succession<'_>, Receiver<Exit>)> {
         let (_births, mut lead) = (self.births.lock(), self.lead.lock());
         let Some(pid) = lead.pid.filter(|_| !lead.is_stopping) else { anyhow::bail!(ENDING) };
         ensure!(!lead.is_restarting, "another restart is under way");
-        lead.is_restarting = true;
+        let (tracer, stops) = mpsc::channel();
+        (lead.is_restarting, lead.tracer) = (true, Some(tracer));
+        let exits = last_look::watch(pid, stops);
         send(pid, Signal::TERM, false);
-        Ok(Succession { children: self, old: pid })
+        Ok((Succession { children: self, old: pid }, exits))
     }
 
     /// Reaps until the command has ended with no successor, and gives its status.
@@ -123,8 +131,12 @@ impl Children {
                 if lead.pid.is_none() {
                     return Ok(status);
                 }
-            } else if status.stopping_signal() == Some(Signal::TSTP.as_raw()) {
-                events.send(&Event::Suspended, None)?;
+            } else {
+                let is_traced = lead.tracer.as_ref().is_some_and(|it| it.send(status.as_raw()).is_ok());
+                let goes_on = is_traced && sys::trace_event(status.as_raw()) == 0;
+                if !goes_on && status.stopping_signal() == Some(Signal::TSTP.as_raw()) {
+                    events.send(&Event::Suspended, None)?;
+                }
             }
         }
     }
@@ -177,7 +189,8 @@ impl Succession<'_> {
 
 impl Drop for Succession<'_> {
     fn drop(&mut self) {
-        self.children.lead.lock().is_restarting = false;
+        let mut lead = self.children.lead.lock();
+        (lead.is_restarting, lead.tracer) = (false, None);
         self.children.has_restarted.notify_one();
     }
 }

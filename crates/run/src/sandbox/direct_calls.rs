@@ -11,6 +11,7 @@ use crate::sys::{self, Answer, Held};
 use anyhow::Result;
 use rustix::fs::{self, FileType, OFlags};
 use rustix::io::Errno;
+use rustix::process::Pid;
 use seccompiler::{SeccompCmpArgLen, SeccompCmpOp, SeccompCondition, SeccompRule};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd, RawFd};
 use std::os::unix::fs::FileExt;
@@ -40,6 +41,23 @@ pub(super) fn rules() -> Result<Vec<(i64, Vec<SeccompRule>)>> {
         (libc::SYS_open_by_handle_at, opens(2)?),
         (libc::SYS_fcntl, vec![sets]),
     ])
+}
+
+/// Whether this thread waits in an `open` that may ask for direct reads. See `proc_pid_syscall(5)`.
+pub(super) fn may_be_opening(thread: Pid) -> bool {
+    // One that we may not look at might be.
+    let Ok(call) = std::fs::read_to_string(format!("/proc/{}/syscall", thread.as_raw_pid())) else {
+        return true;
+    };
+    let mut fields = call.split(' ');
+    let flags = match fields.next().and_then(|number| number.parse().ok()) {
+        #[cfg(target_arch = "x86_64")]
+        Some(libc::SYS_open) => fields.nth(1),
+        Some(libc::SYS_openat | libc::SYS_open_by_handle_at) => fields.nth(2),
+        number => return number == Some(libc::SYS_openat2),
+    };
+    let flags = flags.and_then(|it| u64::from_str_radix(it.trim_start_matches("0x"), 16).ok());
+    flags.is_some_and(|it| it & libc::O_DIRECT as u64 != 0)
 }
 
 /// A call that the filter has stopped, and that may ask for direct reads.
@@ -77,6 +95,7 @@ impl DirectCall {
             },
             _ => {}
         }
+        super::last_look::await_release(self.call.pid);
         let held = Held::after_call(self.call.pid as i32, || answer(Answer::Resume))?;
         let Ok(opened @ 0..) = RawFd::try_from(held.result()?) else { return Ok(()) };
         let cleared = self.outside_file(opened).and_then(|file| {

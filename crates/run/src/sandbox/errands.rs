@@ -5,6 +5,7 @@
 
 use super::channel::{CannotRun, Channel, Event, Order};
 use super::children::{self, Children, Succession, killed_by};
+use super::last_look::Exit;
 use super::launch::Launch;
 use super::leftovers;
 use super::shepherd::Shepherd;
@@ -20,13 +21,13 @@ use std::ffi::OsString;
 use std::fs::File;
 use std::os::fd::AsFd;
 use std::process::Command;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc::Receiver};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
 /// A command that is to be restarted is killed if it has not ended this long after SIGTERM.
 const GRACE: Duration = Duration::from_secs(30);
-/// If SIGTERM kills it, the connections that it closed since the last look are reset too.
+/// If SIGTERM kills one that cannot be traced, the connections that it closed since the last look are reset too.
 const LOOK_PERIOD: Duration = Duration::from_millis(5);
 
 /// Each comes with a channel of its own, and may end with [`Event::CannotRun`] or [`Event::Complaint`].
@@ -127,8 +128,8 @@ impl Runner {
     fn restart(&self, channel: &Channel, replacement: Vec<OsString>) -> Result<Event> {
         let Errands { launch, children, command, wiring } = &self.errands;
         let mut command = command.lock();
-        let succession = children.begin_restart()?;
-        let has_died = await_end(channel, &succession)? == Some(killed_by(Signal::TERM.as_raw()));
+        let (succession, exits) = children.begin_restart()?;
+        let has_died = await_end(channel, &succession, exits)? == Some(killed_by(Signal::TERM.as_raw()));
         if has_died || leftovers::are_there(children)? {
             // The gate must learn which connections the kill closes.
             tell(channel, &Event::Sweeping { has_died })?;
@@ -157,13 +158,15 @@ impl Runner {
 
 /// Gives the old command's status, unless it outlasts its time. The gate learns meanwhile which closes are its own.
 #[allow(clippy::disallowed_methods, reason = "the simulator runs no sandbox")]
-fn await_end(channel: &Channel, succession: &Succession) -> Result<Option<u8>> {
+fn await_end(channel: &Channel, succession: &Succession, exits: Receiver<Exit>) -> Result<Option<u8>> {
     let began = Instant::now();
     while succession.old_status().is_none() && began.elapsed() < GRACE {
+        let exit = exits.try_recv();
         tell(channel, &Event::Stopping)?;
         if leftovers::has_its_files(succession.old) {
             tell(channel, &Event::StillRuns)?;
         }
+        drop(exit);
         thread::sleep(LOOK_PERIOD);
     }
     Ok(succession.old_status())

@@ -44,7 +44,7 @@ fn run(plan: &Plan, orders: Channel, events: &Channel, syncs: [Channel; 4]) -> R
     process::setsid()?;
     crate::signals::release_requests();
     sys::close_all_on_exec().context("it needs Linux 6.6 or later")?;
-    let callers_folder = std::env::current_dir().unwrap_or_default();
+    let callers_folder = plan.callers_folder.clone();
     let mut launch = Launch { has_volume: plan.has_volume, callers_folder, left_out: String::new() };
 
     let (probe_fuse, rehearsal_fuse) = (root::open_fuse()?, root::open_fuse()?);

@@ -15,6 +15,7 @@ pub mod flusher;
 mod hidden;
 mod home;
 mod init;
+mod last_look;
 mod launch;
 mod leftovers;
 mod lifeline;
@@ -85,6 +86,7 @@ pub struct Plan {
     /// Whether it takes [`Errand`]s.
     pub is_controlled: bool,
     pub wiring: Wiring,
+    pub callers_folder: std::path::PathBuf,
     /// The command must not be able to read it.
     pub secret_file: Option<std::path::PathBuf>,
 }
