@@ -1,4 +1,4 @@
-# B894: the archive's lag is too low after a move, or after the archive is put back
+# B894: the archive's lag was too low after a move
 
 ## Found by
 
@@ -10,20 +10,22 @@ A tenant with an old write that was not archived was moved, and the lag fell to 
 
 ## Cause
 
-A host counts a tenant's lag from when it first saw that tenant, and knows the archive only by what an archiver last told it.
+A host counted a tenant's lag from when it first saw that tenant. It knows the archive only by what an archiver last told it.
 
 ## Fix
 
-None yet: this is open. A running archiver could date each tenant's lag by its newest point. With none running, the lag would have to travel with the tenant, and nothing can tell that the archive has gone back.
+It counts from the archiver's last round, until an archiver tells it the age of that tenant's newest point. If that last round failed for the tenant, the lag is too low until the next.
+
+The other case is a limit. No host can reach the archive, so while no archiver runs, nothing that a host sees differs when the archive is put back.
 
 ## Test
 
-`pytest tests/clients -k B894` moves a tenant, and is expected to fail.
+`pytest tests/clients -k B894`.
 
 ## Cost
 
-None.
+The lag of a tenant that was created since the last round is too high.
 
 ## What failed
 
-No fix was tried.
+Nothing.

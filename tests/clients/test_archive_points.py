@@ -4,6 +4,7 @@ import json
 import os
 import shutil
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
 import pytest
@@ -115,7 +116,7 @@ def test_a_deletion_leaves_its_last_writes_in_a_running_archive(labs: Labs) -> N
     assert lab.insist(archive.recover(name, "back"), "GET", "key") == b"last", "its last write is lost"
 
 
-@pytest.mark.bug("B894", open="the lag has started again")
+@pytest.mark.bug("B894")
 def test_the_lag_outlasts_a_move(labs: Labs) -> None:
     Archive.beside(lab := labs.start()).once()
     lab.insist(tenant := lab.tenants[0], "SET", "key", "not archived")
@@ -154,3 +155,39 @@ def test_a_point_has_the_writes_before_its_time_after_the_clocks_step_back(labs:
     lab.insist(tenant, "SET", "later", 1)
     acknowledged, [point] = time.time(), archive.listed(tenant.name)
     assert seconds(point["time"]) <= acknowledged, "the point is dated after a write that it lacks"
+
+
+@pytest.mark.bug("B895")
+@pytest.mark.parametrize("kind", ["archive", "backup"])
+def test_a_lifetime_from_just_before_a_copy_ends_as_in_the_source(labs: Labs, kind: str) -> None:
+    source = Archive(lab := labs.start(hosts=1), f"{labs.folder}/{kind}")
+    lab.insist(tenant := lab.tenants[0], "SET", "lock", "held", "EX", 600)
+    source.once() if kind == "archive" else lab.admin("tenant", "backup", tenant.name, "--out", source.url)
+    ends = lab.insist(tenant, "PEXPIRETIME", "lock")
+    time.sleep(3)
+    assert lab.insist(source.recover(tenant.name, "back"), "PEXPIRETIME", "lock") == ends
+
+
+@pytest.mark.bug("B1070")
+def test_a_backup_with_bytes_after_its_end_does_not_verify(labs: Labs) -> None:
+    lab, backup = labs.start(hosts=1), labs.folder / "backup"
+    lab.admin("tenant", "backup", lab.tenants[0].name, "--out", str(backup))
+    good = backup.read_bytes()
+    for extra in b"x", good:
+        backup.write_bytes(good + extra)
+        ran = lab.operate("verify-backup", backup)
+        assert ran.returncode == 1 and "after its end" in ran.stderr
+
+
+@pytest.mark.bug("B924")
+def test_a_recovery_keeps_to_its_timeout_if_its_host_hangs(labs: Labs) -> None:
+    source = Archive(lab := labs.start(hosts=1), f"{labs.folder}/backup")
+    for key in range(80):
+        lab.insist(tenant := lab.tenants[0], "SET", key, bytes(MIB))
+    lab.admin("tenant", "backup", tenant.name, "--out", source.url)
+    with ThreadPoolExecutor() as pool:
+        ran = pool.submit(source.attempt, "tenant", "recover", tenant.name, "--as=back", "--timeout=3s")
+        assert within(60, lambda: list(lab.folder.glob("*/recovering/*/tenants/*/*")), pause=0.001)
+        with lab.paused(tenant.host):
+            # A host that has got it all would be given over 40 s.
+            assert ran.result(35).returncode != 0

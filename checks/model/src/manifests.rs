@@ -81,6 +81,7 @@ enum Next {
     Create(Manifest, Manifest),
     FindPack(Manifest, Manifest),
     FindBase(Manifest, Manifest),
+    FindAllPacks(Manifest, Manifest),
     ListAfterWrite(Manifest, Manifest),
     ReadBack(Manifest, Manifest),
     DeletePacks(Set),
@@ -156,6 +157,10 @@ impl Manifests {
                 Next::FindBase(base, new)
             }
             Next::FindBase(base, new) if is_stored(store, base) => Next::ListAfterWrite(base, new),
+            Next::FindBase(base, new) => Next::FindAllPacks(base, new),
+            Next::FindAllPacks(base, new) if within(new.packs, store.packs) => {
+                Next::ListAfterWrite(base, new)
+            }
             Next::ListAfterWrite(base, new) if is_highest(store, new) || has(Flaw::NoListingAfterWrite) => {
                 Next::ReadBack(base, new)
             }

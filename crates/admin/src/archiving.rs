@@ -1,12 +1,13 @@
 //! What an archiver asks of a fleet. An archiver's credential allows all of it.
 
 use anyhow::Result;
-use keelbox_chain::{Head, TenantName};
+use keelbox_chain::{Head, TenantId, TenantName};
 use keelbox_enclave::{
     Error,
     admin::{ARCHIVE_SERVICE, ArchiveReply, ArchiveRequest},
 };
 use keelbox_machine::level::Level;
+use keelbox_seal::Revocation;
 use keelbox_wire::rpc;
 
 use crate::{Admin, Place, QUESTION};
@@ -27,6 +28,16 @@ impl Admin {
 
     pub fn ledger_group_of(&self, name: &TenantName) -> usize {
         self.ledger.group_of(name)
+    }
+
+    /// The orders that have revoked hosts, at the ledger's last answer.
+    pub fn heard_revocations(&self) -> Vec<Revocation> {
+        self.ledger.revocations().borrow().values().cloned().collect()
+    }
+
+    /// From level 8 on. Whether the ledger has this tenant's chain, even if its name has been used again.
+    pub async fn has_chain(&self, name: &TenantName, tenant: TenantId) -> Result<bool> {
+        self.of_ledger(self.ledger.has_chain(name, tenant)).await
     }
 
     /// The fleet's level at the ledger's last answer.

@@ -91,6 +91,13 @@ impl Backup {
         }
         Ok(())
     }
+
+    /// After [`verify`](Self::verify).
+    pub async fn require_end(&mut self) -> Result<()> {
+        let has_ended = self.pieces.recv().await.is_err() && self.pieces.buffered_bytes() == 0;
+        ensure!(has_ended, "it has bytes after its end, which a restore would ignore");
+        Ok(())
+    }
 }
 
 async fn read(pieces: &mut Receiver<Piece>) -> Result<Piece> {

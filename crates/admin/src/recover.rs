@@ -1,5 +1,7 @@
 //! Making a new tenant from a point, a backup or a running tenant.
 
+use std::time::Duration;
+
 use anyhow::{Context, Result, bail};
 use futures::{
     FutureExt, StreamExt, TryStreamExt,
@@ -93,21 +95,25 @@ impl Admin {
         };
         orders.send(&order).await?;
         timeout(self.patience, replies.recv()).map(judge).await?;
-        self.send_chunks(&mut orders, chunks).await.context(Unusable)?;
-        timeout(self.time_to_copy(bytes), replies.recv()).map(judge).await
+        let wait = self.send_chunks(&mut orders, chunks, bytes).await.context(Unusable)?;
+        timeout(wait, replies.recv()).map(judge).await
     }
 
-    /// Ends with the order to commit. It fails only if a chunk does: if the host has hung up, its reply says why.
+    /// Ends with the order to commit, and gives the time that the reply may take. It fails only if a chunk does: if the host
+    /// has hung up, its reply says why.
     pub(crate) async fn send_chunks(
         &self,
         orders: &mut Sender<RestoreOrder>,
         mut chunks: BoxStream<'_, Result<Chunk>>,
-    ) -> Result<()> {
+        bytes: u64,
+    ) -> Result<Duration> {
         loop {
             let order = chunks.try_next().await?.map_or(RestoreOrder::Commit, RestoreOrder::Chunk);
-            let is_sent = matches!(timeout(self.patience, orders.send(&order)).await, Ok(Ok(())));
-            if !is_sent || matches!(order, RestoreOrder::Commit) {
-                return Ok(());
+            match timeout(self.patience, orders.send(&order)).await {
+                Ok(Ok(())) if matches!(order, RestoreOrder::Commit) => return Ok(self.time_to_copy(bytes)),
+                Ok(Ok(())) => {}
+                Ok(Err(_)) => return Ok(self.patience),
+                Err(_) => return Ok(Duration::ZERO),
             }
         }
     }

@@ -142,9 +142,8 @@ impl Admin {
         orders.send(&RestoreOrder::Begin { backup: backup.head().clone(), authorisation }).await?;
         reply(self.patience).await?;
         let Contents { bytes, chunks, .. } = backup.into();
-        self.send_chunks(&mut orders, chunks.inspect_ok(|chunk| progress(chunk.bytes.len() as u64)).boxed())
-            .await?;
-        reply(self.time_to_copy(bytes)).await
+        let chunks = chunks.inspect_ok(|chunk| progress(chunk.bytes.len() as u64)).boxed();
+        reply(self.send_chunks(&mut orders, chunks, bytes).await?).await
     }
 
     /// The slot of the restore that used `authorisation`, unless a reinstatement has left that out.

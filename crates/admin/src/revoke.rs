@@ -9,11 +9,11 @@ use futures::{
 };
 use keelbox_chain::{Head, HostName, RunId, SegmentId, TenantId};
 use keelbox_enclave::admin::{Order, Outcome, Unread};
-use keelbox_seal::{Power, Revocation};
+use keelbox_seal::{Decree, Power, Revocation, Roster};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::{Admin, Deadline, ORDER, Place, QUESTION};
+use crate::{Admin, Code, Deadline, ORDER, Place, QUESTION};
 
 const INSPECTIONS_AT_ONCE: usize = 64;
 /// Tenants move and grow while copies are read, so each pass reads what is new since the last. That ends with the first
@@ -89,6 +89,27 @@ impl Admin {
         checked.with_context(|| {
             format!("{host} is revoked, but took a tenant at the last moment, so keep its disk")
         })
+    }
+
+    /// Succeeds only once this fleet has revoked each host that an earlier fleet had. The `decrees` are that fleet's too.
+    pub async fn uphold_revoked_hosts(&self, orders: &[Revocation], decrees: &[Decree]) -> Result<()> {
+        let mut earlier = Roster::default();
+        while earlier.learn(decrees, &self.identity.ca) {}
+        for Revocation { host, .. } in orders.iter().filter(|it| it.is_authentic(&self.identity, &earlier)) {
+            let heard = self.of_ledger(self.ledger.hosts()).await?;
+            if self.is_revoked(host) {
+                continue;
+            }
+            ensure!(
+                self.places([].into_iter(), &heard).iter().all(|it| it.host != *host),
+                Code::Refused.saying(format!(
+                    "the archive's fleet had revoked {host}, whose old bundle works in this one. First run \
+                     `keelbox host revoke {host} --yes`; a new machine needs another name"
+                ))
+            );
+            self.revoke(host, true, false, drop).await?;
+        }
+        Ok(())
     }
 
     async fn require_copies(

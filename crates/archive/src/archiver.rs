@@ -9,16 +9,18 @@ use std::{
 use anyhow::{Context, Result, anyhow};
 use futures::{StreamExt, TryStreamExt, stream};
 use keelbox_admin::Admin;
+use keelbox_chain::Head;
 use keelbox_enclave::admin::Mark;
 use keelbox_machine::level::Level;
 use tokio::{
-    sync::Semaphore,
+    sync::{OnceCell, Semaphore},
     time::{Instant, sleep, sleep_until},
 };
 
 use crate::{
-    Archive, Fault, Retention, Shard,
+    Archive, Fault, REQUESTS_AT_ONCE, Retention, Shard,
     copy::{CALLS_AT_ONCE, Copier},
+    fate::{Fate, fates},
     fleet::{Fleet, Host, InGroup},
     format::{Entry, Key},
     is_damage,
@@ -97,6 +99,8 @@ pub struct Archiver<'a> {
     settings: Settings,
     fleet: Fleet,
     shards: BTreeMap<u32, Tended>,
+    /// When it last read the stored decrees and revocations, to mend them.
+    mended_at: Option<u64>,
 }
 
 struct Tended {
@@ -104,13 +108,16 @@ struct Tended {
     pruning: Option<Pruning>,
     /// It has met damage. New points may rest on it, so the hosts are not told of them, and their alert fires.
     is_damaged: bool,
-    /// Tenants that no host serves, and that the ledger has not called deleted since this time.
-    undeleted: (BTreeSet<Key>, u64),
+    /// Tenants that no host serves and the ledger does not know. They are asked about again a while after this time.
+    unknown: (BTreeSet<Key>, u64),
+    /// Living tenants that no host serves, and whether the archive was last seen to have each as suspended.
+    suspensions: BTreeMap<Key, bool>,
 }
 
 /// What all the shards of one round share.
 struct Shared<'a> {
     admin: &'a Admin,
+    fleet: &'a Fleet,
     served: &'a BTreeMap<Key, (Mark, &'a Host)>,
     calls: Semaphore,
     retention: Retention,
@@ -124,11 +131,12 @@ impl<'a> Archiver<'a> {
             shard: Shard::unread(&archive, number),
             pruning: None,
             is_damaged: false,
-            undeleted: Default::default(),
+            unknown: Default::default(),
+            suspensions: BTreeMap::new(),
         };
         let shards =
             (0..archive.shards()).filter(|it| settings.share.has(*it)).map(|it| (it, tended(it))).collect();
-        Self { admin, archive, settings, fleet: Fleet::default(), shards }
+        Self { admin, archive, settings, fleet: Fleet::default(), shards, mended_at: None }
     }
 
     /// Returns only if the archive is replaced. Dropping it at any moment harms nothing.
@@ -155,7 +163,7 @@ impl<'a> Archiver<'a> {
     /// done. It gives up after `patience` with no headway, and the result then has failures.
     pub async fn run_once(&mut self, patience: Duration) -> Result<Round> {
         let (mut owed, mut total, mut headway) = (BTreeMap::new(), Round::default(), Instant::now());
-        let note = |head: keelbox_chain::Head| {
+        let note = |head: Head| {
             let name = &head.descriptor().name;
             if !head.is_deleted() && self.settings.share.has(self.archive.shard_of(name)) {
                 owed.insert(
@@ -182,7 +190,11 @@ impl<'a> Archiver<'a> {
                 !(served.contains_key(key) && has(entry, *mark))
             });
             let unserved = Vec::from_iter(owed.keys().filter(|key| !served.contains_key(key)).cloned());
-            deleted_among(self.admin, &unserved).await?.iter().for_each(|key| _ = owed.remove(key));
+            for (key, fate) in fates(self.admin, unserved.clone()).await? {
+                if matches!(fate, Fate::Deleted) {
+                    owed.remove(&key);
+                }
+            }
             let (has_more, mut failures) = (round.has_more, std::mem::take(&mut round.failures));
             let has_moved = has_more || !round.points.is_empty();
             total.add(round);
@@ -206,18 +218,16 @@ impl<'a> Archiver<'a> {
     /// A failure for each tenant that a host has and the ledger lacks. The ledger is known to have the `listed` ones.
     async fn lost_by_the_ledger(&self, listed: &BTreeMap<Key, Mark>) -> Result<Vec<anyhow::Error>> {
         let unlisted = self.fleet.served().into_keys().filter(|key| !listed.contains_key(key));
-        let (mut names, mut failures) = (BTreeSet::from_iter(unlisted.map(|(name, _)| name)), Vec::new());
+        let mut unlisted = BTreeSet::from_iter(unlisted);
         if self.admin.heard_level() >= Level::EIGHT {
-            names.extend(self.fleet.unserved().await?);
+            unlisted.extend(self.fleet.unserved().await?);
         }
-        for name in names.iter().filter(|name| self.settings.share.has(self.archive.shard_of(name))) {
-            if self.admin.any_head(name).await?.is_none() {
-                failures.push(anyhow!(
-                    "{name} has no new point: the ledger has lost it; see `keelbox reinstate`"
-                ));
-            }
-        }
-        Ok(failures)
+        unlisted.retain(|(name, _)| self.settings.share.has(self.archive.shard_of(name)));
+        let fates = fates(self.admin, Vec::from_iter(unlisted)).await?;
+        let lost = fates.iter().filter(|(_, fate)| matches!(fate, Fate::Unknown(_)));
+        let failure =
+            |name| anyhow!("{name} has no new point: the ledger has lost it; see `keelbox reinstate`");
+        Ok(lost.map(|((name, _), _)| failure(name)).collect())
     }
 
     /// `is_wanted` is given each served tenant's mark, and its entry in the archive.
@@ -228,14 +238,20 @@ impl<'a> Archiver<'a> {
             Ok((failures, retention)) => (Round { failures, ..Round::default() }, retention),
             Err(error) => return Round { failures: vec![error], ..Round::default() },
         };
-        if self.admin.heard_level() >= Level::EIGHT {
-            let decrees = self.admin.heard_roster().decrees().to_vec();
-            round.failures.extend(archive.add_decrees(decrees).await.context("the administrators").err());
-        }
         let (now, began, served) = (self.admin.heard_time(), Instant::now(), self.fleet.served());
+        if self.admin.heard_level() >= Level::EIGHT {
+            let (decrees, hosts) =
+                (self.admin.heard_roster().decrees().to_vec(), self.admin.heard_revocations());
+            let mends = self.mended_at.is_none_or(|at| now.abs_diff(at) >= retention.between_looks());
+            match archive.add_orders(&decrees, &hosts, mends).await.context("the revocations") {
+                Ok(()) if mends => self.mended_at = Some(now),
+                outcome => round.failures.extend(outcome.err()),
+            }
+        }
         let turns = 4 * self.shards.len().div_ceil(SHARDS_AT_ONCE).max(1) as u32;
         let (calls, slice) = (Semaphore::new(CALLS_AT_ONCE), (*every / turns).clamp(SLICE.0, SLICE.1));
-        let shared = &Shared { admin: self.admin, served: &served, calls, retention, slice, now };
+        let shared =
+            &Shared { admin: self.admin, fleet: &self.fleet, served: &served, calls, retention, slice, now };
         let mut by_shard = BTreeMap::<_, Vec<_>>::new();
         served.keys().for_each(|key| by_shard.entry(archive.shard_of(&key.0)).or_default().push(key));
         let tend = async |(number, tended): (&u32, &mut Tended)| {
@@ -311,40 +327,75 @@ impl Tended {
             if self.shard.manifest.is_settled {
                 draft.manifest.pruned_at = shared.now;
             }
-            round.bytes = self.shard.commit(draft).await?;
-            (round.points, round.has_more) = (points, has_more);
+            match self.shard.commit(draft).await {
+                // An archiver that loses this race in every round must still do the rest.
+                Err(fault @ Fault::Overtaken) => {
+                    round.failures.push(anyhow!(fault).context(format!("shard {}", self.shard.packs.shard)));
+                    self.catch_up(round).await?;
+                }
+                bytes => (round.bytes, round.points, round.has_more) = (bytes?, points, has_more),
+            }
         }
-        self.note_deletions(shared).await?;
+        self.note_fates(shared).await?;
         let pruned = self.prune(shared).await;
         self.is_damaged = pruned.as_ref().is_err_and(is_damage);
         pruned.map(|()| round.has_more |= self.pruning.is_some() || !self.shard.manifest.tainted.is_empty())
     }
 
-    /// The hosts only say whom to ask the ledger about. A reinstatement can undo a deletion, so a note is also taken back.
-    async fn note_deletions(&mut self, shared: &Shared<'_>) -> Result<()> {
+    /// Notes the deletions and suspensions that no point tells of. The hosts say whom to ask the ledger about.
+    /// A reinstatement can undo a deletion, so a note is also taken back.
+    async fn note_fates(&mut self, shared: &Shared<'_>) -> Result<()> {
         let (entries, mut draft) = (&self.shard.entries, self.shard.draft());
         let is_served = |key: &Key| shared.served.contains_key(key);
-        if shared.now.abs_diff(self.undeleted.1) >= shared.retention.between_looks_for_deletions() {
-            self.undeleted = (BTreeSet::new(), shared.now);
+        if shared.now.abs_diff(self.unknown.1) >= shared.retention.between_looks() {
+            self.unknown = (BTreeSet::new(), shared.now);
         }
+        self.unknown.0.retain(|key| !is_served(key));
         // A recovery takes a name for the older tenant's until this note, so it must not wait once there is a newer one.
         let has_successor =
             |key: &Key| self.shard.named(&key.0).iter().any(|(other, _)| other != key && is_served(other));
         let is_in_doubt = |key: &&Key| match entries[*key].deleted_at {
             Some(_) => is_served(key),
-            None => !is_served(key) && !self.undeleted.0.contains(key) || has_successor(key),
+            None => !is_served(key) && !self.unknown.0.contains(key) || has_successor(key),
         };
-        let in_doubt = Vec::from_iter(entries.keys().filter(is_in_doubt).cloned());
-        let deleted = BTreeSet::from_iter(deleted_among(shared.admin, &in_doubt).await?);
-        for key in in_doubt.iter().filter(|key| deleted.contains(key) != entries[*key].deleted_at.is_some()) {
-            let deleted_at = deleted.contains(key).then_some(shared.now);
-            draft.changes.insert(key.clone(), Some(Entry { deleted_at, ..entries[key] }));
+        // A lost fleet's tenant is needed until the one that has its name has been deleted, or has a point of its own.
+        let is_replaced = |key: &Key, by: &Head| {
+            let newest = |id| Some(entries.get(&(key.0.clone(), id))?.newest?.1);
+            !is_served(key) && (by.is_deleted() || newest(by.tenant()) > newest(key.1))
+        };
+        let (mut unserved, refused) = (Vec::new(), OnceCell::new());
+        for (key, fate) in fates(shared.admin, entries.keys().filter(is_in_doubt).cloned().collect()).await? {
+            let is_deleted = match &fate {
+                Fate::Unknown(Some(head)) if is_replaced(&key, head) => {
+                    !refused.get_or_try_init(|| shared.fleet.unserved()).await?.contains(&key)
+                }
+                fate => matches!(fate, Fate::Deleted),
+            };
+            if is_deleted != entries[&key].deleted_at.is_some() {
+                let deleted_at = is_deleted.then_some(shared.now);
+                draft.changes.insert(key.clone(), Some(Entry { deleted_at, ..entries[&key] }));
+            }
+            match fate {
+                Fate::Alive(head) if !is_served(&key) => unserved.push((key, head)),
+                Fate::Unknown(None) => _ = self.unknown.0.insert(key),
+                _ => {}
+            }
         }
-        let unserved = entries.keys().filter(|key| !is_served(key)).cloned().collect();
+        if shared.admin.heard_level() >= Level::EIGHT {
+            self.note_suspensions(&unserved).await?;
+        }
         if !draft.changes.is_empty() {
             self.shard.commit(draft).await?;
         }
-        self.undeleted.0 = unserved;
+        Ok(())
+    }
+
+    async fn note_suspensions(&mut self, unserved: &[(Key, Head)]) -> Result<(), Fault> {
+        let state = |head: &Head| head.descriptor().grants.is_suspended();
+        let news = unserved.iter().filter(|(key, head)| self.suspensions.get(key) != Some(&state(head)));
+        let notes = Vec::from_iter(news.map(|(_, head)| self.shard.note_suspension(head)));
+        stream::iter(notes).buffer_unordered(REQUESTS_AT_ONCE).try_collect::<()>().await?;
+        self.suspensions = unserved.iter().map(|(key, head)| (key.clone(), state(head))).collect();
         Ok(())
     }
 
@@ -362,15 +413,4 @@ impl Tended {
         }
         Ok(())
     }
-}
-
-/// Those whose names have a tombstone, or another tenant. One that the ledger has never heard of may be a lost fleet's.
-async fn deleted_among<'a>(admin: &Admin, keys: &'a [Key]) -> Result<Vec<&'a Key>> {
-    let ask = async |key: &'a Key| {
-        let head = admin.any_head(&key.0).await?;
-        anyhow::Ok(Vec::from_iter(
-            head.is_some_and(|head| head.is_deleted() || head.tenant() != key.1).then_some(key),
-        ))
-    };
-    stream::iter(keys).map(ask).buffer_unordered(CALLS_AT_ONCE).try_concat().await
 }

@@ -63,9 +63,9 @@ impl Fleet {
     }
 
     /// The tenants that some host takes for its own, and does not serve.
-    pub async fn unserved(&self) -> Result<BTreeSet<TenantName>> {
+    pub async fn unserved(&self) -> Result<BTreeSet<Key>> {
         let ask = async |host: &Host| match host.call(ArchiveRequest::Unserved, QUESTION).await? {
-            ArchiveReply::Unserved(names) => Ok(names),
+            ArchiveReply::Unserved(keys) => Ok(keys),
             _ => bail!("{} gave a reply of the wrong kind", host.place.host),
         };
         let have_answered = self.0.values().filter(|host| host.cursor.is_some());

@@ -13,6 +13,14 @@ use crate::{Fault, format::PackId};
 /// The library puts this, and a number, after the name of a file that it is still writing.
 const UNFINISHED: char = '#';
 
+/// Makes a folder and those above it, so that they outlast a power cut.
+pub(crate) fn create(folder: &Path) -> io::Result<()> {
+    let folder = std::path::absolute(folder)?;
+    let missing = folder.ancestors().take_while(|it| !it.exists()).count();
+    fs::create_dir_all(&folder)?;
+    folder.ancestors().skip(1).take(missing).try_for_each(|parent| fs::File::open(parent)?.sync_all())
+}
+
 /// Each object's name and size. The library leaves out one that it cannot examine, or that is deleted meanwhile, so it
 /// could hide a pack from `forget`, or show a late manifest as the highest.
 pub(crate) async fn list(folder: PathBuf) -> Result<Vec<(String, u64)>, Fault> {

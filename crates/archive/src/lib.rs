@@ -10,9 +10,9 @@
 //!                                      └─▶ pieces of segments
 //! ```
 
-mod administrators;
 mod archiver;
 mod copy;
+mod fate;
 mod fleet;
 mod folder;
 /// Public only so that it can be fuzzed.
@@ -25,8 +25,10 @@ mod packs;
 mod prune;
 mod read;
 mod retention;
+mod revocations;
 mod root;
 mod shard;
+mod suspensions;
 #[cfg(test)]
 mod tests;
 
@@ -44,6 +46,7 @@ pub use crate::{
     prune::Forgotten,
     read::{Found, Summary, Verified},
     retention::Retention,
+    revocations::Orders,
     root::{MAX_SHARDS, Terms},
     shard::Shard,
 };

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use crate::{
     Fault, Shard,
-    format::{self, Manifest, PackId},
+    format::{self, Key, Manifest, PackId},
     history::HISTORIES_AT_ONCE,
 };
 
@@ -17,48 +17,55 @@ impl Shard {
         let (known, mut is_mended) = (self.manifest.clone(), false);
         loop {
             let (newest, numbers) = self.newest_manifest().await?;
-            let mut outcome = self.adopt(newest.clone()).await;
-            if outcome.is_ok() && numbers.len() > 1 {
-                outcome = self.require_whole().await;
-            }
-            match outcome {
+            let lacking = match self.adopt(newest.clone()).await {
                 Ok(()) if numbers.len() == 1 => break,
-                Ok(()) if self.is_still_stored().await? => {
-                    let lower = numbers.range(..newest.number).map(|it| Manifest::path_of(newest.shard, *it));
-                    self.packs.archive.delete(lower.collect()).await?;
-                    break;
+                Ok(()) => self.lacking().await,
+                Err(fault) => Err(fault),
+            };
+            match &lacking {
+                Ok(tenants) if tenants.is_empty() => {
+                    if self.is_still_stored().await? {
+                        let lower =
+                            numbers.range(..newest.number).map(|it| Manifest::path_of(newest.shard, *it));
+                        self.packs.archive.delete(lower.collect()).await?;
+                        break;
+                    }
                 }
-                Ok(()) => {}
                 // A pruning may have moved what it names.
-                Err(Fault::Damage(..)) if self.numbers().await?.last() != Some(&newest.number) => {}
-                Err(fault @ Fault::Damage(_, format::MISSING)) => {
-                    let good = self.put_back_to(&numbers).await?.ok_or(fault)?;
+                Ok(_) | Err(Fault::Damage(..)) if self.numbers().await?.last() != Some(&newest.number) => {}
+                Ok(_) | Err(Fault::Damage(_, format::MISSING)) => {
+                    let Some(good) = self.put_back_to(&numbers, lacking.as_ref().ok()).await? else {
+                        // The objects are simply lost, which must not cost the other tenants their points.
+                        lacking?;
+                        break;
+                    };
                     let again = Manifest { number: newest.number + 1, is_settled: false, ..good };
                     self.packs.archive.put_new(&again.path(), format::wrap(&again)).await?;
                     is_mended = true;
                 }
-                Err(fault) => return Err(fault),
+                Err(fault) => return Err(fault.clone()),
             }
         }
         Ok(is_mended || known.number > 0 && self.manifest.number <= known.number && self.manifest != known)
     }
 
-    /// The highest of the lower manifests that is whole, unless packs show that the archive has gone on from there.
-    async fn put_back_to(&self, numbers: &BTreeSet<u64>) -> Result<Option<Manifest>, Fault> {
+    /// The highest of the lower manifests in which fewer tenants lack objects, unless packs show that the archive has gone on
+    /// from there. `lacking` is `None` if the newest lacks its very index.
+    async fn put_back_to(
+        &self,
+        numbers: &BTreeSet<u64>,
+        lacking: Option<&BTreeSet<Key>>,
+    ) -> Result<Option<Manifest>, Fault> {
         let stored = self.packs.sizes().await?;
         for &number in numbers.iter().rev().skip(1) {
             if stored.keys().any(|pack| pack.manifest > number + 1 && !numbers.contains(&pack.manifest)) {
                 break;
             }
             let Some(manifest) = self.manifest_at(number).await? else { continue };
-            let mut lower = Self::unread(&self.packs.archive, self.packs.shard);
-            let check = async {
-                lower.adopt(manifest).await?;
-                lower.require_whole().await
-            };
-            match check.await {
+            match self.lacking_in(&manifest).await {
                 Err(Fault::Damage(..)) => {}
-                outcome => return outcome.map(|()| Some(lower.manifest)),
+                Ok(there) if lacking.is_some_and(|here| there == *here || !there.is_subset(here)) => {}
+                outcome => return outcome.map(|_| Some(manifest)),
             }
         }
         Ok(None)
@@ -69,10 +76,29 @@ impl Shard {
         Ok(self.manifest_at(self.manifest.number).await?.as_ref() == Some(&self.manifest))
     }
 
-    async fn require_whole(&self) -> Result<(), Fault> {
-        let (used, stored) = (self.packs_in_use().await?, self.packs.sizes().await?);
-        let missing = used.into_iter().find(|pack| !stored.contains_key(pack));
-        missing.map_or(Ok(()), |pack| Err(Fault::Damage(pack.path(self.packs.shard), format::MISSING)))
+    /// The tenants that need a pack which is not there. It reads all the shard's pages.
+    pub(crate) async fn lacking(&self) -> Result<BTreeSet<Key>, Fault> {
+        let (stored, mut lacking) = (self.packs.sizes().await?, BTreeSet::new());
+        if let Some(run) = self.manifest.runs.iter().find(|run| !stored.contains_key(&run.pack)) {
+            return Err(Fault::Damage(run.pack.path(self.packs.shard), format::MISSING));
+        }
+        for tenants in Vec::from_iter(self.entries.clone()).chunks(HISTORIES_AT_ONCE) {
+            for (history, (key, _)) in self.packs.histories(tenants).await.into_iter().zip(tenants) {
+                let lacks = match history {
+                    Err(Fault::Damage(_, why)) => why == format::MISSING,
+                    history => history?.spans().any(|span| !stored.contains_key(&span.pack)),
+                };
+                lacking.extend(lacks.then(|| key.clone()));
+            }
+        }
+        Ok(lacking)
+    }
+
+    /// [`lacking`](Self::lacking), for another manifest of this shard.
+    pub(crate) async fn lacking_in(&self, manifest: &Manifest) -> Result<BTreeSet<Key>, Fault> {
+        let mut other = Self::unread(&self.packs.archive, self.packs.shard);
+        other.adopt(manifest.clone()).await?;
+        other.lacking().await
     }
 
     /// Every pack that the manifest leads to. It reads all the shard's pages.

@@ -28,7 +28,7 @@ pub struct Summary {
 
 /// The points of all the tenants that have had one name.
 pub struct Found {
-    packs: Packs,
+    pub(crate) packs: Packs,
     histories: Vec<History>,
 }
 

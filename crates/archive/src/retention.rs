@@ -24,7 +24,7 @@ impl Retention {
     }
 
     /// An hour.
-    pub(crate) fn between_looks_for_deletions(self) -> u64 {
+    pub(crate) fn between_looks(self) -> u64 {
         self.share(720)
     }
 

@@ -39,7 +39,7 @@ impl Archive {
     pub async fn open_or_create(location: &Location, terms: &Terms<'_>) -> Result<Self> {
         let opened = async {
             if let Location::Folder(folder) = location {
-                std::fs::create_dir_all(folder)?;
+                crate::folder::create(folder)?;
             }
             Self::at(location)?.create(terms).await
         };

@@ -169,7 +169,9 @@ impl Shard {
         // Its answer proves nothing: the library may have sent the request twice, and the store may go back after it.
         archive.put_new(&manifest.path(), bytes.clone()).await?;
         let counts = self.packs.are_stored(&packs).await?
-            && archive.get(&base).await?.as_ref() == Some(&base_bytes)
+            && (archive.get(&base).await?.as_ref() == Some(&base_bytes)
+ // Another writer may have found this manifest whole, and deleted the one before.
+ || self.lacking_in(&manifest).await.is_ok_and(|tenants| tenants.is_empty()))
             && self.numbers().await?.last() == Some(&manifest.number)
             && archive.get(&manifest.path()).await?.as_ref() == Some(&bytes);
         if !counts {

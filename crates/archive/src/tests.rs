@@ -7,7 +7,7 @@ use futures::{TryStreamExt, future::join_all};
 use keelbox_chain::{
     Descriptor, Extent, Head, Point, Record, RunId, SegmentId, SigningKey, TenantId, Version,
 };
-use keelbox_enclave::admin::Reached;
+use keelbox_enclave::admin::{Mark, Reached};
 use keelbox_machine::level::Level;
 use keelbox_region::Chunk;
 use object_store::{
@@ -428,5 +428,73 @@ async fn the_right_point_is_chosen_though_their_times_touch_or_overlap() {
     assert_eq!([None, Some(99)].map(chosen), [Some(300), None]);
     for (at, time) in [(100, 100), (110, 100), (119, 100), (120, 110), (200, 200), (310, 300), (1200, 300)] {
         assert_eq!(chosen(Some(at)), Some(time), "at {at}");
+    }
+}
+
+/// B1065.
+#[tokio::test(start_paused = true)]
+async fn a_kill_at_any_request_beside_a_lost_pack_costs_no_other_tenant_its_points() {
+    for request in 0..20 {
+        let (archive, tenants) = (new_archive().await, [Tenant::new(0, request), Tenant::new(1, request)]);
+        let mut shard = Shard::unread(&slow(&archive, 2), 0);
+        for tenant in tenants.chunks(1) {
+            round(&mut shard, tenant, 1000).await.unwrap();
+        }
+        archive.delete(vec![shard.entries[&tenants[0].key].page.pack.path(0)]).await.unwrap();
+        let _ = timeout(Duration::from_millis(2 * request), round(&mut shard, &tenants[1..], 1000)).await;
+        let before = check(&archive, &tenants[1]).await;
+        for _ in 0..2 {
+            round(&mut Shard::unread(&archive, 0), &tenants[1..], 1000).await.unwrap();
+        }
+        let after = check(&archive, &tenants[1]).await;
+        assert!(after.len() == before.len() + 2 && after.starts_with(&before), "at request {request}");
+    }
+}
+
+/// B1066.
+#[tokio::test(start_paused = true)]
+async fn a_commit_counts_though_another_archiver_catches_up_at_any_request_of_it() {
+    let (archive, tenants) = (new_archive().await, [Tenant::new(0, 0)]);
+    let (mut shard, mut other) = (Shard::unread(&slow(&archive, 2), 0), Shard::unread(&archive, 0));
+    for millis in 0..40 {
+        let catch_up = async {
+            sleep(Duration::from_millis(millis)).await;
+            other.catch_up().await
+        };
+        tokio::try_join!(round(&mut shard, &tenants, 1000), catch_up).unwrap();
+    }
+}
+
+/// B1069. The earlier point may have been made while the tenant was suspended.
+#[tokio::test]
+async fn a_point_from_before_level_8_is_never_taken_for_current() {
+    let marks =
+        [Level::OLDEST, Level::EIGHT].map(|it| Mark::new(&Tenant::new(0, 0).head, Version::EMPTY, it));
+    assert_ne!(marks[0], marks[1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn thinning_between_kept_points_leaves_those_whole_though_it_is_killed() {
+    const HOUR: u64 = 3_600_000;
+    for seed in 0..10 {
+        let (archive, tenants) = (new_archive().await, [Tenant::new(0, seed), Tenant::new(1, seed)]);
+        let (rng, mut made) = (&mut SmallRng::seed_from_u64(seed), Vec::new());
+        for _ in 0..32 {
+            let mut shard = Shard::unread(&slow(&archive, 1), 0);
+            made.extend(round(&mut shard, &tenants, 1000).await.unwrap());
+            let prune = async {
+                let thinning = (Retention(Duration::from_millis(24 * HOUR)), tenants[0].now());
+                let mut pruning = Pruning::begin(&shard, Some(thinning)).await.unwrap();
+                while !pruning.step(&mut shard, Instant::now()).await.unwrap() {}
+            };
+            let _ = timeout(Duration::from_millis(rng.random_range(0..60)), prune).await;
+            sleep(Duration::from_millis(HOUR / 4)).await;
+        }
+        for tenant in &tenants {
+            let kept = Vec::from_iter(check(&archive, tenant).await.iter().map(|point| point.time));
+            let own = made.iter().filter(|(key, _)| *key == tenant.key);
+            let last_of_each_hour = BTreeMap::from_iter(own.map(|(_, time)| (time / HOUR, time)));
+            assert!(kept.len() < 24 && last_of_each_hour.values().all(|it| kept.contains(it)), "{kept:?}");
+        }
     }
 }

@@ -21,6 +21,8 @@ use crate::{
 
 /// About how long a commit takes to seal.
 const SEALING: Duration = Duration::from_millis(1);
+/// A tenant whose writes are held up is copied as it is after this.
+const SETTLING: Duration = Duration::from_secs(1);
 
 /// A drained tenant, waiting for another host to take it. Dropping this resumes it, if it is still ours.
 pub struct Released {
@@ -67,8 +69,15 @@ impl Pinned {
 }
 
 impl Tenant {
-    /// Holds on to the newest sealed version, and gives what it needs. It asks neither the disk nor the ledger.
+    /// A lifetime's start is at first only in this process's memory, and a copy without it would start it later.
+    async fn settle_for_copy(&self) -> Result<(), Error> {
+        let _ = tokio::time::timeout(SETTLING, self.serving().await?.access.settle()).await;
+        Ok(())
+    }
+
+    /// Holds on to the newest sealed version, and gives what it needs. It need not be anchored.
     pub async fn pin_newest(&self) -> Result<(Pinned, Vec<Extent>), Error> {
+        self.settle_for_copy().await?;
         loop {
             let serving = self.serving().await?;
             let (head, folder) = (serving.head.lock().clone(), serving.folder.clone());
@@ -211,6 +220,7 @@ impl Enclave {
     /// Holds on to a version that has every write acknowledged before this call.
     pub async fn pin(&self, name: &TenantName) -> Result<Pinned, Error> {
         let tenant = self.tenant(name).await?;
+        tenant.settle_for_copy().await?;
         let serving = tenant.serving().await?;
         let confirmed = tenant.session_without_seat().await?.receipt().await?;
         if confirmed.generation() != serving.generation {

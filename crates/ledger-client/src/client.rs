@@ -213,6 +213,15 @@ impl Client {
         self.head_or_forbidden(group, Op::Write(Write::Bar(tenant, generation))).await
     }
 
+    /// From level 8 on. Whether [`head_of`](Self::head_of) would give a head.
+    pub async fn has_chain(&self, name: &TenantName, tenant: TenantId) -> bool {
+        let flag = |answer| match answer {
+            Answer::Flag(flag) => Ok(flag),
+            other => Err(other),
+        };
+        self.read(self.group_of(name), Read::HasChain(tenant), flag).await
+    }
+
     /// The head of `tenant`, even if its name has been used again. It costs an entry of the log.
     pub async fn head_of(&self, name: &TenantName, tenant: TenantId) -> Option<Head> {
         // No chain has this generation, so nothing is barred.

@@ -428,6 +428,8 @@ pub enum Read {
     Confirmable(TenantName),
     /// From level 8 on. Whether the log is known to lack this entry.
     Lacks(Milestone),
+    /// From level 8 on. Whether the group has this tenant's chain, even if its name has been used again.
+    HasChain(TenantId),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

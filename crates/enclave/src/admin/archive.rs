@@ -32,7 +32,7 @@ pub enum ArchiveReply {
     },
     Copy(Vec<Chunk>, Reached),
     Done,
-    Unserved(Vec<TenantName>),
+    Unserved(Vec<(TenantName, TenantId)>),
 }
 
 /// What an archive has of a tenant, once it has stored a reply's chunks.
@@ -61,9 +61,9 @@ pub struct Listed {
 pub struct Mark([u8; 16]);
 
 impl Mark {
-    /// From `level` 8 on, a suspension counts too.
+    /// From `level` 8 on, a suspension counts too. An earlier mark says nothing of that, so it equals no later one.
     pub fn new(head: &Head, version: Version, level: Level) -> Self {
-        let suspension = (level >= Level::EIGHT && head.descriptor().grants.is_suspended()).then_some(1);
+        let suspension = (level >= Level::EIGHT).then(|| u8::from(head.descriptor().grants.is_suspended()));
         let quota = head.descriptor().quota_bytes.to_le_bytes();
         let digest =
             Digest::of(&[&head.tenant().0[..], &version.digest.0, &quota, suspension.as_slice()].concat());

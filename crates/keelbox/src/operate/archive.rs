@@ -5,10 +5,10 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, stream};
 use humantime::format_duration as span_of;
-use keelbox_admin::Code;
+use keelbox_admin::{Admin, Code};
 use keelbox_archive::{
-    Archive, Archiver, Fault, Found, Location, MAX_SHARDS, Retention, Round, Settings, Shard, Share, Summary,
-    Terms, Verified,
+    Archive, Archiver, Fault, Found, Location, MAX_SHARDS, Orders, Retention, Round, Settings, Shard, Share,
+    Summary, Terms, Verified,
 };
 use keelbox_chain::{Point, TenantName};
 use keelbox_node::process;
@@ -190,6 +190,16 @@ async fn archive(fleet: &Fleet, args: &Run) -> Result<()> {
     }
 }
 
+/// Has this fleet turn away whomever the archive's had revoked. Gives a failure for each order that cannot be read.
+pub async fn uphold_revocations(admin: &Admin, archive: &Archive) -> Result<Vec<anyhow::Error>> {
+    let Orders { decrees, hosts, damage } = archive.orders().await?;
+    admin.uphold_revocations(&decrees).await?;
+    admin.uphold_revoked_hosts(&hosts, &decrees).await?;
+    let advice =
+        "a revocation may be lost, so check by hand that this fleet has revoked whomever the archive's had";
+    Ok(damage.into_iter().map(|fault| anyhow::Error::new(fault).context(advice)).collect())
+}
+
 /// It has at least one point.
 pub async fn find(location: &Location, name: &TenantName) -> Result<Found> {
     let archive = Archive::open(location).await?;
@@ -279,8 +289,8 @@ async fn verify(location: &Location, name: Option<&TenantName>) -> Result<()> {
         bar.inc(1);
     }
     drop(bar);
-    if let Err(fault) = archive.decrees().await {
-        say!("the administrators: {fault}");
+    for fault in archive.orders().await.map_or_else(|fault| vec![fault], |orders| orders.damage) {
+        say!("the revocations: {fault}");
         unread += 1;
     }
     let Verified { tenants, points, bytes, faults } = verified;

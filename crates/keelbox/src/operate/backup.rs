@@ -79,7 +79,8 @@ async fn verified(path: &Path) -> Result<Backup> {
 }
 
 pub async fn verify(args: &Verify) -> Result<()> {
-    let (backup, file) = (verified(&args.file).await?, args.file.display());
+    let (mut backup, file) = (verified(&args.file).await?, args.file.display());
+    backup.require_end().await.with_context(|| Code::Damaged.saying(format!("{file} is not one backup")))?;
     let key = backup.head().descriptor().public_key;
     ensure!(args.public_key.is_none_or(|expected| expected == key), "{file} is signed by another key, {key}");
     say!("{file} is whole: {}, {}.\nSigned by {key}", contents(backup.head()), size(backup.bytes()));

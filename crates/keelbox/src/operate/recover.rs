@@ -93,7 +93,7 @@ pub async fn recover(admin: &Admin, Recover { name, from, at, new }: &Recover) -
     }
     let found = archive::find(from, name).await?;
     let point = choose(&found, name, *at)?;
-    admin.uphold_revocations(&Archive::open(from).await?.decrees().await?).await?;
+    output::complain(&archive::uphold_revocations(admin, &Archive::open(from).await?).await?);
     if found.points().iter().any(|other| other.head.tenant() != point.head.tenant()) {
         eprintln!(
             "Several tenants have been named {name}, and this is {}. `keelbox archive list {name}` shows them all.",

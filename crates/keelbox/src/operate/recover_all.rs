@@ -9,7 +9,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use futures::{FutureExt, StreamExt, stream};
 use keelbox_admin::{Admin, Credentials, Place};
 use keelbox_archive::{Archive, Fault, Found, Shard};
-use keelbox_chain::{Head, HostName, TenantId, TenantName};
+use keelbox_chain::{Head, HostName, Point, TenantId, TenantName};
 use keelbox_fleet::Access;
 
 use super::{
@@ -76,12 +76,14 @@ enum Successor {
 
 pub async fn run(admin: &Admin, access: &Access, args: &Args) -> Result<()> {
     let archive = Archive::open(&args.archive.from).await?;
-    admin.uphold_revocations(&archive.decrees().await?).await?;
+    let mut failures = archive::uphold_revocations(admin, &archive).await?;
     let shards = archive::read_shards(&archive).await;
     let heads = BTreeMap::from_iter(
         admin.heads().await?.into_iter().map(|head| (head.descriptor().name.clone(), head)),
     );
-    let mut failures = if args.of_hosts.is_empty() { archive::unread(&shards) } else { Vec::new() };
+    if args.of_hosts.is_empty() {
+        failures.extend(archive::unread(&shards));
+    }
     let (wanted, secrets) = (wanted(args, &shards, &heads)?, RecoveryFile::begin_run(&args.out)?);
     let recovery = Recovery { admin, args, archive, shards, heads, secrets };
     let (missing, mut jobs) = recovery.sort_out(wanted, &mut failures).await?;
@@ -160,7 +162,12 @@ impl Recovery<'_> {
     async fn find_and_note(&self, jobs: &[(Lost, Successor)]) -> Vec<Result<Found>> {
         let find = async |(Lost { name, ids, .. }, _): &(Lost, Successor)| {
             let shard = self.shards[self.archive.shard_of(name) as usize].as_ref().map_err(Fault::clone)?;
-            anyhow::Ok(shard.find(name).await?.only(ids))
+            let found = shard.find(name).await?;
+            let (last, found) = (found.choose(None).map(|point| point.head.tenant()), found.only(ids));
+            if let Some(at) = self.args.at.filter(|_| self.args.of_hosts.is_empty()) {
+                require_had_name(&found, at, last)?;
+            }
+            anyhow::Ok(found)
         };
         let found: Vec<_> = stream::iter(jobs).map(find).buffered(AT_ONCE.1).collect().await;
         let times = jobs.iter().zip(&found).filter_map(|((lost, successor), found)| {
@@ -200,15 +207,36 @@ impl Recovery<'_> {
             }
         };
         // The last that is known of the source counts, whichever point was asked for. Nobody has the new secret yet.
-        let known = found.points().into_iter().map(|it| &it.head).chain(self.heads.get(&lost.name));
-        let source = known.rev().find(|head| head.tenant() == point.head.tenant());
-        if source.is_some_and(|head| head.descriptor().grants.is_suspended()) {
+        let is_suspended =
+            match self.heads.get(&lost.name).filter(|head| head.tenant() == point.head.tenant()) {
+                Some(head) => head.descriptor().grants.is_suspended(),
+                None => found.is_suspended(point.head.tenant()).await?,
+            };
+        if is_suspended {
             self.admin.suspend_tenant(new).await?;
             eprintln!("{new} is suspended, as it was before. `keelbox tenant resume` ends that.");
         }
         let (time, id) = (self.secrets.time_of(new, &secret, asked), self.admin.head(new).await?.tenant());
         Ok(Some((Made { name, secret, host, time }, id)))
     }
+}
+
+/// A deletion is dated only by the round that found it. So unless a tenant is the `last` to have had its name, only its own
+/// points show that it still had the name `at` some time.
+fn require_had_name(found: &Found, at: u64, last: Option<TenantId>) -> Result<()> {
+    let Some(Point { head, .. }) = found.choose(Some(at)).filter(|it| Some(it.head.tenant()) != last) else {
+        return Ok(());
+    };
+    let (name, id) = (&head.descriptor().name, head.tenant());
+    ensure!(
+        found.points().iter().any(|point| point.head.tenant() == id && at <= point.until),
+        "the name may have been another tenant's by then; choose a point with `keelbox archive list {name}`, and use \
+         `keelbox tenant recover`"
+    );
+    eprintln!(
+        "{name} is recovered from {id}, which had the name at that time. Another tenant has had it since."
+    );
+    Ok(())
 }
 
 /// The names that should have a successor, each with the tenants that may have had it at the time.
@@ -220,9 +248,13 @@ fn wanted(
     if args.of_hosts.is_empty() {
         let mut wanted = BTreeMap::<_, Vec<_>>::new();
         for tenant in shards.iter().flatten().flat_map(Shard::tenants) {
-            if tenant.deleted_at.is_none_or(|deleted| args.at.is_some_and(|at| at < deleted)) {
-                wanted.entry(tenant.name).or_default().push(tenant.id);
-            }
+            let is_wanted = tenant.deleted_at.is_none_or(|deleted| args.at.is_some_and(|at| at < deleted));
+            wanted.entry(tenant.name).or_default().extend(is_wanted.then_some(tenant.id));
+        }
+        for (name, _) in wanted.extract_if(.., |_, ids| ids.is_empty()) {
+            eprintln!(
+                "{name} is left out, since an archiver found it deleted. `keelbox tenant recover` brings it back."
+            );
         }
         return Ok(wanted);
     }

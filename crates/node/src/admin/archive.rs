@@ -72,7 +72,8 @@ impl Supplier {
             }
             ArchiveRequest::Unserved => {
                 let unserved = self.enclave.report().into_iter().filter(|it| it.served.is_none());
-                Ok(ArchiveReply::Unserved(unserved.map(|it| it.name).collect()))
+                let seen = self.enclave.env().sightings(&Vec::from_iter(unserved.map(|it| it.name)));
+                Ok(ArchiveReply::Unserved(seen.into_iter().map(|it| (it.name, it.tenant)).collect()))
             }
         }
     }

@@ -30,6 +30,8 @@ struct Table {
     looks: u64,
     /// The last look that found a tenant gone, or no longer served.
     shrank: u64,
+    /// When an archiver last asked. A tenant that has come since may have brought writes that old.
+    asked_at: Option<Instant>,
     rows: BTreeMap<TenantName, Row>,
 }
 
@@ -39,7 +41,7 @@ struct Row {
     changed: u64,
     is_served: bool,
     stored: Option<Mark>,
-    /// The archive has all that this process acknowledged before then.
+    /// The archive has all that was acknowledged before then.
     safe_at: Instant,
 }
 
@@ -55,7 +57,8 @@ impl Changes {
     }
 
     pub fn since(&self, cursor: Option<Cursor>) -> ArchiveReply {
-        let (table, run) = (self.look(), self.enclave.me().run);
+        let (mut table, run) = (self.look(), self.enclave.me().run);
+        table.asked_at = Some(Instant::now());
         let since = cursor.filter(|it| it.run == run && it.look >= table.shrank).map(|it| it.look);
         let rows = table.rows.values().filter(|row| Some(row.changed) > since || !row.is_stored());
         let tenants = rows.filter(|row| row.is_served).map(|row| row.listed.clone()).collect();
@@ -70,8 +73,9 @@ impl Changes {
         let mut table = self.table.lock();
         for (name, mark, age) in points {
             if let Some(row) = table.rows.get_mut(&name) {
-                row.stored = Some(mark);
-                row.safe_at += row.safe_at.elapsed().saturating_sub(age);
+                let made = Instant::now().checked_sub(age).unwrap_or(row.safe_at);
+                // Until the first word of a tenant's points, its time was only a guess.
+                row.safe_at = if row.stored.replace(mark).is_some() { row.safe_at.max(made) } else { made };
             }
         }
     }
@@ -101,7 +105,7 @@ impl Changes {
                     changed: look,
                     is_served: true,
                     stored: None,
-                    safe_at: now,
+                    safe_at: table.asked_at.unwrap_or(now),
                 });
                 if !row.is_served || (row.listed.generation, row.listed.mark) != (generation, mark) {
                     (row.listed, row.changed, row.is_served) = (listed, look, true);

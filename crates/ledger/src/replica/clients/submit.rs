@@ -111,7 +111,9 @@ impl Connection<'_> {
             (Role::Auditor, Op::Read(Read::Head(name))) => self.peer.audits(name),
             (
                 Role::Archiver,
-                Op::Read(Read::Head(_) | Read::Heads { .. } | Read::Hosts { mine: None, .. }),
+                Op::Read(
+                    Read::Head(_) | Read::HasChain(_) | Read::Heads { .. } | Read::Hosts { mine: None, .. },
+                ),
             ) => true,
             _ => false,
         };

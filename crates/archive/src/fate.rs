@@ -1,0 +1,32 @@
+//! What the ledger says of a tenant. Its name's head is not enough, since that may be an earlier or a later tenant's.
+
+use anyhow::Result;
+use futures::{StreamExt, TryStreamExt, stream};
+use keelbox_admin::Admin;
+use keelbox_chain::Head;
+use keelbox_machine::level::Level;
+
+use crate::{copy::CALLS_AT_ONCE, format::Key};
+
+pub(crate) enum Fate {
+    Alive(Head),
+    Deleted,
+    /// It is a lost fleet's, or the ledger has gone back. This is the head of another tenant that has or had its name.
+    Unknown(Option<Head>),
+}
+
+pub(crate) async fn fates(admin: &Admin, keys: Vec<Key>) -> Result<Vec<(Key, Fate)>> {
+    let ask = async |key: Key| fate(admin, &key).await.map(|fate| (key, fate));
+    stream::iter(keys).map(ask).buffer_unordered(CALLS_AT_ONCE).try_collect().await
+}
+
+async fn fate(admin: &Admin, (name, tenant): &Key) -> Result<Fate> {
+    Ok(match admin.any_head(name).await? {
+        None => Fate::Unknown(None),
+        Some(head) if head.tenant() == *tenant && !head.is_deleted() => Fate::Alive(head),
+        // Below level 8 the ledger cannot be asked about a name's earlier tenants.
+        Some(head) if head.tenant() == *tenant || admin.heard_level() < Level::EIGHT => Fate::Deleted,
+        Some(_) if admin.has_chain(name, *tenant).await? => Fate::Deleted,
+        other => Fate::Unknown(other),
+    })
+}

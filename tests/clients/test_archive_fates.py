@@ -1,0 +1,122 @@
+"""An archive knows who was deleted, suspended and revoked, and takes nobody else for that."""
+
+import shutil
+import time
+
+import pytest
+import redis
+from archives import Archive
+from lab import Labs
+from test_archive import names, now
+from test_archive_drill import recover_all
+from test_archive_recoveries import lose
+from waiting import eventually
+
+
+@pytest.mark.bug("B1061")
+def test_a_lost_fleets_tenant_is_kept_until_its_successor_has_a_point(labs: Labs) -> None:
+    archive = Archive.beside(lab := labs.start(hosts=1))
+    lab.insist(lab.tenants[0], "SET", "key", "value")
+    archive.once()
+    recover_all(first := lose(labs, archive))
+    first.lab.kill(*first.lab.hosts)
+    first.failure("archive", "run", "--once", "--timeout=2s")
+    [back] = recover_all(second := lose(labs, first))
+    assert second.lab.insist(back, "GET", "key") == b"value"
+    second.once()
+    assert [bool(it["deleted"]) for it in second.listed()] == [True, False]
+
+
+@pytest.mark.bug("B1061")
+def test_a_deletion_is_noted_though_the_names_next_tenant_has_no_point(labs: Labs) -> None:
+    (archive := Archive.beside(lab := labs.start(hosts=1))).once()
+    lab.admin("tenant", "delete", name := lab.tenants[0].name, "--yes")
+    lab.admin("tenant", "create", name)
+    lab.kill(*lab.hosts)
+    archive.start("--every=100ms")
+    eventually("it is noted", lambda: archive.listed()[0]["deleted"])
+    ran = lose(labs, archive).attempt("archive", "recover", f"--out={labs.folder}/out")
+    assert "Recovered 0 tenants" in ran.stdout and f"{name} is left out" in ran.stderr
+
+
+@pytest.mark.bug("B1062")
+def test_a_recovery_at_a_time_does_not_guess_who_had_a_name(labs: Labs) -> None:
+    (archive := Archive.beside(lab := labs.start(hosts=1))).once()
+    [point] = archive.listed(name := lab.tenants[0].name)
+    lab.admin("tenant", "delete", name, "--yes")
+    lab.admin("tenant", "create", name)
+    time.sleep(2)
+    at = now()
+    time.sleep(1)
+    archive.once()
+    new = lose(labs, archive)
+    assert name in new.failure("archive", "recover", "--at", at, f"--out={labs.folder}/out")
+    assert not names(new.lab)
+    assert len(recover_all(new, "--at", point["time"])) == 1
+
+
+@pytest.mark.bug("B1063")
+def test_an_earlier_tenants_tombstone_does_not_excuse_one_that_the_ledger_has_lost(labs: Labs) -> None:
+    archive = Archive.beside(lab := labs.start())
+    lab.admin("tenant", "delete", name := lab.tenants[0].name, "--yes")
+    lab.kill(*lab.replicas)
+    for replica in lab.replicas:
+        shutil.copytree(lab.disk(replica), labs.folder / f"old-{replica}")
+    lab.start(*lab.replicas)
+    lab.admin("tenant", "create", name)
+    archive.once()
+    lab.kill(*lab.replicas)
+    for replica in lab.replicas:
+        shutil.rmtree(lab.disk(replica))
+        (labs.folder / f"old-{replica}").rename(lab.disk(replica))
+    lab.start(*lab.replicas)
+    assert f"{name} has no new point" in archive.failure("archive", "run", "--once", "--timeout=10s")
+    assert [it["deleted"] for it in archive.listed()] == [None]
+
+
+@pytest.mark.bug("B1064")
+def test_a_damaged_decree_is_mended_and_stops_no_recovery(labs: Labs) -> None:
+    archive = Archive.beside(lab := labs.start(hosts=1))
+    lab.admin("admin", "issue", "billing", "--role=viewer", "--out", f"{lab.folder}/billing.toml")
+    archive.once()
+    [decree] = archive.folder.glob("administrators/*")
+    decree.with_name(".DS_Store").touch()
+    decree.write_bytes(b"damage")
+    assert decree.name in archive.failure("archive", "verify")
+    archive.once()
+    archive.command("archive", "verify")
+    decree.write_bytes(b"damage")
+    archive.recover(name := lab.tenants[0].name, "back")
+    new = lose(labs, archive)
+    assert decree.name in new.failure("archive", "recover", f"--out={labs.folder}/out")
+    assert names(new.lab) == {name}
+
+
+@pytest.mark.bug("B1067")
+def test_a_revoked_host_cannot_join_the_recovered_fleet(labs: Labs) -> None:
+    archive = Archive.beside(lab := labs.start(tenants=0))
+    lab.kill(stolen := "host-2")
+    lab.admin("host", "revoke", stolen, "--yes", "--force")
+    assert archive.start("--once").wait() == 0
+    recover_all(new := lose(labs, archive))
+    shutil.rmtree(lab.disk(stolen))
+    lab.disk(stolen).mkdir()
+    [argv] = [it["argv"] for it in lab.cluster["hosts"] if it["name"] == stolen]
+    routes = [f"--via={it['name']}={it['listen']['peers']}" for it in new.lab.cluster["ledger"]]
+    with (log := labs.folder / "stolen.log").open("w") as output:
+        host = new.lab.spawn(
+            *(it for it in argv if not it.startswith("--via")), *routes, stdout=output, stderr=output
+        )
+    eventually("it is turned away", host.poll, 20)
+    assert "revoked" in log.read_text()
+
+
+@pytest.mark.bug("B1068")
+def test_a_tenant_that_is_suspended_while_its_host_is_down_comes_back_suspended(labs: Labs) -> None:
+    (archive := Archive.beside(lab := labs.start("--copies=1", hosts=2))).once()
+    lab.kill(lab.tenants[0].host)
+    lab.admin("tenant", "suspend", lab.tenants[0].name)
+    assert archive.start("--once", "--timeout=3s").wait() == 1
+    [back] = recover_all(new := lose(labs, archive))
+    with pytest.raises(redis.RedisError, match="suspended"):
+        new.lab.redis(back, retry=None).dbsize()
