@@ -1,24 +1,31 @@
 # B741: a new ledger group waited for the operator after one lost disk
 
-**Open.** Its tenants were not served. No write was lost, and no answer was wrong.
-
 ## Found by
 
 Seed 1181066 of the simulator, at `48fcc44c`.
 
 ## How it showed
 
-A slow disk held up one replica's first start, and the other two began without it. Within a second, one of those lost its disk. All three then said that the group had lost most of its disks, and waited.
+A slow disk held up one replica's first start, and the other two began without it. One of those lost its disk. All three then said that the group had lost most of its disks.
 
 ## Cause
 
-This is read from the logs. The slow replica had never taken part, so its disk had no history, just like a lost one. Going on from one disk of three could lose writes if two had really been lost, so the group waits for `ledger force`.
-That is safe, but one lost disk should stop nobody.
+A formatted disk with no history counted as lost once any peer knew of a commit. That held even for a start which had finished its rounds before there was one.
 
-## A possible fix
+## Fix
 
-A new group could acknowledge nothing until every replica has stored some history. That has not been built or modelled, and `ledger force` was not tried on this seed.
+A start judges that of its own disk when it agrees, and its word stands from then on. The rounds no longer wait for the disk's free space to be read.
+
+A replica that first agrees after a commit, or restarts before it has written anything, still counts as lost until it has caught up. Its disk is the same as one that was formatted again.
 
 ## Test
 
-None but the seed.
+`cargo test -p keelbox-ledger an_unwritten_disk`.
+
+## Cost
+
+None.
+
+## What failed
+
+Having a new group wait until every replica has stored something was rejected, since one slow disk would then stop it.

@@ -16,6 +16,8 @@ class Proxy:
         self.flowing.set()
         self.replying = threading.Event()
         self.replying.set()
+        self.asking = threading.Event()
+        self.asking.set()
         self._ends: list[socket.socket] = []
         self._stranded: list[socket.socket] = []
         self._listener = socket.create_server(("127.0.0.1", 0))
@@ -46,8 +48,7 @@ class Proxy:
                 if not (data := source.recv(max(1400, rate // 200) if rate else 1 << 16)):
                     return None if sink in self._stranded else sink.shutdown(socket.SHUT_WR)
                 self.flowing.wait()
-                if not is_up:
-                    self.replying.wait()
+                (self.asking if is_up else self.replying).wait()
                 sink.sendall(data)
                 if rate:
                     time.sleep(len(data) / rate)

@@ -111,6 +111,18 @@ def test_no_tenant_is_recovered_while_a_revoked_operator_could_get_in(labs: Labs
     assert len(recover_all(new)) == 1
 
 
+@pytest.mark.bug("B1021")
+def test_an_operator_of_the_authority_can_be_revoked_in_a_recovered_fleet(labs: Labs) -> None:
+    archive = Archive.beside(lab := labs.start())
+    lab.admin(
+        "admin", "issue", "rescue", "--role=operator", f"--out={labs.folder}/rescue.toml", "--by-authority"
+    )
+    archive.once()
+    recover_all(new := lose(labs, archive))
+    assert "rescue" in new.lab.admin("admin", "list")
+    new.lab.admin("admin", "revoke", "rescue")
+
+
 @pytest.mark.bug("B923")
 def test_a_damaged_shard_keeps_only_its_own_tenants_from_recovery(labs: Labs) -> None:
     archive = Archive.beside(lab := labs.start(tenants=12))

@@ -124,6 +124,7 @@ fn main() -> ExitCode {
                         twins,
                         late_probes,
                         other_histories,
+                        copies: 0,
                         wipes,
                     };
                     report(format!("replicas {budget:?}"), search(Replicas { budget, flaw: None }, threads));

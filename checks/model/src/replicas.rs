@@ -40,6 +40,8 @@ pub struct Budget {
     pub late_probes: u8,
     /// Restarts that may find a disk of another history.
     pub other_histories: u8,
+    /// Times that a replica copies a stranded peer's log.
+    pub copies: u8,
     /// Each restart finds all that it wrote or an empty disk, whatever has happened to the others.
     pub wipes: bool,
 }
@@ -113,13 +115,23 @@ struct Replica {
     role: Role,
     recovery: Recovery,
     had_bad_disk: bool,
+    /// While it is behind: the starts that had its floor when it agreed, and that floor.
+    sources: ([Option<StartId>; MEMBERS], Option<Position>),
 }
 
 impl Replica {
     fn starting(member: usize, id: u8, disk: Disk, had_bad_disk: bool) -> Self {
         let start = StartId([id; 8]);
         let recovery = Recovery::new(member, MEMBERS, start);
-        let mut replica = Self { member, start, disk, role: Role::Starting, recovery, had_bad_disk };
+        let mut replica = Self {
+            member,
+            start,
+            disk,
+            role: Role::Starting,
+            recovery,
+            had_bad_disk,
+            sources: Default::default(),
+        };
         replica.begin_round();
         replica
     }
@@ -227,6 +239,11 @@ pub enum Action {
         follower: usize,
     },
     StragglerArrives(usize),
+    /// A replica below its floor takes the log of a peer that does not lead.
+    CopyStranded {
+        copier: usize,
+        peer: usize,
+    },
 }
 
 impl Replicas {
@@ -277,6 +294,9 @@ impl Replicas {
                     continue;
                 }
             };
+            let starts = replica.recovery.starts();
+            let source = |it| starts.of(it).filter(|_| admission.at_floor.contains(it));
+            replica.sources = (std::array::from_fn(source), admission.floor);
             let vote = (admission.vote.number as u8, admission.vote.member);
             replica.disk.vote = replica.disk.vote.max(vote);
             replica.disk.log.truncate(admission.end as usize - 1);
@@ -402,6 +422,20 @@ impl Replicas {
                     }
                 }
             }
+            Action::CopyStranded { copier, peer } => {
+                spend(&mut state.left.copies)?;
+                let [copier, peer] = replicas.get_disjoint_mut([copier, peer]).ok()?;
+                require(peer.recovery.has_agreed())?;
+                let (starts, floor) = (copier.sources.0, copier.sources.1?);
+                require(
+                    copier.recovery.knows(peer.member, peer.start) && starts[peer.member] == Some(peer.start),
+                )?;
+                let (log, theirs) = (&mut copier.disk.log, peer.disk.log.get(..floor.index as usize)?);
+                require(term(theirs.last()?.0) == floor.term)?;
+                let same = log.iter().zip(theirs).take_while(|(ours, theirs)| ours.0 == theirs.0).count();
+                require(same >= copier.disk.committed)?;
+                log.splice(same.., theirs[same..].iter().copied());
+            }
             Action::StragglerArrives(me) => {
                 let sent =
                     state.straggler.take().filter(|sent| usize::from(sent.vote.1) != replicas[me].member)?;
@@ -430,6 +464,7 @@ impl Model for Replicas {
             }
         }
         state.replicas.iter_mut().for_each(|replica| replica.disk.vote = (1, 0));
+        state.replicas.iter_mut().for_each(|replica| replica.sources = Default::default());
         state.replicas[0].role = Role::Leader;
         vec![state]
     }
@@ -461,6 +496,9 @@ impl Model for Replicas {
                 match replicas[me].role {
                     Role::Candidate => actions.push(Grant { voter: peer, candidate: me }),
                     Role::Leader => actions.push(Replicate { leader: me, follower: peer }),
+                    Role::Follower if replicas[me].sources.1.is_some() => {
+                        actions.push(CopyStranded { copier: me, peer })
+                    }
                     Role::Starting | Role::Follower => {}
                 }
             }
@@ -474,6 +512,9 @@ impl Model for Replicas {
         for replica in &mut state.replicas {
             replica.had_bad_disk &= replica.recovery.is_behind(replica.disk.last_log());
             replica.disk.is_lost &= replica.had_bad_disk;
+            if state.left.copies == 0 || !replica.recovery.is_behind(replica.disk.last_log()) {
+                replica.sources = Default::default();
+            }
         }
         Some(state)
     }

@@ -13,6 +13,7 @@ const SMALL: Budget = Budget {
     twins: 0,
     late_probes: 0,
     other_histories: 0,
+    copies: 0,
     wipes: false,
 };
 const TWINS: Budget = Budget { restarts: 1, twins: 1, ..SMALL };
@@ -72,6 +73,19 @@ fn empty_disks_lose_nothing_however_many_they_are() {
     search(Replicas { budget: WIPES, flaw: None }, 2).assert_sound();
     let budget = Budget { campaigns: 3, entries: 3, restarts: 4, ..WIPES };
     walk(Replicas { budget, flaw: None }, 0..20_000).assert_sound();
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn copying_a_stranded_peers_log_loses_nothing() {
+    search(Replicas { budget: Budget { copies: 1, ..HISTORIES }, flaw: None }, 2).assert_sound();
+}
+
+#[test]
+fn longer_stories_with_copies_of_stranded_logs_are_sound() {
+    let long = Budget { campaigns: 3, entries: 3, restarts: 3, copies: 3, ..SMALL };
+    walk(Replicas { budget: Budget { other_histories: 2, ..long }, flaw: None }, 0..10_000).assert_sound();
+    walk(Replicas { budget: Budget { wipes: true, ..long }, flaw: None }, 0..5_000).assert_sound();
 }
 
 #[test]

@@ -137,26 +137,26 @@ impl Admin {
 
     /// Succeeds only once this fleet turns away every credential that an earlier fleet's `decrees` have revoked.
     ///
-    /// Only those that the authority has signed work in both fleets. No credential is taken over from the decrees, since
-    /// whoever kept them may have left its revocation out.
+    /// Only those that the authority has signed work in both fleets, so those are listed here too. No other credential is taken
+    /// over from the decrees, since whoever kept them may have left its revocation out.
     pub async fn uphold_revocations(&self, decrees: &[Decree]) -> Result<()> {
         self.require(Power::Operate)?;
         let mut earlier = Roster::default();
         while earlier.learn(decrees, &self.identity.ca) {}
-        let ended = earlier.administrators().into_iter().filter(|it| it.is_revoked && it.issued_by.is_none());
-        for Administrator { label, role, .. } in ended {
-            let roster = self.roster().await?;
+        for administrator in earlier.administrators() {
+            let Some(certificate) = administrator.authoritys_certificate() else { continue };
+            let (Administrator { label, role, is_revoked, .. }, roster) =
+                (administrator, self.roster().await?);
             if !roster.knows(&label) {
-                // Only a known label can be revoked. No certificate has this digest.
-                self.decree(false, |_| {
-                    Some(Act::Issue { label: label.clone(), role, certificate: Digest::default() })
-                })
-                .await?;
-                self.revoke_administrator(&label, true).await?;
+                // Only a known label is listed, and can be revoked.
+                self.decree(false, |_| Some(Act::Issue { label: label.clone(), role, certificate })).await?;
+                if is_revoked {
+                    self.revoke_administrator(&label, true).await?;
+                }
                 continue;
             }
             ensure!(
-                roster.has_revoked(label.as_str(), Digest::default()),
+                !is_revoked || roster.has_revoked(label.as_str(), Digest::default()),
                 Code::Refused.saying(format!(
                     "the archive's fleet had revoked the administrator {label}, whose old credential works in this \
                      one. First run `keelbox admin issue LABEL --role operator --out FILE`, and with that file \

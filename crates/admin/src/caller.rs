@@ -46,6 +46,12 @@ pub(crate) fn require_present() -> Result<()> {
     if CALLER.try_with(|it| it.gone.is_cancelled()).unwrap_or(false) { Err(abandoned()) } else { Ok(()) }
 }
 
+/// For a call of the ledger, which is sent again for as long as it is awaited.
+pub(crate) async fn while_present<T>(call: impl Future<Output = T>) -> Result<T> {
+    let gone = CALLER.try_with(|it| it.gone.clone()).unwrap_or_default();
+    gone.run_until_cancelled(call).await.ok_or_else(abandoned)
+}
+
 fn abandoned() -> anyhow::Error {
     Code::Unavailable.saying("the caller has hung up").into()
 }

@@ -16,8 +16,10 @@ use keelbox_seal::{Power, Secret};
 use serde::Serialize;
 
 use crate::{
-    Admin, Code, Coded, Credentials, Failure, ORDER, Place, QUESTION, Supply, caller, canvass::Canvass,
-    odd_reply, recover::Unusable,
+    Admin, Code, Coded, Credentials, Failure, ORDER, Place, QUESTION, Supply, caller,
+    canvass::Canvass,
+    odd_reply,
+    recover::{GoneSilent, Unusable},
 };
 
 pub const DEFAULT_QUOTA_BYTES: u64 = 16 << 30;
@@ -244,6 +246,7 @@ impl Creator<'_, '_> {
     ) -> Result<Created> {
         let (&Self { admin, new, .. }, name) = (self, &self.new.name);
         let (mut deadline, mut has_copied) = (admin.deadline(), self.contents.is_none());
+        let mut is_in_doubt = false;
         loop {
             let has_mark = admin.has_made(new, head.as_ref());
             let attempt = match (head, canvass.take()) {
@@ -279,16 +282,23 @@ impl Creator<'_, '_> {
             }
             match attempt {
                 Ok((secret, host)) => return Ok(Created { name: name.clone(), secret, host }),
-                Err(error) if error.is::<UnknownCopies>() || error.is::<Unusable>() => return Err(error),
-                Err(error) => match error.downcast_ref() {
-                    Some(Failure::Declined(_, Error::TooLarge(_))) => return Err(error),
-                    Some(Failure::Declined(_, Error::Refused(_))) if self.place.is_some() => {
-                        return Err(error);
-                    }
-                    _ => deadline.retry_after(error).await?,
-                },
+                Err(error) if !self.is_final(&error) => {
+                    is_in_doubt |= leaves_doubt(&error);
+                    deadline.retry_after(error).await?
+                }
+                Err(error) if !is_in_doubt => return Err(error),
+                Err(_) => deadline.retry_after(format!("an unanswered try may still make {name}")).await?,
             }
             head = admin.any_head(name).await?;
+        }
+    }
+
+    /// Whether another try would fail in the same way.
+    fn is_final(&self, error: &anyhow::Error) -> bool {
+        match error.downcast_ref() {
+            Some(Failure::Declined(_, Error::TooLarge(_))) => true,
+            Some(Failure::Declined(_, Error::Refused(_))) if self.place.is_some() => true,
+            _ => error.is::<UnknownCopies>() || error.is::<Unusable>(),
         }
     }
 
@@ -349,6 +359,12 @@ impl Creator<'_, '_> {
             _ => Err(odd_reply(&owner)),
         }
     }
+}
+
+/// Whether the try that ended with `error` may yet make the tenant.
+fn leaves_doubt(error: &anyhow::Error) -> bool {
+    error.is::<GoneSilent>()
+        || matches!(error.downcast_ref(), Some(Failure::Silent(..) | Failure::Declined(_, Error::Unknown(_))))
 }
 
 #[test]

@@ -38,6 +38,10 @@ impl Admin {
         }
     }
 
+    pub(crate) fn has_sent_a_change(&self) -> bool {
+        self.changes_sent.load(SeqCst) > 0
+    }
+
     /// Comes before each request that can change a tenant or the fleet.
     pub(crate) fn note_change(&self) {
         self.changes_sent.fetch_add(1, SeqCst);

@@ -117,8 +117,7 @@ impl Admin {
         while self.other_hosts(host).await?.0 == 0 {
             deadline.retry_after("no other host is running that could take its tenants").await?;
         }
-        self.note_change();
-        self.of_ledger(self.ledger.set_draining(host, true)).await??;
+        self.set_draining(host, true).await?;
         let (mut before, mut since, mut missed_since) = (None, Instant::now(), BTreeMap::new());
         loop {
             let (running, silent) = self.other_hosts(host).await?;
@@ -149,8 +148,12 @@ impl Admin {
         self.require(Power::Operate)?;
         self.place_of(host).await?;
         ensure!(!self.is_revoked(host), Code::Refused.saying(format!("{host} is revoked for good")));
+        self.set_draining(host, false).await
+    }
+
+    async fn set_draining(&self, host: &HostName, is_draining: bool) -> Result<()> {
         self.note_change();
-        Ok(self.of_ledger(self.ledger.set_draining(host, false)).await??)
+        Ok(caller::while_present(self.of_ledger(self.ledger.set_draining(host, is_draining))).await???)
     }
 
     pub(crate) async fn heads_on(&self, host: &HostName) -> Result<Vec<Head>> {

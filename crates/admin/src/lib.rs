@@ -220,8 +220,10 @@ impl Admin {
     }
 
     fn ledger_out_of_reach(&self) -> anyhow::Error {
+        // A refusal by one replica says nothing of a change that another may have taken.
+        let code = if self.has_sent_a_change() { Code::Unavailable } else { Code::Forbidden };
         match self.node.refusals().into_iter().find(|(peer, _)| peer.role == Role::Ledger) {
-            Some((peer, cause)) => anyhow!(Code::Forbidden.saying(format!("{} refuses this command: {cause}", peer.name))),
+            Some((peer, cause)) => anyhow!(code.saying(format!("{} refuses this command: {cause}", peer.name))),
             None if self.identity.peer.role == Role::Auditor => anyhow!(
                 Code::Unavailable.saying("the ledger does not answer at any address in this file. If its replicas have moved, ask the operator for a \
                  new file; otherwise check that this machine can reach them")

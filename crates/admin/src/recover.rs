@@ -8,7 +8,7 @@ use futures::{
     future::BoxFuture,
     stream::{self, BoxStream},
 };
-use keelbox_chain::TenantName;
+use keelbox_chain::{HostName, TenantName};
 use keelbox_enclave::{
     Error,
     admin::{Creation, RECOVER_SERVICE, RequestId, RestoreOrder, Source},
@@ -33,10 +33,15 @@ pub struct Contents<'a> {
 /// Reads the contents from their start, as each try must.
 pub type Supply<'a> = dyn Fn() -> BoxFuture<'a, Result<Contents<'a>>> + Sync + 'a;
 
-/// Another try would fail in the same way.
+/// This try has made nothing, and another would fail in the same way.
 #[derive(Debug, thiserror::Error)]
 #[error("no tenant was made")]
 pub(crate) struct Unusable;
+
+/// The host may still make the tenant.
+#[derive(Debug, thiserror::Error)]
+#[error("{0} has gone silent")]
+pub(crate) struct GoneSilent(HostName);
 
 impl From<Backup> for Contents<'_> {
     fn from(backup: Backup) -> Self {
@@ -87,7 +92,7 @@ impl Admin {
                 Err(Failure::Declined(place.host.clone(), error)).context(Unusable)
             }
             Ok(Ok(Err(error))) => Err(Failure::Declined(place.host.clone(), error).into()),
-            _ => bail!("{} has gone silent", place.host),
+            _ => bail!(GoneSilent(place.host.clone())),
         };
         let order = match request {
             Some(request) => RestoreOrder::RecoverOnce(Box::new((source, creation)), request),

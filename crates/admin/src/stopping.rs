@@ -4,7 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail};
 use keelbox_chain::{Head, HostName, TenantName};
-use keelbox_enclave::admin::{HostReport, ServedReport};
+use keelbox_enclave::{
+    Condition,
+    admin::{HostReport, ServedReport},
+};
 
 use crate::{Admin, Code};
 
@@ -83,6 +86,9 @@ impl<'a> Cell<'a> {
             Some(HostReport { unwell: Some(why), .. }) => {
                 Some(format!("has a copy on {holder}, which is not ready: {why}"))
             }
+            Some(report) if report.conditions.contains(&Condition::DiskFull) => {
+                Some(format!("has a copy on {holder}, whose disk is full"))
+            }
             Some(_) if holder == owner || served.whole_mirrors.contains(holder) => None,
             Some(_) => Some(format!("has a copy on {holder} that is still catching up")),
         };
@@ -90,7 +96,21 @@ impl<'a> Cell<'a> {
         if whole.len() < WRITING_COPIES {
             return others.iter().find_map(|holder| trouble(holder));
         }
-        let has_heir = owner != host || whole.iter().any(|holder| !self.drained.contains(**holder));
-        (!has_heir).then(|| "has only drained hosts to go to".to_owned())
+        let heirs = whole.iter().map(|it| **it).filter(|holder| !self.drained.contains(holder));
+        let next_owners = if owner == host { Vec::from_iter(heirs) } else { vec![owner] };
+        let copies_of = |owner| whole.iter().filter(|it| self.are_in_touch(owner, it)).count();
+        match next_owners.first() {
+            None => Some("has only drained hosts to go to".to_owned()),
+            Some(_) if next_owners.iter().any(|owner| copies_of(owner) >= WRITING_COPIES) => None,
+            Some(owner) => Some(format!("has a copy on {owner}, which is out of touch with the others")),
+        }
+    }
+
+    fn are_in_touch(&self, one: &HostName, other: &HostName) -> bool {
+        let misses = |who, host: &HostName| {
+            let missed = Condition::Misses { host: host.clone() };
+            self.reports.get(who).is_some_and(|it| it.conditions.contains(&missed))
+        };
+        !misses(one, other) && !misses(other, one)
     }
 }

@@ -3,7 +3,10 @@
 //! Either may be out of reach, and what the other knows is still shown. The ledger is read first, so a host
 //! that reports an older generation than the ledger did has been fenced, whether or not it knows.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use anyhow::{Result, ensure};
 use futures::future::join_all;
@@ -129,9 +132,14 @@ impl Admin {
     }
 
     pub async fn survey(&self) -> Survey {
-        let groups = join_all((0..self.ledger.groups()).map(|group| self.heads_in(group, QUESTION)));
+        self.survey_within(QUESTION).await
+    }
+
+    /// Gives the ledger `patience` for each page of heads.
+    async fn survey_within(&self, patience: Duration) -> Survey {
+        let groups = join_all((0..self.ledger.groups()).map(|group| self.heads_in(group, patience)));
         let (ledger, groups, heard) =
-            tokio::join!(self.ledger.status(), groups, timeout(QUESTION, self.ledger.hosts()));
+            tokio::join!(self.ledger.status(), groups, self.of_ledger_within(patience, self.ledger.hosts()));
         let (groups, heard): (Vec<_>, _) =
             (groups.into_iter().map(Result::ok).collect(), heard.unwrap_or_default());
         let heads = || groups.iter().flatten().flatten();
@@ -173,8 +181,9 @@ impl Admin {
 
         let listed: BTreeSet<_> = self.known.iter().map(|place| &place.host).collect();
         let marks: BTreeMap<_, _> = heard.iter().map(|info| (&info.owner.host, info)).collect();
+        let expected = self.expected_hosts(heads(), &heard);
         let mut owned: BTreeMap<_, usize> =
-            listed.iter().chain(answered.keys()).map(|&host| (host, 0)).collect();
+            listed.iter().chain(&expected).chain(answered.keys()).map(|&host| (host, 0)).collect();
         tenants.iter().for_each(|tenant| *owned.entry(&tenant.host).or_default() += 1);
         let mut conditions = BTreeMap::<_, BTreeSet<_>>::new();
         for report in &reports {
@@ -219,7 +228,7 @@ impl Admin {
 
     /// Every tenant, or those that `host` owns. It fails rather than leave one out.
     pub async fn tenants(&self, host: Option<&HostName>) -> Result<Vec<TenantStatus>> {
-        let mut survey = self.survey().await;
+        let mut survey = self.survey_within(self.patience).await;
         ensure!(
             survey.complete,
             Code::Unavailable
@@ -242,6 +251,21 @@ impl Admin {
         let running =
             heard.filter(|info| info.silence < QUESTION && !info.revoked).map(|info| info.owner.host);
         running.filter(|host| !listed.contains(host)).collect()
+    }
+
+    /// The hosts whose silence is news. The caller's file lacks those that have joined since it was written.
+    pub(crate) fn expected_hosts<'a>(
+        &'a self,
+        heads: impl Iterator<Item = &'a Head>,
+        heard: &'a [HostInfo],
+    ) -> BTreeSet<&'a HostName> {
+        let live = heads.filter(|head| !head.is_deleted()).map(Head::descriptor);
+        let mut hosts = BTreeSet::from_iter(live.flat_map(|it| it.mirrors.iter().chain([&it.owner.host])));
+        // One that is drained, holds nothing and is not in the file has been retired.
+        hosts.extend(heard.iter().filter(|info| !info.draining).map(|info| &info.owner.host));
+        hosts.extend(self.known.iter().map(|place| &place.host));
+        hosts.retain(|host| !self.is_revoked(host));
+        hosts
     }
 
     /// Every address that any source has for each host. A revoked host's word counts for nothing, so it has none.

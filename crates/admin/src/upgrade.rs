@@ -49,7 +49,7 @@ pub struct NodeRelease {
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Releases {
-    /// The fleet's. `None` if no node answers.
+    /// The fleet's. `None` if no node that answers can know it.
     pub level: Option<Level>,
     pub nodes: Vec<NodeRelease>,
 }
@@ -130,7 +130,12 @@ impl Admin {
             it.level.is_some() || peer.role == Role::Ledger || is_listed(peer) && !answered.contains(peer)
         });
         let nodes = Vec::from_iter(nodes.into_iter().map(|(_, node)| node));
-        let level = nodes.iter().filter_map(|it| Some(it.greeting.as_ref()?.standing.needed())).max();
+        let standings = || nodes.iter().filter_map(|it| Some(it.greeting.as_ref()?.standing));
+        // A node that has heard no leader assumes the oldest level that it speaks.
+        let is_certain = |level: &Level| {
+            standings().any(|it| it.fleet.is_confirmed || it.fleet.level >= it.newest.max(*level))
+        };
+        let level = standings().map(|it| it.needed()).max().filter(is_certain);
         Releases { level, nodes }
     }
 
@@ -147,8 +152,13 @@ impl Admin {
         self.require(Power::Operate)?;
         let level = self.machine.levels.standing().newest;
         // Without a leader, the list of hosts could be short.
-        self.of_ledger(self.ledger.hosts()).await?;
-        let before = self.releases().await;
+        let (heads, heard) = tokio::try_join!(self.heads(), self.of_ledger(self.ledger.hosts()))?;
+        let mut before = self.releases().await;
+        for host in self.expected_hosts(heads.iter(), &heard) {
+            if before.nodes.iter().all(|node| node.name != host.as_str()) {
+                before.nodes.push(NodeRelease::new(&Peer::new(Role::Enclave, host.as_str()), "", None));
+            }
+        }
         if let Some(newer) = before.nodes.iter().find(|node| node.level > Some(level)) {
             let NodeRelease { name, release, .. } = newer;
             let release = release.as_deref().unwrap_or_default();

@@ -1,26 +1,27 @@
 //! What every tenant stores and has asked for, for billing.
 //!
 //! Each host counts what it has served, so a tenant's traffic is the sum over all hosts that have ever owned it. A host
-//! can hide its counts and show them again, so the sum is of the highest counts that have been [`Seen`].
+//! can hide its counts and show them again, so the sum is of the highest counts that have been [`Seen`]. A reading also
+//! leaves each host's counts with other hosts, for readers that have seen less.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::Result;
 use futures::future::join_all;
 use keelbox_chain::{Head, HostName, RunId, TenantId, TenantName};
 use keelbox_enclave::{
-    Counts, State, Totals, Traffic,
-    admin::{Order, Outcome},
+    Condition, Counts, State, Totals, Traffic, Voucher,
+    admin::{HostReport, Order, Outcome},
+    keep_highest,
 };
-use keelbox_machine::Backoff;
+use keelbox_machine::{Backoff, level::Level};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
-use crate::{Admin, ORDER};
+use crate::{Admin, ORDER, Place};
 
+/// How many other hosts keep each host's counts.
+const KEEPERS: usize = 2;
 /// A healthy tenant boots at each fence, as just after a move, and has no size meanwhile. So a host with such a tenant
 /// is asked again, for about a second in all.
 const WHILE_BOOTING: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_secs(1));
@@ -53,14 +54,7 @@ pub struct Seen {
 
 impl Seen {
     fn hear(&mut self, Counts { counter, totals }: Counts) {
-        for (tenant, traffic) in totals {
-            let highest = self.counters.entry(counter).or_default().entry(tenant).or_default();
-            *highest = Traffic {
-                requests: highest.requests.max(traffic.requests),
-                received_bytes: highest.received_bytes.max(traffic.received_bytes),
-                sent_bytes: highest.sent_bytes.max(traffic.sent_bytes),
-            };
-        }
+        keep_highest(self.counters.entry(counter).or_default(), totals);
     }
 
     fn sums(&self) -> Totals {
@@ -104,39 +98,82 @@ impl Reading {
     }
 }
 
+/// What one host has said.
+struct Answer<'a> {
+    place: &'a Place,
+    report: HostReport,
+    /// Before level 8 it has these, and afterwards vouchers.
+    counts: Option<Counts>,
+    vouchers: Vec<Voucher>,
+}
+
 impl Admin {
     pub async fn usage(&self) -> Result<Reading> {
         let (heads, heard) = tokio::try_join!(self.heads(), self.of_ledger(self.ledger.hosts()))?;
         let live = || heads.iter().filter(|head| !head.is_deleted());
         let places = self.places(live(), &heard);
-        let ask = |place| async move {
-            let (mut answer, mut backoff) = (self.order(place, Order::Usage, ORDER).await, WHILE_BOOTING);
-            while let Ok(Outcome::Usage(report, _)) = &answer
-                && report.tenants.iter().any(|tenant| tenant.state == State::Booting)
-                && !backoff.is_at_longest()
-            {
-                sleep(backoff.pause()).await;
-                let Ok(newer) = self.order(place, Order::Usage, ORDER).await else { break };
-                answer = Ok(newer);
-            }
-            answer
-        };
-        let answers = join_all(places.iter().map(ask)).await;
+        let answers = join_all(places.iter().map(|place| self.settled_usage_at(place))).await;
+        let answers = Vec::from_iter(answers.into_iter().flatten());
+        self.spread_vouchers(&answers).await;
 
-        let listed = self.known.iter().map(|place| &place.host);
-        let expected: BTreeSet<_> = listed.chain(live().map(|head| &head.descriptor().owner.host)).collect();
-        let asked = places.iter().map(|place| &place.host);
-        let mut missing: BTreeSet<_> = asked.filter(|host| expected.contains(host)).cloned().collect();
+        let mut missing = self.expected_hosts(live(), &heard);
+        // A host that has been down for long holds nothing, and a new leader has not heard of it.
+        let vouched_for = answers.iter().flat_map(|it| &it.vouchers).map(|it| &it.host);
+        missing.extend(vouched_for.filter(|host| !self.is_revoked(host) && !self.ledger.is_draining(host)));
+        answers.iter().for_each(|it| _ = missing.remove(&it.report.me.host));
+        let missing_hosts = missing.into_iter().cloned().collect();
         let (mut stored, mut counts) = (BTreeMap::new(), Vec::new());
         for answer in answers {
-            let Ok(Outcome::Usage(report, counted)) = answer else { continue };
-            missing.remove(&report.me.host);
-            for served in report.tenants.into_iter().filter_map(|tenant| tenant.served) {
+            for served in answer.report.tenants.into_iter().filter_map(|tenant| tenant.served) {
                 let newest = stored.entry(served.tenant).or_insert((0, 0));
                 *newest = (served.generation, served.used_bytes).max(*newest);
             }
-            counts.push(counted);
+            counts.extend(answer.counts.into_iter().chain(answer.vouchers.into_iter().map(|it| it.counts)));
         }
-        Ok(Reading { heads, missing_hosts: missing.into_iter().collect(), stored, counts })
+        Ok(Reading { heads, missing_hosts, stored, counts })
+    }
+
+    async fn settled_usage_at<'a>(&self, place: &'a Place) -> Option<Answer<'a>> {
+        let (mut answer, mut backoff) = (self.usage_at(place).await?, WHILE_BOOTING);
+        while answer.report.tenants.iter().any(|it| it.state == State::Booting) && !backoff.is_at_longest() {
+            sleep(backoff.pause()).await;
+            let Some(newer) = self.usage_at(place).await else { break };
+            answer = newer;
+        }
+        Some(answer)
+    }
+
+    async fn usage_at<'a>(&self, place: &'a Place) -> Option<Answer<'a>> {
+        let order = if self.machine.levels.allow(Level::EIGHT) { Order::Vouchers } else { Order::Usage };
+        match self.order(place, order, ORDER).await.ok()? {
+            Outcome::Usage(report, counts) => {
+                Some(Answer { place, report, counts: Some(counts), vouchers: Vec::new() })
+            }
+            Outcome::Vouchers(report, vouchers) => Some(Answer { place, report, counts: None, vouchers }),
+            _ => None,
+        }
+    }
+
+    /// Has each counter kept by the hosts whose names follow its own host's. Those with trouble on their disks come last.
+    async fn spread_vouchers(&self, answers: &[Answer<'_>]) {
+        let mut due = vec![Vec::new(); answers.len()];
+        for voucher in answers.iter().flat_map(|it| &it.vouchers) {
+            let mut keepers = Vec::from_iter(answers.iter().zip(&mut due));
+            keepers.retain(|(it, _)| it.place.host != voucher.host);
+            keepers.sort_by_key(|(it, _)| {
+                let is_bad = |it| matches!(it, &Condition::DiskFull | &Condition::DiskFailing);
+                (it.report.conditions.iter().any(is_bad), it.place.host < voucher.host)
+            });
+            for (keeper, due) in keepers.into_iter().take(KEEPERS) {
+                if !keeper.vouchers.contains(voucher) && !due.contains(voucher) {
+                    due.push(voucher.clone());
+                }
+            }
+        }
+        let orders = answers.iter().zip(due).filter(|(_, due)| !due.is_empty());
+        join_all(Vec::from_iter(
+            orders.map(|(it, due)| self.order(it.place, Order::KeepVouchers(due), ORDER)),
+        ))
+        .await;
     }
 }

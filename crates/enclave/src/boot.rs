@@ -264,7 +264,6 @@ impl<'a> Boot<'a> {
             first_needs,
             overloaded: false.into(),
             is_ending: false.into(),
-            ledger_full_until: env.ledger_full_until(group),
             is_damaged: false.into(),
             reads: crate::files::Reads::new(&env.readers).into(),
             noted_room: Mutex::default(),

@@ -113,7 +113,7 @@ impl Enclave {
             checks: crate::rewind::Checks::new(&node),
             events: broadcast::Sender::new(EVENT_QUEUE_EVENTS),
             started: tokio::time::Instant::now(),
-            ledger_full_until: Mutex::default(),
+            ledger_room: crate::ledger_room::LedgerRoom::new(bundle.ledger.groups.len()),
             layout: bundle.ledger,
             copies: bundle.copies,
             readers: Default::default(),

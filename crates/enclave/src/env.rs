@@ -1,7 +1,7 @@
 //! What all the tenants of one enclave share. It knows nothing of any one tenant's state.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeSet,
     sync::{Arc, OnceLock},
     time::Duration,
 };
@@ -23,14 +23,13 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     Condition, Error, Limits, Pulse,
+    ledger_room::LedgerRoom,
     metrics::Metrics,
     rewind::{Checks, Inquiry, Reports},
     signal::Signals,
     usage::Usage,
 };
 
-/// How long writes are turned away after the ledger has said that it is full.
-const LEDGER_FULL_PAUSE: Duration = Duration::from_secs(15);
 /// Events that a listener may fall behind by. It then misses the oldest, and a lasting trouble is reported again.
 pub(crate) const EVENT_QUEUE_EVENTS: usize = 1024;
 
@@ -75,7 +74,7 @@ pub struct Env {
     pub(crate) events: broadcast::Sender<Event>,
     /// When this enclave started.
     pub(crate) started: Instant,
-    pub(crate) ledger_full_until: Mutex<BTreeMap<usize, Instant>>,
+    pub(crate) ledger_room: LedgerRoom,
 }
 
 /// Trouble that the enclave cannot mend by itself, for whoever places tenants.
@@ -183,15 +182,6 @@ impl Env {
         if head.descriptor().mirrors.contains(&self.me.host) {
             self.mirrors.hold(head);
         }
-    }
-
-    pub(crate) fn note_ledger_full(&self, group: usize) {
-        self.ledger_full_until.lock().insert(group, Instant::now() + LEDGER_FULL_PAUSE);
-    }
-
-    /// Until when writes to a group are turned away, if it has been full.
-    pub(crate) fn ledger_full_until(&self, group: usize) -> Option<Instant> {
-        self.ledger_full_until.lock().get(&group).copied()
     }
 }
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 use keelbox_chain::{Head, HostName, TenantName};
 use keelbox_region::{Mismatch, Stats};
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 use crate::{Condition, Enclave, Tenant, phase::Phase};
 
@@ -90,8 +91,10 @@ impl Enclave {
     pub fn health(&self) -> Result<(), &'static str> {
         let (ledger, conditions) = (&self.env.ledger, self.env.conditions());
         let is_silent = |group| {
-            conditions.contains(&Condition::CutOffFromLedger { group })
-                || ledger.last_heard(group).elapsed() > self.env.limits.stall
+            let is_old = |at: Instant| at.elapsed() > self.env.limits.stall;
+            let lacks_leader = conditions.contains(&Condition::CutOffFromLedger { group })
+                || is_old(ledger.last_heard(group));
+            lacks_leader && (ledger.last_witnessed(group).is_none_or(is_old) || self.count_writable().0 == 0)
         };
         match () {
             () if self.env.leaving.is_cancelled() => Err("draining"),

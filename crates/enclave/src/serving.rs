@@ -57,7 +57,6 @@ pub(crate) struct Serving {
     pub overloaded: AtomicBool,
     /// A drain is about to begin, so writes wait for the next generation.
     pub is_ending: AtomicBool,
-    pub ledger_full_until: Option<Instant>,
     /// A live block is bad, so the next boot must read them all.
     pub is_damaged: AtomicBool,
     /// When the region was last told of the mirrors' room, and whether this disk or theirs was full.
@@ -126,7 +125,7 @@ impl Serving {
     pub fn obstacle_outside(&self) -> Option<&'static str> {
         if !self.mirrored.borrow().writable {
             Some(NO_WHOLE_MIRROR)
-        } else if self.ledger_full_until.is_some_and(|until| Instant::now() < until) {
+        } else if self.env.ledger_room.is_full(self.group) {
             Some("the ledger's disk is full")
         } else {
             None

@@ -95,6 +95,10 @@ impl Session {
         self.meter.add(traffic);
     }
 
+    pub fn billed_to(&self) -> keelbox_chain::TenantId {
+        self.meter.tenant
+    }
+
     /// The tenant's share of the host, for what a front end holds outside transactions.
     pub fn share(&self) -> &Share {
         &self.share

@@ -1,7 +1,7 @@
 //! Each tenant's requests and traffic on this host, for billing.
 //!
 //! The totals are kept in one small file, which is saved now and then, and before they are reported. So a crash loses
-//! only counts that nobody has seen. They are no tenant's data and have no anchor: a lost disk takes them with it.
+//! only counts that nobody has seen. They are no tenant's data and have no anchor: a lost disk takes those with it too.
 //!
 //! A host may make its counts too low, and never too high. The file is tagged with a key of this host's enclave, and names
 //! the counter that it continues. Whoever adds counters up believes each once, however many copies of it there are.
@@ -25,13 +25,15 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
+use crate::vouchers::Vouchers;
+
 const FILE: &str = "usage";
 /// The file is this, a tag on the rest, and a [`Stored`] in postcard.
 const MAGIC: &[u8] = b"keelbox usage 2\n";
 const KEY_CONTEXT: &str = "keelbox usage key v1";
 const SAVE_INTERVAL: Duration = Duration::from_secs(30);
 /// A hung disk holds up neither a report nor a shutdown for longer than this.
-const SAVE_DEADLINE: Duration = Duration::from_secs(1);
+pub(crate) const SAVE_DEADLINE: Duration = Duration::from_secs(1);
 
 /// What a tenant's clients have asked for, and the bytes that this took, before TLS.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -63,6 +65,18 @@ impl Sub for Traffic {
 
 pub type Totals = BTreeMap<TenantId, Traffic>;
 
+/// Merges two readings of one counter.
+pub fn keep_highest(highest: &mut Totals, other: Totals) {
+    for (tenant, traffic) in other {
+        let highest = highest.entry(tenant).or_default();
+        *highest = Traffic {
+            requests: highest.requests.max(traffic.requests),
+            received_bytes: highest.received_bytes.max(traffic.received_bytes),
+            sent_bytes: highest.sent_bytes.max(traffic.sent_bytes),
+        };
+    }
+}
+
 /// What one host has counted.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Counts {
@@ -75,12 +89,14 @@ pub struct Counts {
 type Stored = (Counts, Totals);
 
 /// One tenant's running totals.
-#[derive(Default)]
-pub(crate) struct Meter([AtomicU64; 3]);
+pub struct Meter {
+    pub(crate) tenant: TenantId,
+    totals: [AtomicU64; 3],
+}
 
 impl Meter {
     pub fn add(&self, Traffic { requests, received_bytes, sent_bytes }: Traffic) {
-        for (total, more) in self.0.iter().zip([requests, received_bytes, sent_bytes]) {
+        for (total, more) in self.totals.iter().zip([requests, received_bytes, sent_bytes]) {
             if more > 0 {
                 total.fetch_add(more, Relaxed);
             }
@@ -88,13 +104,14 @@ impl Meter {
     }
 
     fn read(&self) -> Traffic {
-        let [requests, received_bytes, sent_bytes] = self.0.each_ref().map(|total| total.load(Relaxed));
+        let [requests, received_bytes, sent_bytes] = self.totals.each_ref().map(|total| total.load(Relaxed));
         Traffic { requests, received_bytes, sent_bytes }
     }
 }
 
 /// The meters of every tenant that this host has served.
 pub struct Usage {
+    pub vouchers: Vouchers,
     machine: Machine,
     file: TaggedFile,
     counter: RunId,
@@ -116,6 +133,7 @@ impl Usage {
             Counts { counter: run, totals: Totals::new() }
         });
         let usage = Arc::new(Self {
+            vouchers: Vouchers::new(machine, dir, fleet_key, &me.host),
             machine: machine.clone(),
             file,
             counter: saved.counter,
@@ -134,8 +152,12 @@ impl Usage {
         }
     }
 
-    pub(crate) fn meter(&self, tenant: TenantId) -> Arc<Meter> {
-        self.meters.lock().entry(tenant).or_default().clone()
+    pub fn meter(&self, tenant: TenantId) -> Arc<Meter> {
+        self.meters
+            .lock()
+            .entry(tenant)
+            .or_insert_with(|| Arc::new(Meter { tenant, totals: Default::default() }))
+            .clone()
     }
 
     fn counts(&self) -> Counts {

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use anyhow::{Context, Result};
 use clap::{ArgMatches, FromArgMatches, Subcommand};
 use keelbox_ledger::{Replica, ReplicaConfig, Superseded};
-use keelbox_ledger_client::{ReplicaState, ReplicaStatus, give_up_advice, protocol::lost_disks_advice};
+use keelbox_ledger_client::{ReplicaStatus, Trouble, give_up_advice, protocol::lost_disks_advice};
 use keelbox_machine::Machine;
 use keelbox_node::{Common, Files, listen_if_given, monitor, process, registry};
 use keelbox_seal::Role;
@@ -111,17 +111,18 @@ async fn serve(args: &Args) -> Result<()> {
 }
 
 fn health(name: &String, groups: &[(usize, ReplicaStatus)]) -> Result<(), String> {
-    groups.iter().try_for_each(|(group, status)| match status.state {
+    groups.iter().try_for_each(|(group, status)| match status.trouble() {
         _ if !status.lost_disks.is_empty() => Err(lost_disks_advice(*group, &status.lost_disks)),
-        _ if status.full => Err("the disk is full".to_owned()),
-        ReplicaState::Starting if !status.waits_for.is_empty() => {
+        Some(Trouble::DiskFull) => Err("the disk is full".to_owned()),
+        Some(Trouble::Starting) if !status.waits_for.is_empty() => {
             Err(give_up_advice(*group, &status.waits_for))
         }
-        ReplicaState::Starting => Err(format!("group {group} is waiting to hear from its other replicas")),
-        ReplicaState::CatchingUp => Err(format!("group {group} is catching up")),
-        _ if status.disk_hung => Err("the disk hangs".to_owned()),
+        Some(Trouble::Starting) => Err(format!("group {group} is waiting to hear from its other replicas")),
+        Some(Trouble::Leaderless) => Err(format!("it hears no leader of group {group}")),
+        Some(Trouble::CatchingUp) => Err(format!("group {group} is catching up")),
+        Some(Trouble::DiskHangs) => Err("the disk hangs".to_owned()),
         _ if status.cut_off.contains(name) => Err("most hosts cannot reach it".to_owned()),
-        ReplicaState::Follower | ReplicaState::Leader => Ok(()),
+        None => Ok(()),
     })
 }
 

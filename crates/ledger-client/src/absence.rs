@@ -1,6 +1,6 @@
 //! What a group's status says of its absent members: whether one may stop, and whether the group waits for one.
 
-use crate::{GroupStatus, ReplicaState, ReplicaStatus, protocol::Members};
+use crate::{GroupStatus, ReplicaStatus, protocol::Members};
 
 impl GroupStatus {
     fn members_whose(&self, status_is: impl Fn(&ReplicaStatus) -> bool) -> Members {
@@ -25,8 +25,24 @@ impl GroupStatus {
 
     /// The members that vote and witness.
     pub fn working(&self) -> Members {
-        self.members_whose(|it| {
-            matches!(it.state, ReplicaState::Leader | ReplicaState::Follower) && !it.disk_hung
+        self.members_whose(ReplicaStatus::votes)
+    }
+
+    /// Those of them that also have room for anchors.
+    fn writable(&self) -> Members {
+        self.members_whose(|it| it.trouble().is_none())
+    }
+
+    /// Whether most members answer, and have room for anchors.
+    pub fn has_room(&self) -> bool {
+        self.is_majority(self.members_whose(|it| it.disk_free_bytes > 0 && !it.full))
+    }
+
+    /// Whether one of `members` is in touch with enough of them to lead.
+    fn can_elect(&self, members: Members) -> bool {
+        members.iter().any(|leader| {
+            let unheard = self.replicas[leader].1.as_ref().map_or(self.all(), |it| it.hearing.silent);
+            self.is_majority(members - unheard - self.members_whose(|it| it.hearing.silent.contains(leader)))
         })
     }
 
@@ -57,16 +73,19 @@ impl GroupStatus {
         self.absent().iter().filter(|_| would_help).filter(is_awaited).collect()
     }
 
-    /// Whether the group serves on while the member `name` restarts, and takes it back with no operator. Otherwise, why not.
+    /// Whether the group takes writes while the member `name` restarts, and takes it back with no operator. Otherwise, why not.
     /// A replica that is stopped by a signal first has its absent peers excused, so those are no hindrance.
     pub fn may_stop(&self, name: &str) -> Result<(), String> {
         let others: Members = self.all().iter().filter(|&member| self.replicas[member].0 != name).collect();
         let (group, idle) = (self.group, others - self.working());
         let hindrances = if self.is_majority(others - idle) { idle - self.absent() } else { idle };
-        match hindrances.iter().next() {
-            Some(member) => Err(format!("{} of group {group} is down or behind", self.replicas[member].0)),
-            None if !self.is_majority(others) => Err(format!("group {group} has no majority without it")),
-            None => Ok(()),
+        let (writable, first) = (others & self.writable(), |members| self.names(members).into_iter().next());
+        match (first(hindrances), first(others - idle - writable)) {
+            (Some(member), _) => Err(format!("{member} of group {group} is down or behind")),
+            _ if !self.is_majority(others) => Err(format!("group {group} has no majority without it")),
+            _ if self.can_elect(writable) => Ok(()),
+            (_, Some(member)) => Err(format!("{member} of group {group} has a full disk")),
+            _ => Err(format!("the other replicas of group {group} do not reach each other")),
         }
     }
 }

@@ -251,6 +251,11 @@ impl Client {
         self.0.groups[group].shared.last_heard.lock().unwrap_or_else(Instant::now)
     }
 
+    /// When most witnesses of `group` were last answering. Plain reads and writes need them, and no leader.
+    pub fn last_witnessed(&self, group: usize) -> Option<Instant> {
+        *self.0.groups[group].shared.last_witnessed.lock()
+    }
+
     /// Whether this client keeps links to `group`. It does so for the first group, for each that names this host in
     /// a tenant, and for a few seconds after any call.
     pub fn attends(&self, group: usize) -> bool {

@@ -40,6 +40,8 @@ pub(crate) struct Shared {
     pub time: HeardTime,
     /// When a leader last had a quorum and answered. `None` while the group is not attended.
     pub last_heard: Mutex<Option<Instant>>,
+    /// When a majority of the witnesses were last found to be answering.
+    pub last_witnessed: Mutex<Option<Instant>>,
     pub round_trip: Mutex<RoundTrip>,
     /// Changes whenever a link to a replica opens.
     pub relinked: tokio::sync::watch::Sender<()>,

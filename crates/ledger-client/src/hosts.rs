@@ -148,6 +148,11 @@ impl Client {
         })
     }
 
+    /// As of the last reading of the [list](Self::hosts), which need not have had this host.
+    pub fn is_draining(&self, host: &HostName) -> bool {
+        self.0.hosts.lock().draining.contains(host)
+    }
+
     /// Has each later reading of the [list](Self::hosts) put `ties` in this host's entry.
     pub fn set_ties(&self, ties: Ties) {
         self.0.hosts.lock().ties = Some(ties);

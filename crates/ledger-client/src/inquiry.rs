@@ -150,7 +150,7 @@ impl Client {
             }
         };
         let members = &self.0.layout.groups[group];
-        let status = |finding| if let Some(Finding::Status(status)) = finding { Some(status) } else { None };
+        let status = |finding: Option<Finding>| finding?.into_status();
         let Inquirer { directory, .. } = &self.0.around.inquirer;
         let before = directory.advertised(group);
         let mut findings = join_all((0..members.len()).map(ask)).await;
@@ -230,8 +230,8 @@ impl Client {
             };
             // A page may take long, so a replica that hangs is told by its status.
             let falls_silent = async {
-                while let Some(Finding::Status(ReplicaStatus { disk_hung: false, .. })) =
-                    inquirer.ask(replica, Inquiry::Status, TRAIL_SILENCE).await
+                while let Some(ReplicaStatus { disk_hung: false, .. }) =
+                    inquirer.ask(replica, Inquiry::Status, TRAIL_SILENCE).await.and_then(Finding::into_status)
                 {
                     sleep(STATUS_DEADLINE).await;
                 }

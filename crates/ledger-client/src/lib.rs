@@ -27,6 +27,7 @@ mod reading;
 mod roster;
 mod starts;
 mod time;
+mod trouble;
 mod witness_links;
 pub mod witness_protocol;
 mod witnesses;
@@ -43,3 +44,4 @@ pub use protocol::{Forbidden, GroupStatus, HostInfo, ReplicaState, ReplicaStatus
 pub use reading::{MAX_DOUBT, Reading, majority_reaches};
 pub use starts::{StartId, Starts};
 pub use time::{HeardTime, LedgerTime};
+pub use trouble::Trouble;

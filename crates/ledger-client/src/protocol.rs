@@ -177,6 +177,18 @@ pub struct ReplicaStatus {
     pub unchecked: u64,
     /// Its release.
     pub version: String,
+    /// It travels beside the rest, from level 8 on.
+    #[serde(skip)]
+    pub hearing: Hearing,
+}
+
+/// Which of its peers a running replica hears.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hearing {
+    /// It has neither led nor heard a leader for seconds.
+    pub is_leaderless: bool,
+    /// The peers that have failed its last call, and have said nothing since.
+    pub silent: Members,
 }
 
 /// What the operator is told of a group with [`ReplicaStatus::lost_disks`].
@@ -543,4 +555,16 @@ pub enum Finding {
     Forbidden,
     Obeyed,
     Decrees(Vec<Decree>),
+    /// `Status`, from level 8 on.
+    StatusAndHearing(ReplicaStatus, Hearing),
+}
+
+impl Finding {
+    pub(crate) fn into_status(self) -> Option<ReplicaStatus> {
+        match self {
+            Self::Status(status) => Some(status),
+            Self::StatusAndHearing(status, hearing) => Some(ReplicaStatus { hearing, ..status }),
+            _ => None,
+        }
+    }
 }

@@ -13,7 +13,7 @@ use keelbox_seal::Secret;
 use serde::{Deserialize, Serialize};
 
 use super::{Creation, Recall, RequestId, Vacancy};
-use crate::{Counts, Report, State, rewind::Sighting};
+use crate::{Counts, Report, State, Voucher, rewind::Sighting};
 
 /// Answers each [`Order`] with a `Result` of an [`Outcome`].
 pub const ORDERS_SERVICE: &str = "admin";
@@ -86,6 +86,10 @@ pub enum Order {
     Remember(Head),
     /// Level 8. Every host that this one has heard of.
     KnownHosts,
+    /// Level 8. `Usage`, with the counts that the host keeps for others.
+    Vouchers,
+    /// Level 8.
+    KeepVouchers(Vec<Voucher>),
 }
 
 /// An operator's choice. It holds all that the fence needs, so any enclave can carry it out, whatever that remembers.
@@ -149,6 +153,8 @@ pub enum Outcome {
     Vacancy(Vacancy),
     /// Each with its address.
     Hosts(Vec<(HostName, String)>),
+    /// Level 8. The host's own comes first.
+    Vouchers(HostReport, Vec<Voucher>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -328,7 +328,7 @@ impl Generation {
                 Some(format!("the ledger rejected an anchor: {why}")),
             ),
             Verdict::Full => {
-                serving.env.note_ledger_full(serving.group);
+                serving.env.ledger_room.note_full(&serving.env.ledger, serving.group);
                 (keelbox_commit::Verdict::Rejected(None), Some("the ledger's disk is full".into()))
             }
             Verdict::Unknown { .. } | Verdict::Forbidden | Verdict::Forced(_) => (

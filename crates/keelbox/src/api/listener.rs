@@ -66,11 +66,13 @@ async fn read_ahead(mut input: impl AsyncRead + Unpin, mut ahead: DuplexStream, 
     }
 }
 
-/// Serves until `stop`, and then gives the requests under way `patience` to finish.
+/// Serves until `stop`, and then until the operations `under_way` have ended, which they do if they make no headway.
+/// Callers get `patience` to send the rest of a request, or to take a reply.
 pub async fn serve<T>(
     listener: Box<dyn Listener>,
     tls: Arc<ServerConfig>,
     router: Router,
+    under_way: TaskTracker,
     stop: impl Future<Output = T>,
     patience: Duration,
 ) -> T {
@@ -109,6 +111,12 @@ pub async fn serve<T>(
     };
     stopping.cancel();
     connections.close();
-    let _ = timeout(patience, connections.wait()).await;
-    cause
+    under_way.close();
+    loop {
+        under_way.wait().await;
+        let _ = timeout(patience, connections.wait()).await;
+        if under_way.is_empty() {
+            return cause;
+        }
+    }
 }

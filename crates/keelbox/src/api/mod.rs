@@ -20,6 +20,7 @@ use rustls::{
     ServerConfig,
     pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
 };
+use tokio_util::task::TaskTracker;
 
 use self::callers::Callers;
 use crate::{
@@ -73,7 +74,9 @@ pub fn run(fleet: &Fleet, command: Command) -> Result<()> {
     let threads = process::cores().min(MAX_THREADS);
     process::block_on(threads, async {
         let callers = Callers::new(access, args.via.map(), fleet.timeout)?;
-        let (own, router) = (callers.own.clone(), router::new(callers, args.seen, threads));
+        let under_way = TaskTracker::new();
+        let (own, router) =
+            (callers.own.clone(), router::new(callers, args.seen, threads, under_way.clone()));
         let (stop, listener) = (process::stop_requested()?, MACHINE.net.listen(&args.listen).await);
         let listener = listener.with_context(|| format!("cannot listen on {}", args.listen))?;
         say!("Serving https://{}", listener.address());
@@ -84,7 +87,7 @@ pub fn run(fleet: &Fleet, command: Command) -> Result<()> {
                 outdated = MACHINE.levels.outdated() => Err(outdated.into()),
             }
         };
-        listener::serve(listener, tls, router, stop, fleet.timeout).await
+        listener::serve(listener, tls, router, under_way, stop, fleet.timeout).await
     })
 }
 

@@ -18,7 +18,7 @@ use tokio::{
     sync::{Semaphore, SemaphorePermit},
     time::Instant,
 };
-use tokio_util::task::LocalPoolHandle;
+use tokio_util::task::{LocalPoolHandle, TaskTracker};
 
 use super::{
     callers::{self, Callers},
@@ -39,6 +39,7 @@ pub struct Service {
     /// An operation's future cannot change threads. There it can outlast its connection, to finish a change that it has begun.
     workers: LocalPoolHandle,
     operations: Arc<Semaphore>,
+    under_way: TaskTracker,
     surveys: (Semaphore, Semaphore),
 }
 
@@ -118,6 +119,7 @@ where
     let (path, fields) = (input::path(&mut parts).await?, fields?);
     let key = input::idempotency_key(&parts.headers, F::TAKES_KEY)?;
     let place = service.operations.clone().try_acquire_owned().ok().context(too_busy())?;
+    let place = (place, service.under_way.token());
     let call = Call { admin: service.callers.connect(&credential)?, key, service: service.clone() };
     // Before the operation, whose reply may hold a secret that is given only once.
     let seat = parts.extensions.get::<Arc<Seat>>().expect("every request has one");
@@ -143,13 +145,14 @@ where
     Ok(service.workers.spawn_pinned(operation).await?)
 }
 
-pub fn new(callers: Callers, seen: SeenFile, threads: usize) -> Router {
+pub fn new(callers: Callers, seen: SeenFile, threads: usize, under_way: TaskTracker) -> Router {
     let refuse = |field, cause, status| {
         move || async move { reply::failed(&BadRequest::about(field, cause).with(status).into()) }
     };
     let service = Service {
         callers,
         seen,
+        under_way,
         workers: LocalPoolHandle::new(threads),
         operations: Arc::new(Semaphore::new(MAX_OPERATIONS)),
         surveys: (Semaphore::new(MAX_SURVEYS.0), Semaphore::new(MAX_SURVEYS.1)),

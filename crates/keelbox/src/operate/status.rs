@@ -313,11 +313,7 @@ fn replica_troubles(groups: &[GroupStatus]) -> BTreeMap<&'static str, Vec<&str>>
             None if !unexcused.contains(name) => "down and excused",
             None => "down",
             Some(status) if status.lost_disks.contains(name) => "disk empty or damaged",
-            Some(status) if status.disk_hung => "disk hangs",
-            // A disk with no room at all makes its replica start again and again.
-            Some(status) if status.full => "disk full",
-            Some(status) if status.state == ReplicaState::Starting => "waiting for all their peers",
-            Some(status) if status.state == ReplicaState::CatchingUp => "catching up",
+            Some(status) if let Some(trouble) = status.trouble() => trouble.as_str(),
             Some(status) if status.lost_volumes > 0 => "locked history lost on every replica",
             Some(_) if cut_off.contains(name) => "out of reach of the hosts",
             Some(status) if status.missing_volumes > 0 => "refilling history",

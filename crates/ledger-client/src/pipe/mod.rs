@@ -321,6 +321,9 @@ impl<Tag> Pipe<Tag> {
             links.take_if(|it| it.witnesses.is_idle() && has_nothing && !self.client.attends(group));
             if let Some(links) = links {
                 links.witnesses.review(now);
+                if links.witnesses.are_prompt() {
+                    *self.client.0.groups[group].shared.last_witnessed.lock() = Some(now);
+                }
             }
         }
         // The links can fill up between a call's flush and its question.

@@ -57,6 +57,8 @@ pub struct Admission {
     /// It notes that those before this index are committed, no later than it adopts the vote.
     pub committed: u64,
     pub floor: Option<Position>,
+    /// The members whose logs, as far as they are kept, end at the floor.
+    pub at_floor: Members,
     /// The peers whose word counts for nothing.
     pub outvoted: Members,
 }
@@ -101,13 +103,16 @@ pub(crate) fn judge(me: usize, members: usize, mut reports: Vec<(usize, Report)>
         forks.filter(|(fork, committed, _)| fork < committed).map(|(fork, _, member)| (fork, member)).min()
     };
     let kept = |report: &Report| displacer(report).map_or(report.timeline.end(), |(fork, _)| fork);
-    let floor = reports.iter().filter_map(|(_, it)| it.timeline.position(kept(it).checked_sub(1)?)).max();
+    let last_kept = |it: &Report| it.timeline.position(kept(it).checked_sub(1)?);
+    let floor = reports.iter().filter_map(|(_, it)| last_kept(it)).max();
+    let at_floor =
+        reports.iter().filter(|(_, it)| last_kept(it) == floor).map(|(member, _)| *member).collect();
     for (member, running) in reports.iter().filter(|(_, it)| it.floor.is_some()) {
         if let Some((_, other)) = displacer(running).filter(|_| running.timeline.last() > floor) {
             return Judgement::Undecided([*member, other]);
         }
     }
-    Judgement::Join(Admission { vote, end: kept(own), committed: own.committed, floor, outvoted })
+    Judgement::Join(Admission { vote, end: kept(own), committed: own.committed, floor, at_floor, outvoted })
 }
 
 /// The highest numbers in those reports whose logs agree with `me`'s and with a majority's. `None` if `me` is outvoted.

@@ -261,8 +261,8 @@ impl Recovery {
         let agrees = unanimous.as_ref() == Some(&self.starts) || planted::is_on(Bug::NoAgreement);
         // A commit takes a majority, so those that have honestly never been used are then too few to matter.
         let has_commits = reports.iter().flatten().any(|it| it.committed > 1);
-        let is_unused = |it: &Report| it.vote == Term::default() && it.timeline.end() <= 1;
-        let is_lost = |it: &Arc<Report>| it.is_lost || (has_commits && is_unused(it));
+        // A start that has agreed has judged its own disk, perhaps before there was any commit.
+        let is_lost = |it: &Arc<Report>| it.is_lost || (has_commits && is_unused(it) && it.floor.is_none());
         self.lost = (0..reports.len()).filter(|&it| reports[it].as_ref().is_some_and(is_lost)).collect();
         if !planted::is_on(Bug::GiveUpIsFree) {
             self.lost = self.lost | self.given_up;
@@ -328,7 +328,13 @@ impl Recovery {
     pub fn report(&self, disk: Report) -> Report {
         let disk = Report { standings: self.standings.clone(), ..disk };
         let Stage::Agreed { floor, adopted } = self.stage else { return disk };
-        Report { floor, may_lead: disk.vote > adopted && usize::from(disk.vote.member) == self.me, ..disk }
+        let is_lost = disk.is_lost || (self.has_lost_disk() && is_unused(&disk));
+        Report {
+            floor,
+            is_lost,
+            may_lead: disk.vote > adopted && usize::from(disk.vote.member) == self.me,
+            ..disk
+        }
     }
 
     /// Whether this replica may vote for a candidate whose log ends at `last_log`.
@@ -341,6 +347,10 @@ impl Recovery {
     pub fn is_behind(&self, durable: Option<Position>) -> bool {
         !self.may_vote_for(durable)
     }
+}
+
+fn is_unused(report: &Report) -> bool {
+    report.vote == Term::default() && report.timeline.end() <= 1
 }
 
 #[cfg(test)]
@@ -417,6 +427,27 @@ mod tests {
         assert_eq!(conclude(&mut a), Some(5));
         assert!(a.is_behind(at(8)) && !a.may_vote_for(at(8)));
         assert!(!a.is_behind(at(9)) && a.may_vote_for(at(9)));
+    }
+
+    #[test]
+    fn an_unwritten_disk_is_lost_unless_its_start_agreed_before_any_commit() {
+        let used = Report { committed: 5, ..report(1, 9) };
+        for has_restarted in [false, true] {
+            let [mut a, mut b, mut slow] = group();
+            if has_restarted {
+                slow = start(2, 3);
+                (0..2).for_each(|_| _ = round(&mut slow, [&mut a, &mut b], [used.clone(), used.clone()]));
+                assert!(slow.has_agreed());
+            }
+            let (mut emptied, unwritten) = (start(0, 4), slow.report(report(0, 0)));
+            for _ in 0..2 {
+                emptied.ask(0, Report { is_lost: true, ..Report::default() });
+                ask(&mut emptied, &mut b, used.clone()).unwrap();
+                ask(&mut emptied, &mut slow, unwritten.clone()).unwrap();
+                emptied.conclude();
+            }
+            assert_eq!(emptied.has_agreed(), !has_restarted);
+        }
     }
 
     #[test]

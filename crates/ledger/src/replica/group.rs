@@ -5,7 +5,10 @@ use std::{
     io,
     ops::Range,
     path::Path,
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -20,7 +23,7 @@ use tokio::{
 use super::{Process, forcing::Blank, incarnation::Incarnation, metrics::GroupMetrics};
 use crate::{
     Outvoted, ReplicaState, ReplicaStatus, Standing,
-    protocol::{Members, Tier},
+    protocol::{Hearing, Members, Tier},
     store::{Folder, Store},
 };
 
@@ -39,6 +42,8 @@ pub(super) struct Group {
     pub metrics: GroupMetrics,
     /// `None` while the disk is being read. One that has failed stays until then, to answer starting peers.
     pub incarnation: watch::Sender<Option<Arc<Incarnation>>>,
+    /// The last start has ended so that the next can copy a stranded peer's entries.
+    pub is_rescuing: AtomicBool,
 }
 
 pub(super) fn folder(machine: &Machine, bundle: &Bundle, disk: &Path, number: usize) -> Folder {
@@ -50,7 +55,14 @@ pub(super) fn folder(machine: &Machine, bundle: &Bundle, disk: &Path, number: us
 impl Group {
     pub fn new(process: Arc<Process>, number: usize, me: usize, metrics: GroupMetrics) -> Self {
         metrics.members.set(process.directory.members(number).len() as i64);
-        Self { process, number, me, metrics, incarnation: watch::Sender::new(None) }
+        Self {
+            process,
+            number,
+            me,
+            metrics,
+            incarnation: watch::Sender::new(None),
+            is_rescuing: false.into(),
+        }
     }
 
     pub fn members(&self) -> &[String] {
@@ -175,10 +187,11 @@ impl Group {
         let missing: BTreeSet<_> = catalogues.iter().flat_map(missing).collect();
         let (forcings, unchecked) = incarnation.store.state.lock().forcings();
         let needed = if has_joined { Members::default() } else { incarnation.recovery.lock().needed() };
+        let silent = incarnation.peers_that(|it, _| it.has_failed);
         ReplicaStatus {
             state,
             excused: self.names(incarnation.members_that_are(Standing::Excused)),
-            waits_for: self.names(needed & incarnation.peers_that(|it, _| it.has_failed)),
+            waits_for: self.names(needed & silent),
             start: Some(incarnation.start),
             forcings,
             unchecked,
@@ -195,6 +208,7 @@ impl Group {
             full: incarnation.full.load(Relaxed),
             crowded: incarnation.witness.is_crowded(),
             disk_hung: super::watchman::is_disk_hung(&incarnation),
+            hearing: Hearing { is_leaderless: incarnation.is_leaderless(), silent },
         }
     }
 }

@@ -47,7 +47,9 @@ use crate::{
 };
 
 /// A sync that has taken this long counts as hung.
-const HUNG_DISK: Duration = Duration::from_secs(1);
+pub(super) const HUNG_DISK: Duration = Duration::from_secs(1);
+/// An election takes far less.
+const LEADERLESS: Duration = Duration::from_secs(3);
 /// Collections that may wait for a start to become a witness. They share a link with the leader's other calls.
 const MAX_WAITING_COLLECTIONS: usize = 16;
 
@@ -82,6 +84,7 @@ pub(super) struct Incarnation {
     pub elections: Elections,
     /// When it last led or heard a leader.
     pub led_at: Mutex<Option<Instant>>,
+    raft_began: OnceLock<Instant>,
     pub words: Mutex<Words>,
     /// Retained volumes that it lacks, and that every peer has said it lacks too.
     pub lost_volumes: Mutex<BTreeSet<VolumeId>>,
@@ -120,6 +123,7 @@ impl Incarnation {
             debts: Mutex::default(),
             elections: Elections::default(),
             led_at: Mutex::default(),
+            raft_began: OnceLock::new(),
             words: Mutex::default(),
             lost_volumes: Mutex::default(),
             free_bytes: 0.into(),
@@ -165,15 +169,18 @@ impl Incarnation {
     }
 
     async fn recover_and_serve(self: &Arc<Self>) -> io::Result<()> {
-        duties::measure_disk(self).await?;
-        let (vote, starts) = self.agree_with_peers().await.map_err(io::Error::other)?;
+        // Side by side, so that a slow disk holds up no round.
+        let agreeing = async { self.agree_with_peers().await.map_err(io::Error::other) };
+        let ((), (admission, starts)) = tokio::try_join!(biased; duties::measure_disk(self), agreeing)?;
         self.require_history()?;
-        self.take_over_from_peers(vote, starts).await?;
+        self.take_over_from_peers(admission.vote, starts.clone()).await?;
+        self.copy_stranded_entries(&admission, &starts).await?;
         let (state_machine, chores) = StateMachine::new(self.store.clone(), self.witness.clone());
         let (network, log) = (Network(self.clone()), self.store.log.clone());
         let raft = Raft::new(self.group.me as u8, raft_config(), network, log, state_machine).await;
         let raft = raft.map_err(io::Error::other)?;
         let raft = self.raft.get_or_init(|| raft);
+        self.raft_began.get_or_init(Instant::now);
         tracing::info!(group = self.group.number, behind = self.is_behind(), "its peers have answered");
         // Leading is busy work, so it has a task to itself.
         let leader = AbortOnDropHandle::new(tokio::spawn(leader::hold(self.clone(), raft.clone())));
@@ -185,6 +192,7 @@ impl Incarnation {
             Err(error) = self.become_witness(raft), if self.has_witnesses() => Err(error),
             Err(error) = self.recover_disk(), if self.store.lost.is_set() => Err(error),
             ended = self.excuse_the_silent(), if self.has_witnesses() => ended,
+            error = self.find_stranded_entries(&admission) => Err(error),
             ended = volumes::run(self) => ended,
             ended = trail::run(self, raft), if self.has_witnesses() => ended,
             ended = leader => ended?,
@@ -218,6 +226,12 @@ impl Incarnation {
     pub fn is_behind(&self) -> bool {
         let durable = self.store.log.durable();
         durable.is_none() || self.recovery.lock().is_behind(durable)
+    }
+
+    /// Whether Raft runs, and it has neither led nor heard a leader for a while.
+    pub fn is_leaderless(&self) -> bool {
+        let since = self.led_at.lock().or(self.raft_began.get().copied());
+        self.leader.borrow().is_none() && since.is_some_and(|it| it.elapsed() > LEADERLESS)
     }
 
     /// The least that a follower which answers has applied, if this replica leads.

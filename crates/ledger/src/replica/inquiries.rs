@@ -4,12 +4,14 @@ use std::{io, sync::Arc, time::Duration};
 
 use keelbox_chain::{Digest, TenantId};
 use keelbox_ledger_client::{Order, Waiver};
+use keelbox_machine::level::Level;
 use keelbox_seal::{Peer, Power, Role, Serial};
 use keelbox_wire::{Link, rpc};
 use tokio::time::{sleep, timeout};
 
 use super::{Process, group::Group, incarnation::Incarnation};
 use crate::{
+    ReplicaState,
     directory::{Caller, Whereabouts},
     protocol::{FIRST_GROUP, Finding, INQUIRY_SERVICE, Inquiry},
     store::Store,
@@ -80,7 +82,7 @@ async fn answer(
         group.process.directory.node().administrators().admit(peer, certificate).ok()?;
     }
     match inquiry {
-        Inquiry::Status => Some(Finding::Status(group.status())),
+        Inquiry::Status => Some(status(group)),
         Inquiry::Addresses { group: asked, mine } => {
             let directory = &group.process.directory;
             for (number, address) in mine.iter().filter(|_| peer.role == Role::Ledger) {
@@ -129,6 +131,19 @@ async fn answer(
             search(group, peer, tenant, move |store| store.holder(tenant, slot)).await
         }
     }
+}
+
+fn status(group: &Group) -> Finding {
+    let mut status = group.status();
+    let hearing = status.hearing;
+    if group.process.machine.levels.allow(Level::EIGHT) {
+        return Finding::StatusAndHearing(status, hearing);
+    }
+    // It is the nearest that level 7 can say.
+    if hearing.is_leaderless && status.state == ReplicaState::Follower {
+        status.state = ReplicaState::CatchingUp;
+    }
+    Finding::Status(status)
 }
 
 /// Until its peers have agreed, a start's disk may be of another history.

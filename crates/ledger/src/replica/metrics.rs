@@ -105,8 +105,7 @@ impl GroupMetrics {
         self.awaited_peers.set(status.waits_for.len() as i64);
         self.cut_off.set(status.cut_off.contains(me).into());
         self.leading.set((status.state == ReplicaState::Leader).into());
-        let has_joined = matches!(status.state, ReplicaState::Leader | ReplicaState::Follower);
-        self.voting.set((has_joined && !status.disk_hung).into());
+        self.voting.set(status.votes().into());
         self.term.set(status.term as i64);
         self.applied_index.set(status.applied as i64);
         self.chains.set(status.chains as i64);

@@ -26,6 +26,7 @@ mod reads;
 mod roster;
 mod rounds;
 mod standings;
+mod stranded;
 mod stream;
 mod time;
 mod trail;
@@ -256,6 +257,7 @@ fn services(groups: &Groups, stopping: &CancellationToken) -> Services {
     serve!(INQUIRY_SERVICE, &clients_and(Role::Ledger), inquiries::serve);
     serve!(messages::CALL_SERVICE, &[Role::Ledger], peers::serve);
     serve!(messages::STREAM_SERVICE, &[Role::Ledger], stream::serve);
+    serve!(stranded::STRANDED_SERVICE, &[Role::Ledger], stranded::serve);
     for service in [messages::CALL_SERVICE, messages::STREAM_SERVICE] {
         groups.keys().for_each(|&number| services.set_among_members(service_of(service, number)));
     }

@@ -13,7 +13,7 @@ use super::{
 };
 use crate::{
     Admission, Judgement, Outvoted, Probe, Recovery,
-    protocol::{Term, Tier, lost_disks_advice},
+    protocol::{Tier, lost_disks_advice},
 };
 
 /// The pause before a peer that has not answered, or does not agree, is asked again.
@@ -25,15 +25,15 @@ const COMPLAINT_INTERVAL: Duration = Duration::from_secs(5);
 type FirstRetained = [u64; 2];
 
 impl Incarnation {
-    /// Takes both rounds of a start, however long that takes, and returns the highest vote and the agreed starts.
-    pub async fn agree_with_peers(&self) -> Result<(Term, Starts), Outvoted> {
+    /// Takes both rounds of a start, however long that takes, and returns its admission and the agreed starts.
+    pub async fn agree_with_peers(&self) -> Result<(Admission, Starts), Outvoted> {
         let (mut complained, mut is_first) = (Instant::now(), true);
         loop {
             let (retained, judgement, starts) = self.take_round().await;
             let rivals = match judgement {
                 Some(Judgement::Join(admission)) => {
                     self.expire_as_peers_have(retained, &admission).await;
-                    return Ok((admission.vote, starts));
+                    return Ok((admission, starts));
                 }
                 Some(Judgement::Outvoted) => return Err(Outvoted),
                 Some(Judgement::Undecided(rivals)) => Some(rivals.map(|it| &self.group.members()[it])),

@@ -20,6 +20,7 @@ use openraft::{
 };
 use parking_lot::Mutex;
 use prometheus_client::metrics::histogram::Histogram;
+use serde::{Deserialize, Serialize};
 use tokio::{sync::oneshot, time::Instant};
 
 use super::{
@@ -37,6 +38,14 @@ use crate::{
 const MAX_REPLICATED_BYTES: usize = 1 << 20;
 
 type Synced = Box<dyn FnOnce(io::Result<()>) + Send>;
+
+/// Some consecutive entries of a log.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Tail {
+    /// The entry before the first.
+    pub follows: Option<Position>,
+    pub entries: Vec<(Position, Option<Encoded>)>,
+}
 
 /// Cheap to clone.
 #[derive(Clone)]
@@ -277,7 +286,34 @@ impl Log {
         memory.note_committed(last);
     }
 
-    pub(super) async fn sync(&self) -> io::Result<()> {
+    /// A page of its entries from the index `from` on, or else from its first.
+    pub fn tail(&self, from: u64) -> Tail {
+        let memory = self.0.memory.lock();
+        let skipped = memory.before(from);
+        let before = memory.entries.range(..skipped).next_back().map(|entry| entry.log_id.into());
+        let mut fits = page_limit();
+        let page = memory.entries.range(skipped..).take_while(|entry| fits(entry));
+        Tail {
+            follows: before.or(memory.purged),
+            entries: page.map(|entry| (entry.log_id.into(), command_of(entry).cloned())).collect(),
+        }
+    }
+
+    /// Takes the end of a later log, which follows one of this log's entries, in place of whatever differs. Raft must not have
+    /// begun. The next sync makes it durable.
+    pub fn take_tail(&self, tail: Tail) {
+        let mut memory = self.0.memory.lock();
+        for (at, command) in tail.entries {
+            match memory.entries.get(memory.before(at.index)).map(|own| Position::from(own.log_id)) {
+                Some(own) if own == at => continue,
+                Some(_) => memory.record(Change::Truncate(at.index)),
+                None => {}
+            }
+            memory.record(Change::Append(at, command));
+        }
+    }
+
+    pub async fn sync(&self) -> io::Result<()> {
         self.change_and_sync(|_| ()).await
     }
 
@@ -390,6 +426,16 @@ impl Shared {
     }
 }
 
+/// Says of each entry in turn whether it still goes in one message.
+fn page_limit() -> impl FnMut(&Entry) -> bool {
+    let mut bytes = 0;
+    move |entry| {
+        let fits = bytes < MAX_REPLICATED_BYTES;
+        bytes += command_of(entry).map_or(0, |command| command.bytes.len());
+        fits
+    }
+}
+
 fn command_of(entry: &Entry) -> Option<&Encoded> {
     match &entry.payload {
         EntryPayload::Blank => None,
@@ -415,12 +461,7 @@ impl RaftLogReader<Types> for Log {
 
     async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
         let mut entries = self.try_get_log_entries(start..end).await?;
-        let mut bytes = 0;
-        entries.retain(|entry| {
-            let fits = bytes < MAX_REPLICATED_BYTES;
-            bytes += command_of(entry).map_or(0, |command| command.bytes.len());
-            fits
-        });
+        entries.retain(page_limit());
         Ok(entries)
     }
 

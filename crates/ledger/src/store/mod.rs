@@ -29,7 +29,7 @@ use std::{
 
 pub(crate) use archive::{Archive, FETCH_BYTES};
 pub(crate) use folder::{Folder, UNFINISHED};
-pub(crate) use log::Log;
+pub(crate) use log::{Log, Tail};
 use parking_lot::Mutex;
 use prometheus_client::metrics::histogram::Histogram;
 pub(crate) use state_machine::StateMachine;

@@ -49,6 +49,14 @@ pub(super) async fn obey(
             let counts = env.usage.save().await;
             return Ok(Outcome::Usage(report(&placer, &changes).await, counts));
         }
+        Order::Vouchers => {
+            let vouchers = env.usage.vouchers.all(env.usage.save().await).await;
+            return Ok(Outcome::Vouchers(report(&placer, &changes).await, vouchers));
+        }
+        Order::KeepVouchers(vouchers) => {
+            let kept = env.usage.vouchers.keep(vouchers).await;
+            return kept.map(|()| Outcome::Done).map_err(|error| Error::TryAgain(error.to_string()));
+        }
         Order::Secrets(heads) => {
             let unseal = |head: &Head| env.keys.secret_of(head);
             return heads

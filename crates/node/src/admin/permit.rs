@@ -19,6 +19,8 @@ pub(super) fn power_for(order: &Order) -> Power {
     match order {
         Order::Report
         | Order::Usage
+        | Order::Vouchers
+        | Order::KeepVouchers(_)
         | Order::Vacancy
         | Order::Inspect(_)
         | Order::Uncopied(_)

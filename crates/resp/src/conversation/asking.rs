@@ -223,7 +223,9 @@ impl Conversation {
             return Err(Ending::Broken);
         }
         self.outbox.first.may_have_effect |= answer.may_have_run() && oldest.batch.may_write(range);
-        if oldest.batch.kind.brings_subscriptions() && !self.has_gap() {
+        let is_own = oldest.batch.kind.brings_subscriptions();
+        let billed = if is_own { 0 } else { requests as u64 };
+        if is_own && !self.has_gap() {
             self.hearing = Hearing::Whole;
         }
         self.exchange.silent_since = None;
@@ -232,13 +234,13 @@ impl Conversation {
         }
         match answer {
             Answer::Replies(replies) => {
-                self.bill.requests += requests as u64;
+                self.bill.requests += billed;
                 self.answer(requests, |it| it.outbox.push(replies, it.clock.now));
             }
             Answer::Encoded { ends, part, .. } => self.take_encoded(ends, requests, part),
             Answer::Failed { error, .. } if self.outlasts(&error) => {}
             Answer::Failed { error, .. } => {
-                self.bill.requests += requests as u64;
+                self.bill.requests += billed;
                 (0..requests).for_each(|_| self.fail(|may_write| Reply::failure(&error, may_write)));
             }
             _ => {}

@@ -50,6 +50,8 @@ struct Far {
     dialect: Dialect,
     /// So many of the next requests may have been billed by an earlier owner.
     billed_requests: usize,
+    /// So much of the replies to come goes no further than the relay.
+    free_bytes: usize,
     /// The sum of the relay's bills.
     bills: Traffic,
     /// A frame has come since one last went.
@@ -138,6 +140,7 @@ impl Far {
             encoding_bytes: 0,
             dialect: Dialect::Resp2,
             billed_requests: 0,
+            free_bytes: 0,
             bills: Traffic::default(),
             owes_word: false,
             stage: Stage::Open,
@@ -241,7 +244,11 @@ impl Far {
                 let Gathering { commands, bytes, is_dropped, .. } = std::mem::take(&mut self.gathering);
                 let batch = Batch { number: 0, kind, dialect, database, commands };
                 self.dialect = dialect;
-                self.billed_requests += if terms.is_billed && self.relayer.is_some() { requests } else { 0 };
+                // No client has asked for its subscriptions to be brought, or gets the replies.
+                let own_requests = if kind.brings_subscriptions() { requests } else { 0 };
+                self.free_bytes += own_requests * b"+OK\r\n".len();
+                self.billed_requests +=
+                    if terms.is_billed && self.relayer.is_some() { requests } else { own_requests };
                 match kind {
                     Kind::Exec(_) if is_dropped => self.runner.refuse(Answer::one(discarded())),
                     _ if is_dropped && kind.changes_subscriptions() => {
@@ -398,7 +405,10 @@ impl Far {
         postcard::to_slice(&frame, &mut out.bytes[frame_at..start]).expect("its length is fixed");
         let billed_requests = self.billed_requests.min(requests);
         self.billed_requests -= billed_requests;
-        let (requests, sent_bytes) = ((requests - billed_requests) as u64, (out.bytes.len() - start) as u64);
+        let free_bytes = self.free_bytes.min(out.bytes.len() - start);
+        self.free_bytes -= free_bytes;
+        let (requests, sent_bytes) =
+            ((requests - billed_requests) as u64, (out.bytes.len() - start - free_bytes) as u64);
         // A lane's bytes are counted with its connection's.
         let sent_bytes = if self.relayer.is_some() { sent_bytes } else { 0 };
         self.runner.session().count(Traffic { requests, received_bytes: 0, sent_bytes });

@@ -12,6 +12,7 @@ use keelbox_enclave::{Error, FREE_BYTES, LedgerTime, Relayer, Session, Traffic};
 
 use super::{
     BUFFER_BYTES, Connection, Kept, RequestBody, Seat,
+    billing::name_payer,
     relay::{AUTHENTIC, ENDED},
 };
 use crate::{
@@ -75,7 +76,9 @@ pub(super) async fn answer(
     if let Err(crowded) = charge(&session, &mut response, request.method.is_safe()) {
         response = reply::of_error(crowded.into(), id);
     }
-    let sent_bytes = body_bytes(&request, &response);
+    if request.method != hyper::Method::HEAD {
+        name_payer(&mut response, session.billed_to());
+    }
     let headers = response.headers_mut();
     let date =
         if request.method.is_safe() { date_of_read(began, headers) } else { session.time().since_epoch() };
@@ -86,7 +89,7 @@ pub(super) async fn answer(
     if kept.payer.client.is_relayed() {
         headers.insert(AUTHENTIC, HeaderValue::from_static(if session.is_closed() { ENDED } else { "1" }));
     }
-    session.count(Traffic { requests: 1, received_bytes: progress.received_bytes(), sent_bytes });
+    session.count(Traffic { requests: 1, received_bytes: progress.received_bytes(), sent_bytes: 0 });
     response
 }
 
@@ -147,13 +150,4 @@ fn charge(session: &Session, response: &mut Response, is_read: bool) -> std::res
     }
     *response.body_mut() = charge.attach(document).into();
     Ok(())
-}
-
-/// The body that is in memory. A download counts itself as it goes.
-fn body_bytes(request: &Request, response: &Response) -> u64 {
-    response
-        .body()
-        .bytes()
-        .filter(|_| request.method != hyper::Method::HEAD)
-        .map_or(0, |body| body.len() as u64)
 }

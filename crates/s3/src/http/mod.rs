@@ -3,6 +3,7 @@
 mod arrival;
 mod awaited;
 mod backlog;
+mod billing;
 mod body;
 mod browser;
 mod ending;
@@ -39,6 +40,7 @@ use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use self::{
     arrival::{Age, Arrival, Dated},
+    billing::{Bill, Billed},
     ending::{Ending, Seat},
     parting::Parting,
     relay::{Forwarded, MOVED, Relay},
@@ -76,6 +78,7 @@ struct Connection {
     relayer: Option<Relayer>,
     arrival: Arrival,
     parting: Parting,
+    bill: Bill,
     /// Its last request was answered with no word to continue. A client that tires of waiting for that sends its body anyway.
     may_get_body: AtomicBool,
 }
@@ -133,7 +136,8 @@ pub async fn serve(enclave: Enclave, stream: Stream, client: Client, relayer: Op
     let (stream, arrival) = Dated::new(stream, enclave.env().pulse().vigil(began), began);
     let (input, output) = tokio::io::split(stream);
     let parting = Parting::new(input, arrival.clone(), is_relayed);
-    let stream = tokio::io::join(parting.clone(), output);
+    let bill = Bill::default();
+    let stream = tokio::io::join(parting.clone(), Billed(output, bill.clone()));
     let kept = Kept {
         payer: Payer { client, buffers: Arc::default() },
         relay: None,
@@ -150,6 +154,7 @@ pub async fn serve(enclave: Enclave, stream: Stream, client: Client, relayer: Op
         relayer,
         arrival,
         parting,
+        bill,
         may_get_body: AtomicBool::new(false),
     });
     // Boxed, so that an idle connection holds none of a request's state.
@@ -273,6 +278,7 @@ impl Connection {
             response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
             self.may_get_body.store(!progress.has_ended(), Relaxed);
         }
+        self.bill.add(&self.enclave, &mut response, kept.payer.client.is_relayed());
         self.parting.note_answer();
         Ok(response)
     }

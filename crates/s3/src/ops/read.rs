@@ -9,10 +9,7 @@ use hyper::{
     body::Frame,
     header::{ACCEPT_RANGES, CONTENT_LENGTH, CONTENT_RANGE, ETAG, HeaderValue, LAST_MODIFIED},
 };
-use keelbox_enclave::{
-    Traffic,
-    files::{FileTxn, Scope},
-};
+use keelbox_enclave::files::{FileTxn, Scope};
 use s3s::{Body, S3Error, S3ErrorCode, dto::*, s3_error};
 
 use super::buckets::if_exists;
@@ -161,12 +158,9 @@ pub async fn get_object(call: &Call, request: &Request) -> Result<Reply> {
     let ((headers, view), passed) = call.show(scope(request), look).await?;
     // A failure in the first piece, and so in any small object, can still be told as a status. A later one
     // breaks the connection off short of its `Content-Length`.
-    let (session, mut reader) = (call.session.clone(), call.session.files().reader(view));
+    let mut reader = call.session.files().reader(view);
     let first = reader.next().await.transpose()?;
-    let frames = futures::stream::iter(first.map(Ok)).chain(reader).map_ok(move |piece| {
-        session.count(Traffic { sent_bytes: piece.len() as u64, ..Traffic::default() });
-        Frame::data(piece)
-    });
+    let frames = futures::stream::iter(first.map(Ok)).chain(reader).map_ok(Frame::data);
     Ok(passed.reply(response(headers, overrides, Body::http_body(StreamBody::new(frames)))))
 }
 

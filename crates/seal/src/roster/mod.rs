@@ -46,6 +46,13 @@ pub struct Administrator {
     is_void: bool,
 }
 
+impl Administrator {
+    /// The digest of its certificate, if the fleet's authority has signed that. The first operator's is not known, and is zeros.
+    pub fn authoritys_certificate(&self) -> Option<Digest> {
+        self.issued_by.is_none().then_some(self.issuers_certificate)
+    }
+}
+
 /// Why a new decree is turned down.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Objection {

@@ -1,0 +1,89 @@
+"""A bill has only what clients have asked for and been sent, and says when it is not whole."""
+
+import json
+import re
+from contextlib import closing
+from typing import Any
+
+import pytest
+from lab import Lab, Labs, via
+from s3 import Store
+from test_administrators import Administrator, first_of
+from waiting import eventually, within
+
+MIB = 1 << 20
+
+
+def billed(lab: Lab, *flags: str) -> Any:
+    return json.loads(lab.operate("usage", "--json", *flags).stdout)["tenants"][0]
+
+
+@pytest.mark.bug("B892")
+def test_a_move_bills_no_subscriber(labs: Labs) -> None:
+    lab = labs.start()
+    tenant = lab.tenants[0]
+    subscribers = [lab.connect(via(tenant, host)) for host in lab.hosts]
+    assert all(subscriber("SUBSCRIBE", "news") for subscriber in subscribers)
+    eventually("each login and request is billed", lambda: billed(lab)["requests"] == 2 * len(subscribers))
+    before = billed(lab)
+    for host in "host-1", "host-2", "host-0":
+        lab.move(tenant, host)
+        assert not within(1, lambda: any(billed(lab)[it] > before[it] for it in ("requests", "sent_bytes")))
+
+
+def queued_bytes(port: int) -> int:
+    """What the kernel holds at both ends of the connection that has this local port."""
+    with open("/proc/net/tcp") as table:
+        rows = [row for row in map(str.split, table) if f":{port:04X} " in f"{row[1]} {row[2]} "]
+    return sum(int(queue, 16) for row in rows for queue in row[4].split(":"))
+
+
+@pytest.mark.bug("B892")
+@pytest.mark.parametrize("relayed", [False, True], ids=["direct", "relayed"])
+def test_a_download_is_billed_as_it_is_sent(labs: Labs, relayed: bool) -> None:
+    lab, size = labs.start(), 24 * MIB
+    store = Store(lab, lab.tenants[0], relayed)
+    assert store.send_signed("PUT", "/films")[0] == 200
+    assert store.send_signed("PUT", "/films/one", body=bytes(size))[0] == 200
+    assert len(store.send_signed("GET", "/films/one")[1]) == size
+    eventually("a whole download is billed", lambda: billed(lab)["sent_bytes"] == size, 10)
+    with closing(store.connect()) as link:
+        link.request("GET", "/films/one", headers=store.signed("GET", "/films/one"))
+        port, answer = link.sock.getsockname()[1], link.getresponse()
+        # The client's own buffers hold the rest.
+        read = len(answer.read(MIB)) + (64 << 10)
+        # A busy kernel's table can leave a row out.
+        queued = [0]
+
+        def excess() -> int:
+            sent = int(billed(lab)["sent_bytes"]) - size
+            queued.extend(queued_bytes(port) for _ in range(3))
+            return max(0, sent - read - max(queued))
+
+        assert not within(2, excess)
+    assert billed(lab)["sent_bytes"] > size + MIB // 2
+
+
+@pytest.mark.bug("B892")
+def test_totals_do_not_fall_for_another_reader_while_a_host_is_down(labs: Labs) -> None:
+    lab = labs.start()
+    client = lab.connect(lab.tenants[0])
+    assert all(client("INCR", "n") for _ in range(100))
+    before = billed(lab)["requests"]
+    lab.kill(lab.owner(lab.tenants[0]))
+    assert billed(lab, f"--seen={lab.folder}/other")["requests"] >= before >= 100
+
+
+@pytest.mark.bug("B891")
+def test_a_silent_host_is_named_though_the_callers_file_lacks_it(labs: Labs) -> None:
+    lab = labs.start()
+    older = Administrator(lab.folder / "older.toml")
+    tables = re.split(r"(?=\[\[host\]\])", first_of(lab).config.read_text())
+    older.config.write_text("".join(tables[:-1]))
+    assert "host-2" not in older.config.read_text() and not older.json("usage")["missing_hosts"]
+    lab.settle()
+    lab.kill("host-2")
+    usage = older.run("usage --json")
+    assert (usage.returncode, json.loads(usage.stdout)["missing_hosts"]) == (3, ["host-2"])
+    assert "down: host-2" in older.run("status").stdout
+    assert "not heard: host-2" in older.run("upgrade finish").stderr
