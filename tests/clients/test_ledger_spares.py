@@ -83,3 +83,17 @@ def test_a_machine_outlasts_its_operator_and_a_copy_of_its_spare_is_no_twin(labs
     wait_for_replicas(lab)
     lab.kill("ledger-2")
     assert lab.insist(lab.tenants[0], "SET", "k", "v") == "OK"
+
+
+@pytest.mark.bug("B1023")
+def test_an_operator_is_shut_out_though_one_group_is_down(labs: Labs) -> None:
+    keys = {f"ledger-{n + 3}": f'takes = {{ group = 1, from = "ledger-{n}" }}' for n in range(3)}
+    lab = install(labs, hosts=1, replicas=6, tenants=0, top="copies = 1\nledger_groups = 2", keys=keys)
+    first = first_of(lab)
+    leaver = first.issue("leaver", "operator")
+    lab.kill(*keys)
+    assert first.refusal("--timeout 5s admin revoke leaver") == "unavailable"
+    assert leaver.refusal("admin list") == "forbidden"
+    lab.start(*keys)
+    first.json("admin revoke leaver")
+    assert_turned_away(lab, labs, lab.folder / "fleet/spares/ledger-0/3.bundle")

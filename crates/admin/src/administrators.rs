@@ -85,7 +85,8 @@ impl Admin {
             // A command that is turned down must have changed nothing.
             let trial = Act::Revoke { label: label.clone(), spared: roster.issued_by(label) };
             roster.clone().enact(&Decree::sign(&self.identity, trial)?).map_err(coded)?;
-            self.end_spares(&roster).await?;
+            // If some group is down, the revocation must not wait for it.
+            self.try_to_end_spares(&roster).await?;
         }
         let revocation = |roster: &Roster, label: &Label, issued: BTreeSet<Digest>| {
             Some(Act::Revoke { label: label.clone(), spared: &issued | &roster.appointments() })
@@ -105,34 +106,39 @@ impl Admin {
         } else {
             self.decree(true, |now| revocation(now, label, now.issued_by(label))).await?;
         }
+        if !self.is_revoked_credential() && !self.heard_roster().has_ended_spares() {
+            self.end_revoked_spares().await?;
+        }
         Ok(self.node.administrators().roster().administrators())
     }
 
-    /// For the operators that were revoked before level 8.
+    /// For the operators that were revoked before level 8, or while a group was down.
     pub(crate) async fn end_revoked_spares(&self) -> Result<()> {
         let roster = self.roster().await?;
         let is_due = roster.administrators().iter().any(|it| it.is_revoked && it.role == Role::Administrator);
-        if is_due { self.end_spares(&roster).await } else { Ok(()) }
-    }
-
-    /// An operator keeps its copies of the spare bundles. So once any is revoked, a new machine needs an appointment.
-    async fn end_spares(&self, roster: &Roster) -> Result<()> {
-        if roster.has_ended_spares() || !self.machine.levels.allow(Level::EIGHT) {
+        if !is_due {
             return Ok(());
         }
         let deadline = self.deadline();
-        let serials = loop {
-            match self.ledger.serials_in_use().await.into_iter().collect::<Option<Vec<_>>>() {
-                Some(groups) => break BTreeSet::from_iter(groups.concat()),
-                None => deadline.retry_after("no replica of some group answers").await?,
-            }
-        };
-        self.decree(false, |now| {
-            // Each replica's highest comes last, and stays.
-            let unappointed = serials.iter().filter(|(name, serial)| !now.has_appointed(name, *serial));
-            Some(Act::EndSpares { in_use: BTreeMap::from_iter(unappointed.cloned()) })
-        })
-        .await
+        while !self.try_to_end_spares(&roster).await? {
+            deadline.retry_after("no replica of some group answers").await?;
+        }
+        self.decree(false, |_| None).await
+    }
+
+    /// An operator keeps its copies of the spare bundles. So once any is revoked, a new machine needs an appointment.
+    /// Only the first group is told. It gives false, and does nothing, unless each group says which machines it runs on.
+    async fn try_to_end_spares(&self, roster: &Roster) -> Result<bool> {
+        if roster.has_ended_spares() || !self.machine.levels.allow(Level::EIGHT) {
+            return Ok(true);
+        }
+        let groups: Option<Vec<_>> = self.ledger.serials_in_use().await.into_iter().collect();
+        let Some(mut serials) = groups.map(|it| BTreeSet::from_iter(it.concat())) else { return Ok(false) };
+        serials.retain(|(name, serial)| !self.heard_roster().has_appointed(name, *serial));
+        // Each replica's highest comes last, and stays.
+        let decree = Decree::sign(&self.identity, Act::EndSpares { in_use: BTreeMap::from_iter(serials) })?;
+        self.note_change();
+        Ok(self.of_ledger(self.ledger.enact(decree, false)).await??)
     }
 
     /// Succeeds only once this fleet turns away every credential that an earlier fleet's `decrees` have revoked.
