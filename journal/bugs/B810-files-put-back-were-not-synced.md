@@ -22,7 +22,7 @@ A process syncs each segment, and its name, before it first counts on it: at the
 
 ## Cost
 
-One sync for each segment after each start of a host.
+Syncs of each segment and its names, after each start of a host. For 600 quiet folders that is 1,802 steps of the disk, where a test had demanded none. It now demands that number. The restart of a crowded host was not timed again.
 
 ## What failed
 
