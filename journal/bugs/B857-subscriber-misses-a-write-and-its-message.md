@@ -18,7 +18,7 @@ A client subscribed, found a flag unset, and never heard the message of the tran
 
 ## Test
 
-`pytest tests/clients -k B857` tries the race 600 times.
+`cargo test -p keelbox-resp no_read_comes_between` forces the race.
 
 ## Cost
 
@@ -26,4 +26,4 @@ A transaction that publishes holds the lock from then on, and not only at its en
 
 ## What failed
 
-Nothing else was tried.
+A client test that tried the race 600 times never met it on two threads.

@@ -206,6 +206,11 @@ def test_replies_match(fleet: Fleet, tenant: Tenant, valkey: list[Raw], protocol
             assert is_same(command, found, reply), (command, found, reply)
 
 
+def without_trimmed_lag(reply: bytes, length: bytes) -> bytes:
+    """Valkey 9.1.0 counts trimmed entries in a group's lag, which then passes the stream's length (B866)."""
+    return re.sub(rb"(?<=\nlag\r\n:)\d+", lambda lag: b"%d" % min(int(lag[0]), int(length[1:])), reply)
+
+
 def comparable(command: Command, reply: bytes) -> list[bytes]:
     """Without the order of a set, the times of deliveries, and the size of Valkey's tree."""
     name = str(command[0])
@@ -231,10 +236,14 @@ def test_replies_on_collections_match(
         if kind == "stream" and rng.random() < 0.2:
             commands += [("DEL", "a", "b"), *(("XADD", "a", f"{n // 2}-*", "n", n) for n in range(spread))]
             commands.append(("XGROUP", "CREATE", "a", "g", 0))
-        commands += [forms.command(rng, kind, spread) for _ in range(40)]
-        for command, found, reply in zip(
-            commands, ours.pipeline(*commands), theirs.pipeline(*commands), strict=True
+        for command in [forms.command(rng, kind, spread) for _ in range(40)]:
+            commands += [("XLEN", *command[2:3])] * (command[0] == "XINFO") + [command]
+        replies = theirs.pipeline(*commands)
+        for command, found, reply, before in zip(
+            commands, ours.pipeline(*commands), replies, [b"", *replies[:-1]], strict=True
         ):
+            if command[0] == "XINFO":
+                reply = without_trimmed_lag(reply, before)
             assert comparable(command, found) == comparable(command, reply), (command, found, reply)
     # Every change has counted its bytes rightly, and has left nothing behind but the last number given out.
     ours.call("DEL", *fleet.redis(tenant).keys())

@@ -211,3 +211,39 @@ def test_each_job_reaches_one_worker_through_moves_and_a_failover(labs: Labs) ->
     assert all(isinstance(pushes[job], int) or pushes[job].startswith("UNKNOWN") for job in popped)
     missing = {job for job, reply in pushes.items() if isinstance(reply, int)} - popped.keys()
     assert len(missing) <= sum(isinstance(reply, Error) and reply.startswith("UNKNOWN") for reply in pops)
+
+
+@pytest.mark.bug("B858")
+@pytest.mark.bug("B933")
+@pytest.mark.parametrize(
+    ("first", "fill", "late"),
+    [
+        (
+            "XREADGROUP GROUP g a COUNT 1 BLOCK 0 STREAMS s >",
+            "XADD s 1 f v; XADD s 2 f v; XADD s 3 f v",
+            "XREADGROUP GROUP g b COUNT 2 BLOCK 1 STREAMS s >",
+        ),
+        ("BLPOP l 0", "RPUSH l a b c", "BLMPOP 0 1 l LEFT COUNT 10"),
+        ("BZPOPMIN z 0", "ZADD z 1 a 2 b 3 c", "BZMPOP 0 1 z MIN COUNT 10"),
+    ],
+)
+def test_a_late_client_gets_just_what_those_ahead_leave(labs: Labs, first: str, fill: str, late: str) -> None:
+    lab = labs.start("--copies=1", hosts=2)
+    [tenant] = lab.tenants
+    [relay], client = lab.others(tenant), lab.connect(tenant)
+    client("XGROUP", "CREATE", "s", "g", 0, "MKSTREAM")
+    ahead = waiter(lab, relay, *first.split())
+    commands = words(f"MULTI; {fill}; EXEC; {late}")
+    with lab.paused(relay):
+        client.send(b"".join(encode(*command) for command in commands))
+        time.sleep(0.03)
+    reply = [client.value() for _ in commands][-1]
+    assert len(reply[0][1] if late.startswith("X") else reply[1]) == 2
+    assert ahead.value() is not None
+
+
+@pytest.mark.bug("B1048")
+def test_a_consumer_is_told_when_its_stream_expires(fleet: Fleet, tenant: Tenant) -> None:
+    client = Resp.logged_in(fleet, tenant)
+    commands = "XGROUP CREATE s g 0 MKSTREAM; PEXPIRE s 1000; XREADGROUP GROUP g c BLOCK 0 STREAMS s >"
+    assert client.many(words(commands))[-1].startswith("NOGROUP")

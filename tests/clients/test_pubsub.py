@@ -311,19 +311,18 @@ def test_a_long_pipeline_keeps_its_subscriptions_and_its_watch(labs: Labs) -> No
     assert client.pipeline(*words("MULTI; EXISTS n; EXEC"))[-1] == b"*1\r\n:1\r\n"
 
 
-@pytest.mark.bug("B857")
-def test_a_new_subscriber_finds_a_write_or_hears_its_message(labs: Labs) -> None:
-    lab = labs.start(hosts=1)
-    listener, writer = lab.connect(lab.tenants[0]), lab.connect(lab.tenants[0])
-    listener.call("HELLO", 3)
-    others = [("SET", number, 1) for number in range(300)]
-    for turn in range(600):
-        name = f"flag-{turn}"
-        writer.many([("MULTI",), ("SET", name, 1), ("PUBLISH", name, 1), *others])
-        writer.send(encode("EXEC"))
-        until = time.perf_counter() + turn % 30 * 1e-5
-        while time.perf_counter() < until:
-            pass
-        listener.send(encode("SUBSCRIBE", name) + encode("EXISTS", name))
-        found = next(reply for reply in iter(listener.reply, b"") if not is_push(reply))
-        assert writer.value()[1] == 1 or found == b":1\r\n"
+@pytest.mark.flood
+@pytest.mark.bug("B1046")
+def test_what_late_pattern_subscribers_have_missed_must_fit_their_share(labs: Labs) -> None:
+    lab = labs.start()
+    [tenant] = lab.tenants
+    relay, heir = lab.others(tenant)
+    listeners = [subscriber(lab, relay, "PSUBSCRIBE") for _ in range(300)]
+    publisher = lab.connect(via(tenant, heir))
+    with lab.paused(relay):
+        lab.move(tenant, heir)
+        for _ in range(30):
+            publisher.many([("PUBLISH", "news", 1)] * 1000)
+    for listener in listeners:
+        listener.reply()
+    assert lab.resident_mib(heir, "VmHWM") < 1024

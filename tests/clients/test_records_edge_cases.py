@@ -1,5 +1,9 @@
 """Corners of scripts and collections."""
 
+import random
+import time
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 from fleet import Fleet, Tenant
 from raw import Resp
@@ -19,7 +23,7 @@ def test_string_functions_are_those_of_lua(ask: Resp, expression: str, value: by
     assert ask("EVAL", f"return ({expression})", 0) == value, "Lua 5.1 gives another value"
 
 
-@pytest.mark.bug("B862", open="the scan missed members")
+@pytest.mark.bug("B862")
 def test_a_scan_outlasts_storing_its_set_again(ask: Resp) -> None:
     members = [b"user%d" % (n * 7919 % 2003) for n in range(2000)]
     assert [ask("SADD", "s", *members), ask("SADD", "more", "newcomer")] == [2000, 1]
@@ -31,7 +35,7 @@ def test_a_scan_outlasts_storing_its_set_again(ask: Resp) -> None:
     assert not set(members) - set(seen), "the scan missed members"
 
 
-@pytest.mark.bug("B866", open="the lag counts trimmed entries")
+@pytest.mark.bug("B866")
 def test_a_lag_counts_only_what_can_be_read(ask: Resp) -> None:
     assert ask("XGROUP", "CREATE", "s", "g", 0, "MKSTREAM") == "OK"
     ask.many([("XADD", "s", n, "n", n) for n in range(1, 51)])
@@ -41,7 +45,7 @@ def test_a_lag_counts_only_what_can_be_read(ask: Resp) -> None:
     assert group[group.index(b"lag") + 1] in (None, 3), "the lag counts trimmed entries"
 
 
-@pytest.mark.bug("B868", open="the set is out of order")
+@pytest.mark.bug("B868")
 def test_a_script_sorts_a_set_despite_nosort(ask: Resp) -> None:
     fruit = [b"pear", b"fig", b"quince", b"apple"]
     assert ask("SADD", "s", *fruit) == 4
@@ -49,6 +53,93 @@ def test_a_script_sorts_a_set_despite_nosort(ask: Resp) -> None:
     assert reply == sorted(fruit), "the set is out of order"
 
 
-@pytest.mark.bug("B934", open="the time-out was refused")
+@pytest.mark.bug("B934")
 def test_a_time_out_may_be_hexadecimal(ask: Resp) -> None:
     assert ask("BLPOP", "none", "0x1") is None, "the time-out was refused"
+
+
+@pytest.mark.bug("B862")
+def test_a_scan_ends_though_its_set_is_replaced_at_every_page(ask: Resp) -> None:
+    members = [b"user%d" % n * (n % 20 + 1) for n in range(500)]
+    cursor, seen = b"0", []
+    for turn in range(10):
+        random.Random(turn).shuffle(members)
+        ask.many([("SADD", "new", *members), ("RENAME", "new", "s")])
+        cursor, page = ask("SSCAN", "s", cursor, "COUNT", 100)
+        seen += page
+        if cursor == b"0":
+            break
+    assert (cursor, set(seen)) == (b"0", set(members))
+
+
+@pytest.mark.bug("B860")
+@pytest.mark.bug("B861")
+def test_time_rises_in_the_order_of_the_scripts(fleet: Fleet, tenant: Tenant, ask: Resp) -> None:
+    script = "local t = redis.call('time') return redis.call('rpush', 'log', t[1] * 1000000 + t[2])"
+
+    def log(_: int) -> None:
+        client = Resp.logged_in(fleet, tenant)
+        for _ in range(20):
+            client.many([("EVAL", script, 0)] * 3)
+
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(log, range(8)))
+    times = [float(it) for it in ask("LRANGE", "log", 0, -1)]
+    assert len(times) == 480 and times == sorted(set(times))
+
+
+@pytest.mark.bug("B865")
+@pytest.mark.parametrize("relayed", [False, True])
+def test_a_scripts_own_tryagain_is_passed_on(fleet: Fleet, tenant: Tenant, relayed: bool) -> None:
+    script = "redis.call('incr', 'n') return redis.error_reply('TRYAGAIN the lock is held')"
+    assert Resp.logged_in(fleet, tenant, relayed)("EVAL", script, 0) == "TRYAGAIN the lock is held"
+
+
+@pytest.mark.bug("B867")
+def test_a_flush_spoils_no_watch_of_a_key_that_had_expired(fleet: Fleet, tenant: Tenant, ask: Resp) -> None:
+    other = Resp.logged_in(fleet, tenant)
+
+    def now() -> float:
+        seconds, micros = map(int, ask("TIME"))
+        return seconds + micros / 1e6
+
+    for millis, reply in [*[(50, ["OK"])] * 10, (100_000, None)]:
+        ask("SET", "k", 1, "PX", millis)
+        end = now() + 0.06
+        while now() < end:
+            time.sleep(0.02)
+        assert [ask("WATCH", "k"), other("FLUSHDB")] == ["OK", "OK"]
+        assert ask.many([("MULTI",), ("SET", "done", 1), ("EXEC",)])[-1] == reply
+
+
+@pytest.mark.bug("B917")
+def test_a_transaction_may_have_several_large_scripts(ask: Resp) -> None:
+    script = "local t = {} for i = 1, 24 do t[i] = string.rep(string.rep('x', 1000) .. i, 1000) end return "
+    calls = [("EVAL", script + str(number), 0) for number in (1, 2, 1)]
+    assert ask.many([("MULTI",), *calls, ("EXEC",)])[-1] == [1, 2, 1]
+
+
+@pytest.mark.bug("B1043")
+def test_a_union_adds_the_scores_of_its_smallest_sets_first(ask: Resp) -> None:
+    ask.many(
+        [
+            ("ZADD", "a", "0.1", "m", 0, "x", 0, "y"),
+            ("ZADD", "b", "0.2", "m", 0, "x"),
+            ("ZADD", "c", "0.3", "m"),
+        ]
+    )
+    assert [ask("ZUNIONSTORE", "sum", 3, "a", "b", "c"), ask("ZSCORE", "sum", "m")] == [3, b"0.6"]
+
+
+@pytest.mark.bug("B1044")
+def test_an_empty_bound_is_a_score_of_zero(ask: Resp) -> None:
+    ask("ZADD", "z", -1, "a", 0, "b", 1, "c")
+    assert [ask("ZCOUNT", "z", bound, 5) for bound in ("", "(")] == [2, 1]
+
+
+@pytest.mark.bug("B1045")
+def test_a_range_of_names_takes_no_notice_of_a_removed_member(ask: Resp) -> None:
+    ask("ZADD", "z", *[word for it in range(5000) for word in ("0", f"member:{it:04}")])
+    ask.many([("ZADD", "z", -1, "top"), ("ZREM", "z", "top")])
+    assert ask("ZLEXCOUNT", "z", "[member:0010", "(member:0013") == 3
+    assert ask("ZREMRANGEBYLEX", "z", "[member:1000", "+") == 4000

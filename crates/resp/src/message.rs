@@ -9,6 +9,8 @@ use crate::reply::Reply;
 
 /// What a client's host, and what an owner, keeps for a subscription besides its name.
 const SUBSCRIPTION_BYTES: usize = 384;
+/// The memory of a message without its words: itself, its charge, and its place in a post.
+pub const MESSAGE_BYTES: usize = 3 * size_of::<Message>();
 
 /// The three kinds of subscription, whose names are apart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

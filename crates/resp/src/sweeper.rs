@@ -12,7 +12,10 @@ use std::{
     time::Duration,
 };
 
-use keelbox_enclave::{Enclave, Error, Session, Txn};
+use keelbox_enclave::{
+    Enclave, Error, Session, Txn,
+    files::{FileError, FileTxn},
+};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, mpsc::UnboundedReceiver, oneshot::Sender},
@@ -87,11 +90,20 @@ pub async fn watch_for_new_generations(enclave: &Enclave, tenants: &Tenants) {
             std::mem::take(&mut put_off).into_iter().filter(|it| it.1.generation().is_some())
         {
             match tenant.session_without_seat().await {
-                Ok(session) => schedule(&tenants.shared(&session), &session, Agenda::EVERYTHING),
+                Ok(session) => {
+                    schedule(&tenants.shared(&session), &session, Agenda::EVERYTHING);
+                    tokio::spawn(free_deleted_files(session));
+                }
                 Err(_) => _ = put_off.insert(name, tenant),
             }
         }
     }
+}
+
+/// The last generation may have ended amid that. If this one does too, the next goes on.
+async fn free_deleted_files(session: Session) -> Result<bool, FileError> {
+    let has_garbage = |txn: &mut Txn| FileTxn::run(txn, Default::default(), |txn| txn.has_garbage());
+    Ok(session.read_ungated(None, has_garbage).await?? && session.files().collect_garbage().await?)
 }
 
 /// Lets the next [`schedule`] start a task, however this one ends.

@@ -32,6 +32,8 @@ const APART: Duration = Duration::from_secs(600);
 const MAX_LENT: usize = 2;
 /// These stay when memory is short: one to run in, and the spare that would only be started again.
 const MIN_IDLE: usize = 2;
+/// More large scripts than one transaction has time for.
+const MAX_SUSPECTS: usize = 64;
 
 /// One host's sandboxes. It starts none until a script needs one.
 pub struct Pool {
@@ -75,8 +77,8 @@ pub struct Tenant {
 struct Standing {
     lent: usize,
     lost_one_at: Option<Instant>,
-    /// The script that was running then, until it has had its trial.
-    suspect: Option<Sha>,
+    /// The scripts that have lost one, each with whether it has had its trial since.
+    suspects: Vec<(Sha, bool)>,
 }
 
 impl Standing {
@@ -210,7 +212,8 @@ impl Tenant {
             return Err(Halt::Disabled);
         }
         let mut standing = self.standing.lock();
-        let (is_suspect, is_apart) = (standing.suspect == Some(sha), standing.is_apart());
+        let (is_suspect, is_apart) =
+            (standing.suspects.iter().any(|(it, _)| *it == sha), standing.is_apart());
         let found = match () {
             () if is_suspect || standing.lent >= MAX_LENT && !is_long => None,
             () => self.take_own_if(|_| true).or_else(|| if is_apart { None } else { self.pool.take() }),
@@ -274,7 +277,9 @@ impl Tenant {
     pub(crate) fn lose(&self, _: Sandbox, suspect: Option<Sha>) {
         let standing = &mut *self.standing.lock();
         standing.lent -= 1;
-        (standing.lost_one_at, standing.suspect) = (Some(Instant::now()), suspect.or(standing.suspect));
+        standing.lost_one_at = Some(Instant::now());
+        standing.suspects.splice(..0, suspect.map(|sha| (sha, false)));
+        standing.suspects.truncate(MAX_SUSPECTS);
     }
 
     /// What becomes of a script whose trial has died with so much memory.
@@ -284,6 +289,11 @@ impl Tenant {
     }
 
     pub(crate) fn end_trial(&self, sha: Sha) {
-        self.standing.lock().suspect.take_if(|suspect| *suspect == sha);
+        self.standing.lock().suspects.iter_mut().for_each(|(it, is_tried)| *is_tried |= *it == sha);
+    }
+
+    /// Call it at the end of a transaction. Until then a later script may make that start again, and the earlier ones with it.
+    pub fn end_trials(&self) {
+        self.standing.lock().suspects.retain(|(_, is_tried)| !is_tried);
     }
 }

@@ -193,6 +193,11 @@ impl Share {
         Charge { share: self.clone(), of: Use::Transactions, bytes: 0, overdrawn_bytes: 0, loan: None }
     }
 
+    /// A transaction that needs more than this may find no room even on an idle host.
+    pub fn transaction_limit_bytes(&self) -> usize {
+        self.0.host.pool.bytes / 16 * 11
+    }
+
     /// For what a connection holds even while it is idle.
     pub fn connection_charge(&self, bytes: usize) -> Result<Charge, Exhausted> {
         let mut charge =

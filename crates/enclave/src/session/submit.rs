@@ -312,7 +312,11 @@ impl Session {
                 attempts.pins = Pins::default();
                 drop(attempts.memory.take());
                 let mut charge = self.share.transaction_charge();
-                charge.resize(bytes as usize).await?;
+                let limit_bytes = self.share.transaction_limit_bytes() as u64;
+                charge.resize(bytes as usize).await.map_err(|exhausted| match bytes > limit_bytes {
+                    true => plain(RegionError::TooLarge { what: "the transaction's memory", limit_bytes }),
+                    false => exhausted.into(),
+                })?;
                 *attempts.memory.charge.lock() = charge;
                 Ok(())
             }

@@ -5,12 +5,12 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use keelbox_enclave::Space::Records;
+use keelbox_enclave::Space::{KeyMeta, Records};
 
-use super::{Call, error};
+use super::{Call, error, float::Float};
 use crate::{
     batch::{Attempt, Blocked},
-    keyspace::{Kind, Result},
+    keyspace::{Kind, Result, Wait},
     stay::lines::{Lack, Name, Ticket, Want},
 };
 
@@ -23,6 +23,8 @@ const FOR_EVER: Duration = Duration::from_secs(1 << 32);
 pub struct Waiting {
     pub attempt: Attempt,
     pub ticket: Ticket,
+    /// It has waited long enough for those ahead to take what is there.
+    pub passes_others: bool,
     pub lacks: Vec<Lack>,
     pub blocked: Blocked,
 }
@@ -30,10 +32,11 @@ pub struct Waiting {
 impl Call<'_, '_> {
     /// Checks and notes a time-out that is given in seconds.
     pub(super) fn wait_seconds(&mut self, text: &[u8], keys: &[Bytes]) -> Result<()> {
-        match str::from_utf8(text).ok().and_then(|text| text.parse::<f64>().ok()).filter(|it| !it.is_nan()) {
-            Some(seconds) => self.wait_millis((seconds * 1000.0).ceil() as i64, keys),
-            None => error("ERR timeout is not a float or out of range"),
-        }
+        let seconds = match str::from_utf8(text).ok().and_then(|text| text.parse::<f64>().ok()) {
+            Some(decimal) if !decimal.is_nan() => decimal,
+            _ => Float::parse(self, text, "ERR timeout is not a float or out of range")?.rounded(),
+        };
+        self.wait_millis((seconds * 1000.0).ceil() as i64, keys)
     }
 
     pub(super) fn wait_millis(&mut self, millis: i64, keys: &[Bytes]) -> Result<()> {
@@ -51,21 +54,24 @@ impl Call<'_, '_> {
         Ok(())
     }
 
-    /// The first of the keys from which this client may pop. `len` counts what one holds.
+    /// The first of the keys from which this client may pop up to `wanted`. `len` counts what one holds.
     pub(super) fn first_to_pop<'k>(
         &mut self,
         keys: &'k [Bytes],
-        kind: Kind,
+        (kind, wanted): (Kind, u64),
         len: impl Fn(&mut Self, &[u8]) -> Result<u64>,
     ) -> Result<Option<&'k Bytes>> {
         self.keys.txn.expect_write();
         let want = if kind == Kind::List { Want::Element } else { Want::Member };
         for key in keys {
             let count = if self.has_become_other(key, kind)? { 0 } else { len(self, key)? };
-            if self.may_take(key, &want, count) {
-                return Ok(Some(key));
+            match self.left_of(key, &want, count) {
+                0 if count == 0 || !self.is_last_attempt() => {
+                    self.lack(key, (want.clone(), wanted), count == 0)?
+                }
+                left if left < wanted.min(count) => return Err(Wait::Turn.into()),
+                _ => return Ok(Some(key)),
             }
-            self.lack(key, want.clone(), count == 0)?;
         }
         Ok(None)
     }
@@ -80,19 +86,29 @@ impl Call<'_, '_> {
         Name { database: self.keys.txn.database(), key: key.clone(), want }
     }
 
-    /// Whether one of the `count` that a key holds is for this client.
-    pub(super) fn may_take(&self, key: &Bytes, want: &Want, count: u64) -> bool {
-        let leaves_one =
-            |it: &Waiting| self.stay.lines.leaves_one(&self.line(key, want.clone()), it.ticket, count);
-        count > 0 && self.waiting.as_ref().is_none_or(leaves_one)
+    pub(super) fn is_last_attempt(&self) -> bool {
+        self.waiting.as_ref().is_some_and(|it| it.attempt.is_last)
+    }
+
+    /// How many of the `count` that a key holds are not for clients that came earlier.
+    pub(super) fn left_of(&self, key: &Bytes, want: &Want, count: u64) -> u64 {
+        let in_line = self.waiting.as_ref().filter(|it| !it.passes_others);
+        in_line.map_or(count, |it| self.stay.lines.left_for(&self.line(key, want.clone()), it.ticket, count))
     }
 
     /// Unless the key `is_empty`, what it holds is for clients that came earlier.
-    pub(super) fn lack(&mut self, key: &Bytes, want: Want, is_empty: bool) -> Result<()> {
+    pub(super) fn lack(&mut self, key: &Bytes, (want, count): (Want, u64), is_empty: bool) -> Result<()> {
+        let spaces: &[_] = match want {
+            _ if !is_empty => &[],
+            // A group ends with its stream, whose expiry touches only the second.
+            Want::NewEntry(_) => &[Records, KeyMeta],
+            _ => &[Records],
+        };
         let name = self.line(key, want);
         let Some(waiting) = self.waiting.as_mut().filter(|it| !it.attempt.is_last) else { return Ok(()) };
-        let bytes = name.bytes();
-        waiting.lacks.push(Lack { name, watch: is_empty.then(|| self.keys.txn.watch(Records, key)) });
+        let (bytes, watches) =
+            (name.bytes(), spaces.iter().map(|it| self.keys.txn.watch(*it, key)).collect());
+        waiting.lacks.push(Lack { name, count, watches });
         self.hold(bytes)
     }
 }

@@ -199,7 +199,7 @@ impl Combination {
     }
 
     /// The result in order, whose memory has been paid for.
-    fn members(self, call: &mut Call) -> Result<Vec<Scored>> {
+    fn members(mut self, call: &mut Call) -> Result<Vec<Scored>> {
         let (mut scores, aggregate) = (BTreeMap::new(), self.aggregate);
         let mut add = |call: &mut Call, (score, member): Scored| {
             call.keys.txn.spend(KEY_WORK + member.len() as u64 * u64::from((scores.len() + 1).ilog2()))?;
@@ -208,6 +208,8 @@ impl Combination {
             call.hold(bytes * (scores.len() - before)).map(|()| true)
         };
         if self.operation == Union {
+            // A sum of floats depends on its order, and this is Valkey's.
+            self.inputs.sort_by_key(|(input, _)| input.len());
             for (mut input, weight) in self.inputs {
                 input.each(call, |call, (score, member)| add(call, (or_zero(score * weight), member)))?;
             }

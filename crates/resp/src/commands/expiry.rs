@@ -113,13 +113,13 @@ pub fn ttl(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
 }
 
 pub fn time(call: &mut Call, _: &[Bytes]) -> Result<Reply> {
-    let now = tell(call, |now| now)?;
-    Ok(Reply::Array([now / 1000, now % 1000 * 1000].map(|part| Reply::string(part.to_string())).into()))
+    let now = tell(call, |now| now).and_then(|_| call.keys.tell_micros())?;
+    Ok(Reply::Array([now / 1_000_000, now % 1_000_000].map(|part| Reply::string(part.to_string())).into()))
 }
 
 /// An answer that follows from the time. The next request may be given any time that has not been heard to pass, so
 /// this waits until the answer is the same at both ends of the doubt. No later one then goes back on it.
-fn tell(call: &Call, answer: impl Fn(u64) -> u64) -> Result<u64> {
+fn tell(call: &mut Call, answer: impl Fn(u64) -> u64) -> Result<u64> {
     let told = answer(call.keys.now()?);
-    if told == answer(call.keys.heard()) { Ok(told) } else { Err(Wait::Time.into()) }
+    if told == answer(call.keys.tell_millis()?) { Ok(told) } else { Err(Wait::Time.into()) }
 }

@@ -4,7 +4,10 @@
 use bytes::Bytes;
 use keelbox_enclave::KEY_WORK;
 use num_bigint::BigUint;
-use rustc_apfloat::{Float as _, Round, Status, ieee::X87DoubleExtended};
+use rustc_apfloat::{
+    Float as _, FloatConvert, Round, Status,
+    ieee::{Double, X87DoubleExtended},
+};
 
 use super::{Call, error};
 use crate::keyspace::Result;
@@ -42,6 +45,11 @@ impl Float {
 
     pub fn is_finite(self) -> bool {
         self.0.is_finite()
+    }
+
+    pub fn rounded(self) -> f64 {
+        let double: Double = self.0.convert(&mut false).value;
+        f64::from_bits(double.to_bits() as u64)
     }
 
     /// The sum, as it is stored and replied.

@@ -96,15 +96,21 @@ fn take_many(call: &mut Call, key: &Bytes, list: List, end: End, count: u64) -> 
 }
 
 /// The first list that has an element for a client that may wait for so many `seconds`.
-fn first_ready<'k>(call: &mut Call, keys: &'k [Bytes], seconds: &[u8]) -> Result<Option<(&'k Bytes, List)>> {
+fn first_ready<'k>(
+    call: &mut Call,
+    keys: &'k [Bytes],
+    seconds: &[u8],
+    count: u64,
+) -> Result<Option<(&'k Bytes, List)>> {
     call.wait_seconds(seconds, keys)?;
-    let key = call.first_to_pop(keys, Kind::List, |call, key| Ok(List::open(&mut call.keys, key)?.0.len))?;
+    let key =
+        call.first_to_pop(keys, (Kind::List, count), |call, key| Ok(List::open(&mut call.keys, key)?.0.len))?;
     key.map(|key| Ok((key, List::open(&mut call.keys, key)?))).transpose()
 }
 
 fn bpop(call: &mut Call, words: &[Bytes], end: End) -> Result<Reply> {
     let [_, keys @ .., seconds] = words else { unreachable!("its arity has been checked") };
-    let Some((key, list)) = first_ready(call, keys, seconds)? else { return Ok(Reply::NIL_ARRAY) };
+    let Some((key, list)) = first_ready(call, keys, seconds, 1)? else { return Ok(Reply::NIL_ARRAY) };
     // A dry run may find the list gone at its second look.
     let value = take(call, key, list, end, 1)?.pop().unwrap_or(Reply::NIL);
     Ok(Reply::Array(vec![call.string(key.clone())?, value]))
@@ -112,7 +118,7 @@ fn bpop(call: &mut Call, words: &[Bytes], end: End) -> Result<Reply> {
 
 fn blmpop(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
     let (keys, end, count) = arguments::of_mpop(&words[1..], ENDS)?;
-    let Some((key, list)) = first_ready(call, keys, &words[1])? else { return Ok(Reply::NIL_ARRAY) };
+    let Some((key, list)) = first_ready(call, keys, &words[1], count)? else { return Ok(Reply::NIL_ARRAY) };
     take_many(call, key, list, end, count)
 }
 
@@ -122,7 +128,7 @@ fn lmove(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
 
 fn shift(call: &mut Call, words: &[Bytes], [from, to]: [End; 2], seconds: Option<&Bytes>) -> Result<Reply> {
     call.keys.txn.expect_write();
-    let mut source = match seconds.map(|seconds| first_ready(call, &words[1..2], seconds)).transpose()? {
+    let mut source = match seconds.map(|seconds| first_ready(call, &words[1..2], seconds, 1)).transpose()? {
         None => List::open(&mut call.keys, &words[1])?,
         Some(Some((_, source))) => source,
         Some(None) => return Ok(if call.waiting.is_some() { Reply::NIL_ARRAY } else { Reply::NIL }),

@@ -62,6 +62,8 @@ pub struct Call<'a, 'txn> {
     pub sandboxes: &'a keelbox_script::Tenant,
     /// The running command is a script that an error has ended, so what it wrote must be undone.
     pub has_raised: bool,
+    pub is_in_script: bool,
+    pub has_run_script: bool,
     /// The client's credential is.
     pub is_read_only: bool,
 }
@@ -91,6 +93,10 @@ impl Command {
         spec.of(words)
     }
 
+    pub fn is_script(&self) -> bool {
+        matches!(self, Self::Keys(spec, _) if scripts::has(spec))
+    }
+
     /// Whether all that it does is get its keys' values.
     pub fn is_get(&self) -> bool {
         matches!(self, Self::Keys(Spec { effect: Effect::Reads, fetch: Fetch::Value, .. }, _))
@@ -99,6 +105,7 @@ impl Command {
     /// An error that is the command's own is its reply.
     pub fn run(&self, call: &mut Call) -> Result<Reply> {
         call.room.begin_reply();
+        call.keys.told_micros = None;
         let margin_millis = match self {
             Self::Keys(Spec { effect: Effect::WritesInPlace, .. }, _) => Some(WRITE_MARGIN_MILLIS),
             _ if self.may_write() => None,
@@ -118,9 +125,7 @@ impl Command {
         call.keys.margin_millis = margin_millis;
         own_error_as_reply(match self {
             // A script is judged by the commands that it calls.
-            Self::Keys(spec, _) if call.is_read_only && self.may_write() && !scripts::has(spec) => {
-                read_only()
-            }
+            _ if call.is_read_only && self.may_write() && !self.is_script() => read_only(),
             Self::Keys(spec, words) => (spec.run.expect("it is a command on keys"))(call, words),
             Self::Answered(reply) => call.room.take(reply.clone()),
         })

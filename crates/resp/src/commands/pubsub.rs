@@ -13,7 +13,7 @@ use crate::{
     glob,
     keyspace::{Result, Stop},
     message::{
-        Message,
+        MESSAGE_BYTES, Message,
         Scope::{self, Channel, Pattern, Shard},
     },
     reply::{Reply, quote},
@@ -42,8 +42,6 @@ pub static COMMANDS: &[Spec] = &[
 /// The work of putting a message in one mailbox, and of looking at one name besides its bytes.
 const DELIVERY_WORK: u64 = KEY_WORK / 2;
 const NAME_WORK: u64 = KEY_WORK / 32;
-/// The memory of a message without its words: itself, its charge, and its place in a post.
-const MESSAGE_BYTES: usize = 3 * size_of::<Message>();
 
 pub fn check_channel(name: &Bytes) -> Result<(), Reply> {
     if name.len() > MAX_KEY_BYTES {

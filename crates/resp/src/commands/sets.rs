@@ -1,12 +1,13 @@
 //! Commands on one set, or on a member of two.
 
 use bytes::Bytes;
+use keelbox_enclave::Blob;
 
 use super::{
     Call,
     arguments::{Draw, amount},
     count,
-    listing::{PAGE_VALUE_BYTES, Scan, cursor},
+    listing::{PAGE_VALUE_BYTES, Scan, cursor, page},
     table::{Keys, Spec, in_place, reads, syntax_error, writes},
 };
 use crate::{
@@ -27,6 +28,10 @@ pub static COMMANDS: &[Spec] = &[
     writes("smove", 4, Keys::FirstTwo, smove, "Moves a member from one set to another."),
     reads("sscan", -3, Keys::First, sscan, "Lists a set, a page at a time."),
 ];
+
+/// The two parts of a scan's cursor, which together fit a JavaScript number.
+const CURSOR_SLOTS: u64 = 1 << 32;
+const CURSOR_MARKS: u64 = (1 << 21) - 1;
 
 type Change = fn(&mut Set, &mut keelbox_enclave::Txn, &Bytes) -> Result<bool>;
 
@@ -115,22 +120,47 @@ fn smove(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
     Ok(Reply::truth(is_there))
 }
 
-/// Its cursor is how many slots are left, so it outlasts the owner.
+/// Its cursor is how many slots are left, and a mark of the set, so it outlasts the owner.
+///
+/// A set that has taken that one's place has other slots. The scan then starts again, and goes by names, which no set can reorder.
 fn sscan(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
-    let (cursor, set, mut items) = (cursor(&words[2])?, Set::open(&mut call.keys, &words[1])?, Vec::new());
-    let mut left = if cursor == 0 { set.0.len } else { cursor.min(set.0.len) };
-    if set.0.exists() {
-        let (mut scan, mut read_bytes) = (Scan::parse(&words[3..], Some(Kind::Set))?, 0);
-        for member in set.range(call.keys.txn, End::High.of(left, scan.keys as u64))?.iter().rev() {
-            if scan.pattern.is_spent() || read_bytes >= PAGE_VALUE_BYTES {
-                break;
-            }
-            let member = call.keys.txn.read(member)?;
-            (left, read_bytes) = (left - 1, read_bytes + member.len());
-            if scan.pattern.matches(call, &member)? {
-                items.push(call.string(member)?);
-            }
+    let (cursor, set) = (cursor(&words[2])?, Set::open(&mut call.keys, &words[1])?);
+    if !set.0.exists() {
+        return Ok(page(None, Vec::new()));
+    }
+    let (mut scan, mark) = (Scan::parse(&words[3..], Some(Kind::Set))?, set.0.number() % CURSOR_MARKS + 1);
+    let from = call.cursors.find(cursor).ok().filter(|_| cursor > 0);
+    // The cursors of release 0.7.0 have no mark.
+    if from.is_some() || ![0, mark].contains(&(cursor / CURSOR_SLOTS)) || set.0.len >= CURSOR_SLOTS {
+        let rows = set.by_name(call.keys.txn, &from.unwrap_or_default(), scan.keys + 1)?;
+        let (count, items) =
+            fill_page(call, rows.iter().take(scan.keys).map(|(_, member)| member), &mut scan)?;
+        return Ok(page(rows.get(count).map(|(name, _)| name.clone()), items));
+    }
+    let slots = if cursor == 0 { set.0.len } else { set.0.len.min(cursor % CURSOR_SLOTS) };
+    let members = set.range(call.keys.txn, End::High.of(slots, scan.keys as u64))?;
+    let (count, items) = fill_page(call, members.iter().rev(), &mut scan)?;
+    let next =
+        Some(slots - count as u64).filter(|left| *left > 0).map_or(0, |left| mark * CURSOR_SLOTS + left);
+    Ok(Reply::Array(vec![Reply::string(next.to_string()), Reply::Array(items)]))
+}
+
+/// How many of the members fit a page, and those of them that match.
+fn fill_page<'a>(
+    call: &mut Call,
+    members: impl Iterator<Item = &'a Blob>,
+    scan: &mut Scan,
+) -> Result<(usize, Vec<Reply>)> {
+    let (mut count, mut read_bytes, mut items) = (0, 0, Vec::new());
+    for member in members {
+        if scan.pattern.is_spent() || read_bytes >= PAGE_VALUE_BYTES {
+            break;
+        }
+        let member = call.keys.txn.read(member)?;
+        (count, read_bytes) = (count + 1, read_bytes + member.len());
+        if scan.pattern.matches(call, &member)? {
+            items.push(call.string(member)?);
         }
     }
-    Ok(Reply::Array(vec![Reply::string(left.to_string()), Reply::Array(items)]))
+    Ok((count, items))
 }

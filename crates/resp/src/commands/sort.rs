@@ -105,8 +105,10 @@ fn sort(call: &mut Call, words: &[Bytes], may_store: bool) -> Result<Reply> {
     let kind = call.keys.meta(&words[1])?.kind;
     let members = match (members(call, &words[1], kind)?, by.is_none_or(|pattern| pattern.contains(&b'*'))) {
         (members, true) => in_order(call, members, by, is_text)?,
-        // A set has no order of its own to store.
-        (members, false) if kind == Kind::Set && store.is_some() => in_order(call, members, None, true)?,
+        // A set has no order of its own to store, or for a script to page through.
+        (members, false) if kind == Kind::Set && (store.is_some() || call.is_in_script) => {
+            in_order(call, members, None, true)?
+        }
         (members, false) => members,
     };
     let mut values = Vec::new();

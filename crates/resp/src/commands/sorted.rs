@@ -233,21 +233,28 @@ fn zmpop(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
 }
 
 /// The first sorted set that has a member for a client that may wait for so many `seconds`.
-fn first_ready<'k>(call: &mut Call, keys: &'k [Bytes], seconds: &[u8]) -> Result<Option<&'k Bytes>> {
+fn first_ready<'k>(
+    call: &mut Call,
+    keys: &'k [Bytes],
+    seconds: &[u8],
+    count: u64,
+) -> Result<Option<&'k Bytes>> {
     call.wait_seconds(seconds, keys)?;
-    call.first_to_pop(keys, Kind::SortedSet, |call, key| Ok(SortedSet::open(&mut call.keys, key)?.len()))
+    call.first_to_pop(keys, (Kind::SortedSet, count), |call, key| {
+        Ok(SortedSet::open(&mut call.keys, key)?.len())
+    })
 }
 
 fn bpop(call: &mut Call, words: &[Bytes], end: End) -> Result<Reply> {
     let [_, keys @ .., seconds] = words else { unreachable!("its arity has been checked") };
-    let Some(key) = first_ready(call, keys, seconds)? else { return Ok(Reply::NIL_ARRAY) };
+    let Some(key) = first_ready(call, keys, seconds, 1)? else { return Ok(Reply::NIL_ARRAY) };
     let taken = items(take(call, key, end, 1)?, Some(Dialect::Resp2));
     Ok(Reply::Array([call.string(key.clone())?].into_iter().chain(taken).collect()))
 }
 
 fn bzmpop(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
     let (keys, end, count) = arguments::of_mpop(&words[1..], ["min", "max"])?;
-    let key = first_ready(call, keys, &words[1])?.cloned();
+    let key = first_ready(call, keys, &words[1], count)?.cloned();
     take_from_first(call, key.as_slice(), end, count)
 }
 

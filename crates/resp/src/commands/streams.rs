@@ -11,7 +11,7 @@ pub mod reading;
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
-use keelbox_enclave::{Blob, Txn};
+use keelbox_enclave::Blob;
 
 use super::{
     Call, MAX_VALUE_BYTES, count, error, number,
@@ -20,7 +20,7 @@ use super::{
 use crate::{
     keyspace::{
         End::{self, High, Low},
-        Id, Result, Stream, Walk, pack_fields, packed_bytes, unpack_fields,
+        Id, Keyspace, Result, Stream, Walk, pack_fields, packed_bytes, unpack_fields,
     },
     reply::Reply,
 };
@@ -157,11 +157,11 @@ impl Trimming {
     }
 
     /// Says how many it removed.
-    fn apply(&self, txn: &mut Txn, stream: &mut Stream) -> Result<u64> {
+    fn apply(&self, keys: &mut Keyspace, stream: &mut Stream) -> Result<u64> {
         let (len, limit) = (stream.len(), if self.limit == 0 { u64::MAX } else { self.limit });
         match self.kept {
-            Some(Kept::Newest(count)) => stream.trim(txn, Id::MAX, limit.min(len.saturating_sub(count)))?,
-            Some(Kept::From(id)) => stream.trim(txn, id.previous().unwrap_or_default(), limit)?,
+            Some(Kept::Newest(count)) => stream.trim(keys, Id::MAX, limit.min(len.saturating_sub(count)))?,
+            Some(Kept::From(id)) => stream.trim(keys, id.previous().unwrap_or_default(), limit)?,
             None => {}
         }
         Ok(len - stream.len())
@@ -218,14 +218,14 @@ fn xadd(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
         }
     };
     stream.add(call.keys.txn, id, pack_fields(fields))?;
-    trimming.apply(call.keys.txn, &mut stream)?;
+    trimming.apply(&mut call.keys, &mut stream)?;
     stream.save(&mut call.keys, &words[1]).map(|()| id.into())
 }
 
 fn xtrim(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
     let (trimming, mut stream) =
         (Trimming::parse(&mut &words[2..], false)?, Stream::open(&mut call.keys, &words[1])?);
-    let removed = trimming.apply(call.keys.txn, &mut stream)?;
+    let removed = trimming.apply(&mut call.keys, &mut stream)?;
     if removed > 0 {
         stream.save(&mut call.keys, &words[1])?;
     }

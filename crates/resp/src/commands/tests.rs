@@ -50,6 +50,11 @@ impl Rig {
 
     /// With nobody else at work, one dry run must be enough.
     fn run(&self, request: &str) -> Outcome {
+        self.run_and(request, || {})
+    }
+
+    /// `event` comes after the command, within its transaction.
+    fn run_and(&self, request: &str, event: impl Fn()) -> Outcome {
         let words: Vec<_> = request.split(' ').map(|word| Bytes::from(word.to_owned())).collect();
         let command = Command::Keys(table::find(&words).ok().unwrap(), words);
         let moment = Moment { now: Some(0), doubt_millis: 0, ticket: self.timeline.ticket() };
@@ -66,9 +71,11 @@ impl Rig {
                 server_began: Instant::now(),
                 sandboxes: &keelbox_script::Pool::new(self.share.clone(), 0).tenant(self.share.clone()),
                 has_raised: false,
+                is_in_script: false,
+                has_run_script: false,
                 is_read_only: false,
             };
-            match command.run(call) {
+            match command.run(call).inspect(|_| event()) {
                 Ok(reply) => Ok((reply, txn.work(), txn.commit_bytes())),
                 Err(Stop::Region(error)) => Err(error),
                 Err(_) => panic!("{request} waits"),
@@ -122,6 +129,25 @@ impl Rig {
         self.region.warm(&body, &mut pins).unwrap();
         self.region.transact(&pins, &body).unwrap().value
     }
+}
+
+/// B857
+#[tokio::test]
+#[allow(clippy::disallowed_methods, reason = "the race needs a second thread")]
+async fn no_read_comes_between_a_publish_and_the_end_of_its_transaction() {
+    let rig = Rig::new(Config::default()).await;
+    let read = || {
+        rig.region
+            .transact(&Pins::default(), &|txn: &mut Txn| txn.get(keelbox_region::Space::Records, b"flag"))
+            .is_ok()
+    };
+    std::thread::scope(|scope| {
+        rig.run_and("PUBLISH news 1", || {
+            let reader = scope.spawn(read);
+            std::thread::sleep(std::time::Duration::from_millis(200));
+            assert!(!reader.is_finished());
+        });
+    });
 }
 
 /// B300.

@@ -156,7 +156,8 @@ impl Conversation {
     pub fn draft(&self) -> Option<Draft<'_>> {
         let words = if self.parser.held_bytes() > FULL_BYTES { self.parser.words() } else { &[] };
         // Only these reach the owner word for word. A subscription, for one, loses the names that change nothing.
-        let role = words.first().and_then(|name| table::named(name)).map(|spec| spec.role);
+        let spec = words.first().and_then(|name| table::named(name));
+        let role = spec.filter(|spec| self.scripts.stand_in_for(spec).is_none()).map(|spec| spec.role);
         let words = if matches!(role, Some(Role::Keys | Role::Watch)) { words } else { &[] };
         (self.exchange.sent == self.asked.len()).then(|| match self.multi.queued() {
             Some((number, commands)) if self.multi.held_bytes() > FULL_BYTES || !words.is_empty() => {
@@ -222,6 +223,8 @@ impl Conversation {
         if range.end + usize::from(has_part) > oldest.batch.requests() {
             return Err(Ending::Broken);
         }
+        self.outbox.first.is_from_script = !matches!(answer, Answer::Failed { .. })
+            && matches!(oldest.batch.commands_of(oldest.done..oldest.done + 1), [command] if command.is_script());
         self.outbox.first.may_have_effect |= answer.may_have_run() && oldest.batch.may_write(range);
         let is_own = oldest.batch.kind.brings_subscriptions();
         let billed = if is_own { 0 } else { requests as u64 };
@@ -245,6 +248,7 @@ impl Conversation {
             }
             _ => {}
         }
+        self.outbox.first.is_from_script = false;
         Ok(())
     }
 
@@ -293,6 +297,7 @@ impl Conversation {
         let may_write = oldest.writers().next() == Some(true);
         self.failed_writes += u64::from(may_write);
         let error = error(may_write);
+        self.scripts.note_failure(oldest.batch.commands_of(oldest.done..oldest.done + 1));
         if let (Kind::Watch(number), Reply::Error(why)) = (oldest.batch.kind, &error)
             && self.failed_watch.as_ref().is_none_or(|(failed, _)| *failed != number)
         {
@@ -397,6 +402,7 @@ impl Conversation {
         self.owner = Owner::Lost { since: self.clock.now, searched: None };
         self.exchange.unsent_bytes = self.asked.iter().map(Asked::commands_bytes).sum();
         self.interrupt_hearing(ending);
+        self.scripts.lose_owner();
         if ending == Ending::Broken {
             let writers = (1..).zip(self.asked.range(..sent).flat_map(Asked::writers));
             self.doubts = writers.filter(|(_, may_write)| *may_write).last().map_or(0, |(count, _)| count);

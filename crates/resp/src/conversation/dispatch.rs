@@ -48,7 +48,7 @@ impl Conversation {
     pub(super) fn take(&mut self, request: Taken, arrival: Arrival) {
         match request {
             Taken::Words(words) => self.take_words(words, arrival),
-            Taken::Refused(..) if self.is_suspended() => self.turn_away(&[]),
+            Taken::Refused(..) if self.is_suspended() => self.ask_if_resumed(None, arrival),
             Taken::Refused(_, Cause::TooLarge(excess)) if self.tenant.is_none() => {
                 self.end_with_error(format_args!("before AUTH, {}", excess.of(&Limits::BEFORE_AUTH)));
             }
@@ -90,7 +90,7 @@ impl Conversation {
         }
     }
 
-    fn take_command(&mut self, spec: &'static Spec, words: Vec<Bytes>, arrival: Arrival) {
+    pub(super) fn take_command(&mut self, spec: &'static Spec, words: Vec<Bytes>, arrival: Arrival) {
         let follows_write = self.flight.has_written;
         self.flight.has_written |= spec.effect != Effect::Reads || spec.role == Role::Exec;
         self.notice = self.habits.notice(self.outbox.dialect, spec.role);
@@ -101,13 +101,19 @@ impl Conversation {
             }
             (Role::Login, false) => self.begin_login(&words, arrival),
             _ if self.is_suspended() && is_handshake(spec) => self.answer_here(spec, &words, arrival),
-            _ if self.is_suspended() => self.turn_away(&words),
+            _ if self.is_suspended() => self.ask_if_resumed(Some((spec, words)), arrival),
             _ if self.tenant.is_none() => self.say(Reply::error("NOAUTH Authentication required.")),
             (Role::Keys, false) if (spec.may_block)(&words) => {
                 self.begin_wait(spec, words, arrival, follows_write)
             }
-            (Role::Keys, false) => self.ask_command(Command::Keys(spec, words), arrival),
-            (Role::Keys, true) => self.queue(words.len(), Command::Keys(spec, words), arrival),
+            (Role::Keys, is_queued) => {
+                let (count, command) = (words.len(), self.scripts.command(spec, words));
+                if is_queued {
+                    self.queue(count, command, arrival)
+                } else {
+                    self.ask_command(command, arrival)
+                }
+            }
             (
                 Role::Login
                 | Role::Multi
@@ -160,7 +166,8 @@ impl Conversation {
     }
 
     fn answer_here(&mut self, spec: &Spec, words: &[Bytes], arrival: Arrival) {
-        let tenant = self.tenant.as_ref().map(|(name, _)| name).or(self.suspended.as_ref());
+        let tenant =
+            self.tenant.as_ref().map(|(name, _)| name).or(self.suspended.as_ref().map(|(name, _)| name));
         let tenant = tenant.expect("it has logged in");
         let answer = self.profile.answer(spec.name, &words[1..], tenant, self.outbox.dialect, self.clock.now);
         let reply = answer.unwrap_or_else(|error| error);

@@ -12,7 +12,10 @@ use super::{
     library::{Habit, Habits, invites_resend},
     lull::Lull,
 };
-use crate::{clock::Clock, reply::Reply};
+use crate::{
+    clock::Clock,
+    reply::{ANSWERED_LATE, Reply},
+};
 
 /// Less than this fits in a client's first TLS record, so it cannot be the start of a longer write.
 const WHOLE_BYTES: usize = 1 << 10;
@@ -34,6 +37,8 @@ pub struct FirstReply {
     habit: Habit,
     /// A write has been given an answer other than "no effect".
     pub may_have_effect: bool,
+    /// The reply that is being taken is that of a script which has run.
+    pub is_from_script: bool,
 }
 
 enum State {
@@ -54,6 +59,7 @@ impl FirstReply {
             requests: 0,
             habit: Habit::None,
             may_have_effect: false,
+            is_from_script: false,
         }
     }
 
@@ -93,7 +99,10 @@ impl FirstReply {
     /// Takes the next reply, and may reword it.
     pub fn note_reply(&mut self, reply: &mut Reply, now: Instant) {
         let (Reply::Error(error), State::Owed) = (&*reply, &self.state) else { return self.note_success() };
-        if invites_resend(&self.habit.failure(error)) {
+        if self.is_from_script && invites_resend(error) && !error.contains(ANSWERED_LATE) {
+            // The script itself asks for that, as it could on Valkey.
+            self.state = State::Given;
+        } else if invites_resend(&self.habit.failure(error)) {
             let until = (self.began + PATIENCE).clamp(now + HOLD.0, now + HOLD.1);
             self.state = State::Held(Box::new(Lull::since(self.heard, now)), until);
         } else {

@@ -8,6 +8,7 @@ use super::{
     flight::Arrival,
     library::{GO_REDIS_LOGIN, Habit, Habits},
     outage::{Credentials, Owner, Purpose, no_owner},
+    suspended::Postponed,
 };
 use crate::{
     batch::Kind,
@@ -27,9 +28,15 @@ pub struct Login {
     dialect: Option<Dialect>,
     client_name: Option<Option<Bytes>>,
     is_like_go_redis: bool,
+    /// The conversation makes it by itself, before it answers this.
+    postponed: Option<Postponed>,
 }
 
 impl Login {
+    pub fn again(credentials: Credentials, request: Postponed) -> Self {
+        Self { credentials: Some(credentials), postponed: Some(request), ..Self::default() }
+    }
+
     pub fn is_one(command: &[u8]) -> bool {
         is(command, "auth") || is(command, "hello")
     }
@@ -132,6 +139,9 @@ impl Conversation {
             unreachable!("nothing else is taken while a login is checked");
         };
         let (login, arrival) = *login;
+        if let (Some(request), Some((_, secret))) = (login.postponed, login.credentials.clone()) {
+            return self.answer_postponed(outcome.map(|()| secret), request, arrival);
+        }
         let is_suspended = self.tenant.is_none() && matches!(outcome, Err(Error::Suspended));
         match outcome.map_err(|error| Reply::failure(&error, false)) {
             _ if is_suspended => {}
@@ -148,7 +158,7 @@ impl Conversation {
         if let Some((name, secret)) = login.credentials {
             let name = crate::search::tenant_name(&name).expect("an owner has accepted it");
             if is_suspended {
-                self.suspended = Some(name);
+                self.suspended = Some((name, Ok(secret)));
             } else {
                 (self.tenant, self.suspended, self.parser) =
                     (Some((name, secret)), None, Parser::logged_in());

@@ -35,6 +35,7 @@ mod outage;
 mod outbox;
 mod parting;
 mod reading;
+mod scripts;
 mod subscribing;
 mod suspended;
 mod waiting;
@@ -42,7 +43,7 @@ mod waiting;
 use std::collections::VecDeque;
 
 use keelbox_chain::TenantName;
-use keelbox_enclave::Traffic;
+use keelbox_enclave::{Error, Traffic};
 use tokio::time::Instant;
 
 pub use self::{asking::Ending, inbox::CHUNK_BYTES, multi::discarded, outage::Credentials};
@@ -56,6 +57,7 @@ use self::{
     outage::{Owner, Purpose},
     outbox::Outbox,
     parting::Parting,
+    scripts::Scripts,
     subscribing::Hearing,
     waiting::Wait,
 };
@@ -110,8 +112,8 @@ pub struct Conversation {
     stage: Stage,
     /// With the secret that was last accepted.
     tenant: Option<(TenantName, bytes::Bytes)>,
-    /// In place of that, for a client that has logged in to a [`suspended`] tenant.
-    suspended: Option<TenantName>,
+    /// In place of that, for a client that has logged in to a [`suspended`] tenant. With its secret, or why it was turned away.
+    suspended: Option<(TenantName, Result<bytes::Bytes, Box<Error>>)>,
     profile: Profile,
     habits: Habits,
 
@@ -122,6 +124,7 @@ pub struct Conversation {
     /// How many have been taken.
     requests: u64,
     multi: Multi,
+    scripts: Scripts,
     /// What goes ahead of the reply to the request that is being taken.
     notice: Option<&'static [u8]>,
 
@@ -167,6 +170,7 @@ impl Conversation {
             starved: None,
             requests: 0,
             multi: Multi::default(),
+            scripts: Scripts::default(),
             notice: None,
             asked: VecDeque::new(),
             asked_bytes: 0,
@@ -288,6 +292,7 @@ impl Conversation {
     pub fn held_bytes(&self) -> usize {
         let requests = self.inbox.held_bytes() + self.parser.held_bytes() + self.multi.held_bytes();
         let standing = self.profile.subscriptions.bytes
+            + self.scripts.bytes
             + if let Stage::Blocking(wait) = &self.stage { wait.bytes } else { 0 };
         requests + standing + self.asked_bytes + self.exchange.partial_bytes + self.unread_bytes()
     }

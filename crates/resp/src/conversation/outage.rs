@@ -79,6 +79,7 @@ impl Conversation {
             (Some(Purpose::Outage), Err(error)) => self.do_without_owner(&error),
             (Some(Purpose::Outage), Ok(())) => {}
         }
+        let is_wanted = is_wanted && !self.is_suspended();
         if is_wanted {
             // The old owner has been replaced, or has ended the old tunnel.
             self.settle_doubts();

@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use keelbox_enclave::{
-    Blob,
+    Blob, KEY_WORK,
     Space::{self, Fields, Records},
     Txn, TxnError,
     records::{self, Members},
@@ -23,6 +23,10 @@ const FEW_ENTRIES: usize = 4 * FEW_MEMBERS as usize;
 pub const ROUND_MEMBERS: u64 = 1024;
 /// A removal may copy what it keeps, if it takes out this many times as much.
 const COPY_RATIO: u64 = 2;
+/// A command that changes more entries than this first makes sure that it can finish.
+pub(super) const MANY_ENTRIES: u64 = 100_000;
+/// What each of those counts for, with its part of the commit.
+const ENTRY_WORK: u64 = 2 * KEY_WORK;
 const LIKELY_MEMBER_BYTES: u64 = 4 << 10;
 /// The key in `Fields` of the last number given to a collection.
 const COUNTER: &[u8] = b"";
@@ -46,6 +50,11 @@ pub struct Header<const N: usize> {
 impl<const N: usize> Header<N> {
     pub fn exists(&self) -> bool {
         self.stored.is_some()
+    }
+
+    /// It tells the collection from others that its key has had.
+    pub fn number(&self) -> u64 {
+        self.entries.0.number
     }
 
     /// Takes out all the members in one step. The key keeps its expiry if it gets others before it is saved.
@@ -171,10 +180,11 @@ impl Keyspace<'_, '_> {
 
     /// Whether to copy the members that stay and discard the original, rather than delete the others one by one. The
     /// original counts toward the quota until the background is done with it.
-    pub(super) fn should_copy(&mut self, kept: u64, removed: u64) -> bool {
-        kept == 0
+    pub(super) fn should_copy(&mut self, kind: Kind, kept: u64, removed: u64) -> Result<bool> {
+        let copies = kept == 0
             || removed > COPY_RATIO * kept.max(ROUND_MEMBERS)
-                && self.txn.has_room_for(kept * LIKELY_MEMBER_BYTES)
+                && self.txn.has_room_for(kept * LIKELY_MEMBER_BYTES);
+        expect_members(self.txn, kind, if copies { kept } else { removed }).map(|()| copies)
     }
 
     /// Deletes members that have been [taken](Header::take), now or in the background.
@@ -189,6 +199,10 @@ impl Keyspace<'_, '_> {
 
     /// The same for the collection at `key`.
     pub(super) fn drop_members(&mut self, key: &[u8], kind: Kind) -> Result<()> {
+        if kind == Kind::Stream {
+            // Its groups' consumers must wake even if it has only expired, which spoils no watch of its record.
+            self.txn.touch(Space::KeyMeta, key);
+        }
         let (entries, len, _) = self.header(key)?;
         self.discard(Header { entries, len, own: [], kind, stored: None })
     }
@@ -196,21 +210,46 @@ impl Keyspace<'_, '_> {
     /// Makes a collection in `database` like the one at `key`, and returns its header. The values are shared.
     pub(super) fn copy_members(&mut self, key: &[u8], kind: Kind, database: u8) -> Result<Bytes> {
         let ((original, len, rest), mut copy) = (self.header(key)?, Entries::NONE);
+        expect_members(self.txn, kind, len)?;
         self.within(database, |keys| copy.claim_number(keys.txn))?;
         for &space in kind.spaces() {
-            let mut next = Some(Bytes::new());
-            while let Some(from) = next {
-                let rows = original.in_space(space).scan(self.txn, &from, None, ROUND_MEMBERS as usize)?;
-                next = rows.last().map(|(last, _)| after(last));
-                self.within(database, |keys| {
-                    let put =
-                        |(name, value): (Bytes, _)| copy.in_space(space).put(keys.txn, &name, None, value);
-                    rows.into_iter().try_for_each(put)
-                })?;
-            }
+            self.copy_entries(original.in_space(space), Bytes::new(), database, &mut copy.in_space(space))?;
         }
         Ok([&numbers(&[copy.0.number, len]), &rest[..]].concat().into())
     }
+
+    /// Gives `copy`, in `database`, the entries from the name `from` on.
+    pub(super) fn copy_entries(
+        &mut self,
+        original: Entries,
+        from: Bytes,
+        database: u8,
+        copy: &mut Entries,
+    ) -> Result<()> {
+        let mut next = Some(from);
+        while let Some(from) = next {
+            let rows = original.scan(self.txn, &from, None, ROUND_MEMBERS as usize)?;
+            next = rows.last().map(|(last, _)| after(last));
+            self.within(database, |keys| {
+                rows.into_iter().try_for_each(|(name, value)| copy.put(keys.txn, &name, None, value))
+            })?;
+        }
+        Ok(())
+    }
+}
+
+/// Stops a transaction at once if it lacks the work to write or delete so many entries. It would otherwise run out of time
+/// first, and be told to try again.
+pub(super) fn expect_entries(txn: &mut Txn, count: u64) -> Result<()> {
+    let work = count.saturating_mul(ENTRY_WORK);
+    if count > MANY_ENTRIES && work > txn.work_left() {
+        txn.spend(work)?;
+    }
+    Ok(())
+}
+
+fn expect_members(txn: &mut Txn, kind: Kind, count: u64) -> Result<()> {
+    expect_entries(txn, count.saturating_mul(if matches!(kind, Kind::Hash | Kind::List) { 1 } else { 2 }))
 }
 
 /// What stands for a member in a key: itself, or if it is long, its start and its hash.

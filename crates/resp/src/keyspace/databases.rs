@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 
+use bytes::Bytes;
 use keelbox_enclave::{
     DATABASES,
     Space::{self, Due, Fields, Flush, KeyMeta, Ranks, Records},
@@ -74,7 +75,11 @@ impl Keyspace<'_, '_> {
                 // A scan must first sort all recent writes. But only a write that deletes is taken when room is short.
                 let is_huge =
                     keys.txn.count_bounds([Records])[0] > HUGE_KEYS && keys.txn.has_room_for(SWAP_BYTES);
-                if is_huge { Ok(Some(START.into())) } else { keys.delete_from(START, &mut limit) }
+                if is_huge {
+                    return Ok(Some(START.into()));
+                }
+                let expired = keys.expired_keys(limit)?;
+                keys.delete_from(START, &expired, &mut limit)
             };
             let Some(rest) = self.within(database, begin)? else { continue };
             let taken = self.txn.scan(Flush, b"", usize::MAX)?;
@@ -95,7 +100,7 @@ impl Keyspace<'_, '_> {
         // The last one first, so that later and smaller flushes do not use up the spares behind a huge one.
         let Some((key, reached)) = self.txn.scan(Flush, b"", SPARES.len())?.pop() else { return Ok(false) };
         let (spare, reached) = (spare_listed_at(&key), self.txn.read(&reached)?);
-        match self.within(spare, |keys| keys.delete_from(&reached, &mut limit))? {
+        match self.within(spare, |keys| keys.delete_from(&reached, &[], &mut limit))? {
             Some(rest) => self.txn.put(Flush, &key, rest.into())?,
             None => {
                 self.txn.delete(Flush, &key)?;
@@ -118,9 +123,15 @@ impl Keyspace<'_, '_> {
     }
 
     /// A place is an index in [`FLUSHED`] and a key. Returns the first that is left when `limit` is used up.
-    fn delete_from(&mut self, place: &[u8], limit: &mut usize) -> Result<Option<Vec<u8>>> {
+    /// Deleting the `expired` keys spoils no watch.
+    fn delete_from(&mut self, place: &[u8], expired: &[Bytes], limit: &mut usize) -> Result<Option<Vec<u8>>> {
         let (first, mut from) = place.split_first().ok_or_else(unreadable)?;
         for (index, space) in FLUSHED.into_iter().enumerate().skip((*first).into()) {
+            if space == Records {
+                self.tidily(|keys| {
+                    Ok(expired.iter().try_for_each(|key| keys.txn.delete(Records, key).map(drop))?)
+                })?;
+            }
             if let Some(next) = self.delete_some(space, std::mem::take(&mut from), None, limit)? {
                 return Ok(Some(pack(index as u8, &[], &next)));
             }

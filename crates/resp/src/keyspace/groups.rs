@@ -7,12 +7,14 @@ use keelbox_enclave::{Txn, records::pack};
 
 use super::{
     End, ROUND_MEMBERS, Result, after, after_prefix,
-    collection::{numbers, unpack, unreadable},
+    collection::{expect_entries, numbers, unpack, unreadable},
     stream::{CONSUMER, CONSUMERS_PENDING, GROUP, GROUPS_PENDING, Id, Shelf, Stream, Walk},
 };
 
 /// Stands for `None` among stored numbers.
 const NONE: u64 = u64::MAX;
+/// How many of its stream's entries a delivery takes.
+const DELIVERY_ENTRIES: u64 = 3;
 
 fn known(number: u64) -> Option<u64> {
     (number != NONE).then_some(number)
@@ -134,7 +136,13 @@ impl Group {
         stream.put_numbers(txn, &pack(GROUP, &[], &self.name), &mut self.is_stored, &stored)
     }
 
+    /// How many of its stream's entries it takes.
+    pub(super) fn entries(&self) -> u64 {
+        1 + self.consumers + DELIVERY_ENTRIES * self.pending
+    }
+
     pub fn delete(mut self, txn: &mut Txn, stream: &Stream) -> Result<()> {
+        expect_entries(txn, self.entries())?;
         let mut round = self.list_consumers(txn, stream, None)?;
         while !round.is_empty() {
             round.iter().try_for_each(|consumer| self.delete_consumer(txn, stream, consumer))?;
@@ -178,6 +186,7 @@ impl Group {
 
     /// What it has pending is forgotten.
     pub fn delete_consumer(&mut self, txn: &mut Txn, stream: &Stream, consumer: &Consumer) -> Result<()> {
+        expect_entries(txn, DELIVERY_ENTRIES * consumer.pending)?;
         let (mut pending, entries) = (consumer.walk(stream, Id::ALL, u64::MAX), stream.header.entries);
         let len = Delivery { consumer: consumer.name.clone(), time: 0, count: 0 }.encode().len();
         while let Some((id, _)) = pending.next(txn)? {

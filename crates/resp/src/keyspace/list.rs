@@ -119,7 +119,7 @@ impl List {
 
     pub fn trim(&mut self, keys: &mut Keyspace, kept: Range<u64>) -> Result<()> {
         let count = kept.end - kept.start;
-        if !keys.should_copy(count, self.0.len - count) {
+        if !keys.should_copy(Kind::List, count, self.0.len - count)? {
             self.pop(keys.txn, End::High, self.0.len - kept.end)?;
             return self.pop(keys.txn, End::Low, kept.start).map(drop);
         }

@@ -78,6 +78,10 @@ pub enum Stop {
 pub enum Wait {
     /// A time of the ledger's that is no earlier than the request. If that is known, for it to be heard to pass.
     Time,
+    /// A later millisecond, since `TIME` has told every microsecond of this one.
+    Tick,
+    /// The clients that are ahead in a line, to take what is theirs.
+    Turn,
     /// The start of a lifetime that another request has just set.
     Start,
     /// The time by which the lifetimes that earlier generations left unstarted had begun.
@@ -162,6 +166,8 @@ pub struct Keyspace<'a, 'txn> {
     pub is_reading: bool,
     /// The replies hold only if the ledger's time at the gate is no later than this.
     pub presumed_until: Option<u64>,
+    /// What `TIME` has told the running request.
+    pub told_micros: Option<u64>,
     /// What the transaction has left for the background.
     pub agenda: Agenda,
     pub published: Vec<Publication>,
@@ -190,6 +196,7 @@ impl<'a, 'txn> Keyspace<'a, 'txn> {
             least_margin_millis: 0,
             is_reading: false,
             presumed_until: None,
+            told_micros: None,
             agenda: Agenda::default(),
             published: Vec::new(),
             told_gone: Vec::new(),
@@ -476,6 +483,19 @@ impl<'a, 'txn> Keyspace<'a, 'txn> {
     /// A time that the ledger has reached.
     pub fn heard(&self) -> u64 {
         self.txn.heard()
+    }
+
+    /// [`heard`](Self::heard), for telling a client. That was read before the transaction's turn, so another may have told a later one.
+    pub fn tell_millis(&mut self) -> Result<u64> {
+        self.txn.exclude_others();
+        Ok(self.timeline.tell(self.heard(), 0)? / 1000)
+    }
+
+    /// The same in microseconds. Each request gets one reading, which is later than any before it.
+    pub fn tell_micros(&mut self) -> Result<u64> {
+        self.txn.exclude_others();
+        let micros = self.told_micros.map_or_else(|| self.timeline.tell(self.heard(), 1), Ok)?;
+        Ok(*self.told_micros.insert(micros))
     }
 
     /// The expiry of a key that is to live for `millis` from this request.

@@ -56,6 +56,17 @@ impl Set {
         Ok(rows.into_iter().map(|(_, member)| member).collect())
     }
 
+    /// Up to `limit` members in the order of their names, from the name `from` on. They are not read.
+    pub fn by_name(&self, txn: &mut Txn, from: &[u8], limit: usize) -> Result<Vec<(Bytes, Blob)>> {
+        let rows = self.0.entries.scan(txn, &pack(MEMBER, &[], from), None, limit)?;
+        rows.iter()
+            .map(|(name, slot)| {
+                let ([slot], _) = unpack(&txn.read(slot)?)?;
+                Ok((name.slice(1..), self.get(txn, slot)?))
+            })
+            .collect()
+    }
+
     /// Says whether it is new.
     pub fn add(&mut self, txn: &mut Txn, member: &Bytes) -> Result<bool> {
         let (entry, Header { entries, len, .. }) = (Self::entry_in(txn, member)?, &mut self.0);

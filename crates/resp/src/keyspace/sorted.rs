@@ -89,21 +89,10 @@ impl SortedSet {
 
     /// The same for a score and a member, which need not be there.
     pub fn rank(&mut self, txn: &mut Txn, score: f64, member: &Bytes, counts_equal: bool) -> Result<u64> {
-        self.rank_of_member(txn, Some(score), member, counts_equal)
-    }
-
-    /// Without a `score` it compares only the members, which means something if they rise with their ranks.
-    pub fn rank_of_member(
-        &mut self,
-        txn: &mut Txn,
-        score: Option<f64>,
-        member: &Bytes,
-        counts_equal: bool,
-    ) -> Result<u64> {
-        let (entries, bits, own_name) = (self.header.entries, score.map(bits_of), name_in(txn, member)?);
+        let (entries, bits, own_name) = (self.header.entries, bits_of(score), name_in(txn, member)?);
         self.ranks.rank(txn, |txn, key| {
             let ([other_bits], name) = unpack(key)?;
-            let order = match bits.map_or(Ordering::Equal, |bits| other_bits.cmp(&bits)) {
+            let order = match other_bits.cmp(&bits) {
                 Ordering::Equal if name == own_name => Ordering::Equal,
                 Ordering::Equal if name.len() >= LONG_BYTES && member.starts_with(&name[..PREFIX_BYTES]) => {
                     member_of(txn, entries, name)?.cmp(member)
@@ -112,6 +101,23 @@ impl SortedSet {
             };
             Ok(order.is_lt() || counts_equal && order.is_eq())
         })
+    }
+
+    /// The same for a member alone, which means something if the members rise with their ranks. It looks only at leaves, since a
+    /// branch may keep a removed key, whose member need not be in that order.
+    pub fn rank_of_member(&mut self, txn: &mut Txn, member: &Bytes, counts_equal: bool) -> Result<u64> {
+        let (mut low, mut high) = (0, self.len());
+        while low < high {
+            let middle = low.midpoint(high);
+            let ranked = self.range(txn, middle..middle + 1)?;
+            let order = self.member(txn, &ranked[0])?.cmp(member);
+            (low, high) = if order.is_lt() || counts_equal && order.is_eq() {
+                (middle + 1, high)
+            } else {
+                (low, middle)
+            };
+        }
+        Ok(low)
     }
 
     /// One of the [`rounds`].
@@ -166,7 +172,7 @@ impl SortedSet {
     pub fn remove(&mut self, keys: &mut Keyspace, ranks: Range<u64>) -> Result<()> {
         let count = ranks.end - ranks.start;
         let kept = self.len().checked_sub(count).ok_or_else(unreadable)?;
-        if count > 1 && keys.should_copy(kept, count) {
+        if count > 1 && keys.should_copy(Kind::SortedSet, kept, count)? {
             return self.rebuild_without(keys, ranks);
         }
         let (txn, entries) = (&mut *keys.txn, self.header.entries);

@@ -8,8 +8,8 @@ use bytes::Bytes;
 use keelbox_enclave::{Blob, Txn, records::pack};
 
 use super::{
-    End, Header, Keyspace, Kind, ROUND_MEMBERS, Result, after,
-    collection::{Entries, numbers, unpack, unreadable},
+    End, Group, Header, Keyspace, Kind, ROUND_MEMBERS, Result, after,
+    collection::{Entries, MANY_ENTRIES, numbers, unpack, unreadable},
 };
 
 /// The first bytes of a stream's names. A [`Shelf`] that goes both ways takes the next number too.
@@ -83,10 +83,14 @@ impl Shelf {
 
     /// It must be new.
     pub fn add(self, txn: &mut Txn, entries: &mut Entries, id: Id, value: Bytes) -> Result<()> {
+        self.add_blob(txn, entries, id, Blob::prepare(value))
+    }
+
+    fn add_blob(self, txn: &mut Txn, entries: &mut Entries, id: Id, value: Blob) -> Result<()> {
         if self.goes_both_ways {
             entries.put(txn, &self.name(End::High, id), None, Bytes::new())?;
         }
-        entries.put(txn, &self.name(End::Low, id), None, Blob::prepare(value))
+        entries.put(txn, &self.name(End::Low, id), None, value)
     }
 
     pub fn remove(self, txn: &mut Txn, entries: Entries, id: Id, len: usize) -> Result<()> {
@@ -216,13 +220,57 @@ impl Stream {
     }
 
     /// Removes up to `limit` of the oldest entries, as far as `until`.
-    pub fn trim(&mut self, txn: &mut Txn, until: Id, limit: u64) -> Result<()> {
+    pub fn trim(&mut self, keys: &mut Keyspace, until: Id, limit: u64) -> Result<()> {
+        if let Some(kept) = self.left_by_long_trim(keys.txn, until, limit)? {
+            let (mut groups_entries, mut round) = (0, self.groups(keys.txn, None)?);
+            while !round.is_empty() {
+                groups_entries += round.iter().map(Group::entries).sum::<u64>();
+                round = self.groups(keys.txn, round.last())?;
+            }
+            if keys.should_copy(Kind::Stream, kept + groups_entries / 2, self.len() - kept)? {
+                return self.rebuild_with_newest(keys, kept);
+            }
+        }
+        let txn = &mut *keys.txn;
         let (mut oldest, before) = (self.walk(Id::ZERO..=until, End::Low, limit), self.len());
         while let Some((id, fields)) = oldest.next(txn)? {
             self.remove(txn, id, &fields)?;
             self.first = id;
         }
         if self.len() < before { self.find_first(txn) } else { Ok(()) }
+    }
+
+    /// How many entries such a trim keeps, if it removes very many.
+    fn left_by_long_trim(&self, txn: &mut Txn, until: Id, limit: u64) -> Result<Option<u64>> {
+        let mut removed = limit.min(self.len());
+        if removed > MANY_ENTRIES && until < self.last {
+            // Only the shorter side is counted to its end.
+            let mut sides =
+                [Id::ZERO..=until, until.all_after()].map(|ids| self.walk(ids, End::Low, u64::MAX));
+            let mut count = 0;
+            while count < removed && sides[0].next(txn)?.is_some() {
+                if sides[1].next(txn)?.is_none() {
+                    count = self.len() - count;
+                    break;
+                }
+                count += 1;
+            }
+            removed = removed.min(count);
+        }
+        Ok((removed > MANY_ENTRIES).then(|| self.len() - removed))
+    }
+
+    /// Copies those, and the groups, and discards the original.
+    fn rebuild_with_newest(&mut self, keys: &mut Keyspace, kept: u64) -> Result<()> {
+        let (mut newest, old) = (self.walk(Id::ALL, End::High, kept), self.header.take());
+        (self.first, self.header.len) = (Id::ZERO, kept);
+        while let Some((id, fields)) = newest.next(keys.txn)? {
+            ENTRIES.add_blob(keys.txn, &mut self.header.entries, id, fields)?;
+            self.first = id;
+        }
+        let database = keys.txn.database();
+        keys.copy_entries(old.entries, Bytes::from_static(&[COUNTERS]), database, &mut self.header.entries)?;
+        keys.discard(old)
     }
 
     pub fn counters(&self, txn: &mut Txn) -> Result<Counters> {

@@ -45,6 +45,7 @@ impl Moment {
 pub struct Timeline {
     tickets: AtomicU64,
     known: Mutex<Arc<Known>>,
+    told_micros: Mutex<u64>,
     has_had_meta: [AtomicBool; 2 * keelbox_enclave::DATABASES as usize],
     awaited: AwaitsStart,
 }
@@ -90,6 +91,17 @@ impl Timeline {
         let now = session.now().await?;
         self.note(ticket, now.as_millis());
         Ok(now)
+    }
+
+    /// A microsecond within the millisecond that has been `heard`, at least `rise` after the last that was told.
+    pub(super) fn tell(&self, heard: u64, rise: u64) -> Result<u64, Wait> {
+        let told = &mut *self.told_micros.lock();
+        match told.saturating_add(rise).max(heard.saturating_mul(1000)) {
+            _ if *told / 1000 > heard => return Err(Wait::Time),
+            next if next / 1000 > heard => return Err(Wait::Tick),
+            next => *told = next,
+        }
+        Ok(*told)
     }
 
     /// With this, the next [`now`](Self::now) ends a [`Wait::Start`].
@@ -152,6 +164,17 @@ impl Timeline {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// B860 and B861
+    #[test]
+    fn the_time_that_is_told_rises_and_has_passed() {
+        let timeline = Timeline::default();
+        assert!((5000..6000).all(|micros| timeline.tell(5, 1) == Ok(micros)));
+        assert_eq!(
+            [5, 6, 5].map(|heard| timeline.tell(heard, 1)),
+            [Err(Wait::Tick), Ok(6000), Err(Wait::Time)]
+        );
+    }
 
     #[test]
     fn a_lifetime_starts_at_the_first_time_learned_after_its_ticket() {

@@ -185,6 +185,22 @@ impl Keyspace<'_, '_> {
         Ok(None)
     }
 
+    /// The keys that have expired and are still stored, among the first `limit` of each list.
+    pub(super) fn expired_keys(&mut self, limit: usize) -> Result<Vec<Bytes>> {
+        let (mut keys, until) = (Vec::new(), pack(DUE_EXPIRY, &[self.heard()], b""));
+        for (due, _) in self.txn.scan_range(Due, &[DUE_EXPIRY], Some(&until), limit)? {
+            keys.push(due.slice_ref(unpack::<1>(&due[1..])?.1));
+        }
+        for (due, _) in self.txn.scan_range(Due, &[DUE_START], Some(&[DUE_START + 1]), limit)? {
+            let key = due.slice_ref(unpack::<2>(&due[1..])?.1);
+            let expiry = self.stored_meta(&key)?.expiry;
+            keys.extend(
+                matches!(self.deadline(expiry), Ok(Deadline::At(time)) if time < self.heard()).then_some(key),
+            );
+        }
+        Ok(keys)
+    }
+
     /// Says whether there may be more.
     fn delete_garbage(&mut self, mut limit: usize) -> Result<bool> {
         let marks = self.txn.scan_range(Due, &[DUE_MEMBERS], Some(&[DUE_MEMBERS + 1]), 16)?;

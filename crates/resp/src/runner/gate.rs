@@ -2,20 +2,21 @@
 
 use std::{
     collections::VecDeque,
+    future::poll_fn,
     sync::Arc,
     task::{Context, Poll},
 };
 
 use keelbox_enclave::{Error, PATIENCE, Pending};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 
 use super::job::Ran;
 use crate::{
     batch::{Answer, Blocked, Order},
     clock::Clock,
     message::Message,
-    reply::Reply,
-    stay::hub::Stake,
+    reply::{ANSWERED_LATE, Reply},
+    stay::hub::{Post, Stake},
     tenants::Shared,
 };
 
@@ -198,22 +199,22 @@ impl Gate {
         }
         answer.ok()
     }
-}
 
-/// A client's writes do not go with its connection, so neither do its messages.
-impl Drop for Gate {
-    fn drop(&mut self) {
+    /// A client's writes do not go with its connection, so neither do its messages, or the starts of its lifetimes.
+    pub fn see_through(&mut self, shared: &Arc<Shared>) {
         let gated = Vec::from_iter(self.entries.drain(..).filter_map(|entry| entry.answer.err()));
-        if gated.iter().any(|it| it.has_published)
+        if gated.iter().any(|it| it.has_published || it.ticket.is_some())
             && let Ok(runtime) = tokio::runtime::Handle::try_current()
         {
-            runtime.spawn(async {
+            let shared = shared.clone();
+            runtime.spawn(async move {
                 let deadline = Instant::now() + PATIENCE;
-                for Gated { mut pending, stake, .. } in gated {
-                    let outcome = tokio::time::timeout_at(deadline, &mut pending).await;
+                for mut gated in gated {
+                    let outcome =
+                        timeout_at(deadline, poll_fn(|context| gated.pending.poll_timed(context))).await;
                     let outcome = outcome.unwrap_or_else(|_| Err(Error::Unknown(lateness())));
-                    if let Ok(Ran { post: Some(post), .. }) = settle(stake, outcome) {
-                        post.release();
+                    if let Ok((ran, now)) = settle(gated.stake.take(), outcome) {
+                        gated.pass(ran.post, now.as_millis(), &shared);
                     }
                 }
             });
@@ -222,19 +223,20 @@ impl Drop for Gate {
 }
 
 impl Gated {
+    fn pass(&self, post: Option<Box<Post>>, now: u64, shared: &Shared) {
+        post.into_iter().for_each(|post| post.release());
+        self.ticket.into_iter().for_each(|ticket| shared.timeline.note(ticket, now));
+    }
+
     fn replies(
         &mut self,
         Ran { mut replies, presumed, post }: Ran,
         now: u64,
         shared: &Shared,
     ) -> Answer<'static> {
-        post.into_iter().for_each(|post| post.release());
-        if let Some(ticket) = self.ticket {
-            shared.timeline.note(ticket, now);
-        }
+        self.pass(post, now, shared);
         for (_, index, may_write) in presumed.into_iter().filter(|(until, ..)| *until < now) {
-            let late =
-                Error::Unknown("the ledger answered so late that the key may have expired first".into());
+            let late = Error::Unknown(ANSWERED_LATE.into());
             replies[index] = Reply::failure(&late, may_write);
         }
         if let (Some(blocked), [Reply::Aborted]) = (self.blocked.take(), &replies[..]) {

@@ -75,6 +75,8 @@ pub struct Step {
     pub free_bytes: usize,
     /// That of a blocking command.
     pub ticket: Option<Ticket>,
+    /// See [`Waiting::passes_others`].
+    pub passes_others: bool,
 }
 
 /// What a transaction gives back.
@@ -141,6 +143,8 @@ impl Job {
                 server_began: self.server.began,
                 sandboxes: &self.shared.sandboxes,
                 has_raised: false,
+                is_in_script: false,
+                has_run_script: false,
                 is_read_only: self.is_read_only,
             };
             call.keys.least_margin_millis =
@@ -180,7 +184,13 @@ impl Job {
 impl Step {
     fn waiting(&self) -> Option<Waiting> {
         let Kind::Blocking(attempt) = self.batch.kind else { return None };
-        Some(Waiting { attempt, ticket: self.ticket?, lacks: Vec::new(), blocked: Blocked::default() })
+        Some(Waiting {
+            attempt,
+            ticket: self.ticket?,
+            passes_others: self.passes_others,
+            lacks: Vec::new(),
+            blocked: Blocked::default(),
+        })
     }
 
     fn run(&self, mut call: Call, ran: &mut Ran) -> Result<Progress> {
@@ -196,6 +206,9 @@ impl Step {
             _ => self.run_commands(&mut call, commands, ran)?,
         }
         call.keys.finish()?;
+        if call.has_run_script {
+            call.sandboxes.end_trials();
+        }
         if let Some(Waiting { lacks, blocked, .. }) = call.waiting.filter(|it| !it.lacks.is_empty())
             && matches!(ran.replies[..], [Reply::Aborted])
         {

@@ -27,7 +27,7 @@ use self::{
     job::{Job, Progress, Ran, Step},
     mail::{Mail, Withdrawal},
     task::{Outcome, Task},
-    turn::Waiter,
+    turn::{TURN, Waiter},
 };
 use crate::{
     Server,
@@ -414,7 +414,8 @@ impl Runner {
         let may_run_again =
             watched.is_none() && self.job.guard.is_none() && !matches!(batch.kind, Kind::Watch(_));
         let (moment, ticket) = (self.job.begin_step(*now), self.waiter.as_ref().map(|it| it.standing.ticket));
-        let step = Step { batch: batch.clone(), range, watched, moment, free_bytes, ticket };
+        let passes_others = self.head.waiting_since.is_some_and(|since| since.elapsed() > 2 * TURN);
+        let step = Step { batch: batch.clone(), range, watched, moment, free_bytes, ticket, passes_others };
         self.start(Task::Submit { step, arrived: arrived.clone(), may_run_again }, requests);
     }
 
@@ -492,6 +493,10 @@ impl Runner {
         let Progress::Ran { requests, agenda, stake, .. } = self.job.end_step()? else { return None };
         self.job.schedule(agenda);
         stake.into_iter().for_each(|stake| stake.lose());
+        if agenda.unstarted.is_some() {
+            let (shared, session) = (self.job.shared.clone(), self.session().for_upkeep());
+            tokio::spawn(async move { shared.timeline.now(&session).await });
+        }
         Some(requests)
     }
 
@@ -545,7 +550,7 @@ impl Runner {
             Some(Progress::Watched(keys)) => self.keep_watching(keys),
             Some(Progress::Waits {
                 at: at @ 1..,
-                wait: Wait::Room(_) | Wait::Store | Wait::Alone | Wait::Sandbox,
+                wait: Wait::Room(_) | Wait::Store | Wait::Alone | Wait::Sandbox | Wait::Tick,
             }) => self.head.limit = Some(at),
             Some(Progress::Waits { wait: Wait::Time, .. }) => match self.queue[0].now {
                 Some(now) => self.start(Task::AwaitTime(now), requests),
@@ -613,5 +618,6 @@ impl Runner {
 impl Drop for Runner {
     fn drop(&mut self) {
         self.forsake_step();
+        self.gate.see_through(&self.job.shared);
     }
 }

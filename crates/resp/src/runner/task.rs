@@ -14,6 +14,7 @@ const FLUSH_POLL: Duration = Duration::from_millis(20);
 /// A lifetime starts within its commit's window, unless an earlier release wrote it.
 const STORE_PATIENCE: Duration = COMMIT_WINDOW.saturating_mul(2);
 const STORE_POLL: Duration = Duration::from_millis(100);
+const TURN_POLL: Duration = Duration::from_millis(5);
 
 pub enum Task {
     Submit {
@@ -86,7 +87,8 @@ impl Task {
             Self::Receipt => {
                 return Ok(Outcome::Reply(Reply::string(hex::encode(session.receipt().await?.last.bytes()))));
             }
-            Self::Wait(Wait::Start, _) => _ = shared.timeline.now(session).await?,
+            Self::Wait(Wait::Turn, _) => sleep(TURN_POLL).await,
+            Self::Wait(Wait::Start | Wait::Tick, _) => _ = shared.timeline.now(session).await?,
             Self::Wait(Wait::InheritedTime, _) => shared.timeline.inherit(session).await?,
             Self::Wait(Wait::Flush, waited) if waited > FLUSH_PATIENCE => {
                 return Err(Error::try_again("a FLUSHDB is under way"));

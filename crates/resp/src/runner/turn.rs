@@ -14,7 +14,7 @@ use crate::{
 };
 
 /// How long the others wait for a client that has been woken. It loses only this turn.
-const TURN: Duration = Duration::from_millis(500);
+pub const TURN: Duration = Duration::from_millis(500);
 
 pub struct Waiter {
     pub standing: Standing,

@@ -16,7 +16,10 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::future::BoxFuture;
+use futures::{
+    FutureExt,
+    future::{BoxFuture, select_all},
+};
 use keelbox_enclave::Watch;
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -47,10 +50,12 @@ pub enum Want {
     Entry(Ticket),
 }
 
-/// A line that a client must join. It has no watch if what the key holds is for those ahead.
+/// A line that a client must join. It has no watches if what the key holds is for those ahead.
 pub struct Lack {
     pub name: Name,
-    pub watch: Option<Watch>,
+    /// The most that the client takes.
+    pub count: u64,
+    pub watches: Vec<Watch>,
 }
 
 #[derive(Default)]
@@ -61,7 +66,8 @@ pub struct Lines {
 
 #[derive(Default)]
 struct Line {
-    clients: BTreeMap<Ticket, Waker>,
+    /// Each with its [count](Lack::count).
+    clients: BTreeMap<Ticket, (u64, Waker)>,
     /// Until this is ready, the key has nothing for them.
     change: Option<BoxFuture<'static, Option<()>>>,
 }
@@ -87,17 +93,17 @@ impl Lines {
         Standing { lines: self.clone(), ticket, names: Vec::new(), bytes: 0 }
     }
 
-    /// Whether one of so many is left once each client ahead has had one.
-    pub fn leaves_one(&self, name: &Name, ticket: Ticket, count: u64) -> bool {
+    /// How many of `count` are left once each client ahead has had its own.
+    pub fn left_for(&self, name: &Name, ticket: Ticket, count: u64) -> u64 {
         let lines = self.lines.lock();
-        let ahead = lines.get(name).into_iter().flat_map(|line| line.clients.range(..ticket));
-        (ahead.take(count as usize).count() as u64) < count
+        let mut ahead = lines.get(name).into_iter().flat_map(|line| line.clients.range(..ticket));
+        ahead.try_fold(count, |left, (_, (taken, _))| left.checked_sub(*taken)).unwrap_or(0)
     }
 }
 
 impl Line {
     fn wake_first(&self) {
-        self.clients.values().take(1).for_each(Waker::wake_by_ref);
+        self.clients.values().take(1).for_each(|(_, waker)| waker.wake_by_ref());
     }
 }
 
@@ -107,13 +113,14 @@ impl Standing {
         self.names = lacks.iter().map(|lack| lack.name.clone()).collect();
         self.bytes = self.names.iter().map(Name::bytes).sum();
         let lines = &mut *self.lines.lines.lock();
-        for Lack { name, watch } in lacks {
+        for Lack { name, count, watches } in lacks {
             let line = lines.entry(name).or_default();
-            if let Some(watch) = watch {
-                line.change = Some(Box::pin(retired.clone().run_until_cancelled_owned(watch.written())));
+            if !watches.is_empty() {
+                let written = select_all(watches.into_iter().map(|watch| watch.written().boxed())).map(drop);
+                line.change = Some(Box::pin(retired.clone().run_until_cancelled_owned(written)));
                 line.wake_first();
             }
-            line.clients.entry(self.ticket).or_insert_with(|| Waker::noop().clone());
+            line.clients.entry(self.ticket).or_insert_with(|| (count, Waker::noop().clone()));
         }
     }
 
@@ -122,7 +129,7 @@ impl Standing {
         let lines = &mut *self.lines.lines.lock();
         self.names.iter().any(|name| {
             let Line { clients, change } = lines.get_mut(name).expect("it stands there");
-            clients.get_mut(&self.ticket).expect("it stands there").clone_from(context.waker());
+            clients.get_mut(&self.ticket).expect("it stands there").1.clone_from(context.waker());
             let is_first = clients.keys().next() == Some(&self.ticket);
             change.take_if(|change| is_first && change.as_mut().poll(context).is_ready());
             is_first && change.is_none()

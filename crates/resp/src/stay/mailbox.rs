@@ -7,13 +7,13 @@ use std::{
 };
 
 use bytes::Bytes;
-use keelbox_enclave::{FREE_BYTES, Session};
+use keelbox_enclave::{FREE_BYTES, Session, Share};
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
 use crate::{
     glob,
-    message::{Message, Scope, Subscriptions},
+    message::{MESSAGE_BYTES, Message, Scope, Subscriptions},
 };
 
 /// A subscriber that is further behind than this gets no more messages.
@@ -43,6 +43,8 @@ struct State {
     endings: [CancellationToken; 2],
     /// Its client's secret has ended, so it gets nothing new.
     is_shut_out: bool,
+    /// It pays for the messages that are made for this mailbox alone.
+    share: Option<Share>,
     reader: Option<Waker>,
 }
 
@@ -83,7 +85,7 @@ impl Mailbox {
     pub fn serve(&self, session: &Session) {
         let endings = [session.ending(), session.for_upkeep().ending()];
         let state = &mut *self.0.lock();
-        state.endings = endings;
+        (state.endings, state.share) = (endings, Some(session.share().clone()));
         if state.is_shut_out {
             state.close();
         }
@@ -133,6 +135,8 @@ impl Mailbox {
             fitting.extend(fits.then(|| pattern.clone()));
         }
         for pattern in fitting {
+            let charge = state.share.as_ref().and_then(|it| it.try_charge(MESSAGE_BYTES).ok());
+            let Some(pattern) = charge.map(|charge| charge.attach(pattern)) else { return state.close() };
             state.put(Arc::new(Message { scope: Scope::Pattern, pattern, ..Message::clone(message) }));
         }
     }

@@ -53,7 +53,10 @@ pub fn run(
     call.keys.txn.exclude_others();
     call.keys.txn.spend(KEY_WORK)?;
     let database = call.keys.txn.database();
-    let (end, said) = match converse(call, sha, text, request) {
+    (call.is_in_script, call.has_run_script) = (true, true);
+    let ending = converse(call, sha, text, request);
+    call.is_in_script = false;
+    let (end, said) = match ending {
         Ok(ending) => ending,
         Err(Interruption::Stop(stop)) => return Err(stop),
         Err(Interruption::Halt(halt)) => match halt {

@@ -67,7 +67,7 @@ impl Edge {
     }
 
     fn score(text: &[u8], side: End) -> Result<Self> {
-        rough_score(text)
+        rough_score(if text.is_empty() { b"0" } else { text })
             .map_or_else(|| error("ERR min or max is not a float"), |score| Ok(Self::Score(score, side)))
     }
 
@@ -76,7 +76,7 @@ impl Edge {
             _ if set.len() == 0 => Ok(0),
             Self::All(end) => Ok(end.of(set.len(), 0).start),
             Self::Score(score, side) => set.rank_of_score(txn, *score, *side == High),
-            Self::Member(member, side) => set.rank_of_member(txn, None, member, *side == High),
+            Self::Member(member, side) => set.rank_of_member(txn, member, *side == High),
         }
     }
 }

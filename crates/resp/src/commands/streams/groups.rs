@@ -179,6 +179,7 @@ impl Progress {
 
     pub fn lag(self, group: &Group) -> Option<i64> {
         let read = self.counted_by(group).filter(|_| self.added > 0).or(self.by(group.last_delivered))?;
-        Some(self.added.wrapping_sub(read) as i64)
+        // The rest have been trimmed away.
+        Some((self.added.wrapping_sub(read) as i64).min(self.len as i64))
     }
 }

@@ -12,7 +12,7 @@ use crate::{
         Call, error, name, number,
         table::{Keys, Spec, is, reads, syntax_error, writes},
     },
-    keyspace::{Consumer, End, Group, Id, Kind, Result, Stream},
+    keyspace::{Consumer, End, Group, Id, Kind, Result, Stream, Wait},
     parser::integer,
     reply::{Dialect, Reply},
     stay::lines::Want,
@@ -136,7 +136,7 @@ fn xread(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
             waiting.blocked.starts = reading.starts.iter().zip(lasts).map(pin).collect::<Result<_>>()?;
         }
         let want = Want::Entry(waiting.ticket);
-        reading.keys.iter().try_for_each(|key| call.lack(key, want.clone(), true))?;
+        reading.keys.iter().try_for_each(|key| call.lack(key, (want.clone(), 1), true))?;
     }
     reply(call, found)
 }
@@ -161,6 +161,7 @@ fn xreadgroup(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
     };
     let open = |call: &mut Call, key| groups::open(call, key, group, " in XREADGROUP with GROUP option");
     call.keys.txn.expect_write();
+    let mut has_skipped = false;
     // No stream may change before all have been checked.
     for (key, start) in reading.keys.iter().zip(reading.starts).filter(|_| reading.keys.len() > 1) {
         open(call, key).and_then(|_| start_in_group(start))?;
@@ -169,18 +170,26 @@ fn xreadgroup(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
         let (opened, start) = (open(call, key)?, start_in_group(start)?);
         let mut turn = Turn::begin(call, opened, consumer)?;
         let want = Want::NewEntry(group.clone());
-        let is_first = call.may_take(key, &want, 1);
+        let is_first = call.left_of(key, &want, 1) == 1;
         let items = match start {
             Some(start) => turn.read_again(call, start, reading.limit)?,
             None if is_first => turn.read_new(call, &reading)?,
-            None => Vec::new(),
+            None => {
+                let mut new = turn.stream.walk(turn.group.last_delivered.all_after(), End::Low, 1);
+                has_skipped |= new.next(call.keys.txn)?.is_some();
+                Vec::new()
+            }
         };
         turn.finish(call)?;
         if start.is_some() || !items.is_empty() {
             found.push((key, items));
         } else {
-            call.lack(key, want, is_first)?;
+            call.lack(key, (want, 1), is_first)?;
         }
+    }
+    // Those ahead may leave some of the entries, so no reply may pass over them.
+    if has_skipped && (!found.is_empty() || call.is_last_attempt()) {
+        return Err(Wait::Turn.into());
     }
     reply(call, found)
 }

@@ -1,0 +1,29 @@
+# B862: `SSCAN` missed members once its set was stored again
+
+## Found by
+
+The model that tested the Redis protocol.
+
+## How it showed
+
+`SUNIONSTORE s s more` amid a scan made it miss members that were always there. So did `RENAME` onto the set.
+
+## Cause
+
+The cursor was a slot, and the new set had other slots.
+
+## Fix
+
+The cursor also marks its set. If another set has taken the key, the scan starts again in the order of the members' names.
+
+## Test
+
+`pytest tests/clients -k B862`.
+
+## Cost
+
+Nothing that was measured.
+
+## What failed
+
+Starting again by slots was rejected, since a set that is often replaced would never be scanned to its end. A set that comes in by `SWAPDB`, or after a flush, can by chance have the same mark.

@@ -1,0 +1,59 @@
+"""What a connection remembers through a suspension, a move or a refusal, and what outlasts it."""
+
+import time
+from hashlib import sha1
+
+import pytest
+from fleet import Fleet, Tenant
+from lab import Labs
+from raw import Resp, encode
+from test_blocking import words
+from waiting import eventually
+
+
+@pytest.mark.bug("B863")
+def test_a_client_that_logged_in_during_a_suspension_is_served_after_it(fleet: Fleet, tenant: Tenant) -> None:
+    fleet.admin("tenant", "suspend", tenant.name)
+    early, *clients = (Resp.logged_in(fleet, tenant, relayed) for relayed in (False, False, True))
+    assert all(reply.startswith("SUSPENDED") for reply in early.many(words("MULTI; INCR n")))
+    fleet.admin("tenant", "resume", tenant.name)
+    assert [client.many(words("MULTI; INCR n; EXEC"))[-1] for client in clients] == [[1], [2]]
+
+
+@pytest.mark.bug("B914")
+def test_a_read_only_clients_script_outlasts_moves(labs: Labs) -> None:
+    lab = labs.start()
+    [tenant] = lab.tenants
+    reader = lab.connect(lab.add_credential(tenant, "reader", "--read-only"))
+    sha = reader("SCRIPT", "LOAD", "return 7")
+    for host in lab.others(tenant):
+        lab.move(tenant, host)
+        assert reader.many([("EVALSHA_RO", sha, 0), ("EVALSHA", sha, 0)]) == [7, 7]
+    assert reader("EVALSHA", "0" * 40, 0).startswith("NOSCRIPT")
+
+
+@pytest.mark.bug("B914")
+def test_a_script_whose_first_eval_was_refused_counts_as_loaded(labs: Labs) -> None:
+    lab = labs.start("--copies=1", hosts=2)
+    [tenant] = lab.tenants
+    client, script = Resp.logged_in(lab, tenant, relayed=True), b"return redis.call('incr', 'n')"
+    lab.kill(tenant.host)
+    assert client("EVAL", script, 0).startswith(("TRYAGAIN", "UNKNOWN", "FENCED"))
+    lab.start(tenant.host)
+    eventually("the tenant is back", lambda: client("GET", "n") is None)
+    assert client.many([("MULTI",), ("EVALSHA", sha1(script).hexdigest(), 0), ("EXEC",)])[-1] == [1]
+
+
+@pytest.mark.bug("B1047")
+def test_a_lifetime_starts_though_its_client_has_gone(labs: Labs) -> None:
+    lab = labs.start(hosts=1, rtt="200ms")
+    reader, writer = lab.connect(lab.tenants[0]), lab.connect(lab.tenants[0])
+    writer.send(encode("SET", "first", 1))
+    time.sleep(0.08)
+    writer.send(encode("SET", "second", 1))
+    time.sleep(0.08)
+    writer.send(encode("SET", "lock", 1, "PX", 100_000))
+    writer.close()
+    eventually("it is set", lambda: reader("GET", "lock") == b"1")
+    time.sleep(2)
+    assert reader("PTTL", "lock") < 99_000
