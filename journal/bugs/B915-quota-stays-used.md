@@ -18,7 +18,7 @@ A dropped runner hands its work on, as one that times out does. Each generation 
 
 ## Test
 
-`pytest tests/clients -k B915`. It covers the files. The dropped runner is a narrow race, and has no test.
+`cargo test -p keelbox-resp a_new_generation_frees` covers the files. The dropped runner is a narrow race, and has no test.
 
 ## Cost
 

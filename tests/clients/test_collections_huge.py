@@ -36,7 +36,7 @@ def test_a_long_trim_needs_little_memory_and_keeps_the_groups(labs: Labs, trim: 
     assert client("XREVRANGE", "s", "+", "-") == kept[::-1]
     assert client("XREADGROUP", "GROUP", "g", "c", "STREAMS", "s", ">") == [[b"s", kept]]
     assert [client("XACK", "s", "g", 1, 2, 3), client("XLEN", "s"), client("PERSIST", "s")] == [2, 3, 1]
-    client("DEL", "s")
+    client.many([("DEL", "s"), ("SCRIPT", "FLUSH")])
     eventually("its space is back", lambda: b"used_memory:8\r" in client("INFO", "memory"))
 
 

@@ -2,7 +2,6 @@
 
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 from itertools import takewhile
 from typing import Any
 
@@ -166,9 +165,10 @@ def test_clients_that_only_listen_leave_an_owner_that_was_replaced_while_it_hung
     with lab.paused(tenant.host):
         lab.insist(elsewhere, "SET", "is", "back")
         lab.connect(elsewhere).many(words("RPUSH q 1 2 3; PUBLISH news once; PUBLISH news end"))
-    for listener in listeners:
-        with suppress(ConnectionError):
-            assert payloads(listener) == [b"once"]
+    for host, listener in zip(lab.hosts, listeners, strict=True):
+        # Only a relay may have lost its link, and it then closes its subscriber before any message.
+        if (first := listener.reply()) or host == tenant.host:
+            assert first == encode("message", "news", "once") and payloads(listener) == []
     assert sorted(popper.value()[1] for popper in poppers) == [b"1", b"2", b"3"]
 
 

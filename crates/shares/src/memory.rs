@@ -195,7 +195,7 @@ impl Share {
 
     /// A transaction that needs more than this may find no room even on an idle host.
     pub fn transaction_limit_bytes(&self) -> usize {
-        self.0.host.pool.bytes / 16 * 11
+        self.0.host.pool.bytes() / 2
     }
 
     /// For what a connection holds even while it is idle.

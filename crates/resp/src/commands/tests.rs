@@ -150,6 +150,30 @@ async fn no_read_comes_between_a_publish_and_the_end_of_its_transaction() {
     });
 }
 
+/// B915
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_generation_frees_the_files_that_the_last_has_deleted() {
+    use keelbox_enclave::files::{Extents, FileTxn};
+
+    let scratch = tempfile::tempdir().unwrap();
+    let fleet = support::start(scratch.path()).await.unwrap();
+    let delete = |txn: &mut Txn| {
+        FileTxn::run(txn, Default::default(), |txn| {
+            let mut file = Extents::open(txn.records(), &[0x87; 8], 16)?;
+            file.write(0, &vec![1; 16_000].into())?;
+            file.truncate(0)
+        })
+    };
+    assert!(fleet.session.transact(delete).await.unwrap().unwrap(), "it leaves garbage");
+    crate::Server::start(fleet.enclave.clone());
+    let has_garbage = |txn: &mut Txn| FileTxn::run(txn, Default::default(), |txn| txn.has_garbage());
+    let began = Instant::now();
+    while fleet.session.transact(has_garbage).await.unwrap().unwrap() {
+        assert!(began.elapsed().as_secs() < 60);
+        tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+    }
+}
+
 /// B300.
 #[tokio::test]
 async fn an_undone_transaction_still_deletes_what_it_found_expired_in_another_database() {

@@ -1,0 +1,29 @@
+# B913: job workers take the errors of a failover for fatal
+
+## Found by
+
+The models that tested against specifications, and as a user would.
+
+## How it showed
+
+Celery's and RQ's workers exited, and BullMQ filed finished jobs as failed.
+
+## Cause
+
+They ride out only a broken connection. A relay keeps the connection open, and answers `UNKNOWN` or `TRYAGAIN`.
+
+## Fix
+
+**The bug is open for a worker with default settings.** The guide gives each library a set-up with which it lives on, and the Django page uses RQ's.
+
+## Test
+
+`pytest tests/clients -k B913` runs the set-ups. Celery with its defaults is expected to fail.
+
+## Cost
+
+RQ can still lose the job that its worker had taken.
+
+## What failed
+
+Nothing in the product was changed. Closing the connection, or saying `LOADING`, makes these clients send a write again that may have run. To learn a write's fate from the next owner, each commit would have to store its clients' request numbers. That would not be enough: the workers end on `TRYAGAIN` too, and a failover can outlast the 5 s after which clients send again.
