@@ -116,6 +116,10 @@ pub struct Walk {
 }
 
 impl Walk {
+    fn count(mut self, txn: &mut Txn) -> Result<u64> {
+        std::iter::from_fn(|| self.next(txn).transpose()).map(|entry| entry.map(|_| 1)).sum()
+    }
+
     /// The next id and its value, which is not read.
     pub fn next(&mut self, txn: &mut Txn) -> Result<Option<(Id, Blob)>> {
         let Self { shelf, entries, from, .. } = *self;
@@ -244,18 +248,14 @@ impl Stream {
     fn left_by_long_trim(&self, txn: &mut Txn, until: Id, limit: u64) -> Result<Option<u64>> {
         let mut removed = limit.min(self.len());
         if removed > MANY_ENTRIES && until < self.last {
-            // Only the shorter side is counted to its end.
-            let mut sides =
-                [Id::ZERO..=until, until.all_after()].map(|ids| self.walk(ids, End::Low, u64::MAX));
-            let mut count = 0;
-            while count < removed && sides[0].next(txn)?.is_some() {
-                if sides[1].next(txn)?.is_none() {
-                    count = self.len() - count;
-                    break;
-                }
-                count += 1;
+            let mut count = |ids, limit| self.walk(ids, End::Low, limit).count(txn);
+            if count(Id::ZERO..=until, MANY_ENTRIES + 1)? <= MANY_ENTRIES {
+                return Ok(None);
             }
-            removed = removed.min(count);
+            removed = match count(until.all_after(), MANY_ENTRIES)? {
+                MANY_ENTRIES => count(Id::ZERO..=until, removed)?,
+                kept => removed.min(self.len() - kept),
+            };
         }
         Ok((removed > MANY_ENTRIES).then(|| self.len() - removed))
     }
