@@ -44,3 +44,8 @@ times out after 5 s.
 ## Settled in 0.6.0
 
 What is left is a limit, and will not be fixed: the same clients do the same on Valkey. See [settled limits](../settled-limits.md) for where it is stated, and what its test now asserts.
+
+## Open again
+
+A stop still cuts a pipeline that pauses, after a part of it has run.
+`test_a_stop_waits_for_a_pipeline_that_pauses` shows it, and is expected to fail.

@@ -32,3 +32,8 @@ Letting the upload go on was weighed. The owner cannot tell which bytes the rela
 ## Settled in 0.6.0
 
 What is left is a limit, and will not be fixed: the answer is a true `TRYAGAIN`, which the fourth promise allows. See [settled limits](../settled-limits.md) for where it is stated, and what its test now asserts.
+
+## Open again
+
+A pause of 3 s in its relay still fails an upload with 503.
+`test_a_relayed_upload_outlasts_a_move_or_its_relays_pause` shows it, and is expected to fail.

@@ -35,3 +35,8 @@ in that case. [The promises](../../docs/promises.md#a-ledger-that-goes-back) say
 ## Settled in 0.6.0
 
 What is left is a limit, and will not be fixed: a majority of the ledger has gone back, and the running nodes cannot tell that from an honest history. See [settled limits](../settled-limits.md) for where it is stated, and what its test now asserts.
+
+## Open again
+
+A restore still goes through on the old ledger while the only holder is down. The command could demand that the operator names the silent host. That has not been tried.
+`test_no_command_changes_an_old_ledger_unasked_while_a_holder_is_silent` shows it, and is expected to fail.

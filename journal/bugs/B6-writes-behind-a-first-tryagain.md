@@ -38,3 +38,8 @@ has sent the same bytes as one with a single write. Answering both `UNKNOWN` wou
 ## Settled in 0.6.0
 
 What is left is a limit, and will not be fixed: the same clients do the same on Valkey. See [settled limits](../settled-limits.md) for where it is stated, and what its test now asserts.
+
+## Open again
+
+A write still runs behind a first `TRYAGAIN` if its pipeline pauses within its first KiB.
+`test_no_write_runs_behind_a_first_tryagain_if_its_pipeline_pauses_early` shows it, and is expected to fail.

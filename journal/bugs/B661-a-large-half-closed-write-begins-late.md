@@ -51,3 +51,8 @@ Keelbox also does not look for a close behind a pipelined request, and takes a d
 
 It gives no write up at the end of the input, but answers each within 4 s. The first reply makes a closed client's kernel reset the connection, and drop what it still holds.
 A probe closed pipelines of up to 18 MiB behind a ledger that was paused for 2 or 5 s, direct and relayed, with up to 4 MB still queued. It then wrote the last key again. The newer value stood in all 24 cases.
+
+## Open again
+
+A close behind a pipelined request still goes unseen, and the write is stored.
+`test_a_write_that_waits_is_given_up_though_a_request_follows_it` shows it, and is expected to fail.

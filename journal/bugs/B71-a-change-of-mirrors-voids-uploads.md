@@ -46,3 +46,8 @@ process after 30 s. Waiting without a limit would let any tenant hold up a resta
 ## Settled in 0.6.0
 
 What is left is a limit, and will not be fixed: MinIO cuts a download at its stop too, and a shorter stop would repeat writes. See [settled limits](../settled-limits.md) for where it is stated, and what its test now asserts.
+
+## Open again
+
+A move still fails an upload with 503.
+`test_a_relayed_upload_outlasts_a_move_or_its_relays_pause` shows it, and is expected to fail.

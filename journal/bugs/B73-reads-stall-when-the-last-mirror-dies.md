@@ -51,3 +51,8 @@ since a slow mirror would then never get one through. Running a watched `EXEC` a
 ## Settled in 0.6.0
 
 What is left is a limit, and will not be fixed: the answer is a true `TRYAGAIN`, which the fourth promise allows. See [settled limits](../settled-limits.md) for where it is stated, and what its test now asserts.
+
+## Open again
+
+A read in the middle of a pipeline still fails with the write that it saw.
+`test_a_read_in_the_middle_of_a_pipeline_outlasts_a_write_that_is_given_up` shows it, and is expected to fail.

@@ -1,0 +1,62 @@
+"""The operator's commands, after an unusual history or with unusual words."""
+
+import subprocess
+
+import pytest
+from archives import Archive
+from fleet import KEELBOX
+from installed import install
+from lab import Labs
+from operating import back_up, consent, create, restore
+from test_administrators import first_of
+
+
+@pytest.mark.bug("B1163", open="one key has made two tenants")
+def test_an_idempotency_key_outlasts_the_reuse_of_its_name(labs: Labs) -> None:
+    lab = labs.start(hosts=1, tenants=0)
+    for key in "first", "second":
+        create(lab, "acme", f"--idempotency-key={key}")
+        lab.admin("tenant", "delete", "acme", "--yes")
+    repeat = lab.operate("tenant", "create", "acme", "--idempotency-key=first")
+    assert repeat.returncode != 0, "one key has made two tenants"
+
+
+@pytest.mark.bug("B1164", open="its deputy stays, and nobody was asked")
+def test_revoking_an_operator_asks_what_becomes_of_those_that_it_issued(labs: Labs) -> None:
+    first = first_of(labs.start(hosts=1, tenants=0))
+    first.issue("stolen", "operator").issue("deputy", "operator")
+    revoked = first.run("admin revoke stolen")
+    assert revoked.returncode != 0 or "deputy" not in first.active(), "its deputy stays, and nobody was asked"
+
+
+@pytest.mark.bug("B1165", open="the token is void")
+def test_a_read_only_script_leaves_a_restores_token_valid(labs: Labs) -> None:
+    lab = labs.start(hosts=1)
+    [tenant] = lab.tenants
+    lab.insist(tenant, "SET", "key", "value")
+    backup = back_up(lab, tenant)
+    token, _ = consent(lab, tenant, backup)
+    lab.insist(tenant, "EVAL_RO", "return redis.call('GET', KEYS[1])", 1, "key")
+    status, said = restore(lab, tenant, backup, token)
+    assert status == 0, f"the token is void: {said}"
+
+
+@pytest.mark.root
+@pytest.mark.bug("B1166", open="the older file creates no tenant")
+def test_an_administrator_creates_tenants_after_copies_is_lowered(labs: Labs) -> None:
+    lab = install(labs, tenants=0, top="copies = 3")
+    older = first_of(lab).issue("signups", "provisioner")
+    fleet_file = lab.folder / "fleet.toml"
+    fleet_file.write_text(fleet_file.read_text().replace("copies = 3", "copies = 2"))
+    subprocess.run([KEELBOX, "init", fleet_file, "--out", lab.folder / "fleet"], check=True)
+    lab.kill(*lab.hosts)
+    lab.start(*lab.hosts)
+    made = older.run("tenant create acme --timeout 5s")
+    assert made.returncode == 0, f"the older file creates no tenant: {made.stderr}"
+
+
+@pytest.mark.bug("B1167", open="a named zone is taken for none")
+def test_a_time_with_a_named_zone_is_not_said_to_lack_one(labs: Labs) -> None:
+    archive = Archive.beside(labs.start(hosts=1, tenants=0))
+    ran = archive.attempt("tenant", "recover", "acme", "--as=back", "--at=2026-01-05T15:00[Europe/Paris]")
+    assert "names no time zone" not in ran.stderr, "a named zone is taken for none"

@@ -1,0 +1,57 @@
+"""Pipelines that pause half-way."""
+
+import signal
+import time
+from contextlib import suppress
+
+import pytest
+from fleet import Tenant
+from lab import Lab, Labs, via
+from raw import Resp, encode
+from waiting import eventually, within
+
+
+def logged_in(lab: Lab, tenant: Tenant) -> Resp:
+    def attempt() -> Resp | None:
+        with suppress(OSError):
+            return lab.connect(tenant, timeout=60)
+        return None
+
+    return eventually("a client logs in", attempt)
+
+
+@pytest.mark.bug("B2", open="the pipeline was cut")
+def test_a_stop_waits_for_a_pipeline_that_pauses(labs: Labs) -> None:
+    """redis-py sends a pipeline again if it is cut, and so repeats the `INCR`."""
+    lab = labs.start("--copies=1", hosts=2)
+    [tenant], replies = lab.tenants, []
+    relay = next(host for host in lab.hosts if host != tenant.host)
+    lab.insist(via(tenant, relay), "SET", "n", 0)
+    with suppress(OSError):
+        client = lab.connect(via(tenant, relay))
+        client.send(encode("INCR", "n") + encode("SET", "wide", bytes(10_000)))
+        within(5, lambda: lab.ask(tenant, "GET", "n") == b"1")
+        lab.signal(signal.SIGTERM, relay)
+        time.sleep(4)
+        client.send(encode("INCR", "last"))
+        replies = [client.value() for _ in range(3)]
+    assert replies or lab.insist(tenant, "GET", "n") == b"0", "the pipeline was cut after a part had run"
+
+
+@pytest.mark.bug("B6", open="a write ran behind a first TRYAGAIN")
+def test_no_write_runs_behind_a_first_tryagain_if_its_pipeline_pauses_early(labs: Labs) -> None:
+    lab = labs.start(hosts=1)
+    [tenant] = lab.tenants
+    lab.insist(tenant, "SET", "probe", 1)
+    client, prober = logged_in(lab, tenant), logged_in(lab, tenant)
+    first = last = None
+    # A long outage may close the connections.
+    with suppress(OSError):
+        with lab.paused(*lab.replicas):
+            within(30, lambda: str(prober("SET", "probe", 1)).startswith("TRYAGAIN"))
+            client.send(encode("INCR", "first"))
+            time.sleep(1)
+        lab.insist(tenant, "SET", "probe", 1)
+        client.send(encode("INCR", "last"))
+        first, last = client.value(), client.value()
+    assert last != 1 or not str(first).startswith("TRYAGAIN"), "a write ran behind a first TRYAGAIN"

@@ -1,0 +1,111 @@
+"""S3 requests that are addressed or signed in an unusual way, or that meet a stop, a move or a pause."""
+
+import http.client
+import signal
+import socket
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, suppress
+
+import pytest
+from fleet import Fleet, Tenant
+from lab import Labs, via
+from s3 import BUCKET, Store
+from test_s3_half_close import send
+from waiting import within
+
+TARGET = f"/{BUCKET}/key"
+
+
+@pytest.mark.bug("B1160", open="it reached another bucket")
+@pytest.mark.parametrize("method", ["GET", "PUT", "DELETE"])
+def test_a_request_with_its_bucket_in_the_hosts_name_reaches_no_other_bucket(
+    fleet: Fleet, tenant: Tenant, method: str
+) -> None:
+    """The client means the key `bucket/key` in the bucket `photos`."""
+    store = Store.with_bucket(fleet, tenant)
+    store.s3.create_bucket(Bucket="photos")
+    store.put("key", b"unrelated")
+    _, body = store.send_signed(method, TARGET, {"Host": f"photos.localhost:{store.port}"})
+    is_intact = store.keys() == ["key"] and store.get("key") == b"unrelated"
+    assert is_intact and body != b"unrelated", "it reached another bucket"
+
+
+@pytest.mark.bug("B1161", open="the URL grants more than was asked for")
+@pytest.mark.parametrize(
+    ("method", "limit"),
+    [("GET", {"Range": "bytes=0-1"}), ("PUT", {"IfNoneMatch": "*"}), ("PUT", {"ContentLength": 1})],
+    ids=["range", "condition", "length"],
+)
+def test_a_url_that_boto3_presigns_by_default_keeps_its_limit(
+    fleet: Fleet, tenant: Tenant, method: str, limit: dict[str, object]
+) -> None:
+    store = Store.with_bucket(fleet, tenant)
+    store.put("key", b"original")
+    url = store.s3.generate_presigned_url(
+        f"{method.lower()}_object", {"Bucket": BUCKET, "Key": "key", **limit}
+    )
+    _, body = store.send(method, url, body=b"replaced" if method == "PUT" else None)
+    assert body != b"original" and store.get("key") == b"original", "the URL grants more than was asked for"
+
+
+@pytest.mark.bug("B661", open="an abandoned write was stored")
+def test_a_write_that_waits_is_given_up_though_a_request_follows_it(labs: Labs) -> None:
+    lab = labs.start(hosts=1)
+    store = Store.with_bucket(lab, lab.tenants[0])
+    with lab.paused(*lab.replicas):
+        connection = labs.enter_context(closing(send(store, "PUT", b"old", at=time.time() + 60)))
+        with suppress(OSError):
+            time.sleep(0.1)
+            connection.sock.sendall(b"GET / HTTP/1.1\r\nHost: localhost\r\n\r\n" * 1000)
+            socket.socket.shutdown(connection.sock, socket.SHUT_WR)
+        time.sleep(1.5)
+    assert not within(2, store.keys), "an abandoned write was stored"
+
+
+@pytest.mark.bug("B1162", open="a stopping host failed a read")
+def test_a_stopping_host_relays_each_read_that_it_answers(labs: Labs) -> None:
+    lab = labs.start("--copies=1", hosts=2)
+    [tenant] = lab.tenants
+    relay = next(host for host in lab.hosts if host != tenant.host)
+    Store.with_bucket(lab, tenant).put("key")
+    store, statuses = Store(lab, via(tenant, relay)), set()
+
+    def keep_reading() -> None:
+        with suppress(OSError, http.client.HTTPException):
+            while lab.is_running(relay):
+                statuses.add(store.send_signed("GET", TARGET)[0])
+
+    with ThreadPoolExecutor(4) as pool:
+        readers = [pool.submit(keep_reading) for _ in range(4)]
+        within(5, lambda: statuses)
+        lab.signal(signal.SIGTERM, relay)
+    for reader in readers:
+        reader.result()
+    assert 503 not in statuses, "a stopping host failed a read"
+
+
+@pytest.mark.parametrize(
+    "event",
+    [
+        pytest.param("move", marks=pytest.mark.bug("B71", open="the upload failed")),
+        pytest.param("pause", marks=pytest.mark.bug("B230", open="the upload failed")),
+    ],
+)
+def test_a_relayed_upload_outlasts_a_move_or_its_relays_pause(labs: Labs, event: str) -> None:
+    lab = labs.start()
+    [tenant], status = lab.tenants, None
+    relay, third = (host for host in lab.hosts if host != tenant.host)
+    store = Store.with_bucket(lab, via(tenant, relay))
+    with suppress(OSError, http.client.HTTPException), closing(store.connect()) as upload:
+        upload.request("PUT", TARGET, headers=store.signed("PUT", TARGET, {"Content-Length": "2000000"}))
+        upload.send(bytes(1_000_000))
+        time.sleep(1)
+        if event == "move":
+            lab.operate("tenant", "move", tenant.name, "--to", third)
+        else:
+            with lab.paused(relay):
+                time.sleep(3)
+        upload.send(bytes(1_000_000))
+        status = upload.getresponse().status
+    assert status == 200, "the upload failed"
