@@ -42,3 +42,8 @@ Two more routes have their own pages: [B157](B157-a-write-that-came-with-a-hands
 ## Settled in 0.6.0
 
 What is left is a limit, and will not be fixed: the same clients do the same on Valkey. See [settled limits](../settled-limits.md) for where it is stated, and what its test now asserts.
+
+## Open again
+
+An owner that was frozen with its clock still runs a write that has waited for 5 s. A frozen relay refused it in each try, for a reason that was not traced.
+`test_an_owner_that_was_frozen_with_its_clock_runs_no_write_that_has_waited` shows it, and is expected to fail.

@@ -1,11 +1,13 @@
-"""Pipelines that pause half-way."""
+"""Pipelines that pause half-way, and writes that wait for a host whose clock stands still."""
 
 import signal
+import subprocess
+import sys
 import time
 from contextlib import suppress
 
 import pytest
-from fleet import Tenant
+from fleet import ROOT, Tenant
 from lab import Lab, Labs, via
 from raw import Resp, encode
 from waiting import eventually, within
@@ -18,6 +20,27 @@ def logged_in(lab: Lab, tenant: Tenant) -> Resp:
         return None
 
     return eventually("a client logs in", attempt)
+
+
+@pytest.mark.bug("B4", open="a write ran after a stock client")
+def test_an_owner_that_was_frozen_with_its_clock_runs_no_write_that_has_waited(labs: Labs) -> None:
+    library, offset = labs.folder / "frozen.so", labs.folder / "offset"
+    source = (ROOT / "checks/hostile/src/host/clock.c").read_bytes().replace(b"REALTIME", b"MONOTONIC")
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, "-xc", "-", "-ldl"], input=source, check=True)
+    offset.write_bytes(bytes(8))
+    lab = labs.start(hosts=1)
+    [tenant] = lab.tenants
+    lab.stop(tenant.host)
+    lab.start(tenant.host, env={"LD_PRELOAD": str(library), "KEELBOX_CLOCK_OFFSET": str(offset)})
+    lab.insist(tenant, "SET", "key", "first")
+    client = logged_in(lab, tenant)
+    with lab.paused(tenant.host), offset.open("r+b") as file:
+        began = time.monotonic()
+        client.send(encode("SET", "key", "old"))
+        time.sleep(5)
+        file.write(int(began - time.monotonic()).to_bytes(8, sys.byteorder, signed=True))
+    has_run = within(3, lambda: lab.ask(tenant, "GET", "key") == b"old")
+    assert not has_run, "a write ran after a stock client would have given it up"
 
 
 @pytest.mark.bug("B2", open="the pipeline was cut")
