@@ -27,3 +27,7 @@ None.
 ## What failed
 
 Nothing.
+
+## Recoveries
+
+A recovery, clone or restore whose host hung amid the copy went on to wait as long as a whole copy may take. `send_chunks` now says how long the reply may take, which is no time after a send has timed out. A host that hangs once it has everything is still given the whole time.
