@@ -85,6 +85,8 @@ what is true now, and [the architecture page](../docs/internals/architecture.md#
 | [ledger-failures](ledger-failures.md) | A leader that is killed, hung or out of the hosts' reach is replaced on evidence |
 | [starting-groups](starting-groups.md) | A starting host reads only the groups that its disk points to |
 | [ledger-links](ledger-links.md) | A host keeps links only to the groups that it needs, and paces them by the queue that it measures |
+| [stamps](stamps.md) | Each commit says how far the ledger had got, so holders can show what it has lost |
+| [warrants](warrants.md) | Only a machine that an operator has appointed replaces a replica |
 
 ## Records and files
 
@@ -110,6 +112,9 @@ what is true now, and [the architecture page](../docs/internals/architecture.md#
 | [presigned-restrictions](presigned-restrictions.md) | A presigned request with an unsigned restriction is refused |
 | [door](door.md) | Strangers take turns by address, so that a flood of logins starves no neighbour |
 | [shares](shares.md) | A tenant's work and memory are counted as they are used, not predicted from the request |
+| [subscribers-and-gaps](subscribers-and-gaps.md) | A subscriber that may have missed a message is closed |
+| [lua-libraries](lua-libraries.md) | Lua's libraries are our own, on `rilua`'s machine |
+| [forced-charges](forced-charges.md) | Which charges of memory are forced, and what bounds each |
 
 ## Programs
 
@@ -129,6 +134,7 @@ what is true now, and [the architecture page](../docs/internals/architecture.md#
 | [home-and-scratch](home-and-scratch.md) | A program's home is a second root of its volume, and the machine's files are read-only, behind Landlock where it works |
 | [exec-restart-and-names](exec-restart-and-names.md) | Jobs are forked inside the sandbox, a restart waits at the gate, and each name has a loopback address |
 | [breaking-early-answers](breaking-early-answers.md) | What was tried against early answers, jobs, restarts and names, and what held |
+| [volume-fixes-cost](volume-fixes-cost.md) | What the fixes of volumes in 0.5.0 cost |
 
 ## Operating
 
@@ -147,6 +153,8 @@ what is true now, and [the architecture page](../docs/internals/architecture.md#
 | [names-and-units](names-and-units.md) | Credentials and counts are bound to what they are for, and a quantity may mean only one thing |
 | [usage-counters](usage-counters.md) | Counts for billing are kept in one small file on each host |
 | [local-fleet](local-fleet.md) | How `keelbox dev` reserves ports and leaves no orphans |
+| [late-orders](late-orders.md) | An order acts at most once, and never over a later one |
+| [archive-manifests](archive-manifests.md) | What a model of the archive's manifests showed |
 
 ## Checking
 

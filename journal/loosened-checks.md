@@ -31,3 +31,17 @@ One check was loosened since, and a model that had not written it found the reas
 | `test_a_host_that_wakes_runs_no_write_that_waited_behind_unread_replies` | [B4](bugs/B4-woken-host-runs-an-abandoned-write.md) |
 | `test_only_the_right_secret_opens_a_connection` | It failed whenever it came first on a new fleet. Denying a name then takes 2.4 s, so its write waited over 4 s and was rightly refused. It now waits for a first denial. `Lab.pause` had a like fault: it returned before the node had stopped |
 | `test_past_its_share_such_a_pipeline_is_refused_and_not_left_to_time_out` | It took a true `EXECABORT` for a wrong error, once, under load. It now allows that only straight after a refused `INCR` of the same transaction |
+
+## Changed with the fixes of 0.8.0
+
+| Test | Change | Second reader |
+|---|---|---|
+| The two counters that race by dates | Each gets a second with no read. Under B822's rule they otherwise never advance, and one hung | Looser on progress, and fair |
+| Three fresh starts of a run | They steer the program through a terminal, since a pipe that was read now gives 75 (B873) | Narrower; a new test covers the pipe |
+| The ledger's `overlap.rs` | It holds only the log's syncs, since the note has its own (B802) | Fair; overlapping syncs of the note are left out |
+| The simulator's reinstatement | It accepts `Obstacle::Damaged` without checking for damage | Slightly looser |
+| A crowded host's restart | It demanded no syncs, and now counts them (B810) | None |
+| The archive's short `--keep` | Since B827 it thins nothing between kept points | Looser |
+| The comparison with Valkey | Valkey's lag is capped at its own `XLEN`, since it has B866 too | None |
+
+The first stored fleet of 0.7.0 was made on a busy machine, and 0.7.0 itself refused it, as the test's own text warns. It was made again, and 0.7.0 opens the new one.

@@ -7,11 +7,11 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | Bug | What happened | State |
 |---|---|---|
 | [B1](B1-move-closes-a-large-pipeline.md) | A move closed a relayed pipeline of large values | fixed |
-| [B2](B2-sigterm-closes-amid-a-pipeline.md) | SIGTERM closed in the middle of a pipeline | fixed in part; the rest is a limit |
+| [B2](B2-sigterm-closes-amid-a-pipeline.md) | SIGTERM closed in the middle of a pipeline | fixed in part; the rest is open |
 | [B3](B3-failover-closes-a-deep-pipeline.md) | A failover closed a deep pipeline | fixed |
-| [B4](B4-woken-host-runs-an-abandoned-write.md) | A host that woke ran a write that its client had given up | fixed in part; the rest is a limit |
+| [B4](B4-woken-host-runs-an-abandoned-write.md) | A host that woke ran a write that its client had given up | fixed in part; the rest is open |
 | [B5](B5-reads-trail-a-write.md) | One stall made redis-py repeat a slow pipeline | fixed |
-| [B6](B6-writes-behind-a-first-tryagain.md) | Writes ran behind a first `TRYAGAIN` | fixed in part; the rest is a limit |
+| [B6](B6-writes-behind-a-first-tryagain.md) | Writes ran behind a first `TRYAGAIN` | fixed in part; the rest is open |
 | [B7](B7-ioredis-loses-its-watch.md) | A close let ioredis run a transaction without its `WATCH` | fixed in part; the rest is a limit |
 | [B8](B8-exec-after-a-failed-watch.md) | `EXEC` ran after a `WATCH` that was too large | fixed |
 | [B9](B9-django-redis-loses-increments.md) | django-redis lost increments | fixed |
@@ -40,11 +40,10 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B32](B32-new-file-is-dated-early.md) | A new file was dated before an earlier write | fixed |
 | [B33](B33-two-histories.md) | Two histories of one group matched | fixed in part; the rest is a limit |
 | [B34](B34-lone-replica-cuts-its-log.md) | A lone replica took damage for a torn tail | fixed |
-| [B35](B35-running-host-erases-foreign-log.md) | A running host erased another fleet's log | fixed in part; the rest is a limit |
+| [B35](B35-running-host-erases-foreign-log.md) | A running host erased another fleet's log | open |
 | [B36](B36-zeroed-log-header.md) | Nine zeroed bytes hid a whole log file | fixed |
 | [B37](B37-damaged-keys-in-the-log.md) | Damaged keys made a host's own disk another fleet's | fixed |
 | [B38](B38-btrfs-healing-beside-a-reader.md) | On btrfs, healing beside a reader zeroed good blocks | fixed |
-| [B39](B39-long-file-on-a-replica.md) | A damaged length aborted a replica | fixed |
 | [B39](B39-long-log-file-on-a-host.md) | # B39, on a host: a damaged length had a log file read whole | fixed |
 | [B40](B40-time-goes-back.md) | `TIME` went back | fixed |
 | [B41](B41-hung-mirror-delays-heads.md) | A hung mirror kept heads from the healthy one | fixed |
@@ -52,16 +51,16 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B43](B43-clone-on-an-old-disk.md) | A clone on an old disk displaced the working owner | fixed |
 | [B44](B44-late-write-past-a-stopped-clock.md) | A replica with stopped clocks lets in a late write | a limit |
 | [B45](B45-reinstate-forgets-a-move.md) | `reinstate` forgot a move | fixed |
-| [B46](B46-restore-hides-the-loss.md) | A restore hid what it would lose | fixed in part; the rest is a limit |
+| [B46](B46-restore-hides-the-loss.md) | A restore hid what it would lose | open |
 | [B47](B47-used-token.md) | A used token passed for another backup | fixed |
 | [B48](B48-late-orders.md) | An interrupted command undid a later one | fixed |
 | [B49](B49-revoke-takes-the-last-copy.md) | `host revoke` took a tenant's only copy | fixed |
 | [B50](B50-replayed-logins-are-billed.md) | A relay's logins were billed | fixed |
 | [B51](B51-overlapping-usage.md) | Overlapping runs of `usage` billed twice | fixed |
-| [B52](B52-lost-tenant-is-denied.md) | A tenant that the ledger had lost was denied | fixed in part; the rest is a limit |
+| [B52](B52-lost-tenant-is-denied.md) | A tenant that the ledger had lost was denied | open |
 | [B53](B53-upgrade-refuses-a-reinstated-tenant.md) | The upgrade refused a tenant that 0.3.0 had reinstated | fixed |
 | [B54](B54-anchors-outlive-fences.md) | `audit` broke when anchors outlived fences | fixed |
-| [B55](B55-rewind-past-expired-fences.md) | A rewind past expired fences, and lost revocations | fixed in part; the rest is a limit |
+| [B55](B55-rewind-past-expired-fences.md) | A rewind past expired fences, and lost revocations | fixed |
 | [B56](B56-old-admin-file.md) | Old bundles decided how many copies a tenant got | fixed |
 | [B57](B57-unread-replies.md) | Unread replies filled a replica's memory | fixed |
 | [B58](B58-input-buffer-kept-for-life.md) | A connection kept its input buffer, uncharged | fixed |
@@ -77,9 +76,9 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B68](B68-a-dead-block-refuses-a-whole-mirror.md) | A dead block refuses a whole mirror | fixed |
 | [B69](B69-one-bad-block-stops-every-backup.md) | One bad block stops every backup | fixed |
 | [B70](B70-a-takeover-fills-a-host-without-room.md) | A takeover filled a host without room | fixed |
-| [B71](B71-a-change-of-mirrors-voids-uploads.md) | A change of mirrors voids uploads | fixed in part; the rest is a limit |
+| [B71](B71-a-change-of-mirrors-voids-uploads.md) | A change of mirrors voids uploads | fixed in part; the rest is open |
 | [B72](B72-a-hung-only-mirror-is-replaced-late.md) | A hung only mirror is replaced late | fixed |
-| [B73](B73-reads-stall-when-the-last-mirror-dies.md) | Reads stall when the last mirror dies | fixed in part; the rest is a limit |
+| [B73](B73-reads-stall-when-the-last-mirror-dies.md) | Reads stall when the last mirror dies | open |
 | [B74](B74-a-lifetime-with-no-leader-stops-its-tenant.md) | A lifetime with no leader stops its tenant | fixed |
 | [B75](B75-expired-keys-fail-reads.md) | Expired keys fail reads | fixed in part; the rest is a limit |
 | [B76](B76-uploads-overrun-the-mirrors.md) | Uploads overran the mirrors | fixed |
@@ -126,7 +125,7 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B117](B117-keyv-hides-refused-writes.md) | Keyv, set up as the guide said, reported refused writes as stored | fixed |
 | [B118](B118-a-mirror-on-a-failed-drive-counts-as-whole.md) | A mirror on a failed drive counts as whole | fixed |
 | [B119](B119-the-reserve-never-shrinks.md) | The reserve never shrank | fixed |
-| [B120](B120-commands-on-an-old-ledger.md) | Commands appended to a ledger that had gone back | fixed in part; the rest is a limit |
+| [B120](B120-commands-on-an-old-ledger.md) | Commands appended to a ledger that had gone back | open |
 | [B121](B121-a-restore-unshares-copies.md) | A restore unshared copies | fixed |
 | [B122](B122-log-file-eaten-while-copied.md) | A log file was removed while the operator copied it in | fixed |
 | [B123](B123-overlapping-attempts.md) | Overlapping runs of `create --attempts` lost the secret | fixed |
@@ -161,7 +160,7 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B159](B159-the-tail-of-a-backed-up-pipeline.md) | A host that woke ran the tail of a pipeline that had been given up | fixed |
 | [B160](B160-reused-name-revives-a-tenant.md) | A name that was often reused brings a deleted tenant back | fixed |
 | [B161](B161-old-usage-file-raises-a-bill.md) | A `usage` file in the old format raises a bill | fixed |
-| [B162](B162-long-branch-looks-like-a-fork.md) | A branch of over 128 fences looks like a fork | fixed in part; the rest is a limit |
+| [B162](B162-long-branch-looks-like-a-fork.md) | A branch of over 128 fences looks like a fork | open |
 | [B170](B170-output-to-a-vanished-peer-exits-0.md) | A run exited 0 though its output to a vanished peer was dropped | fixed |
 | [B171](B171-a-move-fails-s3-requests.md) | A planned move gave S3 requests a 503 | fixed |
 | [B172](B172-s5cmd-empties-a-folder.md) | `s5cmd sync --delete` empties its folder when a listing fails | not a fault |
@@ -197,7 +196,7 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B220](B220-a-hang-that-only-reads-meet.md) | A hung disk that no write met was not reported | fixed |
 | [B221](B221-the-scrub-starts-again.md) | The scrub started again after each restart or move | fixed |
 | [B222](B222-a-fence-on-a-dying-disk.md) | A tenant that was fenced as its disk died did not fail over | fixed |
-| [B230](B230-a-short-pause-spoils-an-upload.md) | An upload that a relay's pause had spoilt failed only at its end | fixed in part; the rest is a limit |
+| [B230](B230-a-short-pause-spoils-an-upload.md) | An upload that a relay's pause had spoilt failed only at its end | open |
 | [B231](B231-a-copy-across-a-restore.md) | A copy that outlasted a restore undid a later PUT | fixed |
 | [B232](B232-an-owner-cuts-off-a-slow-relayed-reader.md) | An owner cut off a relayed client that read slowly, and redis-py wrote twice | fixed |
 | [B233](B233-a-short-reply-is-over-its-limit.md) | A reply of 15 MB was said to be over 64 MiB | fixed |
@@ -240,8 +239,8 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B305](B305-a-storm-of-copies.md) | Hosts that came back had their data copied elsewhere | fixed |
 | [B306](B306-every-tenant-waits-for-the-last.md) | With two hosts lost, every tenant waited for the last copy | fixed |
 | [B307](B307-a-dead-disk-keeps-its-tenants.md) | A dead disk kept its tenants | fixed |
-| [B308](B308-no-leader-stops-a-tenant.md) | With no leader, a change of mirrors stopped a tenant | fixed in part |
-| [B309](B309-an-order-behind-a-stuck-write.md) | An order behind a stuck write stopped all reads | fixed in part |
+| [B308](B308-no-leader-stops-a-tenant.md) | With no leader, a change of mirrors stopped a tenant | open |
+| [B309](B309-an-order-behind-a-stuck-write.md) | An order behind a stuck write stopped all reads | fixed |
 | [B310](B310-a-slow-link-starts-over.md) | On a very slow link, copies started over without end | fixed |
 | [B311](B311-drain-and-revoke-at-size.md) | `host drain` gave up amid a copy, and `host revoke` read unpaced | fixed |
 | [B312](B312-a-sound-disk-passes-for-slow.md) | A host handed its tenants over after a brief delay of its disk | fixed |
@@ -251,21 +250,17 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B318](B318-a-pause-put-the-time-ahead.md) | A pause could put a lone replica's time ahead | fixed |
 | [B319](B319-a-relay-finds-the-heir-late.md) | A relay could reach a crowded host's heir after most idle tenants had been taken | fixed |
 | [B320](B320-emptied-witness-files-pass-for-whole.md) | A witness's files that have lost their ends pass for whole | fixed |
-| [B321](B321-locks-pass-the-gate.md) | A program's locks on the machine's files show before the gate | fixed |
+| [B321](B321-locks-pass-the-gate.md) | A program's locks on the machine's files show before the gate | fixed in part; the rest is open |
 | [B322](B322-a-relay-bills-nothing-that-it-drops.md) | Bytes that a relay does not pass on are not billed | fixed |
 | [B323](B323-odd-logins-leave-a-client-astray.md) | After some refused logins for another tenant, writes land on the first | fixed |
 | [B324](B324-the-scrub-excused-a-slow-disk.md) | The scrub's reads excused a slow disk | fixed |
 | [B325](B325-heavy-overwrites-grew-without-limit.md) | Heavy overwrites grew a region without limit | fixed |
-| [B359](B359-json-failures-printed-text.md) | With `--json`, a failure printed only text | fixed |
 | [B358](B358-a-dropped-relay-closed-its-client.md) | A busy S3 relay could close its client as it dropped its link | fixed |
+| [B359](B359-json-failures-printed-text.md) | With `--json`, a failure printed only text | fixed |
+| [B360](B360-counts-walked-every-write.md) | Each `DBSIZE` in a transaction walked all its earlier writes | fixed |
+| [B370](B370-old-cargo-stops-healing.md) | An old head's cargo keeps a reinstated tenant from healing | fixed |
+| [B390](B390-sandboxes-died-of-freed-memory.md) | Shared sandboxes died of memory that they had freed | fixed |
 | [B420](B420-a-check-outruns-the-repair.md) | A busy tenant was refused, where its next anchor would have repaired the ledger | fixed |
-| [B490](B490-a-restart-closes-a-waiting-call-in-order.md) | A restart closed a waiting outgoing connection in order | fixed |
-| [B491](B491-a-quick-reset-counts-as-no-connection.md) | A peer's quick reset gave status 125 | fixed |
-| [B492](B492-the-control-socket-tells-of-an-end.md) | The control socket told of a program's end before the gate | fixed |
-| [B493](B493-a-subscriber-leaves-before-the-gate.md) | A subscriber's leaving showed before the gate | fixed |
-| [B494](B494-a-killed-job-loses-its-status.md) | A job that the program's end killed could lose its status | fixed |
-| [B495](B495-a-jobs-cut-output-looks-whole.md) | A job's output was cut, and its status was 0 | fixed |
-| [B496](B496-bytes-for-a-lost-link-give-0.md) | Bytes for a linked run that was killed were dropped, with status 0 | fixed |
 | [B450](B450-a-copy-misses-keys-after-a-restart.md) | `records import` and `export` missed keys if the other server restarted | fixed |
 | [B451](B451-an-export-drops-a-hash-at-a-move.md) | `records export` left out a large hash if the tenant moved | fixed |
 | [B452](B452-recovery-skips-a-deleted-name.md) | `archive recover` silently skipped a name that had been deleted | fixed |
@@ -273,20 +268,19 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B454](B454-a-sandbox-dies-at-its-start.md) | One sandbox in 200 died at its start | fixed |
 | [B455](B455-a-second-archiver-reports-damage.md) | An archiver reported damage when another had pruned | fixed |
 | [B456](B456-a-replaced-tenant-counts-as-living.md) | A lost tenant counted as living for an hour after its name was used again | fixed |
-| [B370](B370-old-cargo-stops-healing.md) | An old head's cargo keeps a reinstated tenant from healing | fixed |
-| [B360](B360-counts-walked-every-write.md) | Each `DBSIZE` in a transaction walked all its earlier writes | fixed |
-| [B390](B390-sandboxes-died-of-freed-memory.md) | Shared sandboxes died of memory that they had freed | fixed |
+| [B480](B480-a-forgotten-move-lost-a-write.md) | A forced ledger that had forgotten a move lost a write, silently | fixed |
+| [B490](B490-a-restart-closes-a-waiting-call-in-order.md) | A restart closed a waiting outgoing connection in order | fixed |
+| [B491](B491-a-quick-reset-counts-as-no-connection.md) | A peer's quick reset gave status 125 | fixed |
+| [B492](B492-the-control-socket-tells-of-an-end.md) | The control socket told of a program's end before the gate | fixed |
+| [B493](B493-a-subscriber-leaves-before-the-gate.md) | A subscriber's leaving showed before the gate | fixed |
+| [B494](B494-a-killed-job-loses-its-status.md) | A job that the program's end killed could lose its status | fixed |
+| [B495](B495-a-jobs-cut-output-looks-whole.md) | A job's output was cut, and its status was 0 | fixed in part; the rest is open |
+| [B496](B496-bytes-for-a-lost-link-give-0.md) | Bytes for a linked run that was killed were dropped, with status 0 | fixed |
 | [B500](B500-room-to-grow-was-kept-twice.md) | A host with volumes open refused moves that fitted | fixed |
 | [B501](B501-starved-hosts-fenced-tenants.md) | Starved hosts once fenced 242 tenants, and 67 writes got `UNKNOWN` | open |
-| [B480](B480-a-forgotten-move-lost-a-write.md) | A forced ledger that had forgotten a move lost a write, silently | fixed |
 | [B502](B502-overlays-were-refreshed-once.md) | A program stopped seeing the machine's new files behind an overlay | fixed |
 | [B530](B530-an-unsent-write-was-called-unknown.md) | A relay said `UNKNOWN` of an S3 write that it had never sent | fixed |
 | [B531](B531-a-starved-roll-gave-unknown.md) | A rolling upgrade on a starved machine gave a write `UNKNOWN` | open |
-| [B600](B600-a-job-takes-half-its-input-for-whole.md) | A job took half its input for the whole | fixed |
-| [B601](B601-bytes-for-a-refused-link-give-0.md) | Bytes for a link that reached no program were dropped, with status 0 | fixed |
-| [B602](B602-a-failed-deploy-of-a-worker-gives-0.md) | `keelbox restart` gave 0 for a worker that died at its start | fixed |
-| [B603](B603-force-and-give-up-name-each-other.md) | `ledger force` and `ledger give-up` sent the operator to each other | fixed |
-| [B604](B604-a-reload-kills-a-restarting-run.md) | A signal to reload killed a run that was starting afresh | fixed |
 | [B560](B560-a-begun-write-was-given-up.md) | A half-closed S3 client got 503 for a write that took effect | fixed |
 | [B590](B590-a-recovery-took-the-wrong-point.md) | A recovery took the wrong point | fixed |
 | [B591](B591-a-point-once-lacked-a-write.md) | A point once lacked a write that was acknowledged just before its time | open |
@@ -296,16 +290,21 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B595](B595-an-old-owner-took-an-old-secret.md) | A cut-off owner took an old secret after a forced ledger had lost the rotation | fixed |
 | [B596](B596-a-run-forgot-a-signal.md) | A run that had been told to stop first said that its output was held | fixed |
 | [B597](B597-an-upload-timed-out-in-a-stop.md) | A large upload once timed out as a starved host stopped | open |
+| [B600](B600-a-job-takes-half-its-input-for-whole.md) | A job took half its input for the whole | fixed |
+| [B601](B601-bytes-for-a-refused-link-give-0.md) | Bytes for a link that reached no program were dropped, with status 0 | fixed |
+| [B602](B602-a-failed-deploy-of-a-worker-gives-0.md) | `keelbox restart` gave 0 for a worker that died at its start | fixed |
+| [B603](B603-force-and-give-up-name-each-other.md) | `ledger force` and `ledger give-up` sent the operator to each other | fixed |
+| [B604](B604-a-reload-kills-a-restarting-run.md) | A signal to reload killed a run that was starting afresh | fixed |
 | [B620](B620-a-simulated-cell-of-900-tenants.md) | A simulated cell of 900 tenants lost touch with a healthy ledger | fixed |
 | [B630](B630-an-idle-tenant-stayed-with-a-dead-clone.md) | An idle tenant stayed with a dead clone for minutes | fixed in part; the rest is a limit |
-| [B631](B631-audit-forgets-who-ordered-a-lost-change.md) | After a reinstatement, `audit` does not say who ordered the changes that the ledger had lost | a limit |
+| [B631](B631-audit-forgets-who-ordered-a-lost-change.md) | After a reinstatement, `audit` does not say who ordered the changes that the ledger had lost | open |
 | [B640](B640-the-first-group-held-revocations-up.md) | With the first group down, a healthy group's secrets could not be taken back | fixed |
 | [B641](B641-a-viewer-could-stop-writes.md) | A viewer could stop a tenant's writes | fixed |
 | [B650](B650-a-rotation-gave-a-reinstated-secret.md) | `rotate-secret` could exit 0 with a secret that was already out | fixed |
 | [B651](B651-the-highest-certificate-blocks-renewals.md) | A public certificate with the highest number blocks every renewal | fixed |
 | [B652](B652-keep-ledger-revives-a-secret.md) | `reinstate --keep ledger` revives a rotated secret | fixed |
 | [B660](B660-a-late-piece-outlived-a-failed-restore.md) | A failed restore left a part of its copy on a mirror | fixed |
-| [B661](B661-a-large-half-closed-write-begins-late.md) | A large S3 write began over a second after its client had closed | fixed in part; the rest is a limit |
+| [B661](B661-a-large-half-closed-write-begins-late.md) | A large S3 write began over a second after its client had closed | fixed in part; the rest is open |
 | [B662](B662-logins-timed-out-beside-a-flood.md) | A neighbour's logins timed out beside a flood | open |
 | [B670](B670-a-crowd-went-to-one-host.md) | A crowd of sign-ups went mostly to one host | fixed |
 | [B671](B671-tests-killed-reused-ids.md) | The tests killed strangers that had got their nodes' process ids | fixed |
@@ -315,11 +314,196 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B691](B691-two-callers-got-one-credential.md) | Two callers were given one credential | fixed |
 | [B692](B692-newcomers-closed-a-callers-connection.md) | Newcomers closed the API's connections that awaited their first reply | fixed |
 | [B693](B693-a-revoked-caller-kept-its-connections.md) | A revoked administrator kept its connections to the API | fixed |
-| [B694](B694-a-refusals-end-loses-increments.md) | django-redis loses increments as a tenant's refusal ends | open |
+| [B694](B694-a-refusals-end-loses-increments.md) | django-redis loses increments as a tenant's refusal ends | fixed |
 | [B695](B695-a-repeated-clone-needed-its-source.md) | A repeated clone failed once its source was deleted | fixed |
 | [B710](B710-an-older-head-passed-for-a-change.md) | A tenant's change could take an older head for its result | fixed |
 | [B711](B711-a-long-secret-made-a-host-panic.md) | An order with a long secret made a host panic | fixed |
 | [B730](B730-an-old-note-covered-unsynced-bytes.md) | An old note passed healed, unsynced bytes as durable | fixed |
 | [B735](B735-forbidden-after-the-change-was-made.md) | An administrator that was revoked amid a change got `forbidden`, though the change was made | fixed |
 | [B740](B740-a-printed-location-lost-its-space.md) | An archive's printed location could name another prefix | fixed |
-| [B741](B741-a-new-group-waits-after-one-lost-disk.md) | A new ledger group waited for the operator after one lost disk | open |
+| [B741](B741-a-new-group-waits-after-one-lost-disk.md) | A new ledger group waited for the operator after one lost disk | fixed |
+| [B801](B801-a-rewind-across-a-power-cut-lost-writes.md) | A ledger that went back across a power cut lost writes in silence | fixed |
+| [B802](B802-damaged-frames-passed-for-a-power-cut.md) | Damage to the last frames passed for a power cut | fixed |
+| [B803](B803-a-forced-ledger-forgot-a-new-mirror.md) | A forced ledger forgot a new mirror | fixed |
+| [B804](B804-reinstate-dropped-commits-beside-a-bad-block.md) | `reinstate` dropped intact commits beside a bad block | fixed |
+| [B805](B805-forcing-undid-a-change.md) | Forcing undid a change whose command had succeeded | fixed |
+| [B806](B806-revoke-shut-out-an-only-copy.md) | `host revoke` shut out an only copy | fixed |
+| [B807](B807-drain-wrote-zeros-over-an-only-copy.md) | A drain wrote zeros over an only copy's unreadable block | fixed |
+| [B808](B808-two-copies-in-one-zone.md) | A dead drive's copy was rebuilt in the owner's zone | fixed |
+| [B809](B809-host-without-its-drive-drew-only-copies.md) | A host without its drive was given only copies | fixed |
+| [B810](B810-files-put-back-were-not-synced.md) | Files that were put back took writes before they were synced | fixed |
+| [B811](B811-abandoned-delete.md) | An abandoned deletion removed the next tenant of that name | fixed |
+| [B812](B812-late-order-undoes-a-later-one.md) | An abandoned resumption undid a later suspension | fixed |
+| [B813](B813-revoked-credential-comes-back.md) | A revoked credential came back | fixed |
+| [B814](B814-a-delayed-deletion-erased-the-next-volume.md) | A delayed `volume delete` erased the next volume of that name | fixed |
+| [B815](B815-a-runs-unknown-write-landed-late.md) | A run's write got `UNKNOWN`, and later landed over a newer one | fixed |
+| [B816](B816-a-long-relayed-subscribe-dropped-channels.md) | A long relayed `SUBSCRIBE` left channels deaf | fixed |
+| [B817](B817-scripts-drew-the-same-random-numbers.md) | Scripts that arrived together drew the same random numbers | fixed |
+| [B818](B818-a-key-expired-in-the-transaction-that-set-it.md) | A key expired inside the transaction that set it | fixed |
+| [B819](B819-keys-vanished-amid-a-transaction.md) | Keys vanished amid a transaction as others expired | fixed |
+| [B820](B820-a-range-of-names-removed-other-members.md) | A range of names removed members outside it | fixed |
+| [B821](B821-a-copy-took-a-plus-for-a-plus.md) | `s5cmd mv "a b"` copied `a+b`, and deleted its source | fixed |
+| [B822](B822-the-time-of-a-read-let-a-stale-write-through.md) | The time of a read let a stale write through | fixed |
+| [B823](B823-copy-beside-a-loading-server.md) | A copy beside a loading server skipped or overwrote keys | fixed |
+| [B824](B824-database-in-a-urls-query.md) | `?db=1` was taken for database 0 | fixed |
+| [B825](B825-part-of-a-key-was-copied.md) | A copy left a part of a large key, and exited 0 | fixed |
+| [B826](B826-a-point-lacked-live-values.md) | A point lacked live values, though `--once` and `verify` passed | fixed |
+| [B827](B827-a-longer-keep-erased-points.md) | A longer `--keep` erased points, unasked | fixed |
+| [B828](B828-delayed-archivers-erased-live-packs.md) | Delayed archivers made a manifest again, and erased live packs | fixed |
+| [B829](B829-an-archive-put-back-during-a-round-was-ruined.md) | An archive that was put back during a round lost its good manifest | fixed |
+| [B830](B830-an-archiver-started-before-its-mount.md) | An archiver that started before its mount filed points in the wrong shards | fixed |
+| [B831](B831-a-second-recovery-reused-secrets.md) | A second recovery gave the old secrets to new tenants | fixed |
+| [B832](B832-a-cells-recovery-skipped-a-tenant.md) | A cell's recovery skipped a tenant, and exited 0 | fixed |
+| [B833](B833-a-returning-host-undeleted-a-tenant.md) | A reused name was recovered with the deleted tenant's data | fixed |
+| [B834](B834-a-busy-tenant-got-no-point.md) | A busy tenant never got a point | fixed |
+| [B835](B835-an-expired-tenants-ciphertext-stayed.md) | An expired tenant's ciphertext stayed, and `forget` could not erase it | fixed |
+| [B836](B836-a-url-in-a-header-escaped-its-limits.md) | A presigned URL, sent as a header, outlasted its limits | fixed |
+| [B837](B837-a-revoked-subscriber-went-on-hearing.md) | A revoked subscriber went on hearing | fixed |
+| [B838](B838-starting-replicas-had-no-roster.md) | Starting replicas obeyed a revoked operator, and refused an issued one | fixed |
+| [B839](B839-revoked-operators-spares.md) | A revoked operator's spare bundles shut the real replicas out | fixed |
+| [B840](B840-a-recovered-fleet-let-the-revoked-in.md) | A recovered fleet let a revoked operator in, and served a suspended tenant | fixed |
+| [B841](B841-with-issued-spares-an-operator.md) | `--with-issued` spared another operator | fixed |
+| [B842](B842-a-cut-off-host-finished-a-download.md) | A host that was cut off sent a whole download after a revocation | fixed |
+| [B843](B843-a-program-read-its-secret-file.md) | A program could read its `--secret-file` | fixed in part; the rest is open |
+| [B844](B844-tenants-pages-shared-an-origin.md) | Tenants' pages shared cookies and storage | fixed |
+| [B845](B845-long-secret-aborts-hosts.md) | A creation with a long secret aborted every host | fixed |
+| [B846](B846-a-publishing-script-passed-the-cap.md) | A script that published in a loop passed `--memory` | fixed |
+| [B847](B847-rewriting-a-field-passed-the-cap.md) | A script that rewrote a field passed `--memory` | fixed |
+| [B848](B848-ended-watches-kept-memory.md) | Watches that had ended kept their memory | fixed |
+| [B849](B849-stalled-subscribers-passed-the-cap.md) | Stalled subscribers took a host past `--memory` | fixed |
+| [B850](B850-messages-for-nobody-filled-a-new-host.md) | Messages for nobody filled a host that had just started | fixed |
+| [B851](B851-failover-loses-messages-without-a-close.md) | A failover lost messages and left the subscriber open | fixed |
+| [B852](B852-planned-change-loses-a-programs-messages.md) | Planned changes lost the messages of a program under `run --records` | fixed |
+| [B853](B853-full-share-loses-a-programs-messages.md) | A full share made a program's subscriber miss messages | fixed |
+| [B854](B854-two-moves-lose-messages.md) | A subscriber that was behind missed the messages between two moves | fixed |
+| [B855](B855-unsubscribe-drops-messages.md) | `UNSUBSCRIBE` dropped messages that had been published | fixed |
+| [B856](B856-long-pipeline-loses-subscriptions-and-watch.md) | A long pipeline lost messages and its `WATCH` | fixed |
+| [B857](B857-subscriber-misses-a-write-and-its-message.md) | A new subscriber missed both a write and its message | fixed |
+| [B858](B858-nil-beside-waiting-entries.md) | A blocking read gave nil beside entries that nobody took | fixed |
+| [B859](B859-lua-stored-other-values.md) | Lua stored other values than Valkey's | fixed |
+| [B860](B860-scripts-share-one-time.md) | Concurrent scripts got the same `TIME` | fixed |
+| [B861](B861-time-goes-back-between-scripts.md) | `TIME` went back between scripts | fixed |
+| [B862](B862-sscan-misses-members.md) | `SSCAN` missed members once its set was stored again | fixed |
+| [B863](B863-resumed-tenant-answers-suspended.md) | A resumed tenant still answered `SUSPENDED` | fixed |
+| [B864](B864-a-failed-write-appeared-after-a-force.md) | A write that got `TRYAGAIN` appeared after a forcing | fixed in part; the rest is open |
+| [B865](B865-scripts-tryagain-is-reworded.md) | A script's own `TRYAGAIN` was reworded as having had no effect | fixed |
+| [B866](B866-lag-counts-trimmed-entries.md) | A group's lag counted trimmed entries | fixed |
+| [B867](B867-flush-breaks-watch-of-expired-key.md) | A flush broke the `WATCH` of a key that had expired | fixed |
+| [B868](B868-script-sorts-a-set-in-storage-order.md) | `SORT BY nosort` of a set was not in order in a script | fixed |
+| [B869](B869-a-date-undid-a-delete.md) | `If-Unmodified-Since` let a stale write undo a delete | fixed |
+| [B870](B870-an-md5-in-a-url-was-ignored.md) | An MD5 in a presigned URL was not checked | fixed |
+| [B871](B871-an-upload-with-nul-was-not-listed.md) | An upload whose key began with NUL was not listed | fixed |
+| [B872](B872-a-failover-undid-a-deploy.md) | A failover undid a deploy | fixed |
+| [B873](B873-a-fresh-start-took-half-an-input-for-the-whole.md) | A fresh start took half an input for the whole | fixed |
+| [B874](B874-a-fresh-start-sent-its-output-nowhere.md) | A fresh start sent its output nowhere | fixed |
+| [B875](B875-a-run-exited-0-though-nobody-got-its-output.md) | A run exited 0 though nobody got its output | fixed |
+| [B876](B876-a-run-exited-0-though-its-writes-to-the-records-were-dropped.md) | A run exited 0 though its writes to the records were dropped | fixed |
+| [B877](B877-a-restart-cut-an-answer-that-looked-whole.md) | A restart cut an answer that looked whole | fixed |
+| [B878](B878-an-overtaken-deploy-reported-success.md) | An overtaken deploy reported success | fixed |
+| [B879](B879-a-signal-fails-an-unlock.md) | A signal fails an unlock | open |
+| [B880](B880-can-stop-said-yes-and-writes-stopped.md) | `can-stop` said yes, and the stop halted all writes | fixed |
+| [B881](B881-a-cut-off-replica-looked-well.md) | A replica that reached no peer looked well | fixed |
+| [B882](B882-hosts-failed-health-while-they-served.md) | With no leader, hosts that served failed `/health` | fixed |
+| [B883](B883-a-repaired-rewind-paged-nobody.md) | A ledger that went back and was repaired paged nobody | fixed |
+| [B884](B884-failed-revocation-revokes.md) | A revocation got 404, and had revoked | fixed |
+| [B885](B885-clone-denied-a-tenant-that-appeared.md) | `tenant clone` said that no tenant was made, and one appeared | fixed |
+| [B887](B887-audit-invented-a-restore.md) | `audit` invented a restore | fixed |
+| [B888](B888-a-forcing-was-dated-1970.md) | A forcing was dated 1970 | fixed |
+| [B890](B890-status-called-a-finished-upgrade-unfinished.md) | `status` called a finished upgrade unfinished | fixed |
+| [B891](B891-usage-hid-a-silent-host.md) | `usage` and `status` hid a silent host that had joined later | fixed |
+| [B892](B892-bills-were-too-high.md) | Bills were too high | fixed |
+| [B893](B893-once-passed-without-refused-tenants.md) | `archive run --once` exited 0 without refused tenants' writes | fixed |
+| [B894](B894-the-archives-lag-is-too-low.md) | The archive's lag was too low after a move | fixed in part; the rest is open |
+| [B895](B895-recovered-keys-ended-late.md) | Recovered keys ended up to 8 s late | fixed in part; the rest is open |
+| [B896](B896-replacing-a-replica-shut-out-its-sibling.md) | Replacing a replica shut out a healthy machine of the same name | fixed |
+| [B897](B897-a-full-ledger-spent-its-reserve-on-fences.md) | A full ledger spent its reserve on fences | fixed |
+| [B898](B898-one-full-replica-deadlocked-its-group.md) | One replica that restarted on a full disk deadlocked its group | fixed |
+| [B899](B899-forcing-finished-an-upgrade.md) | Forcing finished an upgrade | fixed |
+| [B910](B910-sandboxes-filled-the-host.md) | Ordinary scripts' sandboxes filled the host | fixed |
+| [B911](B911-a-runaway-script-held-the-long-thread.md) | A runaway script ran for 14 s, and failed a neighbour's writes | fixed |
+| [B912](B912-leaked-connections-stop-a-neighbour.md) | Leaked connections stopped a neighbour's writes | fixed |
+| [B913](B913-job-workers-end-at-a-failover.md) | Job workers take the errors of a failover for fatal | fixed in part; the rest is open |
+| [B914](B914-noscript-for-ever.md) | `NOSCRIPT` for a script that the connection had sent | fixed |
+| [B915](B915-quota-stays-used.md) | Quota stayed used after a client left, or a move met a batch delete | fixed |
+| [B916](B916-tryagain-for-ever.md) | Work that could never fit got `TRYAGAIN` for ever | fixed |
+| [B917](B917-two-large-scripts-never-succeed.md) | Two large scripts in one transaction never succeeded | fixed |
+| [B918](B918-a-short-pause-killed-an-idle-program.md) | A short pause killed an idle program | fixed |
+| [B919](B919-planned-changes-failed-a-program.md) | Planned changes failed a program | fixed in part; the rest is open |
+| [B920](B920-a-link-reset-a-slow-reader.md) | A link reset a slow reader | fixed |
+| [B921](B921-a-link-led-to-a-run-that-had-lost-its-volume.md) | A link led to a run that had lost its volume | fixed |
+| [B922](B922-one-groups-outage-starved-other-tenants.md) | One group's outage kept points from healthy tenants | fixed |
+| [B923](B923-a-damaged-shard-stopped-a-recovery.md) | One damaged shard stopped a fleet's recovery | fixed |
+| [B924](B924-tenant-list-ignored-its-timeout.md) | `tenant list` ignored `--timeout` | fixed |
+| [B925](B925-a-read-only-run-could-not-read-an-old-volume.md) | A read-only run could not read an old volume | fixed |
+| [B926](B926-a-small-script-was-refused-for-garbage.md) | A small script was refused for its uncollected garbage | fixed |
+| [B927](B927-scripts-on-long-strings-never-finished.md) | Scripts on long or similar strings never finished | fixed |
+| [B928](B928-a-presigned-content-type-gets-501.md) | A presigned upload with a `Content-Type` got 501 | fixed |
+| [B929](B929-an-emoji-fails-a-batch-delete.md) | One emoji failed a batch delete | fixed |
+| [B930](B930-a-relayed-upload-never-hears-its-refusal.md) | A relayed upload never heard its refusal | fixed |
+| [B931](B931-a-pause-after-a-move-cuts-a-download.md) | A pause of 1 s after a move cut a download | fixed |
+| [B932](B932-a-revocation-leaves-a-moved-connection-open.md) | A revocation left a moved, idle connection open | fixed |
+| [B933](B933-late-blmpop-takes-all.md) | A late `BLMPOP` took all from earlier waiters | fixed |
+| [B934](B934-hexadecimal-time-out.md) | A blocking time-out in hexadecimal was refused | fixed |
+| [B935](B935-a-fresh-start-forgot-nohup.md) | A fresh start forgot `nohup` | fixed |
+| [B936](B936-a-deletion-leaves-its-last-writes-out.md) | A deletion leaves its last writes out of a running archive | open |
+| [B937](B937-a-plain-revocation-ended-a-new-administrator.md) | A plain revocation ended an administrator that had just been issued | fixed |
+| [B939](B939-sigterm-cut-an-api-request.md) | SIGTERM cut an API request that made headway | fixed |
+| [B940](B940-a-killed-recovery-forgot-its-times.md) | A recovery that was killed forgot its points' times | fixed |
+| [B1000](B1000-hosts-without-heads-removed-newer-segments.md) | Hosts that had lost their heads removed the newer segments | fixed |
+| [B1001](B1001-forcing-lost-a-new-tenant.md) | Forcing lost a tenant that had just been created | fixed |
+| [B1002](B1002-a-failed-mark-passed-for-written.md) | A mark of loss that had failed passed for written | fixed |
+| [B1003](B1003-a-host-inspected-an-unchecked-head.md) | A host inspected a head that it had not checked | fixed |
+| [B1004](B1004-a-replacement-gets-no-trail.md) | A replica that is replaced gets no trail | open |
+| [B1020](B1020-an-abandoned-host-resume-undid-a-drain.md) | An abandoned `resume` of a host undid a later drain | fixed |
+| [B1021](B1021-a-recovered-fleet-had-an-unlisted-operator.md) | A recovered fleet had an operator that it did not list | fixed |
+| [B1022](B1022-a-time-out-in-doubt-said-forbidden.md) | A time-out in doubt could say `forbidden` | fixed |
+| [B1023](B1023-no-operator-could-be-revoked-while-a-group-was-down.md) | No operator could be revoked while one ledger group was down | fixed |
+| [B1040](B1040-a-blocking-pop-could-panic.md) | `BLPOP` could panic if its list went between two looks | fixed |
+| [B1041](B1041-read-only-scripts-had-no-bound-for-the-host.md) | Read-only clients' scripts had no bound for the host | fixed |
+| [B1042](B1042-an-embedded-enclave-lost-increments.md) | An embedded enclave that ran no scripts made django-redis lose increments | fixed |
+| [B1043](B1043-union-sums-in-another-order.md) | `ZUNIONSTORE` added scores in another order than Valkey | fixed |
+| [B1044](B1044-empty-score-bound.md) | An empty score bound got `ERR` | fixed |
+| [B1045](B1045-range-of-names-goes-by-a-removed-member.md) | A range of names went by a removed member | fixed |
+| [B1046](B1046-late-pattern-subscribers-pass-the-cap.md) | Late pattern subscribers took a new owner past `--memory` | fixed |
+| [B1047](B1047-lifetime-starts-late.md) | A lifetime started late if its client had gone | fixed |
+| [B1048](B1048-expiry-wakes-no-consumer.md) | A stream's expiry did not wake a blocked `XREADGROUP` | fixed |
+| [B1060](B1060-a-late-pruning-hides-new-points.md) | A pruning that outlasts an archive's being put back can hide another archiver's new points | open |
+| [B1061](B1061-a-second-recovery-left-tenants-out.md) | A second recovery silently left tenants out | fixed |
+| [B1062](B1062-a-recovery-guessed-who-had-a-name.md) | A recovery at a time gave a name its deleted tenant's data | fixed |
+| [B1063](B1063-an-earlier-tombstone-excused-a-lost-tenant.md) | An earlier tenant's tombstone excused one that the ledger had lost | fixed |
+| [B1064](B1064-a-damaged-decree-stopped-every-recovery.md) | One damaged decree stopped every recovery | fixed |
+| [B1065](B1065-a-kill-beside-a-lost-pack-stopped-a-shard.md) | A kill beside a lost pack stopped a shard's points | fixed |
+| [B1066](B1066-doubled-archivers-noted-no-deletion.md) | Two archivers in step never noted a deletion | fixed |
+| [B1067](B1067-a-recovered-fleet-let-a-revoked-host-in.md) | A recovered fleet let a revoked host in | fixed |
+| [B1068](B1068-an-unserved-tenants-suspension-was-missed.md) | The suspension of a tenant that was not served missed the archive | fixed |
+| [B1069](B1069-a-resumed-tenant-came-back-suspended.md) | A resumed tenant was recovered suspended | fixed |
+| [B1070](B1070-a-backup-verified-with-bytes-after-its-end.md) | A backup verified with bytes after its end | fixed |
+| [B1071](B1071-a-new-archive-folder-was-not-synced.md) | A new archive's folder was not synced into its parent | fixed |
+| [B1072](B1072-once-ignores-its-timeout-on-a-hung-bucket.md) | `archive run --once` ignores its timeout on a hung bucket | open |
+| [B1073](B1073-a-full-archive-cannot-be-pruned.md) | An archive in a full store cannot be pruned | open |
+| [B1074](B1074-a-run-as-root-leaves-its-own-folders.md) | A run as root leaves folders that the archiver's service cannot write | open |
+| [B1100](B1100-a-virtual-hosted-listing-looked-empty.md) | A listing with its bucket in the host's name got the list of buckets | fixed |
+| [B1101](B1101-a-reader-could-evict-a-run.md) | A read-only client could end a run's connection | fixed |
+| [B1102](B1102-held-reads-renew-a-stalled-pipeline.md) | Reads behind a stalled write doubled a pipeline's wait | fixed |
+| [B1103](B1103-a-reads-date-is-after-a-write-that-it-missed.md) | A read's `Date` was after a write that it had missed | fixed |
+| [B1104](B1104-a-close-hides-behind-other-bytes.md) | The API missed a close behind other bytes | fixed |
+| [B1105](B1105-notes-of-reads-pass-the-memory-cap.md) | The notes of reads took a host past its memory cap | fixed |
+| [B1106](B1106-a-move-beside-s3-writes-deadlocks-the-host.md) | A move beside S3 writes deadlocked the host | fixed |
+| [B1120](B1120-a-typed-password-was-shown.md) | A typed password was shown | fixed in part; the rest is open |
+| [B1121](B1121-an-early-ctrl-d-became-a-nul.md) | An early Ctrl-D became a NUL | fixed |
+| [B1122](B1122-stalled-links-took-much-memory.md) | Stalled links took much memory | fixed in part; the rest is open |
+| [B1123](B1123-the-postgresql-recipe-needed-no-password.md) | The PostgreSQL recipe needed no password | fixed |
+| [B1124](B1124-a-run-broke-another-programs-password-prompt.md) | A run broke another program's prompt for a password | fixed |
+| [B1125](B1125-a-restart-reset-a-whole-answer.md) | A restart reset a whole answer | fixed in part; the rest is open |
+| [B1126](B1126-a-fresh-start-lost-relative-flags.md) | A fresh start lost the files of relative flags | fixed |
+| [B1140](B1140-a-resumed-coroutine-lost-its-locals.md) | A resumed coroutine lost its locals | fixed |
+| [B1141](B1141-similar-long-keys-make-a-table-slow.md) | Similar long keys make a Lua table slow (open) | open |
+| [B1142](B1142-a-flat-script-was-called-nested.md) | A flat script was called "nested too deeply" | fixed |
+| [B1160](B1160-a-virtual-hosted-request-reaches-another-bucket.md) | A request with its bucket in the host's name reaches another bucket (open) | open |
+| [B1161](B1161-a-version-2-url-drops-its-limits.md) | A presigned URL of version 2 drops its limits (open) | open |
+| [B1162](B1162-a-stopping-host-fails-an-s3-read.md) | A stopping host answers an S3 read with 503 (open) | open |
+| [B1163](B1163-a-reused-name-forgets-its-idempotency-key.md) | A reused name forgets its idempotency key (open) | open |
+| [B1164](B1164-revoking-an-operator-asks-no-choice.md) | Revoking an operator asks no choice about what it issued (open) | open |
+| [B1165](B1165-a-read-only-script-voids-a-restores-token.md) | A read-only script voids a restore's token (open) | open |
+| [B1166](B1166-fewer-copies-stop-an-older-administrator.md) | After `copies` is lowered, an older administrator's file creates no tenant (open) | open |
+| [B1167](B1167-a-named-zone-is-taken-for-none.md) | A time with a named zone is said to name none (open) | open |
