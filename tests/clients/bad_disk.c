@@ -30,21 +30,31 @@ static int is_in_hung_folder(int file) {
     return has("hangs-in-first-folder") && has_in_its_path(file, "/tenants/t00000/");
 }
 
+static int is_lost_file(int file) {
+    char link[64], path[4096] = "", flag[4200];
+    snprintf(link, sizeof link, "/proc/self/fd/%d", file);
+    if (!has("loses-files") || readlink(link, path, sizeof path - 1) <= 0) return 0;
+    snprintf(flag, sizeof flag, "loses-%s", basename(path));
+    return has(flag);
+}
+
 int fdatasync(int file) {
     while (has("hangs") || (has("hangs-on-heads") && has_in_its_path(file, "/heads"))) usleep(10000);
     if (has("is-very-slow")) sleep(6);
+    if (has("is-a-little-slow")) usleep(400000);
     if (has("is-slow")) usleep(1200000);
     return has("fails-writes") ? failure() : REAL(fdatasync)(file);
 }
 
 ssize_t pwrite64(int file, const void *from, size_t count, off64_t offset) {
     while (is_in_hung_folder(file)) usleep(10000);
-    return REAL(pwrite64)(file, from, count, offset);
+    return is_lost_file(file) ? failure() : REAL(pwrite64)(file, from, count, offset);
 }
 
 ssize_t pread64(int file, void *into, size_t count, off64_t offset) {
     while (has("hangs-on-reads") || is_in_hung_folder(file)) usleep(10000);
     while (has("hangs-on-long-reads") && count >= 128 << 10) usleep(10000);
     if (has("reads-slowly")) usleep(1000000);
-    return has("fails-reads") ? failure() : REAL(pread64)(file, into, count, offset);
+    if (has("reads-2-mb-a-second")) usleep(count / 2);
+    return has("fails-reads") || is_lost_file(file) ? failure() : REAL(pread64)(file, into, count, offset);
 }

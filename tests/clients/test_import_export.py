@@ -238,3 +238,31 @@ def test_a_draft_that_the_target_drops_leaves_no_part_of_a_key(labs: Labs) -> No
         target.delete(*within(60, lambda: target.keys("keelbox-partial-copy:*"), pause=0.001))
         copied.result()
     assert target.keys() == [b"hash"] and target.hlen("hash") == 50_000
+
+
+@pytest.mark.bug("B1082")
+def test_a_stream_whose_pending_entries_were_trimmed_keeps_its_counters(labs: Labs) -> None:
+    source = (valkey := Valkey(lab := labs.start(hosts=1))).database(0)
+    for key, left in (b"shortened", 2), (b"emptied", 0):
+        for number in range(1, 6):
+            source.xadd(key, {"job": number}, id=f"{number}-0")
+        source.xgroup_create(key, "workers", 0)
+        source.xreadgroup("workers", "first", {key: ">"})
+        source.xtrim(key, left, approximate=False)
+    copy(lab, "import", valkey.url)
+    for key in source.keys():
+        assert stream_of(lab.redis(lab.tenants[0]), key) == stream_of(source, key)
+
+
+@pytest.mark.bug("B1083")
+def test_an_import_fails_if_its_source_is_written_to_and_leaves_no_draft(labs: Labs) -> None:
+    source = (valkey := Valkey(lab := labs.start(hosts=1, rtt="200ms"))).database(0)
+    source.hset("hash", mapping={it: it for it in range(100_000)})
+    with ThreadPoolExecutor() as pool:
+        copied = pool.submit(copy, lab, "import", valkey.url, status=1)
+        assert within(
+            60, lambda: source.info("commandstats").get("cmdstat_hscan", {"calls": 0})["calls"] > 2, 0.001
+        )
+        source.delete("hash")
+        assert "was written to meanwhile" in copied.result()
+    assert lab.redis(lab.tenants[0]).keys() == []

@@ -144,3 +144,24 @@ def test_retries_outlast_kills_of_the_api_a_host_and_the_ledgers_leader(labs: La
         list(pool.map(verify, made))
     listed = checked(apis[0], "GET", "/v1/tenants").body
     assert sorted(it["name"] for it in listed) == sorted(it.name for it in [*made, *lab.tenants])
+
+
+@pytest.mark.bug("B886")
+def test_no_sign_up_succeeds_until_its_tenant_takes_writes(labs: Labs) -> None:
+    lab = labs.start("--copies=2", hosts=2)
+    create = "tenant", "create", "acme", "--host=host-0", "--idempotency-key=order-1", "--json"
+    lab.kill("host-1")
+    assert all(lab.operate("--timeout=3s", *create).returncode for _ in range(2))
+    lab.start("host-1")
+    made = json.loads(lab.admin(*create))
+    assert lab.ask(Tenant("acme", made["secret"], "host-0"), "SET", "key", 1) == "OK"
+
+
+@pytest.mark.bug("B938")
+def test_a_drained_or_revoked_host_is_refused_a_new_tenant(labs: Labs) -> None:
+    lab = labs.start("--copies=1", hosts=2, tenants=0)
+    for order, cause in (["drain", "host-1"], "drained"), (["revoke", "host-1", "--yes"], "revoked"):
+        lab.admin("host", "resume", "host-1")
+        lab.admin("host", *order)
+        ran = lab.operate("--timeout=10s", "tenant", "create", "acme", "--host=host-1", "--json")
+        assert '"refused"' in ran.stdout + ran.stderr and f"is {cause}" in ran.stdout + ran.stderr

@@ -164,7 +164,7 @@ impl Admin {
     ) -> Result<Created> {
         self.require_power_to_create(contents)?;
         let canvass = self.canvass(&new.name);
-        let place = OptionFuture::from(new.host.as_ref().map(|host| self.place_of(host))).map(Ok);
+        let place = OptionFuture::from(new.host.as_ref().map(|host| self.open_place_of(host))).map(Ok);
         let ((), place, head) =
             tokio::try_join!(biased; canvass.require_not_lost(), place, self.any_head(&new.name))?;
         // A repeat needs no host, and the one that it names may have been retired since.

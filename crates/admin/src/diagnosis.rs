@@ -3,8 +3,11 @@
 use anyhow::Result;
 use futures::future::join_all;
 use keelbox_chain::{Head, HostName, PublicKey, TenantId, TenantName};
-use keelbox_enclave::admin::{CopyState, HostReport, Order, Outcome, TenantReport};
-use keelbox_region::MismatchKind;
+use keelbox_enclave::{
+    HealError,
+    admin::{CopyState, HostReport, Order, Outcome, TenantReport},
+};
+use keelbox_region::{Mismatch, MismatchKind};
 use serde::Serialize;
 
 use crate::{
@@ -51,8 +54,13 @@ impl Admin {
             self.reports([&head].into_iter(), &heard, |host| descriptor.holders().any(|it| it == host)).await;
         let (mut status, report) = judged(&head, &reports);
         status.wanted_copies = status.wanted_copies.max(self.wanted_copies(&reports));
-        let holders =
-            descriptor.holders().map(|host| self.holder(&head, host, answering(&reports, host), report));
+        // The owner has asked every holder for these bytes, and none that answers has them.
+        let is_lacking_everywhere =
+            status.state == State::Refused || status.reason.contains(&HealError::Unreachable.to_string());
+        let lacking = report.and_then(|it| it.mismatch.as_ref()).filter(|_| is_lacking_everywhere);
+        let holders = descriptor
+            .holders()
+            .map(|host| self.holder(&head, host, answering(&reports, host), report, lacking));
         let holders = join_all(holders).await;
         let served = report.and_then(|report| report.served.as_ref());
         Ok(Diagnosis {
@@ -74,6 +82,7 @@ impl Admin {
         host: &HostName,
         place: Option<Place>,
         owner: Option<&TenantReport>,
+        lacking: Option<&Mismatch>,
     ) -> Holder {
         let (descriptor, expected_version) = (head.descriptor(), head.version().number);
         let is_owner = *host == descriptor.owner.host;
@@ -86,6 +95,9 @@ impl Admin {
                 Some(CopyState::Whole)
             }
             (_, Some(place)) => match self.order(&place, Order::Inspect(head.clone()), ORDER).await {
+                Ok(Outcome::Copy(CopyState::Whole)) => Some(lacking.map_or(CopyState::Whole, |it| {
+                    CopyState::Differs(Mismatch { kind: MismatchKind::Damaged, found: None, ..it.clone() })
+                })),
                 Ok(Outcome::Copy(copy)) => Some(copy),
                 _ => None,
             },

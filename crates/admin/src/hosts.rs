@@ -48,19 +48,12 @@ impl Admin {
         let setback = Mutex::new(format!("{host} is taking none of the tenant's bytes"));
         let ask = async {
             loop {
-                let heard = self.of_ledger(self.ledger.hosts()).await?;
-                let is_draining = heard.iter().any(|info| info.draining && info.owner.host == *host);
-                ensure!(
-                    !is_draining,
-                    Code::Refused
-                        .saying(format!("{host} is drained; `keelbox host resume {host}` ends that"))
-                );
-                ensure!(!self.is_revoked(host), Code::Refused.saying(format!("{host} is revoked for good")));
+                let place = self.open_place_of(host).await?;
                 let newest = self.head(name).await?;
                 ensure!(newest.tenant() == head.tenant(), name_reused(name));
                 caller::require_present()?;
                 let order = Order::MoveHere(name.clone(), newest.generation());
-                match self.order(&self.place_of(host).await?, order, MOVE).await {
+                match self.order(&place, order, MOVE).await {
                     Ok(_) => return Ok(()),
                     Err(refusal @ Failure::Declined(_, Error::Refused(_) | Error::TooLarge(_))) => {
                         bail!(Code::Refused.saying(format!("cannot move {name}: {refusal}")))
@@ -76,6 +69,18 @@ impl Admin {
             gone = self.watch_head(name) => gone,
             stalled = self.until_copying_stalls(&head, host) => stalled.and(Err(gave_up(setback.lock()))),
         }
+    }
+
+    /// The place of a host that may be given tenants.
+    pub(crate) async fn open_place_of(&self, host: &HostName) -> Result<Place> {
+        let heard = self.of_ledger(self.ledger.hosts()).await?;
+        ensure!(!self.is_revoked(host), Code::Refused.saying(format!("{host} is revoked for good")));
+        let is_draining = heard.iter().any(|info| info.draining && info.owner.host == *host);
+        ensure!(
+            !is_draining,
+            Code::Refused.saying(format!("{host} is drained; `keelbox host resume {host}` ends that"))
+        );
+        self.place_among(&heard, host)
     }
 
     /// Fails when the tenant or the ledger is gone, and else never returns.

@@ -340,7 +340,10 @@ impl Admin {
 
     /// Where a host was last heard from, or else where the fleet file has it.
     pub async fn place_of(&self, host: &HostName) -> Result<Place> {
-        let heard = self.of_ledger(self.ledger.hosts()).await?;
+        self.place_among(&self.of_ledger(self.ledger.hosts()).await?, host)
+    }
+
+    fn place_among(&self, heard: &[HostInfo], host: &HostName) -> Result<Place> {
         let places = heard.iter().map(|info| Place::from(&info.owner));
         let place = places.chain(self.known.iter().cloned()).find(|place| place.host == *host);
         place.with_context(|| Code::NoSuchHost.saying(format!("there is no host named {host}")))

@@ -108,6 +108,8 @@ pub struct Tally {
     unreadable: BTreeSet<SegmentId>,
     holders: Vec<Holder>,
     quorum: Quorum,
+    /// See [`Self::span`].
+    zones: Vec<usize>,
 }
 
 impl Tally {
@@ -117,7 +119,17 @@ impl Tally {
         needs.iter().filter(|extent| extent.len > 0).for_each(|&extent| grow(&mut settled, extent));
         let holders = vec![Holder { behind: settled.clone(), ..Holder::default() }; others + 1];
         let (pending, staged, released, unreadable) = Default::default();
-        Self { durable: number, settled, pending, staged, released, unreadable, holders, quorum }
+        Self {
+            durable: number,
+            settled,
+            pending,
+            staged,
+            released,
+            unreadable,
+            holders,
+            quorum,
+            zones: Vec::new(),
+        }
     }
 
     pub fn owner(&self) -> usize {
@@ -176,6 +188,12 @@ impl Tally {
     /// Counts `holder` for no commit up to `number`, in place of any earlier such call.
     pub fn exclude_through(&mut self, holder: usize, number: u64) {
         self.holders[holder].excluded_through = number;
+        self.advance();
+    }
+
+    /// Takes each holder's zone, after which a quorum must also be in more than one. An empty list ends that.
+    pub fn span(&mut self, zones: &[usize]) {
+        zones.clone_into(&mut self.zones);
         self.advance();
     }
 
@@ -267,6 +285,10 @@ impl Tally {
             };
             let others = (0..self.owner()).filter(|&holder| held_by(holder)).count();
             if !self.quorum.is_met(held_by(self.owner()), others) && !planted::is_on(Bug::AnchorBeforeSync) {
+                return;
+            }
+            let mut zones = self.zones.iter().enumerate().filter(|&(holder, _)| held_by(holder));
+            if zones.next().is_some_and(|(_, first)| zones.all(|(_, zone)| zone == first)) {
                 return;
             }
             let Commit { number, needs, .. } = self.pending.pop_front().expect("it was just seen");

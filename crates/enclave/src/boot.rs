@@ -51,7 +51,7 @@ impl BootError {
     pub fn error(&self) -> Error {
         match self {
             Self::Refused(mismatch) => Error::Refused(mismatch.to_string()),
-            Self::Unhealed(mismatch, why) => Error::TryAgain(format!("healing: {why}; {mismatch}")),
+            Self::Unhealed(mismatch, why) => Error::healing(format_args!("{why}; {mismatch}")),
             Self::Overtaken(_) => Error::try_again("another enclave is extending the chain"),
             Self::CloneAtWork => Error::try_again("another process of this host serves the tenant"),
             Self::Failed(error) => error.clone(),

@@ -3,7 +3,10 @@
 //! An order goes on when its future is dropped, and waits for the ledger however long that takes. After an
 //! error or a time-out, the head says what happened.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use keelbox_chain::{
     Descriptor, Digest, FenceKind, Head, HostName, Label, Origin, Record, TenantId, TenantName, Version,
@@ -208,6 +211,18 @@ impl Enclave {
         let purpose = Purpose { kind: FenceKind::Boot, asked_by: asked_by.cloned() };
         self.ask(name, |answer| Order::Fence { purpose, claim: true, newest, edit: Box::new(edit), answer })
             .await
+    }
+
+    /// As a holder that is about to be handed a tenant: does now any long reading that its claim would have to do.
+    pub async fn prepare(&self, name: &TenantName, tenant: TenantId) -> Result<(), Error> {
+        let entry = self.entry(name).0;
+        if entry.is_unproven.load(Relaxed) {
+            if !self.env.mirrors.read_through(tenant).await {
+                return Err(Error::try_again("its copy does not read back"));
+            }
+            entry.is_unproven.store(false, Relaxed);
+        }
+        Ok(())
     }
 
     /// As the owner: drains, so that another host's fence finds a gap in the chain.

@@ -3,6 +3,8 @@
 use keelbox_shares::{Exhausted, Panicked};
 use serde::{Deserialize, Serialize};
 
+const HEALING: &str = "healing: ";
+
 /// Why a request failed. A write that failed took no effect, unless the error is [`Error::Unknown`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Error {
@@ -50,6 +52,15 @@ impl From<Panicked> for Error {
 impl Error {
     pub fn try_again(cause: impl ToString) -> Self {
         Self::TryAgain(cause.to_string())
+    }
+
+    pub(crate) fn healing(why: impl std::fmt::Display) -> Self {
+        Self::TryAgain(format!("{HEALING}{why}"))
+    }
+
+    /// Whether it is how an owner says that it cannot find the anchored version.
+    pub fn is_lack_of_bytes(&self) -> bool {
+        matches!(self, Self::Refused(_)) || matches!(self, Self::TryAgain(why) if why.starts_with(HEALING))
     }
 
     pub(crate) fn disk(error: keelbox_region::Error) -> Self {

@@ -65,6 +65,7 @@ pub use env::{Env, Event, checked, ledger_out_of_reach};
 pub use error::Error;
 pub use keelbox_chain::Generation;
 pub use keelbox_ledger_client::{LedgerTime, MAX_DOUBT, Reading};
+pub use keelbox_mirror::HealError;
 pub use keelbox_region::{
     Blob, COMMIT_WINDOW, DATABASES, Error as TxnError, KEY_WORK, Space, Txn, Watch, records,
 };

@@ -1,6 +1,6 @@
 //! Where a tenant is in its life cycle. The life cycle writes it, and sessions and reports read it.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::AtomicBool};
 
 use keelbox_chain::{Head, TenantName};
 use keelbox_region::Mismatch;
@@ -26,6 +26,8 @@ pub(crate) struct Entry {
     pub sessions: Arc<Semaphore>,
     pub disk_jobs: Arc<Semaphore>,
     pub stall: Stall,
+    /// The next boot reads every live block: one was bad, or `--verify full` has yet to be satisfied.
+    pub is_unproven: AtomicBool,
     /// The generation that takes no more requests, and still owes replies.
     pub draining: parking_lot::Mutex<Option<Arc<Serving>>>,
 }

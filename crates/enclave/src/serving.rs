@@ -22,7 +22,7 @@ use crate::{Error, access::Access, early::Answering, env::Env, replies::Replies,
 
 /// For how long a transaction may go by what was noted of the mirrors' room.
 const ROOM_FRESH: Duration = Duration::from_millis(20);
-const NO_WHOLE_MIRROR: &str = "too few copies: no mirror holds the whole version";
+pub(crate) const NO_WHOLE_MIRROR: &str = "too few copies: no mirror holds the whole version";
 
 pub(crate) struct Serving {
     pub env: Arc<Env>,
@@ -122,11 +122,18 @@ impl Serving {
             .or(self.is_ending.load(Relaxed).then_some("booting: starting the next generation"))
     }
 
+    /// A write would then end the generation, and with it the copying to another host.
+    pub fn is_alone_on_a_failing_disk(&self) -> bool {
+        !self.has_mirrors && self.env.store.is_failing()
+    }
+
     pub fn obstacle_outside(&self) -> Option<&'static str> {
         if !self.mirrored.borrow().writable {
             Some(NO_WHOLE_MIRROR)
         } else if self.env.ledger_room.is_full(self.group) {
             Some("the ledger's disk is full")
+        } else if self.is_alone_on_a_failing_disk() {
+            Some("the disk is failing")
         } else {
             None
         }
@@ -155,7 +162,7 @@ impl Serving {
     /// Leaves the damage to the next boot. Only that can refuse, as the bytes may be ones that no anchor needs.
     fn unhealed(&self, mismatch: &Mismatch) -> Error {
         self.is_damaged.store(true, Relaxed);
-        self.failed(Error::TryAgain(format!("healing: {mismatch}")))
+        self.failed(Error::healing(mismatch))
     }
 
     pub fn failed(&self, cause: Error) -> Error {

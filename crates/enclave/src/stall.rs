@@ -23,7 +23,10 @@ struct GivenUp {
 impl Stall {
     /// Since when writes have waited, with no acknowledgement in between. `serving` is the generation that runs.
     pub fn since(&self, serving: Option<&Serving>) -> Option<Instant> {
-        let pending = serving.and_then(|it| it.replies.lock().admission.oldest_pending());
+        let pending = serving.and_then(|it| {
+            let (is_held, admission) = (it.is_alone_on_a_failing_disk(), &it.replies.lock().admission);
+            admission.oldest_pending().or(admission.held_since.filter(|_| is_held))
+        });
         let has_anchored = serving.map(|it| it.head.lock()).is_some_and(|head| head.last != head.fence);
         let goes_on = |earlier: &GivenUp| {
             !has_anchored && pending.unwrap_or_else(Instant::now) < earlier.at + BETWEEN_TRIES

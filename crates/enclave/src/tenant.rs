@@ -14,7 +14,7 @@ use crate::{
     env::{Env, stopping},
     lifecycle::{Lifecycle, Order},
     phase::{Entry, Phase},
-    serving::Serving,
+    serving::{NO_WHOLE_MIRROR, Serving},
 };
 
 const MAX_STILLNESS: Duration = Duration::from_secs(24 * 3600);
@@ -38,6 +38,7 @@ impl Tenant {
                 sessions: Arc::new(Semaphore::new(env.limits.sessions_per_tenant)),
                 disk_jobs: Arc::new(Semaphore::new(env.limits.disk_jobs_per_tenant)),
                 stall: Default::default(),
+                is_unproven: env.verify_full.into(),
                 draining: Default::default(),
             }),
             orders,
@@ -115,7 +116,7 @@ impl Tenant {
             let (patience, error) = match &*self.0.phase.borrow() {
                 Phase::Serving(serving) => return Ok(serving.clone()),
                 Phase::Booting { patience, why } => (*patience, Error::TryAgain(format!("booting: {why}"))),
-                Phase::Healing { why, .. } => return Err(Error::TryAgain(format!("healing: {why}"))),
+                Phase::Healing { why, .. } => return Err(Error::healing(why)),
                 Phase::Refused { why, .. } => return Err(Error::Refused(why.clone())),
                 Phase::Fenced(why) => return Err(Error::Fenced(why.clone())),
                 Phase::Elsewhere => return Err(Error::Fenced("the tenant has left this host".into())),
@@ -147,6 +148,23 @@ impl Tenant {
         match &*self.0.phase.borrow() {
             Phase::Serving(serving) => Some(serving.mirrored.clone()),
             _ => None,
+        }
+    }
+
+    /// Whether writes are turned away for want of room on the mirrors.
+    pub fn has_full_mirrors(&self) -> bool {
+        let Phase::Serving(serving) = self.0.phase.borrow().clone() else { return false };
+        serving.shipper.mirror_room().is_some_and(|room| room.is_full())
+    }
+
+    /// Waits until a mirror is whole, if the tenant has any. It fails once writes are turned away for want of one.
+    pub async fn until_mirrored(&self) -> Result<(), Error> {
+        let serving = self.serving().await?;
+        serving.shipper.note_waiting_write();
+        let is_mirrored = |it: &keelbox_mirror::Progress| !serving.has_mirrors || !it.whole.is_empty();
+        match serving.mirrored.clone().wait_for(|it| is_mirrored(it) || !it.writable).await {
+            Ok(progress) if is_mirrored(&progress) => Ok(()),
+            _ => Err(Error::try_again(NO_WHOLE_MIRROR)),
         }
     }
 

@@ -49,9 +49,11 @@ pub enum HealError {
     /// Every other holder answered, and none has the bytes.
     #[error("no other copy has the missing bytes")]
     NobodyHasIt,
-    /// A holder that may have the bytes did not answer, or this disk would not take them.
+    /// A holder that may have the bytes did not answer.
     #[error("a copy that may have the missing bytes is out of reach")]
     Unreachable,
+    #[error("this host's disk will not take the missing bytes")]
+    Unwritable,
     /// A mirror has the bytes, and should take the tenant over. If none does, a later call fetches them.
     #[error("too much is missing here, so a mirror is taking over")]
     Large,
@@ -105,7 +107,7 @@ impl Healer {
             let has_come = wants.iter().any(|want| own.read(want.segment, want.offset, 0).is_ok());
             if has_come { Ok(true) } else { own.take_back(&wants) }
         };
-        if self.host.machine.blocking(look).await.map_err(|_| HealError::Unreachable)? {
+        if self.host.machine.blocking(look).await.map_err(|error| cannot_store(&error))? {
             return Ok(());
         }
         match self.heal_from_others(head, folder, mismatch).await {
@@ -142,6 +144,11 @@ impl Healer {
     /// Heals at the pace of background work, for bytes that no request is waiting for.
     pub async fn repair(&self, head: &Head, folder: &Folder, wants: &[Want]) -> Result<(), HealError> {
         self.fetch(head, folder, wants, true).await
+    }
+
+    /// The tenant is served here, so whatever it lacked has come.
+    pub fn forget(&self, tenant: TenantId) {
+        self.large.lock().remove(&tenant);
     }
 
     pub fn better_elsewhere(&self) -> Vec<Head> {
@@ -189,11 +196,8 @@ impl Healer {
             // This sync reports the failure of any piece's.
             return self.sync(folder).await;
         }
-        Err(if outcomes.contains(&Err(HealError::Unreachable)) {
-            HealError::Unreachable
-        } else {
-            HealError::NobodyHasIt
-        })
+        let mut causes = [HealError::Unwritable, HealError::Unreachable].into_iter();
+        Err(causes.find(|it| outcomes.contains(&Err(it.clone()))).unwrap_or(HealError::NobodyHasIt))
     }
 
     async fn fetch_one(
@@ -277,5 +281,5 @@ impl Healer {
 
 fn cannot_store(error: &Error) -> HealError {
     tracing::warn!(%error, "cannot store healed bytes");
-    HealError::Unreachable
+    HealError::Unwritable
 }

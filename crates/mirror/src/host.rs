@@ -1,9 +1,13 @@
 //! What shipping, holding and healing share.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use futures::FutureExt;
-use keelbox_chain::{Head, Owner, TenantId, TenantName};
+use keelbox_chain::{Head, HostName, Owner, TenantId, TenantName};
 use keelbox_ledger_client::Client;
 use keelbox_machine::Machine;
 use keelbox_seal::FleetKey;
@@ -49,6 +53,8 @@ pub(crate) struct Host {
     pub changes: Mutex<BTreeSet<(TenantName, TenantId)>>,
     /// The tenants whose copies have been written to, until placement takes them.
     pub written: Mutex<BTreeSet<TenantName>>,
+    /// The zones of the hosts that have one, as placement last read them.
+    pub zones: Mutex<BTreeMap<HostName, String>>,
     pub keys: FleetKey,
     /// Tenants of which the disk may have something that is no longer needed.
     pub suspects: watch::Sender<BTreeSet<(TenantName, TenantId)>>,
@@ -80,6 +86,7 @@ impl Host {
             successors: Mutex::default(),
             changes: Mutex::default(),
             written: Mutex::default(),
+            zones: Mutex::default(),
             suspects: watch::Sender::default(),
             comparisons: Comparisons::default(),
             keys,

@@ -260,6 +260,7 @@ impl Mirrors {
         needs: Vec<Extent>,
         on_durable: impl Fn() + Send + Sync + 'static,
     ) -> Shipper {
+        self.healer.forget(head.tenant());
         self.shipping.ship(head, folder, needs, Box::new(on_durable))
     }
 
@@ -298,6 +299,16 @@ impl Mirrors {
         wants: &[keelbox_store::Want],
     ) -> Result<(), HealError> {
         self.healer.repair(head, folder, wants).await
+    }
+
+    /// Reads all of a copy that this host mirrors, as fast as the disk goes, and says whether it was sound. Damage is repaired.
+    pub async fn read_through(&self, tenant: TenantId) -> bool {
+        self.holder.read_through(tenant, &self.healer).await.is_some()
+    }
+
+    /// Takes the zones of all the hosts that have one.
+    pub fn set_zones(&self, zones: impl Iterator<Item = (HostName, String)>) {
+        *self.holder.host.zones.lock() = zones.collect();
     }
 
     /// The tenants whose healing has lately been [`HealError::Large`].

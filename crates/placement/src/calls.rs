@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keelbox_chain::{Generation, Head, HostName, Label, Placement, RunId, TenantName, Version};
+use keelbox_chain::{Generation, Head, HostName, Label, Placement, RunId, TenantId, TenantName, Version};
 use keelbox_seal::{Peer, Role};
 use keelbox_wire::rpc;
 use serde::{Deserialize, Serialize};
@@ -32,6 +32,8 @@ pub(crate) enum Request {
     /// From level 7 on, these two name the administrator that has ordered the move.
     AdoptFor(Offer, Label),
     HandOverFor(TenantName, HostName, Generation, Label),
+    /// From level 8 on, to a whole holder: an offer of this tenant is about to come. The answer is `Verified`.
+    Prepare(TenantName, TenantId),
 }
 
 impl Request {
@@ -132,6 +134,9 @@ impl Placer {
                     self.env.watch_if_mirror(&head);
                 }
                 Response::Noted
+            }
+            Request::Prepare(name, tenant) => {
+                Response::Verified(self.enclave.prepare(&name, tenant).await.map_err(|it| it.to_string()))
             }
             Request::Verify(head, version) => Response::Verified(self.verify_copy(&head, version).await),
         }

@@ -98,7 +98,13 @@ impl Task {
     fn reap(&mut self, job: Result<Option<Event>, JoinError>) {
         match job {
             Ok(Some(event)) => {
-                self.listed.send_if_modified(|()| matches!(event, Event::Listed(_)));
+                if let Event::Listed(hosts) = &event {
+                    let zones = hosts
+                        .iter()
+                        .filter_map(|it| Some((it.owner.host.clone(), it.ties.as_ref()?.zone.clone()?)));
+                    self.placer.env.mirrors.set_zones(zones);
+                    self.listed.send_replace(());
+                }
                 self.tell(event);
             }
             Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
@@ -224,6 +230,10 @@ impl Gauges for Enclave {
 
     fn state(&self, name: &TenantName) -> Option<State> {
         self.known(name)?.state()
+    }
+
+    fn has_full_mirrors(&self, name: &TenantName) -> bool {
+        self.known(name).is_some_and(|it| it.has_full_mirrors())
     }
 
     fn stalled_for(&self, name: &TenantName) -> Option<Duration> {

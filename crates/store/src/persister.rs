@@ -92,7 +92,9 @@ impl<T: Send + 'static> Persister<T> {
 
     fn sync_in_folder(&self, buffered: &Buffered, tag: T) {
         let (folder, mark) = (buffered.folder.clone(), buffered.mark);
+        let timed = self.log.time_folder_sync();
         let synced = async move {
+            let _timed = timed;
             folder.clone().sync_to(mark).await?;
             if folder.may_have_dropped(mark) { Err(Error::DiskFull) } else { Ok(()) }
         };

@@ -80,8 +80,6 @@ pub(crate) struct Lifecycle {
     access: Option<Arc<Access>>,
     /// The generation that has been drained for the order that is being carried out.
     drained: Option<Arc<Serving>>,
-    /// A live block was bad, so the root alone does not show that the right bytes are back.
-    damaged: bool,
     backoff: Backoff,
 }
 
@@ -97,7 +95,6 @@ impl Lifecycle {
             yielded_to: None,
             access: None,
             drained: None,
-            damaged: false,
             backoff: REBOOT,
         }
     }
@@ -228,7 +225,7 @@ impl Lifecycle {
         }
         *self.entry.draining.lock() = None;
         self.entry.stall.note_end(serving);
-        self.damaged |= serving.is_damaged.load(Relaxed);
+        self.entry.is_unproven.fetch_or(serving.is_damaged.load(Relaxed), Relaxed);
         if running.began.elapsed() >= SOUND_GENERATION {
             self.backoff.reset();
         }
@@ -292,7 +289,8 @@ impl Lifecycle {
                 self.retry(Duration::ZERO)
             }
             Err(setback) => {
-                self.set_back(setback, if self.damaged { began.elapsed() * 2 } else { Duration::ZERO })
+                let has_read_all = self.entry.is_unproven.load(Relaxed);
+                self.set_back(setback, if has_read_all { began.elapsed() * 2 } else { Duration::ZERO })
             }
         }
     }
@@ -309,7 +307,7 @@ impl Lifecycle {
         let mut boot = Boot::new(&entry, head)?;
         boot.yields = warrant == Warrant::Named && head.descriptor().holders().nth(1).is_some();
         boot.is_durable = self.drained.as_ref().is_some_and(|it| *it.head.lock() == *head);
-        let fully = self.damaged || (self.env.verify_full && self.served.is_none());
+        let fully = self.entry.is_unproven.load(Relaxed);
         self.require_unrewound(head).await?;
         let opened = match kind {
             FenceKind::Tombstone => None,
@@ -367,7 +365,8 @@ impl Lifecycle {
         if let Some(earlier) = self.access.replace(serving.access.clone()) {
             earlier.give_way_to(Some(&serving.access));
         }
-        (self.served, self.damaged) = (Some(head), false);
+        self.served = Some(head);
+        self.entry.is_unproven.store(false, Relaxed);
         let ended = self.committer.run(serving.clone(), key);
         let chores = serving.retired.clone().run_until_cancelled_owned(crate::chores::run(serving.clone()));
         tokio::spawn(keelbox_machine::in_crew(chores));

@@ -33,8 +33,14 @@ impl Lifecycle {
     pub(super) fn set_back(&mut self, setback: BootError, at_least: Duration) -> Next {
         let error = setback.error();
         let why = error.to_string();
-        if matches!(setback, BootError::Refused(_) | BootError::Unhealed(_, HealError::Unreachable)) {
+        if matches!(
+            setback,
+            BootError::Refused(_) | BootError::Unhealed(_, HealError::Unreachable | HealError::Unwritable)
+        ) {
             self.env.log.note_lack();
+        }
+        if matches!(setback, BootError::Unhealed(_, HealError::Unwritable)) {
+            self.env.note_disk_fault(&self.entry.name);
         }
         let phase = match (setback, &*self.entry.phase.borrow()) {
             (BootError::Refused(mismatch), _) => Phase::Refused { why, mismatch: Some(mismatch) },

@@ -69,6 +69,9 @@ pub fn run(command: &Command) -> Result<()> {
     let (source, target) =
         if matches!(command, Command::Import { .. }) { (other, tenant) } else { (tenant, other) };
     let (mut databases, taken) = (source.databases()?, target.databases()?);
+    // The count is of all databases, and one that is not copied may well stay in use.
+    let copies_all = databases.iter().all(|it| only.is_none_or(|only| it.number == only));
+    let changes = copies_all.then(|| source.changes()).transpose()?;
     databases.retain(|it| only.is_none_or(|only| it.number == only));
     for &Database { number, .. } in &databases {
         ensure!(
@@ -115,6 +118,12 @@ pub fn run(command: &Command) -> Result<()> {
         evicted == 0,
         "{target} has evicted {evicted} keys meanwhile, perhaps copied ones; give it more memory, and run the command again with --replace"
     );
+    if let Some(before) = changes {
+        ensure!(
+            [0, before].contains(&source.changes()?),
+            "{source} was written to meanwhile, so the copy may lack those writes; stop its writers, and run the command again with --replace"
+        );
+    }
     Ok(())
 }
 

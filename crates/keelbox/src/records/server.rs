@@ -158,11 +158,21 @@ impl Server {
 
     /// How many keys it has dropped for want of memory.
     pub fn evictions(&self) -> Result<u64> {
+        self.figure("evicted_keys:")
+    }
+
+    /// How often its keys have been changed since it last saved them.
+    pub fn changes(&self) -> Result<u64> {
+        self.figure("rdb_changes_since_last_save:")
+    }
+
+    /// Zero if it has none, as a tenant does.
+    fn figure(&self, label: &str) -> Result<u64> {
         if self.run.get() == Some(&Run::Keelbox) {
             return Ok(0);
         }
         let info = patiently(|| self.info())?;
-        Ok(info.lines().find_map(|line| line.strip_prefix("evicted_keys:")?.parse().ok()).unwrap_or(0))
+        Ok(info.lines().find_map(|line| line.strip_prefix(label)?.parse().ok()).unwrap_or(0))
     }
 
     /// Those that have keys.

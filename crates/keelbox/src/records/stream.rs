@@ -75,10 +75,16 @@ pub fn copy(source: &mut Link, key: &[u8], target: &mut Link, draft: &[u8]) -> R
             target.run(&commands)
         })?;
     }
-    for ids in stand_ins.chunks(PENDING_PER_PAGE) {
-        target.ask::<()>(cmd("XDEL").arg((draft, Vec::from_iter(ids.iter().copied().map(show)))))?;
-    }
     let info: Info = source.ask(cmd("XINFO").arg(("STREAM", key)))?;
+    // `XDEL` raises this counter, and nothing sets it back to zero. A stream that has it so has only been trimmed.
+    let was_only_trimmed = field::<String>(&info, "max-deleted-entry-id").is_some_and(|id| id == "0-0");
+    let first = field::<(String, Value)>(&info, "first-entry").map_or(Ok(Id::MAX), |(id, _)| parse(&id))?;
+    for ids in stand_ins.chunks(PENDING_PER_PAGE) {
+        match ids.last().filter(|&&last| was_only_trimmed && last < first) {
+            Some(last) => target.ask::<()>(cmd("XTRIM").arg((draft, "MINID", show(last + 1))))?,
+            None => target.ask(cmd("XDEL").arg((draft, Vec::from_iter(ids.iter().copied().map(show)))))?,
+        }
+    }
     let added = field::<u64>(&info, "entries-added").map(|count| ("ENTRIESADDED", count));
     let deleted = field::<String>(&info, "max-deleted-entry-id").map(|id| ("MAXDELETEDID", id));
     target.ask(cmd("XSETID").arg((

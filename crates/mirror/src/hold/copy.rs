@@ -445,6 +445,7 @@ impl Copy {
 
     /// Blocking. Puts and syncs chunks, and returns where they lie.
     pub(super) fn store(&self, ticket: Ticket, chunks: &[Chunk]) -> Result<Vec<Span>, Error> {
+        let _timed = self.host.log.time_folder_sync();
         chunks.iter().try_for_each(|chunk| self.promise(ticket, span(chunk), || self.folder.put(chunk)))?;
         self.sync().map(|()| chunks.iter().map(span).collect())
     }

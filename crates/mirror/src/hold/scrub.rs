@@ -6,10 +6,10 @@
 
 use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
-use keelbox_chain::TenantId;
-use keelbox_store::{Error, Scrub, Scrubbed};
+use keelbox_chain::{Head, TenantId};
+use keelbox_store::{Error, Scrub, ScrubCursor, Scrubbed};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{Holder, copy::Copy};
@@ -150,20 +150,46 @@ impl Holder {
         };
         // The turn may have been long in coming.
         let head = copy.claimed_head().unwrap_or(earlier_head);
-        if let Error::Io(_) = error {
-            *copy.unreadable_at.lock() = Some(copy.folder.scrubbed_to());
-        }
-        copy.fault(&error);
-        // Fetching the bad bytes alone spares the owner from sending the rest of their segment.
-        if let Error::Mismatch(mismatch) = &error {
-            let repaired = Box::pin(healer.repair(&head, &copy.folder, &mismatch.wants)).await;
-            tracing::warn!(tenant = %copy.name, %error, ?repaired, "the scrub found a bad copy");
-        }
+        copy.mend(&head, &error, copy.folder.scrubbed_to(), healer).await;
         None
+    }
+
+    /// One pass with no rests, over what the copy has now. `None` if it is found wanting, or its disk hangs.
+    pub async fn read_through(&self, tenant: TenantId, healer: &Healer) -> Option<()> {
+        let copy = self.copy(tenant)?;
+        let (head, extents, mut cursor) =
+            (copy.claimed_head()?, Arc::new(copy.promised()?), ScrubCursor::default());
+        loop {
+            let (folder, extents) = (copy.folder.clone(), extents.clone());
+            let read = move || (folder.scrub_held(&extents, &mut cursor, Scrub::STEP_BYTES), cursor);
+            let step;
+            (step, cursor) = timeout(LONGEST_GAP, self.host.machine.blocking(read)).await.ok()?;
+            match step {
+                Ok(Scrubbed { done: true, .. }) => return Some(()),
+                Ok(_) => {}
+                Err(error) => {
+                    copy.mend(&head, &error, cursor, healer).await;
+                    return None;
+                }
+            }
+        }
     }
 }
 
 impl Copy {
+    /// Deals with a failed read `at` that place.
+    async fn mend(&self, head: &Head, error: &Error, at: ScrubCursor, healer: &Healer) {
+        if let Error::Io(_) = error {
+            *self.unreadable_at.lock() = Some(at);
+        }
+        self.fault(error);
+        // Fetching the bad bytes alone spares the owner from sending the rest of their segment.
+        if let Error::Mismatch(mismatch) = error {
+            let repaired = Box::pin(healer.repair(head, &self.folder, &mismatch.wants)).await;
+            tracing::warn!(tenant = %self.name, %error, ?repaired, "the scrub found a bad copy");
+        }
+    }
+
     /// Blocking. Fails while the disk will not read the place at which the scrub has stopped. A comparison reads nothing.
     pub(super) fn check_readable(&self) -> Result<(), Error> {
         let Some(mut cursor) = self.unreadable_at.lock().clone() else { return Ok(()) };

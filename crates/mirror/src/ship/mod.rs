@@ -4,6 +4,7 @@ mod bulk;
 mod own;
 mod peer;
 mod shipment;
+mod spread;
 mod turns;
 
 use std::{
@@ -43,7 +44,8 @@ const COMPARISON_DEADLINE: Duration = Duration::from_millis(500);
 pub struct Progress {
     /// False once no mirror has been whole for a second. New writes should then be turned away.
     pub writable: bool,
-    /// The owner's own folder has been compared, and has all that it lacked when the generation began.
+    /// The owner's own folder has been compared, and has all that it lacked when the generation began. Once the
+    /// shipper is closed, it has all that is durable.
     pub is_owner_whole: bool,
     /// The other hosts whose copies are whole, or less than a second behind. Once the shipper is closed, exactly
     /// those that have all that is durable.
@@ -141,14 +143,15 @@ impl Shipper {
         self.0.0.found_unreadable.notified().await;
     }
 
-    /// The disk of the mirror that has most room, since one mirror is enough for a commit.
+    /// The disk with most room among the mirrors that a commit can count on, since one of them is enough.
     pub fn mirror_room(&self) -> Option<keelbox_store::Room> {
-        self.0
-            .0
-            .peers
+        let state = self.0.0.state.lock();
+        let rooms = state
+            .mirrors
             .iter()
-            .filter_map(|peer| peer.disk())
-            .max_by_key(|room| (!room.is_full(), room.spare_bytes))
+            .zip(&self.0.0.peers)
+            .filter_map(|(it, peer)| Some((it.may_count(), peer.disk()?)));
+        rooms.max_by_key(|(may_count, room)| (*may_count, !room.is_full(), room.spare_bytes)).map(|it| it.1)
     }
 
     /// Whether the generation has yet to have a whole mirror, and none is near that. A write that was applied now would

@@ -23,7 +23,7 @@ use tokio::{
     time::Instant,
 };
 
-use super::{Progress, Shipping, peer::Used};
+use super::{Progress, Shipping, peer::Used, spread::Spread};
 use crate::{
     directory::BulkClient,
     heal::Healer,
@@ -69,6 +69,8 @@ pub(super) struct Shipment {
 
 pub(super) struct State {
     pub tally: Tally,
+    spread: Spread,
+    began: Instant,
     /// What [`Shipment::on_durable`] was last called for.
     announced: Durable,
     /// The number of the newest commit whose anchor rides.
@@ -142,6 +144,15 @@ impl State {
         }
     }
 
+    fn review_zones(&mut self, now: Instant) {
+        // At first none has been compared, and the nearest would be the first to count.
+        let keeps_up = |holder: usize| {
+            now < self.began + MAX_LAG
+                || self.mirrors.get(holder).map_or(self.is_owner_whole, Mirror::is_current)
+        };
+        self.tally.span(self.spread.review(!self.tally.is_settled(), keeps_up, now));
+    }
+
     pub fn lacking_bytes(&self, index: usize) -> u64 {
         let lacking = |extent: Extent| Some(extent.len - self.tally.lacks_from(index, extent)?);
         self.tally.lacks(index).into_iter().filter_map(lacking).sum()
@@ -155,6 +166,11 @@ impl State {
 impl Mirror {
     fn is_compared(&self) -> bool {
         self.attachment.as_ref().is_some_and(|attachment| attachment.compared)
+    }
+
+    /// It is whole, or is being compared and has done nothing wrong.
+    pub fn may_count(&self) -> bool {
+        self.attachment.as_ref().is_some_and(|it| it.current || !it.compared && !self.dismissed)
     }
 
     pub fn is_current(&self) -> bool {
@@ -186,6 +202,11 @@ impl Shipment {
         let (now, quorum) = (Instant::now(), Quorum::with_mirrors(head.descriptor().mirrors.len()));
         let tally = Tally::new(head.version().number, needs, peers.len(), quorum);
         let announced = tally.durable();
+        let spread = if head.descriptor().former.is_empty() || quorum == Quorum::Owner {
+            Spread::default()
+        } else {
+            Spread::new(peers.iter().map(|it| &it.name).chain([&host.me.host]), &host.zones.lock())
+        };
         let before = holder.standing(head.tenant());
         let is_new = |peer: &Used| {
             before.as_ref().is_some_and(|it| it.head.descriptor().holders().all(|it| *it != peer.name))
@@ -207,6 +228,8 @@ impl Shipment {
             peers,
             state: Mutex::new(State {
                 tally,
+                spread,
+                began: now,
                 announced,
                 last_rider: 0,
                 mirrors,
@@ -328,7 +351,8 @@ impl Shipment {
         let level =
             attachments(&mut state.mirrors).filter(|(index, it)| it.compared && state.tally.is_whole(*index));
         let whole = level.map(|(index, _)| self.peers[index].name.clone()).collect();
-        let last = self.progress.send_replace(Progress { whole, ..Progress::default() });
+        let is_owner_whole = state.tally.is_whole(state.tally.owner());
+        let last = self.progress.send_replace(Progress { whole, is_owner_whole, ..Progress::default() });
         count(&self.host, &self.head, &last, -1);
         self.rouse(state);
         self.note_change();
@@ -524,7 +548,11 @@ impl Shipment {
         if !state.is_owner_whole && state.tally.is_whole(state.tally.owner()) {
             (state.is_owner_whole, review) = (true, true);
         }
+        if state.spread.is_needed() {
+            state.review_zones(Instant::now());
+        }
         if std::mem::replace(&mut state.announced, state.tally.durable()) != state.announced {
+            state.spread.note_durable();
             (self.on_durable)();
         }
         if review {

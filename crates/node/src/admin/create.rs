@@ -15,11 +15,13 @@ pub(super) async fn create(
     creation: &Creation,
     request: Option<RequestId>,
 ) -> Result<(), Error> {
-    let (mirrors, _counted) = admit(placer, creation).await?;
+    let (mirrors, counted) = admit(placer, creation).await?;
     let (Creation { name, after, secret, quota_bytes, .. }, enclave) = (creation, placer.enclave());
     let mark = request.map(|request| request.mark(&caller.peer.name));
     let fence = enclave.new_tenant(name, secret, *quota_bytes, mirrors, caller.label().as_ref(), mark);
-    enclave.publish_after(*after, name, fence).await.map(drop)
+    enclave.publish_after(*after, name, fence).await?;
+    drop(counted);
+    enclave.tenant(name).await?.until_mirrored().await
 }
 
 /// Picks a new tenant's mirrors. The tenant counts toward this host's limit while the second result lives.
@@ -49,7 +51,8 @@ pub(super) async fn recall(
     caller: &Caller,
     Recall { head: found, request, offered }: Recall,
 ) -> Result<Outcome, Error> {
-    let (head, _) = enclave.tenant(&found.descriptor().name).await?.served().await?;
+    let tenant = enclave.tenant(&found.descriptor().name).await?;
+    let (head, _) = tenant.served().await?;
     if head.tenant() != found.tenant() || head.generation().number < found.generation().number {
         return Err(Error::try_again("another generation owns the tenant"));
     }
@@ -59,5 +62,8 @@ pub(super) async fn recall(
     let is_callers = offered.iter().any(|it| secret.matches(it.as_str().as_bytes()))
         || descriptor.has_first_secret()
             && request.is_some_and(|request| request.has_made(&head, &caller.peer.name));
+    if is_callers {
+        tenant.until_mirrored().await?;
+    }
     Ok(Outcome::Secrets(Vec::from_iter(is_callers.then_some(secret))))
 }

@@ -37,6 +37,11 @@ impl Placer {
             if matches!(&change, Change::Narrow { whole, .. } if !whole.iter().all(is_whole)) {
                 return Err(Error::try_again("a mirror is behind"));
             }
+            // Two mirrors can acknowledge writes without the owner, and one cannot.
+            let is_owner_whole = progress.as_ref().is_some_and(|it| it.borrow().is_owner_whole);
+            if matches!(&change, Change::Narrow { mirrors, .. } if mirrors.len() < 2 && !is_owner_whole) {
+                return Err(Error::try_again("the owner's own copy is behind"));
+            }
             change.apply(descriptor);
             Ok(())
         };

@@ -8,11 +8,12 @@ use std::time::Duration;
 
 use keelbox_chain::{FenceKind, Generation, Head, HostName, Label, Placement, TenantName};
 use keelbox_enclave::{Error, ledger_out_of_reach};
+use keelbox_machine::level::Level;
 use tokio::time::{Instant, sleep};
 
 use crate::{
     Placer,
-    calls::{Offer, Request},
+    calls::{Offer, Request, Response},
 };
 
 /// How long a drained tenant waits for its taker.
@@ -79,8 +80,8 @@ impl Placer {
             let request =
                 Request::HandOver(name.clone(), me.clone(), head.generation()).on_behalf_of(asked_by);
             match self.ask_for_fence(&owner.host, address, request, MOVE_DEADLINE).await {
-                Some(Err(refusal @ Error::Refused(_))) => {
-                    return self.take_from_own_disk(head, refusal, asked_by).await;
+                Some(Err(lack)) if lack.is_lack_of_bytes() => {
+                    return self.take_from_own_disk(head, lack, asked_by).await;
                 }
                 Some(outcome) => return outcome,
                 None => {}
@@ -175,6 +176,15 @@ impl Placer {
             amended.await?;
         }
         self.until_whole(name, to).await?;
+        if self.env.machine.levels.allow(Level::EIGHT) {
+            match self.call(to, None, Request::Prepare(name.clone(), head.tenant()), MOVE_DEADLINE).await {
+                Some(Response::Verified(Ok(()))) => self.until_whole(name, to).await?,
+                Some(Response::Verified(Err(why))) => {
+                    return Err(Error::TryAgain(format!("{to} is not ready: {why}")));
+                }
+                _ => return Err(Error::TryAgain(format!("{to} is out of reach"))),
+            }
+        }
         self.require_leader(name).await?;
         let released = self.enclave.release(name).await?;
         let (generation, from) = (released.head.generation(), Some(self.env.me.run));

@@ -162,6 +162,7 @@ pub(crate) trait Gauges {
     /// What a copy takes, of a tenant that is served here.
     fn bytes(&self, tenant: &Tenant) -> u64;
     fn state(&self, name: &TenantName) -> Option<State>;
+    fn has_full_mirrors(&self, name: &TenantName) -> bool;
     /// How long its writes have waited with none acknowledged.
     fn stalled_for(&self, name: &TenantName) -> Option<Duration>;
 }

@@ -44,15 +44,24 @@ impl DiskFaults {
 }
 
 /// The holders that could take a tenant of this host's.
-fn takers(view: &View, lineup: &Lineup, cause: Cause) -> Vec<HostName> {
+fn takers(view: &View, lineup: &Lineup, is_served: bool, cause: Cause) -> Vec<HostName> {
+    let vitals = &view.health.vitals;
     // A host whose own folders fail might hand the tenant back, but not to a disk that has failed altogether.
-    let may_bounce = cause == Cause::FailingDisk && !view.health.vitals.is_disk_failing;
+    let may_bounce = cause == Cause::FailingDisk && !vitals.is_disk_failing;
+    // A full, slow or drained host is better than none. One that lacks only room gains nothing by another such.
+    let takes_any =
+        cause == Cause::FailingDisk && (vitals.is_disk_failing || !is_served && !vitals.is_disk_full);
     let is_fit = |holder: &&HostName| {
         let status = view.status_of(holder).filter(|status| !(may_bounce && status.had_disk_fault));
-        status.is_some_and(|status| view.can_own(holder, status, lineup.group))
+        status.is_some_and(|status| {
+            view.can_own(holder, status, lineup.group)
+                || takes_any && !status.leaving && !status.had_disk_fault
+        })
     };
     let can_offer = lineup.owner.host == view.me.host && view.health.hears_leader(lineup.group);
-    lineup.others().filter(|_| can_offer).filter(is_fit).cloned().collect()
+    let mut takers = Vec::from_iter(lineup.others().filter(|_| can_offer).filter(is_fit).cloned());
+    takers.sort_by_key(|it| view.status_of(it).is_none_or(|status| !view.can_own(it, status, lineup.group)));
+    takers
 }
 
 impl Planner {
@@ -67,7 +76,7 @@ impl Planner {
         let unserved = view.tenants.held.iter().filter(|(held, _)| {
             view.health.vitals.is_disk_failing
                 && !held.is_shipped
-                && !takers(view, &held.lineup, Cause::FailingDisk).is_empty()
+                && !takers(view, &held.lineup, false, Cause::FailingDisk).is_empty()
         });
         let unserved = unserved.flat_map(|(_, cohort)| cohort.tenants().map(|(name, _)| name));
         for name in failing.map(|(name, _)| name).chain(unserved) {
@@ -76,8 +85,10 @@ impl Planner {
         for (name, cause) in troubles {
             let offer = self.view.tenants.held.named(&name).find_map(|(_, held)| {
                 let lineup = &held.situation.lineup;
-                let (to, placement) =
-                    (takers(&self.view, lineup, cause), self.view.placement_after_loss(lineup));
+                let (to, placement) = (
+                    takers(&self.view, lineup, held.situation.is_shipped, cause),
+                    self.view.placement_after_loss(lineup),
+                );
                 (!to.is_empty()).then(|| (held.head.clone(), Job::Offer { cause, to, placement }))
             });
             if let Some((head, job)) = offer.filter(|_| !self.busy.contains_key(&name)) {

@@ -42,7 +42,7 @@ pub(super) enum Remedy {
 pub(super) enum Urgency {
     /// It takes no writes, and no copy is on its way.
     Stranded,
-    /// As that, for those whose writes have waited for [`LOST_MIRRORS`].
+    /// As that, for those whose writes have waited for [`LOST_MIRRORS`], or find no room on the mirrors.
     IfStalled,
     InTurn,
 }
@@ -193,4 +193,27 @@ fn drop_former(view: &View, owned: &Owned) -> Option<Remedy> {
     let staying = Vec::from_iter(former.iter().filter(|it| stays(it) || adds_a_zone(it)).cloned());
     (staying != *former && owned.is_whole() && owned.progress.is_owner_whole)
         .then(|| narrow(mirrors.clone(), staying))
+}
+
+/// B1080.
+#[test]
+fn the_last_mirror_stays_until_the_owner_is_whole() {
+    let (mirror, host): (HostName, _) = ("mirror".parse().unwrap(), "owner".parse().unwrap());
+    let me =
+        keelbox_chain::Owner { host, address: String::new(), run: keelbox_chain::RunId(Default::default()) };
+    let settings = crate::view::Settings { me: me.clone(), zone: None, copies: 1, most_held: 1 };
+    let mut view = View::new(settings, tokio::time::Instant::now());
+    view.revoked.insert(mirror.clone());
+    let lineup = Lineup {
+        group: 0,
+        owner: me,
+        mirrors: vec![mirror.clone()],
+        former: Vec::new(),
+        placement: Default::default(),
+    };
+    let progress = keelbox_mirror::Progress { writable: true, whole: vec![mirror], ..Default::default() };
+    let mut owned = Owned { lineup, progress, absent: Default::default() };
+    assert_eq!(remedies(&view, &owned).steps, []);
+    owned.progress.is_owner_whole = true;
+    assert_eq!(remedies(&view, &owned).steps, [narrow(Vec::new(), Vec::new())]);
 }

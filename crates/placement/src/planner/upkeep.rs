@@ -114,7 +114,9 @@ impl Planner {
                 let is_due = has_room(&home) && self.may_try(home, name, view.status_of(home)?.well_for);
                 return is_due.then(|| hand_over(home, lineup.placement.clone()));
             }
-            Remedy::Replace(_, Urgency::IfStalled) if gauges.stalled_for(name) < Some(LOST_MIRRORS) => {
+            Remedy::Replace(_, Urgency::IfStalled)
+                if gauges.stalled_for(name) < Some(LOST_MIRRORS) && !gauges.has_full_mirrors(name) =>
+            {
                 return None;
             }
             Remedy::Replace(Replacement { old, spares }, urgency) => {

@@ -22,6 +22,9 @@ use crate::{
 /// Waiting this long for the lock costs about as much as handing the commit to another thread.
 const SHORT_TRANSACTION: Duration = Duration::from_micros(100);
 
+/// A commit that takes over this part of the free space may not fit after all, since its holders can share a disk.
+const RISKY_SHARE: u64 = 8;
+
 /// A closed commit. It can be read from the folder's buffer, and is not yet durable.
 #[derive(Clone)]
 pub struct Sealed {
@@ -77,8 +80,12 @@ impl Region {
         let changes = Arc::new(state.open.take());
         state.sealing = Some(changes.clone());
 
-        let mut log =
-            state.log.take().and_then(Appender::if_open).unwrap_or_else(|| self.new_appender(&mut state));
+        // Only a whole segment can be removed, so a commit that may fill a disk and then fail begins one.
+        // On one that is full already it is a delete, which the ballast is there for.
+        let (room, is_large) = (|| state.room(), changes.bytes > self.config().step_bytes);
+        let is_risky = is_large && !room().is_full() && changes.bytes > room().free_bytes / RISKY_SHARE;
+        let open = state.log.take().and_then(Appender::if_open).filter(|_| !is_risky);
+        let mut log = open.unwrap_or_else(|| self.new_appender(&mut state));
         state.table.list(&log.segment, 0, number);
         let link = |(segment, len): &(Arc<Segment>, u64)| state.table.list(segment, *len, number).link();
         let links: Vec<Link> = changes.links.values().map(link).collect();

@@ -32,7 +32,17 @@ impl Folder {
     /// Blocking. A mirror's scrub, over its holdings. Damage is a `Mismatch`, and shortens the holdings until
     /// it is healed.
     pub fn scrub(&self, cursor: &mut ScrubCursor, budget_bytes: u64) -> Result<Scrubbed, Error> {
-        self.scrub_extents(&self.believed_holdings()?, cursor, budget_bytes, |mismatch| {
+        self.scrub_held(&self.believed_holdings()?, cursor, budget_bytes)
+    }
+
+    /// Blocking. The same over `extents`, which are in order, and were once held.
+    pub fn scrub_held(
+        &self,
+        extents: &[Extent],
+        cursor: &mut ScrubCursor,
+        budget_bytes: u64,
+    ) -> Result<Scrubbed, Error> {
+        self.scrub_extents(extents, cursor, budget_bytes, |mismatch| {
             let want = mismatch.wants[0];
             // If it was not held any more, it has just been removed.
             if self.distrust(want.segment, want.offset)? { Err(mismatch.into()) } else { Ok(()) }

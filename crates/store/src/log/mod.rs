@@ -11,6 +11,7 @@
 //! Nothing here waits for a folder while it holds the log, so a folder that hangs or fails holds up no other.
 
 mod file;
+mod lag;
 mod names;
 mod queue;
 mod reader;
@@ -44,8 +45,10 @@ use tokio::{
     time::Instant,
 };
 
+pub use self::lag::Lag;
 use self::{
     file::{Entry, LogFile, MAX_RECORD_BYTES, Unsynced},
+    lag::FolderSyncs,
     queue::{Place, Queue},
     replay::{Found, Replays},
     rotation::Fill,
@@ -61,9 +64,6 @@ const MAX_CLOSED_FILES: usize = 5;
 const MAX_LINGER: Duration = Duration::from_millis(4);
 /// What a commit takes in a record besides its bytes, at most.
 const ENTRY_BYTES: u64 = 512;
-
-/// A disk that moves the process's own bytes at this rate is busy, and not slow.
-const BUSY_BYTES_PER_SECOND: f64 = (16 << 20) as f64;
 
 /// A commit for the log, with the sealed key that lets a replay authenticate it without the ledger.
 pub(crate) struct Write {
@@ -125,16 +125,6 @@ pub struct LogStats {
     pub damaged_places: u64,
 }
 
-/// How long an append takes.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Lag {
-    pub whole: Duration,
-    /// The part that the process's own reads and syncs do not account for.
-    pub unexplained: Duration,
-    /// When the append ended, or now if one is under way. `None` if there has been none lately.
-    pub measured_at: Option<Instant>,
-}
-
 /// One process's log. Cheap to clone.
 #[derive(Clone)]
 pub struct Log(Arc<Shared>);
@@ -159,6 +149,7 @@ struct Shared {
     last_append: Mutex<Lag>,
     /// The disk's load when the newest append began.
     load_before: Mutex<Load>,
+    folder_syncs: Mutex<FolderSyncs>,
 }
 
 impl Log {
@@ -179,6 +170,7 @@ impl Log {
             stats: Mutex::default(),
             last_append: Mutex::default(),
             load_before: Mutex::default(),
+            folder_syncs: Mutex::default(),
         }))
     }
 
@@ -188,22 +180,6 @@ impl Log {
 
     pub fn stats(&self) -> LogStats {
         *self.0.stats.lock()
-    }
-
-    /// How long the oldest append that is under way has taken so far, or the last one took if that is longer and recent.
-    pub fn lag(&self) -> Lag {
-        let load_before = *self.0.load_before.lock();
-        let now =
-            self.0.overlap.busy_since().map(|since| self.0.lag_since(since, load_before)).unwrap_or_default();
-        let last = *self.0.last_append.lock();
-        if last.measured_at.is_none_or(|ended| ended.elapsed() >= INTERVAL) {
-            return now;
-        }
-        Lag {
-            whole: now.whole.max(last.whole),
-            unexplained: now.unexplained.max(last.unexplained),
-            measured_at: now.measured_at.max(last.measured_at),
-        }
     }
 
     /// Whether a commit should come here, or be synced in its folder.
@@ -297,15 +273,6 @@ impl Shared {
         let wanted = self.store.config().log_file_bytes().min(self.store.headroom().total_bytes() / 128);
         // A file takes records until it is twice this size.
         wanted.min(file::MAX_FILE_BYTES / 4)
-    }
-
-    fn lag_since(&self, began: Instant, load: Load) -> Lag {
-        let (whole, bytes) = (began.elapsed(), self.store.0.gauge.load().bytes_since(load));
-        Lag {
-            whole,
-            unexplained: whole.saturating_sub(Duration::from_secs_f64(bytes as f64 / BUSY_BYTES_PER_SECOND)),
-            measured_at: Some(began + whole),
-        }
     }
 
     /// `None` if nothing is due, or a job that is under way will see to it.

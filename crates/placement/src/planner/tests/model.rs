@@ -84,6 +84,10 @@ impl Gauges for Model {
         Some(State::Booting)
     }
 
+    fn has_full_mirrors(&self, _: &TenantName) -> bool {
+        false
+    }
+
     fn stalled_for(&self, _: &TenantName) -> Option<Duration> {
         None
     }
