@@ -7,6 +7,7 @@ from contextlib import closing
 import pytest
 from disks import MIB, Disk, run
 from lab import Labs
+from test_disks_hung_folders import restart_with_bad_disk
 from waiting import eventually
 
 
@@ -75,3 +76,20 @@ def test_files_that_were_put_back_outlast_a_power_cut(labs: Labs) -> None:
     disk.mount()
     lab.start("host-0")
     assert lab.insist(tenant, "MGET", "old", "new") == [bytes(1000), b"y"]
+
+
+@pytest.mark.bug("B1084")
+def test_an_only_copy_that_cannot_be_synced_at_its_boot_is_moved(labs: Labs) -> None:
+    tenant = (lab := labs.start("--copies=1", hosts=2)).tenants[0]
+    lab.insist(tenant, "SET", "key", bytes(100_000))
+    restart_with_bad_disk(lab, "host-0")
+    lab.stop("host-0")
+    # The fault must be there from the first moment, and its name has the process's id.
+    prefix = "sh", "-c", 'touch "$BAD_DISKS/$$.fails-writes" && exec "$@"', "-"
+    lab.start(
+        "host-0",
+        prefix=prefix,
+        env={"LD_PRELOAD": str(lab.folder / "bad_disk.so"), "BAD_DISKS": str(lab.folder)},
+    )
+    eventually("it has left", lambda: lab.owner(tenant) == "host-1")
+    assert lab.insist(tenant, "GET", "key") == bytes(100_000)

@@ -2,7 +2,10 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -81,13 +84,15 @@ pub(crate) struct Boot<'a> {
     pub yields: bool,
     /// This process has itself made the version durable, so the ledger has none of it that the holders lack.
     pub is_durable: bool,
+    /// See [`Serving::is_unsynced`].
+    is_unsynced: Arc<AtomicBool>,
 }
 
 impl<'a> Boot<'a> {
     pub fn new(entry: &'a Entry, head: &Head) -> Result<Self, BootError> {
         let key = entry.env.keys.key_of(head).map_err(unsealable)?;
         let folder = entry.env.store.folder(&entry.name, head.tenant(), &key);
-        Ok(Self { entry, key, folder, yields: false, is_durable: false })
+        Ok(Self { entry, key, folder, yields: false, is_durable: false, is_unsynced: Arc::default() })
     }
 
     /// Opens the version that `head` names. With `fully`, it reads every live block too.
@@ -178,11 +183,13 @@ impl<'a> Boot<'a> {
         let (folder, version) = (self.folder.clone(), head.version());
         let copied = healed || head.descriptor().owner.host != env.me.host;
         let is_only_copy = head.descriptor().mirrors.is_empty();
+        let is_unsynced = self.is_unsynced.clone();
         let open = move || {
             let opened = folder.open(&version)?;
             // Any other is flushed when it is compared, and counts only then.
             if is_only_copy {
-                folder.files().flush(opened.needs().iter().map(|need| need.segment).collect())?;
+                let flushed = folder.files().flush(opened.needs().iter().map(|need| need.segment).collect());
+                is_unsynced.store(flushed.is_err(), Relaxed);
             }
             let gaps = if copied { find_gaps(&folder, &opened.needs(), version.number)? } else { None };
             if fully {
@@ -265,6 +272,7 @@ impl<'a> Boot<'a> {
             overloaded: false.into(),
             is_ending: false.into(),
             is_damaged: false.into(),
+            is_unsynced: self.is_unsynced.load(Relaxed),
             reads: crate::files::Reads::new(&env.readers).into(),
             noted_room: Mutex::default(),
         })

@@ -25,6 +25,9 @@ async fn check_presence(serving: &Arc<Serving>) {
             }
         }
         sleep(env.machine.jitter(interval)).await;
+        if serving.is_unsynced && !store.is_failing() {
+            return serving.fail(Error::try_again("the disk may work again"));
+        }
         let region = serving.region.clone();
         // Open files may no longer be the ones in the folder, so only a new generation is sure of its bytes.
         let present = env.machine.blocking(move || region.check_presence()).await;

@@ -59,6 +59,8 @@ pub(crate) struct Serving {
     pub is_ending: AtomicBool,
     /// A live block is bad, so the next boot must read them all.
     pub is_damaged: AtomicBool,
+    /// It is an only copy whose files would not sync at its boot. It can be read and moved, and takes no writes.
+    pub is_unsynced: bool,
     /// When the region was last told of the mirrors' room, and whether this disk or theirs was full.
     pub noted_room: Mutex<Option<(Instant, bool)>>,
 }
@@ -124,7 +126,7 @@ impl Serving {
 
     /// A write would then end the generation, and with it the copying to another host.
     pub fn is_alone_on_a_failing_disk(&self) -> bool {
-        !self.has_mirrors && self.env.store.is_failing()
+        self.is_unsynced || !self.has_mirrors && self.env.store.is_failing()
     }
 
     pub fn obstacle_outside(&self) -> Option<&'static str> {

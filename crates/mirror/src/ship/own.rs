@@ -29,6 +29,11 @@ impl Shipment {
     pub(super) async fn compare_own(self: Arc<Self>, needs: Vec<Extent>) {
         let (mut retry, generation) = (RETRY, self.head.generation().number);
         while self.is_open() {
+            // A failed sync would end the generation, and with it an only copy's move.
+            if self.head.descriptor().mirrors.is_empty() && self.host.log.store().is_failing() {
+                sleep(retry.pause()).await;
+                continue;
+            }
             let (folder, needed) = (self.folder.clone(), needs.clone());
             let compare = move || folder.compare_needed(generation, &needed);
             if let Ok(held) = self.host.comparisons.run(&self.host.machine, &self.write_waits, compare).await
