@@ -18,7 +18,7 @@ Those syncs are timed too, on owners and mirrors. They stand in while the log is
 
 ## Test
 
-`test_a_slow_disk_is_noticed_under_large_values`, in `tests/clients/test_disks_one_fault.py`.
+`a_commit_that_is_too_large_for_the_log_is_timed_too`, in `crates/store/tests/log.rs`.
 
 ## Cost
 
@@ -26,4 +26,4 @@ None was measured.
 
 ## What failed
 
-Nothing else was built. Timing every sync would set one host's checkpoints against another's small appends.
+A test on a restarted fleet passed without the fix too, for a reason that was not found, and was dropped. Timing every sync would set one host's checkpoints against another's small appends.

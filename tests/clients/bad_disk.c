@@ -41,7 +41,6 @@ static int is_lost_file(int file) {
 int fdatasync(int file) {
     while (has("hangs") || (has("hangs-on-heads") && has_in_its_path(file, "/heads"))) usleep(10000);
     if (has("is-very-slow")) sleep(6);
-    if (has("is-a-little-slow")) usleep(400000);
     if (has("is-slow")) usleep(1200000);
     return has("fails-writes") ? failure() : REAL(fdatasync)(file);
 }

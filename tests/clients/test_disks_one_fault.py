@@ -146,22 +146,6 @@ def test_a_dead_hosts_disk_starts_its_tenant_beside_an_emptied_owner(labs: Labs)
     assert lab.insist(tenant, "STRLEN", 0) == MIB // 16
 
 
-@pytest.mark.bug("B909")
-def test_a_slow_disk_is_noticed_under_large_values(labs: Labs) -> None:
-    tenant = (lab := labs.start()).tenants[0]
-    restart_with_bad_disk(lab, "host-0")
-    lab.move(tenant, "host-0")
-    keys = iter(range(150))
-
-    def says_so() -> bool:
-        """Few writes and no dead bytes, since a checkpoint is small and would go through the log."""
-        lab.insist(tenant, "SET", next(keys), bytes(70_000))
-        return "this host's disk is slow" in lab.log("host-0")
-
-    begin_fault(lab, "host-0", "is-a-little-slow")
-    assert within(40, says_so, pause=0.3)
-
-
 @pytest.mark.bug("B889")
 def test_show_calls_no_copy_whole_that_has_the_damage(labs: Labs) -> None:
     tenant = (lab := labs.start()).tenants[0]

@@ -116,3 +116,15 @@ async fn an_owners_folders_are_written_at_once_and_synced_in_turn() {
     sleep(4 * ROTATION).await;
     assert_eq!((log.store().buffered_bytes(), disk.files(Path::new(LOG)).len() <= 2), (0, true));
 }
+
+/// B909.
+#[tokio::test]
+async fn a_commit_that_is_too_large_for_the_log_is_timed_too() {
+    let log = start(&MemoryDisk::new(0));
+    let (folder, mut persister) = (folder(&log, 0), Persister::new(log.clone()));
+    let chunk = Chunk { segment: SegmentId::default(), offset: 0, bytes: vec![7; 100_000].into() };
+    persister.push(folder.buffer(vec![chunk]), &"key".into(), ());
+    persister.next(&mut Vec::new()).await;
+    assert_eq!(log.stats().syncs, 0);
+    assert!(log.lag().measured_at.is_some());
+}
