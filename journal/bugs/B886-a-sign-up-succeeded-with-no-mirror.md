@@ -14,7 +14,9 @@ The owner answered once the tenant was served, and did not wait for a mirror.
 
 ## Fix
 
-A creation and its repeat wait until a mirror is whole, and fail once writes would be turned away.
+A creation with an idempotency key, and any repeat, wait until a mirror is whole. They fail once writes would be turned away.
+
+**It is still open for a creation with no key.** The first try of a clone or a recovery does not wait either.
 
 ## Test
 
@@ -26,4 +28,5 @@ A creation also waits for one mirror to attach. If none does, the tenant exists 
 
 ## What failed
 
-Nothing else was tried.
+Making every creation wait worked on real nodes, but left a creator with no key without its tenant's secret. It also shifted the simulator's schedules, and
+`a_killed_host_is_replaced_without_waiting_for_a_timeout` then took 450 ms of its 400 on its slowest network. Why was not traced.

@@ -14,7 +14,7 @@ Each holder admitted the write against the same free space, and all ran out. The
 
 ## Fix
 
-A commit of over 256 KiB that takes over an eighth of the free space begins a new segment. If it fails, the next generation removes that as a stray.
+A commit of over 1 MiB that takes over an eighth of the free space begins a new segment. If it fails, the next generation removes that as a stray.
 
 ## Test
 
@@ -26,4 +26,4 @@ A nearly full disk gets a few more, shorter segments.
 
 ## What failed
 
-At first the deletes on a disk that was already full began segments too, and a test's cleaning then never ended. Cutting the segment short would need a proof of its own that no lost head wants those bytes. Strays have one already.
+At first the least size was a chore's step, which is 1 KiB in the region's tests. The chores of `a_disk_that_the_host_filled_does_too` then never ended. Why was not traced. Cutting the segment short would need a proof of its own that no lost head wants those bytes. Strays have one already.

@@ -32,15 +32,10 @@ pub fn create(fleet: &mut Fleet, host: Site) -> Task<Result<Credentials, String>
 fn orphan_is_soon_reached(ask: impl Fn(&mut Fleet, Site, Site) -> bool) {
     play(Shape { hosts: 4, copies: 3, tenants: 1, ..Shape::default() }, |fleet, host| {
         fleet.run_for(SETTLED);
-        let like = fleet.head(0).unwrap().descriptor().clone();
         delete(fleet);
         fleet.hosts[1..].iter().for_each(|other| fleet.world.net.cut(host, *other));
-        // An administrator would still be waiting for a mirror, and would itself wake them.
-        let created = fleet.in_enclave(host, async move |enclave| {
-            let secret = keelbox_seal::Secret::generate(&enclave.env().machine);
-            enclave.create(&like.name, &secret, like.quota_bytes, like.mirrors.clone()).await
-        });
-        fleet.wait(created).flatten().unwrap().unwrap();
+        let created = create(fleet, host);
+        fleet.wait(created).unwrap().unwrap();
         fleet.destroy(host);
 
         let mirrors = fleet.head(0).unwrap().descriptor().mirrors.clone();

@@ -21,6 +21,10 @@ pub(super) async fn create(
     let fence = enclave.new_tenant(name, secret, *quota_bytes, mirrors, caller.label().as_ref(), mark);
     enclave.publish_after(*after, name, fence).await?;
     drop(counted);
+    // With no key, a creator that gave up waiting could never get its tenant's secret.
+    if request.is_none() {
+        return Ok(());
+    }
     enclave.tenant(name).await?.until_mirrored().await
 }
 

@@ -24,6 +24,8 @@ const SHORT_TRANSACTION: Duration = Duration::from_micros(100);
 
 /// A commit that takes over this part of the free space may not fit after all, since its holders can share a disk.
 const RISKY_SHARE: u64 = 8;
+/// Even a small disk's reserve has room for a few copies of this much.
+const HARMLESS_BYTES: u64 = 1 << 20;
 
 /// A closed commit. It can be read from the folder's buffer, and is not yet durable.
 #[derive(Clone)]
@@ -82,7 +84,7 @@ impl Region {
 
         // Only a whole segment can be removed, so a commit that may fill a disk and then fail begins one.
         // On one that is full already it is a delete, which the ballast is there for.
-        let (room, is_large) = (|| state.room(), changes.bytes > self.config().step_bytes);
+        let (room, is_large) = (|| state.room(), changes.bytes > HARMLESS_BYTES);
         let is_risky = is_large && !room().is_full() && changes.bytes > room().free_bytes / RISKY_SHARE;
         let open = state.log.take().and_then(Appender::if_open).filter(|_| !is_risky);
         let mut log = open.unwrap_or_else(|| self.new_appender(&mut state));
