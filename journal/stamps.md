@@ -23,6 +23,8 @@ The ledger goes back to a copy that has all which the owner had heard when it se
 would be if the power had failed just before that anchor arrived. No rule that reads the disks can tell the two apart. Only the first three options close this, each at its price.
 A fleet below level 8 writes no stamps.
 
+One more gap could be closed, and is open: a fence that is made while the holders of those commits are down [hides their stamps](bugs/B1007-a-fence-hides-earlier-stamps.md).
+
 ## The model
 
 `checks/model/src/forcing.rs` has a rewind that the ledger cannot notice, a move to a spare, a damaged tail and a reported change. Leaving out any one fix breaks a property.

@@ -4,12 +4,13 @@ import json
 import shutil
 import time
 from contextlib import closing
+from pathlib import Path
 
 import pytest
 from disks import Disk, run
 from fleet import LEVEL, Tenant
 from lab import Lab, Labs, via
-from operating import WENT_BACK, strangers
+from operating import WENT_BACK, await_refusal, ledger_going_back, save_ledger, strangers
 from raw import Error
 from waiting import eventually, within
 
@@ -113,6 +114,66 @@ def test_the_commits_show_a_ledger_that_has_gone_back(labs: Labs, writes: int, k
             lab, tenant.name, "--keep", next(it for it in rows if "no anchor or fence" in it).split()[2]
         )
     assert lab.insist(tenant, "GET", "n") == acknowledged
+
+
+def lose_writes_with_the_ledger(lab: Lab, tenant: Tenant, away: list[str]) -> None:
+    """The ledger goes back past some writes, and no holder of those has its heads. The hosts stay down."""
+    save_ledger(lab)
+    time.sleep(3)
+    lab.insist(lab.new_tenant(), "SET", "k", "v")
+    lab.stop(*away)
+    count(lab, tenant, 3)
+    lab.kill(*lab.hosts)
+    with ledger_going_back(lab):
+        for file in (it for host in lab.hosts if host not in away for it in lab.disk(host).glob("heads*")):
+            file.unlink()
+
+
+@pytest.mark.bug("B1005")
+def test_a_host_that_knows_of_a_rewind_waits_for_the_other_holders(labs: Labs) -> None:
+    lab = labs.start()
+    tenant = via(lab.tenants[0], lab.owner(lab.tenants[0]))
+    lab.insist(tenant, "SET", "n", 100)
+    lab.settle()
+    behind, mirror = lab.others(tenant)
+    lose_writes_with_the_ledger(lab, tenant, [behind])
+    lab.start(behind)
+    assert not within(12, lambda: lab.ask(tenant, "GET", "n") == b"100")
+    lab.start(tenant.host, mirror)
+    await_refusal(lab, tenant)
+
+
+@pytest.mark.parametrize(
+    "mishap",
+    [
+        pytest.param("slow disk", marks=pytest.mark.bug("B1006")),
+        pytest.param("new quota", marks=pytest.mark.bug("B1007", open="is served")),
+    ],
+)
+def test_an_only_copy_shows_a_rewind(labs: Labs, mishap: str) -> None:
+    lab = labs.start("--copies=1", hosts=2)
+    tenant = via(lab.tenants[0], lab.owner(lab.tenants[0]))
+    lab.insist(tenant, "SET", "n", 100)
+    others, shim = lab.others(tenant), lab.folder / "bad_disk.so"
+    lose_writes_with_the_ledger(lab, tenant, [])
+    run("cc", "-shared", "-fPIC", "-o", shim, Path(__file__).with_name("bad_disk.c"))
+    if mishap == "new quota":
+        lab.start(*others)
+        lab.admin("tenant", "set-quota", tenant.name, "2GiB")
+    with lab.paused(*lab.replicas):
+        lab.start(tenant.host, env={"LD_PRELOAD": str(shim), "BAD_DISKS": str(lab.folder)})
+        # It replays its log meanwhile.
+        time.sleep(2)
+        (fault := lab.folder / f"{lab.nodes[tenant.host]['pid']}.hangs-on-reads").touch()
+    time.sleep(6 if mishap == "slow disk" else 0)
+    fault.unlink()
+
+    def is_refused() -> bool:
+        answer = lab.ask(tenant, "GET", "n")
+        assert isinstance(answer, Error), f"{answer!r} is served"
+        return WENT_BACK in answer
+
+    eventually("the tenant is refused", is_refused)
 
 
 @pytest.mark.bug("B802")

@@ -13,6 +13,8 @@ use crate::{
 
 /// The most earlier milestones that are kept of one group.
 const MAX_EARLIER: usize = 16;
+/// How long a milestone that the group lacks is kept. Until then, a tenant whose holders are silent waits for them.
+const LOST_KEPT: Duration = Duration::from_secs(24 * 3600);
 
 #[derive(Default)]
 pub(crate) struct Milestones {
@@ -24,6 +26,8 @@ pub(crate) struct Milestones {
     earlier: BTreeMap<Milestone, bool>,
     linked_at: Option<Instant>,
     rewound_at: Option<Instant>,
+    /// When each of the earlier ones was first found lacking.
+    lost: BTreeMap<Milestone, Instant>,
 }
 
 impl Milestones {
@@ -44,6 +48,12 @@ impl Milestones {
         }
         if self.earlier.len() < MAX_EARLIER {
             *self.earlier.entry(milestone).or_default() |= is_own;
+        }
+    }
+
+    fn forget_old_losses(&mut self) {
+        for (milestone, _) in self.lost.extract_if(.., |_, found| found.elapsed() > LOST_KEPT) {
+            self.earlier.remove(&milestone);
         }
     }
 
@@ -71,7 +81,8 @@ impl Client {
     /// All that could show a group to have gone back, each with its group.
     pub fn milestones(&self) -> Vec<(usize, Milestone)> {
         let of = |group| {
-            let known = self.milestones_of(group);
+            let mut known = self.milestones_of(group);
+            known.forget_old_losses();
             Vec::from_iter(known.earlier.keys().chain(&known.last).map(|it| (group, *it)))
         };
         (0..self.groups()).flat_map(of).collect()
@@ -98,12 +109,16 @@ impl Client {
 
     /// Whether `group` lacks any of the earlier milestones. Those that it has are forgotten.
     pub async fn has_gone_back(&self, group: usize) -> bool {
+        self.milestones_of(group).forget_old_losses();
         let earlier = Vec::from_iter(self.milestones_of(group).earlier.keys().copied());
         let are_lacking = join_all(Vec::from_iter(earlier.iter().map(|it| self.lacks(group, *it)))).await;
         for (milestone, is_lacking) in earlier.iter().zip(&are_lacking) {
             if !is_lacking {
                 self.milestones_of(group).earlier.remove(milestone);
-            } else if self.milestones_of(group).earlier.get_mut(milestone).is_some_and(std::mem::take) {
+                continue;
+            }
+            self.milestones_of(group).lost.entry(*milestone).or_insert_with(Instant::now);
+            if self.milestones_of(group).earlier.get_mut(milestone).is_some_and(std::mem::take) {
                 self.note_rewind(group);
             }
         }

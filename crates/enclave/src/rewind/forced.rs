@@ -36,7 +36,7 @@ pub const AWAITS_HOLDERS: &str = "the ledger may have lost records, so every hos
 
 pub(crate) struct Checks {
     links: rpc::Clients<Head, Result<Beyond, Error>>,
-    pub(super) stamp_links: rpc::Clients<Head, Result<Stamps, Error>>,
+    pub(super) stamp_links: rpc::Clients<Head, Result<Option<Stamps>, Error>>,
     looks: Semaphore,
     /// The generations that the ledger has turned a fence after away. Another try would cost it a close for nothing.
     failed: Mutex<BTreeMap<TenantId, (Generation, ForceId)>>,
@@ -124,7 +124,7 @@ impl Env {
         let ahead = answers.iter().filter_map(|(host, beyond)| Some((beyond.as_ref().ok()?.newest?, host)));
         if let Some((newest, host)) = ahead.max_by_key(|(it, _)| (it.segment.generation, it.number)) {
             return Err(Error::Refused(format!(
-                "{LEDGER_WENT_BACK}: it was forced to go on from version {}, and {host} has version {}",
+                "{LEDGER_WENT_BACK}: it is at version {}, and {host} has version {}",
                 head.version().number,
                 newest.number
             )));

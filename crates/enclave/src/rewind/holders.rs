@@ -43,7 +43,9 @@ impl Env {
             if others.is_empty() || answers.iter().any(Option::is_some) || began.elapsed() >= START_WAIT {
                 let running = others.iter().zip(&answers).filter(|(_, answer)| answer.is_some());
                 let running = Vec::from_iter(running.map(|(host, _)| *host));
-                return self.require_no_later_stamp(head, &running, super::stamps::HOLDER_DEADLINE).await;
+                return self
+                    .require_no_later_stamp(head, &running, super::stamps::RUNNING_HOLDER_DEADLINE)
+                    .await;
             }
             sleep(START_RETRY).await;
         }

@@ -6,8 +6,8 @@
 
 use std::{sync::Arc, time::Duration};
 
-use futures::{StreamExt, future::join, stream::FuturesUnordered};
-use keelbox_chain::{Head, HostName, Stamp};
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
+use keelbox_chain::{Head, HostName, Stamp, Version};
 use keelbox_machine::level::Level;
 use keelbox_seal::{Peer, Role};
 use keelbox_wire::{Services, rpc};
@@ -17,9 +17,11 @@ use crate::{Env, Error, checked, chores::contained, ledger_out_of_reach, serving
 
 pub(super) const SERVICE: &str = "stamps-beyond";
 pub(super) const HOLDER_DEADLINE: Duration = Duration::from_secs(2);
+/// The same, for a holder that is known to run.
+pub(super) const RUNNING_HOLDER_DEADLINE: Duration = Duration::from_secs(20);
 /// The same, for a holder whose links were up a moment ago.
 const LINKED_HOLDER_DEADLINE: Duration = Duration::from_millis(300);
-/// How long the other holders are awaited once one has answered. Two of three have each acknowledged write between them.
+/// How long the other holders are awaited once enough have answered.
 const STRAGGLER_WAIT: Duration = Duration::from_millis(100);
 /// An owner that has outlived a replica's start by this long has checked its heads against the ledger.
 const OWNER_CHECKS_WITHIN: Duration = Duration::from_secs(2);
@@ -71,19 +73,22 @@ impl Env {
         if self.machine.levels.standing().needed() < Level::EIGHT || head.is_deleted() {
             return Ok(());
         }
-        let own = timeout(HOLDER_DEADLINE, self.own_stamps(head.clone()));
-        self.log.first_replay().await;
-        let (own, mut stamps) = join(own, self.stamps_of(head, others, patience)).await;
-        stamps.extend(own.into_iter().flatten().flatten());
-        let is_doubted = timeout(self.limits.boot_wait, self.doubt_if_behind(head, stamps)).await;
+        let (stamps, are_all) = self.stamps_of(head, others, patience).await?;
+        let is_doubted = timeout(self.limits.boot_wait, self.doubt_if_behind(head, stamps, are_all)).await;
         match is_doubted.map_err(|_| ledger_out_of_reach())?? {
             Some(fresh) => self.require_nothing_beyond(&fresh).await,
             None => Ok(()),
         }
     }
 
-    /// Makes the chain unchecked and returns its head, if the ledger is behind any of `stamps`.
-    async fn doubt_if_behind(&self, head: &Head, stamps: Stamps) -> Result<Option<Head>, Error> {
+    /// Makes the chain unchecked and returns its head, if the ledger is behind any of `stamps`. Unless those `are_all`,
+    /// it is enough that the group is known to have gone back.
+    async fn doubt_if_behind(
+        &self,
+        head: &Head,
+        stamps: Stamps,
+        are_all: bool,
+    ) -> Result<Option<Head>, Error> {
         let name = &head.descriptor().name;
         for (generation, stamp) in stamps.into_iter().filter(|(_, stamp)| stamp.era >= head.era()) {
             let lacks_milestone = match stamp.milestone {
@@ -101,30 +106,73 @@ impl Env {
                 return Ok(Some(fresh));
             }
         }
+        if !are_all && self.ledger.has_gone_back(self.ledger.group_of(name)).await {
+            self.ledger.doubt(head).await.map_err(Error::try_again)?;
+            return self.head(name).await.map(Some);
+        }
         Ok(None)
     }
 
-    /// A holder that is silent is left out, since a power cut that leaves a host dead must stop nobody.
-    async fn stamps_of(&self, head: &Head, holders: &[&HostName], patience: Duration) -> Stamps {
+    /// The stamps here and on `others`, and whether those that answered have each acknowledged write between them. A holder
+    /// that is silent is left out, since a power cut that leaves a host dead must stop nobody. This host's own disk is not.
+    async fn stamps_of(
+        &self,
+        head: &Head,
+        others: &[&HostName],
+        patience: Duration,
+    ) -> Result<(Stamps, bool), Error> {
         let ask = async |host: &HostName| {
-            let address = self.mirrors.address_of(host).await?;
-            let link = self.checks.stamp_links.at(&address, &Peer::new(Role::Enclave, host.as_str()));
-            link.call(head.clone(), HOLDER_DEADLINE).await.ok()?.ok()
+            if *host == self.me.host {
+                return self.own_stamps(head.clone()).await.map(Some);
+            }
+            let call = async {
+                let address = self.mirrors.address_of(host).await?;
+                let link = self.checks.stamp_links.at(&address, &Peer::new(Role::Enclave, host.as_str()));
+                link.call(head.clone(), patience).await.ok()?.ok()
+            };
+            Ok(timeout(patience, call).await.ok().flatten())
         };
-        let mut calls = FuturesUnordered::from_iter(holders.iter().map(|host| ask(host)));
-        let (mut stamps, mut wait) = (Stamps::new(), patience);
-        while let Ok(Some(answer)) = timeout(wait, calls.next()).await {
-            if let Some(more) = answer {
-                stamps.extend(more);
-                wait = STRAGGLER_WAIT;
+        let holders = || head.descriptor().holders();
+        let asked = Vec::from_iter(holders().filter(|it| **it == self.me.host || others.contains(it)));
+        let mut calls = FuturesUnordered::from_iter(
+            asked.into_iter().map(|host| ask(host).map(move |answer| (host, answer))),
+        );
+        let (mut answers, mut failure, count) = (Vec::new(), None, holders().count());
+        let mut heard = Vec::new();
+        let are_all = |answers: &[Option<Stamps>]| {
+            answers.len() == count || answers.iter().flatten().count() >= (count - 1).max(1)
+        };
+        loop {
+            let next = match are_all(&answers) {
+                true => timeout(STRAGGLER_WAIT, calls.next()).await.ok().flatten(),
+                false => calls.next().await,
+            };
+            match next {
+                Some((host, Ok(answer))) => {
+                    heard.extend(answer.is_some().then_some(host));
+                    answers.extend(answer);
+                }
+                Some((_, Err(error))) => failure = Some(error),
+                None => break,
             }
         }
-        stamps
+        let are_all = are_all(&answers);
+        if !are_all {
+            self.mirrors.borrow_memos(&heard).await;
+        }
+        failure
+            .filter(|_| !are_all)
+            .map_or(Ok((answers.into_iter().flatten().flatten().collect(), are_all)), Err)
     }
 
-    async fn own_stamps(&self, head: Head) -> Result<Stamps, Error> {
+    /// `None` from an emptied disk, which proves nothing.
+    async fn own_stamps(&self, head: Head) -> Result<Option<Stamps>, Error> {
         let folder = self.folder_of(&head)?;
         self.log.first_replay().await;
-        self.machine.blocking(|| contained(move || folder.stamps_beyond(&head))).await.map_err(Error::disk)
+        let look = move || {
+            let has_copy = head.version() == Version::EMPTY || !folder.segments()?.is_empty();
+            has_copy.then(|| folder.stamps_beyond(&head)).transpose()
+        };
+        self.machine.blocking(|| contained(look)).await.map_err(Error::disk)
     }
 }

@@ -101,8 +101,13 @@ impl HeadsFile {
         if let Some((ledger, key)) = self.memos.get() {
             let signed = memos.iter().rev().filter_map(|entry| entry.split_first_chunk());
             let authentic = signed.filter(|(mac, bytes)| key.has_tagged(bytes, mac));
-            for mut memo in authentic.flat_map(|(_, bytes)| postcard::from_bytes::<Memo>(bytes)) {
-                self.voids.lock().append(&mut memo.voids);
+            let newest_first = authentic.flat_map(|(_, bytes)| postcard::from_bytes::<Memo>(bytes));
+            for (age, mut memo) in newest_first.enumerate() {
+                for (name, voids) in std::mem::take(&mut memo.voids) {
+                    self.voids.lock().entry(name).or_insert(voids);
+                }
+                // Each memo has all the milestones that still matter.
+                memo.milestones.retain(|_| age == 0);
                 memo.teach(ledger);
             }
         }

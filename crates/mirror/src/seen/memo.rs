@@ -80,6 +80,11 @@ impl Host {
 }
 
 impl Mirrors {
+    /// Learns the hosts and milestones that `hosts` know of.
+    pub async fn borrow_memos(&self, hosts: &[&HostName]) {
+        self.host.borrow_memos(|it| hosts.contains(&it)).await;
+    }
+
     /// Durably records that these commits were never acknowledged, and never will be.
     pub async fn void(&self, name: &TenantName, commits: &[Version]) -> io::Result<()> {
         {
