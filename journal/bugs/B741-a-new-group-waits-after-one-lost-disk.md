@@ -14,7 +14,7 @@ A formatted disk with no history counted as lost once any peer knew of a commit.
 
 ## Fix
 
-A start judges that of its own disk when it agrees, and its word stands from then on. The rounds no longer wait for the disk's free space to be read.
+A start judges that of its own disk when it agrees, and its word stands from then on.
 
 A replica that first agrees after a commit, or restarts before it has written anything, still counts as lost until it has caught up. Its disk is the same as one that was formatted again.
 

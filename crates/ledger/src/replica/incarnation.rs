@@ -169,9 +169,8 @@ impl Incarnation {
     }
 
     async fn recover_and_serve(self: &Arc<Self>) -> io::Result<()> {
-        // Side by side, so that a slow disk holds up no round.
-        let agreeing = async { self.agree_with_peers().await.map_err(io::Error::other) };
-        let ((), (admission, starts)) = tokio::try_join!(biased; duties::measure_disk(self), agreeing)?;
+        duties::measure_disk(self).await?;
+        let (admission, starts) = self.agree_with_peers().await.map_err(io::Error::other)?;
         self.require_history()?;
         self.take_over_from_peers(admission.vote, starts.clone()).await?;
         self.copy_stranded_entries(&admission, &starts).await?;
