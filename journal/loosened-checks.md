@@ -40,6 +40,8 @@ One check was loosened since, and a model that had not written it found the reas
 | Three fresh starts of a run | They steer the program through a terminal, since a pipe that was read now gives 75 (B873) | Narrower; a new test covers the pipe |
 | The ledger's `overlap.rs` | It holds only the log's syncs, since the note has its own (B802) | Fair; overlapping syncs of the note are left out |
 | The simulator's reinstatement | It accepts `Obstacle::Damaged` without checking for damage | Slightly looser |
+| `test_ledger_silent_holders.py` | The other host now notices the rewind, so the old cases remove its `heads`. A new case demands the refusal (B1005) | None |
+| A mapping on a full btrfs | It is expected to fail (B1085) | None |
 | A crowded host's restart | It demanded no syncs, and now counts them (B810) | None |
 | The archive's short `--keep` | Since B827 it thins nothing between kept points | Looser |
 | The comparison with Valkey | Valkey's lag is capped at its own `XLEN`, since it has B866 too | None |

@@ -321,7 +321,7 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B730](B730-an-old-note-covered-unsynced-bytes.md) | An old note passed healed, unsynced bytes as durable | fixed |
 | [B735](B735-forbidden-after-the-change-was-made.md) | An administrator that was revoked amid a change got `forbidden`, though the change was made | fixed |
 | [B740](B740-a-printed-location-lost-its-space.md) | An archive's printed location could name another prefix | fixed |
-| [B741](B741-a-new-group-waits-after-one-lost-disk.md) | A new ledger group waited for the operator after one lost disk | fixed |
+| [B741](B741-a-new-group-waits-after-one-lost-disk.md) | A new ledger group waited for the operator after one lost disk | fixed in part; the rest is open |
 | [B801](B801-a-rewind-across-a-power-cut-lost-writes.md) | A ledger that went back across a power cut lost writes in silence | fixed |
 | [B802](B802-damaged-frames-passed-for-a-power-cut.md) | Damage to the last frames passed for a power cut | fixed |
 | [B803](B803-a-forced-ledger-forgot-a-new-mirror.md) | A forced ledger forgot a new mirror | fixed |
@@ -360,7 +360,7 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B836](B836-a-url-in-a-header-escaped-its-limits.md) | A presigned URL, sent as a header, outlasted its limits | fixed |
 | [B837](B837-a-revoked-subscriber-went-on-hearing.md) | A revoked subscriber went on hearing | fixed |
 | [B838](B838-starting-replicas-had-no-roster.md) | Starting replicas obeyed a revoked operator, and refused an issued one | fixed |
-| [B839](B839-revoked-operators-spares.md) | A revoked operator's spare bundles shut the real replicas out | fixed |
+| [B839](B839-revoked-operators-spares.md) | A revoked operator's spare bundles shut the real replicas out | fixed in part; the rest is open |
 | [B840](B840-a-recovered-fleet-let-the-revoked-in.md) | A recovered fleet let a revoked operator in, and served a suspended tenant | fixed |
 | [B841](B841-with-issued-spares-an-operator.md) | `--with-issued` spared another operator | fixed |
 | [B842](B842-a-cut-off-host-finished-a-download.md) | A host that was cut off sent a whole download after a revocation | fixed |
@@ -407,11 +407,13 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B883](B883-a-repaired-rewind-paged-nobody.md) | A ledger that went back and was repaired paged nobody | fixed |
 | [B884](B884-failed-revocation-revokes.md) | A revocation got 404, and had revoked | fixed |
 | [B885](B885-clone-denied-a-tenant-that-appeared.md) | `tenant clone` said that no tenant was made, and one appeared | fixed |
+| [B886](B886-a-sign-up-succeeded-with-no-mirror.md) | A sign-up succeeded for a tenant that took no writes | fixed in part; the rest is open |
 | [B887](B887-audit-invented-a-restore.md) | `audit` invented a restore | fixed |
 | [B888](B888-a-forcing-was-dated-1970.md) | A forcing was dated 1970 | fixed |
+| [B889](B889-show-called-damaged-copies-whole.md) | `tenant show` called damaged copies whole | fixed |
 | [B890](B890-status-called-a-finished-upgrade-unfinished.md) | `status` called a finished upgrade unfinished | fixed |
-| [B891](B891-usage-hid-a-silent-host.md) | `usage` and `status` hid a silent host that had joined later | fixed |
-| [B892](B892-bills-were-too-high.md) | Bills were too high | fixed |
+| [B891](B891-usage-hid-a-silent-host.md) | `usage` and `status` hid a silent host that had joined later | fixed in part; the rest is open |
+| [B892](B892-bills-were-too-high.md) | Bills were too high | fixed in part; the rest is open |
 | [B893](B893-once-passed-without-refused-tenants.md) | `archive run --once` exited 0 without refused tenants' writes | fixed |
 | [B894](B894-the-archives-lag-is-too-low.md) | The archive's lag was too low after a move | fixed in part; the rest is open |
 | [B895](B895-recovered-keys-ended-late.md) | Recovered keys ended up to 8 s late | fixed in part; the rest is open |
@@ -419,6 +421,16 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B897](B897-a-full-ledger-spent-its-reserve-on-fences.md) | A full ledger spent its reserve on fences | fixed |
 | [B898](B898-one-full-replica-deadlocked-its-group.md) | One replica that restarted on a full disk deadlocked its group | fixed |
 | [B899](B899-forcing-finished-an-upgrade.md) | Forcing finished an upgrade | fixed |
+| [B900](B900-an-unwritable-file-stopped-a-tenant.md) | One unwritable file stopped a tenant for good | fixed |
+| [B901](B901-full-mirrors-left-a-tenant-on-a-dead-drive.md) | Full mirrors left a tenant on a dead drive | fixed |
+| [B902](B902-a-dead-drives-room-admitted-writes.md) | A dead drive's free space filled the last mirror | fixed |
+| [B903](B903-a-shared-full-disk-took-no-deletes.md) | Copies that shared a nearly full disk took no deletes | fixed |
+| [B904](B904-a-large-tenant-could-not-move.md) | A tenant that was slow to verify could not move | fixed |
+| [B905](B905-a-bad-sector-threw-a-tenant-between-hosts.md) | One bad sector threw a tenant between hosts | fixed |
+| [B906](B906-writes-kept-an-only-copy-on-a-bad-disk.md) | Writes kept an only copy on a read-only disk | fixed |
+| [B907](B907-a-full-only-mirror-stayed.md) | A full only mirror was never replaced | fixed |
+| [B908](B908-a-handed-over-disk-could-not-start-its-tenant.md) | A dead host's disk could not start its tenant on another | fixed |
+| [B909](B909-a-slow-disk-went-unnoticed.md) | A slow disk went unnoticed under large values | fixed |
 | [B910](B910-sandboxes-filled-the-host.md) | Ordinary scripts' sandboxes filled the host | fixed |
 | [B911](B911-a-runaway-script-held-the-long-thread.md) | A runaway script ran for 14 s, and failed a neighbour's writes | fixed |
 | [B912](B912-leaked-connections-stop-a-neighbour.md) | Leaked connections stopped a neighbour's writes | fixed |
@@ -447,6 +459,7 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B935](B935-a-fresh-start-forgot-nohup.md) | A fresh start forgot `nohup` | fixed |
 | [B936](B936-a-deletion-leaves-its-last-writes-out.md) | A deletion leaves its last writes out of a running archive | open |
 | [B937](B937-a-plain-revocation-ended-a-new-administrator.md) | A plain revocation ended an administrator that had just been issued | fixed |
+| [B938](B938-create-took-a-drained-host.md) | `create --host` took a drained host | fixed |
 | [B939](B939-sigterm-cut-an-api-request.md) | SIGTERM cut an API request that made headway | fixed |
 | [B940](B940-a-killed-recovery-forgot-its-times.md) | A recovery that was killed forgot its points' times | fixed |
 | [B1000](B1000-hosts-without-heads-removed-newer-segments.md) | Hosts that had lost their heads removed the newer segments | fixed |
@@ -454,7 +467,10 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B1002](B1002-a-failed-mark-passed-for-written.md) | A mark of loss that had failed passed for written | fixed |
 | [B1003](B1003-a-host-inspected-an-unchecked-head.md) | A host inspected a head that it had not checked | fixed |
 | [B1004](B1004-a-replacement-gets-no-trail.md) | A replica that is replaced gets no trail | open |
-| [B1020](B1020-an-abandoned-host-resume-undid-a-drain.md) | An abandoned `resume` of a host undid a later drain | fixed |
+| [B1005](B1005-a-known-rewind-did-not-wait-for-holders.md) | A host that knew of a rewind did not wait for the holders | fixed |
+| [B1006](B1006-a-slow-disk-hid-every-stamp.md) | A slow disk hid every stamp | fixed |
+| [B1007](B1007-a-fence-hides-earlier-stamps.md) | A fence that is made while the holders are down hides their stamps | open |
+| [B1020](B1020-an-abandoned-host-resume-undid-a-drain.md) | An abandoned `resume` of a host undid a later drain | fixed in part; the rest is open |
 | [B1021](B1021-a-recovered-fleet-had-an-unlisted-operator.md) | A recovered fleet had an operator that it did not list | fixed |
 | [B1022](B1022-a-time-out-in-doubt-said-forbidden.md) | A time-out in doubt could say `forbidden` | fixed |
 | [B1023](B1023-no-operator-could-be-revoked-while-a-group-was-down.md) | No operator could be revoked while one ledger group was down | fixed |
@@ -482,6 +498,12 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B1072](B1072-once-ignores-its-timeout-on-a-hung-bucket.md) | `archive run --once` ignores its timeout on a hung bucket | open |
 | [B1073](B1073-a-full-archive-cannot-be-pruned.md) | An archive in a full store cannot be pruned | open |
 | [B1074](B1074-a-run-as-root-leaves-its-own-folders.md) | A run as root leaves folders that the archiver's service cannot write | open |
+| [B1080](B1080-a-last-mirror-could-be-dropped.md) | A last mirror could be dropped while the owner was not whole | fixed |
+| [B1081](B1081-a-move-ignored-zones.md) | During a move, one zone could have every copy of a write | fixed |
+| [B1082](B1082-an-import-raised-a-streams-counter.md) | A copy raised a stream's `max-deleted-entry-id` | fixed |
+| [B1083](B1083-an-import-of-a-changing-source-exited-0.md) | An import exited 0 though its source was being written | fixed in part; the rest is open |
+| [B1084](B1084-an-unsyncable-only-copy-was-not-served.md) | An only copy on a read-only disk was neither read nor moved | fixed |
+| [B1085](B1085-mapped-stores-stall-on-a-full-btrfs.md) | Stores through a mapping stall on a full btrfs | open |
 | [B1100](B1100-a-virtual-hosted-listing-looked-empty.md) | A listing with its bucket in the host's name got the list of buckets | fixed |
 | [B1101](B1101-a-reader-could-evict-a-run.md) | A read-only client could end a run's connection | fixed |
 | [B1102](B1102-held-reads-renew-a-stalled-pipeline.md) | Reads behind a stalled write doubled a pipeline's wait | fixed |
