@@ -1,5 +1,7 @@
 """Publishing and subscribing, through any host."""
 
+import socket
+import struct
 import time
 from concurrent.futures import ThreadPoolExecutor
 from itertools import takewhile
@@ -326,3 +328,19 @@ def test_what_late_pattern_subscribers_have_missed_must_fit_their_share(labs: La
     for listener in listeners:
         listener.reply()
     assert lab.resident_mib(heir, "VmHWM") < 1024
+
+
+@pytest.mark.bug("B1049")
+def test_a_publisher_that_is_reset_closes_no_subscriber(fleet: Fleet, tenant: Tenant) -> None:
+    listener, other = Resp.logged_in(fleet, tenant), Resp.logged_in(fleet, tenant)
+    listener("SUBSCRIBE", "news")
+    request = encode("EVAL", "redis.call('publish', 'news', redis.call('incr', 'n'))", 0)
+    until = time.monotonic() + 15
+    for turn in takewhile(lambda _: time.monotonic() < until, range(1500)):
+        publisher = Resp.logged_in(fleet, tenant, relayed=True)
+        publisher.send(request * 5)
+        time.sleep(turn % 20 / 10_000)
+        publisher.socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        publisher.close()
+    count = other.many(words("MULTI; GET n; PUBLISH news end; EXEC"))[-1][0]
+    assert list(map(int, payloads(listener))) == list(range(1, int(count) + 1))

@@ -168,6 +168,7 @@ impl Job {
             }
             if !self.report(step, Some(progress)) {
                 txn.rollback();
+                ran.post = None;
             }
             return Ok(ran);
         }

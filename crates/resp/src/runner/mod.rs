@@ -16,14 +16,16 @@ use std::{
     task::{Context, Poll, ready},
 };
 
-use keelbox_enclave::{Arrived, Charge, Error, Exhausted, FREE_BYTES, LedgerTime, Pending, Session, Shed};
+use keelbox_enclave::{
+    Arrived, Charge, Error, Exhausted, FREE_BYTES, LedgerTime, PATIENCE, Pending, Session, Shed,
+};
 use keelbox_machine::Rare;
 use keelbox_volume::{Guard, protocol::READ_ONLY};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 use tokio_util::sync::{ReusableBoxFuture, WaitForCancellationFutureOwned};
 
 use self::{
-    gate::{Gate, lateness},
+    gate::{Gate, lateness, settle},
     job::{Job, Progress, Ran, Step},
     mail::{Mail, Withdrawal},
     task::{Outcome, Task},
@@ -36,6 +38,7 @@ use crate::{
     commands::Command,
     keyspace::{AwaitsStart, Wait, Watched},
     reply::Reply,
+    stay::hub::Stake,
     tunnel::ClientId,
 };
 
@@ -488,16 +491,43 @@ impl Runner {
         }
     }
 
-    /// Ends a step whose outcome nobody will await. Returns how many requests may have taken effect.
+    /// Ends a step whose outcome no client will hear. Returns how many requests may have taken effect.
     fn forsake_step(&mut self) -> Option<usize> {
-        let Progress::Ran { requests, agenda, stake, .. } = self.job.end_step()? else { return None };
+        let Progress::Ran { requests, agenda, has_published, stake, .. } = self.job.end_step()? else {
+            return None;
+        };
         self.job.schedule(agenda);
-        stake.into_iter().for_each(|stake| stake.lose());
+        if has_published {
+            self.see_messages_through(stake);
+        }
         if agenda.unstarted.is_some() {
             let (shared, session) = (self.job.shared.clone(), self.session().for_upkeep());
             tokio::spawn(async move { shared.timeline.now(&session).await });
         }
         Some(requests)
+    }
+
+    /// Has another task await the step, and deliver its messages.
+    fn see_messages_through(&mut self, stake: Option<Stake>) {
+        let mut task = std::mem::replace(&mut self.task, ReusableBoxFuture::new(std::future::pending()));
+        let (mut pending, deadline) = (self.provisional.take(), Instant::now() + PATIENCE);
+        tokio::spawn(async move {
+            if pending.is_none()
+                && let Ok(Outcome::Submitted(it) | Outcome::Provisional(it)) =
+                    timeout_at(deadline, &mut task).await
+            {
+                pending = Some(it);
+            }
+            let outcome = match &mut pending {
+                Some(pending) => timeout_at(deadline, pending).await.ok(),
+                None => None,
+            };
+            if let Ok(Ran { post: Some(post), .. }) =
+                settle(stake, outcome.unwrap_or_else(|| Err(Error::Unknown(lateness()))))
+            {
+                post.release();
+            }
+        });
     }
 
     /// Acts on how far a transaction's body has got.
