@@ -47,6 +47,34 @@ def test_a_pipeline_whose_replies_are_not_read_runs_or_fails(
     assert status == 125 or runner.fleet.redis(runner.tenant).get("n") == b"%d" % count
 
 
+RESETTING = """
+import socket, struct
+def ask(request):
+    with socket.create_connection(('127.0.0.1', 6379)) as it:
+        it.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack('ii', 1, 0))
+        it.sendall(request + b'\\r\\n')
+        return it.recv(999)
+"""
+
+
+@pytest.mark.bug("B1128")
+def test_a_reset_after_a_long_requests_reply_is_no_failure(runner: Runner) -> None:
+    source = RESETTING + "for _ in range(100): assert ask(b'SET k ' + b'x' * 20000).startswith(b'+OK')"
+    assert runner.finish(python(source), "--no-volume", *RECORDS)[0] == 0
+
+
+@pytest.mark.bug("B1128", open="the error was taken for unread")
+def test_a_reset_after_an_error_that_was_read_is_no_failure(labs: Labs) -> None:
+    lab = labs.start(hosts=1)
+    source = RESETTING + "print('up'); input(); assert ask(b'INCR n').startswith(b'-')"
+    with Runner(lab, lab.tenants[0]).start(python(source), "--no-volume", *RECORDS) as run:
+        assert read_line(run.stdout) == "up\n"
+        lab.kill("host-0")
+        assert read_line(run.stderr)
+        tell(run)
+        assert run.wait(PATIENCE) == 0, "the error was taken for unread"
+
+
 @pytest.mark.bug("B918")
 def test_an_old_owners_farewell_kills_no_idle_program(labs: Labs) -> None:
     lab, runner = start_lab(labs)

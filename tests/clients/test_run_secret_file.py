@@ -104,3 +104,49 @@ def test_no_rotation_shows_the_next_secret(runner: Runner, base: str, way: str, 
                 assert run.communicate(b"\n", PATIENCE)[0] == b"shown\n"
             finally:
                 run.kill()
+
+
+# The flag's path, and how that becomes version `$1` among the program's releases.
+LAYOUTS = {
+    "a link": ("secret", "echo $S >secret.$1; ln -sfn secret.$1 secret"),
+    "a linked folder": ("keys/secret", "mkdir keys.$1; echo $S >keys.$1/secret; ln -sfn keys.$1 keys"),
+    "a link in each release": ("current/secret", "echo $S >new; mv new key; ln -s ../../key current/secret"),
+    "a copy in each release": ("current/secret", "echo $S >current/secret"),
+}
+
+
+def read_after_deploy(runner: Runner, base: str, layout: str, path: str) -> bytes:
+    """Deploys a second release with a new version of the secret, and has the program read `path`."""
+    secret, rotation = LAYOUTS[layout]
+    deploy = shell(f"mkdir -p all/$1; echo $1 >all/$1/app; ln -sfn all/$1 current; {rotation}")
+    env = os.environ | {"S": runner.tenant.secret}
+    with tempfile.TemporaryDirectory(dir=base) as folder:
+        subprocess.run([*deploy, "sh", "1"], cwd=folder, env=env, check=True)
+        (app := Path(folder, "app")).symlink_to("current/app")
+        wait = f"read _; sleep 1.5; until grep -qs 2 {app}; do sleep 0.1; done"
+        command = shell(f"echo $(readlink {app}); {wait}; cat {folder}/{path}")
+        with runner.start(command, f"--secret-file={folder}/{secret}") as run:
+            assert read_line(run.stdout) == "current/app\n"
+            subprocess.run([*deploy, "sh", "2"], cwd=folder, env=env, check=True)
+            return run.communicate(b"\n", PATIENCE)[0]
+
+
+@pytest.mark.bug("B1127")
+@pytest.mark.parametrize("layout", LAYOUTS)
+def test_a_deploy_shows_beside_a_linked_secret(runner: Runner, layout: str) -> None:
+    assert read_after_deploy(runner, "/var/tmp", layout, "current/app") == b"2\n"
+
+
+@pytest.mark.bug("B1127")
+@pytest.mark.parametrize("base", ["/tmp", "/var/tmp"])
+@pytest.mark.parametrize("layout", ["a link", "a linked folder", "a link in each release"])
+def test_the_flags_path_stays_hidden_after_a_deploy(runner: Runner, base: str, layout: str) -> None:
+    assert not read_after_deploy(runner, base, layout, LAYOUTS[layout][0])
+
+
+@pytest.mark.bug("B843", open="the next secret was read")
+@pytest.mark.parametrize(
+    ("layout", "path"), [("a link", "secret.2"), ("a copy in each release", "current/secret")]
+)
+def test_a_version_among_the_programs_files_is_hidden(runner: Runner, layout: str, path: str) -> None:
+    assert not read_after_deploy(runner, "/var/tmp", layout, path), "the next secret was read"

@@ -71,6 +71,9 @@ struct Client<Dial> {
     received_bytes: u64,
     /// That, and the count of failed writes, when the client was last silent and owed nothing.
     at_last_rest: (u64, u64),
+    /// What had been received when a reply was last written. A reply makes the client's kernel send what it has kept
+    /// back, so if no more comes, nothing was cut.
+    answered_bytes: u64,
     /// A reply could not be written, so the rest are dropped. What the client has sent still runs.
     is_deaf: bool,
     was_reset: bool,
@@ -105,6 +108,7 @@ impl Port {
             began,
             received_bytes: 0,
             at_last_rest: (0, 0),
+            answered_bytes: 0,
             is_deaf: false,
             was_reset: false,
         };
@@ -112,8 +116,9 @@ impl Port {
         let ((rested_bytes, old_failures), failures) =
             (client.at_last_rest, client.conversation.failed_writes);
         let is_long = client.received_bytes - rested_bytes >= SURE_BURST_BYTES;
+        let may_be_cut = is_long && (!is_whole || client.received_bytes > client.answered_bytes);
         match () {
-            () if (client.was_reset || !is_whole) && (failures > 0 || is_long) => Served::InDoubt,
+            () if (client.was_reset || !is_whole) && (failures > 0 || may_be_cut) => Served::InDoubt,
             () if !is_whole && client.conversation.is_urgent() => Served::InDoubt,
             () if failures == old_failures => Served::Whole,
             () if client.is_deaf => Served::InDoubt,
@@ -250,6 +255,9 @@ impl<Dial: Fn() -> BoxFuture<'static, Lane>> Client<Dial> {
             return self.conversation.note_full().ok_or(io::ErrorKind::TimedOut.into());
         };
         let count = written.inspect_err(|error| self.note_failure(error)).unwrap_or(all);
+        if !self.is_deaf {
+            self.answered_bytes = self.received_bytes;
+        }
         self.conversation.note_written(count);
         if self.conversation.output().is_empty() {
             self.conversation.note_flushed();

@@ -48,11 +48,11 @@ impl Machine {
 
     /// Shows a file or folder read-only, at the same path. What cannot be shown safely is left out.
     pub fn show(&mut self, path: &Path, guard: Guard) -> Result<()> {
-        let secret = self.hidden.as_ref().map(|it| &*it.file);
-        if secret == Some(path) {
+        let secrets = || self.hidden.iter().flat_map(|it| &it.names);
+        if secrets().any(|it| it == path) {
             return Ok(());
         }
-        let may_bind = guard == Guard::Landlock && !secret.is_some_and(|it| it.starts_with(path));
+        let may_bind = guard == Guard::Landlock && !secrets().any(|it| it.starts_with(path));
         let target = self.target(path);
         let needs_overlay = fs::symlink_metadata(path).and_then(|metadata| {
             if !target.exists() {

@@ -1,0 +1,29 @@
+# B1128: a run exited 125 though its program had read every reply
+
+## Found by
+
+The model that reviewed the fixes. It was in no release.
+
+## How it showed
+
+A client of `--records` closed with a reset (`SO_LINGER` 0) after a request of 16 KiB or more, or after a failed write. Or it left the replies of a long pipeline of reads unread. The status was 125, where 0.7.0 gave 0.
+
+## Cause
+
+The fix of B876 took every reset after a long burst for a sign that requests had been cut.
+
+## Fix
+
+A reply makes the client's kernel send what it has kept back. So a burst is whole if a reply was written after its last byte came.
+
+## Test
+
+`pytest tests/clients -k B1128`. The test of a reset after a failed write is expected to fail.
+
+## Cost
+
+A reset after a failed write still gives 125, even if the program read the error. So does a reset amid a pipeline of reads that is still arriving, since its lost end may have held a write.
+
+## What failed
+
+A reset looks the same whether the client asked for it or left replies unread. Forgiving old failures would give 0 to a program that never heard of a lost write.
