@@ -40,10 +40,13 @@ One check was loosened since, and a model that had not written it found the reas
 | Three fresh starts of a run | They steer the program through a terminal, since a pipe that was read now gives 75 (B873) | Narrower; a new test covers the pipe |
 | The ledger's `overlap.rs` | It holds only the log's syncs, since the note has its own (B802) | Fair; overlapping syncs of the note are left out |
 | The simulator's reinstatement | It accepts `Obstacle::Damaged` without checking for damage | Slightly looser |
-| `test_ledger_silent_holders.py` | The other host now notices the rewind, so the old cases remove its `heads`. A new case demands the refusal (B1005) | None |
-| A mapping on a full btrfs | It is expected to fail (B1085) | None |
-| A crowded host's restart | It demanded no syncs, and now counts them (B810) | None |
+| `test_ledger_silent_holders.py` | The other host now notices the rewind, so the old cases remove its `heads`. A new case demands the refusal (B1005) | Fair, and narrower |
+| A mapping on a full btrfs | It is left out as an expected failure (B1085) | Looser |
+| A crowded host's restart | It demanded no syncs, and now counts them (B810) | Looser, and fair |
 | The archive's short `--keep` | Since B827 it thins nothing between kept points | Looser |
-| The comparison with Valkey | Valkey's lag is capped at its own `XLEN`, since it has B866 too | None |
+| The comparison with Valkey | Valkey's lag is capped at its own `XLEN`, since it has B866 too | Fair |
 
 The first stored fleet of 0.7.0 was made on a busy machine, and 0.7.0 itself refused it, as the test's own text warns. It was made again, and 0.7.0 opens the new one.
+
+The simulator's `a_killed_host_is_replaced_without_waiting_for_a_timeout` took 405 ms of its 400 on two commits. Its takeovers took under 100 ms, and the write after them most of the rest, which was not traced.
+Undoing a reordering at a replica's start gave it back its old schedule, so the margin is still thin. `a_link_of_half_a_megabyte_a_second_carries_only_bytes_that_are_stored` failed on `cb9d3fea` alone, and was not traced either.

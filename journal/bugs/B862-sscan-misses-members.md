@@ -27,3 +27,5 @@ Nothing that was measured.
 ## What failed
 
 Starting again by slots was rejected, since a set that is often replaced would never be scanned to its end. A set that comes in by `SWAPDB`, or after a flush, can by chance have the same mark.
+
+The rest is open, and now has a test that is expected to fail. After a flush and the same members, a scan missed about 500 of 2,000.

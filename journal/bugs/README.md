@@ -383,7 +383,7 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B859](B859-lua-stored-other-values.md) | Lua stored other values than Valkey's | fixed |
 | [B860](B860-scripts-share-one-time.md) | Concurrent scripts got the same `TIME` | fixed |
 | [B861](B861-time-goes-back-between-scripts.md) | `TIME` went back between scripts | fixed |
-| [B862](B862-sscan-misses-members.md) | `SSCAN` missed members once its set was stored again | fixed |
+| [B862](B862-sscan-misses-members.md) | `SSCAN` missed members once its set was stored again | fixed in part; the rest is open |
 | [B863](B863-resumed-tenant-answers-suspended.md) | A resumed tenant still answered `SUSPENDED` | fixed |
 | [B864](B864-a-failed-write-appeared-after-a-force.md) | A write that got `TRYAGAIN` appeared after a forcing | fixed in part; the rest is open |
 | [B865](B865-scripts-tryagain-is-reworded.md) | A script's own `TRYAGAIN` was reworded as having had no effect | fixed |
@@ -437,7 +437,7 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B913](B913-job-workers-end-at-a-failover.md) | Job workers take the errors of a failover for fatal | fixed in part; the rest is open |
 | [B914](B914-noscript-for-ever.md) | `NOSCRIPT` for a script that the connection had sent | fixed |
 | [B915](B915-quota-stays-used.md) | Quota stayed used after a client left, or a move met a batch delete | fixed |
-| [B916](B916-tryagain-for-ever.md) | Work that could never fit got `TRYAGAIN` for ever | fixed |
+| [B916](B916-tryagain-for-ever.md) | Work that could never fit got `TRYAGAIN` for ever | fixed in part; the rest is open |
 | [B917](B917-two-large-scripts-never-succeed.md) | Two large scripts in one transaction never succeeded | fixed |
 | [B918](B918-a-short-pause-killed-an-idle-program.md) | A short pause killed an idle program | fixed |
 | [B919](B919-planned-changes-failed-a-program.md) | Planned changes failed a program | fixed in part; the rest is open |
@@ -483,6 +483,7 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B1046](B1046-late-pattern-subscribers-pass-the-cap.md) | Late pattern subscribers took a new owner past `--memory` | fixed |
 | [B1047](B1047-lifetime-starts-late.md) | A lifetime started late if its client had gone | fixed |
 | [B1048](B1048-expiry-wakes-no-consumer.md) | A stream's expiry did not wake a blocked `XREADGROUP` | fixed |
+| [B1049](B1049-reset-publisher-closes-subscribers.md) | A publisher that was reset closed the subscribers | fixed |
 | [B1060](B1060-a-late-pruning-hides-new-points.md) | A pruning that outlasts an archive's being put back can hide another archiver's new points | open |
 | [B1061](B1061-a-second-recovery-left-tenants-out.md) | A second recovery silently left tenants out | fixed |
 | [B1062](B1062-a-recovery-guessed-who-had-a-name.md) | A recovery at a time gave a name its deleted tenant's data | fixed |
@@ -498,12 +499,14 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B1072](B1072-once-ignores-its-timeout-on-a-hung-bucket.md) | `archive run --once` ignores its timeout on a hung bucket | open |
 | [B1073](B1073-a-full-archive-cannot-be-pruned.md) | An archive in a full store cannot be pruned | open |
 | [B1074](B1074-a-run-as-root-leaves-its-own-folders.md) | A run as root leaves folders that the archiver's service cannot write | open |
+| [B1075](B1075-a-second-recovery-at-a-time-refuses-quiet-tenants.md) | A second recovery at a time refuses quiet tenants | open |
 | [B1080](B1080-a-last-mirror-could-be-dropped.md) | A last mirror could be dropped while the owner was not whole | fixed |
 | [B1081](B1081-a-move-ignored-zones.md) | During a move, one zone could have every copy of a write | fixed |
 | [B1082](B1082-an-import-raised-a-streams-counter.md) | A copy raised a stream's `max-deleted-entry-id` | fixed |
 | [B1083](B1083-an-import-of-a-changing-source-exited-0.md) | An import exited 0 though its source was being written | fixed in part; the rest is open |
 | [B1084](B1084-an-unsyncable-only-copy-was-not-served.md) | An only copy on a read-only disk was neither read nor moved | fixed |
 | [B1085](B1085-mapped-stores-stall-on-a-full-btrfs.md) | Stores through a mapping stall on a full btrfs | open |
+| [B1086](B1086-an-only-copy-stays-on-a-disk-whose-syncs-hang.md) | An only copy stays on a disk whose syncs hang | open |
 | [B1100](B1100-a-virtual-hosted-listing-looked-empty.md) | A listing with its bucket in the host's name got the list of buckets | fixed |
 | [B1101](B1101-a-reader-could-evict-a-run.md) | A read-only client could end a run's connection | fixed |
 | [B1102](B1102-held-reads-renew-a-stalled-pipeline.md) | Reads behind a stalled write doubled a pipeline's wait | fixed |
@@ -518,6 +521,8 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B1124](B1124-a-run-broke-another-programs-password-prompt.md) | A run broke another program's prompt for a password | fixed |
 | [B1125](B1125-a-restart-reset-a-whole-answer.md) | A restart reset a whole answer | fixed in part; the rest is open |
 | [B1126](B1126-a-fresh-start-lost-relative-flags.md) | A fresh start lost the files of relative flags | fixed |
+| [B1127](B1127-a-linked-secret-made-a-deploy-run-old-code.md) | A linked secret made a deploy run the old code | fixed |
+| [B1128](B1128-a-run-exited-125-though-every-reply-was-read.md) | A run exited 125 though its program had read every reply | fixed in part; the rest is open |
 | [B1140](B1140-a-resumed-coroutine-lost-its-locals.md) | A resumed coroutine lost its locals | fixed |
 | [B1141](B1141-similar-long-keys-make-a-table-slow.md) | Similar long keys make a Lua table slow (open) | open |
 | [B1142](B1142-a-flat-script-was-called-nested.md) | A flat script was called "nested too deeply" | fixed |

@@ -120,3 +120,14 @@ def test_a_tenant_that_is_suspended_while_its_host_is_down_comes_back_suspended(
     [back] = recover_all(new := lose(labs, archive))
     with pytest.raises(redis.RedisError, match="suspended"):
         new.lab.redis(back, retry=None).dbsize()
+
+
+@pytest.mark.bug("B1075", open="another tenant's by then")
+def test_a_tenants_own_successor_does_not_stop_its_recovery_at_an_earlier_time(labs: Labs) -> None:
+    (archive := Archive.beside(labs.start(hosts=1))).once()
+    time.sleep(2)
+    at = now()
+    time.sleep(1)
+    recover_all(first := lose(labs, archive))
+    first.once()
+    assert len(recover_all(lose(labs, first), "--at", at)) == 1

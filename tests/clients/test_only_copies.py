@@ -2,13 +2,14 @@
 
 import mmap
 import os
+import time
 from contextlib import closing
 
 import pytest
 from disks import MIB, Disk, run
 from lab import Labs
-from test_disks_hung_folders import restart_with_bad_disk
-from waiting import eventually
+from test_disks_hung_folders import begin_fault, restart_with_bad_disk
+from waiting import eventually, within
 
 
 @pytest.mark.bug("B806")
@@ -93,3 +94,14 @@ def test_an_only_copy_that_cannot_be_synced_at_its_boot_is_moved(labs: Labs) -> 
     )
     eventually("it has left", lambda: lab.owner(tenant) == "host-1")
     assert lab.insist(tenant, "GET", "key") == bytes(100_000)
+
+
+@pytest.mark.bug("B1086", open="it stays on the hung disk")
+def test_an_only_copy_leaves_a_disk_whose_syncs_hang(labs: Labs) -> None:
+    tenant = (lab := labs.start("--copies=1", hosts=2)).tenants[0]
+    restart_with_bad_disk(lab, "host-0")
+    lab.move(tenant, "host-0")
+    lab.insist(tenant, "SET", "key", "value")
+    time.sleep(1)
+    begin_fault(lab, "host-0", "hangs")
+    assert within(30, lambda: lab.owner(tenant) == "host-1"), "it stays on the hung disk"

@@ -143,3 +143,15 @@ def test_a_range_of_names_takes_no_notice_of_a_removed_member(ask: Resp) -> None
     ask.many([("ZADD", "z", -1, "top"), ("ZREM", "z", "top")])
     assert ask("ZLEXCOUNT", "z", "[member:0010", "(member:0013") == 3
     assert ask("ZREMRANGEBYLEX", "z", "[member:1000", "+") == 4000
+
+
+@pytest.mark.bug("B862", open="the scan missed members")
+def test_a_scan_outlasts_a_flush_that_stores_its_set_again(ask: Resp) -> None:
+    members = [b"user%d" % n for n in range(2000)]
+    assert ask("SADD", "s", *members) == 2000
+    cursor, seen = ask("SSCAN", "s", 0, "COUNT", 1000)
+    assert ask.many([("MULTI",), ("FLUSHDB",), ("SADD", "s", *members[::-1]), ("EXEC",)])[-1] == ["OK", 2000]
+    while cursor != b"0":
+        cursor, page = ask("SSCAN", "s", cursor, "COUNT", 1000)
+        seen += page
+    assert len(set(seen)) == 2000, "the scan missed members"
