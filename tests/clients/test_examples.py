@@ -148,7 +148,9 @@ def test_ioredis_resends_unless_told_not_to(
 
 
 def test_the_guide_quotes_the_examples() -> None:
-    blocks = re.findall(r"```(python|js|rust)\n(.*?)```", (ROOT / "docs/tenants.md").read_text(), re.DOTALL)
+    # test_applications_outages.py runs that section's code straight from the guide.
+    guide = re.sub(r"(?s)### Job queues.*?\n## ", "", (ROOT / "docs/tenants.md").read_text())
+    blocks = re.findall(r"```(python|js|rust)\n(.*?)```", guide, re.DOTALL)
     assert {language for language, _ in blocks} == set(SOURCES)
     for language, block in blocks:
         assert block in (ROOT / SOURCES[language]).read_text()
