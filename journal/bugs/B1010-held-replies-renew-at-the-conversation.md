@@ -25,3 +25,5 @@ On 761d7537, `STOCK_SEEDS=241..242 cargo test --workspace --test stock no_stall`
 ## What failed
 
 The first guess was a write that ran after its own `TRYAGAIN`. Printing each attempt showed that an earlier one had timed out.
+
+A fix that mends seed 241 is in [held-replies.patch](../held-replies.patch). Its unit test, clippy and the client tests have not been run.

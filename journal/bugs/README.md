@@ -470,6 +470,8 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B1005](B1005-a-known-rewind-did-not-wait-for-holders.md) | A host that knew of a rewind did not wait for the holders | fixed |
 | [B1006](B1006-a-slow-disk-hid-every-stamp.md) | A slow disk hid every stamp | fixed |
 | [B1007](B1007-a-fence-hides-earlier-stamps.md) | A fence that is made while the holders are down hides their stamps | open |
+| [B1010](B1010-held-replies-renew-at-the-conversation.md) | A reply behind a time-out still doubled a pipeline's wait | open |
+| [B1011](B1011-a-slow-read-renews-a-pipeline.md) | A slow read lets a pipeline outlast a single time-out | open |
 | [B1020](B1020-an-abandoned-host-resume-undid-a-drain.md) | An abandoned `resume` of a host undid a later drain | fixed in part; the rest is open |
 | [B1021](B1021-a-recovered-fleet-had-an-unlisted-operator.md) | A recovered fleet had an operator that it did not list | fixed |
 | [B1022](B1022-a-time-out-in-doubt-said-forbidden.md) | A time-out in doubt could say `forbidden` | fixed |
