@@ -1,0 +1,25 @@
+# What the fixes of 0.8.0 cost
+
+`scripts/bench peak mix slow-disk --seconds 20` ran on 32 shared cores, with 0.7.0 (`2237db46`) and `761d7537` in turn. Nothing was tuned or run again.
+Each cell has a write's p50 and p99, in ms. No run reported a failed request or a wrong answer.
+
+| Run | `peak` | `mix` | `slow-disk` | Seconds that the cores waited for their host |
+|---|---|---|---|---|
+| 0.7.0, first | 33.3, 41.9 | 33.7, 43.4 | 35.4, 43.8 | 6 |
+| Fixed, first | 34.7, 47.3 | 34.8, 46.5 | 37.2, 39.5 | 29 |
+| 0.7.0, second | 33.1, 35.5 | 33.3, 36.4 | 34.9, 37.1 | 0.3 |
+| Fixed, second | 33.5, 36.0 | 33.8, 37.0 | 37.3, 39.8 | 0.7 |
+| 0.7.0, third | 33.3, 36.0 | 33.3, 36.4 | 34.9, 37.2 | 0.4 |
+| Fixed, third | 33.8, 44.4 | 38.4, 61.0 | 39.6, 54.7 | 147 |
+
+In the one quiet pair, a write takes about 0.5 ms longer, and 2.5 ms longer with syncs of 2 ms. That fits the replicas' second sync for B802, which was not timed by itself.
+The other two runs of the fixed build were noisy, so a worse tail is not ruled out.
+
+| Disk bytes for each byte stored | 0.7.0 | Fixed |
+|---|---|---|
+| `peak` | 22.7, 23.4, 23.2 | 27.5, 29.0, 28.5 |
+| `mix` | 20.3, 21.2, 20.7 | 23.7, 24.6, 22.4 |
+| `slow-disk` | 22.6, 23.4, 23.4 | 28.8, 29.0, 26.1 |
+
+The machine's processor time was 421, 371 and 383 s with 0.7.0, and 432, 406 and 433 s with the fixes.
+Each bug's page has its cost in availability and formats.
