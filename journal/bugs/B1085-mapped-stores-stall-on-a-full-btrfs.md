@@ -6,7 +6,7 @@ A test in `tests/filesystems`.
 
 ## How it showed
 
-A program that changed a third of a mapped file's pages on a full disk had not ended after 300 s, in each of three runs on a busy machine, one of them before the fixes of B900 to B909. It ends on ext4 and XFS.
+A program that changed a third of a mapped file's pages on a full disk had not ended after 300 s, in each of three runs on a busy machine, one of them before the fixes of B900 to B909. It ends on ext4. On XFS it has ended, and once timed out on a very busy machine.
 
 ## Cause
 
@@ -26,4 +26,4 @@ None.
 
 ## What failed
 
-Nothing was tried.
+No fix was tried. The suite was added to `scripts/test`, and taken out again after the time-out on XFS.
