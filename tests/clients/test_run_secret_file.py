@@ -44,7 +44,7 @@ def test_a_scratch_folder_leaves_the_secret_out(runner: Runner) -> None:
         assert runner.output(shell(f"cat {file.name} || true"), f"--secret-file={file.name}") == ""
 
 
-@pytest.mark.bug("B843", open="the next secret was read")
+@pytest.mark.bug("B843")
 @pytest.mark.parametrize("is_in_scratch", [False, True])
 def test_a_link_to_a_new_place_does_not_show_the_next_secret(runner: Runner, is_in_scratch: bool) -> None:
     with (
@@ -144,7 +144,7 @@ def test_the_flags_path_stays_hidden_after_a_deploy(runner: Runner, base: str, l
     assert not read_after_deploy(runner, base, layout, LAYOUTS[layout][0])
 
 
-@pytest.mark.bug("B843", open="the next secret was read")
+@pytest.mark.bug("B843")
 @pytest.mark.parametrize(
     ("layout", "path"), [("a link", "secret.2"), ("a copy in each release", "current/secret")]
 )

@@ -157,7 +157,7 @@ def test_a_password_is_hidden_wherever_the_output_goes(
         terminal.type('test $before = $(stty -g); echo "same $?"\n', "same 0")
 
 
-@pytest.mark.bug("B1120", open="the password was shown")
+@pytest.mark.bug("B1120")
 def test_a_password_is_hidden_in_a_run_that_is_brought_forward(runner: Runner) -> None:
     script = "import getpass; print(6 * 7, 'up'); input(); print(getpass.getpass().upper())"
     with login_shell(runner) as terminal:

@@ -2,7 +2,8 @@
 //! then echoes and edits.
 //!
 //! If our output goes elsewhere, the rest of a pipeline may ask for keys too. So they are then the command's only while it
-//! waits for some, or has changed its terminal's modes. At other times we leave ours alone.
+//! waits for some, or has changed its terminal's modes. At other times we leave ours alone. The same goes for a run that
+//! starts in the background, since nothing tells it when it is brought forward.
 
 use crate::gate;
 use parking_lot::Mutex;
@@ -162,7 +163,11 @@ fn shared() -> Option<Arc<Keyboard>> {
 
 /// A terminal that has hung up, or that the shell has taken back, is left alone.
 fn modes_in_foreground() -> Option<Termios> {
-    termios::tcgetattr(stdin()).ok().filter(|_| termios::tcgetpgrp(stdin()) == Ok(rustix::process::getpgrp()))
+    termios::tcgetattr(stdin()).ok().filter(|_| is_in_foreground())
+}
+
+pub fn is_in_foreground() -> bool {
+    termios::tcgetpgrp(stdin()) == Ok(rustix::process::getpgrp())
 }
 
 fn set(modes: &Termios) {

@@ -1,13 +1,13 @@
 //! Our terminal, while the command has one of its own.
 
-use crate::keyboard::Keyboard;
+use crate::keyboard::{self, Keyboard};
 use crate::sandbox::Wiring;
 use crate::signals::GROUP_SIGNALS;
 use rustix::process::Signal;
 use rustix::stdio::{stderr, stdin, stdout};
 use rustix::termios::{self, OptionalActions, OutputModes, isatty};
 use std::io;
-use std::os::fd::{BorrowedFd, OwnedFd};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
 
 /// Puts the terminal back as it was when dropped.
@@ -24,14 +24,17 @@ impl Terminal {
     /// `windows` has the command's terminal, if any, for each of its outputs. They are made like ours.
     pub fn take(wiring: &Wiring, windows: Vec<Option<OwnedFd>>) -> io::Result<Self> {
         let windows = wiring.destinations().into_iter().zip(windows);
-        let is_shared = !wiring.terminals[0];
+        let starts_behind = wiring.interactive && !keyboard::is_in_foreground();
+        let is_shared = !wiring.terminals[0] || starts_behind;
         let mut terminal = Self {
             keyboard: None,
             windows: windows.filter_map(|(ours, commands)| Some((ours, commands?))).collect(),
             ours: [stdin(), stdout(), stderr()].into_iter().filter(|ours| isatty(ours)).collect(),
         };
         for (index, (ours, commands)) in terminal.windows.iter().enumerate() {
-            let Ok(mut modes) = termios::tcgetattr(ours) else { continue };
+            // Behind another program, our terminal has that one's modes.
+            let model = if starts_behind { commands.as_fd() } else { *ours };
+            let Ok(mut modes) = termios::tcgetattr(model) else { continue };
             if !wiring.interactive || is_shared || index > 0 {
                 // Our terminal is not made raw, and so turns newlines into line ends itself.
                 modes.output_modes.remove(OutputModes::OPOST);

@@ -8,6 +8,7 @@ use super::children::{self, Children, Succession, killed_by};
 use super::last_look::Exit;
 use super::launch::Launch;
 use super::leftovers;
+use super::machine::Refresher;
 use super::shepherd::Shepherd;
 use super::streams::{self, Inner, Wiring};
 use crate::sys;
@@ -46,6 +47,7 @@ pub(super) struct Errands {
     /// What the command was last started as.
     pub command: Mutex<Vec<OsString>>,
     pub wiring: Wiring,
+    pub refresher: Refresher,
 }
 
 struct Runner {
@@ -86,6 +88,8 @@ impl Runner {
     }
 
     fn command(&self, words: &[OsString]) -> Command {
+        // It may have been deployed a moment ago.
+        self.errands.refresher.refresh();
         let mut command = self.errands.launch.command(words);
         self.errands.launch.choose_folder(&mut command);
         command
@@ -126,7 +130,7 @@ impl Runner {
     }
 
     fn restart(&self, channel: &Channel, replacement: Vec<OsString>) -> Result<Event> {
-        let Errands { launch, children, command, wiring } = &self.errands;
+        let Errands { launch, children, command, wiring, .. } = &self.errands;
         let mut command = command.lock();
         let (succession, exits) = children.begin_restart()?;
         let has_died = await_end(channel, &succession, exits)? == Some(killed_by(Signal::TERM.as_raw()));

@@ -1,96 +1,159 @@
-//! Keeps the file that holds the tenant's secret out of the sandbox, however it is replaced.
+//! Which of the machine's names hold the tenant's secret, as its file is replaced and the links on its path are moved.
 //!
-//! A mount on the file, or on a folder above it, would go as soon as that was replaced. So the overlays that lead to it
-//! get a layer that takes its name out. A link on its path may be pointed at a new version, whose name is not known. So
-//! the link is taken out too, and the folder into which it leads shows nothing new. Neither is done where that would
-//! touch other files, which may be the program's, except in a volume of Kubernetes.
+//! A mount on the file, or on a folder above it, would go as soon as that was replaced. So each folder on the way to it
+//! is [listed](super::listed), and shows an entry only once the path has been followed again. A folder that cannot be
+//! listed is behind an overlay, with a layer that takes the name out.
 
-use super::machine::{copy_owner_and_mode, stand_in};
-use super::mounts::{self, READ_ONLY, WRITABLE, path_of};
+use super::machine::copy_owner_and_mode;
+use super::mounts::{self, READ_ONLY, path_of};
+use super::scratch;
 use crate::sys;
 use rustix::fs::{CWD, FileType, Mode};
-use std::collections::BTreeSet;
-use std::os::fd::{AsFd, OwnedFd};
+use rustix::thread::UnshareFlags;
+use std::collections::{BTreeMap, BTreeSet};
+use std::os::fd::OwnedFd;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::{fs, io};
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::{fs, io, thread};
 
 /// As many as Linux follows.
 const MAX_LINKS: usize = 40;
 
-/// The link to the present version of a volume of Kubernetes.
+/// The link to the present version of a volume of Kubernetes. The name of each version begins with two dots too.
 const KUBERNETES_LINK: &str = "..data";
 
 pub struct Hidden {
-    /// With no links in it.
-    file: PathBuf,
-    /// The file, and the links on its path that lead to nothing else.
-    pub names: BTreeSet<PathBuf>,
-    /// The folders that are to show nothing new, the outer ones first.
-    pub folders_of_versions: BTreeSet<PathBuf>,
-    /// Stands for `/`, and has only the ways to the names.
+    pub trail: Trail,
+    /// A thread that keeps the machine's view of its files, and gives each trail's successor.
+    scout: (Sender<Trail>, Receiver<io::Result<Trail>>),
+    /// Stands for `/`, and has only the ways to the first trail's names.
     masks: OwnedFd,
+}
+
+/// Where the secret's path leads. No path here has a link among its folders.
+#[derive(Clone, Default, PartialEq)]
+pub struct Trail {
+    /// The file, which may be missing, and its earlier versions that are still there. Each has its inode.
+    files: BTreeMap<PathBuf, Option<u64>>,
+    /// With their targets.
+    links: BTreeMap<PathBuf, PathBuf>,
+    /// Those of the links that lead to nothing else.
+    own_links: BTreeSet<PathBuf>,
+    /// The folders into which a link has led while they held nothing but the secret.
+    folders_of_versions: BTreeSet<PathBuf>,
 }
 
 impl Hidden {
     /// `None` if the file has no name, as one in memory. The masks are made at `masks`.
     pub fn new(path: &Path, masks: &Path) -> io::Result<Option<Self>> {
-        let file = match path.canonicalize() {
+        match path.canonicalize() {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
             file => file?,
         };
+        let path = std::path::absolute(path)?;
+        let ((orders, trails), (report, reports)) = (mpsc::channel::<Trail>(), mpsc::channel());
+        thread::Builder::new().spawn(move || {
+            report.send(sys::unshare(UnshareFlags::NEWNS).map(|()| Trail::default().follow(&path))).ok()?;
+            trails.into_iter().try_for_each(|trail| report.send(Ok(trail.follow(&path))).ok())
+        })?;
+        let trail = reports.recv().map_err(io::Error::other)??;
         fs::create_dir(masks)?;
-        let mut names = BTreeSet::from([file.clone()]);
-        let (mut folders_of_versions, mut ways, mut links) =
-            (BTreeSet::new(), vec![std::path::absolute(path)?], BTreeSet::new());
-        while let Some(way) = ways.pop().filter(|_| links.len() <= MAX_LINKS) {
-            for link in way.ancestors().filter(|it| it.is_symlink()) {
-                let link = with_real_folder(link)?;
-                if links.insert(link.clone()) {
-                    let target =
-                        PathBuf::from_iter(link.with_file_name("").join(link.read_link()?).components());
-                    let may_freeze = |it: &&Path| link.ends_with(KUBERNETES_LINK) || leads_only_to(it, &file);
-                    folders_of_versions
-                        .extend(with_real_folder(&target)?.parent().filter(may_freeze).map(Into::into));
-                    if leads_only_to(&link.canonicalize()?, &file) {
-                        names.insert(link);
-                    }
-                    ways.push(target);
+        trail.names().try_for_each(|name| make_mask(Path::new("/"), name, masks))?;
+        Ok(Some(Self { trail, scout: (orders, reports), masks: mounts::locate(masks)? }))
+    }
+
+    /// Follows the path again, and says whether anything on it has changed.
+    pub fn follow(&mut self) -> bool {
+        let _ = self.scout.0.send(self.trail.clone());
+        let Ok(Ok(trail)) = self.scout.1.recv() else { return false };
+        trail.cover_files();
+        std::mem::replace(&mut self.trail, trail) != self.trail
+    }
+
+    /// The top layer for an overlay of this folder, which has no links in it, if it has one.
+    pub fn mask(&self, folder: &Path) -> Option<OwnedFd> {
+        mounts::locate(&Path::new(&path_of(&self.masks)).join(folder.strip_prefix("/").ok()?)).ok()
+    }
+}
+
+impl Trail {
+    fn follow(mut self, path: &Path) -> Self {
+        let (file, links) = resolve(path);
+        let inode =
+            |file: &Path| fs::symlink_metadata(file).ok().filter(|it| it.is_file()).map(|it| it.ino());
+        let is_there = |path: &Path| path.canonicalize().is_ok_and(|it| it == path);
+        self.files.retain(|file, known| is_there(file) && known.is_some() && inode(file) == *known);
+        self.files.insert(file.clone(), inode(&file));
+        self.folders_of_versions.retain(|folder| is_there(folder));
+        self.own_links.clear();
+        for (link, target) in &links {
+            let folder = link.with_file_name("").join(target).parent().map(|it| resolve(it).0);
+            self.folders_of_versions.extend(folder.filter(|it| leads_only_to(it, &file)));
+            if leads_only_to(&resolve(link).0, &file) {
+                self.own_links.insert(link.clone());
+            }
+        }
+        Self { links, ..self }
+    }
+
+    fn names(&self) -> impl Iterator<Item = &PathBuf> {
+        self.files.keys().chain(&self.own_links)
+    }
+
+    pub fn hides(&self, path: &Path) -> bool {
+        self.names().any(|it| it == path)
+    }
+
+    pub fn passes(&self, path: &Path) -> bool {
+        self.files.keys().chain(self.links.keys()).any(|it| it.starts_with(path))
+    }
+
+    /// A link that has moved since it was followed may lead to a version that is yet to be hidden.
+    pub fn allows_link(&self, link: &Path, target: &Path) -> bool {
+        !self.passes(link) || self.links.get(link).is_some_and(|it| it == target)
+    }
+
+    /// Whether a new entry is likely to be the next version, to which no link leads yet.
+    pub fn expects(&self, path: &Path) -> bool {
+        let (Some(folder), Some(name)) = (path.parent(), path.file_name()) else { return false };
+        let is_scratch = || scratch::shown_at(folder).is_some_and(|it| scratch::is_folder(&it));
+        !self.passes(path)
+            && match self.links.contains_key(&folder.join(KUBERNETES_LINK)) {
+                true => name.as_encoded_bytes().starts_with(b".."),
+                false => self.folders_of_versions.contains(folder) && !is_scratch(),
+            }
+    }
+
+    /// A version may have been shown before a link led to it. It becomes a device that cannot be opened.
+    fn cover_files(&self) {
+        for (file, inode) in self.files.iter().filter(|(file, _)| !super::lasts(file)) {
+            for path in scratch::shown_at(file).iter().chain([file]) {
+                if fs::symlink_metadata(path).is_ok_and(|it| it.is_file() && Some(it.ino()) == *inode) {
+                    let _ = mounts::bind(Path::new("/dev/null"), READ_ONLY, path);
                 }
             }
         }
-        names.iter().try_for_each(|name| make_mask(Path::new("/"), name, masks))?;
-        Ok(Some(Self { file, names, folders_of_versions, masks: mounts::locate(masks)? }))
     }
+}
 
-    /// The top layer for an overlay of this folder, which has no links in it, if it leads to one of the names.
-    pub fn mask(&self, folder: &Path) -> io::Result<Option<OwnedFd>> {
-        let below_root = folder
-            .strip_prefix("/")
-            .ok()
-            .filter(|_| self.names.iter().any(|it| it.starts_with(folder) && it != folder));
-        below_root.map(|it| mounts::locate(&Path::new(&path_of(&self.masks)).join(it))).transpose()
-    }
-
-    /// Has `at`, which shows this folder, keep the entries that it has now.
-    pub fn freeze(&self, folder: &Path, at: &Path) -> io::Result<()> {
-        let shown = mounts::locate(at)?;
-        let frozen = mounts::create("tmpfs", &[("mode", "755")], WRITABLE, at)?.root;
-        // A folder that we may not list shows nothing.
-        for entry in fs::read_dir(path_of(&shown)).into_iter().flatten().flatten() {
-            // Its neighbours may be links through a version that is about to be removed.
-            let real = folder.join(entry.file_name()).canonicalize().ok();
-            let source = real.filter(|it| it.is_file() && it.starts_with(folder)).unwrap_or(entry.path());
-            let Some(kind) = fs::symlink_metadata(&source).ok().filter(|_| source != self.file) else {
-                continue;
-            };
-            stand_in(&source, &kind, &at.join(entry.file_name()))?;
-            if kind.is_file() || kind.is_dir() {
-                mounts::bind(&source, READ_ONLY, &at.join(entry.file_name()))?;
-            }
+/// Where an absolute path leads, or will once its missing parts are there, and the links on the way.
+fn resolve(path: &Path) -> (PathBuf, BTreeMap<PathBuf, PathBuf>) {
+    let steps_of = |path: &Path| Vec::from_iter(path.iter().rev().map(PathBuf::from));
+    let (mut reached, mut steps, mut links) = (PathBuf::new(), steps_of(path), Vec::new());
+    while let Some(step) = steps.pop() {
+        if step == Path::new("..") {
+            reached.pop();
+        } else if step != Path::new(".") {
+            reached.push(step);
         }
-        copy_owner_and_mode(&fs::metadata(folder)?, at)?;
-        sys::restrict_mount(frozen.as_fd(), READ_ONLY, false)
+        if let Some(target) = reached.read_link().ok().filter(|_| links.len() < MAX_LINKS) {
+            steps.extend(steps_of(&target));
+            links.push((reached.clone(), target));
+            reached.pop();
+        }
     }
+    (reached, links.into_iter().collect())
 }
 
 /// Whether `path` is `file`, or a folder with nothing but ways to it. Neither has links in it.
@@ -113,11 +176,4 @@ fn make_mask(folder: &Path, file: &Path, mask: &Path) -> io::Result<()> {
     fs::create_dir_all(&mask)?;
     make_mask(&next, file, &mask)?;
     copy_owner_and_mode(&fs::metadata(next)?, &mask)
-}
-
-fn with_real_folder(path: &Path) -> io::Result<PathBuf> {
-    match (path.parent(), path.file_name()) {
-        (Some(folder), Some(name)) => Ok(folder.canonicalize()?.join(name)),
-        _ => path.canonicalize(),
-    }
 }

@@ -53,7 +53,8 @@ fn run(plan: &Plan, orders: Channel, events: &Channel, syncs: [Channel; 4]) -> R
     understudy.process_group(0);
     let (fuse, machine, guard) = root::build(plan)?;
     let mount_home = plan.has_volume.then(home::mount_later).transpose()?;
-    launch.left_out = machine.keep_fresh()?;
+    let (left_out, refresher) = machine.keep_fresh()?;
+    launch.left_out = left_out;
     let explain = |error: &io::Error| launch.cannot_run(&plan.command, error);
     if plan.has_volume {
         probe::probe(probe_fuse, events)?;
@@ -99,7 +100,8 @@ fn run(plan: &Plan, orders: Channel, events: &Channel, syncs: [Channel; 4]) -> R
     let children = Arc::new(Children::new(command));
     if let Some(streams) = kept_streams {
         let (launch, children, command) = (launch.clone(), children.clone(), plan.command.clone().into());
-        Errands { launch, children, command, wiring: plan.wiring }.start(inner_errands, streams)?;
+        Errands { launch, children, command, wiring: plan.wiring, refresher }
+            .start(inner_errands, streams)?;
     }
     let ((to_main, may_proceed), signalled) = (mpsc::channel(), children.clone());
     thread::Builder::new().spawn(move || obey(&orders, &signalled, &to_main))?;

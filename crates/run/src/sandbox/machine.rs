@@ -5,9 +5,9 @@
 //! overlay. That has inodes of its own, so its sockets and pipes lead nowhere.
 
 use super::hidden::Hidden;
+use super::listed::{Listed, Original, Setting};
 use super::mounts::{self, READ_ONLY, WRITABLE};
 use super::outlets::Guard;
-use super::scratch::{self, Scratch};
 use crate::sys;
 use anyhow::{Context, Result};
 use rustix::io::Errno;
@@ -15,11 +15,25 @@ use std::collections::BTreeSet;
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::fs::{MetadataExt, lchown, symlink};
 use std::path::{Path, PathBuf};
+use std::sync::mpsc::{self, Sender};
 use std::time::Duration;
 use std::{fs, io, thread};
 
 /// An overlay remembers what it has looked up, so it misses files that are added or replaced below it.
 const REFRESH_PERIOD: Duration = Duration::from_millis(500);
+/// A refresh takes longer only on a filesystem that has stalled.
+const REFRESH_PATIENCE: Duration = Duration::from_secs(5);
+
+/// Asks for a refresh out of turn. The answer is that the inner sender is dropped.
+pub struct Refresher(Sender<Sender<()>>);
+
+impl Refresher {
+    pub fn refresh(&self) {
+        let (request, done) = mpsc::channel();
+        drop(self.0.send(request));
+        let _ = done.recv_timeout(REFRESH_PATIENCE);
+    }
+}
 
 pub struct Machine {
     mount_points: BTreeSet<PathBuf>,
@@ -29,7 +43,7 @@ pub struct Machine {
     empty: OwnedFd,
     hidden: Option<Hidden>,
     overlays: Vec<OwnedFd>,
-    scratches: Vec<Scratch>,
+    listed: Vec<Listed>,
     left_out: Vec<String>,
 }
 
@@ -41,18 +55,27 @@ impl Machine {
             empty,
             hidden,
             overlays: vec![],
-            scratches: vec![],
+            listed: vec![],
             left_out: vec![],
         }
     }
 
-    /// Shows a file or folder read-only, at the same path. What cannot be shown safely is left out.
+    /// Shows an entry of `/` read-only, at the same path. What cannot be shown safely is left out.
     pub fn show(&mut self, path: &Path, guard: Guard) -> Result<()> {
-        let secrets = || self.hidden.iter().flat_map(|it| &it.names);
-        if secrets().any(|it| it == path) {
+        if path.is_symlink() || !self.setting().lists(path, path) {
+            return self.show_whole(path, guard);
+        }
+        fs::create_dir(self.target(path))?;
+        let listed = self.list(path, path, guard)?.seal()?;
+        self.listed.push(listed);
+        Ok(())
+    }
+
+    fn show_whole(&mut self, path: &Path, guard: Guard) -> Result<()> {
+        if self.hidden.as_ref().is_some_and(|it| it.trail.hides(path)) {
             return Ok(());
         }
-        let may_bind = guard == Guard::Landlock && !secrets().any(|it| it.starts_with(path));
+        let may_bind = guard == Guard::Landlock && self.mask(path).is_none();
         let target = self.target(path);
         let needs_overlay = fs::symlink_metadata(path).and_then(|metadata| {
             if !target.exists() {
@@ -77,34 +100,33 @@ impl Machine {
         let Some(real) = path.canonicalize().ok().filter(|real| fs::read_dir(real).is_ok()) else {
             return Ok(mounts::create("tmpfs", &[], WRITABLE, &target).map(drop)?);
         };
+        let listed = self.list(path, &real, Guard::Overlays)?;
+        self.listed.push(listed);
+        Ok(())
+    }
+
+    fn list(&mut self, path: &Path, real: &Path, guard: Guard) -> Result<Listed> {
         // Each of these mounts covers the one before. Linux copies only from those that are in our namespace.
-        let machines = mounts::copy(&real, READ_ONLY)?;
-        mounts::attach(&machines, &target)?;
+        let (folder, target) = (mounts::copy(real, READ_ONLY)?, self.target(path));
+        mounts::attach(&folder, &target)?;
         let stand_ins = mounts::create("tmpfs", &[], WRITABLE, &target)?.root;
         self.show_overlaid(path)?;
         sys::restrict_mount(stand_ins.as_fd(), READ_ONLY, false)?;
-        self.scratches.push(Scratch::cover(&target, machines, self.mask(&real)?)?);
-        Ok(())
+        let original = Original { folder, path: real.into(), top: path.into(), guard };
+        Ok(Listed::mount(&target, original, Some(mounts::locate(&target)?), self.setting())?)
     }
 
-    /// Keeps the secret's next versions out of those of their folders that `is_due` picks.
-    pub fn hide_versions(&self, is_due: impl Fn(&Path) -> bool) -> io::Result<()> {
-        let Some(hidden) = &self.hidden else { return Ok(()) };
-        for folder in &hidden.folders_of_versions {
-            let paths = BTreeSet::from_iter(scratch::shown_at(folder).into_iter().chain([folder.clone()]));
-            let is_own =
-                |path: &Path| ["/", "/dev"].iter().chain(&scratch::FOLDERS).any(|own| path == Path::new(own));
-            for path in
-                paths.iter().filter(|path| is_due(path) && !is_own(path) && self.target(path).is_dir())
-            {
-                hidden.freeze(folder, &self.target(path))?;
-            }
-        }
-        Ok(())
+    /// Keeps what now covers this file, whatever the machine does with its own.
+    pub fn let_go(&mut self, path: &Path) {
+        self.listed.iter_mut().for_each(|listed| listed.let_go(path));
     }
 
-    fn mask(&self, path: &Path) -> io::Result<Option<OwnedFd>> {
-        self.hidden.as_ref().map_or(Ok(None), |it| it.mask(&path.canonicalize().unwrap_or(path.into())))
+    fn setting(&self) -> Setting<'_> {
+        Setting { hidden: self.hidden.as_ref(), empty: &self.empty }
+    }
+
+    fn mask(&self, path: &Path) -> Option<OwnedFd> {
+        self.hidden.as_ref()?.mask(&path.canonicalize().unwrap_or(path.into()))
     }
 
     fn show_overlaid(&mut self, path: &Path) -> Result<()> {
@@ -115,7 +137,7 @@ impl Machine {
             }
         }
         // The dot follows a link, which `/tmp` may be.
-        let overlay = mounts::overlay(&path.join("."), &self.empty, self.mask(path)?, &self.target(path));
+        let overlay = mounts::overlay(&path.join("."), &self.empty, self.mask(path), &self.target(path));
         let rest = match overlay {
             Ok(overlay) => {
                 self.overlays.push(overlay.settings);
@@ -136,7 +158,7 @@ impl Machine {
                 Vec::new()
             }
         };
-        rest.iter().try_for_each(|path| self.show(path, Guard::Overlays))
+        rest.iter().try_for_each(|path| self.show_whole(path, Guard::Overlays))
     }
 
     fn target(&self, path: &Path) -> PathBuf {
@@ -150,17 +172,34 @@ impl Machine {
     }
 
     /// Starts a thread, which keeps our privileges, to follow the machine's changes. Gives what was left out.
-    pub fn keep_fresh(mut self) -> io::Result<String> {
+    pub fn keep_fresh(mut self) -> io::Result<(String, Refresher)> {
+        let (left_out, (refresher, requests)) = (self.left_out.concat(), mpsc::channel());
+        let kept = refresher.clone();
         thread::Builder::new().spawn(move || {
+            let _keeps_requests_open = kept;
             loop {
-                thread::sleep(REFRESH_PERIOD);
-                self.overlays.iter().for_each(mounts::forget_names);
-                for scratch in &mut self.scratches {
-                    let _ = scratch.refresh(&self.empty);
-                }
+                let first = requests.recv_timeout(REFRESH_PERIOD);
+                let _waiting = Vec::from_iter(first.into_iter().chain(requests.try_iter()));
+                self.refresh();
             }
         })?;
-        Ok(self.left_out.concat())
+        Ok((left_out, Refresher(refresher)))
+    }
+
+    /// The secret's path is followed after the listings, so it is known for all that they have. Each step is taken
+    /// everywhere before the next, so that a link has its target while it moves.
+    fn refresh(&mut self) {
+        let mut everywhere =
+            |step: &dyn Fn(&mut Listed)| self.listed.iter_mut().for_each(|listed| listed.visit(&step));
+        self.overlays.iter().for_each(mounts::forget_names);
+        everywhere(&Listed::list);
+        if self.hidden.as_mut().is_some_and(Hidden::follow) {
+            everywhere(&Listed::note_new_trail);
+        }
+        let setting = Setting { hidden: self.hidden.as_ref(), empty: &self.empty };
+        for step in [Listed::admit, Listed::replace, Listed::prune] {
+            everywhere(&|listed| step(listed, setting));
+        }
     }
 }
 

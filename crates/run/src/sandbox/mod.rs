@@ -19,6 +19,7 @@ mod last_look;
 mod launch;
 mod leftovers;
 mod lifeline;
+mod listed;
 pub mod lock_calls;
 mod machine;
 mod mounts;

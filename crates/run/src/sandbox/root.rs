@@ -59,16 +59,16 @@ pub fn build(plan: &Plan) -> Result<(OwnedFd, Machine, Guard)> {
             machine.show(&path, guard)?;
         }
     }
-    // The scratch folders come later, and the names must lie on top.
-    let is_in_scratch = |path: &Path| scratch::FOLDERS.iter().any(|own| path.starts_with(own));
-    machine.hide_versions(|path| !is_in_scratch(path)).context(NOT_HIDDEN)?;
-    plan.names.cover_files(&inside("/dev"), &inside("/etc")).context("cannot give it its names")?;
+    for name in
+        plan.names.cover_files(&inside("/dev"), &inside("/etc")).context("cannot give it its names")?
+    {
+        machine.let_go(&Path::new("/etc").join(name));
+    }
     sys::restrict_mount(workshop.as_fd(), READ_ONLY, false).context("it needs Linux 6.6 or later")?;
     devices(&inside("/dev")).context("cannot make its /dev")?;
     for folder in scratch::FOLDERS {
         machine.show_as_scratch(Path::new(folder)).with_context(|| format!("cannot show {folder}"))?;
     }
-    machine.hide_versions(is_in_scratch).context(NOT_HIDDEN)?;
 
     let processes = mounts::create("proc", &[], WRITABLE, &inside("/proc"))
         .context("cannot mount its /proc; a container must not mask parts of its own")?;

@@ -26,7 +26,7 @@ static OUR_TERMINAL: LazyLock<Option<File>> =
 /// Which of our own streams are the same, and which are terminals.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Wiring {
-    /// A person is typing: all input goes to the command's terminal, which does the echoing and editing.
+    /// A person is typing, or may bring us to the foreground: all input goes to the command's terminal, which does the echoing and editing.
     pub interactive: bool,
     /// Output and errors go to one place, so they share a stream to stay in order.
     pub merged: bool,
@@ -40,9 +40,9 @@ impl Wiring {
             let identity = |stream| fs::fstat(stream).map(|file| (file.st_dev, file.st_ino));
             identity(one) == identity(other)
         };
-        let in_foreground = termios::tcgetpgrp(stdin()) == Ok(rustix::process::getpgrp());
+        let interactive = termios::tcgetsid(stdin()).is_ok_and(|it| Ok(it) == rustix::process::getsid(None));
         let terminals = [stdout(), stderr()].map(isatty);
-        Self { interactive: in_foreground, merged: same(stdout(), stderr()), terminals }
+        Self { interactive, merged: same(stdout(), stderr()), terminals }
     }
 
     /// For each of the command's separate outputs, whether it is a terminal. A person types at the first that is.
