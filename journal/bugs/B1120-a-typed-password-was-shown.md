@@ -14,7 +14,7 @@ A program got a terminal for its input only if the run's output was one. Otherwi
 
 ## Fix
 
-It gets one whenever the run is in the foreground of the terminal that is its input. Prompts and echoes go to standard error if that is a terminal, and else through a gated stream of their own. If the output is redirected, the real terminal keeps its signals and its output processing, for the rest of a pipeline. `keelbox exec` does the same.
+It gets one whenever the run's input is the run's own terminal, even in the background. The run looks every 20 ms whether it has been brought forward. Prompts and echoes go to standard error if that is a terminal, and else through a gated stream of their own. If the output is redirected, the real terminal keeps its signals and its output processing, for the rest of a pipeline. `keelbox exec` does the same.
 
 ## Test
 
@@ -22,7 +22,7 @@ It gets one whenever the run is in the foreground of the terminal that is its in
 
 ## Cost
 
-Such a run now changes the terminal's modes, so SIGKILL leaves it with no echo. A run that starts in the background and is then brought forward still gives its program a pipe, and so shows a password. A test of that is expected to fail. The fix also caused B1124.
+Such a run now changes the terminal's modes, so SIGKILL leaves it with no echo. A run that starts in the background gives its program a terminal with the default modes, since the real one then has the shell's. The fix also caused B1124.
 
 ## What failed
 

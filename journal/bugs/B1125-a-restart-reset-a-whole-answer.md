@@ -16,11 +16,13 @@ Since B877's fix, status 143 resets all that was open in the last list of connec
 
 A restart traces the old command, and holds it at the start of its exit, before Linux closes its files. The last list is made then.
 
-It stays open for a command that cannot be traced: one that has changed its user, forbids tracing or has a debugger. So it does if its first thread ends early, or opens a file with `O_DIRECT` while it stops, which needs the tracer's place. The client then gets every byte and a reset. That is less harmful than B877, where half an answer looked whole.
+The tracer is a thread that keeps the sandbox's privileges, so the command may have changed its user or forbidden tracing. It takes any thread that still lives, and comes back after an `open` with `O_DIRECT` has needed its place.
+
+It stays open where Linux lets nobody trace: under a debugger, or in a container that forbids it. The client then gets every byte and a reset. Linux closes a socket at an exit just as for `close`, so only a tracer can tell the two apart, and the other guess would make half an answer look whole (B877).
 
 ## Test
 
-`pytest tests/clients -k B1125`. Two cases fail without the fix, and the untraceable one is expected to fail.
+`pytest tests/clients -k B1125`.
 
 ## Cost
 

@@ -22,7 +22,7 @@ A folder is frozen only if it holds nothing but the secret, or has Kubernetes's 
 
 ## Cost
 
-More of B843 stays open. A new version among other files can be read by its own name, and a new release's copy by the flag's path too. A program in the same Kubernetes volume as its secret stays as it was at the start.
+It left more of B843 open, until that was fixed in another way.
 
 ## What failed
 

@@ -14,7 +14,7 @@ Any failure to read closed the program's pipe.
 
 ## Fix
 
-A pipe cannot carry a failure, so it is left open, and the run ends with 125. A folder is such a failure too. The write-only input that `nohup` leaves, and a socket that was never connected, are empty: nothing of them is cut off. A terminal that has hung up just ends, as it does for any program.
+A pipe cannot carry a failure, so it is left open, and the run ends with 125. A folder is such a failure too. If the run has the write-only input that `nohup` leaves, the program gets one too, so its reads fail as they would anywhere. A socket that was never connected is empty: nothing of it is cut off. A terminal that has hung up just ends, as it does for any program.
 
 ## Test
 

@@ -17,7 +17,7 @@ Confirmed. A job counted as running only until its first process ended, and a ki
 Each job has a parent of its own, a subreaper, which adopts all that the job leaves: `crates/run/src/sandbox/shepherd.rs`. A restart spares its descendants until the job's output has ended.
 The program's end cannot, so a job that had left any then gives 137. The parent reports that together with the status, and dies by the same `kill` as they do, so there is no moment in between.
 
-A process of the program's own is not the job's, even if the job hands it a descriptor. Like any server that a job talks to, it can be restarted, and the job must check its answer. If it writes straight to the output of a job that has ended, the status is still 0. That is open, and its test is expected to fail.
+A process of the program's own is not the job's, even if the job hands it a descriptor. Like any server that a job talks to, it can be restarted, and the job must check its answer. It may also write straight to the job's output. So before the run stops or kills the program's processes, it looks whether any of them holds that, and the status is then 137: `crates/run/src/gate/jobs.rs`. That is so even if the process then finishes its answer.
 
 ## Test
 

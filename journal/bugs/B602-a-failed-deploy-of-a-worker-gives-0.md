@@ -10,8 +10,14 @@ It waited only for ports, so with none it answered as soon as the command had be
 
 ## Fix
 
-Such a command must last 1 s. One that fails later still passes, since nothing tells a worker that is starting from one that works.
+Such a command must spend 1 s at rest, with no thread that computes or waits for a disk or the volume. So a slow start does not use that second up. One that is busy for 10 s passes.
+
+**What is left is a limit.** A worker that waits for an hour and then fails makes the same calls meanwhile as one that waits for work. A restart that ever returns 0 for the second does so for the first.
 
 ## Test
 
-`test_a_restart_fails_if_a_command_with_no_port_ends_at_once` in `tests/clients/test_run_control.py`.
+`pytest tests/clients -k B602`.
+
+## Cost
+
+The restart of a worker that is busy at once takes 10 s.

@@ -14,18 +14,24 @@ The sandbox shows the machine's files.
 
 ## Fix
 
-The overlays that lead to the file, from its folder of `/` down, have a layer that takes its name out. So it stays hidden when it or any folder above it is replaced. A scratch folder leaves the name out. A link on its path can be pointed at a version with any name, so the folder into which it leads keeps the entries that it had at the start, unless that may hold the program (B1127).
+Each folder on the secret's path is a folder in memory, with a mount for each of the machine's entries but the secret. Twice a second the run lists those folders, then follows the path again, and only then shows what is new. So the flag's path never leads to the secret, wherever its links are pointed.
+
+A version that was shown before a link led to it is covered within that half second. In a volume of Kubernetes, or a folder that held nothing but the secret, it is never shown. A folder that the run cannot list is behind an overlay, with a layer that takes the name out.
+
+**What is left is a limit.** Until the path leads to a new file, that is only a file of the machine's, which the program is promised within a second. The run cannot know of the link that will be made later, nor the bytes of a secret that it has never had.
 
 ## Test
 
-`pytest tests/clients -k B843`, which fails on 0.7.0. The tests of a version in a new place, or among the program's files, are expected to fail.
+`pytest tests/clients -k B843`, which fails on 0.7.0.
 
 ## Cost
 
-That whole folder of `/` is behind an overlay even where Landlock would allow a bind, so locks there exclude nobody outside. A new version among other files is not hidden. In a new release, it can be read even by the flag's own path. A copy under another name is not hidden, nor a version in another folder or directly in a scratch folder, nor one whose folder of versions has itself been replaced.
+A change to the entries of those folders shows up to a second late, and `inotify` does not report a file that is replaced in them. Each entry takes a mount.
 
 ## What failed
 
 A mount on the file is the obvious way, but Linux detaches it when the file is replaced. Mounting again on a timer leaves a gap. Neither was built.
 
 The first fix mounted on the file's own folder, and knew only Kubernetes's simplest layout. The model that tested the clients read the next secret through a new folder and through three kinds of link.
+
+The second put the whole folder of `/` behind an overlay, which can take out only names that are known at the start. It also caused [B1240](B1240-a-secret-changed-the-files-around-it.md).

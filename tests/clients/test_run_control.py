@@ -10,6 +10,7 @@ import stat
 import struct
 import subprocess
 import sys
+import tempfile
 import threading
 import time
 from collections.abc import Iterator, Sequence
@@ -422,6 +423,13 @@ def test_a_replacement_stays_when_the_run_starts_afresh(labs: Labs, control: Con
         assert read_line(run.stdout) == "second None\n" and control.output(["echo", "here"]) == "here\n"
 
 
+@pytest.mark.bug("B602")
+@pytest.mark.usefixtures("idle")
+def test_a_restart_fails_if_a_command_with_no_port_ends_after_a_slow_start(control: Control) -> None:
+    status, _, errors = control.finish(["timeout", "3", *shell("while :; do :; done")], "restart")
+    assert status == 125 and "the new command has ended" in errors
+
+
 @pytest.mark.bug("B600")
 @pytest.mark.usefixtures("idle")
 @pytest.mark.parametrize("cut", ["reset", "kill"])
@@ -528,8 +536,8 @@ while True:
         pytest.param(
             "SET_DUMPABLE = 4; ctypes.CDLL(None).prctl(SET_DUMPABLE, 0)",
             "os._exit(143)",
-            marks=pytest.mark.bug("B1125", open="a whole answer was reset"),
-            id="untraceable",
+            marks=pytest.mark.bug("B1125"),
+            id="forbids tracing",
         ),
     ],
 )
@@ -557,6 +565,29 @@ client.sendall(b"rest"), client.close(), {end}
                     assert client.makefile("rb").read() == b"rest"
                 except ConnectionResetError as error:
                     raise AssertionError("a whole answer was reset") from error
+
+
+@pytest.mark.bug("B1125")
+def test_a_restart_closes_in_order_after_the_first_thread_has_ended(runner: Runner, control: Control) -> None:
+    server = """
+import ctypes, os, signal, socket, threading
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+def serve():
+    client = socket.create_server(("127.0.0.1", 8000)).accept()[0]
+    while "zombie" not in open("/proc/self/status").read(): pass
+    client.sendall(b"half")
+    signal.sigwait([signal.SIGTERM])
+    client.sendall(b"rest"), client.close(), os._exit(143)
+threading.Thread(target=serve).start()
+ctypes.CDLL(None).pthread_exit(0)
+"""
+    port = free_port()
+    with runner.start(python(server), control.flag, f"--publish=127.0.0.1:{port}=8000"):
+        for _ in range(4):
+            with dial(port) as client:
+                assert client.recv(100) == b"half"
+                control.restart()
+                assert client.makefile("rb").read() == b"rest"
 
 
 @pytest.mark.bug("B1125")
@@ -588,7 +619,7 @@ def test_a_deploy_that_is_rolled_back_before_it_listens_fails(runner: Runner, co
             assert deploy.wait(PATIENCE) == 125 and "another restart" in read_line(deploy.stderr)
 
 
-@pytest.mark.bug("B495", open="half the output has passed for the whole")
+@pytest.mark.bug("B495")
 def test_output_that_the_command_writes_for_a_job_is_whole_or_fails(runner: Runner, control: Control) -> None:
     start = "import os, socket; it, path = socket.socket(socket.AF_UNIX), '\\0server'\n"
     server = "it.bind(path); it.listen(); print('ready')\n"
@@ -599,3 +630,21 @@ def test_output_that_the_command_writes_for_a_job_is_whole_or_fails(runner: Runn
             assert read_line(job.stdout) == "half\n"
             control.restart()
             assert job.wait(PATIENCE) != 0, "half the output has passed for the whole"
+
+
+@pytest.mark.bug("B1241")
+def test_a_restart_runs_what_was_deployed_just_before(runner: Runner, control: Control) -> None:
+    with tempfile.TemporaryDirectory(dir="/tmp") as folder:
+        app = Path(folder, "app")
+
+        def deploy(version: int) -> None:
+            Path(folder, "next").write_text(f"echo {version}; exec sleep 600")
+            Path(folder, "next").rename(app)
+
+        deploy(0)
+        with runner.start(["sh", str(app)], control.flag) as run:
+            for version in range(1, 5):
+                assert read_line(run.stdout) == f"{version - 1}\n"
+                control.output(["cat", str(app)])
+                deploy(version)
+                control.restart()

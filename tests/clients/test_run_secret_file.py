@@ -1,12 +1,13 @@
 """The program cannot read `--secret-file`, however that is replaced."""
 
+import fcntl
 import os
 import subprocess
 import tempfile
 from pathlib import Path
 
 import pytest
-from programs import PATIENCE, Runner, read_line, shell
+from programs import PATIENCE, Runner, python, read_line, shell
 
 
 @pytest.mark.bug("B843")
@@ -150,3 +151,65 @@ def test_the_flags_path_stays_hidden_after_a_deploy(runner: Runner, base: str, l
 )
 def test_a_version_among_the_programs_files_is_hidden(runner: Runner, layout: str, path: str) -> None:
     assert not read_after_deploy(runner, "/var/tmp", layout, path), "the next secret was read"
+
+
+@pytest.mark.bug("B843")
+@pytest.mark.parametrize("base", ["/tmp", "/var/tmp"])
+def test_the_flags_path_is_hidden_at_every_moment_of_a_deploy(runner: Runner, base: str) -> None:
+    deploy = (
+        "mkdir -p all/$1; echo $1 >all/$1/app; echo $S >all/$1/secret; ln -s all/$1 new; mv -T new current"
+    )
+    env = os.environ | {"S": runner.tenant.secret}
+    with tempfile.TemporaryDirectory(dir=base) as folder:
+        source = f"""
+import os, pathlib
+last = None
+while not os.path.exists("{folder}/current/secret"):
+    if last != (last := open("{folder}/current/app").read()): print(end=last)
+"""
+        subprocess.run([*shell(deploy), "sh", "1"], cwd=folder, env=env, check=True)
+        with runner.start(python(source), f"--secret-file={folder}/current/secret") as run:
+            for version in range(1, 5):
+                assert read_line(run.stdout) == f"{version}\n"
+                subprocess.run([*shell(deploy), "sh", str(version + 1)], cwd=folder, env=env, check=True)
+
+
+@pytest.mark.bug("B1240")
+@pytest.mark.parametrize("base", ["/tmp", "/var/tmp"])
+def test_the_rest_of_a_volume_of_kubernetes_follows_its_versions(runner: Runner, base: str) -> None:
+    update = "mkdir ..$1; echo $S >..$1/secret; echo $1 >..$1/config; ln -s ..$1 ..new; mv -T ..new ..data"
+    update += "; for it in secret config; do test -L $it || ln -s ..data/$it .; done; rm -rf ..$(($1 - 1))"
+    env = os.environ | {"S": runner.tenant.secret}
+    with tempfile.TemporaryDirectory(dir=base) as folder:
+        subprocess.run([*shell(update), "sh", "1"], cwd=folder, env=env, check=True)
+        look = "until grep -qs $it config; do sleep 0.1; done; echo $(cat config secret ..?*/secret 2>&-)"
+        with runner.start(
+            shell(f"cd {folder}; for it in 1 2 3; do {look}; done"), f"--secret-file={folder}/secret"
+        ) as run:
+            for version in range(1, 4):
+                assert read_line(run.stdout) == f"{version}\n"
+                if version < 3:
+                    subprocess.run([*shell(update), "sh", str(version + 1)], cwd=folder, env=env, check=True)
+
+
+@pytest.mark.bug("B1240")
+def test_a_secret_changes_no_lock_near_it(runner: Runner) -> None:
+    with (
+        tempfile.TemporaryDirectory(dir="/var/tmp") as folder,
+        tempfile.TemporaryDirectory(dir="/var/tmp") as other,
+        open(f"{folder}/lock", "w") as near,
+        open(f"{other}/lock", "w") as far,
+    ):
+        Path(folder, "secret").write_text(runner.tenant.secret)
+        for lock in [near, far]:
+            fcntl.flock(lock, fcntl.LOCK_EX)
+        command = shell(f"for it in {near.name} {far.name}; do flock -n $it echo free || echo held; done")
+        assert runner.output(command, f"--secret-file={folder}/secret") == runner.output(command)
+
+
+@pytest.mark.bug("B843")
+def test_the_folders_on_the_way_to_the_secret_are_read_only(runner: Runner) -> None:
+    with tempfile.TemporaryDirectory(dir="/var/tmp") as folder:
+        Path(folder, "secret").write_text(runner.tenant.secret)
+        command = shell(f"for it in /var /var/tmp {folder}; do mkdir $it/new 2>&1 || true; done")
+        assert runner.output(command, f"--secret-file={folder}/secret").count("Read-only") == 3

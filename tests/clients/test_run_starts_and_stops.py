@@ -250,9 +250,9 @@ def test_an_input_that_breaks_does_not_look_whole(runner: Runner) -> None:
 
 
 @pytest.mark.bug("B130")
-def test_an_input_that_was_never_readable_is_empty(runner: Runner) -> None:
+def test_an_input_that_was_never_readable_fails_only_a_read(runner: Runner) -> None:
     with open("/dev/null", "wb") as as_after_nohup:
-        assert runner.output(["cat"], stdin=as_after_nohup) == ""
+        assert runner.output(shell("cat 2>/dev/null || echo failed"), stdin=as_after_nohup) == "failed\n"
 
 
 @pytest.mark.bug("B130")

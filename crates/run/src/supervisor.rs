@@ -338,6 +338,9 @@ impl Supervisor {
         loop {
             tokio::select! {
                 Some(Arrival { signal, is_typed }) = signals.next() => {
+                    if STOP_SIGNALS.contains(&signal) {
+                        self.ports.note_stop().await;
+                    }
                     if !is_typed {
                         self.sandbox.signal(signal, self.terminal.note(signal));
                     }

@@ -223,7 +223,7 @@ impl Drop for Held {
     }
 }
 
-/// Has a process's first thread stop for each signal, and as it begins to exit, until the calling thread ends.
+/// Has a thread stop for each signal, and as it begins to exit, until the calling thread ends.
 pub fn trace_exit(process: Pid) -> io::Result<()> {
     let options = libc::PTRACE_O_TRACEEXIT as usize;
     // SAFETY: this request touches no memory of ours.

@@ -35,8 +35,10 @@ use tokio_util::sync::CancellationToken;
 
 /// An errand takes as many descriptors as this many connections.
 const PLACES_PER_ERRAND: usize = 4;
-/// A command with no port cannot show that it has started, so it must last this long.
+/// A command with no port cannot show that it has started, so it must spend this long at rest.
 const PROBATION: Duration = Duration::from_secs(1);
+/// One that computes or reads for this long is taken to be at work.
+const BUSY_PROBATION: Duration = Duration::from_secs(10);
 /// A job whose input was cut has this long to act on its SIGHUP, and is then looked at this often.
 const STARVING_PERIOD: Duration = Duration::from_secs(5);
 const LOOK_PERIOD: Duration = Duration::from_millis(25);
@@ -139,6 +141,7 @@ impl Desk {
         let mut ends = ends.into_iter();
         let Streams { input, outputs: ungated } =
             Streams::receive(wiring, || ends.next().context("it has no end"))?;
+        let followed = self.ports.command.jobs.add(&ungated)?;
         let hand_over = |end: OwnedFd| client.send(&Reply::Descriptor, Some(end.as_fd()));
         let (input_ended, is_deserted) = (CancellationToken::new(), CancellationToken::new());
         if !wiring.interactive {
@@ -157,7 +160,12 @@ impl Desk {
 
         let (has_ended, written_bytes) = (CancellationToken::new(), AtomicUsize::new(0));
         let status = async {
-            let last = job.receive().await.ok().flatten().map(|it| it.0);
+            let last = loop {
+                match job.receive().await.ok().flatten().map(|it| it.0) {
+                    Some(Event::Forked(shepherd)) => _ = followed.shepherd.set(shepherd),
+                    last => break last,
+                }
+            };
             has_ended.cancel();
             let Some(Event::Exited { status, has_left_any }) = last else { return Err(failure(last)) };
             self.ports.command.gate.pass().await?;
@@ -172,10 +180,11 @@ impl Desk {
         };
         let done = async {
             let ((status, has_left_any), _) = tokio::try_join!(status, written)?;
-            if !has_left_any || !self.ports.command.ending.is_cancelled() {
+            // The command's end kills what the job has left, which may have been writing its output.
+            let is_killed = has_left_any && self.ports.command.ending.is_cancelled();
+            if !is_killed && !followed.is_cut() {
                 return Ok(status);
             }
-            // The command's end kills what the job has left, which may have been writing its output.
             self.ports.command.gate.pass().await?;
             Ok(killed_by(Signal::KILL.as_raw()))
         };
@@ -247,6 +256,7 @@ impl Desk {
     async fn replace_command(&self, errand: &Errand, stop: Stop<'_>, whole: Connections) -> Result<()> {
         let command = &self.ports.command;
         let (mut stop, mut whole, mut listed) = (Some(stop), Some(whole), None);
+        self.ports.note_stop().await;
         let inside = self.send(errand)?;
         loop {
             match inside.receive().await?.map(|it| it.0) {
@@ -257,6 +267,7 @@ impl Desk {
                 }
                 Some(Event::Stopped) => stop = None,
                 Some(Event::Sweeping { has_died }) => {
+                    self.ports.note_stop().await;
                     command.sweeps.begin(if has_died {
                         whole.take()
                     } else {
@@ -287,7 +298,7 @@ impl Desk {
             *self.command.lock() = replacement.to_vec();
         }
         drop(closed);
-        let began = Instant::now();
+        let (began, mut rested) = (Instant::now(), Duration::ZERO);
         loop {
             let now = command.connections().await?;
             ensure!(!command.ending.is_cancelled(), "the new command has ended, and the run with it");
@@ -295,7 +306,12 @@ impl Desk {
                 self.restarts.load(SeqCst) == number,
                 "another restart has stopped the new command before it was ready"
             );
-            if self.offered.is_empty() && began.elapsed() < PROBATION {
+            if self.offered.is_empty() && rested < PROBATION && began.elapsed() < BUSY_PROBATION {
+                let command = command.clone();
+                let is_busy = spawn_blocking(move || command.jobs.is_command_busy(&command.sandbox)).await?;
+                if !is_busy && !self.volume.has_call_under_way() {
+                    rested += LOOK_PERIOD;
+                }
                 sleep(LOOK_PERIOD).await;
                 continue;
             }

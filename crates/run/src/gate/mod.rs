@@ -9,6 +9,7 @@ mod errands;
 mod hold;
 mod input;
 mod inward;
+mod jobs;
 mod locks;
 mod lookups;
 mod pipes;

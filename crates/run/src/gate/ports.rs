@@ -48,6 +48,7 @@ impl Ports {
             tables: tables.into(),
             door: Door::new(),
             sweeps: Default::default(),
+            jobs: Default::default(),
             ending,
             last_connections: OnceLock::new(),
             ended,
@@ -93,9 +94,16 @@ impl Ports {
         })
     }
 
+    /// Call it before the command's processes are stopped or killed.
+    pub async fn note_stop(&self) {
+        let command = self.command.clone();
+        let _ = spawn_blocking(move || command.jobs.note_cuts(&command.sandbox)).await;
+    }
+
     /// Call it when the command has ended, and before the processes that it has left are killed.
     pub async fn note_end(&self) -> Result<()> {
         self.command.ending.cancel();
+        self.note_stop().await;
         if !self.tasks.is_empty() {
             let connections = self.command.connections().await;
             let _ = self.command.last_connections.set(connections.context("cannot list its connections")?);

@@ -44,6 +44,7 @@ pub struct Command {
     pub tables: Arc<Tables>,
     pub door: Arc<Door>,
     pub sweeps: Sweeps,
+    pub jobs: super::jobs::Jobs,
     /// Its main process has ended.
     pub ending: CancellationToken,
     /// As they stood after that, and before its other processes were killed.

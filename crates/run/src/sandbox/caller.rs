@@ -38,10 +38,7 @@ impl Caller {
     }
 
     fn process(&self) -> io::Result<OwnedFd> {
-        let status = std::fs::read(format!("/proc/{}/status", self.thread))?;
-        let status = String::from_utf8_lossy(&status);
-        let id =
-            status.lines().find_map(|line| Pid::from_raw(line.strip_prefix("Tgid:")?.trim().parse().ok()?));
+        let id = super::processes::status(self.thread, "Tgid").and_then(|it| Pid::from_raw(it.parse().ok()?));
         Ok(process::pidfd_open(id.ok_or(Errno::SRCH)?, PidfdFlags::empty())?)
     }
 }

@@ -31,7 +31,7 @@ pub enum Order {
 
 #[derive(Serialize, Deserialize)]
 pub enum Event {
-    /// The id of the first process, as seen from outside.
+    /// The id of the first process, as seen from outside. Or that of a job's shepherd, as seen inside.
     Forked(i32),
     Descriptor,
     /// The command could be started, in the rehearsal or at a restart.

@@ -3,7 +3,8 @@
 //! One thread reaps them all. No child is started once the command has ended for good.
 
 use super::channel::{Channel, Event};
-use super::last_look::{self, Exit};
+use super::last_look::{Exit, Stop, Tracer};
+use super::processes;
 use super::shepherd::Shepherd;
 use crate::sys;
 use anyhow::{Result, ensure};
@@ -44,8 +45,8 @@ struct Lead {
     /// That of the last one to be reaped.
     status: u8,
     is_restarting: bool,
-    /// Takes the wait status of each stop, while a restart traces it.
-    tracer: Option<Sender<i32>>,
+    /// Takes each stop, while a restart traces it.
+    tracer: Option<Sender<Stop>>,
     /// The run has been asked to stop, so the command gets no successor.
     is_stopping: bool,
 }
@@ -98,13 +99,13 @@ impl Children {
     }
 
     /// Sends the command SIGTERM.
-    pub fn begin_restart(&self) -> Result<(Succession<'_>, Receiver<Exit>)> {
+    pub fn begin_restart(&self, tracer: &Tracer) -> Result<(Succession<'_>, Receiver<Exit>)> {
         let (_births, mut lead) = (self.births.lock(), self.lead.lock());
         let Some(pid) = lead.pid.filter(|_| !lead.is_stopping) else { anyhow::bail!(ENDING) };
         ensure!(!lead.is_restarting, "another restart is under way");
-        let (tracer, stops) = mpsc::channel();
-        (lead.is_restarting, lead.tracer) = (true, Some(tracer));
-        let exits = last_look::watch(pid, stops);
+        let (to_tracer, stops) = mpsc::channel();
+        (lead.is_restarting, lead.tracer) = (true, Some(to_tracer));
+        let exits = tracer.watch(pid, stops);
         send(pid, Signal::TERM, false);
         Ok((Succession { children: self, old: pid }, exits))
     }
@@ -123,6 +124,9 @@ impl Children {
             }
             let mut lead = self.lead.lock();
             drop(births);
+            let is_traced = status.stopped()
+                && processes::status(pid.as_raw_pid() as u32, "TracerPid").is_none_or(|it| it != "0")
+                && lead.tracer.as_ref().is_some_and(|it| it.send((pid, status.as_raw())).is_ok());
             if lead.pid != Some(pid) {
                 continue;
             } else if let Some(status) = as_a_shell_gives(status) {
@@ -132,7 +136,6 @@ impl Children {
                     return Ok(status);
                 }
             } else {
-                let is_traced = lead.tracer.as_ref().is_some_and(|it| it.send(status.as_raw()).is_ok());
                 let goes_on = is_traced && sys::trace_event(status.as_raw()) == 0;
                 if !goes_on && status.stopping_signal() == Some(Signal::TSTP.as_raw()) {
                     events.send(&Event::Suspended, None)?;

@@ -5,7 +5,7 @@
 
 use super::channel::{CannotRun, Channel, Event, Order};
 use super::children::{self, Children, Succession, killed_by};
-use super::last_look::Exit;
+use super::last_look::{Exit, Tracer};
 use super::launch::Launch;
 use super::leftovers;
 use super::machine::Refresher;
@@ -48,6 +48,7 @@ pub(super) struct Errands {
     pub command: Mutex<Vec<OsString>>,
     pub wiring: Wiring,
     pub refresher: Refresher,
+    pub tracer: Tracer,
 }
 
 struct Runner {
@@ -117,6 +118,8 @@ impl Runner {
         };
         match self.errands.children.start_job(|| Shepherd::start(command, prepare)) {
             Ok(mut job) => {
+                // If nobody follows it any more, it is told so below.
+                let _ = channel.send(&Event::Forked(job.shepherd.pid.as_raw_pid()), None);
                 let (status, has_left_any) = follow(channel, &job.shepherd)?;
                 channel.send(&Event::Exited { status, has_left_any }, None)?;
                 drop((job.followed.take(), terminal));
@@ -130,9 +133,9 @@ impl Runner {
     }
 
     fn restart(&self, channel: &Channel, replacement: Vec<OsString>) -> Result<Event> {
-        let Errands { launch, children, command, wiring, .. } = &self.errands;
+        let Errands { launch, children, command, wiring, tracer, .. } = &self.errands;
         let mut command = command.lock();
-        let (succession, exits) = children.begin_restart()?;
+        let (succession, exits) = children.begin_restart(tracer)?;
         let has_died = await_end(channel, &succession, exits)? == Some(killed_by(Signal::TERM.as_raw()));
         if has_died || leftovers::are_there(children)? {
             // The gate must learn which connections the kill closes.

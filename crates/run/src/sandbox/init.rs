@@ -3,6 +3,7 @@
 use super::channel::{Channel, Event, Order};
 use super::children::Children;
 use super::errands::Errands;
+use super::last_look::Tracer;
 use super::launch::Launch;
 use super::{
     Plan, VOLUME, flusher, home, lifeline, network, privileges, probe, rehearsal, root, streams, sync_calls,
@@ -70,6 +71,7 @@ fn run(plan: &Plan, orders: Channel, events: &Channel, syncs: [Channel; 4]) -> R
     let kept_streams = plan.is_controlled.then(|| inner_streams.try_clone()).transpose()?;
     inner_streams.give_to(&mut command);
     let (errands, inner_errands) = Channel::pair()?;
+    let tracer = plan.is_controlled.then(Tracer::start).transpose()?;
     privileges::drop_for_good()?;
     let processes = File::open("/proc")?.into();
     [fuse, processes, errands.0]
@@ -98,9 +100,9 @@ fn run(plan: &Plan, orders: Channel, events: &Channel, syncs: [Channel; 4]) -> R
         }
     };
     let children = Arc::new(Children::new(command));
-    if let Some(streams) = kept_streams {
+    if let Some((streams, tracer)) = kept_streams.zip(tracer) {
         let (launch, children, command) = (launch.clone(), children.clone(), plan.command.clone().into());
-        Errands { launch, children, command, wiring: plan.wiring, refresher }
+        Errands { launch, children, command, wiring: plan.wiring, refresher, tracer }
             .start(inner_errands, streams)?;
     }
     let ((to_main, may_proceed), signalled) = (mpsc::channel(), children.clone());

@@ -1,42 +1,83 @@
 //! Holds an old command at the start of its exit, as a debugger would, before Linux closes its files. A list of
 //! connections that is made then shows exactly which ones it closed itself.
 
-use super::direct_calls;
+use super::{direct_calls, leftovers, processes};
 use crate::sys;
 use rustix::process::Pid;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::time::Duration;
-use std::{fs, thread};
+use std::{fs, io, thread};
 
 const THREAD_NAME: &str = "keelbox-look";
 const YIELD_PERIOD: Duration = Duration::from_millis(20);
+/// How often a command that is not being traced is tried again.
+const RETRY_PERIOD: Duration = Duration::from_millis(2);
 
 /// The command's exit goes on once this is dropped.
 pub(super) type Exit = Sender<()>;
+/// A thread that has stopped, and its wait status.
+pub(super) type Stop = (Pid, i32);
 
-/// `stops` has the wait status of each of the command's stops. No [`Exit`] comes if Linux does not let us trace it.
-pub(super) fn watch(command: Pid, stops: Receiver<i32>) -> Receiver<Exit> {
-    let ((attaching, attached), (announce, exits)) = (mpsc::channel::<()>(), mpsc::channel());
-    // The end of this thread lets the command go.
-    let _ = thread::Builder::new().name(THREAD_NAME.into()).spawn(move || {
-        let is_traced = sys::trace_exit(command).is_ok();
-        drop(attaching);
-        if is_traced && follow_to_exit(command, &stops) {
-            let (exit, released) = mpsc::channel();
-            drop(announce.send(exit));
-            let _ = released.recv();
-        }
-    });
-    let _ = attached.recv();
-    exits
+/// A thread that keeps our privileges, and so may trace a command that has changed its user or forbids tracing.
+pub(super) struct Tracer(Sender<Watch>);
+
+struct Watch {
+    command: Pid,
+    stops: Receiver<Stop>,
+    announce: Sender<Exit>,
+    /// It is dropped after the first try.
+    attaching: Option<Sender<()>>,
 }
 
-fn follow_to_exit(command: Pid, stops: &Receiver<i32>) -> bool {
+impl Tracer {
+    pub fn start() -> io::Result<Self> {
+        let (tracer, watches) = mpsc::channel();
+        thread::Builder::new().spawn(|| watches.into_iter().for_each(Watch::keep)).map(|_| Self(tracer))
+    }
+
+    /// It lasts as long as `stops`. No [`Exit`] comes if Linux does not let us trace the command.
+    pub fn watch(&self, command: Pid, stops: Receiver<Stop>) -> Receiver<Exit> {
+        let ((attaching, attached), (announce, exits)) = (mpsc::channel(), mpsc::channel());
+        drop(self.0.send(Watch { command, stops, announce, attaching: Some(attaching) }));
+        let _ = attached.recv();
+        exits
+    }
+}
+
+impl Watch {
+    fn keep(mut self) {
+        loop {
+            // The end of that thread lets the command go.
+            thread::scope(|scope| {
+                drop(thread::Builder::new().name(THREAD_NAME.into()).spawn_scoped(scope, || self.trace()));
+            });
+            self.attaching = None;
+            if self.stops.recv_timeout(RETRY_PERIOD) == Err(RecvTimeoutError::Disconnected) {
+                return;
+            }
+        }
+    }
+
+    /// Any one thread keeps the files open.
+    fn trace(&mut self) {
+        let traced = leftovers::live_threads(self.command).next();
+        let traced = traced.filter(|&it| !direct_calls::may_be_opening(it) && sys::trace_exit(it).is_ok());
+        self.attaching = None;
+        if traced.is_some_and(|it| follow_to_exit(it, &self.stops)) {
+            let (exit, released) = mpsc::channel();
+            drop(self.announce.send(exit));
+            let _ = released.recv();
+        }
+    }
+}
+
+fn follow_to_exit(traced: Pid, stops: &Receiver<Stop>) -> bool {
     loop {
         match stops.recv_timeout(YIELD_PERIOD) {
-            Ok(status) if sys::trace_event(status) == libc::PTRACE_EVENT_EXIT => return true,
-            Ok(status) => sys::pass_stop(command, status),
-            Err(RecvTimeoutError::Timeout) if !direct_calls::may_be_opening(command) => {}
+            Ok((other, _)) if other != traced => {}
+            Ok((_, status)) if sys::trace_event(status) == libc::PTRACE_EVENT_EXIT => return true,
+            Ok((_, status)) => sys::pass_stop(traced, status),
+            Err(RecvTimeoutError::Timeout) if !direct_calls::may_be_opening(traced) => {}
             Err(_) => return false,
         }
     }
@@ -44,12 +85,8 @@ fn follow_to_exit(command: Pid, stops: &Receiver<i32>) -> bool {
 
 /// A thread has one tracer at most, and a direct `open` needs one. This waits until [`watch`] has seen that, and let go.
 pub(super) fn await_release(caller: u32) {
-    let tracers_name = || {
-        let status = fs::read(format!("/proc/{caller}/status")).ok()?;
-        let status = String::from_utf8_lossy(&status);
-        let tracer = status.lines().find_map(|line| line.strip_prefix("TracerPid:"))?;
-        fs::read_to_string(format!("/proc/{}/comm", tracer.trim())).ok()
-    };
+    let tracers_name =
+        || fs::read_to_string(format!("/proc/{}/comm", processes::status(caller, "TracerPid")?)).ok();
     while tracers_name().is_some_and(|name| name.trim() == THREAD_NAME) {
         thread::sleep(YIELD_PERIOD);
     }

@@ -1,7 +1,7 @@
 //! What an old command has left running. It must go before the next one starts, as it would at the run's end.
 
 use super::children::{self, Children};
-use super::processes::numbers_in;
+use super::processes;
 use rustix::process::{Pid, Signal};
 use std::collections::HashSet;
 use std::time::Duration;
@@ -21,9 +21,12 @@ pub(super) fn are_there(children: &Children) -> io::Result<bool> {
 
 /// Linux closes a process's files only once all its threads are exiting.
 pub(super) fn has_its_files(pid: Pid) -> bool {
-    numbers_in(&format!("/proc/{}/task", pid.as_raw_pid()))
-        .filter_map(|thread| describe(thread as i32))
-        .any(|it| !it.is_exiting)
+    live_threads(pid).next().is_some()
+}
+
+pub(super) fn live_threads(pid: Pid) -> impl Iterator<Item = Pid> {
+    let threads = processes::threads(pid.as_raw_pid() as u32).map(|thread| thread as i32);
+    threads.filter(|&thread| describe(thread).is_some_and(|it| !it.is_exiting)).filter_map(Pid::from_raw)
 }
 
 /// Returns once they have all closed their files.

@@ -28,7 +28,7 @@ mod network;
 mod outlets;
 mod privileges;
 pub mod probe;
-mod processes;
+pub mod processes;
 mod rehearsal;
 mod root;
 mod routes;
@@ -231,6 +231,11 @@ impl Sandbox {
     /// Kills any job that waits to read the pipe with this inode. It blocks for some milliseconds.
     pub fn kill_readers(&self, pipe: u64) {
         starved::kill_readers(self.pid, pipe);
+    }
+
+    /// The children of the first process.
+    pub fn eldest_processes(&self) -> Vec<u32> {
+        processes::children(self.pid.as_raw_pid() as u32)
     }
 
     /// A fresh, non-blocking TCP socket in the sandbox's network, whose connection will seem to come from `client`.

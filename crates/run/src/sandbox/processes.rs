@@ -2,21 +2,53 @@
 
 use std::fs;
 use std::os::fd::RawFd;
+use std::path::PathBuf;
 
 /// A process and all its descendants. Each one's children are listed after it has been looked at.
-pub(super) fn below(first: u32) -> impl Iterator<Item = u32> {
+pub fn below(first: u32) -> impl Iterator<Item = u32> {
     let (mut waiting, mut last) = (vec![first], None);
     std::iter::from_fn(move || {
-        if let Some(process) = last {
-            for thread in numbers_in(&format!("/proc/{process}/task")) {
-                let children = fs::read_to_string(format!("/proc/{process}/task/{thread}/children"));
-                waiting
-                    .extend(children.unwrap_or_default().split(' ').filter_map(|it| it.parse::<u32>().ok()));
-            }
-        }
+        waiting.extend(last.into_iter().flat_map(children));
         last = waiting.pop();
         last
     })
+}
+
+pub(super) fn children(process: u32) -> Vec<u32> {
+    let lists =
+        threads(process).map(|thread| fs::read_to_string(format!("/proc/{process}/task/{thread}/children")));
+    String::from_iter(lists.flatten()).split(' ').filter_map(|it| it.parse().ok()).collect()
+}
+
+pub(super) fn threads(process: u32) -> impl Iterator<Item = u32> {
+    numbers_in(&format!("/proc/{process}/task"))
+}
+
+/// A field of `proc_pid_status(5)`.
+pub(super) fn status(thread: u32, field: &str) -> Option<String> {
+    let status = fs::read(format!("/proc/{thread}/status")).ok()?;
+    let status = String::from_utf8_lossy(&status);
+    status.lines().find_map(|line| Some(line.strip_prefix(field)?.strip_prefix(':')?.trim().into()))
+}
+
+/// The id that a process has in its own namespace.
+pub fn inner_id(process: u32) -> Option<i32> {
+    status(process, "NSpid")?.rsplit('\t').next()?.parse().ok()
+}
+
+/// Whether any of its threads runs, or waits for a processor or a disk.
+pub fn is_busy(process: u32) -> bool {
+    threads(process).filter_map(|thread| status(thread, "State")).any(|it| it.starts_with(['R', 'D']))
+}
+
+/// It reads only links, since a look at a file of the volume's could wait for the fleet.
+pub fn open_files(process: u32) -> impl Iterator<Item = (RawFd, PathBuf)> {
+    descriptors(process)
+        .filter_map(move |it| Some((it, fs::read_link(format!("/proc/{process}/fd/{it}")).ok()?)))
+}
+
+pub fn pipe_name(inode: u64) -> PathBuf {
+    format!("pipe:[{inode}]").into()
 }
 
 pub(super) fn descriptors(process: u32) -> impl Iterator<Item = RawFd> {

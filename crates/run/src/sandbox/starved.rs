@@ -2,12 +2,12 @@
 //!
 //! A job that never reads its input, as under `nohup`, must live on. So this looks at the call in which each thread sleeps.
 
-use super::processes::{self, numbers_in};
+use super::processes;
 use rustix::process::{self, Pid, Signal};
 use std::fs::{self, File};
 use std::os::fd::RawFd;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::PathBuf;
 
 #[cfg(target_arch = "x86_64")]
 const POLLS_AND_SELECTS: [&[i64]; 2] =
@@ -31,20 +31,14 @@ pub(super) fn kill_readers(init: Pid, pipe: u64) {
     }
 }
 
-/// It reads only links, since a look at a file of the volume's could wait for the fleet.
 fn waits_for(process: u32, pipe: u64) -> bool {
-    let named = |name: String| {
-        let is_it = move |it: &RawFd| {
-            fs::read_link(format!("/proc/{process}/fd/{it}")).is_ok_and(|it| it == Path::new(&name))
-        };
-        processes::descriptors(process).filter(is_it)
-    };
+    let named = |name: PathBuf| processes::open_files(process).filter(move |it| it.1 == name).map(|it| it.0);
     let is_watched_by = |epoll| {
         fs::read_to_string(format!("/proc/{process}/fdinfo/{epoll}"))
             .is_ok_and(|it| it.contains(&format!(" ino:{pipe:x} ")))
     };
-    named(format!("pipe:[{pipe}]")).any(|input| {
-        numbers_in(&format!("/proc/{process}/task")).any(|thread| sleeps_on(thread, input) == Some(true))
+    named(processes::pipe_name(pipe)).any(|input| {
+        processes::threads(process).any(|thread| sleeps_on(thread, input) == Some(true))
             || named("anon_inode:[eventpoll]".into()).any(is_watched_by)
     })
 }

@@ -3,7 +3,7 @@
 
 use crate::sys;
 use anyhow::{Context, Result};
-use rustix::fs::{self, Mode};
+use rustix::fs::{self, Mode, OFlags};
 use rustix::pipe::{self, PipeFlags};
 use rustix::pty::{self, OpenptFlags};
 use rustix::stdio::{self, stderr, stdin, stdout};
@@ -32,6 +32,8 @@ pub struct Wiring {
     pub merged: bool,
     /// Whether output, and errors, go to a terminal.
     pub terminals: [bool; 2],
+    /// Every read of our input fails, as after `nohup`. So must those of the command.
+    pub is_input_unreadable: bool,
 }
 
 impl Wiring {
@@ -42,7 +44,9 @@ impl Wiring {
         };
         let interactive = termios::tcgetsid(stdin()).is_ok_and(|it| Ok(it) == rustix::process::getsid(None));
         let terminals = [stdout(), stderr()].map(isatty);
-        Self { interactive, merged: same(stdout(), stderr()), terminals }
+        let is_input_unreadable =
+            fs::fcntl_getfl(stdin()).is_ok_and(|it| it & OFlags::RWMODE == OFlags::WRONLY);
+        Self { interactive, is_input_unreadable, merged: same(stdout(), stderr()), terminals }
     }
 
     /// For each of the command's separate outputs, whether it is a terminal. A person types at the first that is.
@@ -98,6 +102,9 @@ pub(super) fn create(wiring: &Wiring) -> Result<(Inner, Vec<OwnedFd>)> {
     let outputs = wiring.outputs().map(new_output).collect::<Result<Vec<_>>>()?;
     let input = match outputs.iter().find(|it| wiring.interactive && isatty(&it.inner)) {
         Some(terminal) => Pair { inner: terminal.inner.try_clone()?, outer: terminal.outer.try_clone()? },
+        None if wiring.is_input_unreadable => {
+            Pair { inner: File::options().write(true).open("/dev/null")?.into(), outer: pipe()?.1 }
+        }
         None => pipe().map(|(inner, outer)| Pair { inner, outer })?,
     };
     let [output, errors] = [0, usize::from(!wiring.merged)].map(|at| outputs[at].inner.try_clone());

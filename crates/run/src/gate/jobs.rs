@@ -1,0 +1,73 @@
+//! The jobs that are being followed. A job can hand its output to a process of the command's, and stopping that process
+//! closes the output as if it were whole.
+
+use crate::sandbox::{Sandbox, processes};
+use parking_lot::Mutex;
+use std::ffi::OsString;
+use std::io;
+use std::os::fd::OwnedFd;
+use std::os::unix::ffi::OsStringExt;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Arc, OnceLock, Weak};
+
+#[derive(Default)]
+pub struct Jobs(Mutex<Vec<Weak<Job>>>);
+
+pub struct Job {
+    /// Its parent's id inside the sandbox, once it has started.
+    pub shepherd: OnceLock<i32>,
+    /// As `/proc` names them.
+    outputs: Vec<PathBuf>,
+    is_cut: AtomicBool,
+}
+
+impl Jobs {
+    /// Takes the outer ends of a job's outputs.
+    pub fn add(&self, outputs: &[OwnedFd]) -> io::Result<Arc<Job>> {
+        let name = |output| match rustix::pty::ptsname(output, []) {
+            Ok(terminal) => Ok(OsString::from_vec(terminal.into_bytes()).into()),
+            Err(_) => rustix::fs::fstat(output).map(|it| processes::pipe_name(it.st_ino)),
+        };
+        let outputs = outputs.iter().map(name).collect::<Result<_, _>>()?;
+        let job = Arc::new(Job { shepherd: OnceLock::new(), outputs, is_cut: false.into() });
+        let mut all = self.0.lock();
+        all.retain(|it| it.strong_count() > 0);
+        all.push(Arc::downgrade(&job));
+        Ok(job)
+    }
+
+    /// It blocks. Call it before the command's processes are stopped or killed.
+    pub fn note_cuts(&self, sandbox: &Sandbox) {
+        let started = self.started();
+        for process in commands_processes(sandbox, &started).take_while(|_| !started.is_empty()) {
+            for (_, name) in processes::open_files(process) {
+                let lenders = started.iter().filter(|job| job.outputs.contains(&name));
+                lenders.for_each(|job| job.is_cut.store(true, SeqCst));
+            }
+        }
+    }
+
+    /// It blocks.
+    pub fn is_command_busy(&self, sandbox: &Sandbox) -> bool {
+        commands_processes(sandbox, &self.started()).any(processes::is_busy)
+    }
+
+    fn started(&self) -> Vec<Arc<Job>> {
+        self.0.lock().iter().filter_map(Weak::upgrade).filter(|job| job.shepherd.get().is_some()).collect()
+    }
+}
+
+impl Job {
+    pub fn is_cut(&self) -> bool {
+        self.is_cut.load(SeqCst)
+    }
+}
+
+/// All that a restart does not spare.
+fn commands_processes(sandbox: &Sandbox, jobs: &[Arc<Job>]) -> impl Iterator<Item = u32> {
+    let is_commands = |process: &u32| {
+        processes::inner_id(*process).is_some_and(|id| jobs.iter().all(|job| job.shepherd.get() != Some(&id)))
+    };
+    sandbox.eldest_processes().into_iter().filter(is_commands).flat_map(processes::below)
+}
