@@ -1,4 +1,4 @@
-# B1167: a time with a named zone is said to name none (open)
+# B1167: a time with a named zone is said to name none
 
 ## Found by
 
@@ -14,8 +14,12 @@ The model that listed the known bugs of 0.7.0.
 
 ## Fix
 
-None has been tried. It could read the zone, or say that it needs an offset.
+A zone in brackets is looked up in the machine's time zone files. An unknown zone, and an hour that comes twice or not at all, are refused with the advice to write an offset.
 
 ## Test
 
-`pytest tests/clients -k B1167`. It is expected to fail.
+`pytest tests/clients -k B1167`, and the test in `moment.rs`.
+
+## Cost
+
+None.

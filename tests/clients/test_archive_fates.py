@@ -122,7 +122,7 @@ def test_a_tenant_that_is_suspended_while_its_host_is_down_comes_back_suspended(
         new.lab.redis(back, retry=None).dbsize()
 
 
-@pytest.mark.bug("B1075", open="another tenant's by then")
+@pytest.mark.bug("B1075")
 def test_a_tenants_own_successor_does_not_stop_its_recovery_at_an_earlier_time(labs: Labs) -> None:
     (archive := Archive.beside(labs.start(hosts=1))).once()
     time.sleep(2)
@@ -131,3 +131,22 @@ def test_a_tenants_own_successor_does_not_stop_its_recovery_at_an_earlier_time(l
     recover_all(first := lose(labs, archive))
     first.once()
     assert len(recover_all(lose(labs, first), "--at", at)) == 1
+
+
+@pytest.mark.bug("B1260")
+def test_a_recovery_at_a_time_leaves_out_the_tenants_that_came_later(labs: Labs) -> None:
+    archive = Archive.beside(lab := labs.start(hosts=1))
+    lab.insist(tenant := lab.tenants[0], "SET", "key", "of the first")
+    archive.once()
+    time.sleep(2)
+    at = now()
+    time.sleep(3)
+    lab.admin("tenant", "delete", tenant.name, "--yes")
+    for name in tenant.name, "later":
+        lab.admin("tenant", "create", name)
+    archive.once()
+    new = lose(labs, archive)
+    ran = new.attempt("archive", "recover", "--at", at, "--out", new.lab.folder / "secrets.json")
+    assert ran.returncode == 0 and "later is left out, since it was created after" in ran.stderr, ran.stderr
+    [back] = recover_all(new, "--at", at)
+    assert new.lab.insist(back, "GET", "key") == b"of the first"

@@ -73,6 +73,29 @@ def test_an_archive_is_put_back_during_a_round(labs: Labs, request_: str, since:
     assert_recovers(archive, f"a{since}c")
 
 
+@pytest.mark.bug("B1060")
+@pytest.mark.parametrize("request_", ["PUT", "PUT .*/manifests/"])
+def test_a_writer_that_outlasts_a_putting_back_hides_no_later_point(labs: Labs, request_: str) -> None:
+    """What is left once a shard's only tenant is forgotten needs no older pack, as after a pruning."""
+    bucket = MockBucket(labs, lab := labs.start(hosts=1, tenants=0))
+    archive, delay = bucket.client(), Delay(request_)
+    archive.once("--shards=1")
+    snapshot = dict(bucket.objects)
+    lab.admin("tenant", "create", "gone")
+    archive.once()
+    with ThreadPoolExecutor() as pool:
+        late = pool.submit(bucket.client(delay).attempt, "archive", "forget", "gone", "--yes")
+        assert delay.caught.wait(60)
+        bucket.objects = snapshot
+        lab.admin("tenant", "create", "kept")
+        archive.once()
+        points = archive.listed("kept")
+        delay.over.set()
+        late.result()
+    assert archive.listed("kept") == points
+    archive.command("archive", "verify")
+
+
 @pytest.mark.bug("B830")
 def test_an_archiver_ends_if_another_archive_appears_in_its_place(labs: Labs) -> None:
     """Its unit then starts it again."""

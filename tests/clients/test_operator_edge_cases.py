@@ -55,7 +55,7 @@ def test_an_administrator_creates_tenants_after_copies_is_lowered(labs: Labs) ->
     assert made.returncode == 0, f"the older file creates no tenant: {made.stderr}"
 
 
-@pytest.mark.bug("B1167", open="a named zone is taken for none")
+@pytest.mark.bug("B1167")
 def test_a_time_with_a_named_zone_is_not_said_to_lack_one(labs: Labs) -> None:
     archive = Archive.beside(labs.start(hosts=1, tenants=0))
     ran = archive.attempt("tenant", "recover", "acme", "--as=back", "--at=2026-01-05T15:00[Europe/Paris]")

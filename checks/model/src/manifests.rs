@@ -22,6 +22,7 @@ pub struct Manifests {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Budget {
     pub commits: u8,
+    pub mends: u8,
     pub repeats: u8,
     pub put_backs: u8,
 }
@@ -36,6 +37,8 @@ pub enum Flaw {
     TrustsTheHighest,
     /// A writer does not look for its packs once it has made their manifest.
     TrustsItsPacks,
+    /// A writer does not look for the manifest that it builds on between storing its pack and making the next.
+    TrustsItsBase,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -75,9 +78,12 @@ enum Next {
     Read(u8),
     ListAfterRead(Manifest),
     CheckWhole(Manifest, Vec<u8>),
-    Mend(Manifest),
+    Mend(Manifest, Manifest),
+    CheckBroken(Manifest, Manifest),
+    CreateAgain(Manifest),
     DeleteManifests(Manifest, Vec<u8>),
     Choose(Manifest),
+    CheckBase(Manifest, Manifest),
     Create(Manifest, Manifest),
     FindPack(Manifest, Manifest),
     FindBase(Manifest, Manifest),
@@ -110,7 +116,7 @@ pub enum Action {
 }
 
 impl Manifests {
-    fn request(&self, State { store, stored_for, .. }: &mut State, next: Next) -> Next {
+    fn request(&self, State { store, stored_for, left, .. }: &mut State, next: Next) -> Next {
         let has = |flaw| self.flaw == Some(flaw);
         let is_highest = |store: &Store, manifest: Manifest| store.highest() == Some(manifest.number);
         let is_stored = |store: &Store, it: Manifest| store.manifests.get(&it.number) == Some(&it);
@@ -129,10 +135,16 @@ impl Manifests {
                 if is_stored(store, read) { Next::DeleteManifests(read, lower) } else { Next::List }
             }
             Next::CheckWhole(read, _) if is_highest(store, read) => {
-                let again = |good| Next::Mend(Manifest { number: read.number + 1, ..good });
-                store.highest_whole().map_or(Next::List, again)
+                store.highest_whole().map_or(Next::List, |good| Next::Mend(read, good))
             }
-            Next::Mend(again) => {
+            Next::Mend(broken, good) if spend(&mut left.mends).is_some() => {
+                let (number, pack) = (broken.number + 1, 1 << stored_for.len());
+                stored_for.push(number);
+                store.packs |= pack;
+                Next::CheckBroken(broken, Manifest { number, packs: good.packs | pack, ..good })
+            }
+            Next::CheckBroken(broken, again) if is_stored(store, broken) => Next::CreateAgain(again),
+            Next::CreateAgain(again) => {
                 store.create(again);
                 Next::List
             }
@@ -143,6 +155,9 @@ impl Manifests {
             Next::Choose(base) if within(base.packs, store.packs) && is_stored(store, base) => {
                 let dead = members(store.packs & !base.packs).filter(|&pack| stored_for[pack] <= base.number);
                 Next::DeletePacks(dead.fold(0, |all, pack| all | 1 << pack))
+            }
+            Next::CheckBase(base, new) if is_stored(store, base) || has(Flaw::TrustsItsBase) => {
+                Next::Create(base, new)
             }
             Next::Create(base, new) => {
                 if store.create(new) {

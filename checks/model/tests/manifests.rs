@@ -14,12 +14,12 @@ fn assert_needs(writers: usize, budget: Budget, flaws: &[Flaw]) {
 /// B828.
 #[test]
 fn late_and_repeated_requests_erase_nothing() {
-    let budget = Budget { commits: 4, repeats: 1, put_backs: 0 };
+    let budget = Budget { commits: 4, mends: 1, repeats: 1, put_backs: 0 };
     search(Manifests { writers: 2, budget: Budget { commits: 3, ..budget }, flaw: None }, 2).assert_sound();
     assert_needs(2, budget, &[Flaw::NoListingAfterRead, Flaw::NoListingAfterWrite]);
 }
 
-const PUT_BACK: Budget = Budget { commits: 3, repeats: 0, put_backs: 1 };
+const PUT_BACK: Budget = Budget { commits: 3, mends: 2, repeats: 0, put_backs: 1 };
 
 /// B829.
 #[test]
@@ -28,9 +28,9 @@ fn one_writer_loses_no_point_in_a_store_that_is_put_back() {
     assert_needs(1, PUT_BACK, &[Flaw::TrustsTheHighest, Flaw::TrustsItsPacks]);
 }
 
-/// B1060 is open, so this is expected to fail.
+/// B1060.
 #[test]
-#[should_panic = "has every point that was reported"]
 fn two_writers_lose_no_point_in_a_store_that_is_put_back() {
-    search(Manifests { writers: 2, budget: PUT_BACK, flaw: None }, 1).assert_sound();
+    search(Manifests { writers: 2, budget: PUT_BACK, flaw: None }, 2).assert_sound();
+    assert_needs(2, PUT_BACK, &[Flaw::TrustsItsBase]);
 }

@@ -7,8 +7,9 @@ use std::collections::BTreeSet;
 
 use crate::{
     Fault, Shard,
-    format::{self, Key, Manifest, PackId},
+    format::{self, Key, Manifest, PackId, Run},
     history::HISTORIES_AT_ONCE,
+    packs::Packer,
 };
 
 impl Shard {
@@ -24,7 +25,7 @@ impl Shard {
             };
             match &lacking {
                 Ok(tenants) if tenants.is_empty() => {
-                    if self.is_still_stored().await? {
+                    if self.is_stored(&self.manifest).await? {
                         let lower =
                             numbers.range(..newest.number).map(|it| Manifest::path_of(newest.shard, *it));
                         self.packs.archive.delete(lower.collect()).await?;
@@ -39,9 +40,12 @@ impl Shard {
                         lacking?;
                         break;
                     };
-                    let again = Manifest { number: newest.number + 1, is_settled: false, ..good };
-                    self.packs.archive.put_new(&again.path(), format::wrap(&again)).await?;
-                    is_mended = true;
+                    let mut again = Manifest { number: newest.number + 1, is_settled: false, ..good };
+                    let packer = Packer::new(self.packs.clone(), again.number);
+                    match self.create_after(&newest, &mut again, &Run::new(), packer).await {
+                        Ok(_) | Err(Fault::Overtaken) => is_mended = true,
+                        Err(fault) => return Err(fault),
+                    }
                 }
                 Err(fault) => return Err(fault.clone()),
             }
@@ -71,9 +75,9 @@ impl Shard {
         Ok(None)
     }
 
-    /// The last check before a deletion. In a store that has gone back, another manifest may have the same number.
-    pub(crate) async fn is_still_stored(&self) -> Result<bool, Fault> {
-        Ok(self.manifest_at(self.manifest.number).await?.as_ref() == Some(&self.manifest))
+    /// The last check before a creation or a deletion. In a store that has gone back, another manifest may have the same number.
+    pub(crate) async fn is_stored(&self, manifest: &Manifest) -> Result<bool, Fault> {
+        Ok(self.manifest_at(manifest.number).await?.as_ref() == Some(manifest))
     }
 
     /// The tenants that need a pack which is not there. It reads all the shard's pages.

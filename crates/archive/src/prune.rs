@@ -164,7 +164,7 @@ impl Pruning {
 
     async fn finish(&self, shard: &mut Shard) -> Result<(), Fault> {
         let used = shard.packs_in_use().await?;
-        if !shard.is_still_stored().await? {
+        if !shard.is_stored(&shard.manifest).await? {
             return Err(Fault::Overtaken);
         }
         let dead = self.packs.keys().filter(|id| !used.contains(id)).copied().collect();

@@ -6,6 +6,9 @@
 //!
 //! The store may be put back during a commit. So a manifest is deleted only once a higher one is known to have all that it
 //! names: by its writer, which finds its own packs and the manifest that it built on still there, or [by the next](crate::mend).
+//!
+//! Every manifest names a pack of its own, and its writer looks for the manifest before it once that pack is stored. So one
+//! that goes on from a state which the store has since left lacks its pack, however late it arrives.
 //! `checks/model/src/manifests.rs` has the model.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,7 +17,7 @@ use keelbox_chain::{TenantId, TenantName};
 
 use crate::{
     Archive, Fault,
-    format::{self, Entry, Key, Manifest, Run},
+    format::{self, Entry, Key, Manifest, PackId, Run},
     is_damage,
     packs::{Packer, Packs},
 };
@@ -146,6 +149,24 @@ impl Shard {
         }
     }
 
+    /// Adds `run` to `manifest`, even if it is empty, and sends that to the store. Gives its own packs, and their size.
+    pub(crate) async fn create_after(
+        &self,
+        before: &Manifest,
+        manifest: &mut Manifest,
+        run: &Run,
+        packer: Packer,
+    ) -> Result<(Vec<PackId>, u64), Fault> {
+        manifest.runs.push(packer.add(format::encode(run)).await?);
+        let (stored, archive) = (packer.finish().await?, &self.packs.archive);
+        archive.same_root().await?;
+        if !self.is_stored(before).await? {
+            return Err(Fault::Overtaken);
+        }
+        // Its answer proves nothing: the library may have sent the request twice, and the store may go back after it.
+        archive.put_new(&manifest.path(), format::wrap(manifest)).await.map(|_| stored)
+    }
+
     /// Gives the bytes that the draft has stored. After a failure it may or may not have taken effect.
     pub(crate) async fn commit(&mut self, draft: Draft) -> Result<u64, Fault> {
         let Draft { packer, mut manifest, changes: mut run, merges_all } = draft;
@@ -159,15 +180,9 @@ impl Shard {
         }
         run.retain(|_, entry| kept > 0 || entry.is_some());
         manifest.runs.truncate(kept);
-        if !run.is_empty() {
-            manifest.runs.push(packer.add(format::encode(&run)).await?);
-        }
-        let ((packs, stored), bytes, archive) =
-            (packer.finish().await?, format::wrap(&manifest), self.packs.archive.clone());
+        let (packs, stored) = self.create_after(&self.manifest, &mut manifest, &run, packer).await?;
+        let (bytes, archive) = (format::wrap(&manifest), self.packs.archive.clone());
         let (base, base_bytes) = (self.manifest.path(), format::wrap(&self.manifest));
-        archive.same_root().await?;
-        // Its answer proves nothing: the library may have sent the request twice, and the store may go back after it.
-        archive.put_new(&manifest.path(), bytes.clone()).await?;
         let counts = self.packs.are_stored(&packs).await?
             && (archive.get(&base).await?.as_ref() == Some(&base_bytes)
  // Another writer may have found this manifest whole, and deleted the one before.
@@ -182,9 +197,7 @@ impl Shard {
         if kept == 0 {
             self.entries.clear();
         }
-        if !run.is_empty() {
-            self.apply(run);
-        }
+        self.apply(run);
         archive.delete(vec![base.clone()]).await?;
         // The store may have been put back to that very manifest, just before it was deleted.
         if self.numbers().await?.is_empty() {

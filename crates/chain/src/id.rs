@@ -51,9 +51,27 @@ byte_id!(
     Digest, 32
 );
 byte_id!(
-    /// Random for each tenant. A reused name gets a new one.
+    /// Different for each tenant. A reused name gets a new one.
     TenantId, 16
 );
+
+impl TenantId {
+    /// Eight of the `random` bytes, six of a time that the tenant's creation follows, and two that check those.
+    pub fn dated(mut random: [u8; 16], millis: u64) -> Self {
+        random[8..14].copy_from_slice(&millis.to_be_bytes()[2..]);
+        let check = Digest::of(&random[..14]);
+        random[14..].copy_from_slice(&check.0[..2]);
+        Self(random)
+    }
+
+    /// A time of the ledger's before which the tenant did not exist. Up to release 0.7.0 ids were all random, and the check
+    /// passes one in 65,536 of those. Nearly all of these have a date after the `latest` that can be true.
+    pub fn created_after(self, latest: u64) -> Option<u64> {
+        let millis = self.0[8..14].iter().fold(0, |millis, byte| millis << 8 | u64::from(*byte));
+        (Self::dated(self.0, millis) == self && millis <= latest).then_some(millis)
+    }
+}
+
 byte_id!(
     /// Random for each start of an enclave process.
     RunId, 16

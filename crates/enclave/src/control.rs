@@ -122,7 +122,8 @@ impl Enclave {
         mark: Option<Digest>,
     ) -> Record {
         let (machine, keys) = (&self.env.machine, &self.env.keys);
-        let (id, key) = (TenantId(machine.random()), TenantKey::generate(machine));
+        let heard = self.env.ledger.heard_time(self.env.ledger.group_of(name)).get();
+        let (id, key) = (TenantId::dated(machine.random(), heard.as_millis()), TenantKey::generate(machine));
         let signing = key.signing_key();
         let sealed_secret = keys.seal_secret(machine, id, secret);
         let origin = mark.map(|request| Origin { request, first_secret: Digest::of(&sealed_secret) });

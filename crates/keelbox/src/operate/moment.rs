@@ -1,7 +1,7 @@
 //! Moments as operators type and read them. They are milliseconds since 1970.
 
 use anyhow::{Result, anyhow, bail, ensure};
-use jiff::{Timestamp, civil::DateTime};
+use jiff::{Timestamp, civil::DateTime, fmt::temporal::DateTimeParser, tz::Disambiguation};
 
 /// How far this machine's clock may be behind the ledger's.
 const SKEW_MILLIS: i64 = 5 * 60_000;
@@ -17,6 +17,12 @@ pub fn parse(text: &str) -> Result<u64> {
             let joined = upper.replace(" Z", "Z").replace(" +", "+").replace(" -", "-");
             match (joined.parse::<Timestamp>(), text.parse::<DateTime>()) {
                 (Ok(time), _) => time.as_millisecond(),
+                _ if text.contains('[') => {
+                    // When the clocks change, an hour comes twice or not at all.
+                    let zoned = DateTimeParser::new().disambiguation(Disambiguation::Reject).parse_zoned(text);
+                    let advice = |cause| anyhow!("write an offset such as +01:00 in place of the zone ({cause})");
+                    zoned.map_err(advice)?.timestamp().as_millisecond()
+                }
                 (_, Ok(civil)) => {
                     bail!("it names no time zone: write {civil}Z for UTC, or add an offset such as +01:00")
                 }
@@ -44,6 +50,7 @@ fn a_moment_means_what_was_typed_or_is_refused() {
         "2026-01-05 14:00:00 UTC",
         "2026-01-05T15:00:00+01:00",
         "2026-01-05 09:00:00 -0500",
+        "2026-01-05T15:00[Europe/Paris]",
     ] {
         assert_eq!(show(parse(typed).unwrap()), "2026-01-05T14:00:00.000Z", "{typed}");
     }
@@ -52,6 +59,8 @@ fn a_moment_means_what_was_typed_or_is_refused() {
         ("2026-01-05 14:00", "2026-01-05T14:00:00Z"),
         ("2026-01-05", "no time zone"),
         ("2026-02-30T14:00:00Z", "day"),
+        ("2025-10-26T02:30[Europe/Paris]", "in place of the zone"),
+        ("2026-01-05T15:00[Europe/Nowhere]", "in place of the zone"),
         ("05/01/2026", "such as"),
         ("14:00", "such as"),
         ("2026-01-05 14:00 UTC+1", "such as"),

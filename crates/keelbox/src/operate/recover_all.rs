@@ -23,6 +23,8 @@ use crate::output::{Progress, complain, counted, progress, say};
 const AT_ONCE: (usize, usize) = (12, 64);
 /// The tenants whose points are written down together.
 const NOTED_AT_ONCE: usize = 256;
+/// How far a lost fleet's clocks are taken to have been ahead of this one's, at most.
+const SKEW_MILLIS: u64 = 86_400_000;
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -84,7 +86,7 @@ pub async fn run(admin: &Admin, access: &Access, args: &Args) -> Result<()> {
     if args.of_hosts.is_empty() {
         failures.extend(archive::unread(&shards));
     }
-    let (wanted, secrets) = (wanted(args, &shards, &heads)?, RecoveryFile::begin_run(&args.out)?);
+    let (wanted, secrets) = (wanted(admin, args, &shards, &heads)?, RecoveryFile::begin_run(&args.out)?);
     let recovery = Recovery { admin, args, archive, shards, heads, secrets };
     let (missing, mut jobs) = recovery.sort_out(wanted, &mut failures).await?;
 
@@ -164,8 +166,19 @@ impl Recovery<'_> {
             let shard = self.shards[self.archive.shard_of(name) as usize].as_ref().map_err(Fault::clone)?;
             let found = shard.find(name).await?;
             let (last, found) = (found.choose(None).map(|point| point.head.tenant()), found.only(ids));
-            if let Some(at) = self.args.at.filter(|_| self.args.of_hosts.is_empty()) {
-                require_had_name(&found, at, last)?;
+            if let Some(at) = self.args.at
+                && let Some(id) = found.choose(Some(at)).map(|point| point.head.tenant())
+            {
+                ensure!(
+                    ids.iter().all(|other| !may_have_replaced(self.admin, &found, [*other, id], at)),
+                    "the name may have been another tenant's by then; choose a point with `keelbox archive list {name}`, \
+                     and use `keelbox tenant recover`"
+                );
+                if last != Some(id) && self.args.of_hosts.is_empty() {
+                    eprintln!(
+                        "{name} is recovered from {id}, which had the name at that time. Another tenant has had it since."
+                    );
+                }
             }
             anyhow::Ok(found)
         };
@@ -221,35 +234,49 @@ impl Recovery<'_> {
     }
 }
 
-/// A deletion is dated only by the round that found it. So unless a tenant is the `last` to have had its name, only its own
-/// points show that it still had the name `at` some time.
-fn require_had_name(found: &Found, at: u64, last: Option<TenantId>) -> Result<()> {
-    let Some(Point { head, .. }) = found.choose(Some(at)).filter(|it| Some(it.head.tenant()) != last) else {
-        return Ok(());
+fn created_after(admin: &Admin, id: TenantId) -> Option<u64> {
+    id.created_after(admin.heard_time() + SKEW_MILLIS)
+}
+
+/// Whether `other`, which may have existed `at` some time, may have taken the name from the `chosen` tenant by then. A deletion
+/// is dated only by the round that found it, so only their points can show that it had not.
+fn may_have_replaced(admin: &Admin, found: &Found, [other, chosen]: [TenantId; 2], at: u64) -> bool {
+    let points_of = |id| found.points().into_iter().filter(move |point| point.head.tenant() == id);
+    let (created, reach) = (created_after(admin, other), |id| points_of(id).map(|point| point.until).max());
+    let came_later = reach(other).or(created).is_none_or(|time| Some(time) > reach(chosen));
+    // An id from 0.7.0 has no date, but a recovered tenant's creation counts on from the numbers of its source's point.
+    let is_made_from = |first: &Point, source: &Point| {
+        let fence = &first.head.fence;
+        fence.slot() == Default::default()
+            && fence.generation().number.checked_sub(1) == Some(source.head.generation().number)
+            && fence.version().number.checked_sub(1) == Some(source.version.number)
     };
-    let (name, id) = (&head.descriptor().name, head.tenant());
-    ensure!(
-        found.points().iter().any(|point| point.head.tenant() == id && at <= point.until),
-        "the name may have been another tenant's by then; choose a point with `keelbox archive list {name}`, and use \
-         `keelbox tenant recover`"
-    );
-    eprintln!(
-        "{name} is recovered from {id}, which had the name at that time. Another tenant has had it since."
-    );
-    Ok(())
+    let is_its_recovery = created.is_none()
+        && points_of(other).next().is_some_and(|first| points_of(chosen).any(|it| is_made_from(first, it)));
+    came_later && reach(chosen) < Some(at) && !is_its_recovery
 }
 
 /// The names that should have a successor, each with the tenants that may have had it at the time.
 fn wanted(
+    admin: &Admin,
     args: &Args,
     shards: &[Result<Shard, Fault>],
     heads: &BTreeMap<TenantName, Head>,
 ) -> Result<BTreeMap<TenantName, Vec<TenantId>>> {
     if args.of_hosts.is_empty() {
+        let is_later = |id| args.at.is_some_and(|at| created_after(admin, id) > Some(at));
         let mut wanted = BTreeMap::<_, Vec<_>>::new();
-        for tenant in shards.iter().flatten().flat_map(Shard::tenants) {
+        let (later, tenants): (Vec<_>, Vec<_>) =
+            shards.iter().flatten().flat_map(Shard::tenants).partition(|tenant| is_later(tenant.id));
+        for tenant in tenants {
             let is_wanted = tenant.deleted_at.is_none_or(|deleted| args.at.is_some_and(|at| at < deleted));
             wanted.entry(tenant.name).or_default().extend(is_wanted.then_some(tenant.id));
+        }
+        let later = later.iter().map(|tenant| &tenant.name).filter(|name| !wanted.contains_key(*name));
+        for name in BTreeSet::from_iter(later) {
+            eprintln!(
+                "{name} is left out, since it was created after that time. `keelbox tenant recover` brings it back."
+            );
         }
         for (name, _) in wanted.extract_if(.., |_, ids| ids.is_empty()) {
             eprintln!(

@@ -1,5 +1,7 @@
 //! Creating a tenant, and answering a creator that asks again.
 
+use std::time::Duration;
+
 use keelbox_chain::HostName;
 use keelbox_enclave::{
     Enclave, Error,
@@ -8,6 +10,9 @@ use keelbox_enclave::{
 use keelbox_placement::Placer;
 
 use super::{Caller, require_well_formed, unsealable};
+
+/// A tenant's id is dated by the time last heard from its group, which is asked first if that is older.
+const FRESH_TIME: Duration = Duration::from_secs(1);
 
 pub(super) async fn create(
     placer: &Placer,
@@ -18,6 +23,10 @@ pub(super) async fn create(
     let (mirrors, counted) = admit(placer, creation).await?;
     let (Creation { name, after, secret, quota_bytes, .. }, enclave) = (creation, placer.enclave());
     let mark = request.map(|request| request.mark(&caller.peer.name));
+    let ledger = &enclave.env().ledger;
+    if ledger.heard_time(ledger.group_of(name)).age() > FRESH_TIME {
+        ledger.head(name).await;
+    }
     let fence = enclave.new_tenant(name, secret, *quota_bytes, mirrors, caller.label().as_ref(), mark);
     enclave.publish_after(*after, name, fence).await?;
     drop(counted);
