@@ -14,15 +14,15 @@ Requests to a bucket have a fixed timeout and fixed retries. `--timeout` is look
 
 ## Fix
 
-None yet: this is open. It needs a measure of progress within a request.
+Every request to a bucket gets the command's `--timeout`. One that moves many bytes gets a second more for each 16 KiB, but only while the bucket answers a small request beside it within the timeout.
 
 ## Test
 
-`pytest tests/clients -k B1072` is expected to fail.
+`pytest tests/clients -k B1072`.
 
 ## Cost
 
-None.
+A bucket that takes over 30 s for a small request needs a longer `--timeout`. A round has several shards' requests in turn, so a command can take a few times its timeout.
 
 ## What failed
 

@@ -14,16 +14,16 @@ Folders are made when they are first needed, by whoever runs.
 
 ## Fix
 
-None yet: this is open. Until then, run it as the service's user, or `chown -R` afterwards.
+After each write as root, the object and its folders are given to the owner of the archive's folder. Links are not followed.
 
 ## Test
 
-`pytest tests/clients -k B1074` is expected to fail.
+`pytest tests/clients -k B1074`.
 
 ## Cost
 
-None.
+None. If root is killed between making a folder and giving it away, its next run does that.
 
 ## What failed
 
-No fix was tried.
+Becoming the folder's owner lost by reasoning: that user may be unable to reach the folder by the same path.

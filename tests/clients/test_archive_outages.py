@@ -1,6 +1,8 @@
-"""What an archiver does while its store hangs, is full, or is another user's."""
+"""What an archiver does while its store hangs, is full, has rules of its own, or is another user's."""
 
 import os
+import re
+import time
 from email.message import Message
 
 import pytest
@@ -10,11 +12,59 @@ from mock_bucket import Delay, MockBucket
 from waiting import within
 
 
-@pytest.mark.bug("B1072", open="it still waits")
+@pytest.mark.bug("B1072")
 def test_one_run_keeps_to_its_timeout_if_the_bucket_hangs(labs: Labs) -> None:
     archive = MockBucket(labs, labs.start(hosts=1)).client(delay := Delay(""))
     labs.callback(delay.over.set)
     assert within(10, archive.start("--once", "--timeout=1s").poll), "it still waits"
+
+
+@pytest.mark.bug("B1072")
+def test_a_large_upload_may_outlast_the_timeout_while_the_bucket_answers(labs: Labs) -> None:
+    bucket = MockBucket(labs, lab := labs.start(hosts=1))
+    lab.insist(lab.tenants[0], "SET", "key", os.urandom(900_000))
+    archive = bucket.client(lambda request: time.sleep(5 if re.match("PUT .*/packs/", request) else 0))
+    assert "Made 1 point" in archive.once("--timeout=3s", "--shards=1")
+
+
+class RuledBucket(MockBucket):
+    """It shows its settings as Amazon documents them."""
+
+    expires = keeps_versions = False
+    written = frozenset[str]()
+
+    def answer(
+        self, method: str, path: str, headers: Message, body: bytes
+    ) -> tuple[int, bytes, dict[str, str]]:
+        status, reply, more = super().answer(method, path, headers, body)
+        self.written |= {path} if method == "PUT" else set()
+        if self.expires and status < 300 and path in self.written:
+            more["x-amz-expiration"] = 'expiry-date="Fri, 01 Jan 2038 00:00:00 GMT", rule-id="tidy"'
+        if self.keeps_versions and status == 404 and path in self.written:
+            more["x-amz-delete-marker"] = "true"
+        return status, reply, more
+
+
+@pytest.mark.bug("B1261")
+def test_a_buckets_expiry_rule_fails_a_run_but_stops_no_point(labs: Labs) -> None:
+    bucket = RuledBucket(labs, lab := labs.start(hosts=1))
+    archive, bucket.expires = bucket.client(), True
+    assert "lifecycle rule" in archive.failure("archive", "run", "--once")
+    assert "lifecycle rule" in archive.failure("archive", "verify")
+    assert len(archive.listed(lab.tenants[0].name)) == 1
+    assert lab.status()["hosts"][0]["archive_lag_seconds"] > 0
+    bucket.expires = False
+    archive.once()
+    assert lab.status()["hosts"][0]["archive_lag_seconds"] == 0
+
+
+@pytest.mark.bug("B1261")
+def test_forgetting_does_not_claim_to_erase_what_a_bucket_keeps_versions_of(labs: Labs) -> None:
+    bucket = RuledBucket(labs, lab := labs.start(hosts=1))
+    archive, bucket.keeps_versions = bucket.client(), True
+    archive.once()
+    assert "not erased" in archive.failure("archive", "forget", lab.tenants[0].name, "--yes")
+    assert archive.listed() == []
 
 
 class FullBucket(MockBucket):
@@ -40,12 +90,12 @@ def test_forgetting_makes_room_in_a_full_store(labs: Labs) -> None:
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="it needs root")
-@pytest.mark.bug("B1074", open="root owns a folder")
+@pytest.mark.bug("B1074")
 def test_a_run_as_root_leaves_the_folders_to_the_archives_owner(labs: Labs) -> None:
     archive, nobody = Archive.beside(labs.start(hosts=1)), 65534
     archive.folder.mkdir()
     os.chown(archive.folder, nobody, nobody)
     archive.once()
-    assert {it.stat().st_uid for it in archive.folder.rglob("*") if it.is_dir()} == {nobody}, (
+    assert {it.stat().st_uid for it in archive.folder.rglob("*")} == {nobody}, (
         "root owns a folder"
     )

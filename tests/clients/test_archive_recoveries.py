@@ -150,3 +150,17 @@ def test_a_recovery_that_is_killed_keeps_its_points_times(labs: Labs) -> None:
     recover_all(new)
     made = json.loads((folder / "secrets.json").read_text())["tenants"]
     assert {it["name"]: it["time"] for it in made} == times
+
+
+@pytest.mark.bug("B1262")
+def test_a_fleet_is_recovered_into_one_with_more_ledger_groups(labs: Labs) -> None:
+    archive = Archive.beside(lab := labs.start(hosts=1, tenants=6))
+    for tenant in lab.tenants:
+        lab.insist(tenant, "SET", "key", tenant.name)
+    archive.once()
+    lab.kill(*lab.nodes)
+    new = Archive(successor(labs, lab.folder, more_groups=2), archive.url)
+    assert len(new.lab.status()["ledger"]) == 3
+    values = {new.lab.insist(it, "GET", "key").decode() for it in recover_all(new)}
+    assert values == {it.name for it in lab.tenants}
+    assert "Made 6 points" in new.once()

@@ -1,5 +1,7 @@
 //! What an archiver asks of a fleet. An archiver's credential allows all of it.
 
+use std::time::Duration;
+
 use anyhow::Result;
 use keelbox_chain::{Head, TenantId, TenantName};
 use keelbox_enclave::{
@@ -24,6 +26,11 @@ impl Admin {
 
     pub fn archive_link(&self, place: &Place) -> ArchiveLink {
         rpc::Client::new(&self.node, &place.address, &place.peer(), ARCHIVE_SERVICE)
+    }
+
+    /// For how long an operation may make no headway.
+    pub fn patience(&self) -> Duration {
+        self.patience
     }
 
     pub fn ledger_group_of(&self, name: &TenantName) -> usize {

@@ -72,6 +72,8 @@ pub struct Round {
     /// What it stored for them.
     pub bytes: u64,
     pub failures: Vec<anyhow::Error>,
+    /// The store is going to erase what it holds. That stops no point from being made.
+    pub expiry: Option<anyhow::Error>,
     /// A large copy or a pruning has made headway, and is not done.
     has_more: bool,
     /// Points that earlier rounds made or saw may be gone.
@@ -83,6 +85,7 @@ impl Round {
         self.points.extend(other.points);
         self.failures.extend(other.failures);
         (self.bytes, self.has_more) = (self.bytes + other.bytes, self.has_more || other.has_more);
+        self.expiry = other.expiry.or(self.expiry.take());
         self.has_gone_back |= other.has_gone_back;
     }
 
@@ -279,7 +282,11 @@ impl<'a> Archiver<'a> {
                 (Duration::from_millis(now) + began.elapsed()).saturating_sub(Duration::from_millis(time)),
             ))
         };
-        self.fleet.report(newest).await;
+        // The hosts are not told of points that will be erased, so their alert fires.
+        match archive.require_lasting() {
+            Ok(()) => self.fleet.report(newest).await,
+            Err(expiry) => round.expiry = Some(expiry),
+        }
         round
     }
 }

@@ -3,10 +3,13 @@
 use std::{
     fs,
     io::{self, ErrorKind::NotFound},
+    os::unix::fs::{MetadataExt, fchown},
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 use keelbox_machine::Machine;
+use rustix::fs::{Mode, OFlags, openat};
 
 use crate::{Fault, format::PackId};
 
@@ -19,6 +22,28 @@ pub(crate) fn create(folder: &Path) -> io::Result<()> {
     let missing = folder.ancestors().take_while(|it| !it.exists()).count();
     fs::create_dir_all(&folder)?;
     folder.ancestors().skip(1).take(missing).try_for_each(|parent| fs::File::open(parent)?.sync_all())
+}
+
+/// Gives an `object` that root has made, and its folders, to the archive's owner, whose archiver must go on with them.
+/// A filesystem that refuses this has owners of its own choosing.
+pub(crate) async fn hand_over(archive: Arc<Path>, object: String) {
+    let work = move || {
+        let mut file = fs::File::open(archive)?;
+        let owner = file.metadata()?;
+        for name in object.split('/').take_while(|_| owner.uid() != 0) {
+            // The owner could have put a link here, to a file that it must not get.
+            let flags = OFlags::RDONLY | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
+            file = openat(&file, name, flags, Mode::empty())?.into();
+            let found = file.metadata()?;
+            if found.uid() == 0 && (found.is_dir() || found.nlink() == 1) {
+                fchown(&file, Some(owner.uid()), Some(owner.gid()))?;
+            }
+        }
+        io::Result::Ok(())
+    };
+    if rustix::process::geteuid().is_root() {
+        let _ = Machine::os().blocking(work).await;
+    }
 }
 
 /// Each object's name and size. The library leaves out one that it cannot examine, or that is deleted meanwhile, so it

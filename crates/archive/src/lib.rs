@@ -11,6 +11,7 @@
 //! ```
 
 mod archiver;
+mod bucket;
 mod copy;
 mod fate;
 mod fleet;
@@ -28,18 +29,17 @@ mod retention;
 mod revocations;
 mod root;
 mod shard;
+mod store;
 mod suspensions;
 #[cfg(test)]
 mod tests;
 
 use std::sync::Arc;
 
-use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
 use keelbox_chain::TenantName;
-use object_store::{ObjectStore, ObjectStoreExt, PutMode, path::Path};
+use object_store::{ObjectStore, path::Path};
 
-use crate::format::{PackId, Root};
+use crate::{bucket::Bucket, format::Root};
 pub use crate::{
     archiver::{Archiver, Round, Settings, Share},
     location::Location,
@@ -99,10 +99,17 @@ pub struct Archive {
     store: Arc<dyn ObjectStore>,
     /// Where it lies, if that is on this machine.
     folder: Option<Arc<std::path::Path>>,
+    /// Or else, what is known of its server.
+    bucket: Option<Bucket>,
     root: Root,
 }
 
 impl Archive {
+    /// Its root has yet to be read.
+    fn unread(store: Arc<dyn ObjectStore>) -> Self {
+        Self { store, folder: None, bucket: None, root: Root::default() }
+    }
+
     pub fn shards(&self) -> u32 {
         self.root.shards
     }
@@ -110,53 +117,5 @@ impl Archive {
     pub fn shard_of(&self, name: &TenantName) -> u32 {
         let [a, b, c, d, ..] = *blake3::hash(name.as_str().as_bytes()).as_bytes();
         u32::from_be_bytes([a, b, c, d]) % self.root.shards
-    }
-
-    /// A root or a manifest, if there is one.
-    async fn get(&self, path: &Path) -> Result<Option<Bytes>, Fault> {
-        match self.store.get(path).await {
-            Ok(found) if found.meta.size > format::MAX_SPAN_BYTES.into() => {
-                Err(Fault::Damage(path.clone(), format::DAMAGED))
-            }
-            Ok(found) => Ok(Some(found.bytes().await?)),
-            Err(object_store::Error::NotFound { .. }) => Ok(None),
-            Err(error) => Err(error.into()),
-        }
-    }
-
-    /// False if there is such an object already.
-    async fn put_new(&self, path: &Path, bytes: Bytes) -> Result<bool, Fault> {
-        match self.store.put_opts(path, bytes.into(), PutMode::Create.into()).await {
-            Ok(_) => Ok(true),
-            Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
-            Err(error) => Err(error.into()),
-        }
-    }
-
-    /// The name and size of each object in a folder.
-    async fn list(&self, folder: &Path) -> Result<Vec<(String, u64)>, Fault> {
-        if let Some(root) = &self.folder {
-            return folder::list(root.join(folder.as_ref())).await;
-        }
-        let named =
-            |it: object_store::ObjectMeta| (it.location.filename().unwrap_or_default().to_owned(), it.size);
-        Ok(self.store.list(Some(folder)).map_ok(named).try_collect().await?)
-    }
-
-    /// Deletes these packs for good, and what killed writers have left of those for manifests up to `number`.
-    async fn delete_packs(&self, shard: u32, packs: Vec<PackId>, number: u64) -> Result<(), Fault> {
-        self.delete(packs.into_iter().map(|pack| pack.path(shard)).collect()).await?;
-        let Some(root) = &self.folder else { return Ok(()) };
-        folder::sweep(root.join(PackId::folder(shard).as_ref()), number).await
-    }
-
-    async fn delete(&self, paths: Vec<Path>) -> Result<(), Fault> {
-        let mut outcomes = self.store.delete_stream(stream::iter(paths).map(Ok).boxed());
-        while let Some(outcome) = outcomes.next().await {
-            if !matches!(outcome, Err(object_store::Error::NotFound { .. })) {
-                outcome?;
-            }
-        }
-        Ok(())
     }
 }

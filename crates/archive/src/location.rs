@@ -11,6 +11,8 @@ use object_store::{
     prefix::PrefixStore,
 };
 
+use crate::bucket::Bucket;
+
 const FORMS: &str = "write file:///folder or s3://bucket/prefix";
 /// The archiver tries again in its next round, so one request need not for long.
 const RETRIES: (usize, Duration) = (4, Duration::from_secs(60));
@@ -84,15 +86,15 @@ impl fmt::Display for Location {
 }
 
 impl Location {
-    pub(crate) fn store(&self) -> Result<Arc<dyn ObjectStore>> {
+    pub(crate) fn store(&self, bucket: &Bucket) -> Result<Arc<dyn ObjectStore>> {
         Ok(match self {
             Self::Folder(folder) => {
                 ensure!(std::fs::metadata(folder)?.is_dir(), "it is not a folder");
                 Arc::new(LocalFileSystem::new_with_prefix(folder)?.with_fsync(true))
             }
             Self::Bucket { name, prefix } => {
-                let bucket = checked(AmazonS3Builder::from_env())?.with_bucket_name(name).build()?;
-                Arc::new(PrefixStore::new(bucket, prefix.clone()))
+                let builder = checked(AmazonS3Builder::from_env())?.with_http_connector(bucket.clone());
+                Arc::new(PrefixStore::new(builder.with_bucket_name(name).build()?, prefix.clone()))
             }
         })
     }

@@ -8,13 +8,13 @@ use futures::{
     stream::{self, BoxStream},
 };
 use keelbox_machine::Machine;
-use object_store::{ObjectStoreExt, PutPayloadMut, path::Path};
+use object_store::PutPayloadMut;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 
 use crate::{
     Archive, Fault, REQUESTS_AT_ONCE,
-    format::{self, DAMAGED, MAX_SPAN_BYTES, MISSING, PackId, Span},
+    format::{self, DAMAGED, MAX_SPAN_BYTES, PackId, Span},
 };
 
 /// A pack is closed once it has this much, and a request takes no more spans.
@@ -23,7 +23,7 @@ const PACK_BYTES: usize = 8 << 20;
 const GAP_BYTES: u64 = 64 << 10;
 /// A stream reads this many bytes, or spans, at a time, and as much ahead.
 const WINDOW: (u64, usize) = (16 << 20, 256);
-const CUT_SHORT: &str = "is cut short";
+pub(crate) const CUT_SHORT: &str = "is cut short";
 
 /// One shard's packs. Cheap to clone.
 #[derive(Clone)]
@@ -40,12 +40,9 @@ impl Packs {
     }
 
     pub async fn are_stored(&self, packs: &[PackId]) -> Result<bool, Fault> {
-        let is_stored = async |pack: PackId| match self.archive.store.head(&pack.path(self.shard)).await {
-            Err(object_store::Error::NotFound { .. }) => Ok(false),
-            found => found.map(|_| true),
-        };
+        let is_stored = async |pack: PackId| Ok(self.archive.size_of(&pack.path(self.shard)).await?.is_some());
         let answers = stream::iter(packs.to_vec()).map(is_stored).buffer_unordered(REQUESTS_AT_ONCE);
-        Ok(answers.try_all(std::future::ready).await?)
+        answers.try_all(std::future::ready).await
     }
 
     /// The bytes of each span, checked against its digest.
@@ -81,7 +78,7 @@ impl Packs {
         spans: Vec<(Span, usize)>,
     ) -> Vec<(usize, Result<Bytes, Fault>)> {
         let path = spans[0].0.pack.path(self.shard);
-        let all = self.get_range(&path, range.clone()).await;
+        let all = self.archive.get_range(&path, range.clone()).await;
         let cut = |span: Span| {
             let (all, start) = (all.clone()?, (span.range().start - range.start) as usize);
             let damage = |why| Fault::Damage(path.clone(), why);
@@ -89,19 +86,6 @@ impl Packs {
             if format::digest(bytes) == span.digest { Ok(all.slice_ref(bytes)) } else { Err(damage(DAMAGED)) }
         };
         spans.into_iter().map(|(span, place)| (place, cut(span))).collect()
-    }
-
-    async fn get_range(&self, path: &Path, range: Range<u64>) -> Result<Bytes, Fault> {
-        let (store, damage) = (&self.archive.store, |why| Fault::Damage(path.clone(), why));
-        if range.is_empty() || range.end - range.start > MAX_SPAN_BYTES.into() {
-            return Err(damage(DAMAGED));
-        }
-        match store.get_range(path, range.clone()).await {
-            Ok(bytes) => Ok(bytes),
-            Err(object_store::Error::NotFound { .. }) => Err(damage(MISSING)),
-            Err(_) if store.head(path).await.is_ok_and(|it| it.size < range.end) => Err(damage(CUT_SHORT)),
-            Err(error) => Err(error.into()),
-        }
     }
 
     pub async fn read_values<T: DeserializeOwned>(&self, spans: &[Span]) -> Vec<Result<T, Fault>> {
@@ -207,9 +191,9 @@ impl Packer {
             let next = new_id(open.id.manifest);
             (mem::replace(&mut open.id, next), mem::take(&mut open.payload).freeze())
         };
-        let stored = self.packs.archive.store.put(&id.path(self.packs.shard), payload).await;
+        let stored = self.packs.archive.put(&id.path(self.packs.shard), payload).await;
         let open = &mut *self.open.lock();
-        stored.map_err(|error| open.failure.insert(error.into()).clone())?;
+        stored.map_err(|error| open.failure.insert(error).clone())?;
         open.unstored -= 1;
         open.stored.push(id);
         Ok(())

@@ -237,6 +237,8 @@ pub struct Forgotten {
     pub points: usize,
     /// A damaged page hid where some of the tenant's bytes lie. They go when their packs are next emptied.
     pub is_partial: bool,
+    /// The bucket keeps versions of the objects that were deleted.
+    pub has_versions: bool,
 }
 
 impl Archive {
@@ -253,7 +255,7 @@ impl Archive {
             !shard.named(name).is_empty() || !shard.manifest.tainted.is_empty(),
             "the archive has no tenant named {name}"
         );
-        let mut pruning = None;
+        let (mut pruning, replaced) = (None, shard.manifest.path());
         while !shard.named(name).is_empty() || !shard.manifest.tainted.is_empty() {
             let step = async {
                 if !shard.named(name).is_empty() {
@@ -275,7 +277,7 @@ impl Archive {
                 }
             }
         }
-        Ok(forgotten)
+        Ok(Forgotten { has_versions: self.has_kept(&replaced).await?, ..forgotten })
     }
 }
 

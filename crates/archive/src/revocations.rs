@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use futures::{StreamExt, stream};
 use keelbox_chain::Digest;
 use keelbox_seal::{Decree, Revocation};
-use object_store::{ObjectStoreExt, path::Path};
+use object_store::path::Path;
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{Archive, Fault, REQUESTS_AT_ONCE, format};
@@ -71,7 +71,7 @@ impl Archive {
             _ => self.paths_in(T::FOLDER).await?,
         };
         for order in orders.iter().filter(|order| !stored.contains(&order.path())) {
-            self.store.put(&order.path(), format::wrap(order).into()).await?;
+            self.put(&order.path(), format::wrap(order).into()).await?;
         }
         Ok(())
     }

@@ -4,15 +4,16 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
+use object_store::ObjectStore;
 
 use crate::{
     Archive, Fault, Location, REQUESTS_AT_ONCE, Retention,
+    bucket::Bucket,
     format::{self, Manifest, Root},
 };
 
 pub const MAX_SHARDS: u32 = 4096;
-const ROOT: &str = "keelbox-archive";
+pub(crate) const ROOT: &str = "keelbox-archive";
 
 /// What a new archive is made with.
 pub struct Terms<'a> {
@@ -23,33 +24,37 @@ pub struct Terms<'a> {
 }
 
 impl Archive {
-    pub async fn open(location: &Location) -> Result<Self> {
+    /// A request fails once a bucket has made no headway for `patience`.
+    pub async fn open(location: &Location, patience: Duration) -> Result<Self> {
         let opened =
-            async { Self::at(location)?.with_root().await?.context("there is no Keelbox archive there") };
+            async { Self::at(location, patience)?.with_root().await?.context("there is no Keelbox archive there") };
         opened.await.with_context(|| format!("cannot read {location}"))
     }
 
     /// An archive in any store, for tests.
     #[doc(hidden)]
     pub async fn open_in(store: Arc<dyn ObjectStore>) -> Result<Option<Self>, Fault> {
-        Self { store, folder: None, root: Root::default() }.with_root().await
+        Self::unread(store).with_root().await
     }
 
     /// For writing. It makes an archive unless there is one.
-    pub async fn open_or_create(location: &Location, terms: &Terms<'_>) -> Result<Self> {
+    pub async fn open_or_create(location: &Location, terms: &Terms<'_>, patience: Duration) -> Result<Self> {
         let opened = async {
             if let Location::Folder(folder) = location {
                 crate::folder::create(folder)?;
             }
-            Self::at(location)?.create(terms).await
+            Self::at(location, patience)?.create(terms).await
         };
         opened.await.with_context(|| format!("cannot archive to {location}"))
     }
 
-    fn at(location: &Location) -> Result<Self> {
-        let folder =
-            if let Location::Folder(folder) = location { Some(folder.as_path().into()) } else { None };
-        Ok(Self { store: location.store()?, folder, root: Root::default() })
+    fn at(location: &Location, patience: Duration) -> Result<Self> {
+        let bucket = Bucket::new(patience);
+        let unread = Self::unread(location.store(&bucket)?);
+        Ok(match location {
+            Location::Folder(folder) => Self { folder: Some(folder.as_path().into()), ..unread },
+            Location::Bucket { .. } => Self { bucket: Some(bucket), ..unread },
+        })
     }
 
     async fn with_root(&self) -> Result<Option<Self>, Fault> {
@@ -71,10 +76,7 @@ impl Archive {
             fleet: format::digest(terms.fleet),
             keep_millis: terms.retention.millis(),
         };
-        let is_pack = |it: ObjectMeta| async move { it.location.as_ref().contains("/packs/") };
-        if self.with_root().await?.is_none()
-            && !self.store.list(Some(&"shards".into())).try_any(is_pack).await.map_err(Fault::from)?
-        {
+        if self.with_root().await?.is_none() && !self.has_a_pack().await? {
             let begin = async |shard| {
                 let manifest = Manifest { shard, is_settled: true, ..Manifest::default() };
                 self.put_new(&manifest.path(), format::wrap(&manifest)).await.map(drop)
@@ -107,6 +109,6 @@ impl Archive {
     /// Every archiver follows it from its next round.
     pub async fn set_retention(&self, retention: Retention) -> Result<(), Fault> {
         let root = Root { keep_millis: retention.millis(), ..self.root };
-        Ok(self.store.put(&ROOT.into(), format::wrap(&root).into()).await.map(drop)?)
+        self.put(&ROOT.into(), format::wrap(&root).into()).await
     }
 }

@@ -119,6 +119,19 @@ impl FleetFolder {
         Ok(self.root()?.map(|root| root.plan))
     }
 
+    /// For a fleet that has only the keys of an earlier one: its ledger is to be as `plan` has it, and not as that one's was.
+    pub fn start_another_ledger(&self, plan: &Plan) -> Result<()> {
+        let Some(root) = self.root()?.filter(|root| root.plan.layout().groups != plan.layout().groups) else {
+            return Ok(());
+        };
+        ensure!(
+            !self.0.join("nodes").exists() && !self.admin_config().exists(),
+            "{} holds a fleet's files; for --new-ledger, put a copy of its authority.toml in an empty folder",
+            self.0.display()
+        );
+        self.save(&Root { plan: plan.clone(), applied: false, ..root })
+    }
+
     /// Creates the fleet's keys, or keeps those that exist, and writes what `plan` changes.
     /// Returns the nodes that have new files.
     pub fn apply(&self, plan: &Plan) -> Result<Vec<HostName>> {
@@ -131,7 +144,8 @@ impl FleetFolder {
                 ensure!(
                     before.layout().groups == layout.groups,
                     "the replicas' names, ledger_groups and ledger_group_size of the fleet in {} cannot \
-                     change; to replace or move a replica, keep its name, and to add a machine, have it take a group",
+                     change; to replace or move a replica, keep its name, and to add a machine, have it take a group. \
+                     For a new fleet on empty disks, add --new-ledger",
                     self.0.display()
                 );
                 if applied {

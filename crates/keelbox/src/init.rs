@@ -35,6 +35,9 @@ pub struct Args {
     /// Only check the file, and print it as JSON with its defaults filled in
     #[arg(long, conflicts_with = "out")]
     check: bool,
+    /// With an earlier fleet's authority.toml, let the replicas and groups differ; all the nodes need empty disks
+    #[arg(long, requires = "out")]
+    new_ledger: bool,
 }
 
 /// Gives the settings to the node's own parser, so that no unit is written that cannot start.
@@ -56,12 +59,15 @@ fn objection(kind: Kind, settings: &Settings) -> Option<String> {
 
 pub fn run(args: Args) -> Result<()> {
     let before = args.out.as_ref().map(|out| FleetFolder::new(out)?.plan()).and_then(|plan| plan.ok()?);
-    let plan = Plan::read(&args.fleet_file, before.map(|it| it.ledger_groups), objection)?;
+    let plan = Plan::read(&args.fleet_file, before.filter(|_| !args.new_ledger).map(|it| it.ledger_groups), objection)?;
     let Some(out) = args.out else { return crate::output::json(&plan) };
     let folder = FleetFolder::new(&out)?;
     let _lock = keelbox_fleet::lock(folder.path(), "another keelbox command")?;
     let is_new = folder.is_new()?;
     let has_only_keys = !folder.path().join("nodes").exists();
+    if args.new_ledger {
+        folder.start_another_ledger(&plan)?;
+    }
     let changed = folder.apply(&plan)?;
     let has_new_spares = folder.top_up_spares()?;
     let out = out.display();

@@ -75,6 +75,12 @@ pub struct Source {
     pub from: Location,
 }
 
+impl Source {
+    async fn open(&self, fleet: &Fleet) -> Result<Archive> {
+        Archive::open(&self.from, fleet.timeout).await
+    }
+}
+
 #[derive(clap::Args)]
 pub struct Run {
     /// file:///folder or s3://bucket/prefix
@@ -110,20 +116,26 @@ pub async fn run(fleet: &Fleet, command: Command) -> Result<()> {
     match command {
         Command::Run(args) => archive(fleet, &args).await,
         Command::List { name: Some(name), archive, format } => {
-            list_points(&find(&archive.from, &name).await?, &format)
+            list_points(&find(&archive.open(fleet).await?, &archive.from, &name).await?, &format)
         }
         Command::List { name: None, archive, format } => {
-            list_tenants(&Archive::open(&archive.from).await?, &format).await
+            list_tenants(&archive.open(fleet).await?, &format).await
         }
-        Command::Verify { name, archive } => verify(&archive.from, name.as_ref()).await,
+        Command::Verify { name, archive } => verify(&archive.open(fleet).await?, &archive.from, name.as_ref()).await,
         Command::Recover(args) => {
             let (admin, access) = fleet.as_administrator()?;
             recover_all::run(&admin, &access, &args).await
         }
         Command::Forget { name, archive, yes } => {
-            let archive = Archive::open(&archive.from).await?;
+            let archive = archive.open(fleet).await?;
             ensure!(yes, "this erases every point of {name} for good; add --yes to do it");
             let forgotten = waiting(format!("erasing {name}"), archive.forget(&name)).await?;
+            ensure!(
+                !forgotten.has_versions,
+                "{name} is out of the archive, but not erased, since the bucket keeps versions of deleted objects; remove \
+                 the noncurrent versions under shards/{:04}/",
+                archive.shard_of(&name)
+            );
             say!(
                 "Erased {} of {name}. If that tenant still exists, an archiver copies it afresh.",
                 counted(forgotten.points, "point")
@@ -143,7 +155,7 @@ async fn archive(fleet: &Fleet, args: &Run) -> Result<()> {
     let usual = (access.hosts.len().div_ceil(SHARDS.0) as u32).clamp(SHARDS.1, MAX_SHARDS);
     let retention = Retention(args.keep.unwrap_or(USUAL_KEEP));
     let terms = Terms { shards: args.shards.unwrap_or(usual), fleet: &access.credential.ca, retention };
-    let archive = Archive::open_or_create(&args.to, &terms).await?;
+    let archive = Archive::open_or_create(&args.to, &terms, fleet.timeout).await?;
     let shards = archive.shards();
     ensure!(
         args.shards.is_none_or(|it| it == shards),
@@ -174,7 +186,7 @@ async fn archive(fleet: &Fleet, args: &Run) -> Result<()> {
             round.failures.is_empty(),
             "the archive is not up to date; it is safe to run the command again"
         );
-        return Ok(());
+        return round.expiry.map_or(Ok(()), Err);
     }
     let stop = process::stop_requested()?;
     say!("Archiving to {}, which keeps {}.", args.to, span_of(args.keep.unwrap_or(kept.0)));
@@ -183,6 +195,7 @@ async fn archive(fleet: &Fleet, args: &Run) -> Result<()> {
             say!("{} {}", moment::show(admin.heard_time()), made(round));
         }
         complain(&round.failures);
+        complain(round.expiry.as_slice());
     };
     tokio::select! {
         failure = archiver.run(report) => failure,
@@ -201,8 +214,7 @@ pub async fn uphold_revocations(admin: &Admin, archive: &Archive) -> Result<Vec<
 }
 
 /// It has at least one point.
-pub async fn find(location: &Location, name: &TenantName) -> Result<Found> {
-    let archive = Archive::open(location).await?;
+pub async fn find(archive: &Archive, location: &Location, name: &TenantName) -> Result<Found> {
     let found = archive.shard(archive.shard_of(name)).await?.find(name).await?;
     ensure!(
         !found.points().is_empty(),
@@ -276,8 +288,7 @@ fn print_tenants(mut tenants: Vec<Summary>, format: &Format) -> Result<()> {
     Ok(())
 }
 
-async fn verify(location: &Location, name: Option<&TenantName>) -> Result<()> {
-    let archive = Archive::open(location).await?;
+async fn verify(archive: &Archive, location: &Location, name: Option<&TenantName>) -> Result<()> {
     let shards = name.map(|name| archive.shard_of(name)).map_or(0..archive.shards(), |it| it..it + 1);
     let (bar, mut verified, mut unread) =
         (progress("verifying", Progress::Items(shards.len())), Verified::default(), 0);
@@ -305,5 +316,5 @@ async fn verify(location: &Location, name: Option<&TenantName>) -> Result<()> {
         counted(points, "point"),
         size(bytes)
     );
-    Ok(())
+    archive.require_lasting()
 }

@@ -91,9 +91,10 @@ pub async fn recover(admin: &Admin, Recover { name, from, at, new }: &Recover) -
             .make(admin, None, &head, None, || backup::open(path).map(|it| it.map(Contents::from)).boxed())
             .await;
     }
-    let found = archive::find(from, name).await?;
+    let archive = Archive::open(from, admin.patience()).await?;
+    let found = archive::find(&archive, from, name).await?;
     let point = choose(&found, name, *at)?;
-    output::complain(&archive::uphold_revocations(admin, &Archive::open(from).await?).await?);
+    output::complain(&archive::uphold_revocations(admin, &archive).await?);
     if found.points().iter().any(|other| other.head.tenant() != point.head.tenant()) {
         eprintln!(
             "Several tenants have been named {name}, and this is {}. `keelbox archive list {name}` shows them all.",

@@ -77,7 +77,7 @@ enum Successor {
 }
 
 pub async fn run(admin: &Admin, access: &Access, args: &Args) -> Result<()> {
-    let archive = Archive::open(&args.archive.from).await?;
+    let archive = Archive::open(&args.archive.from, admin.patience()).await?;
     let mut failures = archive::uphold_revocations(admin, &archive).await?;
     let shards = archive::read_shards(&archive).await;
     let heads = BTreeMap::from_iter(
