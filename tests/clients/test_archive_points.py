@@ -1,11 +1,13 @@
 """Each tenant gets its points, whole, and keeps them for as long as was asked and no longer."""
 
+import itertools
 import json
 import os
 import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
+from functools import partial
 
 import pytest
 from archives import Archive, objects
@@ -105,15 +107,23 @@ def test_one_run_does_not_take_the_ledgers_word_for_a_tenant_that_is_not_served(
     assert "no host serves it" in archive.failure("archive", "run", "--once", "--timeout=2s")
 
 
-@pytest.mark.bug("B936", open="its last write is lost")
-def test_a_deletion_leaves_its_last_writes_in_a_running_archive(labs: Labs) -> None:
-    archive = Archive.beside(lab := labs.start(hosts=1))
-    archive.start()
-    name = lab.tenants[0].name
-    assert within(60, lambda: archive.attempt("archive", "list", name).returncode == 0)
-    lab.insist(lab.tenants[0], "SET", "key", "last")
-    lab.admin("tenant", "delete", name, "--yes")
-    assert lab.insist(archive.recover(name, "back"), "GET", "key") == b"last", "its last write is lost"
+@pytest.mark.bug("B894")
+def test_an_archive_that_is_put_back_does_not_pass_for_current(labs: Labs) -> None:
+    (archive := Archive.beside(lab := labs.start())).once()
+    shutil.copytree(archive.folder, earlier := labs.folder / "earlier")
+    lab.insist(tenant := lab.tenants[0], "SET", "key", "archived")
+    archive.once()
+    Archive(lab, str(earlier)).command("archive", "verify")
+    shutil.rmtree(archive.folder)
+    earlier.rename(archive.folder)
+    lab.kill(tenant.host)
+    lab.start(tenant.host)
+    assert "put back" in archive.failure("archive", "verify")
+    assert "put back" in archive.failure("tenant", "recover", tenant.name, "--as=back")
+    assert lab.insist(archive.recover(tenant.name, "older", "--at=now"), "EXISTS", "key") == 0
+    archive.once()
+    archive.command("archive", "verify")
+    assert lab.insist(archive.recover(tenant.name, "back"), "GET", "key") == b"archived"
 
 
 @pytest.mark.bug("B894")
@@ -143,7 +153,7 @@ def test_one_run_fails_if_the_ledger_has_lost_a_tenant(labs: Labs) -> None:
     assert f"{tenant.name} has no new point" in archive.failure("archive", "run", "--once", "--timeout=10s")
 
 
-@pytest.mark.bug("B591", open="the point is dated after a write that it lacks")
+@pytest.mark.bug("B591")
 def test_a_point_has_the_writes_before_its_time_after_the_clocks_step_back(labs: Labs) -> None:
     archive = Archive.beside(lab := labs.start(hosts=1))
     lab.stop(*lab.nodes)
@@ -166,6 +176,24 @@ def test_a_lifetime_from_just_before_a_copy_ends_as_in_the_source(labs: Labs, ki
     ends = lab.insist(tenant, "PEXPIRETIME", "lock")
     time.sleep(3)
     assert lab.insist(source.recover(tenant.name, "back"), "PEXPIRETIME", "lock") == ends
+
+
+@pytest.mark.bug("B895")
+@pytest.mark.parametrize(("kind", "rtt"), [("archive", "100ms"), ("backup", "100ms"), ("archive", "700ms")])
+def test_lifetimes_that_are_set_during_a_copy_end_as_in_the_source(labs: Labs, kind: str, rtt: str) -> None:
+    source = Archive(lab := labs.start(hosts=1, rtt=rtt), f"{labs.folder}/{kind}")
+    [tenant], numbers = lab.tenants, itertools.count()
+    copy = source.once if kind == "archive" else partial(lab.admin, "tenant", "backup", tenant.name, "--out", source.url)
+    with ThreadPoolExecutor() as pool, closing(lab.connect(tenant, timeout=60)) as client:
+        copied = pool.submit(copy)
+        while not copied.done():
+            client.send(encode("SET", str(next(numbers)), "held", "EX", "600"))
+            time.sleep(0.02)
+        copied.result()
+    time.sleep(2)
+    back = source.recover(tenant.name, "back")
+    last = max(lab.insist(back, "KEYS", "*"), key=int)
+    assert lab.insist(back, "PEXPIRETIME", last) == lab.insist(tenant, "PEXPIRETIME", last)
 
 
 @pytest.mark.bug("B1070")

@@ -54,7 +54,9 @@ impl Admin {
     /// Has `change` fenced, by the owner if it will and else from outside. Returns the first step after `head` that settles it.
     pub(crate) async fn amend(&self, mut head: Head, change: Change) -> Result<Step> {
         let (deadline, name, mut from_outside) = (self.deadline(), head.descriptor().name.clone(), false);
+        let mut needs_a_point = matches!(change, Change::Delete);
         loop {
+            needs_a_point = needs_a_point && self.await_last_point(&mut head).await?;
             caller::require_present()?;
             let outcome = self.try_amending(&head, &change, from_outside).await?;
             let next = self.head_after(&head).await?;

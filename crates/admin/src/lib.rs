@@ -18,6 +18,7 @@ pub mod diagnosis;
 mod doubt;
 mod grants;
 mod hosts;
+mod last_point;
 pub mod ledger;
 pub mod leftovers;
 mod recover;
@@ -114,6 +115,7 @@ pub struct Admin {
     /// Hosts that the ledger had not heard from, and that did not answer when last asked about a name.
     absent: Mutex<BTreeSet<Place>>,
     takes_lost_names: bool,
+    skips_last_points: bool,
     patience: Duration,
     links: Mutex<BTreeMap<Place, OrderLink>>,
     changes_sent: Arc<AtomicU64>,
@@ -193,6 +195,7 @@ impl Admin {
             tallies: tally::Tallies::default(),
             absent: Mutex::default(),
             takes_lost_names: false,
+            skips_last_points: false,
             patience,
             links: Mutex::default(),
             changes_sent: Arc::default(),

@@ -9,17 +9,18 @@ use std::{
 use anyhow::{Context, Result, anyhow};
 use futures::{StreamExt, TryStreamExt, stream};
 use keelbox_admin::Admin;
-use keelbox_chain::Head;
+use keelbox_chain::{Head, TenantName};
 use keelbox_enclave::admin::Mark;
 use keelbox_machine::level::Level;
 use tokio::{
-    sync::{OnceCell, Semaphore},
-    time::{Instant, sleep, sleep_until},
+    sync::{OnceCell, Semaphore, watch},
+    time::{Instant, sleep, timeout_at},
 };
 
 use crate::{
     Archive, Fault, REQUESTS_AT_ONCE, Retention, Shard,
     copy::{CALLS_AT_ONCE, Copier},
+    deletions,
     fate::{Fate, fates},
     fleet::{Fleet, Host, InGroup},
     format::{Entry, Key},
@@ -74,6 +75,8 @@ pub struct Round {
     pub failures: Vec<anyhow::Error>,
     /// The store is going to erase what it holds. That stops no point from being made.
     pub expiry: Option<anyhow::Error>,
+    /// Each shard that it has tended, and the number of its manifest.
+    manifests: Vec<(u32, u64)>,
     /// A large copy or a pruning has made headway, and is not done.
     has_more: bool,
     /// Points that earlier rounds made or saw may be gone.
@@ -84,6 +87,7 @@ impl Round {
     fn add(&mut self, other: Self) {
         self.points.extend(other.points);
         self.failures.extend(other.failures);
+        self.manifests.extend(other.manifests);
         (self.bytes, self.has_more) = (self.bytes + other.bytes, self.has_more || other.has_more);
         self.expiry = other.expiry.or(self.expiry.take());
         self.has_gone_back |= other.has_gone_back;
@@ -144,20 +148,43 @@ impl<'a> Archiver<'a> {
 
     /// Returns only if the archive is replaced. Dropping it at any moment harms nothing.
     pub async fn run(&mut self, report: impl Fn(&Round)) -> Result<()> {
+        let (archive, share) = (self.archive.clone(), self.settings.share);
+        let (tell, awaited) = watch::channel(BTreeSet::new());
+        let hear = |mut names: BTreeSet<TenantName>| {
+            names.retain(|name| share.has(archive.shard_of(name)));
+            tell.send_if_modified(|awaited| {
+                *awaited = names;
+                !awaited.is_empty()
+            });
+        };
+        tokio::select! {
+            biased;
+            never = deletions::attend(self.admin, hear) => match never {},
+            replaced = self.make_rounds(awaited, report) => replaced,
+        }
+    }
+
+    /// The `awaited` tenants are about to be deleted, and get their points at once.
+    async fn make_rounds(
+        &mut self,
+        mut awaited: watch::Receiver<BTreeSet<TenantName>>,
+        report: impl Fn(&Round),
+    ) -> Result<()> {
         let mut due = Instant::now();
         loop {
-            // Rounds in between only carry on with large copies and prunings.
+            // Rounds in between are only for those, and to carry on with large copies and prunings.
+            let urgent = awaited.borrow_and_update().clone();
             let is_due = Instant::now() >= due;
             if is_due {
                 due = Instant::now() + self.settings.every;
             }
             let round = self
-                .round(|_, mark, entry| entry.is_some_and(|it| it.is_partial) || is_due && !has(entry, mark))
+                .round(|(name, _), mark, entry| entry.is_some_and(|it| it.is_partial) || (is_due || urgent.contains(name)) && !has(entry, mark))
                 .await
                 .unless_replaced()?;
             report(&round);
             if !round.has_more {
-                sleep_until(due).await;
+                let _ = timeout_at(due, awaited.changed()).await;
             }
         }
     }
@@ -266,6 +293,7 @@ impl<'a> Archiver<'a> {
                 let caught_up = tended.catch_up(&mut round).await;
                 round.failures.extend(caught_up.err());
             }
+            round.manifests.extend(outcome.is_ok().then_some((*number, tended.shard.manifest.number)));
             round.failures.extend(outcome.with_context(|| format!("shard {number}")).err());
             if tended.shard.retract_stale_damage(&mut round.failures).await {
                 tended.is_damaged = was_damaged;
@@ -282,6 +310,9 @@ impl<'a> Archiver<'a> {
                 (Duration::from_millis(now) + began.elapsed()).saturating_sub(Duration::from_millis(time)),
             ))
         };
+        if self.admin.heard_level() >= Level::EIGHT {
+            self.fleet.report_manifests(archive.location, std::mem::take(&mut round.manifests)).await;
+        }
         // The hosts are not told of points that will be erased, so their alert fires.
         match archive.require_lasting() {
             Ok(()) => self.fleet.report(newest).await,
@@ -317,7 +348,7 @@ impl Tended {
         round: &mut Round,
     ) -> Result<()> {
         self.catch_up(round).await?;
-        let owner = |key: &Key| InGroup(shared.served[key].1, shared.admin.ledger_group_of(&key.0));
+        let owner = |key: &Key| InGroup(shared.served[key].1, shared.admin.ledger_group_of(&key.0), shared.admin.heard_level());
         let wanted =
             keys.iter().filter(|key| is_wanted(key, shared.served[**key].0, self.shard.entries.get(**key)));
         let (wanted, mut draft) = (wanted.map(|key| (*key, owner(key))).collect(), self.shard.draft());

@@ -10,13 +10,14 @@ use futures::future::{join_all, try_join_all};
 use keelbox_admin::{Admin, ArchiveLink, Place};
 use keelbox_chain::{Extent, TenantName};
 use keelbox_enclave::admin::{ArchiveReply, ArchiveRequest, Cursor, Listed, Mark, Reached};
+use keelbox_machine::{Machine, level::Level};
 use keelbox_region::Chunk;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::format::Key;
+use crate::{format::Key, reported::KEEPERS};
 
-const QUESTION: Duration = Duration::from_secs(3);
+pub(crate) const QUESTION: Duration = Duration::from_secs(3);
 const COPY: Duration = Duration::from_secs(30);
 /// After this many failures that each took so long, a host is asked for no more tenants of that ledger group in the round.
 const SLOW_FAILURES: (usize, Duration) = (8, Duration::from_secs(1));
@@ -84,6 +85,12 @@ impl Fleet {
         };
         join_all(self.0.values().map(tell)).await;
     }
+
+    /// Has some hosts [remember](crate::reported) how far these shards of an archive have come.
+    pub async fn report_manifests(&self, archive: [u8; 16], numbers: Vec<(u32, u64)>) {
+        let keepers = self.0.values().take(KEEPERS).filter(|host| host.cursor.is_some());
+        join_all(keepers.map(|it| it.call(ArchiveRequest::Manifests(archive, numbers.clone()), QUESTION))).await;
+    }
 }
 
 impl Host {
@@ -126,15 +133,20 @@ impl Host {
     }
 }
 
-/// A host, as the owner of a tenant of this ledger group.
-pub(crate) struct InGroup<'a>(pub &'a Host, pub usize);
+/// A host, as the owner of a tenant of this ledger group, in a fleet of this level.
+pub(crate) struct InGroup<'a>(pub &'a Host, pub usize, pub Level);
 
 impl crate::copy::Owner for InGroup<'_> {
     async fn copy(&self, (name, tenant): &Key, have: Vec<Extent>) -> Result<(Vec<Chunk>, Reached)> {
-        let (&Self(host, group), began) = (self, Instant::now());
+        let (&Self(host, group, level), began) = (self, Instant::now());
         let has_failed = host.slow_failures.lock().get(&group) >= Some(&SLOW_FAILURES.0);
         ensure!(!has_failed, "{} has failed too often in this round", host.place.host);
-        let reply = host.call(ArchiveRequest::Copy { name: name.clone(), tenant: *tenant, have }, COPY).await;
+        let (name, tenant) = (name.clone(), *tenant);
+        let request = match level >= Level::EIGHT {
+            true => ArchiveRequest::CopyAt { name, tenant, have, clock: Machine::os().wall_time() },
+            false => ArchiveRequest::Copy { name, tenant, have },
+        };
+        let reply = host.call(request, COPY).await;
         if reply.is_err() && began.elapsed() > SLOW_FAILURES.1 {
             *host.slow_failures.lock().entry(group).or_default() += 1;
         }

@@ -13,6 +13,7 @@
 mod archiver;
 mod bucket;
 mod copy;
+mod deletions;
 mod fate;
 mod fleet;
 mod folder;
@@ -25,6 +26,7 @@ mod mend;
 mod packs;
 mod prune;
 mod read;
+mod reported;
 mod retention;
 mod revocations;
 mod root;
@@ -45,6 +47,7 @@ pub use crate::{
     location::Location,
     prune::Forgotten,
     read::{Found, Summary, Verified},
+    reported::Reported,
     retention::Retention,
     revocations::Orders,
     root::{MAX_SHARDS, Terms},
@@ -101,13 +104,15 @@ pub struct Archive {
     folder: Option<Arc<std::path::Path>>,
     /// Or else, what is known of its server.
     bucket: Option<Bucket>,
+    /// The digest of its location, by which the hosts know it.
+    location: [u8; 16],
     root: Root,
 }
 
 impl Archive {
     /// Its root has yet to be read.
     fn unread(store: Arc<dyn ObjectStore>) -> Self {
-        Self { store, folder: None, bucket: None, root: Root::default() }
+        Self { store, folder: None, bucket: None, location: [0; 16], root: Root::default() }
     }
 
     pub fn shards(&self) -> u32 {

@@ -86,6 +86,12 @@ impl fmt::Display for Location {
 }
 
 impl Location {
+    /// The same for every path to a folder.
+    pub(crate) fn digest(&self) -> [u8; 16] {
+        let real = if let Self::Folder(folder) = self { folder.canonicalize().ok().map(Self::Folder) } else { None };
+        crate::format::digest(real.as_ref().unwrap_or(self).to_string().as_bytes())
+    }
+
     pub(crate) fn store(&self, bucket: &Bucket) -> Result<Arc<dyn ObjectStore>> {
         Ok(match self {
             Self::Folder(folder) => {

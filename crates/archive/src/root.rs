@@ -50,7 +50,7 @@ impl Archive {
 
     fn at(location: &Location, patience: Duration) -> Result<Self> {
         let bucket = Bucket::new(patience);
-        let unread = Self::unread(location.store(&bucket)?);
+        let unread = Self { location: location.digest(), ..Self::unread(location.store(&bucket)?) };
         Ok(match location {
             Location::Folder(folder) => Self { folder: Some(folder.as_path().into()), ..unread },
             Location::Bucket { .. } => Self { bucket: Some(bucket), ..unread },

@@ -271,6 +271,8 @@ impl<'a> Boot<'a> {
             first_needs,
             overloaded: false.into(),
             is_ending: false.into(),
+            held_for_deletion: 0.into(),
+            copies: Arc::default(),
             is_damaged: false.into(),
             is_unsynced: self.is_unsynced.load(Relaxed),
             reads: crate::files::Reads::new(&env.readers).into(),

@@ -13,12 +13,13 @@ use keelbox_chain::{
 };
 use keelbox_region::{Error as RegionError, Extent, Folder, Hold};
 use keelbox_seal::{Secret, TenantKey};
-use tokio::sync::oneshot;
+use tokio::{sync::oneshot, time::Instant};
 
 use crate::{
     Enclave, Error, Tenant,
     chores::contained,
     lifecycle::{Answer, Order, Purpose},
+    phase::Phase,
     serving::Serving,
 };
 
@@ -72,15 +73,34 @@ impl Pinned {
 }
 
 impl Tenant {
-    /// A lifetime's start is at first only in this process's memory, and a copy without it would start it later.
-    async fn settle_for_copy(&self) -> Result<(), Error> {
-        let _ = tokio::time::timeout(SETTLING, self.serving().await?.access.settle()).await;
+    /// A lifetime's start is at first only in this process's memory, and a copy without it would start it later. So this has
+    /// the starts stored. While the result is held, each new lifetime is stored with its start.
+    async fn settle_for_copy(&self) -> Result<Arc<()>, Error> {
+        let serving = self.serving().await?;
+        let takes_writes = serving.would_publish() && serving.obstacle().is_none();
+        let (copy, patience) =
+            (serving.copies.clone(), if takes_writes { serving.env.limits.stall } else { SETTLING });
+        let _ = tokio::time::timeout(patience, serving.access.settle()).await;
+        Ok(copy)
+    }
+
+    /// Takes no writes for `span`.
+    pub async fn hold_for_deletion(&self, span: Duration) -> Result<(), Error> {
+        let serving = self.serving().await?;
+        let _copy = if serving.obstacle().is_none() { Some(self.settle_for_copy().await?) } else { None };
+        serving.held_for_deletion.store((serving.began.elapsed() + span).as_millis() as u64, Relaxed);
         Ok(())
+    }
+
+    /// Whether all its writes are anchored, and that hold keeps its head where it is for another `span`.
+    pub fn rests_for_deletion(&self, span: Duration) -> bool {
+        let Phase::Serving(serving) = self.0.phase.borrow().clone() else { return false };
+        serving.is_held_for_deletion(span) && serving.comes_to_rest(Instant::now() + span)
     }
 
     /// Holds on to the newest sealed version, and gives what it needs. It need not be anchored.
     pub async fn pin_newest(&self) -> Result<(Pinned, Vec<Extent>), Error> {
-        self.settle_for_copy().await?;
+        let _copy = self.settle_for_copy().await?;
         loop {
             let serving = self.serving().await?;
             let (head, folder) = (serving.head.lock().clone(), serving.folder.clone());
@@ -236,7 +256,7 @@ impl Enclave {
     /// Holds on to a version that has every write acknowledged before this call.
     pub async fn pin(&self, name: &TenantName) -> Result<Pinned, Error> {
         let tenant = self.tenant(name).await?;
-        tenant.settle_for_copy().await?;
+        let _copy = tenant.settle_for_copy().await?;
         let serving = tenant.serving().await?;
         let confirmed = tenant.session_without_seat().await?.receipt().await?;
         if confirmed.generation() != serving.generation {

@@ -3,7 +3,7 @@
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -57,6 +57,10 @@ pub(crate) struct Serving {
     pub overloaded: AtomicBool,
     /// A drain is about to begin, so writes wait for the next generation.
     pub is_ending: AtomicBool,
+    /// For how many milliseconds after it `began` writes are held for a deletion.
+    pub held_for_deletion: AtomicU64,
+    /// Each copy that is about to pin a version holds a clone.
+    pub copies: Arc<()>,
     /// A live block is bad, so the next boot must read them all.
     pub is_damaged: AtomicBool,
     /// It is an only copy whose files would not sync at its boot. It can be read and moved, and takes no writes.
@@ -122,6 +126,22 @@ impl Serving {
             .or(self.shipper.has_far_to_go().then_some(NO_WHOLE_MIRROR))
             .or(self.overloaded.load(Relaxed).then_some(overloaded))
             .or(self.is_ending.load(Relaxed).then_some("booting: starting the next generation"))
+            .or(self.deletion())
+    }
+
+    pub fn deletion(&self) -> Option<&'static str> {
+        self.is_held_for_deletion(Duration::ZERO).then_some("the tenant is about to be deleted")
+    }
+
+    /// For another `span`, at least.
+    pub fn is_held_for_deletion(&self, span: Duration) -> bool {
+        let millis = self.held_for_deletion.load(Relaxed);
+        millis > 0 && self.began.elapsed() + span < Duration::from_millis(millis)
+    }
+
+    /// Stops the region's upkeep `until` then, and says whether all that was under way is anchored.
+    pub fn comes_to_rest(&self, until: Instant) -> bool {
+        self.region.keep_still(until).is_some_and(|at| at <= self.head.lock().version().number)
     }
 
     /// A write would then end the generation, and with it the copying to another host.

@@ -196,9 +196,7 @@ impl Tenant {
     pub async fn keep_still(&self) -> Result<(), Error> {
         let (serving, until) = (self.serving().await?, Instant::now() + MAX_STILLNESS);
         serving.access.settle().await;
-        let has_come_to_rest =
-            || serving.region.keep_still(until).is_some_and(|at| at <= serving.head.lock().version().number);
-        while !has_come_to_rest() && !serving.retired.is_cancelled() {
+        while !serving.comes_to_rest(until) && !serving.retired.is_cancelled() {
             sleep(STILLNESS_POLL).await;
         }
         Ok(())

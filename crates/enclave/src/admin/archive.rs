@@ -20,6 +20,14 @@ pub enum ArchiveRequest {
     Stored(Vec<(TenantName, Mark, Duration)>),
     /// Level 8. The tenants that the host takes for its own, and does not serve.
     Unserved,
+    /// Level 8. `Copy`, with what the archiver's wall clock says.
+    CopyAt { name: TenantName, tenant: TenantId, have: Vec<Extent>, clock: Duration },
+    /// Level 8. The tenants whose deletion waits for a point. An archiver counts as running while it keeps asking.
+    Awaited,
+    /// Level 8, for operators. If an archiver runs, this holds the tenant's writes for a moment, and has it make a point.
+    LastPoint(TenantName, TenantId),
+    /// Level 8. In the archive whose location has this digest, these shards have reached manifests of these numbers.
+    Manifests([u8; 16], Vec<(u32, u64)>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -33,6 +41,22 @@ pub enum ArchiveReply {
     Copy(Vec<Chunk>, Reached),
     Done,
     Unserved(Vec<(TenantName, TenantId)>),
+    Awaited(Vec<TenantName>),
+    LastPoint(LastPoint),
+    /// What the host had last been told of each shard, and how long ago.
+    Manifests(Vec<(u32, u64, Duration)>),
+}
+
+/// How far a tenant that is to be deleted is from being in the archive, with all its writes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LastPoint {
+    NoArchiver,
+    /// The host has just started, and an archiver may have yet to find it.
+    TooSoonToTell,
+    /// An archiver runs, but this host does not serve the tenant.
+    Unserved,
+    Awaited,
+    Stored,
 }
 
 /// What an archive has of a tenant, once it has stored a reply's chunks.

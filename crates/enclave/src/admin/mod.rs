@@ -5,7 +5,7 @@ mod certificate;
 mod creation;
 mod protocol;
 
-pub use archive::{ARCHIVE_SERVICE, ArchiveReply, ArchiveRequest, Cursor, Listed, Mark, Reached};
+pub use archive::{ARCHIVE_SERVICE, ArchiveReply, ArchiveRequest, Cursor, LastPoint, Listed, Mark, Reached};
 pub use certificate::{
     CERTIFICATE_SERVICE, CertificateOrder, CertificateReply, MAX_CHAIN_BYTES, MAX_CHAIN_CERTIFICATES,
     MAX_NUMBER_LEAD, PublicCertificate, ShownCertificates,

@@ -403,6 +403,7 @@ fn attempt<T>(
         txn.allow(allowance.clone());
         txn.keep_to_plain_records(true);
         txn.set_held(!would_publish);
+        txn.set_copied(Arc::strong_count(&serving.copies) > 1);
         let was_just_timed = timed.is_some_and(|(at, _)| at.elapsed() < RECENT);
         let heard = time.get();
         // A recent answer that came while the body ran does not make `heard` recent.
@@ -413,7 +414,8 @@ fn attempt<T>(
             (Some(shortage), _) => Obstacle::Short(shortage),
             (None, Err(error)) => return Err(error),
             (None, Ok(value)) if !txn.wrote() => return Ok(Ok(value)),
-            (None, Ok(value)) => match held {
+            // A hold for a deletion may have begun while the body ran.
+            (None, Ok(value)) => match held.or_else(|| serving.deletion()) {
                 Some(why) => Obstacle::Held(why),
                 None if !txn.foreign_blobs().is_empty() => Obstacle::Foreign(txn.foreign_blobs().to_vec()),
                 None if txn.deadline().is_some() && !is_recent() => Obstacle::Short(Shortage::Time),

@@ -7,7 +7,7 @@ use futures::{StreamExt, stream};
 use humantime::format_duration as span_of;
 use keelbox_admin::{Admin, Code};
 use keelbox_archive::{
-    Archive, Archiver, Fault, Found, Location, MAX_SHARDS, Orders, Retention, Round, Settings, Shard, Share,
+    Archive, Archiver, Fault, Found, Location, MAX_SHARDS, Orders, Reported, Retention, Round, Settings, Shard, Share,
     Summary, Terms, Verified,
 };
 use keelbox_chain::{Point, TenantName};
@@ -15,7 +15,7 @@ use keelbox_node::process;
 use serde_json::json;
 
 use super::{
-    Fleet, MOST_PATIENCE, moment, recover_all, size,
+    Fleet, MOST_PATIENCE, connect, moment, recover_all, size,
     tenant::{Format, waiting},
 };
 use crate::output::{self, Progress, complain, counted, progress, say};
@@ -116,12 +116,13 @@ pub async fn run(fleet: &Fleet, command: Command) -> Result<()> {
     match command {
         Command::Run(args) => archive(fleet, &args).await,
         Command::List { name: Some(name), archive, format } => {
-            list_points(&find(&archive.open(fleet).await?, &archive.from, &name).await?, &format)
+            let opened = archive.open(fleet).await?;
+            list_points(&find(&opened.shard(opened.shard_of(&name)).await?, &archive.from, &name).await?, &format)
         }
         Command::List { name: None, archive, format } => {
             list_tenants(&archive.open(fleet).await?, &format).await
         }
-        Command::Verify { name, archive } => verify(&archive.open(fleet).await?, &archive.from, name.as_ref()).await,
+        Command::Verify { name, archive } => verify(fleet, &archive, name.as_ref()).await,
         Command::Recover(args) => {
             let (admin, access) = fleet.as_administrator()?;
             recover_all::run(&admin, &access, &args).await
@@ -213,9 +214,20 @@ pub async fn uphold_revocations(admin: &Admin, archive: &Archive) -> Result<Vec<
     Ok(damage.into_iter().map(|fault| anyhow::Error::new(fault).context(advice)).collect())
 }
 
+/// With a time, the operator has said which point will do, and is only told of a shard that has been put back.
+pub fn require_current(reported: &Reported, shard: &Shard, name: &TenantName, at: Option<u64>) -> Result<()> {
+    match reported.require_reached_by(shard) {
+        Err(_) if at.is_some() => {
+            eprintln!("The archive has been put back to an earlier state, so {name} may have had later points.");
+            Ok(())
+        }
+        outcome => outcome,
+    }
+}
+
 /// It has at least one point.
-pub async fn find(archive: &Archive, location: &Location, name: &TenantName) -> Result<Found> {
-    let found = archive.shard(archive.shard_of(name)).await?.find(name).await?;
+pub async fn find(shard: &Shard, location: &Location, name: &TenantName) -> Result<Found> {
+    let found = shard.find(name).await?;
     ensure!(
         !found.points().is_empty(),
         Code::NoSuchTenant.saying(format!("{location} has no point of a tenant named {name}"))
@@ -288,12 +300,24 @@ fn print_tenants(mut tenants: Vec<Summary>, format: &Format) -> Result<()> {
     Ok(())
 }
 
-async fn verify(archive: &Archive, location: &Location, name: Option<&TenantName>) -> Result<()> {
+async fn verify(fleet: &Fleet, source: &Source, name: Option<&TenantName>) -> Result<()> {
+    let (archive, location) = (source.open(fleet).await?, &source.from);
+    // It needs no fleet, but asks one that is named.
+    let reported = match fleet.access().and_then(|access| connect(&access, fleet.timeout)) {
+        Ok(admin) => archive.reported_to(&admin).await,
+        Err(_) => Reported::default(),
+    };
     let shards = name.map(|name| archive.shard_of(name)).map_or(0..archive.shards(), |it| it..it + 1);
     let (bar, mut verified, mut unread) =
         (progress("verifying", Progress::Items(shards.len())), Verified::default(), 0);
     for number in shards {
-        if let Err(fault) = async { archive.shard(number).await?.verify(name, &mut verified).await }.await {
+        let outcome = async {
+            let shard = archive.shard(number).await?;
+            let is_current = reported.require_reached_by(&shard);
+            shard.verify(name, &mut verified).await?;
+            is_current
+        };
+        if let Err(fault) = outcome.await {
             bar.suspend(|| say!("every tenant of shard {number}: {fault}"));
             unread += 1;
         }

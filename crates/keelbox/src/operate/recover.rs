@@ -92,7 +92,10 @@ pub async fn recover(admin: &Admin, Recover { name, from, at, new }: &Recover) -
             .await;
     }
     let archive = Archive::open(from, admin.patience()).await?;
-    let found = archive::find(&archive, from, name).await?;
+    let reported = archive.reported_to(admin).await;
+    let shard = archive.shard(archive.shard_of(name)).await?;
+    archive::require_current(&reported, &shard, name, *at)?;
+    let found = archive::find(&shard, from, name).await?;
     let point = choose(&found, name, *at)?;
     output::complain(&archive::uphold_revocations(admin, &archive).await?);
     if found.points().iter().any(|other| other.head.tenant() != point.head.tenant()) {

@@ -8,7 +8,7 @@ use std::{
 use anyhow::{Context, Result, anyhow, ensure};
 use futures::{FutureExt, StreamExt, stream};
 use keelbox_admin::{Admin, Credentials, Place};
-use keelbox_archive::{Archive, Fault, Found, Shard};
+use keelbox_archive::{Archive, Fault, Found, Reported, Shard};
 use keelbox_chain::{Head, HostName, Point, TenantId, TenantName};
 use keelbox_fleet::Access;
 
@@ -56,6 +56,7 @@ struct Recovery<'a> {
     admin: &'a Admin,
     args: &'a Args,
     archive: Archive,
+    reported: Reported,
     shards: Vec<Result<Shard, Fault>>,
     heads: BTreeMap<TenantName, Head>,
     secrets: RecoveryFile,
@@ -79,6 +80,7 @@ enum Successor {
 pub async fn run(admin: &Admin, access: &Access, args: &Args) -> Result<()> {
     let archive = Archive::open(&args.archive.from, admin.patience()).await?;
     let mut failures = archive::uphold_revocations(admin, &archive).await?;
+    let reported = archive.reported_to(admin).await;
     let shards = archive::read_shards(&archive).await;
     let heads = BTreeMap::from_iter(
         admin.heads().await?.into_iter().map(|head| (head.descriptor().name.clone(), head)),
@@ -87,7 +89,7 @@ pub async fn run(admin: &Admin, access: &Access, args: &Args) -> Result<()> {
         failures.extend(archive::unread(&shards));
     }
     let (wanted, secrets) = (wanted(admin, args, &shards, &heads)?, RecoveryFile::begin_run(&args.out)?);
-    let recovery = Recovery { admin, args, archive, shards, heads, secrets };
+    let recovery = Recovery { admin, args, archive, reported, shards, heads, secrets };
     let (missing, mut jobs) = recovery.sort_out(wanted, &mut failures).await?;
 
     let heard = BTreeSet::from_iter(admin.heard_hosts().await?.into_iter().map(|place| place.host));
@@ -164,6 +166,7 @@ impl Recovery<'_> {
     async fn find_and_note(&self, jobs: &[(Lost, Successor)]) -> Vec<Result<Found>> {
         let find = async |(Lost { name, ids, .. }, _): &(Lost, Successor)| {
             let shard = self.shards[self.archive.shard_of(name) as usize].as_ref().map_err(Fault::clone)?;
+            archive::require_current(&self.reported, shard, name, self.args.at)?;
             let found = shard.find(name).await?;
             let (last, found) = (found.choose(None).map(|point| point.head.tenant()), found.only(ids));
             if let Some(at) = self.args.at

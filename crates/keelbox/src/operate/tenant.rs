@@ -119,6 +119,9 @@ pub enum Command {
         /// Confirm; only an archive or a backup brings its data back
         #[arg(long)]
         yes: bool,
+        /// Do not wait until a running archiver has stored its last writes
+        #[arg(long)]
+        skip_archive: bool,
     },
     /// Erase what hosts keep of a tenant, or of its writes, that the ledger lacks
     Discard(leftovers::Discard),
@@ -215,12 +218,13 @@ pub async fn run(fleet: &Fleet, command: Command) -> Result<ExitCode> {
             waiting(format!("moving {name} to {to}"), admin.move_tenant(&name, &to)).await?;
             say!("{name} is served by {to}.");
         }
-        Command::Delete { name, yes } => {
+        Command::Delete { name, yes, skip_archive } => {
             ensure!(
                 yes,
                 Code::Usage
                     .saying(format!("this deletes {name} and all its data for good; add --yes to do it"))
             );
+            let admin = admin.skipping_last_points(skip_archive);
             let untold = waiting(format!("deleting {name}"), admin.delete(&name)).await?;
             say!("Deleted {name}.");
             untold

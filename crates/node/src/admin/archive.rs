@@ -11,7 +11,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use keelbox_chain::{Extent, Point, TenantId, TenantName};
 use keelbox_enclave::{
-    Enclave, Error, Pinned, Txn,
+    Enclave, Error, LedgerTime, Pinned, Txn,
     admin::{ArchiveReply, ArchiveRequest, Reached},
 };
 use keelbox_region::Chunk;
@@ -23,6 +23,8 @@ use super::{
     backup::next_chunk,
     changes::Changes,
     holds::{Held, Holds, Vouched},
+    last_points::LastPoints,
+    manifests::Manifests,
     unsealable,
 };
 
@@ -38,17 +40,20 @@ pub(super) struct Supplier {
     changes: Changes,
     readers: Semaphore,
     held: Held,
+    last_points: LastPoints,
+    manifests: Manifests,
 }
 
 impl Supplier {
     pub fn new(enclave: Enclave, changes: Changes) -> Self {
-        Self { enclave, changes, readers: Semaphore::new(READERS), held: Held::default() }
+        let (last_points, manifests) = (LastPoints::new(enclave.clone(), changes.clone()), Manifests::default());
+        Self { enclave, changes, readers: Semaphore::new(READERS), held: Held::default(), last_points, manifests }
     }
 
     pub async fn serve(self: Arc<Self>, caller: Caller, link: Link) {
         // A reply is in memory twice while it is encoded.
         let reply_bytes =
-            |request: &_| if matches!(request, ArchiveRequest::Copy { .. }) { 2 * COPY_BYTES } else { 0 };
+            |request: &_| if matches!(request, ArchiveRequest::Copy { .. } | ArchiveRequest::CopyAt { .. }) { 2 * COPY_BYTES } else { 0 };
         let holds = Arc::new(Holds::new(self.held.clone()));
         let answer = |request| self.clone().answer(caller.clone(), holds.clone(), request);
         rpc::serve_large(link, reply_bytes, answer).await;
@@ -63,8 +68,17 @@ impl Supplier {
         match request {
             ArchiveRequest::Changes(cursor) => Ok(self.changes.since(cursor)),
             ArchiveRequest::Copy { name, tenant, have } => {
-                caller.confirm(self.enclave.env(), Some(&name)).await?;
-                self.copy(&holds, &name, tenant, &have).await
+                self.copy(&caller, &holds, &name, tenant, &have, Duration::MAX).await
+            }
+            ArchiveRequest::CopyAt { name, tenant, have, clock } => {
+                self.copy(&caller, &holds, &name, tenant, &have, clock).await
+            }
+            ArchiveRequest::Awaited => Ok(ArchiveReply::Awaited(self.last_points.awaited())),
+            ArchiveRequest::LastPoint(name, tenant) => {
+                self.last_points.ask_for(caller, name, tenant).await.map(ArchiveReply::LastPoint)
+            }
+            ArchiveRequest::Manifests(archive, news) => {
+                Ok(ArchiveReply::Manifests(self.manifests.exchange(archive, news)))
             }
             ArchiveRequest::Stored(points) => {
                 self.changes.note_stored(points);
@@ -80,17 +94,20 @@ impl Supplier {
 
     async fn copy(
         &self,
+        caller: &Caller,
         holds: &Holds,
         name: &TenantName,
         id: TenantId,
         have: &[Extent],
+        clock: Duration,
     ) -> Result<ArchiveReply, Error> {
+        caller.confirm(self.enclave.env(), Some(name)).await?;
         let (held, patience) = holds.resume(id, have);
         let tenant = self.enclave.known(name).ok_or(Error::NoSuchTenant)?;
         let vouched = match held {
             // A later generation need not keep its segments.
             Some(held) if tenant.served().await?.0.fence == held.point.head.fence => held,
-            _ => Arc::new(self.vouch(name, id).await?),
+            _ => Arc::new(self.vouch(name, id, clock).await?),
         };
         let _turn = self.readers.acquire().await;
         let (chunks, reached) = self.read(&vouched.pinned, &vouched.point.needs, have).await?;
@@ -101,14 +118,16 @@ impl Supplier {
         Ok(ArchiveReply::Copy(chunks, Reached::Part(reached)))
     }
 
-    /// Pins the newest version, waits until it is anchored, and signs its point.
-    async fn vouch(&self, name: &TenantName, id: TenantId) -> Result<Vouched, Error> {
+    /// Pins the newest version, waits until it is anchored, and signs its point. `clock` is the archiver's.
+    async fn vouch(&self, name: &TenantName, id: TenantId, clock: Duration) -> Result<Vouched, Error> {
         let (env, tenant) = (self.enclave.env(), self.enclave.known(name).ok_or(Error::NoSuchTenant)?);
         let session = tenant.session_without_seat().await?;
         if env.ledger.heard_time(env.ledger.group_of(name)).age() > FRESH_TIME {
             session.now().await?;
         }
-        let time = session.time();
+        // The ledger's time never goes back, so it is ahead for a while if the clocks do. An earlier date claims less, and
+        // so is always true. It takes both of these clocks, so that one that is wrong changes nothing.
+        let time = session.time().min(LedgerTime::ZERO + clock.max(env.machine.wall_time()));
         let (pinned, needs) = tenant.pin_newest().await?;
         if pinned.head.tenant() != id {
             return Err(Error::NoSuchTenant);

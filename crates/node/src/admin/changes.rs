@@ -4,7 +4,7 @@
 
 use std::{collections::BTreeMap, fmt, sync::Arc, time::Duration};
 
-use keelbox_chain::TenantName;
+use keelbox_chain::{TenantId, TenantName};
 use keelbox_enclave::{
     Enclave,
     admin::{ArchiveReply, Cursor, Listed, Mark},
@@ -78,6 +78,11 @@ impl Changes {
                 row.safe_at = if row.stored.replace(mark).is_some() { row.safe_at.max(made) } else { made };
             }
         }
+    }
+
+    /// Whether the archive has this tenant's head. `None` unless it is served here.
+    pub fn is_stored(&self, name: &TenantName, id: TenantId) -> Option<bool> {
+        self.look().rows.get(name).filter(|row| row.is_served && row.listed.tenant == id).map(Row::is_stored)
     }
 
     /// No write that the archive lacks is older. `None` until an archiver has called.

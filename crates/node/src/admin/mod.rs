@@ -9,6 +9,8 @@ mod changes;
 mod create;
 mod holds;
 mod inspect;
+mod last_points;
+mod manifests;
 mod orders;
 mod permit;
 mod recover;

@@ -72,6 +72,7 @@ pub struct Txn<'a> {
     basis: u64,
     is_tidying: bool,
     is_held: bool,
+    is_copied: bool,
     ahead: Option<Ahead>,
     /// The last entry of `KeyMeta` that it has found beneath its writes.
     last_meta: Option<(Key, Option<Blob>)>,
@@ -149,6 +150,7 @@ impl<'a> Txn<'a> {
             basis: 0,
             is_tidying: false,
             is_held: false,
+            is_copied: false,
             ahead: None,
             last_meta: None,
             meter: Meter::default(),

@@ -36,6 +36,15 @@ impl Txn<'_> {
         self.time = time;
     }
 
+    pub fn set_copied(&mut self, is_copied: bool) {
+        self.is_copied = is_copied;
+    }
+
+    /// Its version may be about to be copied, and the copy would lack any later write that completes this one's times.
+    pub fn is_copied(&self) -> bool {
+        self.is_copied
+    }
+
     /// A time that the ledger has reached: enough to say that something has expired, but not that it is still valid.
     pub fn heard(&self) -> u64 {
         self.time.heard

@@ -502,7 +502,7 @@ impl<'a, 'txn> Keyspace<'a, 'txn> {
     pub fn lifetime(&mut self, millis: u64) -> Result<Expiry> {
         Ok(match self.now() {
             Ok(now) => Expiry::At(now.max(self.txn.expired_before()).saturating_add(millis)),
-            Err(wait) if self.timeline.is_start_awaited() => return Err(wait),
+            Err(wait) if self.timeline.is_start_awaited() || self.txn.is_copied() => return Err(wait),
             Err(_) if planted::is_on(Bug::LifetimeStartsAtTimeLastHeard) => Expiry::At(self.heard() + millis),
             Err(_) => Expiry::After {
                 generation: self.txn.generation(),

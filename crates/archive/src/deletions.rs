@@ -1,0 +1,40 @@
+//! Hearing, between rounds and during them, of the tenants whose deletion waits for a point.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    convert::Infallible,
+    time::Duration,
+};
+
+use futures::future::join_all;
+use keelbox_admin::{Admin, ArchiveLink};
+use keelbox_chain::TenantName;
+use keelbox_enclave::admin::{ArchiveReply, ArchiveRequest};
+use keelbox_machine::level::Level;
+use tokio::time::{sleep, timeout};
+
+use crate::fleet::QUESTION;
+
+const PAUSE: Duration = Duration::from_millis(500);
+
+/// Keeps asking every host, and passes their answers on.
+pub(crate) async fn attend(admin: &Admin, hear: impl Fn(BTreeSet<TenantName>)) -> Infallible {
+    let mut links = BTreeMap::new();
+    loop {
+        if let Ok(Ok(heard)) = timeout(QUESTION, admin.heard_hosts()).await {
+            let mut before = std::mem::take(&mut links);
+            for place in heard {
+                let link = before.remove(&place).unwrap_or_else(|| admin.archive_link(&place));
+                links.insert(place, link);
+            }
+        }
+        let ask = async |link: &ArchiveLink| match link.call(ArchiveRequest::Awaited, QUESTION).await {
+            Ok(Ok(ArchiveReply::Awaited(names))) => names,
+            _ => Vec::new(),
+        };
+        if admin.heard_level() >= Level::EIGHT {
+            hear(join_all(links.values().map(ask)).await.into_iter().flatten().collect());
+        }
+        sleep(PAUSE).await;
+    }
+}
