@@ -14,17 +14,18 @@ The manual said to stop the writers, and nothing checked.
 
 ## Fix
 
-An import of all the databases that have keys compares the source's count of changes before and after, and exits 1 if it has moved.
+A copy keeps a hash of each key's name and value, and when it ends. At the end it reads the source again, and exits 1 unless the two readings differ only in keys that have expired.
+An import of all the databases that have keys also exits 1 if the source's count of changes has risen.
 
 ## Test
 
-`test_an_import_fails_if_its_source_is_written_to_and_leaves_no_draft`, in `tests/clients/test_import_export.py`.
+`pytest tests/clients -k B1083`.
 
 ## Cost
 
-A first pass over a live server now exits 1, having copied its keys.
+The source is read twice, and the command keeps 48 bytes for each key and reading. A first pass over a live server now exits 1, having copied its keys.
+A lifetime that is moved by under 2 s is taken for drift between the clocks.
 
 ## What failed
 
-Redis has one count for all databases, and a save sets it to zero. So writes go unseen if only one of several databases is copied, or if the source saves after the last of them.
-A tenant shows no such count, so an export is not checked.
+The first fix had only the count. Redis has one for all databases, a save sets it to zero, and a tenant has none. A tenant's version is no substitute, since upkeep and files move it too.

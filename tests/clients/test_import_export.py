@@ -3,8 +3,9 @@
 import shutil
 import signal
 import subprocess
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from typing import Any
 
 import pytest
@@ -266,3 +267,49 @@ def test_an_import_fails_if_its_source_is_written_to_and_leaves_no_draft(labs: L
         source.delete("hash")
         assert "was written to meanwhile" in copied.result()
     assert lab.redis(lab.tenants[0]).keys() == []
+
+
+@pytest.mark.bug("B1083")
+@pytest.mark.parametrize(
+    ("verb", "path", "write"),
+    [
+        ("export", "", "SET small other"),
+        ("export", "", "DEL small"),
+        ("import", "", "EXPIRE small 600"),
+        ("import", "/0", "SET new value"),
+    ],
+)
+def test_a_write_that_the_source_does_not_count_fails_a_copy(labs: Labs, verb: str, path: str, write: str) -> None:
+    valkey = Valkey(lab := labs.start(hosts=1, rtt="100ms"))
+    ends = valkey.database(0), lab.redis(lab.tenants[0])
+    source, target = ends if verb == "import" else ends[::-1]
+    valkey.database(1).set("other", "database")
+    source.set("small", "value")
+    for start in range(0, 100_000, 25_000):
+        source.rpush("large", *range(start, start + 25_000))
+    with ThreadPoolExecutor() as pool:
+        copied = pool.submit(copy, lab, verb, valkey.url + path, status=1)
+        assert within(60, lambda: target.exists("small"), 0.001)
+        with lab.paused(*lab.hosts) if verb == "import" else paused(valkey):
+            source.execute_command(*write.split())
+            if verb == "import":
+                source.save()
+        assert "was written to meanwhile" in copied.result()
+
+
+@contextmanager
+def paused(valkey: Valkey) -> Iterator[None]:
+    valkey.process.send_signal(signal.SIGSTOP)
+    yield
+    valkey.process.send_signal(signal.SIGCONT)
+
+
+@pytest.mark.bug("B1083")
+def test_keys_that_expire_during_a_copy_do_not_count_as_writes(labs: Labs) -> None:
+    valkey = Valkey(lab := labs.start(hosts=1, rtt="100ms"))
+    with valkey.database(0).pipeline() as source:
+        for number in range(1, 2000):
+            source.sadd(number, "a", "b").pexpire(number, 10 * number)
+        source.execute()
+    assert "Copied" in copy(lab, "import", valkey.url)
+    assert "Copied" in copy(lab, "export", valkey.url, "--replace")

@@ -17,6 +17,7 @@ use redis::{Pipeline, cmd};
 use super::{
     kind::{FIRST_PAGE_MEMBERS, Kind, PAGE_BYTES, Page, Pager, bytes_of},
     lock,
+    print::{Members, Print, hash_of},
     server::{Database, Link, Server, Trouble, Word, patiently},
     stream,
 };
@@ -39,12 +40,14 @@ pub fn require_count(target: &mut Link, counter: &str, draft: &[u8], added: usiz
 pub struct Tally {
     pub copied: usize,
     pub failures: Vec<anyhow::Error>,
+    pub prints: Vec<Print>,
 }
 
 impl Tally {
     pub fn add(&mut self, other: Self) {
         self.copied += other.copied;
         self.failures.extend(other.failures);
+        self.prints.extend(other.prints);
     }
 
     /// `outcome` says whether the key was still there.
@@ -65,12 +68,18 @@ struct Key<'a> {
     name: &'a [u8],
     /// As `TYPE` gives it.
     kind: String,
-    ends: Option<Instant>,
+    /// See [`Print::ends`].
+    ends: Option<[Instant; 2]>,
+    database: i64,
 }
 
 impl Key<'_> {
+    fn print(&self, value: u64) -> Print {
+        Print { name: hash_of((self.database, self.name)), value: hash_of((&self.kind, value)), ends: self.ends }
+    }
+
     fn millis_left(&self) -> Option<u64> {
-        self.ends.map(|end| end.saturating_duration_since(Instant::now()).as_millis() as u64 + 1)
+        self.ends.map(|[_, end]| end.saturating_duration_since(Instant::now()).as_millis() as u64 + 1)
     }
 
     /// Adds the commands of `write`, and the lifetime, as one transaction.
@@ -113,10 +122,17 @@ impl<'a> Writes<'a> {
     }
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Pass {
+    Copy,
+    /// The source is only read.
+    Check,
+}
+
 pub struct Copier<'a> {
     source: Link<'a>,
     target: Link<'a>,
-    has_expiring_fields: bool,
+    database: Database,
     /// The large keys that any worker has begun. A scan can give a key twice.
     begun: &'a Mutex<BTreeSet<Word>>,
 }
@@ -125,20 +141,25 @@ impl<'a> Copier<'a> {
     pub fn new(
         source: &'a Server,
         target: &'a Server,
-        Database { number, has_expiring_fields, .. }: Database,
+        database: Database,
         begun: &'a Mutex<BTreeSet<Word>>,
     ) -> Self {
-        Self { source: source.link(number), target: target.link(number), has_expiring_fields, begun }
+        Self { source: source.link(database.number), target: target.link(database.number), database, begun }
     }
 
-    pub fn copy(&mut self, names: &[Word]) -> Result<Tally> {
+    pub fn take(&mut self, names: &[Word], pass: Pass) -> Result<Tally> {
         let keys = patiently(|| self.describe(names))?;
-        let (mut tally, large) = patiently(|| self.copy_small(&keys))?;
+        let (mut tally, large) = patiently(|| self.take_small(&keys, pass))?;
         for key in large {
             if !lock(self.begun).insert(key.name.to_vec()) {
                 continue;
             }
-            tally.note(key.name, self.copy_large(key))?;
+            let value = match pass {
+                Pass::Copy => self.copy_large(key),
+                Pass::Check => patiently(|| self.read_large(key, None)),
+            };
+            tally.prints.extend(value.iter().flatten().map(|value| key.print(*value)));
+            tally.note(key.name, value.map(|it| it.is_some()))?;
         }
         Ok(tally)
     }
@@ -147,18 +168,19 @@ impl<'a> Copier<'a> {
     fn describe<'k>(&mut self, names: &'k [Word]) -> Result<Vec<Key<'k>>> {
         let (mut questions, mut keys) = (Pipeline::new(), Vec::new());
         names.iter().for_each(|name| _ = questions.cmd("TYPE").arg(name).cmd("PTTL").arg(name));
+        let asked = Instant::now();
         self.source.send(&questions)?;
         for name in names {
             let (kind, millis): (String, i64) = (self.source.receive()?, self.source.receive()?);
-            let ends =
-                u64::try_from(millis).ok().map(|millis| Instant::now() + Duration::from_millis(millis));
-            keys.extend((kind != "none" && millis >= -1).then_some(Key { name, kind, ends }));
+            let left = u64::try_from(millis).ok().map(Duration::from_millis);
+            let (ends, database) = (left.map(|left| [asked + left, Instant::now() + left]), self.database.number);
+            keys.extend((kind != "none" && millis >= -1).then_some(Key { name, kind, ends, database }));
         }
         Ok(keys)
     }
 
-    /// Copies the keys that fit in one page, and returns the others.
-    fn copy_small<'k>(&mut self, keys: &'k [Key<'k>]) -> Result<(Tally, Vec<&'k Key<'k>>)> {
+    /// Takes the keys that fit in one page, and returns the others.
+    fn take_small<'k>(&mut self, keys: &'k [Key<'k>], pass: Pass) -> Result<(Tally, Vec<&'k Key<'k>>)> {
         let (mut requests, mut asked, mut large) = (Pipeline::new(), Vec::new(), Vec::new());
         for key in keys {
             match Kind::named(&key.kind).filter(|kind| !self.may_have_expiring_fields(*kind)) {
@@ -175,7 +197,10 @@ impl<'a> Copier<'a> {
             match kind.receive(&mut self.source, 0, FIRST_PAGE_MEMBERS) {
                 Ok(Page { words, next: None }) if words.is_empty() => {}
                 Ok(Page { words, next: None }) if bytes_of(&words) <= PAGE_BYTES => {
-                    writes.add(key, kind, &words)
+                    tally.prints.push(key.print(Members::default().add(kind, &words).finish()));
+                    if pass == Pass::Copy {
+                        writes.add(key, kind, &words)
+                    }
                 }
                 Err(error) if !matches!(error.downcast_ref(), Some(Trouble::OfKey(_))) => return Err(error),
                 _ => large.push(key),
@@ -187,7 +212,7 @@ impl<'a> Copier<'a> {
         writes.send(&mut self.target, &mut tally).map(|()| (tally, large))
     }
 
-    fn copy_large(&mut self, key: &Key) -> Result<bool> {
+    fn copy_large(&mut self, key: &Key) -> Result<Option<u64>> {
         let mut drafts = Vec::new();
         for _ in 0..MAX_LOST_DRAFTS {
             let outcome = patiently(|| {
@@ -197,7 +222,7 @@ impl<'a> Copier<'a> {
                 self.copy_by(key, draft.as_bytes())
             });
             match outcome {
-                Ok(true) if drafts.len() == 1 => {}
+                Ok(Some(_)) if drafts.len() == 1 => {}
                 Ok(_) => patiently(|| self.remove(&drafts))?,
                 Err(_) => _ = self.remove(&drafts),
             }
@@ -212,27 +237,31 @@ impl<'a> Copier<'a> {
         if drafts.is_empty() { Ok(()) } else { self.target.ask(cmd("DEL").arg(drafts)) }
     }
 
-    fn copy_by(&mut self, key: &Key, draft: &[u8]) -> Result<bool> {
-        match Kind::named(&key.kind) {
-            Some(kind) if !self.copy_members(key.name, kind, draft)? => return Ok(false),
-            Some(_) => {}
-            None if key.kind == "stream" => {
-                stream::copy(&mut self.source, key.name, &mut self.target, draft)?
-            }
-            None => bail!(Trouble::OfKey(format!("Keelbox has no type like {:?}", key.kind))),
-        }
-        // The pages of a key that expires just stop.
-        if !self.source.ask::<bool>(cmd("EXISTS").arg(key.name))? {
-            return Ok(false);
-        }
+    fn copy_by(&mut self, key: &Key, draft: &[u8]) -> Result<Option<u64>> {
+        let Some(value) = self.read_large(key, Some(draft))? else { return Ok(None) };
         let mut commands = Pipeline::new();
         key.at_once(&mut commands, |it| _ = it.cmd("RENAME").arg((draft, key.name)));
-        self.target.run(&commands).map(|()| true)
+        self.target.run(&commands).map(|()| Some(value))
     }
 
-    /// Says whether there were any.
-    fn copy_members(&mut self, key: &[u8], kind: Kind, draft: &[u8]) -> Result<bool> {
-        let (mut next, mut pager, mut added) = (Some(0), Pager::FIRST, 0);
+    /// Reads a key, into a `draft` if there is one. Gives the hash of its value, unless it has gone.
+    fn read_large(&mut self, key: &Key, draft: Option<&[u8]>) -> Result<Option<u64>> {
+        let value = match Kind::named(&key.kind) {
+            Some(kind) => self.read_members(key.name, kind, draft),
+            None if key.kind == "stream" => stream::print(&mut self.source, key.name).and_then(|value| {
+                draft.map_or(Ok(()), |it| stream::copy(&mut self.source, key.name, &mut self.target, it))?;
+                Ok(Some(value))
+            }),
+            None => bail!(Trouble::OfKey(format!("Keelbox has no type like {:?}", key.kind))),
+        };
+        // The pages of a key that expires just stop, and a stream's give an error.
+        let may_have_gone =
+            value.as_ref().err().is_none_or(|error| matches!(error.downcast_ref(), Some(Trouble::OfKey(_))));
+        if may_have_gone && !self.source.ask::<bool>(cmd("EXISTS").arg(key.name))? { Ok(None) } else { value }
+    }
+
+    fn read_members(&mut self, key: &[u8], kind: Kind, draft: Option<&[u8]>) -> Result<Option<u64>> {
+        let (mut next, mut pager, mut members, mut added) = (Some(0), Pager::FIRST, Members::default(), 0);
         while let Some(from) = next {
             let page = pager.next(|members| {
                 self.source.send(Pipeline::new().add_command(kind.request(key, from, members)))?;
@@ -250,12 +279,15 @@ impl<'a> Copier<'a> {
                     ));
                 }
             }
-            (next, added) = (page.next, added + kind.add(draft, &page.words, &mut self.target)?);
+            next = page.next;
+            members.add(kind, &page.words);
+            added += draft.map_or(Ok(page.words.len()), |it| kind.add(it, &page.words, &mut self.target))?;
         }
-        require_count(&mut self.target, kind.counter(), draft, added).map(|()| added > 0)
+        draft.map_or(Ok(()), |it| require_count(&mut self.target, kind.counter(), it, added))?;
+        Ok((added > 0).then(|| members.finish()))
     }
 
     fn may_have_expiring_fields(&self, kind: Kind) -> bool {
-        kind == Kind::Hash && self.has_expiring_fields
+        kind == Kind::Hash && self.database.has_expiring_fields
     }
 }

@@ -97,16 +97,20 @@ impl Kind {
         }
     }
 
+    pub fn words_per_member(self) -> usize {
+        if matches!(self, Self::Hash | Self::SortedSet) { 2 } else { 1 }
+    }
+
     pub fn write(self, key: &[u8], words: &[Word], commands: &mut Pipeline) {
-        let (name, words_per_member) = match self {
-            Self::String => ("SET", 1),
-            Self::Hash => ("HSET", 2),
-            Self::List => ("RPUSH", 1),
-            Self::Set => ("SADD", 1),
-            Self::SortedSet => ("ZADD", 2),
+        let name = match self {
+            Self::String => "SET",
+            Self::Hash => "HSET",
+            Self::List => "RPUSH",
+            Self::Set => "SADD",
+            Self::SortedSet => "ZADD",
         };
         let mut bytes = COMMAND_BYTES;
-        for member in words.chunks(words_per_member) {
+        for member in words.chunks(self.words_per_member()) {
             if bytes >= COMMAND_BYTES {
                 commands.cmd(name).arg(key);
                 bytes = 0;

@@ -2,6 +2,7 @@
 
 mod copy;
 mod kind;
+mod print;
 mod server;
 mod stream;
 
@@ -16,7 +17,7 @@ use keelbox_run::LoginArgs;
 use redis::cmd;
 
 use self::{
-    copy::{Copier, DRAFT_PREFIX, Tally},
+    copy::{Copier, DRAFT_PREFIX, Pass, Tally},
     server::{Database, Link, Server, Trouble, Word, patiently},
 };
 use crate::output::{Progress, complain, progress, say};
@@ -90,24 +91,8 @@ pub fn run(command: &Command) -> Result<()> {
         if taken.iter().any(|it| it.number == database.number) {
             remove_drafts(&target, database.number)?;
         }
-        let keys = Mutex::new(Keys::of(source.link(database.number), None));
-        let large = Mutex::default();
-        let work = || {
-            let (mut copier, mut tally) = (Copier::new(&source, &target, database, &large), Tally::default());
-            let next = || lock(&keys).next();
-            while let Some(turn) = next()? {
-                tally.add(copier.copy(&turn).inspect_err(|_| lock(&keys).end())?);
-                bar.inc(turn.len() as u64);
-            }
-            anyhow::Ok(tally)
-        };
-        thread::scope(|scope| {
-            let workers = Vec::from_iter((0..WORKERS.min(database.keys)).map(|_| scope.spawn(work)));
-            workers
-                .into_iter()
-                .try_for_each(|it| it.join().expect("it does not panic").map(|it| tally.add(it)))
-        })
-        .context("only a part was copied; it is safe to run the command again with --replace")?;
+        let copied = go_through(&source, &target, database, Pass::Copy, |keys| bar.inc(keys));
+        tally.add(copied.context("only a part was copied; it is safe to run the command again with --replace")?);
     }
     drop(bar);
     say!("Copied {} keys in {} databases from {source} to {target}.", tally.copied, databases.len());
@@ -118,13 +103,53 @@ pub fn run(command: &Command) -> Result<()> {
         evicted == 0,
         "{target} has evicted {evicted} keys meanwhile, perhaps copied ones; give it more memory, and run the command again with --replace"
     );
-    if let Some(before) = changes {
-        ensure!(
-            [0, before].contains(&source.changes()?),
-            "{source} was written to meanwhile, so the copy may lack those writes; stop its writers, and run the command again with --replace"
-        );
-    }
+    // A count that has not risen proves nothing, since a save sets it to zero, and a tenant has none.
+    let has_counted_writes = changes.map_or(Ok(false), |before| source.changes().map(|now| now > before))?;
+    ensure!(
+        !has_counted_writes
+            && is_as_copied(&source, &target, only, tally)
+                .with_context(|| format!("cannot check that {source} was not written to meanwhile"))?,
+        "{source} was written to meanwhile, so the copy may lack those writes; stop its writers, and run the command again with --replace"
+    );
     Ok(())
+}
+
+/// Reads the source again, or `only` one of its databases.
+fn is_as_copied(source: &Server, target: &Server, only: Option<i64>, copied: Tally) -> Result<bool> {
+    let (mut databases, mut again) = (patiently(|| source.databases())?, Tally::default());
+    databases.retain(|it| only.is_none_or(|only| it.number == only));
+    let bar = progress("checking keys", Progress::Items(databases.iter().map(|it| it.keys).sum()));
+    for database in databases {
+        again.add(go_through(source, target, database, Pass::Check, |keys| bar.inc(keys))?);
+    }
+    again.failures.pop().map_or(Ok(print::agree(copied.prints, again.prints)), Err)
+}
+
+/// Takes every key of one of the source's databases, and has them `counted` as it goes.
+fn go_through(
+    source: &Server,
+    target: &Server,
+    database: Database,
+    pass: Pass,
+    counted: impl Fn(u64) + Sync,
+) -> Result<Tally> {
+    let (keys, large) = (Mutex::new(Keys::of(source.link(database.number), None)), Mutex::default());
+    let work = || {
+        let (mut copier, mut tally) = (Copier::new(source, target, database, &large), Tally::default());
+        let next = || lock(&keys).next();
+        while let Some(turn) = next()? {
+            tally.add(copier.take(&turn, pass).inspect_err(|_| lock(&keys).end())?);
+            counted(turn.len() as u64);
+        }
+        anyhow::Ok(tally)
+    };
+    thread::scope(|scope| {
+        let mut tally = Tally::default();
+        for worker in Vec::from_iter((0..WORKERS.min(database.keys)).map(|_| scope.spawn(work))) {
+            tally.add(worker.join().expect("it does not panic")?);
+        }
+        Ok(tally)
+    })
 }
 
 /// Removes what interrupted runs have left. One that is still at work notices, and begins its key again.

@@ -8,6 +8,7 @@ use redis::{FromRedisValue, Pipeline, Value, cmd};
 use super::{
     copy::require_count,
     kind::{Pager, bytes_of},
+    print::hash_of,
     server::{Link, Word},
 };
 
@@ -30,6 +31,21 @@ type Info = BTreeMap<String, Value>;
 
 fn field<T: FromRedisValue>(info: &Info, name: &str) -> Option<T> {
     Option::from_redis_value_ref(info.get(name)?).ok()?
+}
+
+/// Entries never change, so every write shows in a stream's counters, its groups or their pending entries.
+pub fn print(source: &mut Link, key: &[u8]) -> Result<u64> {
+    let info: Info = source.ask(cmd("XINFO").arg(("STREAM", key)))?;
+    let counters = ["length", "last-generated-id", "entries-added", "first-entry", "last-entry"].map(|it| info.get(it));
+    let groups: Vec<Info> = source.ask(cmd("XINFO").arg(("GROUPS", key)))?;
+    let mut hash = hash_of(format!("{counters:?} {groups:?}"));
+    for group in groups.iter().filter_map(|info| field::<Word>(info, "name")) {
+        each_pending(source, key, &group, |page| {
+            hash = page.iter().fold(hash, |hash, (id, consumer, _, count)| hash_of((hash, id, consumer, count)));
+            Ok(())
+        })?;
+    }
+    Ok(hash)
 }
 
 pub fn copy(source: &mut Link, key: &[u8], target: &mut Link, draft: &[u8]) -> Result<()> {
