@@ -18,7 +18,7 @@ It syncs the parent of each folder that it makes.
 
 ## Test
 
-None. The tests cannot cut the power under a real folder.
+`pytest tests/clients -k B1071`. It cannot cut the power, so it lists what the archiver syncs.
 
 ## Cost
 

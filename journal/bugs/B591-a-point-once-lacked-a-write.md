@@ -27,6 +27,21 @@ Unknown. An owner reads a time that has passed, and only then pins its newest se
 
 The run was of `3ae72d3c`, which lacks the fixes of B590 and [B318](B318-a-pause-put-the-time-ahead.md). Neither explains it: B318 spoils one of a replica's samples, and in a group of three it takes two to move an estimate ahead.
 
-A step back of every clock does give this symptom: the ledger's time never goes back, so for a while it dates points ahead of the clients' clocks. `pytest tests/clients -k B591` shows that, and is expected to fail. No fix has been tried.
+A step back of every clock does give this symptom: the ledger's time never goes back, so for a while it dates points ahead of the clients' clocks.
 
 The test's message now has the whole point, its neighbours, and the times of the writes around it.
+
+## Fix
+
+From level 8 on, a point is dated no later than the later of its owner's and its archiver's wall clocks. An earlier date claims less, so it is always true, and one wrong clock changes nothing.
+This removes the one known way to the symptom. That it was the cause of the first sighting is not shown.
+
+A point that was made before the step keeps its date. Clients then live through that time again, and their writes are not in it. No fix can exist for that: the run is the same, up to the signing of the point, as one in which the clocks never step.
+
+## Test
+
+`pytest tests/clients -k B591`.
+
+## Cost
+
+After a step back, the lag is too high by up to the step.

@@ -16,7 +16,10 @@ A host counted a tenant's lag from when it first saw that tenant. It knows the a
 
 It counts from the archiver's last round, until an archiver tells it the age of that tenant's newest point. If that last round failed for the tenant, the lag is too low until the next.
 
-The other case is a limit. No host can reach the archive, so while no archiver runs, nothing that a host sees differs when the archive is put back.
+From level 8 on, each round also tells eight hosts the number of each shard's manifest, with a digest of the archive's location. `verify` and the recoveries ask those hosts before they read a shard, and fail if its number is lower.
+A recovery with `--at` says so and goes on.
+
+`status` cannot tell. Neither it nor any host can reach the archive, so while no archiver runs, nothing that they see differs when the archive is put back.
 
 ## Test
 
@@ -24,8 +27,8 @@ The other case is a limit. No host can reach the archive, so while no archiver r
 
 ## Cost
 
-The lag of a tenant that was created since the last round is too high.
+The lag of a tenant that was created since the last round is too high. The numbers are only in memory, so they are gone once all eight hosts have restarted with no round since. An archiver that goes on from the earlier state replaces them.
 
 ## What failed
 
-Nothing.
+Going by what each owner knows of its tenants' points lost by reasoning. That is gone after a move or a deletion, and it would condemn a copy of the archive at another URL.

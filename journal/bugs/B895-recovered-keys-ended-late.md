@@ -14,9 +14,10 @@ A lifetime's start is at first only in its owner's memory, and a copy did not ha
 
 ## Fix
 
-The owner stores the starts before it pins a version.
+The owner stores the starts before it pins a version. From then until the pin, a write asks for the time before it sets a lifetime, and so stores its end at once.
+It waits for the starts as long as for any commit, which is 5 s.
 
-A part stays open, by reading: a lifetime that is set between that and the pin still starts late, as do all if storing them takes over a second. No test shows that.
+A tenant that can commit nothing is copied as it is after a second, since a copy matters most then. Its newest lifetimes end late, as they would after a crash.
 
 ## Test
 
@@ -24,8 +25,8 @@ A part stays open, by reading: a lifetime that is set between that and the pin s
 
 ## Cost
 
-A copy can wait for one commit.
+A copy can wait for one commit. Meanwhile a write with a lifetime takes two trips to the ledger.
 
 ## What failed
 
-Nothing.
+The first fix left the lifetimes that were set between the storing and the pin, and gave up after a second however healthy the tenant was.

@@ -18,7 +18,7 @@ The failures are counted for each host and ledger group.
 
 ## Test
 
-None in the project yet. The case that first showed it now passes. Tests that stopped one of two groups, with 80, 240 and 399 tenants, also passed without the fix, so they were dropped. So did one with 142 tenants on one host and in one shard.
+`pytest tests/clients -k B922`. It uses an operator's credential, one host and one shard. Several earlier tests also passed without the fix, and were dropped.
 
 ## Cost
 

@@ -14,16 +14,19 @@ A tenant was written to and deleted between two rounds. It was recovered without
 
 ## Fix
 
-None yet: this is open. A deletion would have to stop the tenant's writes, and then wait for an archiver that may be a minute away, or dead. The manual says to run `archive run --once` first.
+A running archiver asks every host twice a second whether a deletion waits for it. If the owner has been asked in the last 10 s, `tenant delete` has it hold the tenant's writes, and the archiver makes a point at once.
+The tombstone is sent only when the archive has the head, and it names that generation, so a failover in between starts the wait again. The hold lapses 10 s after the command last asked, so a deletion that is killed leaves nothing to undo.
+If the archiver runs and cannot store the point, the deletion fails, unless it has `--skip-archive`.
 
 ## Test
 
-`pytest tests/clients -k B936` is expected to fail.
+`pytest tests/clients -k B936`.
 
 ## Cost
 
-None.
+Deleting a tenant with new writes waits for a round. One that no host serves is given 10 s to fail over, if a holder answers. A deletion that fails has held the tenant's writes meanwhile. A hung owner costs each deletion 2 s more.
+With no running archiver, or for a tenant that cannot be served, a deletion still gives up the writes since the last point.
 
 ## What failed
 
-No fix was tried.
+Two designs lost by reasoning. Suspending the tenant first would leave it suspended if the command were killed, and would bring it back suspended. Keeping a deleted tenant's files until an archiver calls would keep them for ever in a fleet whose archiving has ended.

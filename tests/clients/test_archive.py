@@ -22,6 +22,9 @@ from programs import Runner, free_port, shell
 from s3 import MIB, NO_RETRIES, Store
 from waiting import eventually, within
 
+# Every manifest has a pack of its own, even that of a shard with no tenant.
+EMPTY_INDEX = bytes(1)
+
 
 def now() -> str:
     return datetime.now(UTC).isoformat()
@@ -88,7 +91,7 @@ def undo_a_mistake(archive: Archive) -> None:
 
 def test_a_tenant_comes_back_from_a_folder_as_it_was(labs: Labs) -> None:
     undo_a_mistake(archive := Archive.beside(labs.start()))
-    assert not list(archive.folder.glob("shards/*/packs/*"))
+    assert {it.read_bytes() for it in archive.folder.glob("shards/*/packs/*")} == {EMPTY_INDEX}
 
 
 @pytest.mark.needs("weed")
@@ -128,8 +131,9 @@ def test_a_tenant_comes_back_from_seaweedfs_as_it_was(labs: Labs) -> None:
     eventually("SeaweedFS takes objects", takes_objects, 120)
     variables = {**keys, "AWS_ENDPOINT_URL": endpoint}
     undo_a_mistake(Archive(lab, "s3://backups/our fleet/", variables))
-    stored = [it["Key"] for it in s3.list_objects_v2(Bucket="backups")["Contents"] if it["Size"]]
-    assert {"other", "our fleet/keelbox-archive"} <= set(stored) and not any("packs" in it for it in stored)
+    stored = {it["Key"]: it["Size"] for it in s3.list_objects_v2(Bucket="backups")["Contents"] if it["Size"]}
+    assert {"other", "our fleet/keelbox-archive"} <= set(stored)
+    assert {size for key, size in stored.items() if "packs" in key} == {len(EMPTY_INDEX)}
     wrong = Archive(lab, "s3://backups/our fleet", variables | {"AWS_SECRET_ACCESS_KEY": "wrong"})
     assert "403" in wrong.failure("archive", "list")
     assert "no Keelbox archive" in Archive(lab, "s3://backups/typo", variables).failure("archive", "list")

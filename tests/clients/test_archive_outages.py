@@ -1,9 +1,11 @@
-"""What an archiver does while its store hangs, is full, has rules of its own, or is another user's."""
+"""What an archiver does in an outage, or in a store that is full, has rules, or is another user's."""
 
 import os
 import re
+import subprocess
 import time
 from email.message import Message
+from pathlib import Path
 
 import pytest
 from archives import Archive
@@ -96,6 +98,31 @@ def test_a_run_as_root_leaves_the_folders_to_the_archives_owner(labs: Labs) -> N
     archive.folder.mkdir()
     os.chown(archive.folder, nobody, nobody)
     archive.once()
-    assert {it.stat().st_uid for it in archive.folder.rglob("*")} == {nobody}, (
-        "root owns a folder"
+    assert {it.stat().st_uid for it in archive.folder.rglob("*")} == {nobody}, "root owns a folder"
+
+
+@pytest.mark.bug("B922")
+def test_one_ledger_groups_outage_costs_no_other_groups_tenant_its_point(labs: Labs) -> None:
+    """The stopped group has more tenants than an archiver has calls, and each fails slowly."""
+    archive = Archive.beside(
+        lab := labs.start("--ledger-replicas=6", "--ledger-groups=2", hosts=1, tenants=150)
     )
+    first, second = ({name for name, _ in group["replicas"]} for group in lab.status()["ledger"])
+    lab.kill(*sorted(second - first)[:2])
+    command = ["--config", str(lab.folder), "archive", "run", "--shards=1", "--every=1h", "--to", archive.url]
+    lab.spawn(lab.program, *command)
+    assert within(120, lambda: '"newest"' in archive.attempt("archive", "list", "--json").stdout)
+    # Tenants take their turns in the order of their names.
+    assert {it["name"] for it in archive.listed()} & {it.name for it in lab.tenants[-10:]}
+
+
+@pytest.mark.bug("B1071")
+def test_each_new_folder_of_an_archive_is_synced_into_its_parent(labs: Labs) -> None:
+    lab, library, log = labs.start(hosts=1), labs.folder / "syncs.so", labs.folder / "syncs"
+    subprocess.run(
+        ["cc", "-shared", "-fPIC", "-o", library, Path(__file__).with_name("syncs.c"), "-ldl"], check=True
+    )
+    (top := labs.folder.resolve() / "top").mkdir()
+    Archive(lab, f"{top}/new/archive", {"LD_PRELOAD": str(library), "SYNCS": str(log)}).once()
+    parents = {str(it.parent) for it in top.rglob("*")}
+    assert str(top) in parents and parents <= set(log.read_text().splitlines())

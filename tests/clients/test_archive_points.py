@@ -183,7 +183,11 @@ def test_a_lifetime_from_just_before_a_copy_ends_as_in_the_source(labs: Labs, ki
 def test_lifetimes_that_are_set_during_a_copy_end_as_in_the_source(labs: Labs, kind: str, rtt: str) -> None:
     source = Archive(lab := labs.start(hosts=1, rtt=rtt), f"{labs.folder}/{kind}")
     [tenant], numbers = lab.tenants, itertools.count()
-    copy = source.once if kind == "archive" else partial(lab.admin, "tenant", "backup", tenant.name, "--out", source.url)
+    copy = (
+        source.once
+        if kind == "archive"
+        else partial(lab.admin, "tenant", "backup", tenant.name, "--out", source.url)
+    )
     with ThreadPoolExecutor() as pool, closing(lab.connect(tenant, timeout=60)) as client:
         copied = pool.submit(copy)
         while not copied.done():

@@ -279,7 +279,9 @@ def test_an_import_fails_if_its_source_is_written_to_and_leaves_no_draft(labs: L
         ("import", "/0", "SET new value"),
     ],
 )
-def test_a_write_that_the_source_does_not_count_fails_a_copy(labs: Labs, verb: str, path: str, write: str) -> None:
+def test_a_write_that_the_source_does_not_count_fails_a_copy(
+    labs: Labs, verb: str, path: str, write: str
+) -> None:
     valkey = Valkey(lab := labs.start(hosts=1, rtt="100ms"))
     ends = valkey.database(0), lab.redis(lab.tenants[0])
     source, target = ends if verb == "import" else ends[::-1]

@@ -96,7 +96,7 @@ fn main() -> ExitCode {
             }
             "manifests" => {
                 for (writers, commits, repeats, put_backs) in [(2, 4, 1, 0), (1, 3, 0, 1)] {
-                    let budget = manifests::Budget { commits, repeats, put_backs };
+                    let budget = manifests::Budget { commits, mends: commits, repeats, put_backs };
                     let model = Manifests { writers, budget, flaw: None };
                     report(format!("{model:?}"), search(model, threads));
                 }

@@ -225,7 +225,7 @@ impl Model for Manifests {
                     if prunes { (pack, base.points) } else { (base.packs | pack, base.points | pack) };
                 state.stored_for.push(number);
                 state.store.packs |= pack;
-                state.writers[writer] = Next::Create(base, Manifest { number, packs, points });
+                state.writers[writer] = Next::CheckBase(base, Manifest { number, packs, points });
             }
             Action::Kill(writer) => state.writers[writer] = Next::List,
             Action::SendTwice(writer) => {

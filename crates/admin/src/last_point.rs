@@ -26,7 +26,8 @@ impl Admin {
         if self.skips_last_points || self.heard_level() < Level::EIGHT {
             return Ok(false);
         }
-        let (name, deadline, mut served_at) = (head.descriptor().name.clone(), self.deadline(), Instant::now());
+        let (name, deadline, mut served_at) =
+            (head.descriptor().name.clone(), self.deadline(), Instant::now());
         let link_to_owner = |head: &Head| self.archive_link(&Place::from(&head.descriptor().owner));
         let (mut owner, mut has_archiver) = (link_to_owner(head), false);
         loop {
@@ -67,7 +68,8 @@ impl Admin {
 }
 
 async fn ask(host: &ArchiveLink, head: &Head) -> Option<LastPoint> {
-    match host.call(ArchiveRequest::LastPoint(head.descriptor().name.clone(), head.tenant()), QUESTION).await {
+    match host.call(ArchiveRequest::LastPoint(head.descriptor().name.clone(), head.tenant()), QUESTION).await
+    {
         Ok(Ok(ArchiveReply::LastPoint(answer))) => Some(answer),
         _ => None,
     }

@@ -179,7 +179,10 @@ impl<'a> Archiver<'a> {
                 due = Instant::now() + self.settings.every;
             }
             let round = self
-                .round(|(name, _), mark, entry| entry.is_some_and(|it| it.is_partial) || (is_due || urgent.contains(name)) && !has(entry, mark))
+                .round(|(name, _), mark, entry| {
+                    entry.is_some_and(|it| it.is_partial)
+                        || (is_due || urgent.contains(name)) && !has(entry, mark)
+                })
                 .await
                 .unless_replaced()?;
             report(&round);
@@ -348,7 +351,9 @@ impl Tended {
         round: &mut Round,
     ) -> Result<()> {
         self.catch_up(round).await?;
-        let owner = |key: &Key| InGroup(shared.served[key].1, shared.admin.ledger_group_of(&key.0), shared.admin.heard_level());
+        let owner = |key: &Key| {
+            InGroup(shared.served[key].1, shared.admin.ledger_group_of(&key.0), shared.admin.heard_level())
+        };
         let wanted =
             keys.iter().filter(|key| is_wanted(key, shared.served[**key].0, self.shard.entries.get(**key)));
         let (wanted, mut draft) = (wanted.map(|key| (*key, owner(key))).collect(), self.shard.draft());

@@ -13,7 +13,9 @@ use std::{
 use anyhow::{Result, ensure};
 use object_store::{
     ClientOptions, ObjectStore, ObjectStoreExt,
-    client::{HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService, ReqwestConnector},
+    client::{
+        HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService, ReqwestConnector,
+    },
     path::Path,
 };
 use tokio::time::{Instant, timeout};

@@ -89,7 +89,8 @@ impl Fleet {
     /// Has some hosts [remember](crate::reported) how far these shards of an archive have come.
     pub async fn report_manifests(&self, archive: [u8; 16], numbers: Vec<(u32, u64)>) {
         let keepers = self.0.values().take(KEEPERS).filter(|host| host.cursor.is_some());
-        join_all(keepers.map(|it| it.call(ArchiveRequest::Manifests(archive, numbers.clone()), QUESTION))).await;
+        join_all(keepers.map(|it| it.call(ArchiveRequest::Manifests(archive, numbers.clone()), QUESTION)))
+            .await;
     }
 }
 

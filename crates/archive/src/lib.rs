@@ -41,7 +41,6 @@ use std::sync::Arc;
 use keelbox_chain::TenantName;
 use object_store::{ObjectStore, path::Path};
 
-use crate::{bucket::Bucket, format::Root};
 pub use crate::{
     archiver::{Archiver, Round, Settings, Share},
     location::Location,
@@ -53,6 +52,7 @@ pub use crate::{
     root::{MAX_SHARDS, Terms},
     shard::Shard,
 };
+use crate::{bucket::Bucket, format::Root};
 
 /// Requests to the store that one job keeps under way.
 const REQUESTS_AT_ONCE: usize = 16;

@@ -88,7 +88,8 @@ impl fmt::Display for Location {
 impl Location {
     /// The same for every path to a folder.
     pub(crate) fn digest(&self) -> [u8; 16] {
-        let real = if let Self::Folder(folder) = self { folder.canonicalize().ok().map(Self::Folder) } else { None };
+        let real =
+            if let Self::Folder(folder) = self { folder.canonicalize().ok().map(Self::Folder) } else { None };
         crate::format::digest(real.as_ref().unwrap_or(self).to_string().as_bytes())
     }
 

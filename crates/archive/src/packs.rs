@@ -40,7 +40,8 @@ impl Packs {
     }
 
     pub async fn are_stored(&self, packs: &[PackId]) -> Result<bool, Fault> {
-        let is_stored = async |pack: PackId| Ok(self.archive.size_of(&pack.path(self.shard)).await?.is_some());
+        let is_stored =
+            async |pack: PackId| Ok(self.archive.size_of(&pack.path(self.shard)).await?.is_some());
         let answers = stream::iter(packs.to_vec()).map(is_stored).buffer_unordered(REQUESTS_AT_ONCE);
         answers.try_all(std::future::ready).await
     }

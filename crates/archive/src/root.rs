@@ -26,8 +26,9 @@ pub struct Terms<'a> {
 impl Archive {
     /// A request fails once a bucket has made no headway for `patience`.
     pub async fn open(location: &Location, patience: Duration) -> Result<Self> {
-        let opened =
-            async { Self::at(location, patience)?.with_root().await?.context("there is no Keelbox archive there") };
+        let opened = async {
+            Self::at(location, patience)?.with_root().await?.context("there is no Keelbox archive there")
+        };
         opened.await.with_context(|| format!("cannot read {location}"))
     }
 

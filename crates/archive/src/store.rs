@@ -105,7 +105,12 @@ impl Archive {
     }
 
     /// Deletes these packs for good, and what killed writers have left of those for manifests up to `number`.
-    pub(crate) async fn delete_packs(&self, shard: u32, packs: Vec<PackId>, number: u64) -> Result<(), Fault> {
+    pub(crate) async fn delete_packs(
+        &self,
+        shard: u32,
+        packs: Vec<PackId>,
+        number: u64,
+    ) -> Result<(), Fault> {
         self.delete(packs.into_iter().map(|pack| pack.path(shard)).collect()).await?;
         let Some(root) = &self.folder else { return Ok(()) };
         folder::sweep(root.join(PackId::folder(shard).as_ref()), number).await

@@ -59,7 +59,11 @@ fn objection(kind: Kind, settings: &Settings) -> Option<String> {
 
 pub fn run(args: Args) -> Result<()> {
     let before = args.out.as_ref().map(|out| FleetFolder::new(out)?.plan()).and_then(|plan| plan.ok()?);
-    let plan = Plan::read(&args.fleet_file, before.filter(|_| !args.new_ledger).map(|it| it.ledger_groups), objection)?;
+    let plan = Plan::read(
+        &args.fleet_file,
+        before.filter(|_| !args.new_ledger).map(|it| it.ledger_groups),
+        objection,
+    )?;
     let Some(out) = args.out else { return crate::output::json(&plan) };
     let folder = FleetFolder::new(&out)?;
     let _lock = keelbox_fleet::lock(folder.path(), "another keelbox command")?;

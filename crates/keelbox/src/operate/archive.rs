@@ -7,8 +7,8 @@ use futures::{StreamExt, stream};
 use humantime::format_duration as span_of;
 use keelbox_admin::{Admin, Code};
 use keelbox_archive::{
-    Archive, Archiver, Fault, Found, Location, MAX_SHARDS, Orders, Reported, Retention, Round, Settings, Shard, Share,
-    Summary, Terms, Verified,
+    Archive, Archiver, Fault, Found, Location, MAX_SHARDS, Orders, Reported, Retention, Round, Settings,
+    Shard, Share, Summary, Terms, Verified,
 };
 use keelbox_chain::{Point, TenantName};
 use keelbox_node::process;
@@ -117,7 +117,10 @@ pub async fn run(fleet: &Fleet, command: Command) -> Result<()> {
         Command::Run(args) => archive(fleet, &args).await,
         Command::List { name: Some(name), archive, format } => {
             let opened = archive.open(fleet).await?;
-            list_points(&find(&opened.shard(opened.shard_of(&name)).await?, &archive.from, &name).await?, &format)
+            list_points(
+                &find(&opened.shard(opened.shard_of(&name)).await?, &archive.from, &name).await?,
+                &format,
+            )
         }
         Command::List { name: None, archive, format } => {
             list_tenants(&archive.open(fleet).await?, &format).await
@@ -218,7 +221,9 @@ pub async fn uphold_revocations(admin: &Admin, archive: &Archive) -> Result<Vec<
 pub fn require_current(reported: &Reported, shard: &Shard, name: &TenantName, at: Option<u64>) -> Result<()> {
     match reported.require_reached_by(shard) {
         Err(_) if at.is_some() => {
-            eprintln!("The archive has been put back to an earlier state, so {name} may have had later points.");
+            eprintln!(
+                "The archive has been put back to an earlier state, so {name} may have had later points."
+            );
             Ok(())
         }
         outcome => outcome,

@@ -19,8 +19,10 @@ pub fn parse(text: &str) -> Result<u64> {
                 (Ok(time), _) => time.as_millisecond(),
                 _ if text.contains('[') => {
                     // When the clocks change, an hour comes twice or not at all.
-                    let zoned = DateTimeParser::new().disambiguation(Disambiguation::Reject).parse_zoned(text);
-                    let advice = |cause| anyhow!("write an offset such as +01:00 in place of the zone ({cause})");
+                    let zoned =
+                        DateTimeParser::new().disambiguation(Disambiguation::Reject).parse_zoned(text);
+                    let advice =
+                        |cause| anyhow!("write an offset such as +01:00 in place of the zone ({cause})");
                     zoned.map_err(advice)?.timestamp().as_millisecond()
                 }
                 (_, Ok(civil)) => {

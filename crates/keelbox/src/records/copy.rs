@@ -75,7 +75,11 @@ struct Key<'a> {
 
 impl Key<'_> {
     fn print(&self, value: u64) -> Print {
-        Print { name: hash_of((self.database, self.name)), value: hash_of((&self.kind, value)), ends: self.ends }
+        Print {
+            name: hash_of((self.database, self.name)),
+            value: hash_of((&self.kind, value)),
+            ends: self.ends,
+        }
     }
 
     fn millis_left(&self) -> Option<u64> {
@@ -173,7 +177,8 @@ impl<'a> Copier<'a> {
         for name in names {
             let (kind, millis): (String, i64) = (self.source.receive()?, self.source.receive()?);
             let left = u64::try_from(millis).ok().map(Duration::from_millis);
-            let (ends, database) = (left.map(|left| [asked + left, Instant::now() + left]), self.database.number);
+            let (ends, database) =
+                (left.map(|left| [asked + left, Instant::now() + left]), self.database.number);
             keys.extend((kind != "none" && millis >= -1).then_some(Key { name, kind, ends, database }));
         }
         Ok(keys)

@@ -92,7 +92,9 @@ pub fn run(command: &Command) -> Result<()> {
             remove_drafts(&target, database.number)?;
         }
         let copied = go_through(&source, &target, database, Pass::Copy, |keys| bar.inc(keys));
-        tally.add(copied.context("only a part was copied; it is safe to run the command again with --replace")?);
+        tally.add(
+            copied.context("only a part was copied; it is safe to run the command again with --replace")?,
+        );
     }
     drop(bar);
     say!("Copied {} keys in {} databases from {source} to {target}.", tally.copied, databases.len());

@@ -36,12 +36,14 @@ fn field<T: FromRedisValue>(info: &Info, name: &str) -> Option<T> {
 /// Entries never change, so every write shows in a stream's counters, its groups or their pending entries.
 pub fn print(source: &mut Link, key: &[u8]) -> Result<u64> {
     let info: Info = source.ask(cmd("XINFO").arg(("STREAM", key)))?;
-    let counters = ["length", "last-generated-id", "entries-added", "first-entry", "last-entry"].map(|it| info.get(it));
+    let counters =
+        ["length", "last-generated-id", "entries-added", "first-entry", "last-entry"].map(|it| info.get(it));
     let groups: Vec<Info> = source.ask(cmd("XINFO").arg(("GROUPS", key)))?;
     let mut hash = hash_of(format!("{counters:?} {groups:?}"));
     for group in groups.iter().filter_map(|info| field::<Word>(info, "name")) {
         each_pending(source, key, &group, |page| {
-            hash = page.iter().fold(hash, |hash, (id, consumer, _, count)| hash_of((hash, id, consumer, count)));
+            hash =
+                page.iter().fold(hash, |hash, (id, consumer, _, count)| hash_of((hash, id, consumer, count)));
             Ok(())
         })?;
     }

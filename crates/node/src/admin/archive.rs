@@ -46,14 +46,27 @@ pub(super) struct Supplier {
 
 impl Supplier {
     pub fn new(enclave: Enclave, changes: Changes) -> Self {
-        let (last_points, manifests) = (LastPoints::new(enclave.clone(), changes.clone()), Manifests::default());
-        Self { enclave, changes, readers: Semaphore::new(READERS), held: Held::default(), last_points, manifests }
+        let (last_points, manifests) =
+            (LastPoints::new(enclave.clone(), changes.clone()), Manifests::default());
+        Self {
+            enclave,
+            changes,
+            readers: Semaphore::new(READERS),
+            held: Held::default(),
+            last_points,
+            manifests,
+        }
     }
 
     pub async fn serve(self: Arc<Self>, caller: Caller, link: Link) {
         // A reply is in memory twice while it is encoded.
-        let reply_bytes =
-            |request: &_| if matches!(request, ArchiveRequest::Copy { .. } | ArchiveRequest::CopyAt { .. }) { 2 * COPY_BYTES } else { 0 };
+        let reply_bytes = |request: &_| {
+            if matches!(request, ArchiveRequest::Copy { .. } | ArchiveRequest::CopyAt { .. }) {
+                2 * COPY_BYTES
+            } else {
+                0
+            }
+        };
         let holds = Arc::new(Holds::new(self.held.clone()));
         let answer = |request| self.clone().answer(caller.clone(), holds.clone(), request);
         rpc::serve_large(link, reply_bytes, answer).await;

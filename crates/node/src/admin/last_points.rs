@@ -33,7 +33,13 @@ pub(super) struct LastPoints {
 
 impl LastPoints {
     pub fn new(enclave: Enclave, changes: Changes) -> Self {
-        Self { enclave, changes, began: Instant::now(), asked_at: Mutex::default(), awaited: Mutex::default() }
+        Self {
+            enclave,
+            changes,
+            began: Instant::now(),
+            asked_at: Mutex::default(),
+            awaited: Mutex::default(),
+        }
     }
 
     /// For an archiver.
@@ -51,7 +57,8 @@ impl LastPoints {
             None if self.began.elapsed() < FOUND => return Ok(LastPoint::TooSoonToTell),
             _ => return Ok(LastPoint::NoArchiver),
         }
-        let Some(tenant) = self.enclave.known(&name).filter(|_| self.changes.is_stored(&name, id).is_some()) else {
+        let Some(tenant) = self.enclave.known(&name).filter(|_| self.changes.is_stored(&name, id).is_some())
+        else {
             return Ok(LastPoint::Unserved);
         };
         let env = self.enclave.env().clone();
