@@ -143,6 +143,7 @@ impl crate::copy::Owner for InGroup<'_> {
         let has_failed = host.slow_failures.lock().get(&group) >= Some(&SLOW_FAILURES.0);
         ensure!(!has_failed, "{} has failed too often in this round", host.place.host);
         let (name, tenant) = (name.clone(), *tenant);
+        #[expect(clippy::disallowed_methods, reason = "it can only make a point claim less")]
         let request = match level >= Level::EIGHT {
             true => ArchiveRequest::CopyAt { name, tenant, have, clock: Machine::os().wall_time() },
             false => ArchiveRequest::Copy { name, tenant, have },

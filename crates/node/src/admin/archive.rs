@@ -140,6 +140,7 @@ impl Supplier {
         }
         // The ledger's time never goes back, so it is ahead for a while if the clocks do. An earlier date claims less, and
         // so is always true. It takes both of these clocks, so that one that is wrong changes nothing.
+        #[expect(clippy::disallowed_methods, reason = "it can only make a point claim less")]
         let time = session.time().min(LedgerTime::ZERO + clock.max(env.machine.wall_time()));
         let (pinned, needs) = tenant.pin_newest().await?;
         if pinned.head.tenant() != id {
