@@ -4,10 +4,11 @@ import mmap
 import os
 import time
 from contextlib import closing
+from pathlib import Path
 
 import pytest
 from disks import MIB, Disk, run
-from lab import Labs
+from lab import Lab, Labs
 from test_disks_hung_folders import begin_fault, restart_with_bad_disk
 from waiting import eventually, within
 
@@ -79,24 +80,29 @@ def test_files_that_were_put_back_outlast_a_power_cut(labs: Labs) -> None:
     assert lab.insist(tenant, "MGET", "old", "new") == [bytes(1000), b"y"]
 
 
-@pytest.mark.bug("B1084")
-def test_an_only_copy_that_cannot_be_synced_at_its_boot_is_moved(labs: Labs) -> None:
-    tenant = (lab := labs.start("--copies=1", hosts=2)).tenants[0]
-    lab.insist(tenant, "SET", "key", bytes(100_000))
+def start_with_fault(lab: Lab, fault: str) -> Path:
     restart_with_bad_disk(lab, "host-0")
     lab.stop("host-0")
     # The fault must be there from the first moment, and its name has the process's id.
-    prefix = "sh", "-c", 'touch "$BAD_DISKS/$$.fails-writes" && exec "$@"', "-"
+    prefix = "sh", "-c", f'touch "$BAD_DISKS/$$.{fault}" && exec "$@"', "-"
     lab.start(
         "host-0",
         prefix=prefix,
         env={"LD_PRELOAD": str(lab.folder / "bad_disk.so"), "BAD_DISKS": str(lab.folder)},
     )
+    return begin_fault(lab, "host-0", fault)
+
+
+@pytest.mark.bug("B1084")
+def test_an_only_copy_that_cannot_be_synced_at_its_boot_is_moved(labs: Labs) -> None:
+    tenant = (lab := labs.start("--copies=1", hosts=2)).tenants[0]
+    lab.insist(tenant, "SET", "key", bytes(100_000))
+    start_with_fault(lab, "fails-writes")
     eventually("it has left", lambda: lab.owner(tenant) == "host-1")
     assert lab.insist(tenant, "GET", "key") == bytes(100_000)
 
 
-@pytest.mark.bug("B1086", open="it stays on the hung disk")
+@pytest.mark.bug("B1086")
 def test_an_only_copy_leaves_a_disk_whose_syncs_hang(labs: Labs) -> None:
     tenant = (lab := labs.start("--copies=1", hosts=2)).tenants[0]
     restart_with_bad_disk(lab, "host-0")
@@ -105,3 +111,19 @@ def test_an_only_copy_leaves_a_disk_whose_syncs_hang(labs: Labs) -> None:
     time.sleep(1)
     begin_fault(lab, "host-0", "hangs")
     assert within(30, lambda: lab.owner(tenant) == "host-1"), "it stays on the hung disk"
+    assert lab.insist(tenant, "GET", "key") == b"value"
+
+
+@pytest.mark.bug("B1086")
+@pytest.mark.parametrize("fault", ["hangs", "fails-writes"])
+def test_an_unsynced_only_copy_is_read_and_takes_writes_once_its_disk_works(labs: Labs, fault: str) -> None:
+    tenant = (lab := labs.start("--copies=1", hosts=1)).tenants[0]
+    lab.insist(tenant, "SET", "key", bytes(100_000))
+    flag = start_with_fault(lab, fault)
+    eventually("the fault is found", lambda: "the disk is failing" in lab.log("host-0"))
+    assert lab.insist(tenant, "GET", "key") == bytes(100_000)
+    assert "TRYAGAIN" in str(lab.ask(tenant, "SET", "key", "refused"))
+    flag.unlink()
+    t=time.time()
+    assert lab.insist(tenant, "APPEND", "key", "x") == 100_001
+    print("TOOK",time.time()-t)

@@ -2,10 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    sync::Arc,
     time::Duration,
 };
 
@@ -27,6 +24,7 @@ use crate::{
     access::Access,
     cargo::Cargo,
     chores::{contained, in_turn},
+    first_sync::FirstSync,
     phase::{Entry, Phase},
     replies::Replies,
     serving::Serving,
@@ -84,19 +82,26 @@ pub(crate) struct Boot<'a> {
     pub yields: bool,
     /// This process has itself made the version durable, so the ledger has none of it that the holders lack.
     pub is_durable: bool,
-    /// See [`Serving::is_unsynced`].
-    is_unsynced: Arc<AtomicBool>,
+    first_sync: Option<FirstSync>,
 }
 
 impl<'a> Boot<'a> {
     pub fn new(entry: &'a Entry, head: &Head) -> Result<Self, BootError> {
         let key = entry.env.keys.key_of(head).map_err(unsealable)?;
         let folder = entry.env.store.folder(&entry.name, head.tenant(), &key);
-        Ok(Self { entry, key, folder, yields: false, is_durable: false, is_unsynced: Arc::default() })
+        Ok(Self { entry, key, folder, yields: false, is_durable: false, first_sync: None })
     }
 
     /// Opens the version that `head` names. With `fully`, it reads every live block too.
-    pub async fn verify(&self, head: &Head, fully: bool) -> Result<Opened, BootError> {
+    pub async fn verify(&mut self, head: &Head, fully: bool) -> Result<Opened, BootError> {
+        let opened = self.open_or_heal(head, fully).await?;
+        if head.descriptor().mirrors.is_empty() {
+            self.first_sync = Some(FirstSync::start(&self.entry.env, &self.folder, &opened).await);
+        }
+        Ok(opened)
+    }
+
+    async fn open_or_heal(&self, head: &Head, fully: bool) -> Result<Opened, BootError> {
         let env = &self.entry.env;
         // An earlier process of this host may have left the cargo's bytes unsynced. On another host, opening syncs them.
         let is_suspect = !self.is_durable && head.descriptor().owner.host == env.me.host;
@@ -182,15 +187,8 @@ impl<'a> Boot<'a> {
         };
         let (folder, version) = (self.folder.clone(), head.version());
         let copied = healed || head.descriptor().owner.host != env.me.host;
-        let is_only_copy = head.descriptor().mirrors.is_empty();
-        let is_unsynced = self.is_unsynced.clone();
         let open = move || {
             let opened = folder.open(&version)?;
-            // Any other is flushed when it is compared, and counts only then.
-            if is_only_copy {
-                let flushed = folder.files().flush(opened.needs().iter().map(|need| need.segment).collect());
-                is_unsynced.store(flushed.is_err(), Relaxed);
-            }
             let gaps = if copied { find_gaps(&folder, &opened.needs(), version.number)? } else { None };
             if fully {
                 opened.verify_all()?;
@@ -274,7 +272,7 @@ impl<'a> Boot<'a> {
             held_for_deletion: 0.into(),
             copies: Arc::default(),
             is_damaged: false.into(),
-            is_unsynced: self.is_unsynced.load(Relaxed),
+            first_sync: self.first_sync,
             reads: crate::files::Reads::new(&env.readers).into(),
             noted_room: Mutex::default(),
         })

@@ -34,6 +34,7 @@ mod enclave;
 mod env;
 mod error;
 pub mod files;
+mod first_sync;
 mod ledger_room;
 mod lifecycle;
 mod metrics;

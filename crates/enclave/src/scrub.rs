@@ -6,10 +6,10 @@ use keelbox_region::Error as RegionError;
 use keelbox_store::{Scrub, ScrubCursor};
 use tokio::time::{Instant, sleep};
 
-use crate::{Error, chores::contained, phase::Entry, serving::Serving};
+use crate::{Error, chores::contained, first_sync::boot_again_if_it_fails, phase::Entry, serving::Serving};
 
 pub(crate) async fn run(entry: Arc<Entry>, serving: Arc<Serving>) {
-    tokio::join!(check_presence(&serving), scrub(&entry, &serving));
+    tokio::join!(check_presence(&serving), scrub(&entry, &serving), boot_again_if_it_fails(&serving));
 }
 
 async fn check_presence(serving: &Arc<Serving>) {
@@ -25,9 +25,6 @@ async fn check_presence(serving: &Arc<Serving>) {
             }
         }
         sleep(env.machine.jitter(interval)).await;
-        if serving.is_unsynced && !store.is_failing() {
-            return serving.fail(Error::try_again("the disk may work again"));
-        }
         let region = serving.region.clone();
         // Open files may no longer be the ones in the folder, so only a new generation is sure of its bytes.
         let present = env.machine.blocking(move || region.check_presence()).await;

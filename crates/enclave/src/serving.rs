@@ -18,7 +18,7 @@ use tokio::{
 };
 use tokio_util::sync::CancellationToken;
 
-use crate::{Error, access::Access, early::Answering, env::Env, replies::Replies, signal::Signal};
+use crate::{first_sync::FirstSync,Error, access::Access, early::Answering, env::Env, replies::Replies, signal::Signal};
 
 /// For how long a transaction may go by what was noted of the mirrors' room.
 const ROOM_FRESH: Duration = Duration::from_millis(20);
@@ -63,8 +63,8 @@ pub(crate) struct Serving {
     pub copies: Arc<()>,
     /// A live block is bad, so the next boot must read them all.
     pub is_damaged: AtomicBool,
-    /// It is an only copy whose files would not sync at its boot. It can be read and moved, and takes no writes.
-    pub is_unsynced: bool,
+    /// Of an only copy.
+    pub first_sync: Option<FirstSync>,
     /// When the region was last told of the mirrors' room, and whether this disk or theirs was full.
     pub noted_room: Mutex<Option<(Instant, bool)>>,
 }
@@ -146,7 +146,7 @@ impl Serving {
 
     /// A write would then end the generation, and with it the copying to another host.
     pub fn is_alone_on_a_failing_disk(&self) -> bool {
-        self.is_unsynced || !self.has_mirrors && self.env.store.is_failing()
+        self.first_sync.as_ref().is_some_and(|it| !it.has_succeeded()) || !self.has_mirrors && self.env.store.is_failing()
     }
 
     pub fn obstacle_outside(&self) -> Option<&'static str> {

@@ -36,6 +36,8 @@ pub struct Holdings {
     seen: BTreeMap<SegmentId, Incarnation>,
     /// The segments whose files this process has synced. Any other may have been copied here with its note, unsynced.
     flushed: BTreeSet<SegmentId>,
+    /// How often other files have been expected. A flush that outlasts that has synced the old ones.
+    replacements: u64,
     incarnations: u64,
     unnoted_bytes: u64,
     noted_at: Option<Instant>,
@@ -275,6 +277,7 @@ impl Folder {
 
     /// Syncs the files and names of these segments, unless this process has done so before.
     pub fn flush(&self, mut segments: Vec<SegmentId>) -> Result<(), Error> {
+        let replacements = self.0.holdings.lock().replacements;
         segments.retain(|segment| !self.0.holdings.lock().flushed.contains(segment));
         let mut flushed = Vec::new();
         for segment in segments {
@@ -285,13 +288,18 @@ impl Folder {
         if !flushed.is_empty() {
             self.sync_names()?;
         }
-        self.0.holdings.lock().flushed.extend(flushed);
+        let mut holdings = self.0.holdings.lock();
+        if holdings.replacements == replacements {
+            holdings.flushed.extend(flushed);
+        }
         Ok(())
     }
 
     /// The folder has been found wanting, so an operator may put other files in the place of any. No I/O.
     pub fn expect_other_files(&self) {
-        self.0.holdings.lock().flushed.clear();
+        let mut holdings = self.0.holdings.lock();
+        holdings.flushed.clear();
+        holdings.replacements += 1;
     }
 
     /// Whether the holdings, as last seen, cover `extent`. No I/O. A put that finds its file rewound shortens them.
