@@ -301,7 +301,7 @@ paths:
               required: []
               additionalProperties: false
               properties:
-                with_issued: {type: boolean, description: "Also revoke all that it has issued, and that those have issued"}
+                with_issued: {type: boolean, description: "Also revoke all that it has issued, and that those have issued. If there are any but the caller's own, the request is refused without this field"}
       responses:
         "200": {$ref: "#/components/responses/Admins"}
         default: {$ref: "#/components/responses/Error"}

@@ -1,4 +1,4 @@
-# B1164: revoking an operator asks no choice about what it issued (open)
+# B1164: revoking an operator asks no choice about what it issued
 
 ## Found by
 
@@ -14,8 +14,16 @@ Only `--with-issued` ends them, and its absence is taken for a choice to keep th
 
 ## Fix
 
-None has been tried. The command could demand one of two flags if the operator has issued any credential. `test_what_an_operator_has_issued_stays_unless_it_is_revoked_too` would change with it.
+The command takes `--with-issued` or `--keep-issued`, and the API `with_issued`. With neither it is refused, and names the working credentials that stem from the operator. The caller's own need no choice, since both flags spare them. One that is issued meanwhile makes the ledger turn the decree down, and the next try asks.
 
 ## Test
 
-`pytest tests/clients -k B1164`. It is expected to fail.
+`pytest tests/clients -k B1164`.
+
+## Cost
+
+A script that revokes such an operator must add a flag.
+
+## What failed
+
+Ending them by default was [rejected before](../administrators.md): it would stop sign-ups whenever their operator leaves.

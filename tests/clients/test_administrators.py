@@ -128,12 +128,16 @@ def test_the_first_credential_stays_revoked_through_old_disks_and_a_restart(labs
         assert rescue.active() == ["rescue"]
 
 
-def test_what_an_operator_has_issued_stays_unless_it_is_revoked_too(labs: Labs) -> None:
+@pytest.mark.bug("B1164")
+def test_revoking_an_operator_takes_a_choice_about_what_it_has_issued(labs: Labs) -> None:
     first = first_of(labs.start(hosts=1))
     ops = first.issue("ops", "operator")
     deputy = ops.issue("deputy", "operator")
     viewer = deputy.issue("viewer", "viewer")
-    assert "still work: deputy." in first.run("admin revoke ops").stdout
+    undecided = first.run("admin revoke ops")
+    assert undecided.returncode == 1 and "stem from it: deputy, viewer." in undecided.stderr
+    assert "ops" in first.active()
+    assert "still work: deputy." in first.run("admin revoke ops --keep-issued").stdout
     assert viewer.active() == ["admin", "deputy", "viewer"]
     first.json("admin revoke ops --with-issued")
     assert first.active() == ["admin"]
@@ -186,7 +190,7 @@ def test_a_plain_revocation_spares_what_is_issued_while_it_runs(labs: Labs) -> N
     with lab.paused("ledger-2"), ThreadPoolExecutor() as pool:
         issuing = pool.submit(leaver.run, "admin issue billing --role viewer --out billing.toml")
         time.sleep(0.5)
-        first.json("admin revoke leaver")
+        first.json("admin revoke leaver --keep-issued")
         is_issued = issuing.result().returncode == 0
     billing = [it["revoked"] for it in first.json("admin list") if it["label"] == "billing"]
     assert billing == [False] or not (billing or is_issued)

@@ -21,14 +21,6 @@ def test_an_idempotency_key_outlasts_the_reuse_of_its_name(labs: Labs) -> None:
     assert repeat.returncode != 0, "one key has made two tenants"
 
 
-@pytest.mark.bug("B1164", open="its deputy stays, and nobody was asked")
-def test_revoking_an_operator_asks_what_becomes_of_those_that_it_issued(labs: Labs) -> None:
-    first = first_of(labs.start(hosts=1, tenants=0))
-    first.issue("stolen", "operator").issue("deputy", "operator")
-    revoked = first.run("admin revoke stolen")
-    assert revoked.returncode != 0 or "deputy" not in first.active(), "its deputy stays, and nobody was asked"
-
-
 @pytest.mark.bug("B1165", open="the token is void")
 def test_a_read_only_script_leaves_a_restores_token_valid(labs: Labs) -> None:
     lab = labs.start(hosts=1)

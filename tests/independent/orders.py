@@ -40,7 +40,7 @@ FORMS = {
     "issue": ("admin issue {label} --role {role} --out {out}", "", ""),
     "dismiss": ("admin revoke {label}", "POST /admins/{label}/revoke", "with_issued"),
 }
-SWITCHES = {"read_only": "--read-only", "with_issued": "--with-issued"}
+SWITCHES = {("read_only", True): "--read-only", ("with_issued", True): "--with-issued", ("with_issued", False): "--keep-issued"}
 # After these, a change may still take effect.
 DOUBTS = ("unavailable", "broken")
 SECRET = re.compile(r"\b[0-9a-f]{40}\b")
@@ -76,7 +76,7 @@ class Office:
 
     def command(self, by: Administrator, kind: str, fields: Event) -> Any:
         words = FORMS[kind][0].format(**fields).split()
-        words += [switch for name, switch in SWITCHES.items() if fields.get(name)]
+        words += [switch for (name, value), switch in SWITCHES.items() if fields.get(name) == value]
         argv = [self.run.keelbox, "--config", str(by.config), *words, "--json"]
         return json.loads(subprocess.run(argv, capture_output=True).stdout)
 

@@ -66,14 +66,14 @@ impl Admin {
         }
         let is_listed = roster.lists(&credential.certificate.as_slice().into());
         self.decree(false, |_| {
-            (!is_listed).then(|| Act::Issue { label: label.clone(), role: *role, certificate })
+            Ok((!is_listed).then(|| Act::Issue { label: label.clone(), role: *role, certificate }))
         })
         .await
     }
 
     /// Revokes a credential for good, and returns all the administrators as they then are. `with_issued` also revokes those
-    /// that it has issued, and theirs in turn, except for the caller and what stems from it.
-    pub async fn revoke_administrator(&self, label: &Label, with_issued: bool) -> Result<Vec<Administrator>> {
+    /// that it has issued, and theirs in turn, except for the caller and what stems from it. It must be given if there are any.
+    pub async fn revoke_administrator(&self, label: &Label, with_issued: Option<bool>) -> Result<Vec<Administrator>> {
         self.require(Power::Operate)?;
         let roster = self.roster().await?;
         ensure!(
@@ -85,13 +85,14 @@ impl Admin {
             // A command that is turned down must have changed nothing.
             let trial = Act::Revoke { label: label.clone(), spared: roster.issued_by(label) };
             roster.clone().enact(&Decree::sign(&self.identity, trial)?).map_err(coded)?;
+            self.require_choice(&roster, label, with_issued)?;
             // If some group is down, the revocation must not wait for it.
             self.try_to_end_spares(&roster).await?;
         }
         let revocation = |roster: &Roster, label: &Label, issued: BTreeSet<Digest>| {
-            Some(Act::Revoke { label: label.clone(), spared: &issued | &roster.appointments() })
+            Ok(Some(Act::Revoke { label: label.clone(), spared: &issued | &roster.appointments() }))
         };
-        if with_issued {
+        if with_issued == Some(true) {
             // To spare the caller, a decree must spare its issuers. So each of those then gets a decree of its own.
             let line =
                 roster.ancestry(&self.identity.peer.name.parse()?, Digest::of(&self.identity.certificate));
@@ -104,12 +105,31 @@ impl Admin {
                     .await?;
             }
         } else {
-            self.decree(true, |now| revocation(now, label, now.issued_by(label))).await?;
+            self.decree(true, |now| {
+ self.require_choice(now, label, with_issued)?;
+ revocation(now, label, now.issued_by(label))}).await?;
         }
         if !self.is_revoked_credential() && !self.heard_roster().has_ended_spares() {
             self.end_revoked_spares().await?;
         }
         Ok(self.node.administrators().roster().administrators())
+    }
+
+    /// A thief's deputies must end, and a leaver's sign-up service must not, so neither is a default.
+    fn require_choice(&self, roster: &Roster, label: &Label, with_issued: Option<bool>) -> Result<()> {
+        if with_issued.is_some() || roster.has_ended(label) {
+            return Ok(());
+        }
+        let issued = roster.stemming_from(label, &self.identity.peer.name.parse()?);
+        ensure!(
+            issued.is_empty(),
+            Code::Refused.saying(format!(
+                "{label} is NOT revoked yet, since these credentials stem from it: {}. Add --with-issued to revoke them \
+                 too, as for a stolen file, or --keep-issued to keep them. In the API, set with_issued",
+                Vec::from_iter(issued.iter().map(Label::as_str)).join(", ")
+            ))
+        );
+        Ok(())
     }
 
     /// For the operators that were revoked before level 8, or while a group was down.
@@ -123,7 +143,7 @@ impl Admin {
         while !self.try_to_end_spares(&roster).await? {
             deadline.retry_after("no replica of some group answers").await?;
         }
-        self.decree(false, |_| None).await
+        self.decree(false, |_| Ok(None)).await
     }
 
     /// An operator keeps its copies of the spare bundles. So once any is revoked, a new machine needs an appointment.
@@ -155,7 +175,7 @@ impl Admin {
                 (administrator, self.roster().await?);
             if !roster.knows(&label) {
                 // Only a known label is listed, and can be revoked.
-                self.decree(false, |_| Some(Act::Issue { label: label.clone(), role, certificate })).await?;
+                self.decree(false, |_| Ok(Some(Act::Issue { label: label.clone(), role, certificate }))).await?;
                 if is_revoked {
                     self.revoke_administrator(&label, true).await?;
                 }
@@ -175,7 +195,7 @@ impl Admin {
 
     /// Enacts what `act` makes of the roster, and spreads the whole roster, so that it also finishes an interrupted command's
     /// work. `spares_all` is for a revocation that must end nothing else.
-    async fn decree(&self, spares_all: bool, act: impl Fn(&Roster) -> Option<Act>) -> Result<()> {
+    async fn decree(&self, spares_all: bool, act: impl Fn(&Roster) -> Result<Option<Act>>) -> Result<()> {
         let (nodes, mut roster) = (self.nodes().await, Roster::default());
         let logged = self.log_everywhere(spares_all, act, &mut roster).await;
         // An operator that revokes itself is cut off before the answer. The other groups then fetch the decree themselves.
@@ -192,13 +212,13 @@ impl Admin {
     async fn log_everywhere(
         &self,
         spares_all: bool,
-        act: impl Fn(&Roster) -> Option<Act>,
+        act: impl Fn(&Roster) -> Result<Option<Act>>,
         meant: &mut Roster,
     ) -> Result<()> {
         let deadline = self.deadline();
         loop {
             let mut roster = self.roster().await?;
-            let decree = act(&roster).map(|act| Decree::sign(&self.identity, act)).transpose()?;
+            let decree = act(&roster)?.map(|act| Decree::sign(&self.identity, act)).transpose()?;
             decree.iter().try_for_each(|decree| roster.enact(decree)).map_err(coded)?;
             *meant = roster;
             self.note_change();

@@ -61,7 +61,7 @@ fn amend(fleet: &mut Fleet, change: Change) -> Order {
 }
 
 fn revoke(fleet: &mut Fleet, label: &'static str) -> Result<(), Code> {
-    let task = fleet.administer(async move |admin| admin.revoke_administrator(&label.parse()?, false).await);
+    let task = fleet.administer(async move |admin| admin.revoke_administrator(&label.parse()?, Some(false)).await);
     fleet.wait(task).unwrap().map(drop).map_err(|error| Code::of(&error))
 }
 
@@ -234,8 +234,8 @@ fn of_two_operators_that_revoke_each_other_one_is_left_and_cannot_resign() {
         let has_won = run(fleet, async move {
             let [admin, ops] = ["admin", "ops"].map(|label| label.parse().unwrap());
             let ends = tokio::join!(
-                first.revoke_administrator(&ops, false),
-                second.revoke_administrator(&admin, false)
+                first.revoke_administrator(&ops, Some(false)),
+                second.revoke_administrator(&admin, Some(false))
             );
             [ends.0.is_ok(), ends.1.is_ok()]
         });

@@ -137,7 +137,7 @@ async fn issue_admin(call: Call, _: Nothing, NewAdmin { label, role }: NewAdmin)
 }
 
 async fn revoke_admin(call: Call, Labelled { label }: Labelled, how: Revocation) -> Result<Response> {
-    match call.admin.revoke_administrator(&label, how.with_issued.unwrap_or(false)).await {
+    match call.admin.revoke_administrator(&label, how.with_issued).await {
         Err(error) if Code::of(&error) == Code::Usage => Err(BadRequest::about("label", error).into()),
         all => ok(admin::as_json(&all?)),
     }

@@ -56,6 +56,9 @@ pub enum Command {
         /// For a stolen operator's file: also revoke all that it has issued, and that those have issued
         #[arg(long)]
         with_issued: bool,
+        /// Keep what it has issued; an operator that has issued any needs this flag or --with-issued
+        #[arg(long, conflicts_with = "with_issued")]
+        keep_issued: bool,
         #[command(flatten)]
         format: Format,
     },
@@ -94,7 +97,8 @@ pub async fn run(fleet: &Fleet, command: Command) -> Result<()> {
             }
         }
         Command::List { format } => show(&fleet.with_power(Power::Look)?.0.administrators().await?, &format)?,
-        Command::Revoke { label, with_issued, format } => {
+        Command::Revoke { label, with_issued, keep_issued, format } => {
+ let with_issued = (with_issued || keep_issued).then_some(with_issued);
             // An operator may revoke itself, which must not end the command.
             let admin = super::connect(&access, fleet.timeout)?;
             let all =

@@ -130,6 +130,22 @@ impl Roster {
         own.map(|(certificate, _)| *certificate).collect()
     }
 
+    /// The working credentials that `issuer` has issued, and those in turn, but for `except` and what stems from that.
+    pub fn stemming_from(&self, issuer: &Label, except: &Label) -> BTreeSet<Label> {
+        let mut by_issuer = BTreeMap::<_, Vec<_>>::new();
+        for entry in self.issued.values().flat_map(BTreeMap::values).filter(|it| it.label != *except) {
+            by_issuer.entry(entry.issued_by.as_ref()).or_default().push(entry);
+        }
+        let (mut working, mut issuers) = (BTreeSet::new(), vec![issuer]);
+        while let Some(issuer) = issuers.pop() {
+            for entry in by_issuer.remove(&Some(issuer)).unwrap_or_default() {
+                working.extend((!entry.is_revoked).then(|| entry.label.clone()));
+                issuers.push(&entry.label);
+            }
+        }
+        working
+    }
+
     /// Whether `decree` would end nothing that its label has issued or appointed.
     pub fn is_spared_by(&self, decree: &Decree) -> bool {
         let Act::Revoke { label, spared } = &decree.act else { return true };
