@@ -4,7 +4,7 @@ info:
   version: "1"
   description: >
     The operator's commands for one fleet. An operation succeeds only once its change is anchored.
-    After a 503 or a lost reply the change may have taken effect, so send the request again.
+    After a 503 or a lost reply the change may have taken effect, so send the request again, unless the operation says otherwise.
     A later release may add fields to a reply.
   license: {name: Apache 2.0, identifier: Apache-2.0}
 security:

@@ -14,16 +14,16 @@ The ledger's client sends a call again for as long as it is awaited, and the ope
 
 ## Fix
 
-`drain` and `resume` drop the call when their caller leaves. The write has no condition, so a copy that is already on the network can still arrive late.
+`drain` and `resume` drop the call when their caller leaves. From level 8 on, the ledger also counts each host's orders. An order names the count that it found as it began, and is turned down if the opposite one has come since.
 
 ## Test
 
-`pytest tests/clients -k B1020`.
+`pytest tests/clients -k B1020`, and `cargo test -p keelbox-ledger a_resumption`.
 
 ## Cost
 
-None.
+One more read for each order.
 
 ## What failed
 
-Nothing.
+Dropping the call was not enough, since a copy that is already on the network can arrive late.

@@ -10,15 +10,15 @@ With one copy, syncs began to hang a second after a write. The tenant stayed `bo
 
 ## Cause
 
-By reading, B810's sync at the boot is passed over if it fails (B1084), but awaited if it hangs.
+B810's sync at the boot was passed over if it failed (B1084), but awaited if it hung.
 
 ## Fix
 
-None yet: this is open. The sync needs a deadline. B810's fix stays, since its bug could lose writes.
+The sync runs beside the generation (`enclave/src/first_sync.rs`). The boot waits a second for it, and from then on only writes do. On a disk that is known to ail it begins when the disk recovers, so that no tenant holds a thread.
 
 ## Test
 
-`pytest tests/clients -k B1086`, which is expected to fail.
+`pytest tests/clients -k B1086`.
 
 ## Cost
 

@@ -1,4 +1,4 @@
-# B1163: a reused name forgets its idempotency key (open)
+# B1163: a reused name forgets its idempotency key
 
 ## Found by
 
@@ -14,8 +14,16 @@ A key's mark is kept in its tenant's fences, and `admin/src/create.rs` looks onl
 
 ## Fix
 
-None has been tried. Each new tenant could carry the marks of the name's earlier ones, which needs a bound.
+The ledger keeps every chain's head, so it indexes their marks in memory. A creation that follows a tombstone asks it for its own.
 
 ## Test
 
-`pytest tests/clients -k B1163`. It is expected to fail.
+`pytest tests/clients -k B1163`.
+
+## Cost
+
+It needs level 8. A creation with a key makes one more read if the name has been used before.
+
+## What failed
+
+Having each tenant carry the marks of the name's earlier ones was rejected, since that needs a bound.

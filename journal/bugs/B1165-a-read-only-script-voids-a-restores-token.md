@@ -1,4 +1,4 @@
-# B1165: a read-only script voids a restore's token (open)
+# B1165: a read-only script voids a restore's token
 
 ## Found by
 
@@ -10,12 +10,16 @@ A tenant authorised a restore, and then ran a new script with `EVAL_RO`. The res
 
 ## Cause
 
-Not traced. It seems that storing the new script is a commit, which moves the head that the token names.
+Storing the new script was a commit, which moved the head that the token names.
 
 ## Fix
 
-None has been tried. The script could stay in memory while a restore is asked for.
+While a tenant is kept still for a restore, a script that `EVAL` or `EVAL_RO` brings stays in memory, where `EVALSHA` finds it. It is stored when it is next run after that. `SCRIPT LOAD` promises to store its script, so it is still a write.
 
 ## Test
 
-`pytest tests/clients -k B1165`. It is expected to fail.
+`pytest tests/clients -k B1165`.
+
+## Cost
+
+Such a script does not outlast its owner.

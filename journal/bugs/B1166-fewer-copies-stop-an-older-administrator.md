@@ -1,4 +1,4 @@
-# B1166: after `copies` is lowered, an older administrator's file creates no tenant (open)
+# B1166: after `copies` is lowered, an older administrator's file creates no tenant
 
 ## Found by
 
@@ -14,8 +14,16 @@ An administrator's file keeps the `copies` of its day, and a host refuses a crea
 
 ## Fix
 
-None has been tried. The ledger could hold the number, signed, for both to read.
+Each run of `init` has an edition, which it puts in the hosts' bundles and in `admin.toml`. An issued file inherits it. If a host names another number of copies, the administrator asks for its edition, and believes the newer. So an old bundle is still refused.
 
 ## Test
 
-`pytest tests/clients -k B1166`. It is expected to fail.
+`pytest tests/clients -k B1166`.
+
+## Cost
+
+It needs level 8, and bundles that this release has written. The edition is a comment in the file, and follows the old bytes in a bundle, so 0.7.0 reads both.
+
+## What failed
+
+Keeping the number in the ledger was rejected. `init` runs offline, so a raised number would not be there until some host had restarted.

@@ -29,3 +29,9 @@ None.
 ## What failed
 
 Having a new group wait until every replica has stored something was rejected, since one slow disk would then stop it.
+
+## Why a restarted replica must count as lost
+
+Let A lose its disk, B be whole, and C start on a disk that has only been formatted. Perhaps C never stored anything. Or A led, A and C committed a write that B lacks, and C was formatted again. B and C hold the same bytes in both cases, and going on in the second loses that write.
+
+Only B could tell them apart, if a leader counted C for nothing until B had stored that C is in use. Then a new group in which B fails first would stop instead.

@@ -29,3 +29,9 @@ One more decree at the first revocation of an operator. A replaced replica signs
 ## What failed
 
 See the design.
+
+## Why a twin of an unwarranted machine cannot be told
+
+The machine that 0.7.0 put in place has its bundle, its platform key and its disk. The revoked operator has the first two. A replica must rejoin on an empty disk with no operator, and it then holds exactly the twin's bytes. Its address is its host's word, and may change. So no peer can admit the one and refuse the other until the real machine has a new bundle, which is what `ledger replace` gives it.
+
+A twin is a clone, which any replica's host can start.

@@ -14,19 +14,16 @@ The owner answered once the tenant was served, and did not wait for a mirror.
 
 ## Fix
 
-A creation with an idempotency key, and any repeat, wait until a mirror is whole. They fail once writes would be turned away.
-
-**It is still open for a creation with no key.** The first try of a clone or a recovery does not wait either.
+Every creation, clone and recovery, and any repeat, waits until a mirror is whole. It fails if none is within its patience.
 
 ## Test
 
-`test_no_sign_up_succeeds_until_its_tenant_takes_writes`, in `tests/clients/test_sign_ups.py`.
+`pytest tests/clients -k B886`.
 
 ## Cost
 
-A creation also waits for one mirror to attach. If none does, the tenant exists though the command has failed, and a repeat with its idempotency key gets it.
+A creation also waits for one mirror to attach. If none does, the tenant exists though the command has failed, and the error says so. A repeat with its idempotency key gets it. With no key, it takes `tenant rotate-secret`, as after a lost reply.
 
 ## What failed
 
-Making every creation wait worked on real nodes, but left a creator with no key without its tenant's secret. It also shifted the simulator's schedules, and
-`a_killed_host_is_replaced_without_waiting_for_a_timeout` then took 450 ms of its 400 on its slowest network. Why was not traced.
+The first fix left out creations with no key, so that they would not lose their secrets. They then reported a tenant that took no writes.

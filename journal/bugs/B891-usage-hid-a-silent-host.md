@@ -14,9 +14,9 @@ They expected only the hosts of the caller's file, and owners.
 
 ## Fix
 
-All three also expect mirrors, and hosts that the leader has heard and that are not drained. `usage` adds any host whose counts others keep (B892).
+All three also expect mirrors, and every host that the ledger has heard and that is not drained. From level 8 on, the first group's leader enrols those hosts in its log, so the list outlasts elections.
 
-The ledger has no lasting list of hosts. So `status` and `upgrade finish` still miss an unlisted host that holds no copy and has been down since before the last election. `usage` misses it only if no run has ever read it.
+A fleet at level 7 cannot store that list, so the `upgrade finish` that leaves 0.7.0 goes by the leader's memory.
 
 ## Test
 
@@ -28,4 +28,4 @@ A dead host that was never drained must now be revoked. Taking it out of the fil
 
 ## What failed
 
-Nothing.
+The first fix went only by the leader's memory. It missed a host that held no copy, and had been down since before the election.

@@ -113,7 +113,7 @@ def test_the_first_credential_stays_revoked_through_old_disks_and_a_restart(labs
     for node in "host-0", "ledger-0":
         shutil.copytree(folder / node, before / node, ignore=shutil.ignore_patterns("ballast"))
     with running(folder, *flags):
-        first.json("admin revoke admin")
+        first.json("admin revoke admin --keep-issued")
         assert first.refusal("status") == "forbidden"
     for node in "host-0", "ledger-0":
         shutil.rmtree(folder / node)

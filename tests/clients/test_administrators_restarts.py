@@ -54,7 +54,7 @@ def test_a_revocation_succeeds_only_once_most_replicas_have_saved_it(labs: Labs,
         file.unlink()
         file.mkdir()
     revoker = first_of(lab) if resigns else successor
-    assert revoker.refusal("--timeout 4s admin revoke admin") == "unavailable"
+    assert revoker.refusal("--timeout 4s admin revoke admin --keep-issued") == "unavailable"
     for file in files[:2]:
         file.rmdir()
     successor.json("admin revoke admin")

@@ -10,7 +10,7 @@ from lab import Labs
 from test_archive import names, now
 from test_archive_drill import recover_all
 from test_archive_recoveries import lose
-from waiting import eventually
+from waiting import eventually, within
 
 
 @pytest.mark.bug("B1061")
@@ -56,6 +56,7 @@ def test_a_recovery_at_a_time_does_not_guess_who_had_a_name(labs: Labs) -> None:
 
 
 @pytest.mark.bug("B1063")
+@pytest.mark.bug("B1281")
 def test_an_earlier_tenants_tombstone_does_not_excuse_one_that_the_ledger_has_lost(labs: Labs) -> None:
     archive = Archive.beside(lab := labs.start())
     lab.admin("tenant", "delete", name := lab.tenants[0].name, "--yes")
@@ -72,6 +73,7 @@ def test_an_earlier_tenants_tombstone_does_not_excuse_one_that_the_ledger_has_lo
     lab.start(*lab.replicas)
     assert f"{name} has no new point" in archive.failure("archive", "run", "--once", "--timeout=10s")
     assert [it["deleted"] for it in archive.listed()] == [None]
+    assert within(30, lambda: [it["state"] for it in lab.status()["tenants"]] == ["refused"])
 
 
 @pytest.mark.bug("B1064")

@@ -2,6 +2,7 @@
 
 import json
 import re
+import time
 from contextlib import closing
 from typing import Any
 
@@ -74,12 +75,17 @@ def test_totals_do_not_fall_for_another_reader_while_a_host_is_down(labs: Labs) 
     assert billed(lab, f"--seen={lab.folder}/other")["requests"] >= before >= 100
 
 
-@pytest.mark.bug("B891")
-def test_a_silent_host_is_named_though_the_callers_file_lacks_it(labs: Labs) -> None:
-    lab = labs.start()
+def without_last_host(lab: Lab) -> Administrator:
     older = Administrator(lab.folder / "older.toml")
     tables = re.split(r"(?=\[\[host\]\])", first_of(lab).config.read_text())
     older.config.write_text("".join(tables[:-1]))
+    return older
+
+
+@pytest.mark.bug("B891")
+def test_a_silent_host_is_named_though_the_callers_file_lacks_it(labs: Labs) -> None:
+    lab = labs.start()
+    older = without_last_host(lab)
     assert "host-2" not in older.config.read_text() and not older.json("usage")["missing_hosts"]
     lab.settle()
     lab.kill("host-2")
@@ -87,3 +93,18 @@ def test_a_silent_host_is_named_though_the_callers_file_lacks_it(labs: Labs) -> 
     assert (usage.returncode, json.loads(usage.stdout)["missing_hosts"]) == (3, ["host-2"])
     assert "down: host-2" in older.run("status").stdout
     assert "not heard: host-2" in older.run("upgrade finish").stderr
+
+
+@pytest.mark.bug("B891")
+def test_so_is_one_that_holds_nothing_and_that_the_leader_has_never_heard(labs: Labs) -> None:
+    lab = labs.start(tenants=0)
+    older = without_last_host(lab)
+    lab.kill("host-2")
+    time.sleep(2)
+    older.json("admin list")
+    lab.kill(*lab.replicas)
+    lab.start(*lab.replicas)
+    assert "not heard: host-2" in older.run("upgrade finish").stderr
+    assert "host-2" in [it["name"] for it in json.loads(older.run("status --json").stdout)["hosts"]]
+    assert older.run("host revoke host-2 --yes").returncode == 0
+    assert older.run("upgrade finish").returncode == 0

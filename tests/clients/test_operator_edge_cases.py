@@ -1,5 +1,6 @@
 """The operator's commands, after an unusual history or with unusual words."""
 
+import hashlib
 import subprocess
 
 import pytest
@@ -11,30 +12,31 @@ from operating import back_up, consent, create, restore
 from test_administrators import first_of
 
 
-@pytest.mark.bug("B1163", open="one key has made two tenants")
+@pytest.mark.bug("B1163")
 def test_an_idempotency_key_outlasts_the_reuse_of_its_name(labs: Labs) -> None:
     lab = labs.start(hosts=1, tenants=0)
     for key in "first", "second":
         create(lab, "acme", f"--idempotency-key={key}")
         lab.admin("tenant", "delete", "acme", "--yes")
     repeat = lab.operate("tenant", "create", "acme", "--idempotency-key=first")
-    assert repeat.returncode != 0, "one key has made two tenants"
+    assert "has since been deleted" in repeat.stderr, "one key has made two tenants"
 
 
-@pytest.mark.bug("B1165", open="the token is void")
+@pytest.mark.bug("B1165")
 def test_a_read_only_script_leaves_a_restores_token_valid(labs: Labs) -> None:
     lab = labs.start(hosts=1)
     [tenant] = lab.tenants
     lab.insist(tenant, "SET", "key", "value")
     backup = back_up(lab, tenant)
     token, _ = consent(lab, tenant, backup)
-    lab.insist(tenant, "EVAL_RO", "return redis.call('GET', KEYS[1])", 1, "key")
+    lab.insist(tenant, "EVAL_RO", text := b"return redis.call('GET', KEYS[1])", 1, "key")
+    assert lab.ask(tenant, "EVALSHA_RO", hashlib.sha1(text).hexdigest(), 1, "key") == b"value"
     status, said = restore(lab, tenant, backup, token)
     assert status == 0, f"the token is void: {said}"
 
 
 @pytest.mark.root
-@pytest.mark.bug("B1166", open="the older file creates no tenant")
+@pytest.mark.bug("B1166")
 def test_an_administrator_creates_tenants_after_copies_is_lowered(labs: Labs) -> None:
     lab = install(labs, tenants=0, top="copies = 3")
     older = first_of(lab).issue("signups", "provisioner")
@@ -43,8 +45,9 @@ def test_an_administrator_creates_tenants_after_copies_is_lowered(labs: Labs) ->
     subprocess.run([KEELBOX, "init", fleet_file, "--out", lab.folder / "fleet"], check=True)
     lab.kill(*lab.hosts)
     lab.start(*lab.hosts)
-    made = older.run("tenant create acme --timeout 5s")
-    assert made.returncode == 0, f"the older file creates no tenant: {made.stderr}"
+    older.json("tenant create acme")
+    older.json("tenant create placed --host host-0")
+    assert [it["wanted_copies"] for it in older.json("status")["tenants"]] == [2, 2]
 
 
 @pytest.mark.bug("B1167")

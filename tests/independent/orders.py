@@ -40,7 +40,11 @@ FORMS = {
     "issue": ("admin issue {label} --role {role} --out {out}", "", ""),
     "dismiss": ("admin revoke {label}", "POST /admins/{label}/revoke", "with_issued"),
 }
-SWITCHES = {("read_only", True): "--read-only", ("with_issued", True): "--with-issued", ("with_issued", False): "--keep-issued"}
+SWITCHES = {
+    ("read_only", True): "--read-only",
+    ("with_issued", True): "--with-issued",
+    ("with_issued", False): "--keep-issued",
+}
 # After these, a change may still take effect.
 DOUBTS = ("unavailable", "broken")
 SECRET = re.compile(r"\b[0-9a-f]{40}\b")

@@ -73,7 +73,11 @@ impl Admin {
 
     /// Revokes a credential for good, and returns all the administrators as they then are. `with_issued` also revokes those
     /// that it has issued, and theirs in turn, except for the caller and what stems from it. It must be given if there are any.
-    pub async fn revoke_administrator(&self, label: &Label, with_issued: Option<bool>) -> Result<Vec<Administrator>> {
+    pub async fn revoke_administrator(
+        &self,
+        label: &Label,
+        with_issued: Option<bool>,
+    ) -> Result<Vec<Administrator>> {
         self.require(Power::Operate)?;
         let roster = self.roster().await?;
         ensure!(
@@ -106,8 +110,10 @@ impl Admin {
             }
         } else {
             self.decree(true, |now| {
- self.require_choice(now, label, with_issued)?;
- revocation(now, label, now.issued_by(label))}).await?;
+                self.require_choice(now, label, with_issued)?;
+                revocation(now, label, now.issued_by(label))
+            })
+            .await?;
         }
         if !self.is_revoked_credential() && !self.heard_roster().has_ended_spares() {
             self.end_revoked_spares().await?;
@@ -175,9 +181,10 @@ impl Admin {
                 (administrator, self.roster().await?);
             if !roster.knows(&label) {
                 // Only a known label is listed, and can be revoked.
-                self.decree(false, |_| Ok(Some(Act::Issue { label: label.clone(), role, certificate }))).await?;
+                self.decree(false, |_| Ok(Some(Act::Issue { label: label.clone(), role, certificate })))
+                    .await?;
                 if is_revoked {
-                    self.revoke_administrator(&label, true).await?;
+                    self.revoke_administrator(&label, Some(true)).await?;
                 }
                 continue;
             }

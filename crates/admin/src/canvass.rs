@@ -63,6 +63,7 @@ impl Admin {
             return None;
         };
         question.answer(vacancy.tenants);
+        self.compare_copies(place, Some(vacancy.copies)).await;
         Some(vacancy)
     }
 }
@@ -102,7 +103,7 @@ impl Canvass<'_> {
         let answered =
             Vec::from_iter(join_all(seats.into_iter().map(|at| ask(&live[at]))).await.into_iter().flatten());
         ensure!(!answered.is_empty(), "no host is running");
-        let copies = admin.copies.or(answered.iter().map(|(_, it)| it.copies).max()).unwrap_or(1);
+        let copies = admin.copies().or(answered.iter().map(|(_, it)| it.copies).max()).unwrap_or(1);
         Ok((answered, copies))
     }
 

@@ -12,6 +12,7 @@ use keelbox_enclave::{
     Error,
     admin::{Creation, Order, Outcome, Recall, RequestId},
 };
+use keelbox_machine::level::Level;
 use keelbox_seal::{Power, Secret};
 use serde::Serialize;
 
@@ -191,6 +192,12 @@ impl Admin {
         head.zip(new.id()).is_some_and(|(head, id)| id.has_made(head, &self.identity.peer.name))
     }
 
+    /// Whether the request has made any of the tenants that have had the name.
+    async fn has_ever_made(&self, new: &NewTenant) -> Result<bool> {
+        let Some(id) = new.id().filter(|_| self.machine.levels.allow(Level::EIGHT)) else { return Ok(false) };
+        self.of_ledger(self.ledger.has_origin(&new.name, id.mark(&self.identity.peer.name))).await
+    }
+
     fn require_power_to_create(&self, contents: Option<&Supply<'_>>) -> Result<()> {
         let is_plain = contents.is_none() && !self.takes_lost_names;
         self.require(if is_plain { Power::Provision } else { Power::Operate })
@@ -261,7 +268,7 @@ impl Creator<'_, '_> {
                 }
                 (tombstone, canvass) => {
                     ensure!(
-                        !has_mark,
+                        !has_mark && (tombstone.is_none() || !admin.has_ever_made(new).await?),
                         Code::Refused.saying(format!(
                             "this idempotency key made {name}, which has since been deleted; a new tenant needs a new key"
                         ))
@@ -312,7 +319,7 @@ impl Creator<'_, '_> {
         let canvass = || canvass.unwrap_or_else(|| admin.canvass(&new.name));
         // It lives until the host has answered.
         let chosen;
-        let (place, copies) = match (self.place, admin.copies) {
+        let (place, copies) = match (self.place, admin.copies()) {
             (Some(place), Some(copies)) => (place.clone(), copies),
             (Some(place), None) => {
                 let sample = async || canvass().candidates().await.map(|(_, copies)| copies);
@@ -324,7 +331,7 @@ impl Creator<'_, '_> {
             }
         };
         // Hosts choose which bundles they keep, so those cannot prove that fewer copies are meant.
-        if admin.copies.is_none() && copies < USUAL_COPIES.min(admin.known.len()) {
+        if admin.copies().is_none() && copies < USUAL_COPIES.min(admin.known.len()) {
             bail!(UnknownCopies(copies));
         }
         let usual_bytes = new.source.as_ref().map_or(DEFAULT_QUOTA_BYTES, |it| it.descriptor().quota_bytes);
@@ -336,12 +343,22 @@ impl Creator<'_, '_> {
             copies,
             force: admin.takes_lost_names,
         };
-        match (self.contents, new.id()) {
-            (Some(contents), id) => admin.send_recovery(&place, creation, id, contents).await?,
-            (None, Some(id)) => drop(admin.order(&place, Order::CreateOnce(creation, id), ORDER).await?),
-            (None, None) => drop(admin.order(&place, Order::Create(creation), ORDER).await?),
+        let sent = self.send(&place, creation).await;
+        if sent.as_ref().is_err_and(|error| Code::of(error) == Code::Refused) {
+            admin.compare_copies(&place, None).await;
+            ensure!(admin.copies().is_none_or(|now| now >= copies), "the fleet now keeps fewer copies");
         }
-        Ok(place.host)
+        sent.map(|()| place.host)
+    }
+
+    async fn send(&self, place: &Place, creation: Creation) -> Result<()> {
+        let order = match (self.contents, self.new.id()) {
+            (Some(contents), id) => return self.admin.send_recovery(place, creation, id, contents).await,
+            (None, Some(id)) => Order::CreateOnce(creation, id),
+            (None, None) => Order::Create(creation),
+        };
+        self.admin.order(place, order, ORDER).await?;
+        Ok(())
     }
 
     /// Fails until the tenant is served. It then gives the secret, if that was `offered` or came with this very request.

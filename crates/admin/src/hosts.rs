@@ -3,12 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail, ensure};
-use futures::future::join_all;
+use futures::future::{OptionFuture, join_all};
 use keelbox_chain::{Head, HostName, TenantName};
 use keelbox_enclave::{
     Error,
     admin::{Order, Outcome},
 };
+use keelbox_ledger_client::{DrainTurn, HostBook, HostInfo};
+use keelbox_machine::level::Level;
 use keelbox_seal::Power;
 use parking_lot::Mutex;
 use tokio::time::{Duration, Instant, sleep};
@@ -117,12 +119,12 @@ impl Admin {
     /// Marks a host as draining, and returns once it has given away all that it can.
     pub async fn drain(&self, host: &HostName, progress: impl Fn(Remaining)) -> Result<Remaining> {
         self.require(Power::Operate)?;
-        self.place_of(host).await?;
+        let turn = self.drain_turn(host).await?;
         let deadline = self.deadline();
         while self.other_hosts(host).await?.0 == 0 {
             deadline.retry_after("no other host is running that could take its tenants").await?;
         }
-        self.set_draining(host, true).await?;
+        self.set_draining(host, true, turn).await?;
         let (mut before, mut since, mut missed_since) = (None, Instant::now(), BTreeMap::new());
         loop {
             let (running, silent) = self.other_hosts(host).await?;
@@ -151,14 +153,43 @@ impl Admin {
     /// Ends a drain, so that the host takes tenants again.
     pub async fn resume(&self, host: &HostName) -> Result<()> {
         self.require(Power::Operate)?;
-        self.place_of(host).await?;
+        let turn = self.drain_turn(host).await?;
         ensure!(!self.is_revoked(host), Code::Refused.saying(format!("{host} is revoked for good")));
-        self.set_draining(host, false).await
+        self.set_draining(host, false, turn).await
     }
 
-    async fn set_draining(&self, host: &HostName, is_draining: bool) -> Result<()> {
+    /// The hosts that the leader has heard, and the book, which is empty before level 8.
+    pub(crate) async fn hosts_and_book(&self) -> (Vec<HostInfo>, HostBook) {
+        // The ledger says the level before its first answer.
+        let heard = self.ledger.hosts().await;
+        let book = self.machine.levels.allow(Level::EIGHT).then(|| self.ledger.host_book());
+        (heard, OptionFuture::from(book).await.unwrap_or_default())
+    }
+
+    /// Fails if there is no such host.
+    async fn drain_turn(&self, host: &HostName) -> Result<DrainTurn> {
+        let (heard, book) = self.of_ledger(self.hosts_and_book()).await?;
+        if !book.enrolled.contains(host) {
+            self.place_among(&heard, host)?;
+        }
+        Ok(book.drain_turn(host))
+    }
+
+    async fn set_draining(&self, host: &HostName, is_draining: bool, turn: DrainTurn) -> Result<()> {
+        let set = async {
+            match self.machine.levels.allow(Level::EIGHT) {
+                true => self.ledger.set_draining_in(host, is_draining, turn).await,
+                false => self.ledger.set_draining(host, is_draining).await.map(|()| true),
+            }
+        };
         self.note_change();
-        Ok(caller::while_present(self.of_ledger(self.ledger.set_draining(host, is_draining))).await???)
+        ensure!(
+            caller::while_present(self.of_ledger(set)).await???,
+            Code::Unavailable.saying(format!(
+                "the opposite order for {host} has come meanwhile, and stands; give this one again if it is still wanted"
+            ))
+        );
+        Ok(())
     }
 
     pub(crate) async fn heads_on(&self, host: &HostName) -> Result<Vec<Head>> {

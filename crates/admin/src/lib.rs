@@ -13,6 +13,7 @@ mod caller;
 mod canvass;
 pub mod certificate;
 mod code;
+mod copies;
 mod create;
 pub mod diagnosis;
 mod doubt;
@@ -56,7 +57,7 @@ use keelbox_enclave::{
 };
 use keelbox_ledger_client::{ClientConfig, HistoryError, HostInfo};
 use keelbox_machine::Machine;
-use keelbox_seal::{Identity, LedgerLayout, Peer, Role};
+use keelbox_seal::{Edition, Identity, LedgerLayout, Peer, Role};
 use keelbox_wire::{Node, rpc};
 use parking_lot::Mutex;
 pub use recover::{Contents, Supply};
@@ -108,7 +109,7 @@ pub struct Admin {
     /// The hosts of the fleet file, which are known even without the ledger.
     known: Vec<Place>,
     /// How many hosts should keep each tenant, if the fleet file is known to say.
-    copies: Option<usize>,
+    copies: Mutex<Option<(Edition, usize)>>,
     sampled_copies: OnceCell<usize>,
     canvasses: Mutex<canvass::Canvasses>,
     tallies: tally::Tallies,
@@ -189,7 +190,7 @@ impl Admin {
             ledger,
             identity: identity.clone(),
             known,
-            copies: None,
+            copies: Mutex::default(),
             sampled_copies: OnceCell::new(),
             canvasses: Mutex::default(),
             tallies: tally::Tallies::default(),
@@ -200,11 +201,6 @@ impl Admin {
             links: Mutex::default(),
             changes_sent: Arc::default(),
         })
-    }
-
-    /// Without this, the fleet is taken to have the most copies that any host's bundle names.
-    pub fn with_copies(self, copies: Option<usize>) -> Self {
-        Self { copies, ..self }
     }
 
     /// For a process that runs on: it keeps its links to every ledger group, so that no operation waits for them to open.
@@ -219,7 +215,7 @@ impl Admin {
     }
 
     fn wanted_copies<'a>(&self, reports: impl IntoIterator<Item = &'a HostReport>) -> usize {
-        self.copies.or_else(|| reports.into_iter().map(|report| report.copies).max()).unwrap_or(1)
+        self.copies().or_else(|| reports.into_iter().map(|report| report.copies).max()).unwrap_or(1)
     }
 
     fn ledger_out_of_reach(&self) -> anyhow::Error {
@@ -336,7 +332,10 @@ impl Admin {
 
     async fn report(&self, place: &Place) -> Result<HostReport> {
         match self.order(place, Order::Report, QUESTION).await? {
-            Outcome::Report(report) => Ok(report),
+            Outcome::Report(report) => {
+                self.compare_copies(place, Some(report.copies)).await;
+                Ok(report)
+            }
             _ => Err(odd_reply(place)),
         }
     }
@@ -363,7 +362,7 @@ impl Admin {
         if hosts.iter().any(|info| !info.draining) {
             hosts.retain(|info| !info.draining);
         }
-        seating::in_cell_order(&hosts, self.copies.unwrap_or(1))
+        seating::in_cell_order(&hosts, self.copies().unwrap_or(1))
     }
 
     fn random_number(&self) -> usize {

@@ -50,8 +50,9 @@ impl Admin {
         progress: impl Fn(Checked),
     ) -> Result<()> {
         self.require(Power::Operate)?;
-        let heard = self.of_ledger(self.ledger.hosts()).await?;
-        let is_known = self.places([].into_iter(), &heard).iter().any(|place| place.host == *host);
+        let (heard, book) = self.of_ledger(self.hosts_and_book()).await?;
+        let is_known = book.enrolled.contains(host)
+            || self.places([].into_iter(), &heard).iter().any(|place| place.host == *host);
         let is_revoked = self.is_revoked(host);
         ensure!(
             is_retired || is_known || is_revoked,

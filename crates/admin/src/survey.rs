@@ -12,7 +12,7 @@ use anyhow::{Result, ensure};
 use futures::future::join_all;
 use keelbox_chain::{Head, HostName, Owner, TenantName};
 use keelbox_enclave::admin::{HostReport, TenantReport};
-use keelbox_ledger_client::{GroupStatus, HostInfo};
+use keelbox_ledger_client::{GroupStatus, HostBook, HostInfo};
 pub use keelbox_placement::Cell;
 use serde::Serialize;
 use tokio::time::timeout;
@@ -138,9 +138,12 @@ impl Admin {
     /// Gives the ledger `patience` for each page of heads.
     async fn survey_within(&self, patience: Duration) -> Survey {
         let groups = join_all((0..self.ledger.groups()).map(|group| self.heads_in(group, patience)));
-        let (ledger, groups, heard) =
-            tokio::join!(self.ledger.status(), groups, self.of_ledger_within(patience, self.ledger.hosts()));
-        let (groups, heard): (Vec<_>, _) =
+        let (ledger, groups, heard) = tokio::join!(
+            self.ledger.status(),
+            groups,
+            self.of_ledger_within(patience, self.hosts_and_book())
+        );
+        let (groups, (heard, book)): (Vec<_>, _) =
             (groups.into_iter().map(Result::ok).collect(), heard.unwrap_or_default());
         let heads = || groups.iter().flatten().flatten();
         let reports = self.reports(heads(), &heard, |_| true).await;
@@ -165,6 +168,9 @@ impl Admin {
                     status.reason = format!("several of its copies are in zone {zone}");
                 }
                 tenants.push(status);
+            } else {
+                // The ledger may have lost the name's next tenant.
+                tenants.extend(claims.into_iter().map(status_of).find(|it| it.state == State::Refused));
             }
         }
         // What is left is of groups that did not answer, or was created a moment ago.
@@ -181,7 +187,7 @@ impl Admin {
 
         let listed: BTreeSet<_> = self.known.iter().map(|place| &place.host).collect();
         let marks: BTreeMap<_, _> = heard.iter().map(|info| (&info.owner.host, info)).collect();
-        let expected = self.expected_hosts(heads(), &heard);
+        let expected = self.expected_hosts(heads(), &heard, &book);
         let mut owned: BTreeMap<_, usize> =
             listed.iter().chain(&expected).chain(answered.keys()).map(|&host| (host, 0)).collect();
         tenants.iter().for_each(|tenant| *owned.entry(&tenant.host).or_default() += 1);
@@ -258,11 +264,13 @@ impl Admin {
         &'a self,
         heads: impl Iterator<Item = &'a Head>,
         heard: &'a [HostInfo],
+        book: &'a HostBook,
     ) -> BTreeSet<&'a HostName> {
         let live = heads.filter(|head| !head.is_deleted()).map(Head::descriptor);
         let mut hosts = BTreeSet::from_iter(live.flat_map(|it| it.mirrors.iter().chain([&it.owner.host])));
         // One that is drained, holds nothing and is not in the file has been retired.
         hosts.extend(heard.iter().filter(|info| !info.draining).map(|info| &info.owner.host));
+        hosts.extend(book.enrolled.iter().filter(|host| !self.ledger.is_draining(host)));
         hosts.extend(self.known.iter().map(|place| &place.host));
         hosts.retain(|host| !self.is_revoked(host));
         hosts

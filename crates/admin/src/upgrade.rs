@@ -152,9 +152,9 @@ impl Admin {
         self.require(Power::Operate)?;
         let level = self.machine.levels.standing().newest;
         // Without a leader, the list of hosts could be short.
-        let (heads, heard) = tokio::try_join!(self.heads(), self.of_ledger(self.ledger.hosts()))?;
+        let (heads, (heard, book)) = tokio::try_join!(self.heads(), self.of_ledger(self.hosts_and_book()))?;
         let mut before = self.releases().await;
-        for host in self.expected_hosts(heads.iter(), &heard) {
+        for host in self.expected_hosts(heads.iter(), &heard, &book) {
             if before.nodes.iter().all(|node| node.name != host.as_str()) {
                 before.nodes.push(NodeRelease::new(&Peer::new(Role::Enclave, host.as_str()), "", None));
             }

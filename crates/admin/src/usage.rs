@@ -109,15 +109,15 @@ struct Answer<'a> {
 
 impl Admin {
     pub async fn usage(&self) -> Result<Reading> {
-        let (heads, heard) = tokio::try_join!(self.heads(), self.of_ledger(self.ledger.hosts()))?;
+        let (heads, (heard, book)) = tokio::try_join!(self.heads(), self.of_ledger(self.hosts_and_book()))?;
         let live = || heads.iter().filter(|head| !head.is_deleted());
         let places = self.places(live(), &heard);
         let answers = join_all(places.iter().map(|place| self.settled_usage_at(place))).await;
         let answers = Vec::from_iter(answers.into_iter().flatten());
         self.spread_vouchers(&answers).await;
 
-        let mut missing = self.expected_hosts(live(), &heard);
-        // A host that has been down for long holds nothing, and a new leader has not heard of it.
+        let mut missing = self.expected_hosts(live(), &heard, &book);
+        // A ledger that has gone back may have forgotten a host.
         let vouched_for = answers.iter().flat_map(|it| &it.vouchers).map(|it| &it.host);
         missing.extend(vouched_for.filter(|host| !self.is_revoked(host) && !self.ledger.is_draining(host)));
         answers.iter().for_each(|it| _ = missing.remove(&it.report.me.host));

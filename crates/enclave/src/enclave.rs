@@ -116,6 +116,7 @@ impl Enclave {
             ledger_room: crate::ledger_room::LedgerRoom::new(bundle.ledger.groups.len()),
             layout: bundle.ledger,
             copies: bundle.copies,
+            edition: bundle.edition,
             readers: Default::default(),
             relayed_clients: Default::default(),
             usage: crate::usage::Usage::start(&machine, &config.disk, &keys, &me).await,

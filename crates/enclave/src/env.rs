@@ -46,6 +46,8 @@ pub struct Env {
     pub keys: FleetKey,
     /// How many hosts keep each new tenant's region.
     pub copies: usize,
+    /// Of the bundle that says so.
+    pub edition: keelbox_seal::Edition,
     pub limits: Limits,
     pub usage: Arc<Usage>,
     /// The Redis clients that a stopping host has yet to see off.

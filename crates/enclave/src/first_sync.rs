@@ -3,10 +3,7 @@
 //! Reads and moves do not need that, so they go on however the sync fares. Any other copy is synced when it is compared.
 
 use keelbox_region::{Folder, Opened};
-use tokio::{
-    sync::watch,
-    time::timeout,
-};
+use tokio::{sync::watch, time::timeout};
 
 use crate::{Error, boot::BOOT_TURN, env::Env, serving::Serving};
 
@@ -30,7 +27,7 @@ impl FirstSync {
             tokio::select! {
                 biased;
                 () = done.closed() => {}
-                is_synced = sync => _ = done.send(Some(is_synced)),
+                is_synced = sync => done.send_modify(|it| *it = Some(is_synced)),
             }
         });
         if !is_ailing {

@@ -18,7 +18,10 @@ use tokio::{
 };
 use tokio_util::sync::CancellationToken;
 
-use crate::{first_sync::FirstSync,Error, access::Access, early::Answering, env::Env, replies::Replies, signal::Signal};
+use crate::{
+    Error, access::Access, early::Answering, env::Env, first_sync::FirstSync, replies::Replies,
+    signal::Signal,
+};
 
 /// For how long a transaction may go by what was noted of the mirrors' room.
 const ROOM_FRESH: Duration = Duration::from_millis(20);
@@ -146,7 +149,8 @@ impl Serving {
 
     /// A write would then end the generation, and with it the copying to another host.
     pub fn is_alone_on_a_failing_disk(&self) -> bool {
-        self.first_sync.as_ref().is_some_and(|it| !it.has_succeeded()) || !self.has_mirrors && self.env.store.is_failing()
+        self.first_sync.as_ref().is_some_and(|it| !it.has_succeeded())
+            || !self.has_mirrors && self.env.store.is_failing()
     }
 
     pub fn obstacle_outside(&self) -> Option<&'static str> {

@@ -4,13 +4,16 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use keelbox_chain::{PublicKey, TenantName};
-use keelbox_seal::{Identity, LedgerLayout, Peer};
+use keelbox_seal::{Edition, Identity, LedgerLayout, Peer};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Node,
     files::{self, Source, Version1},
 };
+
+/// The line with the edition begins so. It is a comment, since 0.7.0 refuses a key that it does not know.
+const EDITION: &str = "# Edition of the fleet file: ";
 
 /// How a command reaches a fleet, and as whom.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -29,6 +32,9 @@ pub struct Access {
     pub replicas: Vec<Node>,
     #[serde(default, rename = "host", skip_serializing_if = "Vec::is_empty")]
     pub hosts: Vec<Node>,
+    /// Of the fleet file that `copies` is from.
+    #[serde(skip)]
+    pub edition: Edition,
     /// Where it was read from. `ca.pem` lies beside it.
     #[serde(skip)]
     pub path: PathBuf,
@@ -45,12 +51,22 @@ pub struct Audited {
 impl Access {
     /// An error names the file, the line and the cause.
     pub fn read(path: &Path) -> Result<Self> {
-        Ok(Self { path: std::path::absolute(path)?, ..Source::read(path)?.parse()? })
+        let source = Source::read(path)?;
+        let edition = source.text.lines().find_map(|line| line.strip_prefix(EDITION)?.parse().ok());
+        Ok(Self {
+            path: std::path::absolute(path)?,
+            edition: Edition(edition.unwrap_or(0)),
+            ..source.parse()?
+        })
     }
 
     pub fn write(&self, path: &Path) -> Result<()> {
         let Peer { role, name } = &self.credential.peer;
-        let comment = format!("Holds the private key of Keelbox {} {name}. Keep it private.", role.title());
+        let comment = format!(
+            "Holds the private key of Keelbox {} {name}. Keep it private.\n{EDITION}{}",
+            role.title(),
+            self.edition.0
+        );
         files::write_toml(path, &comment, self)
     }
 

@@ -175,7 +175,7 @@ const MAX_CONFIG_BYTES: u64 = 16 << 20;
 /// A TOML file's text, kept so that errors can name a line.
 pub(crate) struct Source<'a> {
     path: &'a Path,
-    text: String,
+    pub text: String,
 }
 
 impl<'a> Source<'a> {

@@ -20,7 +20,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use keelbox_chain::{Head, HostName};
 use keelbox_machine::Machine;
-use keelbox_seal::{Authority, Bundle, FIRST_LABEL, Identity, Peer, PlatformKey, Role, Serial};
+use keelbox_seal::{Authority, Bundle, Edition, FIRST_LABEL, Identity, Peer, PlatformKey, Role, Serial};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -176,9 +176,13 @@ impl FleetFolder {
                 && fs::read_to_string(self.unit(node)).is_ok_and(|found| found == unit::text(kind, node))
         };
         let changed: Vec<_> = plan.nodes().filter(|node| !is_current(node)).collect();
+        let found = Access::read(&self.admin_config()).ok();
+        // The clock, since the folder may have come from a backup.
+        let seconds = machine.wall_time().as_secs();
+        let edition = Edition(found.as_ref().map_or(0, |it| it.edition.0.saturating_add(1)).max(seconds));
         thread::scope(|scope| {
             let issue = |share: &[_]| {
-                share.iter().try_for_each(|&(kind, node)| self.issue(&machine, &root, kind, node))
+                share.iter().try_for_each(|&(kind, node)| self.issue(&machine, &root, kind, node, edition))
             };
             let shares = changed.chunks(changed.len().div_ceil(ISSUING_THREADS).max(1));
             let threads: Vec<_> = shares.map(|share| scope.spawn(move || issue(share))).collect();
@@ -188,11 +192,12 @@ impl FleetFolder {
         files::remove(&self.unfinished_mark())?;
         let access = Self::access(&root, Peer::new(Role::Administrator, FIRST_LABEL));
         // An issued credential that has been put in the first one's place may be the last operator's.
-        let found = Access::read(&self.admin_config()).ok().map(|found| found.credential);
+        let found = found.map(|found| found.credential);
         let issued = found.filter(|it| it.ca == access.credential.ca && it.peer.name != FIRST_LABEL);
         Access {
             credential: issued.unwrap_or(access.credential),
             copies: Some(plan.copies),
+            edition,
             replicas: plan.replicas.clone(),
             hosts: plan.hosts.clone(),
             ..access
@@ -207,13 +212,13 @@ impl FleetFolder {
         Ok(changed.iter().map(|(_, node)| node.name.clone()).collect())
     }
 
-    fn issue(&self, machine: &Machine, root: &Root, kind: Kind, node: &Node) -> Result<()> {
+    fn issue(&self, machine: &Machine, root: &Root, kind: Kind, node: &Node, edition: Edition) -> Result<()> {
         let paths = self.node(&node.name);
         if !paths.platform_key.exists() {
             files::write(&paths.platform_key, PlatformKey::generate(machine).to_file_text().as_bytes())?;
         }
         let serial = if kind == Kind::Replica { Spares::of(self, node).taken()? } else { Serial::default() };
-        let mut bundle = Self::bundle(machine, root, kind, node, serial)?;
+        let mut bundle = Bundle { edition, ..Self::bundle(machine, root, kind, node, serial)? };
         if serial > Serial::default() {
             bundle.warrant = Some(root.authority.warrant(machine, &bundle.identity)?);
         }
@@ -277,6 +282,7 @@ impl FleetFolder {
             version: Version1,
             credential: root.authority.identity(&Machine::os(), peer),
             copies: None,
+            edition: Edition::default(),
             audits: None,
             ledger: root.plan.layout(),
             replicas: Vec::new(),

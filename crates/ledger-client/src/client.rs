@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use keelbox_chain::{Generation, Head, HostName, Owner, Record, TenantId, TenantName};
+use keelbox_chain::{Digest, Generation, Head, HostName, Owner, Record, TenantId, TenantName};
 use keelbox_machine::Machine;
 use keelbox_seal::LedgerLayout;
 use keelbox_wire::Node;
@@ -215,11 +215,20 @@ impl Client {
 
     /// From level 8 on. Whether [`head_of`](Self::head_of) would give a head.
     pub async fn has_chain(&self, name: &TenantName, tenant: TenantId) -> bool {
+        self.read_flag(name, Read::HasChain(tenant)).await
+    }
+
+    /// From level 8 on. Whether the request with this mark has made any tenant that has had the name.
+    pub async fn has_origin(&self, name: &TenantName, mark: Digest) -> bool {
+        self.read_flag(name, Read::HasOrigin(mark)).await
+    }
+
+    async fn read_flag(&self, name: &TenantName, read: Read) -> bool {
         let flag = |answer| match answer {
             Answer::Flag(flag) => Ok(flag),
             other => Err(other),
         };
-        self.read(self.group_of(name), Read::HasChain(tenant), flag).await
+        self.read(self.group_of(name), read, flag).await
     }
 
     /// The head of `tenant`, even if its name has been used again. It costs an entry of the log.

@@ -15,7 +15,7 @@ use keelbox_seal::Revocation;
 use tokio::{sync::watch, time::Instant};
 
 use crate::{
-    Client, Forbidden, HostInfo, RunState, Ties,
+    Client, DrainTurn, Forbidden, HostBook, HostInfo, RunState, Ties,
     client::unanswered,
     protocol::{Answer, FIRST_GROUP, HostChanges, HostsVersion, Op, QUIET_HOST, Read, Write},
 };
@@ -161,6 +161,24 @@ impl Client {
     /// Durably marks a host as one that should give its tenants away, or clears the mark.
     pub async fn set_draining(&self, host: &HostName, draining: bool) -> Result<(), Forbidden> {
         self.mark(FIRST_GROUP, Write::SetDraining(host.clone(), draining)).await.map(drop)
+    }
+
+    /// From level 8 on. The same, but it gives false, and does nothing, if the opposite order has come since `turn`.
+    pub async fn set_draining_in(
+        &self,
+        host: &HostName,
+        draining: bool,
+        turn: DrainTurn,
+    ) -> Result<bool, Forbidden> {
+        self.mark(FIRST_GROUP, Write::SetDrainingIn(host.clone(), draining, turn)).await
+    }
+
+    /// From level 8 on.
+    pub fn host_book(&self) -> impl Future<Output = HostBook> + Send + use<> {
+        self.read(FIRST_GROUP, Read::HostBook, |answer| match answer {
+            Answer::HostBook(book) => Ok(*book),
+            other => Err(other),
+        })
     }
 
     /// Raises the fleet's level in every group. A leader that does not speak it forbids that.

@@ -17,7 +17,10 @@ use keelbox_seal::{Decree, Revocation};
 use serde::{Deserialize, Serialize};
 
 pub use crate::members::Members;
-use crate::{Cargo, ForceId, Forcing, LedgerTime, Order, Reading, StartId, Starts, directory::Whereabouts};
+use crate::{
+    Cargo, DrainTurn, ForceId, Forcing, HostBook, LedgerTime, Order, Reading, StartId, Starts,
+    directory::Whereabouts,
+};
 
 /// The service that carries batches.
 pub const BATCH_SERVICE: &str = "ledger";
@@ -359,6 +362,10 @@ pub enum Write {
     /// From level 8 on. A holder has shown that this generation's chain may lack records. That bars it and makes it
     /// unchecked, as a forcing does, if it is still the newest.
     Doubt(TenantId, Generation),
+    /// From level 8 on. `SetDraining`, unless that would undo an order that has come since this turn.
+    SetDrainingIn(HostName, bool, DrainTurn),
+    /// From level 8 on, and a leader's own. Hosts that it has heard.
+    Enrol(Vec<HostName>),
 }
 
 /// A generation's newest anchor, with all its cargo.
@@ -407,7 +414,7 @@ impl Write {
     }
 
     pub fn is_leaders_own(&self) -> bool {
-        matches!(self, Self::Close(_) | Self::Collected(..) | Self::Rows(..) | Self::Reopen)
+        matches!(self, Self::Close(_) | Self::Collected(..) | Self::Rows(..) | Self::Reopen | Self::Enrol(_))
     }
 }
 
@@ -442,6 +449,10 @@ pub enum Read {
     Lacks(Milestone),
     /// From level 8 on. Whether the group has this tenant's chain, even if its name has been used again.
     HasChain(TenantId),
+    /// From level 8 on.
+    HostBook,
+    /// From level 8 on. Whether the request with this mark has made any of the group's tenants, living or not.
+    HasOrigin(Digest),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -464,6 +475,7 @@ pub enum Answer {
     /// With the newest forcing, if there has been any.
     Unchecked(Option<(ForceId, Vec<Head>)>),
     Generation(Option<Generation>),
+    HostBook(Box<HostBook>),
 }
 
 /// The two kinds of locked history, each with its own retention.

@@ -89,6 +89,7 @@ impl Authority {
             copies,
             server: self.server_certificate(server_names)?,
             warrant: None,
+            edition: Default::default(),
         })
     }
 

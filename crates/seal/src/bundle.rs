@@ -3,7 +3,7 @@
 use keelbox_machine::Machine;
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, FleetKey, Identity, LedgerLayout, Sealer, ServerCertificate, Warrant};
+use crate::{Error, FleetKey, Identity, LedgerLayout, Role, Sealer, ServerCertificate, Warrant};
 
 /// Everything that a node must know and its host must not change.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -19,7 +19,14 @@ pub struct Bundle {
     /// Only a replica's later machine has one. It is sealed after the rest, where 0.7.0 passes over it.
     #[serde(skip)]
     pub warrant: Option<Warrant>,
+    /// Only a host's has one, in the warrant's place.
+    #[serde(skip)]
+    pub edition: Edition,
 }
+
+/// Orders the runs of `keelbox init` for one fleet. It is 0 for those before level 8.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Edition(pub u64);
 
 const PURPOSE: &str = "bundle";
 const MAGIC: &[u8] = b"keelbox bundle\n";
@@ -28,18 +35,25 @@ const VERSION: u8 = 1;
 impl Bundle {
     pub fn seal(&self, machine: &Machine, sealer: &dyn Sealer) -> Vec<u8> {
         let plain = postcard::to_stdvec(&(VERSION, self)).expect("a bundle can be encoded");
-        let warrant =
-            self.warrant.as_ref().map(|it| postcard::to_stdvec(it).expect("a warrant can be encoded"));
-        [MAGIC, &sealer.seal(machine, PURPOSE, &[plain, warrant.unwrap_or_default()].concat())].concat()
+        let rest = match &self.warrant {
+            Some(warrant) => postcard::to_stdvec(warrant),
+            None if self.identity.peer.role == Role::Enclave => postcard::to_stdvec(&self.edition),
+            None => Ok(Vec::new()),
+        };
+        [MAGIC, &sealer.seal(machine, PURPOSE, &[plain, rest.expect("it can be encoded")].concat())].concat()
     }
 
     pub fn unseal(sealed: &[u8], sealer: &dyn Sealer) -> Result<Self, Error> {
         const MALFORMED: Error = Error::Malformed("a sealed bundle");
         match sealer.unseal(PURPOSE, sealed.strip_prefix(MAGIC).ok_or(MALFORMED)?)?.split_first() {
             Some((&VERSION, body)) => {
-                let (bundle, rest) = postcard::take_from_bytes(body).map_err(|_| MALFORMED)?;
-                let warrant = (!rest.is_empty()).then(|| postcard::from_bytes(rest)).transpose();
-                Ok(Self { warrant: warrant.map_err(|_| MALFORMED)?, ..bundle })
+                let (bundle, rest): (Self, _) = postcard::take_from_bytes(body).map_err(|_| MALFORMED)?;
+                let whole = match bundle.identity.peer.role {
+                    _ if rest.is_empty() => Ok(bundle),
+                    Role::Enclave => postcard::from_bytes(rest).map(|edition| Self { edition, ..bundle }),
+                    _ => postcard::from_bytes(rest).map(|it| Self { warrant: Some(it), ..bundle }),
+                };
+                whole.map_err(|_| MALFORMED)
             }
             Some((&other, _)) => Err(Error::UnknownVersion(other)),
             None => Err(MALFORMED),

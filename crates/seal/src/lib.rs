@@ -25,7 +25,7 @@ mod warrant;
 
 #[cfg(feature = "issuer")]
 pub use authority::Authority;
-pub use bundle::Bundle;
+pub use bundle::{Bundle, Edition};
 pub use files::FileError;
 pub use identity::{FixedDate, Identity, Peer, Role, Serial, ServerCertificate, client_tls_config};
 pub use keys::{FleetKey, HostKey, Secret, TenantKey};

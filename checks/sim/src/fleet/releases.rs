@@ -49,7 +49,10 @@ impl Office {
                 .expect("the identity is whole");
             let ledger = Client::start(machine.clone(), node, layout.clone(), Default::default());
             let admin = Admin::connect(machine, &identity, layout, hosts, Duration::from_secs(20));
-            (Arc::new(admin.expect("the identity is whole").with_copies(Some(copies))), ledger)
+            (
+                Arc::new(admin.expect("the identity is whole").with_copies(Some(copies), Default::default())),
+                ledger,
+            )
         });
         world.tick();
         links.result().expect("connecting does not wait")

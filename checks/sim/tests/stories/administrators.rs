@@ -61,7 +61,8 @@ fn amend(fleet: &mut Fleet, change: Change) -> Order {
 }
 
 fn revoke(fleet: &mut Fleet, label: &'static str) -> Result<(), Code> {
-    let task = fleet.administer(async move |admin| admin.revoke_administrator(&label.parse()?, Some(false)).await);
+    let task =
+        fleet.administer(async move |admin| admin.revoke_administrator(&label.parse()?, Some(false)).await);
     fleet.wait(task).unwrap().map(drop).map_err(|error| Code::of(&error))
 }
 

@@ -90,6 +90,8 @@ pub enum Order {
     Vouchers,
     /// Level 8.
     KeepVouchers(Vec<Voucher>),
+    /// Level 8. How many copies its bundle names, and how new that is.
+    Copies,
 }
 
 /// An operator's choice. It holds all that the fence needs, so any enclave can carry it out, whatever that remembers.
@@ -155,6 +157,7 @@ pub enum Outcome {
     Hosts(Vec<(HostName, String)>),
     /// Level 8. The host's own comes first.
     Vouchers(HostReport, Vec<Voucher>),
+    Copies(keelbox_seal::Edition, usize),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -98,7 +98,7 @@ pub async fn run(fleet: &Fleet, command: Command) -> Result<()> {
         }
         Command::List { format } => show(&fleet.with_power(Power::Look)?.0.administrators().await?, &format)?,
         Command::Revoke { label, with_issued, keep_issued, format } => {
- let with_issued = (with_issued || keep_issued).then_some(with_issued);
+            let with_issued = (with_issued || keep_issued).then_some(with_issued);
             // An operator may revoke itself, which must not end the command.
             let admin = super::connect(&access, fleet.timeout)?;
             let all =

@@ -133,7 +133,7 @@ pub fn connect_as(
 ) -> Result<Admin> {
     let (known, patience) = (access.hosts.iter().map(place_of).collect(), patience.min(MOST_PATIENCE));
     let admin = Admin::connect_via(via, MACHINE.clone(), credential, access.ledger.clone(), known, patience)?;
-    Ok(admin.with_copies(access.copies))
+    Ok(admin.with_copies(access.copies, access.edition))
 }
 
 fn place_of(host: &Node) -> Place {

@@ -26,7 +26,7 @@ use super::{
 };
 use crate::{
     LedgerTime,
-    protocol::{Answer, Laden, Tenure, Term, Write},
+    protocol::{Answer, FIRST_GROUP, Laden, Tenure, Term, Write},
     raft::{Encoded, Raft, term_of},
     state::{Command, MAX_TIME_STEP},
 };
@@ -156,6 +156,7 @@ async fn lead(incarnation: &Incarnation, raft: &Raft, term: Term) -> io::Result<
             raft,
             leader: &leader,
             last_entry: now,
+            last_enrolment: now,
             stamped: (now, logged),
             decrees_shared,
             level_told: Level::FIRST,
@@ -230,6 +231,7 @@ struct Proposer<'a> {
     raft: &'a Raft,
     leader: &'a Leader,
     last_entry: Instant,
+    last_enrolment: Instant,
     /// When an entry last moved the log's time, and to what.
     stamped: (Instant, LedgerTime),
     decrees_shared: usize,
@@ -303,8 +305,9 @@ impl Proposer<'_> {
         if let Some(failed) = round.command.take() {
             round.writes = failed.writes.clone();
         }
-        // Its answer comes last, and goes to nobody.
+        // Their answers come last, and go to nobody.
         round.writes.extend(self.incarnation.missing_decrees());
+        round.writes.extend(self.enrolment());
         let forcings = self.incarnation.owed();
         if round.writes.is_empty() && !self.is_time_due() && forcings.is_empty() {
             return Ok(read_index(self.raft));
@@ -337,6 +340,18 @@ impl Proposer<'_> {
         let (responder, response) = OneshotResponder::new_pair();
         self.raft.client_write_ff(encoded, Some(responder)).await.map_err(io::Error::other)?;
         Ok(async move { Some(response.await.ok()?.ok()?.data) }.boxed())
+    }
+
+    /// A write with the hosts that have been heard, and that the book lacks.
+    fn enrolment(&mut self) -> Option<Write> {
+        if self.incarnation.group.number != FIRST_GROUP || self.last_enrolment.elapsed() < IDLE_ENTRY {
+            return None;
+        }
+        self.last_enrolment = Instant::now();
+        let (state, presence) = (self.incarnation.store.state.lock(), self.leader.presence.lock());
+        let new = presence.hosts().filter(|it| !state.stored.hosts.enrolled.contains(*it));
+        let new = Vec::from_iter(new.cloned());
+        (state.stored.level >= Level::EIGHT && !new.is_empty()).then_some(Write::Enrol(new))
     }
 
     /// A new fleet begins at its own release's level, and so has no upgrade to finish. A forced group may be as

@@ -126,6 +126,10 @@ impl Presence {
         }
     }
 
+    pub fn hosts(&self) -> impl Iterator<Item = &HostName> {
+        self.hosts.keys()
+    }
+
     pub fn run_state(&self, run: &RunId) -> RunState {
         let run = self.runs.get(run);
         RunState {

@@ -17,6 +17,8 @@ pub(super) fn answer(state: &State, leader: &Leader, read: Read) -> Answer {
         Read::Confirmable(name) => Answer::Generation(state.head(&name).and_then(confirmable)),
         Read::Lacks(milestone) => Answer::Flag(state.stored.timeline.lacks(milestone)),
         Read::HasChain(tenant) => Answer::Flag(state.chain(tenant).is_some()),
+        Read::HasOrigin(mark) => Answer::Flag(state.has_origin(mark)),
+        Read::HostBook => Answer::HostBook(Box::new(state.stored.hosts.clone())),
         Read::Head(name) => Answer::Head(state.head(&name).cloned()),
         Read::HeadWithCargo(name) => {
             Answer::HeadWithCargo(state.head(&name).map(|head| (head.clone(), state.cargo(head.tenant()))))

@@ -26,8 +26,8 @@ pub use changes::{Change, Table};
 pub use closure::Closure;
 use foldhash::fast::FixedState;
 use forcing::Forced;
-use keelbox_chain::{FenceKind, Generation, Head, HostName, Record, Rejection, TenantId, TenantName};
-use keelbox_ledger_client::{Forcing, Reading};
+use keelbox_chain::{Digest, FenceKind, Generation, Head, HostName, Record, Rejection, TenantId, TenantName};
+use keelbox_ledger_client::{Forcing, HostBook, Reading};
 use keelbox_machine::{
     level::Level,
     planted::{self, Bug},
@@ -126,6 +126,9 @@ pub(crate) struct Stored {
     /// Empty before level 7, so an older release loses nothing when it passes over this.
     #[serde(deserialize_with = "absent_in_old_formats")]
     pub roster: Roster,
+    /// Likewise before level 8.
+    #[serde(deserialize_with = "absent_in_old_formats")]
+    pub hosts: HostBook,
 }
 
 impl Stored {
@@ -154,6 +157,8 @@ pub struct State {
     by_name: BTreeMap<TenantName, usize>,
     /// The names whose heads list each host.
     by_host: BTreeMap<HostName, BTreeSet<TenantName>>,
+    /// The marks of the requests that have made the chains.
+    origins: BTreeSet<Digest>,
     /// What the last command has changed.
     changes: Vec<Change>,
 }
@@ -192,6 +197,10 @@ impl State {
     /// Whether no leader's command has been applied to it.
     pub(crate) fn is_unused(&self) -> bool {
         self.stored.catalogues == <[Catalogue; 2]>::default()
+    }
+
+    pub fn has_origin(&self, mark: Digest) -> bool {
+        self.origins.contains(&mark)
     }
 
     pub fn chains(&self) -> usize {
@@ -335,6 +344,20 @@ impl State {
             Write::Decrees(decrees) => Answer::Flag(self.stored.roster.merge(decrees)),
             Write::SetDraining(host, true) => Answer::Flag(self.stored.draining.insert(host.clone())),
             Write::SetDraining(host, false) => Answer::Flag(self.stored.draining.remove(host)),
+            Write::SetDrainingIn(host, is_draining, turn) => {
+                let stands = self.stored.hosts.drain_turn(host) == *turn
+                    || self.stored.draining.contains(host) == *is_draining;
+                if stands {
+                    // Even if nothing changes, since an earlier order must not undo this one.
+                    self.stored.hosts.end_drain_turn(host);
+                    self.write(&Write::SetDraining(host.clone(), *is_draining), command);
+                }
+                Answer::Flag(stands)
+            }
+            Write::Enrol(hosts) => {
+                self.stored.hosts.enrolled.extend(hosts.iter().cloned());
+                Answer::Flag(true)
+            }
         }
     }
 
@@ -440,6 +463,7 @@ impl State {
         let unknown = Reading { earliest: self.stored.time, latest: LedgerTime::MAX };
         self.anchored_by.push((unknown, unknown));
         self.by_id.insert(head.tenant(), place);
+        self.origins.extend(head.descriptor().origin.map(|it| it.request));
         if let Some(earlier) = self.by_name.insert(head.descriptor().name.clone(), place) {
             self.unlist(&self.stored.chains[earlier].head.clone());
         }

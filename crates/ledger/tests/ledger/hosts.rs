@@ -155,3 +155,23 @@ async fn a_host_finds_a_group_that_moved_whole_while_it_had_no_link_to_it() {
     assert_eq!((attended(&sleeper), soon(sleeper.list(1, None, 1)).await), (vec![0], vec![]));
     assert!(began.elapsed() < seconds(1));
 }
+
+/// B1020.
+#[tokio::test(start_paused = true)]
+async fn a_resumption_that_was_held_up_undoes_no_later_drain() {
+    let (cluster, host) = (Cluster::new().await, &"host".parse().unwrap());
+    let client = &cluster.client;
+    // The second drain finds the host drained, and must count all the same.
+    for _ in 0..2 {
+        let turn = soon(client.host_book()).await.drain_turn(host);
+        assert_eq!(soon(client.set_draining_in(host, true, turn)).await, Ok(true));
+        assert_eq!(soon(client.set_draining_in(host, false, turn)).await, Ok(false));
+        assert_eq!(soon(client.set_draining_in(host, true, turn)).await, Ok(true), "a resend");
+    }
+    soon(client.hosts()).await;
+    assert!(client.is_draining(host));
+    let turn = soon(client.host_book()).await.drain_turn(host);
+    assert_eq!(soon(client.set_draining_in(host, false, turn)).await, Ok(true));
+    soon(client.hosts()).await;
+    assert!(!client.is_draining(host));
+}

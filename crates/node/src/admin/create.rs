@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keelbox_chain::HostName;
+use keelbox_chain::{HostName, TenantName};
 use keelbox_enclave::{
     Enclave, Error,
     admin::{Creation, Outcome, Recall, RequestId},
@@ -30,11 +30,18 @@ pub(super) async fn create(
     let fence = enclave.new_tenant(name, secret, *quota_bytes, mirrors, caller.label().as_ref(), mark);
     enclave.publish_after(*after, name, fence).await?;
     drop(counted);
-    // With no key, a creator that gave up waiting could never get its tenant's secret.
-    if request.is_none() {
-        return Ok(());
-    }
-    enclave.tenant(name).await?.until_mirrored().await
+    until_writable(enclave, name).await
+}
+
+/// Its error says that the tenant is there, since a creator with no idempotency key cannot ask again.
+pub(super) async fn until_writable(enclave: &Enclave, name: &TenantName) -> Result<(), Error> {
+    let mirrored = async { enclave.tenant(name).await?.until_mirrored().await };
+    mirrored.await.map_err(|cause| {
+        Error::TryAgain(format!(
+            "{name} has been made, but takes no writes yet: {cause}. A repeat with its idempotency key gives its \
+             secret, and `keelbox tenant rotate-secret` a new one"
+        ))
+    })
 }
 
 /// Picks a new tenant's mirrors. The tenant counts toward this host's limit while the second result lives.
@@ -76,7 +83,7 @@ pub(super) async fn recall(
         || descriptor.has_first_secret()
             && request.is_some_and(|request| request.has_made(&head, &caller.peer.name));
     if is_callers {
-        tenant.until_mirrored().await?;
+        until_writable(enclave, &descriptor.name).await?;
     }
     Ok(Outcome::Secrets(Vec::from_iter(is_callers.then_some(secret))))
 }

@@ -77,6 +77,7 @@ pub(super) async fn obey(
         Order::Create(creation) => create(&placer, &caller, &creation, None).await?,
         Order::CreateOnce(creation, request) => create(&placer, &caller, &creation, Some(request)).await?,
         Order::Vacancy => return Ok(Outcome::Vacancy(placer.vacancy().await)),
+        Order::Copies => return Ok(Outcome::Copies(env.edition, env.copies)),
         Order::Recall(asked) => return recall(enclave, &caller, asked).await,
         Order::Amend { name, generation, change, from_outside } => {
             if from_outside {

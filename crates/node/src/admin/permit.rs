@@ -22,6 +22,7 @@ pub(super) fn power_for(order: &Order) -> Power {
         | Order::Vouchers
         | Order::KeepVouchers(_)
         | Order::Vacancy
+        | Order::Copies
         | Order::Inspect(_)
         | Order::Uncopied(_)
         | Order::Weigh(_)

@@ -21,7 +21,7 @@ use tokio::{sync::Semaphore, time::timeout};
 
 use super::{
     Caller,
-    create::admit,
+    create::{admit, until_writable},
     link_failed,
     unpack::{Placed, clear, next, unpack},
     unsealable,
@@ -112,7 +112,7 @@ impl Recoverer {
         }
         let (from, version) = (source.head().tenant(), source.version().number);
         tracing::warn!(tenant = %name, %from, version, "recovered as a new tenant");
-        Ok(())
+        until_writable(enclave, name).await
     }
 }
 

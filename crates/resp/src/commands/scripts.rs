@@ -35,12 +35,16 @@ pub fn has(spec: &Spec) -> bool {
 fn eval(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
     let (text, keys) = (&words[1], key_count(words)?);
     let sha = hash(call, text)?;
+    evaluate(call, sha, text, keys, words)
+}
+
+fn evaluate(call: &mut Call, sha: Sha, text: &Bytes, keys: usize, words: &[Bytes]) -> Result<Reply> {
     let (end, reply) = run(call, sha, Text::Given(text), Some((keys, words)))?;
     // A script that only reads or deletes must not fail for want of room for itself.
     if end != End::Uncompiled
         && call.keys.script(sha)?.is_none()
         && !call.keys.txn.is_held()
-        && call.keys.txn.has_room_for(text.len() as u64 + SCRIPT_BYTES)
+        && (call.keys.txn.is_still() || call.keys.txn.has_room_for(text.len() as u64 + SCRIPT_BYTES))
     {
         keep(call, Script { origin: Origin::Evaluated, sha, text: text.clone() })?;
     }
@@ -51,7 +55,7 @@ fn evalsha(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
     let sha = Sha::from_hex(&words[1]).ok_or_else(no_script)?;
     let keys = key_count(words)?;
     if let Some(text) = unstored(call, &words[1]) {
-        return Ok(run(call, sha, Text::Given(&text), Some((keys, words)))?.1);
+        return evaluate(call, sha, &text, keys, words);
     }
     let (_, text) = call.keys.script(sha)?.ok_or_else(no_script)?;
     Ok(run(call, sha, Text::Stored(&text), Some((keys, words)))?.1)
@@ -77,6 +81,7 @@ fn script(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
             call.read(Some(&text))
         }
         (Some("flush"), how @ ([] | [_])) if how.iter().all(|how| is(how, "sync") || is(how, "async")) => {
+            call.stay.put_off_scripts.clear();
             call.keys.forget_scripts().map(|()| Reply::OK)
         }
         (Some("flush"), _) => error("ERR SCRIPT FLUSH only support SYNC|ASYNC option"),
@@ -104,16 +109,23 @@ fn load(call: &mut Call, text: &Bytes) -> Result<Reply> {
 }
 
 fn keep(call: &mut Call, script: Script) -> Result<()> {
-    if !call.is_read_only {
-        return call.keys.keep_script(script);
-    }
-    call.stay.scripts.keep(script.sha, &script.text, call.room.share());
+    let unstored = match script.origin {
+        _ if call.is_read_only => &call.stay.scripts,
+        // A commit would void the restore's token.
+        Origin::Evaluated if call.keys.txn.is_still() => &call.stay.put_off_scripts,
+        _ => return call.keys.keep_script(script),
+    };
+    unstored.keep(script.sha, &script.text, call.room.share());
     Ok(())
 }
 
-/// Other clients do not see these, or they would not load them for good.
+/// Other clients do not see those of read-only ones, or they would not load them for good.
 fn unstored(call: &Call, sha: &[u8]) -> Option<Bytes> {
-    call.is_read_only.then(|| call.stay.scripts.get(Sha::from_hex(sha)?)).flatten()
+    let sha = Sha::from_hex(sha)?;
+    call.is_read_only
+        .then(|| call.stay.scripts.get(sha))
+        .flatten()
+        .or_else(|| call.stay.put_off_scripts.get(sha))
 }
 
 fn hash(call: &mut Call, text: &[u8]) -> Result<Sha> {

@@ -47,6 +47,8 @@ pub struct Stay {
     pub lines: Arc<Lines>,
     pub hub: Arc<Hub>,
     pub scripts: scripts::Unstored,
+    /// Those that other clients have run while the tenant was kept still for a restore.
+    pub put_off_scripts: scripts::Unstored,
     pub absentees: Lockers<Absentee>,
     pub watches: Lockers<Watching>,
     lookout: Mutex<Weak<AbortOnDropHandle<()>>>,
@@ -70,6 +72,7 @@ impl Stay {
             lines: Arc::default(),
             hub: Arc::new(Hub::new(budgets.openings.clone(), first_generation)),
             scripts: scripts::Unstored::new(budgets.scripts.clone()),
+            put_off_scripts: scripts::Unstored::new(budgets.scripts.clone()),
             absentees: Lockers::default(),
             watches: Lockers::default(),
             lookout: Mutex::default(),

@@ -1,4 +1,4 @@
-//! The scripts of read-only clients, which may store nothing. A client loads one again when it is told `NOSCRIPT`.
+//! The scripts that may not be stored, such as read-only clients'. A client loads one again when it is told `NOSCRIPT`.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -86,10 +86,14 @@ impl Unstored {
             kept.pop_front().into_iter().for_each(|oldest| texts.remove(oldest.number));
         }
     }
+
+    pub fn clear(&self) {
+        self.kept.lock().drain(..).for_each(|it| self.texts.lock().remove(it.number));
+    }
 }
 
 impl Drop for Unstored {
     fn drop(&mut self) {
-        self.kept.get_mut().iter().for_each(|it| self.texts.lock().remove(it.number));
+        self.clear();
     }
 }
