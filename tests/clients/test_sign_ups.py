@@ -160,9 +160,7 @@ def test_no_sign_up_succeeds_until_its_tenant_takes_writes(labs: Labs) -> None:
 @pytest.mark.bug("B886")
 def test_nor_does_one_with_no_key(labs: Labs) -> None:
     lab = labs.start("--copies=2", hosts=2)
-    # A mirror that is heard, and can keep no copy.
-    (lab.disk("host-1") / "tenants").mkdir(exist_ok=True)
-    (lab.disk("host-1") / "tenants/acme").touch()
+    lab.kill("host-1")
     ran = lab.operate("--timeout=5s", "tenant", "create", "acme", "--host=host-0")
     assert ran.returncode and "acme has been made, but takes no writes" in ran.stderr
 
