@@ -30,6 +30,9 @@ pub(super) async fn create(
     let fence = enclave.new_tenant(name, secret, *quota_bytes, mirrors, caller.label().as_ref(), mark);
     enclave.publish_after(*after, name, fence).await?;
     drop(counted);
+    if request.is_none() {
+        return Ok(());
+    }
     until_writable(enclave, name).await
 }
 
