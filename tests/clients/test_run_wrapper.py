@@ -11,6 +11,7 @@ import socket
 import struct
 import subprocess
 import termios
+import threading
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -110,8 +111,11 @@ class Terminal:
         self.screen = ""
 
     def type(self, keys: str, expected: str) -> str:
-        """Gives what was shown before."""
         os.write(self.master, keys.encode())
+        return self.await_text(expected)
+
+    def await_text(self, expected: str) -> str:
+        """Gives what was shown before."""
         while expected not in self.screen:
             assert select.select([self.master], [], [], PATIENCE)[0], self.screen
             self.screen += os.read(self.master, 4096).decode()
@@ -212,6 +216,18 @@ def test_a_line_that_a_program_in_a_pipeline_waits_for_is_shown_once(runner: Run
         eventually(lambda: not termios.tcgetattr(terminal.master)[3] & termios.ECHO)
         shown = terminal.type("word\r", "42 down")
         assert (shown.count("word"), shown.count("WORD")) == (1, 1)
+
+
+@pytest.mark.bug("B1242")
+def test_a_long_paste_reaches_a_program_whose_output_is_redirected(runner: Runner) -> None:
+    run = shlex.join(runner.argv(shell("echo $((6*7)) up >&2; sleep 0.5; exec tee notes")))
+    lines = [f"line {number} of the notes, which is long enough" for number in range(3000)]
+    with login_shell(runner) as terminal:
+        terminal.type(f"{run} >/dev/null; echo $((6*7)) down\n", "42 up")
+        paste = "\r".join([*lines, "\x04"]).encode()
+        threading.Thread(target=os.write, args=[terminal.master, paste], daemon=True).start()
+        terminal.await_text("42 down")
+    assert runner.output(["cat", "notes"]).splitlines() == lines
 
 
 @pytest.mark.bug("B1121")

@@ -7,7 +7,7 @@
 
 use crate::gate;
 use parking_lot::Mutex;
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::event::Timespec;
 use rustix::fs::OFlags;
 use rustix::io::Errno;
 use rustix::pty::{self, OpenptFlags};
@@ -97,7 +97,7 @@ impl Keyboard {
             let end_key =
                 std::mem::replace(&mut present.special_codes[SpecialCodeIndex::VEOF], libc::_POSIX_VDISABLE);
             set(&present);
-            gate::pass_typed_lines(&self.commands, end_key);
+            gate::take_typed_lines(end_key);
         }
         set(&raw);
     }
@@ -130,7 +130,8 @@ pub fn follow_command() {
     let mut state = keyboard.state.lock();
     match (!state.is_paused && keyboard.is_wanted(), state.found.is_some()) {
         (true, false) => keyboard.take(&mut state),
-        (false, true) => keyboard.give_back(&mut state),
+        // A command that is busy with a paste will come back for the rest.
+        (false, true) if state.is_paused || !has_keys() => keyboard.give_back(&mut state),
         _ => {}
     }
 }
@@ -139,14 +140,14 @@ pub fn follow_command() {
 pub fn await_turn() -> bool {
     let Some(keyboard) = shared() else { return true };
     let mut waited = Duration::ZERO;
-    while poll(&mut [PollFd::new(&stdin(), PollFlags::IN)], Some(&Timespec::default())) != Ok(0) {
+    while has_keys() {
         let state = keyboard.state.lock();
         let Some(modes) = modes_in_foreground().filter(|_| state.found.is_none()) else { return true };
         let is_shown = modes.local_modes.contains(LocalModes::ECHO);
         if waited >= if is_shown { SHOWN_KEYS_PATIENCE } else { HIDDEN_KEYS_PATIENCE } {
             let has_lines = modes.local_modes.contains(LocalModes::ICANON);
             if has_lines {
-                gate::pass_typed_lines(&keyboard.commands, modes.special_codes[SpecialCodeIndex::VEOF]);
+                gate::take_typed_lines(modes.special_codes[SpecialCodeIndex::VEOF]);
             }
             return !has_lines;
         }
@@ -155,6 +156,10 @@ pub fn await_turn() -> bool {
         waited += LOOK_PERIOD;
     }
     false
+}
+
+fn has_keys() -> bool {
+    gate::has_input(Some(&Timespec::default()))
 }
 
 fn shared() -> Option<Arc<Keyboard>> {

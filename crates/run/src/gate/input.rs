@@ -1,6 +1,6 @@
 //! From our standard input to the command's. It is read ahead, on a thread of its own.
 
-use super::stdio::{is_device, wait_for, write_all};
+use super::stdio::{is_device, write_all};
 use crate::{keyboard, sys};
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
@@ -15,13 +15,24 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::time::Duration;
 
 const INPUT_CHUNK_BYTES: usize = 64 << 10;
+/// Any more stay in the terminal.
+const MAX_LINES_BYTES: usize = 1 << 20;
 /// A terminal has no way to say that we have come to the foreground.
 const BACKGROUND_POLL: Duration = Duration::from_millis(200);
 /// A read of our input blocks only on a stalled filesystem, or if another process has taken what was there.
 const READ_PATIENCE: Duration = Duration::from_secs(1);
 
-/// How much of our input has been read. Whoever reads it holds this.
-static TAKEN_BYTES: Mutex<i64> = Mutex::new(0);
+/// Nothing tells the feeder of lines that another thread has taken from our terminal.
+const LINES_POLL: Timespec = Timespec { tv_sec: 0, tv_nsec: 50_000_000 };
+
+/// Whoever reads our input holds this.
+static TAKEN: Mutex<Taken> = Mutex::new(Taken { bytes: 0, lines: Vec::new() });
+
+struct Taken {
+    bytes: i64,
+    /// They come before all that is still to be read.
+    lines: Vec<u8>,
+}
 
 /// Blocks until our input ends, or the command closes its own. Our terminal is raw while the command has one, so
 /// `note_key` is told of the keys that would have stopped us.
@@ -30,17 +41,23 @@ static TAKEN_BYTES: Mutex<i64> = Mutex::new(0);
 pub fn feed_input(command: OwnedFd, mut note_key: impl FnMut(Signal)) -> Result<()> {
     let mut buffer = vec![0; INPUT_CHUNK_BYTES];
     let in_background = || termios::tcgetpgrp(stdin()).is_ok_and(|group| group != rustix::process::getpgrp());
+    let patience = isatty(stdin()).then_some(LINES_POLL);
     loop {
-        // Reading a terminal from the background would suspend us, though the command may never want input.
-        wait_for(stdin(), PollFlags::IN);
-        if in_background() {
-            std::thread::sleep(BACKGROUND_POLL);
-            continue;
+        let has_lines = !TAKEN.lock().lines.is_empty();
+        if !has_lines {
+            if !has_input(patience.as_ref()) {
+                continue;
+            }
+            // Reading a terminal from the background would suspend us, though the command may never want input.
+            if in_background() {
+                std::thread::sleep(BACKGROUND_POLL);
+                continue;
+            }
+            if !keyboard::await_turn() {
+                continue;
+            }
         }
-        if !keyboard::await_turn() {
-            continue;
-        }
-        let read = read_input(&mut TAKEN_BYTES.lock(), &mut buffer);
+        let read = TAKEN.lock().next(&mut buffer);
         match read {
             Ok(length @ 1..) => {
                 stop_keys(&command, &buffer[..length]).for_each(&mut note_key);
@@ -77,33 +94,46 @@ fn stop_keys(command: &OwnedFd, keys: &[u8]) -> impl Iterator<Item = Signal> {
         .filter_map(move |(code, signal)| is_typed(code).then_some(signal))
 }
 
-/// Fails with `EAGAIN` rather than wait.
-fn read_input(taken_bytes: &mut i64, buffer: &mut [u8]) -> Result<usize, Errno> {
-    if poll(&mut [PollFd::new(&stdin(), PollFlags::IN)], Some(&Timespec::default()))? == 0 {
-        return Err(Errno::AGAIN);
-    }
-    rustix::io::read(stdin(), buffer).inspect(|&length| *taken_bytes += length as i64)
+/// The read that follows reports any trouble.
+pub fn has_input(patience: Option<&Timespec>) -> bool {
+    rustix::io::retry_on_intr(|| poll(&mut [PollFd::new(&stdin(), PollFlags::IN)], patience)) != Ok(0)
 }
 
-/// Gives the command's terminal the whole lines that wait in ours, each with the key that ended it.
-pub fn pass_typed_lines(command: &OwnedFd, end_key: u8) {
-    let Some(mut taken_bytes) = TAKEN_BYTES.try_lock_for(READ_PATIENCE) else { return };
-    let (mut keys, mut line) = (Vec::new(), vec![0; INPUT_CHUNK_BYTES]);
+impl Taken {
+    fn next(&mut self, buffer: &mut [u8]) -> Result<usize, Errno> {
+        let length @ 1.. = self.lines.len().min(buffer.len()) else { return self.read(buffer) };
+        buffer[..length].copy_from_slice(self.lines.drain(..length).as_slice());
+        Ok(length)
+    }
+
+    /// Fails with `EAGAIN` rather than wait.
+    fn read(&mut self, buffer: &mut [u8]) -> Result<usize, Errno> {
+        if !has_input(Some(&Timespec::default())) {
+            return Err(Errno::AGAIN);
+        }
+        rustix::io::read(stdin(), buffer).inspect(|&length| self.bytes += length as i64)
+    }
+}
+
+/// Keeps the whole lines that wait in our terminal for the command, each with the key that ended it.
+pub fn take_typed_lines(end_key: u8) {
+    let Some(mut taken) = TAKEN.try_lock_for(READ_PATIENCE) else { return };
+    let mut line = vec![0; INPUT_CHUNK_BYTES];
     // A terminal that has hung up gives empty lines for ever.
     while isatty(stdin())
-        && keys.len() < INPUT_CHUNK_BYTES
-        && let Ok(length) = read_input(&mut taken_bytes, &mut line)
+        && taken.lines.len() < MAX_LINES_BYTES
+        && let Ok(length) = taken.read(&mut line)
     {
-        keys.extend(&line[..length]);
-        keys.extend((!line[..length].ends_with(b"\n")).then_some(end_key));
+        // Keys that came while the terminal was raw are one line, just as they were typed.
+        let has_its_end = line[..length].last().is_some_and(|last| [b'\n', b'\r', end_key].contains(last));
+        taken.lines.extend(&line[..length]);
+        taken.lines.extend((!has_its_end).then_some(end_key));
     }
-    // Like any terminal, one that is full drops keys.
-    let _ = rustix::io::write(command, &keys);
 }
 
 /// Stops reading our input for good, and says whether it is again as we found it. A person can type theirs again.
 pub fn rewind_input() -> bool {
-    let Some(taken) = TAKEN_BYTES.try_lock_for(READ_PATIENCE) else { return isatty(stdin()) };
-    let taken_bytes = *parking_lot::MutexGuard::leak(taken);
+    let Some(taken) = TAKEN.try_lock_for(READ_PATIENCE) else { return isatty(stdin()) };
+    let taken_bytes = parking_lot::MutexGuard::leak(taken).bytes;
     taken_bytes == 0 || isatty(stdin()) || rustix::fs::seek(stdin(), SeekFrom::Current(-taken_bytes)).is_ok()
 }

@@ -23,7 +23,7 @@ mod sweeps;
 
 pub use errands::Desk;
 pub use hold::Gate;
-pub use input::{feed_input, pass_typed_lines, rewind_input};
+pub use input::{feed_input, has_input, rewind_input, take_typed_lines};
 pub use locks::hold_locks;
 pub use pipes::insulate;
 pub use ports::{BACKLOG, Ports};

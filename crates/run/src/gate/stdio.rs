@@ -138,6 +138,6 @@ pub(super) fn write_all(sink: BorrowedFd, mut bytes: &[u8]) -> Result<(), Errno>
 }
 
 /// The read or write that follows reports any trouble.
-pub(super) fn wait_for(stream: BorrowedFd, readiness: PollFlags) {
+fn wait_for(stream: BorrowedFd, readiness: PollFlags) {
     let _ = rustix::io::retry_on_intr(|| poll(&mut [PollFd::new(&stream, readiness)], None));
 }
