@@ -82,13 +82,46 @@ class FullBucket(MockBucket):
         )
 
 
-@pytest.mark.bug("B1073", open="no room is made")
-def test_forgetting_makes_room_in_a_full_store(labs: Labs) -> None:
-    bucket = FullBucket(labs, lab := labs.start(hosts=1))
-    (archive := bucket.client()).once()
-    bucket.is_full = True
-    archive.attempt("archive", "forget", lab.tenants[0].name, "--yes")
-    assert not any("/packs/" in key for key in bucket.objects), "no room is made"
+class LimitedBucket(MockBucket):
+    limit = 1 << 40
+
+    def size(self) -> int:
+        return sum(map(len, self.objects.copy().values()))
+
+    def answer(
+        self, method: str, path: str, headers: Message, body: bytes
+    ) -> tuple[int, bytes, dict[str, str]]:
+        if method == "PUT" and self.size() + len(body) > self.limit:
+            return 403, b"", {}
+        return super().answer(method, path, headers, body)
+
+
+def fill_packs(archive: Archive) -> dict[str, bytes]:
+    """Every pack has both tenants' bytes, and the second's are more than the reserve. Gives those."""
+    (gone, kept), values = archive.lab.tenants, dict[str, bytes]()
+    for key in map(str, range(12)):
+        archive.lab.insist(gone, "SET", key, os.urandom(700_000))
+        archive.lab.insist(kept, "SET", key, values.setdefault(key, os.urandom(200_000)))
+        archive.once("--shards=1")
+    return values
+
+
+@pytest.mark.bug("B1073")
+@pytest.mark.parametrize("way", ["forget", "prune"])
+def test_room_can_be_made_in_a_full_store(labs: Labs, way: str) -> None:
+    bucket = LimitedBucket(labs, lab := labs.start(hosts=1, tenants=2))
+    (gone, kept), values = lab.tenants, fill_packs(archive := bucket.client())
+    lab.admin("tenant", "delete", gone.name, "--yes")
+    archive.once()
+    bucket.limit = bucket.size()
+    lab.insist(kept, "SET", "last", values.setdefault("last", os.urandom(900_000)))
+    archive.failure("archive", "run", "--once", "--timeout=3s")
+    if way == "forget":
+        archive.command("archive", "forget", gone.name, "--yes")
+    archive.once(*(["--keep=1s", "--yes"] if way == "prune" else []))
+    assert bucket.size() < bucket.limit / 2
+    archive.command("archive", "verify")
+    assert lab.insist(archive.recover(kept.name, "back"), "MGET", *values) == list(values.values())
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="it needs root")

@@ -24,7 +24,7 @@ use crate::{
     fate::{Fate, fates},
     fleet::{Fleet, Host, InGroup},
     format::{Entry, Key},
-    is_damage,
+    is_damage, may_be_for_room,
     prune::Pruning,
 };
 
@@ -113,6 +113,10 @@ pub struct Archiver<'a> {
 struct Tended {
     shard: Shard,
     pruning: Option<Pruning>,
+    /// Its pruning could not write.
+    lacks_room: bool,
+    /// About the size of its packs. `None` until they are next listed.
+    bytes: Option<u64>,
     /// It has met damage. New points may rest on it, so the hosts are not told of them, and their alert fires.
     is_damaged: bool,
     /// Tenants that no host serves and the ledger does not know. They are asked about again a while after this time.
@@ -137,6 +141,8 @@ impl<'a> Archiver<'a> {
         let tended = |number| Tended {
             shard: Shard::unread(&archive, number),
             pruning: None,
+            lacks_room: false,
+            bytes: None,
             is_damaged: false,
             unknown: Default::default(),
             suspensions: BTreeMap::new(),
@@ -265,6 +271,46 @@ impl<'a> Archiver<'a> {
 
     /// `is_wanted` is given each served tenant's mark, and its entry in the archive.
     async fn round(&mut self, is_wanted: impl Fn(&Key, Mark, Option<&Entry>) -> bool) -> Round {
+        // Points must not take the room that a pruning has had. But they are made even if it cannot be set aside.
+        let _ = self.keep_reserve().await;
+        let mut round = self.tend_shards(is_wanted).await;
+        if self.shards.values().any(|it| it.lacks_room) {
+            let pruned = self.prune_in_the_reserve(&mut round).await;
+            round.failures.extend(pruned.err());
+        }
+        if round.bytes > 0 || round.failures.is_empty() && self.shards.values().any(|it| it.bytes.is_none()) {
+            let _ = self.keep_reserve().await;
+        }
+        round
+    }
+
+    async fn keep_reserve(&mut self) -> Result<(), Fault> {
+        let weigh = async |tended: &mut Tended| {
+            tended.bytes = Some(tended.shard.packs.size().await?);
+            Ok::<_, Fault>(())
+        };
+        let unweighed = stream::iter(self.shards.values_mut().filter(|it| it.bytes.is_none()));
+        unweighed.map(Ok).try_for_each_concurrent(SHARDS_AT_ONCE, weigh).await?;
+        let own = self.shards.values().filter_map(|it| it.bytes).fold(0, u64::saturating_add);
+        self.archive.keep_reserve(own.saturating_mul(self.settings.share.of.into())).await
+    }
+
+    /// One shard at a time, and with no points in between.
+    async fn prune_in_the_reserve(&mut self, round: &mut Round) -> Result<()> {
+        let thinning = (self.archive.retention().await?, self.admin.heard_time());
+        let room = self.archive.release_reserve().await?;
+        for (number, tended) in self.shards.iter_mut().filter(|(_, it)| it.lacks_room) {
+            (tended.lacks_room, tended.pruning, tended.bytes) = (false, None, None);
+            tended.catch_up(round).await?;
+            let pruned = Pruning::in_passes(&mut tended.shard, thinning, room).await;
+            let mut failures = Vec::from_iter(pruned.with_context(|| format!("shard {number}")).err());
+            tended.shard.retract_stale_damage(&mut failures).await;
+            round.failures.extend(failures);
+        }
+        Ok(())
+    }
+
+    async fn tend_shards(&mut self, is_wanted: impl Fn(&Key, Mark, Option<&Entry>) -> bool) -> Round {
         let (archive, Settings { every, share }) = (&self.archive, &self.settings);
         let survey = self.fleet.survey(self.admin, |name| share.has(archive.shard_of(name)));
         let (mut round, retention) = match async { Ok((survey.await?, archive.retention().await?)) }.await {
@@ -351,6 +397,32 @@ impl Tended {
         round: &mut Round,
     ) -> Result<()> {
         self.catch_up(round).await?;
+        match self.add_points(shared, keys, is_wanted, round).await {
+            Err(full) if may_be_for_room(&full) => {
+                round.failures.push(full.context(format!("shard {}", self.shard.packs.shard)))
+            }
+            added => added?,
+        }
+        self.bytes = self.bytes.map(|bytes| bytes.saturating_add(round.bytes));
+        let noted = match self.note_fates(shared).await {
+            Err(error) if !may_be_for_room(&error) => return Err(error),
+            noted => noted,
+        };
+        let pruned = self.prune(shared).await;
+        self.is_damaged = pruned.as_ref().is_err_and(is_damage);
+        self.lacks_room = pruned.as_ref().is_err_and(may_be_for_room);
+        pruned?;
+        round.has_more |= self.pruning.is_some() || !self.shard.manifest.tainted.is_empty();
+        noted
+    }
+
+    async fn add_points(
+        &mut self,
+        shared: &Shared<'_>,
+        keys: &[&Key],
+        is_wanted: impl Fn(&Key, Mark, Option<&Entry>) -> bool,
+        round: &mut Round,
+    ) -> Result<()> {
         let owner = |key: &Key| {
             InGroup(shared.served[key].1, shared.admin.ledger_group_of(&key.0), shared.admin.heard_level())
         };
@@ -379,10 +451,7 @@ impl Tended {
                 bytes => (round.bytes, round.points, round.has_more) = (bytes?, points, has_more),
             }
         }
-        self.note_fates(shared).await?;
-        let pruned = self.prune(shared).await;
-        self.is_damaged = pruned.as_ref().is_err_and(is_damage);
-        pruned.map(|()| round.has_more |= self.pruning.is_some() || !self.shard.manifest.tainted.is_empty())
+        Ok(())
     }
 
     /// Notes the deletions and suspensions that no point tells of. The hosts say whom to ask the ledger about.
@@ -452,7 +521,7 @@ impl Tended {
         if let Some(pruning) = &mut self.pruning
             && pruning.step(&mut self.shard, Instant::now() + shared.slice).await?
         {
-            self.pruning = None;
+            (self.pruning, self.bytes) = (None, None);
         }
         Ok(())
     }

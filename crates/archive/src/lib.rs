@@ -27,6 +27,7 @@ mod packs;
 mod prune;
 mod read;
 mod reported;
+mod reserve;
 mod retention;
 mod revocations;
 mod root;
@@ -65,6 +66,9 @@ pub enum Fault {
     Damage(Path, &'static str),
     #[error("{0}")]
     Store(String),
+    /// The store has answered a write with an error.
+    #[error("{0}")]
+    Unwritten(String),
     /// The store does not take these credentials.
     #[error("{0}")]
     Denied(String),
@@ -74,6 +78,13 @@ pub enum Fault {
         "another archive has taken the place of the one that was opened, as when a filesystem is mounted late"
     )]
     Replaced,
+}
+
+impl Fault {
+    /// Stores do not agree on how to say that they are full, and some deny the request.
+    fn may_be_for_room(&self) -> bool {
+        matches!(self, Self::Unwritten(_) | Self::Denied(_))
+    }
 }
 
 impl From<object_store::Error> for Fault {
@@ -94,6 +105,10 @@ impl From<object_store::Error> for Fault {
 
 fn is_damage(error: &anyhow::Error) -> bool {
     matches!(error.downcast_ref(), Some(Fault::Damage(..)))
+}
+
+fn may_be_for_room(error: &anyhow::Error) -> bool {
+    error.downcast_ref().is_some_and(Fault::may_be_for_room)
 }
 
 /// Cheap to clone.

@@ -39,6 +39,10 @@ impl Packs {
         Ok(listed.iter().filter_map(|(name, size)| Some((PackId::parse(name)?, *size))).collect())
     }
 
+    pub async fn size(&self) -> Result<u64, Fault> {
+        Ok(self.sizes().await?.into_values().fold(0, u64::saturating_add))
+    }
+
     pub async fn are_stored(&self, packs: &[PackId]) -> Result<bool, Fault> {
         let is_stored =
             async |pack: PackId| Ok(self.archive.size_of(&pack.path(self.shard)).await?.is_some());
@@ -193,11 +197,21 @@ impl Packer {
             (mem::replace(&mut open.id, next), mem::take(&mut open.payload).freeze())
         };
         let stored = self.packs.archive.put(&id.path(self.packs.shard), payload).await;
-        let open = &mut *self.open.lock();
-        stored.map_err(|error| open.failure.insert(error).clone())?;
-        open.unstored -= 1;
-        open.stored.push(id);
-        Ok(())
+        let (failure, useless) = {
+            let open = &mut *self.open.lock();
+            match stored {
+                Ok(()) => open.stored.push(id),
+                Err(fault) => open.failure = Some(fault),
+            }
+            let Some(failure) = open.failure.clone() else {
+                open.unstored -= 1;
+                return Ok(());
+            };
+            (failure, mem::take(&mut open.stored))
+        };
+        // No manifest will name them, and they may have taken the store's last room.
+        let _ = self.packs.archive.delete(useless.iter().map(|it| it.path(self.packs.shard)).collect()).await;
+        Err(failure)
     }
 }
 

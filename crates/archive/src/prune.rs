@@ -26,8 +26,10 @@ use crate::{
 /// Neighbours that are both smaller are joined, or a slow writer would gather a piece for every point.
 const SMALL_PIECE_BYTES: u32 = 4 << 10;
 const JOINED_PIECE_BYTES: usize = 1 << 20;
-/// A step is lost if an archiver commits first, so `forget` takes short ones.
-const FORGETTING_STEP: Duration = Duration::from_millis(500);
+/// A step is lost if an archiver commits first, so those outside its turns are short.
+const SHORT_STEP: Duration = Duration::from_millis(500);
+/// The most passes that a shard gets in one round, while the store is short of room.
+const MAX_PASSES: usize = 32;
 
 pub(crate) struct Pruning {
     /// The rule and the time. Without them every point stays.
@@ -44,6 +46,10 @@ pub(crate) struct Pruning {
     /// The last manifest that it has seen.
     latest: u64,
     is_settled: bool,
+    /// The live bytes that it may move. Once the packs are doomed, those that the next may.
+    budget: u64,
+    /// It has left packs alone for its budget's sake.
+    has_put_off: bool,
 }
 
 /// One tenant's turn.
@@ -71,7 +77,23 @@ impl Pruning {
             after: None,
             latest: began,
             is_settled: true,
+            budget: u64::MAX,
+            has_put_off: false,
         })
+    }
+
+    /// Prunes in a store that has only so much `room`. Each pass empties a few packs, which makes room for more.
+    pub async fn in_passes(shard: &mut Shard, thinning: (Retention, u64), room: u64) -> Result<(), Fault> {
+        let mut budget = room / 2;
+        for _ in 0..MAX_PASSES {
+            let mut pass = Self { budget, ..Self::begin(shard, Some(thinning)).await? };
+            while !pass.step(shard, Instant::now() + SHORT_STEP).await? {}
+            if !pass.has_put_off {
+                break;
+            }
+            budget = pass.budget;
+        }
+        Ok(())
     }
 
     /// Works until about `until`, and says whether it is done. After a failure it can go on with the shard refreshed.
@@ -147,7 +169,7 @@ impl Pruning {
         Turn { key, entry, page: Some(page), tainted: BTreeSet::new(), has_changed }
     }
 
-    /// With no more turns, it dooms each pack that is under half live.
+    /// With no more turns, it dooms packs.
     fn count(&mut self, turns: &[Turn]) {
         for turn in turns {
             self.tainted.extend(&turn.tainted);
@@ -157,9 +179,28 @@ impl Pruning {
             }
         }
         if turns.is_empty() {
-            let sparse = self.packs.iter().filter(|(_, (size, live))| *live < size / 2).map(|(id, _)| *id);
-            self.doomed = Some(sparse.chain(self.tainted.iter().copied()).collect());
+            self.doom();
         }
+    }
+
+    /// Takes the packs that are tainted or under half live: the emptiest, and then as many as the budget allows.
+    fn doom(&mut self) {
+        let due =
+            self.packs.iter().filter(|(id, (size, live))| *live < size / 2 || self.tainted.contains(id));
+        let mut due = Vec::from_iter(due.map(|(id, (size, live))| (*live, *size, *id)));
+        due.sort_unstable();
+        let mut doomed =
+            BTreeSet::from_iter(self.tainted.iter().filter(|id| !self.packs.contains_key(id)).copied());
+        let (mut moved, mut freed) = (0, 0);
+        for (live, size, id) in due {
+            if live > 0 && moved + live > self.budget && (moved > 0 || freed >= live) {
+                (self.has_put_off, self.is_settled) = (true, false);
+                break;
+            }
+            (moved, freed) = (moved + live, size.saturating_sub(live).saturating_add(freed));
+            doomed.insert(id);
+        }
+        (self.doomed, self.budget) = (Some(doomed), self.budget.saturating_add(freed / 2));
     }
 
     async fn finish(&self, shard: &mut Shard) -> Result<(), Fault> {
@@ -255,17 +296,18 @@ impl Archive {
             !shard.named(name).is_empty() || !shard.manifest.tainted.is_empty(),
             "the archive has no tenant named {name}"
         );
-        let (mut pruning, replaced) = (None, shard.manifest.path());
+        let (mut pruning, mut budget) = (None, u64::MAX);
+        let (replaced, size) = (shard.manifest.path(), shard.packs.size().await?);
         while !shard.named(name).is_empty() || !shard.manifest.tainted.is_empty() {
             let step = async {
                 if !shard.named(name).is_empty() {
                     unlist(&mut shard, name, &mut forgotten).await?;
                 } else if let Some(running) = &mut pruning {
-                    if Pruning::step(running, &mut shard, Instant::now() + FORGETTING_STEP).await? {
-                        pruning = None;
+                    if Pruning::step(running, &mut shard, Instant::now() + SHORT_STEP).await? {
+                        (budget, pruning) = (running.budget, None);
                     }
                 } else {
-                    pruning = Some(Pruning::begin(&shard, None).await?);
+                    pruning = Some(Pruning { budget, ..Pruning::begin(&shard, None).await? });
                 }
                 Ok::<_, Fault>(())
             };
@@ -273,9 +315,16 @@ impl Archive {
                 let (known, remain) = (shard.manifest.clone(), || format!("some bytes of {name} may remain"));
                 shard.catch_up().await.with_context(remain)?;
                 if shard.manifest == known {
-                    return Err(fault).with_context(remain);
+                    let room = if fault.may_be_for_room() { self.release_reserve().await.ok() } else { None };
+                    // An archiver may have set the room aside again.
+                    let room = room.filter(|room| *room > 0 || budget == u64::MAX);
+                    (budget, pruning) = (room.ok_or(fault).with_context(remain)? / 2, None);
                 }
             }
+        }
+        // The reserve may now be far too large. An archiver's next round makes the right one.
+        if shard.packs.size().await? < size / 2 {
+            self.release_reserve().await?;
         }
         Ok(Forgotten { has_versions: self.has_kept(&replaced).await?, ..forgotten })
     }

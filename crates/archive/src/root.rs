@@ -87,7 +87,10 @@ impl Archive {
         }
         let archive = self.reopen().await?;
         ensure!(archive.root.fleet == root.fleet, "it is the archive of a fleet with another authority.toml");
-        if archive.put_new(&ROOT.into(), format::wrap(&archive.root)).await? {
+        if archive
+            .making_room(async || archive.put_new(&ROOT.into(), format::wrap(&archive.root)).await)
+            .await?
+        {
             bail!(
                 "the store ignores `If-None-Match`, which alone keeps two archivers from harming each other"
             );
@@ -110,6 +113,6 @@ impl Archive {
     /// Every archiver follows it from its next round.
     pub async fn set_retention(&self, retention: Retention) -> Result<(), Fault> {
         let root = Root { keep_millis: retention.millis(), ..self.root };
-        self.put(&ROOT.into(), format::wrap(&root).into()).await
+        self.making_room(async || self.put(&ROOT.into(), format::wrap(&root).into()).await).await
     }
 }

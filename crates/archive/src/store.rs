@@ -77,7 +77,10 @@ impl Archive {
         match outcome {
             Ok(_) => Ok(true),
             Err(AlreadyExists { .. }) => Ok(false),
-            Err(error) => Err(error.into()),
+            Err(error) => Err(match error.into() {
+                Fault::Store(text) => Fault::Unwritten(text),
+                denied => denied,
+            }),
         }
     }
 

@@ -12,7 +12,7 @@ pub fn report(error: &anyhow::Error) {
     let code = match error.downcast_ref() {
         Some(Fault::Damage(..)) => Code::Damaged,
         Some(Fault::Denied(_)) => Code::Forbidden,
-        Some(Fault::Store(_) | Fault::Overtaken | Fault::Replaced) => Code::Unavailable,
+        Some(Fault::Store(_) | Fault::Unwritten(_) | Fault::Overtaken | Fault::Replaced) => Code::Unavailable,
         None => Code::of(error),
     };
     print(code, format_args!("{error:#}"));
