@@ -153,6 +153,22 @@ def test_one_run_fails_if_the_ledger_has_lost_a_tenant(labs: Labs) -> None:
     assert f"{tenant.name} has no new point" in archive.failure("archive", "run", "--once", "--timeout=10s")
 
 
+@pytest.mark.bug("B1263")
+def test_the_lag_counts_a_tenant_that_is_refused(labs: Labs) -> None:
+    (archive := Archive.beside(lab := labs.start(hosts=1))).once()
+    lab.insist(tenant := lab.tenants[0], "SET", "key", "not archived")
+    written = time.monotonic()
+    lab.kill(tenant.host)
+    shutil.rmtree(lab.disk(tenant.host))
+    lab.disk(tenant.host).mkdir()
+    time.sleep(5)
+    lab.start(tenant.host)
+    eventually("it is refused", lambda: [it["state"] for it in lab.status()["tenants"]] == ["refused"])
+    archive.failure("archive", "run", "--once", "--timeout=2s")
+    age = time.monotonic() - written
+    assert lab.status()["hosts"][0]["archive_lag_seconds"] >= age - 1
+
+
 @pytest.mark.bug("B591")
 def test_a_point_has_the_writes_before_its_time_after_the_clocks_step_back(labs: Labs) -> None:
     archive = Archive.beside(lab := labs.start(hosts=1))

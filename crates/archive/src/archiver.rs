@@ -9,7 +9,7 @@ use std::{
 use anyhow::{Context, Result, anyhow};
 use futures::{StreamExt, TryStreamExt, stream};
 use keelbox_admin::Admin;
-use keelbox_chain::{Head, TenantName};
+use keelbox_chain::{Head, HostName, TenantName};
 use keelbox_enclave::admin::Mark;
 use keelbox_machine::level::Level;
 use tokio::{
@@ -121,8 +121,8 @@ struct Tended {
     is_damaged: bool,
     /// Tenants that no host serves and the ledger does not know. They are asked about again a while after this time.
     unknown: (BTreeSet<Key>, u64),
-    /// Living tenants that no host serves, and whether the archive was last seen to have each as suspended.
-    suspensions: BTreeMap<Key, bool>,
+    /// Living tenants that no host serves. Each has its owner, and whether the archive was last seen to have it as suspended.
+    unserved: BTreeMap<Key, (HostName, bool)>,
 }
 
 /// What all the shards of one round share.
@@ -145,7 +145,7 @@ impl<'a> Archiver<'a> {
             bytes: None,
             is_damaged: false,
             unknown: Default::default(),
-            suspensions: BTreeMap::new(),
+            unserved: BTreeMap::new(),
         };
         let shards =
             (0..archive.shards()).filter(|it| settings.share.has(*it)).map(|it| (it, tended(it))).collect();
@@ -362,9 +362,13 @@ impl<'a> Archiver<'a> {
         if self.admin.heard_level() >= Level::EIGHT {
             self.fleet.report_manifests(archive.location, std::mem::take(&mut round.manifests)).await;
         }
+        let mut unserved = BTreeMap::<_, Vec<_>>::new();
+        for (key, (owner, _)) in self.shards.values().flat_map(|it| &it.unserved) {
+            unserved.entry(owner).or_default().push(key);
+        }
         // The hosts are not told of points that will be erased, so their alert fires.
         match archive.require_lasting() {
-            Ok(()) => self.fleet.report(newest).await,
+            Ok(()) => self.fleet.report(&unserved, newest).await,
             Err(expiry) => round.expiry = Some(expiry),
         }
         round
@@ -504,10 +508,13 @@ impl Tended {
 
     async fn note_suspensions(&mut self, unserved: &[(Key, Head)]) -> Result<(), Fault> {
         let state = |head: &Head| head.descriptor().grants.is_suspended();
-        let news = unserved.iter().filter(|(key, head)| self.suspensions.get(key) != Some(&state(head)));
+        let news =
+            unserved.iter().filter(|(key, head)| self.unserved.get(key).map(|it| it.1) != Some(state(head)));
         let notes = Vec::from_iter(news.map(|(_, head)| self.shard.note_suspension(head)));
         stream::iter(notes).buffer_unordered(REQUESTS_AT_ONCE).try_collect::<()>().await?;
-        self.suspensions = unserved.iter().map(|(key, head)| (key.clone(), state(head))).collect();
+        let owner = |head: &Head| head.descriptor().owner.host.clone();
+        self.unserved =
+            unserved.iter().map(|(key, head)| (key.clone(), (owner(head), state(head)))).collect();
         Ok(())
     }
 

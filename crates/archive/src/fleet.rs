@@ -8,7 +8,7 @@ use std::{
 use anyhow::{Result, anyhow, bail, ensure};
 use futures::future::{join_all, try_join_all};
 use keelbox_admin::{Admin, ArchiveLink, Place};
-use keelbox_chain::{Extent, TenantName};
+use keelbox_chain::{Extent, HostName, TenantName};
 use keelbox_enclave::admin::{ArchiveReply, ArchiveRequest, Cursor, Listed, Mark, Reached};
 use keelbox_machine::{Machine, level::Level};
 use keelbox_region::Chunk;
@@ -73,11 +73,16 @@ impl Fleet {
         Ok(try_join_all(have_answered.map(ask)).await?.into_iter().flatten().collect())
     }
 
-    /// Tells each host the mark and age of its tenants' newest points, for its gauge.
-    pub async fn report(&self, newest: impl Fn(&Key) -> Option<(Mark, Duration)>) {
+    /// Tells each host the mark and age of its tenants' newest points, for its gauge. That includes the `unserved`.
+    pub async fn report(
+        &self,
+        unserved: &BTreeMap<&HostName, Vec<&Key>>,
+        newest: impl Fn(&Key) -> Option<(Mark, Duration)>,
+    ) {
         let tell = async |host: &Host| {
             let point = |key: &Key| newest(key).map(|(mark, age)| (key.0.clone(), mark, age));
-            let points = Vec::from_iter(host.named.iter().filter_map(point));
+            let unserved = unserved.get(&host.place.host).into_iter().flatten().copied();
+            let points = Vec::from_iter(host.named.iter().chain(unserved).filter_map(point));
             if !points.is_empty() {
                 // A host that has missed this names those tenants again.
                 let _ = host.call(ArchiveRequest::Stored(points), QUESTION).await;

@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, fmt, sync::Arc, time::Duration};
 
 use keelbox_chain::{TenantId, TenantName};
 use keelbox_enclave::{
-    Enclave,
+    Enclave, State,
     admin::{ArchiveReply, Cursor, Listed, Mark},
 };
 use parking_lot::{Mutex, MutexGuard};
@@ -33,6 +33,8 @@ struct Table {
     /// When an archiver last asked. A tenant that has come since may have brought writes that old.
     asked_at: Option<Instant>,
     rows: BTreeMap<TenantName, Row>,
+    /// The host's tenants that it does not serve. It does not know their last writes, so the archive may always lack some.
+    unserved: BTreeMap<TenantName, Unserved>,
 }
 
 struct Row {
@@ -42,6 +44,12 @@ struct Row {
     is_served: bool,
     stored: Option<Mark>,
     /// The archive has all that was acknowledged before then.
+    safe_at: Instant,
+}
+
+struct Unserved {
+    is_booting: bool,
+    /// As in a [`Row`].
     safe_at: Instant,
 }
 
@@ -76,6 +84,9 @@ impl Changes {
                 let made = Instant::now().checked_sub(age).unwrap_or(row.safe_at);
                 // Until the first word of a tenant's points, its time was only a guess.
                 row.safe_at = if row.stored.replace(mark).is_some() { row.safe_at.max(made) } else { made };
+            } else if let Some(tenant) = table.unserved.get_mut(&name).filter(|it| !it.is_booting) {
+                // For one that is about to be served, an idle tenant's old point would only raise a false alarm.
+                tenant.safe_at = Instant::now().checked_sub(age).unwrap_or(tenant.safe_at);
             }
         }
     }
@@ -92,7 +103,8 @@ impl Changes {
         }
         let table = self.look();
         let behind = table.rows.values().filter(|row| !row.is_stored());
-        Some(behind.map(|row| row.safe_at.elapsed()).max().unwrap_or_default())
+        let since = behind.map(|row| row.safe_at).chain(table.unserved.values().map(|it| it.safe_at));
+        Some(since.min().map_or(Duration::ZERO, |since| since.elapsed()))
     }
 
     fn look(&self) -> MutexGuard<'_, Table> {
@@ -100,8 +112,16 @@ impl Changes {
         table.looks += 1;
         let (now, look, mut before) = (Instant::now(), table.looks, std::mem::take(&mut table.rows));
         let level = self.enclave.machine().levels.standing().fleet.level;
+        let unserved = std::mem::take(&mut table.unserved);
         for report in self.enclave.report() {
             let mut row = before.remove(&report.name);
+            if report.served.is_none() && report.state != State::Fenced {
+                let known =
+                    row.as_ref().map(|it| it.safe_at).or(unserved.get(&report.name).map(|it| it.safe_at));
+                let (is_booting, safe_at) =
+                    (report.state == State::Booting, known.or(table.asked_at).unwrap_or(now));
+                table.unserved.insert(report.name.clone(), Unserved { is_booting, safe_at });
+            }
             if let Some(head) = report.served.map(|served| served.head) {
                 let (generation, mark) = (head.generation().number, Mark::new(&head, head.version(), level));
                 let listed = Listed { name: report.name.clone(), tenant: head.tenant(), generation, mark };
