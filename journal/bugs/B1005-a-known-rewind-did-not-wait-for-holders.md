@@ -16,7 +16,7 @@ The look at the stamps left silent holders out, and slow ones 0.1 s after any an
 
 The look ends early only once holders with copies have answered for every write. If too few do, and the ledger lacks a milestone that one of them has saved, the chain becomes unchecked.
 
-A host that has no such milestone still serves, as it must after a plain power cut. A holder that returns later does not set its stamps against that fence: see B1007.
+A host that has no such milestone still serves, as it must after a plain power cut. A holder that returns later then refuses the tenant: see B1007.
 
 ## Test
 

@@ -116,12 +116,14 @@ def test_the_commits_show_a_ledger_that_has_gone_back(labs: Labs, writes: int, k
     assert lab.insist(tenant, "GET", "n") == acknowledged
 
 
-def lose_writes_with_the_ledger(lab: Lab, tenant: Tenant, away: list[str]) -> None:
+def lose_writes_with_the_ledger(lab: Lab, tenant: Tenant, away: list[str], fences: int = 0) -> None:
     """The ledger goes back past some writes, and no holder of those has its heads. The hosts stay down."""
     save_ledger(lab)
     time.sleep(3)
     lab.insist(lab.new_tenant(), "SET", "k", "v")
     lab.stop(*away)
+    for _ in range(fences):
+        lab.admin("tenant", "set-quota", tenant.name, "3GiB")
     count(lab, tenant, 3)
     lab.kill(*lab.hosts)
     with ledger_going_back(lab):
@@ -147,7 +149,7 @@ def test_a_host_that_knows_of_a_rewind_waits_for_the_other_holders(labs: Labs) -
     "mishap",
     [
         pytest.param("slow disk", marks=pytest.mark.bug("B1006")),
-        pytest.param("new quota", marks=pytest.mark.bug("B1007", open="is served")),
+        pytest.param("new quota", marks=pytest.mark.bug("B1007")),
     ],
 )
 def test_an_only_copy_shows_a_rewind(labs: Labs, mishap: str) -> None:
@@ -174,6 +176,47 @@ def test_an_only_copy_shows_a_rewind(labs: Labs, mishap: str) -> None:
         return WENT_BACK in answer
 
     eventually("the tenant is refused", is_refused)
+
+
+@pytest.mark.bug("B1007")
+def test_holders_that_return_after_a_takeover_bring_their_writes_back(labs: Labs) -> None:
+    lab = labs.start()
+    tenant = via(lab.tenants[0], lab.owner(lab.tenants[0]))
+    lab.insist(tenant, "SET", "n", 100)
+    lab.settle()
+    behind, mirror = lab.others(tenant)
+    lose_writes_with_the_ledger(lab, tenant, [behind])
+    for file in lab.disk(behind).glob("heads*"):
+        file.unlink()
+    lab.start(behind)
+    # Nothing that runs can tell this from a plain power cut.
+    assert lab.insist(via(tenant, behind), "GET", "n") == b"100"
+    lab.start(mirror)
+    await_refusal(lab, via(tenant, behind))
+    lab.start(tenant.host)
+    reinstate(lab)
+    assert lab.insist(tenant, "GET", "n") == b"103"
+    lab.stop(*lab.hosts)
+    lab.start(*lab.hosts)
+    assert lab.insist(tenant, "GET", "n") == b"103"
+
+
+@pytest.mark.bug("B1007")
+@pytest.mark.parametrize(("lost_fences", "new_fences"), [(0, 6), (1, 1), (1, 2), (2, 1)])
+def test_commits_behind_any_fences_are_offered(labs: Labs, lost_fences: int, new_fences: int) -> None:
+    lab = labs.start("--copies=1", hosts=2)
+    tenant = via(lab.tenants[0], lab.owner(lab.tenants[0]))
+    lab.insist(tenant, "SET", "n", 100)
+    others = lab.others(tenant)
+    lose_writes_with_the_ledger(lab, tenant, [], lost_fences)
+    lab.start(*others)
+    for _ in range(new_fences):
+        lab.admin("tenant", "set-quota", tenant.name, "2GiB")
+    lab.start(tenant.host)
+    await_refusal(lab, tenant)
+    (row,) = (it for it in lab.operate("reinstate").stdout.splitlines() if "(no anchor" in it)
+    reinstate(lab, tenant.name, "--keep", row.split()[2])
+    assert lab.insist(tenant, "GET", "n") == b"103"
 
 
 @pytest.mark.bug("B802")

@@ -31,7 +31,8 @@ pub fn examples() -> Vec<Vec<u8>> {
     header.checkpoint.insert(Checkpoint { segments, ..Checkpoint::default() }).tree.levels[1].root =
         Some(place);
     let ending = commit::encode_ending(&[place], &run);
-    let stamp = keelbox_chain::Stamp { era: keelbox_chain::Era(0), published: 1, milestone: None };
+    let stamp =
+        keelbox_chain::Stamp { era: keelbox_chain::Era(0), published: 1, milestone: None, released: None };
     vec![leaf, branch, run_leaf, run_branch, plain, Commit::encode(Some(stamp), &header, &run), ending]
 }
 

@@ -10,6 +10,9 @@
 //!
 //! A **mishap** is a rewind that the ledger cannot notice, a fence that replaces a holder, a bad block under every copy of
 //! the newest commits, or a command that reports a change.
+//!
+//! After such a rewind a fence may be made while the holders are away, and lack their writes. Once they are back, the tenant
+//! must be refused until a reinstatement has those writes.
 
 use stateright::{Model, Property};
 
@@ -48,6 +51,8 @@ pub enum Flaw {
     DamagedTailIsDropped,
     /// A command succeeds before any host has synced its fence (B805).
     ChangeIsNotRemembered,
+    /// A holder does not read the stamps of commits that a fence has cut off in its absence (B1007).
+    FenceHidesStamps,
 }
 
 /// How much may happen.
@@ -123,6 +128,10 @@ pub struct State {
     telling: Set,
     /// The ledger has gone back, and does not know it.
     is_rewound: bool,
+    /// The head after which a fence was made while the holders were away, until they are back.
+    unheard_at: Option<Head>,
+    /// A head after which they presume that the ledger has lost an anchor.
+    presumed: Option<Head>,
     /// The generations whose fences have replaced a holder.
     moves: Set,
     is_damaged: bool,
@@ -142,6 +151,10 @@ pub enum Step {
     Boot(usize),
     /// By a host that holds nothing.
     Amend,
+    /// The same, on a ledger that has gone back, while no holder answers.
+    AmendUnheard,
+    /// The holders are back, and read their last commits.
+    Return,
     Save,
     /// Most of the ledger's disks or all. The group is then forced.
     Lose {
@@ -197,7 +210,8 @@ impl State {
     }
 
     fn trusted_head(&self) -> Option<Head> {
-        self.ledger.filter(|_| !self.is_unchecked && !self.is_rewound)
+        self.ledger
+            .filter(|_| !self.is_unchecked && !self.is_rewound && self.unheard_at.or(self.presumed).is_none())
     }
 
     fn all_held(&self) -> Set {
@@ -209,7 +223,9 @@ impl State {
         let era = self.ledger.map_or(0, |head| self.generation(head).era);
         let heads =
             self.seen.iter().chain(&self.ledger).copied().filter(|&it| self.generation(it).era >= era);
-        heads.clone().filter(|&head| !heads.clone().any(|it| it != head && self.descends(it, head))).collect()
+        let ends =
+            heads.clone().filter(|&head| !heads.clone().any(|it| it != head && self.descends(it, head)));
+        ends.chain(self.presumed).collect()
     }
 
     /// The end of each line beyond `head`.
@@ -240,6 +256,9 @@ impl State {
         self.generations.push(Generation::new(rank, lineage, tip));
         (self.ledger, self.is_unchecked) = (Some(Head { generation, version }), false);
         self.is_rewound = false;
+        if self.unheard_at.is_some() {
+            return;
+        }
         if !within(self.reported, lineage) {
             self.broken = Some(LASTS);
         }
@@ -255,6 +274,7 @@ impl State {
         let rank = (heads.iter().map(|it| it.era).max().unwrap_or(0) + 1, numbers.max().unwrap_or(0) + 1);
         self.has_kept_a_tail |= !within(version, kept.version);
         let opens = self.opens(version);
+        self.presumed = None;
         self.fence(kept, rank, version, false);
         if !opens {
             self.broken = Some(OPENS);
@@ -327,6 +347,7 @@ impl Forcing {
     }
 
     fn take(&self, state: &mut State, step: Step) -> Option<()> {
+        require(state.unheard_at.is_none() || matches!(step, Step::AmendUnheard | Step::Return))?;
         match step {
             Step::Commit(generation) => {
                 spend(&mut state.left.commits)?;
@@ -374,6 +395,18 @@ impl Forcing {
                     state.changes |= 1 << state.generations.len();
                 }
                 state.fence(head, (era, number + 1), head.version, step != Step::Amend);
+            }
+            Step::AmendUnheard => {
+                spend(&mut state.left.fences)?;
+                let head = state.ledger.filter(|_| !state.is_unchecked)?;
+                state.unheard_at = Some(state.unheard_at.or(state.is_rewound.then_some(head))?);
+                let Generation { era, number, .. } = state.generation(head);
+                state.fence(head, (era, number + 1), head.version, false);
+            }
+            Step::Return => {
+                let fork = state.unheard_at.take()?;
+                let is_shown = self.shows_a_rewind(state, fork, state.all_held());
+                state.presumed = (is_shown && !self.has(Flaw::FenceHidesStamps)).then_some(fork);
             }
             Step::Save => {
                 require(!state.is_rewound)?;
@@ -490,6 +523,8 @@ impl Model for Forcing {
             has_kept_a_tail: false,
             telling: 0,
             is_rewound: false,
+            unheard_at: None,
+            presumed: None,
             moves: 0,
             is_damaged: false,
             changes: 0,
@@ -501,6 +536,7 @@ impl Model for Forcing {
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
         steps.extend([Step::Anchor, Step::Remember, Step::Amend, Step::Save, Step::Reinstate, Step::Choose]);
         steps.extend([Step::Rewind, Step::Doubt, Step::Move, Step::Damage, Step::Report]);
+        steps.extend([Step::AmendUnheard, Step::Return]);
         for owners_outlast in [false, true] {
             steps.extend([false, true].map(|is_whole| Step::Lose { is_whole, owners_outlast }));
         }

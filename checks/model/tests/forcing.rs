@@ -35,6 +35,7 @@ fn each_shortcut_is_refuted() {
         (Flaw::OnlyNamedHostsAreHeard, LOST_FENCE, KEPT),
         (Flaw::DamagedTailIsDropped, MISHAP, KEPT),
         (Flaw::ChangeIsNotRemembered, LOST_FENCE, LASTS),
+        (Flaw::FenceHidesStamps, MISHAP, KEPT),
     ] {
         search(Forcing { budget, flaw: Some(flaw) }, 1).assert_breaks(broken);
     }

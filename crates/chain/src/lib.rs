@@ -16,6 +16,7 @@ mod key;
 mod lineage;
 mod name;
 mod point;
+mod presumed;
 mod record;
 mod stamp;
 
@@ -29,4 +30,4 @@ pub use lineage::{Lineage, Span};
 pub use name::{HostName, InvalidName, Label, MAX_NAME_BYTES, TenantName};
 pub use point::Point;
 pub use record::{Departure, Invalid, MAX_RECORD_BYTES, Record, Sequel};
-pub use stamp::{Milestone, Stamp};
+pub use stamp::{Milestone, Released, Stamp};

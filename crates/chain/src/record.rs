@@ -273,6 +273,10 @@ impl Record {
         if key.signed(message, signature) { Ok(()) } else { Err(Invalid::Signature) }
     }
 
+    pub(crate) fn body(&self) -> &Body {
+        &self.0.body
+    }
+
     pub fn bytes(&self) -> &Bytes {
         &self.0.bytes
     }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Era, Head};
+use crate::{Era, Generation, Head, Slot};
 
 /// One committed entry of a ledger group's log. A group that lacks it has gone back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -19,6 +19,27 @@ pub struct Stamp {
     /// The number of a version that was anchored and durable.
     pub published: u64,
     pub milestone: Option<Milestone>,
+    #[serde(skip)]
+    pub released: Option<Released>,
+}
+
+/// The record of that version, in few bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Released {
+    /// The first bytes of its fence's hash, since another branch uses the generation's number again.
+    fence: [u8; 4],
+    pub slot: Slot,
+}
+
+impl Released {
+    pub fn of(head: &Head) -> Self {
+        let [a, b, c, d, ..] = head.generation().fence.0;
+        Self { fence: [a, b, c, d], slot: head.slot() }
+    }
+
+    pub fn is_of(&self, generation: Generation) -> bool {
+        generation.fence.0.starts_with(&self.fence)
+    }
 }
 
 impl Stamp {

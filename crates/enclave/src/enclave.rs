@@ -94,6 +94,7 @@ impl Enclave {
             registry,
         );
         mirrors.load_seen().await;
+        crate::rewind::list_folders(&machine, &store, &mirrors).await;
         let stopping = CancellationToken::new();
         let env = Arc::new(Env {
             metrics: Metrics::register(registry),

@@ -58,6 +58,8 @@ pub(crate) struct Host {
     pub keys: FleetKey,
     /// Tenants of which the disk may have something that is no longer needed.
     pub suspects: watch::Sender<BTreeSet<(TenantName, TenantId)>>,
+    /// The names whose folders may have commits that show a ledger which has gone back. None of those is removed.
+    pub unexamined: Mutex<BTreeSet<TenantName>>,
     stopped: CancellationToken,
 }
 
@@ -87,6 +89,7 @@ impl Host {
             changes: Mutex::default(),
             written: Mutex::default(),
             zones: Mutex::default(),
+            unexamined: Mutex::default(),
             suspects: watch::Sender::default(),
             comparisons: Comparisons::default(),
             keys,

@@ -21,7 +21,7 @@ mod seed;
 mod seen;
 mod ship;
 
-use std::{io, sync::Arc};
+use std::{collections::BTreeSet, io, sync::Arc};
 
 pub use heal::HealError;
 pub use hold::{Held, Leftover, Reason};
@@ -119,6 +119,11 @@ impl Mirrors {
 
     pub fn seen(&self) -> &Seen {
         &self.host.heads.seen
+    }
+
+    /// The names whose last commits have yet to be set against the ledger. Their leftovers stay meanwhile.
+    pub fn unexamined(&self) -> parking_lot::MutexGuard<'_, BTreeSet<TenantName>> {
+        self.host.unexamined.lock()
     }
 
     /// Reads a name's head, and finds which of the heads that were seen under that name the ledger has lost.

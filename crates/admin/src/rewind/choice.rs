@@ -200,7 +200,10 @@ impl Dispute {
 
     /// The hosts that some head names, and that have answered so far.
     pub(super) fn holders(&self) -> BTreeSet<HostName> {
-        let holders = self.heads().flat_map(|it| it.head().descriptor().holders());
+        // A host that presumes a head may have got its commits under a fence that nobody remembers.
+        let presumers =
+            self.lost.iter().filter(|it| it.lineage.head().is_presumed()).flat_map(|it| &it.hosts);
+        let holders = self.heads().flat_map(|it| it.head().descriptor().holders()).chain(presumers);
         holders.filter(|host| !self.silent.contains(*host)).cloned().collect()
     }
 
@@ -257,11 +260,12 @@ impl Dispute {
         Withdrawals::of(kept, &Vec::from_iter(self.heads()), &self.history)
     }
 
-    /// Each head, followed by its tails.
+    /// Each head, followed by its tails. A presumed head only stands for those.
     pub fn options(&self) -> impl Iterator<Item = Kept<'_>> {
         self.heads().flat_map(|lineage| {
             let tails = self.tails.iter().filter(|tail| tail.is_of(lineage)).map(Some);
-            [None].into_iter().chain(tails).map(move |tail| Kept { lineage, tail })
+            let is_offered = !lineage.head().is_presumed() || tails.clone().next().is_none();
+            is_offered.then_some(None).into_iter().chain(tails).map(move |tail| Kept { lineage, tail })
         })
     }
 
@@ -304,6 +308,7 @@ impl Dispute {
             return Err(Obstacle::Damaged);
         }
         match tail.map(|tail| tail.kind) {
+            None if lineage.head().is_presumed() => Err(Obstacle::Tangled),
             None | Some(TailKind::Unbroken) => Ok(Kept { lineage, tail }),
             Some(TailKind::Broken | TailKind::Unproved) => Err(Obstacle::Tangled),
             Some(TailKind::Earlier) => Err(Obstacle::Unheld),

@@ -101,6 +101,8 @@ impl Tail {
 /// Whether a commit beyond `head` is on the branch of `other`.
 fn is_of(other: &Lineage, head: &Head, version: &Version) -> bool {
     let (number, theirs) = (version.segment.generation, other.head().version());
-    (number != head.generation().number && other.spans().any(|span| span.generation.number == number))
+    // Beside a presumed head, a lost generation and one of the ledger's may have the same number.
+    let has_its_number = !head.is_presumed() && other.spans().any(|span| span.generation.number == number);
+    (number != head.generation().number && has_its_number)
         || (version.segment == theirs.segment && version.number <= theirs.number)
 }

@@ -5,6 +5,7 @@
 //! operator raises the tenant's era.
 
 mod alarm;
+mod cut_off;
 mod forced;
 mod holders;
 mod inquiry;
@@ -25,8 +26,8 @@ use tokio::{
     time::{sleep, timeout},
 };
 
+pub(crate) use self::{cut_off::list_folders, forced::Checks, inquiry::Inquiry, missing::Reports};
 pub use self::{forced::AWAITS_HOLDERS, missing::Sighting};
-pub(crate) use self::{forced::Checks, inquiry::Inquiry, missing::Reports};
 use crate::{Enclave, Env, Error, Tenant, ledger_out_of_reach, lifecycle::Order, phase::Phase};
 
 /// How every refusal for this cause begins.
@@ -42,6 +43,7 @@ pub(crate) fn start(enclave: &Enclave, services: &mut Services) {
     inquiry::register(&enclave.env, services);
     missing::register(&enclave.env, services);
     stamps::register(&enclave.env, services);
+    tokio::spawn(cut_off::keep_examining(enclave.env.clone()));
     tokio::spawn(saved::keep(enclave.env.clone()));
     tokio::spawn(inquiry::run(enclave.env.clone()));
     tokio::spawn(inquiry::note_links(enclave.env.clone()));
@@ -137,6 +139,11 @@ impl Env {
 
 fn went_back(Lost { head, in_ledger, .. }: &Lost) -> Error {
     let place = |head: &Head| format!("slot {} of generation {}", head.slot(), head.generation());
+    if head.is_presumed() {
+        return Error::Refused(format!(
+            "{LEDGER_WENT_BACK}: a fence has since left out commits that a holder has"
+        ));
+    }
     let now =
         in_ledger.as_ref().map_or("does not know the tenant".into(), |it| format!("is at {}", place(it)));
     Error::Refused(format!("{LEDGER_WENT_BACK}: it had published {}, and now {now}", place(head)))

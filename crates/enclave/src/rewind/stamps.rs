@@ -7,7 +7,7 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
-use keelbox_chain::{Head, HostName, Stamp, Version};
+use keelbox_chain::{Head, HostName, Released, Stamp, Version};
 use keelbox_machine::level::Level;
 use keelbox_seal::{Peer, Role};
 use keelbox_wire::{Services, rpc};
@@ -45,7 +45,13 @@ impl Serving {
     pub(crate) fn stamp(&self) -> Option<Stamp> {
         let (published, milestone) =
             (self.replies.lock().gate.released(), self.env.ledger.milestone(self.group));
-        self.env.machine.levels.allow(Level::EIGHT).then_some(Stamp { era: self.era, published, milestone })
+        let released = Some(Released::of(&self.head.lock()));
+        self.env.machine.levels.allow(Level::EIGHT).then_some(Stamp {
+            era: self.era,
+            published,
+            milestone,
+            released,
+        })
     }
 }
 
@@ -81,9 +87,16 @@ impl Env {
         }
     }
 
+    pub(super) async fn lacks_milestone(&self, group: usize, stamp: &Stamp) -> bool {
+        match stamp.milestone {
+            Some(milestone) => self.ledger.lacks(group, milestone).await,
+            None => false,
+        }
+    }
+
     /// Makes the chain unchecked and returns its head, if the ledger is behind any of `stamps`. Unless those `are_all`,
     /// it is enough that the group is known to have gone back.
-    async fn doubt_if_behind(
+    pub(super) async fn doubt_if_behind(
         &self,
         head: &Head,
         stamps: Stamps,
@@ -91,10 +104,7 @@ impl Env {
     ) -> Result<Option<Head>, Error> {
         let name = &head.descriptor().name;
         for (generation, stamp) in stamps.into_iter().filter(|(_, stamp)| stamp.era >= head.era()) {
-            let lacks_milestone = match stamp.milestone {
-                Some(milestone) => self.ledger.lacks(self.ledger.group_of(name), milestone).await,
-                None => false,
-            };
+            let lacks_milestone = self.lacks_milestone(self.ledger.group_of(name), &stamp).await;
             if !lacks_milestone && !stamp.is_past(generation, head) {
                 continue;
             }
@@ -128,9 +138,12 @@ impl Env {
             let call = async {
                 let address = self.mirrors.address_of(host).await?;
                 let link = self.checks.stamp_links.at(&address, &Peer::new(Role::Enclave, host.as_str()));
-                link.call(head.clone(), patience).await.ok()?.ok()
+                link.call(head.clone(), patience).await.ok()
             };
-            Ok(timeout(patience, call).await.ok().flatten())
+            match timeout(patience, call).await.ok().flatten() {
+                Some(Err(refusal @ Error::Refused(_))) => Err(refusal),
+                answer => Ok(answer.and_then(Result::ok)),
+            }
         };
         let holders = || head.descriptor().holders();
         let asked = Vec::from_iter(holders().filter(|it| **it == self.me.host || others.contains(it)));
@@ -152,6 +165,7 @@ impl Env {
                     heard.extend(answer.is_some().then_some(host));
                     answers.extend(answer);
                 }
+                Some((_, Err(refusal @ Error::Refused(_)))) => return Err(refusal),
                 Some((_, Err(error))) => failure = Some(error),
                 None => break,
             }
@@ -169,6 +183,7 @@ impl Env {
     async fn own_stamps(&self, head: Head) -> Result<Option<Stamps>, Error> {
         let folder = self.folder_of(&head)?;
         self.log.first_replay().await;
+        Box::pin(self.examine(&head)).await?;
         let look = move || {
             let has_copy = head.version() == Version::EMPTY || !folder.segments()?.is_empty();
             has_copy.then(|| folder.stamps_beyond(&head)).transpose()

@@ -252,6 +252,9 @@ impl Leftovers {
             },
         };
         let copy = self.holder.learn_quietly(&head).ok_or(Reason::LostHead)?;
+        if !head.is_deleted() && self.host.unexamined.lock().contains(name) {
+            return Err(Reason::LostHead);
+        }
         let is_restoring = !head.is_deleted() && self.clear_restores(&copy, &head, case).await?;
         if !self.host.keeps(&head) {
             return self.remove_copy(&copy, &head, case).await;

@@ -10,6 +10,7 @@ use super::{entry, frame::Place};
 /// A longer commit is cut into pieces of this size, and its own frame holds the last.
 pub const PIECE_BYTES: usize = 256 << 10;
 /// The first byte of a commit with a stamp, from level 8 on. Any other begins with its number, which is never 0.
+/// The stamp's `released` follows the rest of it, behind the same byte.
 const STAMPED: u8 = 0;
 
 #[derive(Serialize, Deserialize)]
@@ -76,6 +77,9 @@ impl Commit {
     pub fn encode(stamp: Option<Stamp>, header: &Header, run: &[u8]) -> Vec<u8> {
         let room = Vec::with_capacity(run.len() + 96);
         let start = match stamp {
+            Some(stamp @ Stamp { released: Some(released), .. }) => {
+                postcard::to_extend(&(STAMPED, stamp, STAMPED, released, header), room)
+            }
             Some(stamp) => postcard::to_extend(&(STAMPED, stamp, header), room),
             None => postcard::to_extend(header, room),
         };
@@ -94,8 +98,14 @@ impl Commit {
 }
 
 fn take_stamp(bytes: &[u8]) -> Option<(Option<Stamp>, &[u8])> {
+    let (stamp, rest) = take_marked::<Stamp>(bytes)?;
+    let (released, rest) = take_marked(rest)?;
+    Some((stamp.map(|stamp| Stamp { released, ..stamp }), rest))
+}
+
+fn take_marked<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Option<(Option<T>, &'a [u8])> {
     match bytes {
-        [STAMPED, rest @ ..] => postcard::take_from_bytes(rest).ok().map(|(stamp, rest)| (Some(stamp), rest)),
+        [STAMPED, rest @ ..] => postcard::take_from_bytes(rest).ok().map(|(part, rest)| (Some(part), rest)),
         _ => Some((None, bytes)),
     }
 }

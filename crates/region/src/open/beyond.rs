@@ -15,7 +15,7 @@ use crate::{
 };
 
 /// Bounds the search for a frame behind damage. Two MiB of ciphertext have about a thousand places that look like one.
-const MAX_FALSE_HEADERS: usize = 2048;
+pub(super) const MAX_FALSE_HEADERS: usize = 2048;
 
 /// What one folder has, set against one head. A generation before the head's has been fenced, so its commits do not count.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -219,7 +219,7 @@ fn end_of(commit: &Version) -> u64 {
 }
 
 /// Bytes that are missing or damaged are an answer, and a disk that fails to read is not.
-fn unless_lacking<T>(read: Result<T, Error>) -> Result<Option<T>, Error> {
+pub(super) fn unless_lacking<T>(read: Result<T, Error>) -> Result<Option<T>, Error> {
     match read {
         Err(Error::Mismatch(_)) => Ok(None),
         read => read.map(Some),

@@ -6,6 +6,7 @@
 mod beyond;
 mod copy;
 mod diagnose;
+mod ends;
 mod gaps;
 mod log;
 

@@ -86,7 +86,12 @@ fn write_golden_files() {
     })
     .unwrap();
     let milestone = Some(Milestone { index: 1000, author: [7; 4] });
-    rig.commit_stamped(Some(Stamp { era: Era(1), published: rig.anchored.number, milestone }));
+    rig.commit_stamped(Some(Stamp {
+        era: Era(1),
+        published: rig.anchored.number,
+        milestone,
+        released: None,
+    }));
     assert!(rig.region.stats().runs > 0);
     rig.region.folder().holdings().unwrap();
 

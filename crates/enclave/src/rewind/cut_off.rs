@@ -1,0 +1,227 @@
+//! A holder sets its own last commits against the ledger, though fences have been made without it.
+//!
+//! A fence waits for no silent holder, so on a ledger that has gone back it can cut acknowledged commits off. Each host
+//! therefore examines its folders when it starts, and when it finds that a group has gone back. It removes nothing from a folder
+//! before that. A stamp that names what the ledger lacks makes it [presume a lost head](Head::presumed).
+
+use std::{sync::Arc, time::Duration};
+
+use futures::{StreamExt, future::join_all, stream};
+use keelbox_chain::{Digest, FenceKind, Head, Lineage, Record, Span, Stamp, TenantName, Version};
+use keelbox_machine::{Backoff, Machine};
+use keelbox_mirror::Mirrors;
+use keelbox_region::Store;
+use tokio::time::{sleep, timeout};
+
+use crate::{Env, Error, chores::contained, ledger_out_of_reach};
+
+const FOLDERS_AT_ONCE: usize = 8;
+const RETRY: Backoff = Backoff::new(Duration::from_millis(500), Duration::from_secs(10));
+/// A folder that still cannot be read after so many rounds is damaged, and must not keep its strays for ever.
+const READING_ROUNDS: usize = 8;
+/// An owner that outlives a rewind may repair its chain. Its commits that are on their way would look cut off meanwhile.
+const REPAIRS_END_WITHIN: Duration = Duration::from_secs(3);
+
+/// The last commit of one segment.
+struct End {
+    version: Version,
+    stamp: Stamp,
+    lacks_milestone: bool,
+}
+
+impl End {
+    fn generation(&self) -> u64 {
+        self.version.segment.generation
+    }
+
+    fn is_of(&self, span: Span) -> bool {
+        self.generation() == span.generation.number
+            && self.stamp.released.is_none_or(|it| it.is_of(span.generation))
+    }
+
+    fn is_after(&self, version: Version) -> bool {
+        (self.generation(), self.version.number) > (version.segment.generation, version.number)
+    }
+
+    /// Whether it is past `head`, and no fence has cut it off yet.
+    fn is_beyond(&self, head: &Head) -> bool {
+        self.generation() > head.generation().number
+            || self.is_of(head.span()) && self.is_after(head.version())
+    }
+
+    /// Whether it is in no version of the chain, and its owner had heard something that the ledger lacks.
+    fn is_lost_to(&self, chain: &Lineage, fences: &[Record]) -> bool {
+        let span = chain.spans().find(|it| it.generation.number == self.generation());
+        let later = || fences.iter().filter(|it| it.generation().number > self.generation());
+        let kind = |fence: &Record| fence.fence().map(|it| it.kind);
+        let next = later().next().filter(|it| kind(it) == Some(FenceKind::Boot));
+        let is_cut_off = self.is_after(next.map_or(chain.head().version(), Record::version));
+        let is_lost = match span.zip(self.stamp.released) {
+            Some((span, released)) if !self.is_of(span) || released.slot > span.last => true,
+            Some((span, released)) if released.slot == span.last => self.lacks_milestone,
+            _ => self.lacks_milestone && is_cut_off,
+        };
+        // A lost era's number is used again, so it does not tell whether an operator has chosen since.
+        is_lost && !later().any(|it| matches!(kind(it), Some(FenceKind::Reinstate { .. })))
+    }
+
+    /// The fence of the last generation that it may share with the chain, and the fence that has ended that one.
+    fn fork<'a>(&self, chain: &Lineage, fences: &'a [Record]) -> Option<(&'a Record, &'a Record)> {
+        let shared = chain.spans().rfind(|it| self.is_of(*it) || it.generation.number < self.generation())?;
+        let fence = fences.iter().find(|it| it.generation() == shared.generation)?;
+        Some((fence, fences.iter().find(|it| it.slot() == shared.last.next())?))
+    }
+}
+
+/// Call it before any head is acted on.
+pub(crate) async fn list_folders(machine: &Machine, store: &Store, mirrors: &Mirrors) {
+    let files = store.files();
+    match machine.blocking(move || files.tenants()).await {
+        Ok(names) => mirrors.unexamined().extend(names),
+        Err(error) => tracing::warn!(%error, "cannot list the tenants' folders"),
+    }
+}
+
+pub(super) async fn keep_examining(env: Arc<Env>) {
+    // A power cut can leave a young tenant's commits only in the log.
+    env.log.first_replay().await;
+    list_folders(&env.machine, &env.store, &env.mirrors).await;
+    let watch = |group| {
+        let rewinds = stream::unfold(
+            (env.clone(), env.ledger.relinked(group)),
+            move |(env, mut relinked)| async move {
+                loop {
+                    relinked.changed().await.ok()?;
+                    if env.ledger.has_gone_back(group).await {
+                        return Some(((), (env, relinked)));
+                    }
+                }
+            },
+        );
+        rewinds.boxed()
+    };
+    let mut rewinds = stream::select_all((0..env.ledger.groups()).map(watch));
+    let mut pause = Duration::ZERO;
+    loop {
+        let work = async {
+            sleep(pause).await;
+            env.examine_all().await;
+            std::future::pending().await
+        };
+        tokio::select! {
+            biased;
+            Some(()) = rewinds.next() => list_folders(&env.machine, &env.store, &env.mirrors).await,
+            () = work => {}
+        }
+        pause = REPAIRS_END_WITHIN;
+    }
+}
+
+impl Env {
+    async fn examine_all(&self) {
+        let mut retry = RETRY;
+        for round in 1.. {
+            let names = self.mirrors.unexamined().clone();
+            if names.is_empty() {
+                return;
+            }
+            let examine = |name: TenantName| async move {
+                let is_over = match self.head(&name).await {
+                    Ok(head) => matches!(self.examine(&head).await, Ok(false)) && round >= READING_ROUNDS,
+                    Err(error) => matches!(error, Error::NoSuchTenant),
+                };
+                if is_over {
+                    self.mirrors.unexamined().remove(&name);
+                }
+            };
+            stream::iter(names).for_each_concurrent(FOLDERS_AT_ONCE, examine).await;
+            sleep(retry.pause()).await;
+        }
+    }
+
+    /// Examines the folder of `head`'s tenant, unless that has been done. False if it cannot be read. Refused if it has
+    /// commits that the ledger has lost, and a fence has cut off.
+    pub(super) async fn examine(&self, head: &Head) -> Result<bool, Error> {
+        let name = &head.descriptor().name;
+        if !self.mirrors.unexamined().contains(name) {
+            return Ok(true);
+        }
+        let Some(ends) = self.ends(head, Vec::new()).await? else { return Ok(false) };
+        let chain = self.known_lineage(Lineage::of(head));
+        if ends.iter().any(|end| {
+            end.lacks_milestone || end.is_lost_to(&chain, &[]) || end.stamp.is_past(end.generation(), head)
+        }) {
+            let Some(ends) = self.ends(head, self.mirrors.voids(head).await).await? else { return Ok(false) };
+            let is_clear = timeout(self.limits.boot_wait, self.judge(head, ends)).await;
+            if !is_clear.map_err(|_| ledger_out_of_reach())?? {
+                return Ok(true);
+            }
+        }
+        self.mirrors.unexamined().remove(name);
+        Ok(true)
+    }
+
+    /// False while the chain is unchecked, since the fence that ends that may not ask this host for its commits.
+    async fn judge(&self, stale: &Head, ends: Vec<End>) -> Result<bool, Error> {
+        let name = &stale.descriptor().name;
+        let head = self.head(name).await?;
+        if head.tenant() != stale.tenant() || head.is_deleted() {
+            return Ok(true);
+        }
+        let ends = ends.into_iter().filter(|end| end.stamp.era >= head.era());
+        let (beyond, earlier): (Vec<_>, Vec<_>) = ends.partition(|end| end.is_beyond(&head));
+        let fences = self.ledger.fences(&head).await.unwrap_or_else(|_| vec![head.fence.clone()]);
+        let chain = self.known_lineage(Lineage::read(&fences, &head));
+        let lost = Vec::from_iter(earlier.iter().filter(|end| end.is_lost_to(&chain, &fences)));
+        if let Some((first, last)) = lost.first().zip(lost.last()) {
+            // A head that was really seen tells more.
+            for (_, lineages) in self.mirrors.canvass(&head).await {
+                lineages.iter().flatten().for_each(|lineage| self.mirrors.seen().note(lineage.head()));
+            }
+            self.head(name).await?;
+            let key = self.keys.key_of(&head).map_err(Error::try_again)?.signing_key();
+            let at_fork = first.fork(&chain, &fences).map(|(fence, next)| {
+                let is_restore = next.version().segment.generation > fence.generation().number;
+                let version = if is_restore { fence.version() } else { next.version() };
+                Head::presumed(fence, next.slot(), version, &key)
+            });
+            let at_fork = at_fork.filter(|it| it.era() == head.era());
+            self.mirrors
+                .seen()
+                .note_doubt(&at_fork.unwrap_or_else(|| head.presumed_rival(last.version, &key)));
+            return self.head(name).await.map(|_| false);
+        }
+        let telling =
+            beyond.iter().filter(|it| it.lacks_milestone || it.stamp.is_past(it.generation(), &head));
+        let stamps = Vec::from_iter(telling.map(|it| (it.generation(), it.stamp)));
+        if stamps.is_empty() {
+            return Ok(true);
+        }
+        self.doubt_if_behind(&head, stamps, true).await.map(|_| false)
+    }
+
+    fn known_lineage(&self, mut lineage: Lineage) -> Lineage {
+        let known = self.mirrors.seen().of_tenant(&lineage.head().descriptor().name, lineage.head().tenant());
+        known.iter().for_each(|branch| lineage.learn_from(branch));
+        lineage
+    }
+
+    /// Oldest first, without those that `head` evidently has or has settled. `None` if the folder cannot be read.
+    async fn ends(&self, head: &Head, voids: Vec<Digest>) -> Result<Option<Vec<End>>, Error> {
+        let (folder, base) = (self.folder_of(head)?, head.version());
+        let Ok(mut commits) = self.machine.blocking(|| contained(move || folder.last_commits(&voids))).await
+        else {
+            return Ok(None);
+        };
+        commits.retain(|(it, stamp)| {
+            stamp.era >= head.era() && (it.segment != base.segment || it.number > base.number)
+        });
+        commits.sort_by_key(|(it, _)| (it.segment.generation, it.number));
+        let group = self.ledger.group_of(&head.descriptor().name);
+        let end = |(version, stamp): (Version, Stamp)| async move {
+            End { version, stamp, lacks_milestone: self.lacks_milestone(group, &stamp).await }
+        };
+        let ends = timeout(self.limits.boot_wait, join_all(Vec::from_iter(commits.into_iter().map(end))));
+        ends.await.map(Some).map_err(|_| ledger_out_of_reach())
+    }
+}
