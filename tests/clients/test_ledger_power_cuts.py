@@ -10,7 +10,7 @@ import pytest
 from disks import Disk, run
 from fleet import LEVEL, Tenant
 from lab import Lab, Labs, via
-from operating import WENT_BACK, await_refusal, ledger_going_back, save_ledger, strangers
+from operating import WENT_BACK, await_refusal, create, ledger_going_back, save_ledger, strangers
 from raw import Error
 from waiting import eventually, within
 
@@ -325,6 +325,20 @@ def test_forcing_keeps_the_writes_of_a_tenant_that_has_just_been_created(labs: L
     tenant = lab.new_tenant()
     lab.insist(tenant, "SET", "k", "first")
     cut_power(lab)
+    lose_the_ledger(lab)
+    assert within(20, lambda: lab.ask(tenant, "GET", "k") == b"first")
+
+
+@pytest.mark.bug("B1200")
+def test_a_new_tenants_owner_can_stand_in_for_its_mirror(labs: Labs) -> None:
+    lab, _ = start(labs)
+    lab.stop("host-2")
+    # A sync of the heads that is still due would take the creation along.
+    time.sleep(4)
+    tenant = create(lab, "young", "--host", "host-0")
+    lab.insist(tenant, "SET", "k", "first")
+    cut_power(lab)
+    empty(lab, "host-1")
     lose_the_ledger(lab)
     assert within(20, lambda: lab.ask(tenant, "GET", "k") == b"first")
 

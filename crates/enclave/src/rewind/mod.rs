@@ -113,6 +113,13 @@ impl Env {
         self.mirrors.sync_seen().await.map_err(Error::try_again)
     }
 
+    /// Before a new tenant's secret is given out. Only its fence has its key, so without that the owner's copy is no copy.
+    pub async fn save_creations(&self) -> Result<(), Error> {
+        let saved = timeout(self.limits.boot_wait, self.mirrors.sync_seen()).await;
+        let unsaved = || Error::Unknown("the tenant has been created, but its host cannot save that".into());
+        saved.ok().and_then(Result::ok).ok_or_else(unsaved)
+    }
+
     /// Fails if a name that is about to be given to a new tenant is known to be a lost tenant's.
     pub async fn require_not_lost(&self, name: &TenantName) -> Result<(), Error> {
         if self.mirrors.seen().knows(name) {

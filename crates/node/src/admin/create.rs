@@ -30,6 +30,7 @@ pub(super) async fn create(
     let fence = enclave.new_tenant(name, secret, *quota_bytes, mirrors, caller.label().as_ref(), mark);
     enclave.publish_after(*after, name, fence).await?;
     drop(counted);
+    enclave.env().save_creations().await?;
     if request.is_none() {
         return Ok(());
     }
@@ -86,6 +87,7 @@ pub(super) async fn recall(
         || descriptor.has_first_secret()
             && request.is_some_and(|request| request.has_made(&head, &caller.peer.name));
     if is_callers {
+        enclave.env().save_creations().await?;
         until_writable(enclave, &descriptor.name).await?;
     }
     Ok(Outcome::Secrets(Vec::from_iter(is_callers.then_some(secret))))

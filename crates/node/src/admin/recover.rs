@@ -112,6 +112,7 @@ impl Recoverer {
         }
         let (from, version) = (source.head().tenant(), source.version().number);
         tracing::warn!(tenant = %name, %from, version, "recovered as a new tenant");
+        env.save_creations().await?;
         until_writable(enclave, name).await
     }
 }
