@@ -152,3 +152,41 @@ def test_a_recovery_at_a_time_leaves_out_the_tenants_that_came_later(labs: Labs)
     assert ran.returncode == 0 and "later is left out, since it was created after" in ran.stderr, ran.stderr
     [back] = recover_all(new, "--at", at)
     assert new.lab.insist(back, "GET", "key") == b"of the first"
+
+
+@pytest.mark.bug("B1264")
+def test_a_note_of_a_resumption_does_not_outrank_a_later_suspension(labs: Labs) -> None:
+    archive = Archive.beside(lab := labs.start("--copies=1", hosts=2))
+    lab.admin("tenant", "suspend", (tenant := lab.tenants[0]).name)
+    archive.once()
+    lab.kill(tenant.host)
+    lab.admin("tenant", "resume", tenant.name)
+    archive.failure("archive", "run", "--once", "--timeout=2s")
+    assert list(archive.folder.glob("suspensions/*/*-resumed"))
+    lab.start(tenant.host)
+    lab.admin("tenant", "suspend", tenant.name)
+    archive.once()
+    [back] = recover_all(new := lose(labs, archive))
+    with pytest.raises(redis.RedisError, match="suspended"):
+        new.lab.redis(back, retry=None).dbsize()
+
+
+@pytest.mark.bug("B1265")
+def test_a_lost_tenant_is_named_though_the_stranger_with_its_name_is_archived(labs: Labs) -> None:
+    (archive := Archive.beside(lab := labs.start(hosts=1))).once()
+    (new := lose(labs, archive)).lab.admin("tenant", "create", name := lab.tenants[0].name)
+    new.once()
+    assert f"the name {name} is taken" in new.failure("archive", "recover", f"--out={labs.folder}/out")
+
+
+@pytest.mark.bug("B1267")
+def test_a_lost_fleets_revocation_is_not_taken_for_that_of_a_later_namesake(labs: Labs) -> None:
+    archive = Archive.beside(lab := labs.start(hosts=1))
+    issue = "admin", "issue", "ops", "--role=operator", "--out"
+    lab.admin(*issue, f"{labs.folder}/old.toml")
+    lab.admin("admin", "revoke", "ops")
+    archive.once()
+    recover_all(new := lose(labs, archive))
+    new.lab.admin(*issue, f"{labs.folder}/new.toml", "--by-authority")
+    new.once()
+    assert new.lab.insist(new.recover(lab.tenants[0].name, "back"), "DBSIZE") == 0

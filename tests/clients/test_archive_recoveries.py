@@ -164,3 +164,10 @@ def test_a_fleet_is_recovered_into_one_with_more_ledger_groups(labs: Labs) -> No
     values = {new.lab.insist(it, "GET", "key").decode() for it in recover_all(new)}
     assert values == {it.name for it in lab.tenants}
     assert "Made 6 points" in new.once()
+
+
+@pytest.mark.bug("B1266")
+def test_no_tenant_is_recovered_onto_a_drained_host(labs: Labs) -> None:
+    (archive := Archive.beside(labs.start(hosts=1, tenants=6))).once()
+    (new := lose(labs, archive)).lab.admin("host", "drain", "new-0")
+    assert {it.host for it in recover_all(new)} == {"new-1", "new-2"}

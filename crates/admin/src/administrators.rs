@@ -189,7 +189,7 @@ impl Admin {
                 continue;
             }
             ensure!(
-                !is_revoked || roster.has_revoked(label.as_str(), Digest::default()),
+                !is_revoked || roster.has_revoked(label.as_str(), Digest::default()) || is_namesake(&label, certificate, &roster, &earlier),
                 Code::Refused.saying(format!(
                     "the archive's fleet had revoked the administrator {label}, whose old credential works in this \
                      one. First run `keelbox admin issue LABEL --role operator --out FILE`, and with that file \
@@ -286,4 +286,14 @@ fn coded(objection: Objection) -> anyhow::Error {
         Objection::Full | Objection::LastOperator(_) => Code::Refused,
     };
     anyhow!(code.saying(objection))
+}
+
+/// Whether the authority issued `certificate` in the fleet of this `roster`, and the `archived` revocations of its label are
+/// of earlier fleets' credentials. A revocation names only a label, so they must be no more than those.
+fn is_namesake(label: &Label, certificate: Digest, roster: &Roster, archived: &Roster) -> bool {
+    let is_it = |it: &Administrator| it.authoritys_certificate() == Some(certificate);
+    let others = archived.administrators().into_iter().filter(|it| it.label == *label && !is_it(it));
+    let revokes = |it: &&Decree| matches!(&it.act, Act::Revoke { label: revoked, .. } if revoked == label);
+    roster.administrators().iter().any(is_it)
+        && archived.decrees().iter().filter(revokes).count() <= others.count()
 }

@@ -353,7 +353,7 @@ impl Admin {
 
     /// The hosts that the ledger has just heard from, cell by cell. Draining ones are left out, unless
     /// all are draining.
-    async fn live_hosts(&self) -> Result<Vec<Place>> {
+    pub async fn live_hosts(&self) -> Result<Vec<Place>> {
         Ok(self.live_among(self.of_ledger(self.ledger.hosts()).await?))
     }
 

@@ -497,11 +497,11 @@ impl Tended {
                 _ => {}
             }
         }
-        if shared.admin.heard_level() >= Level::EIGHT {
-            self.note_suspensions(&unserved).await?;
-        }
         if !draft.changes.is_empty() {
             self.shard.commit(draft).await?;
+        }
+        if shared.admin.heard_level() >= Level::EIGHT {
+            self.note_suspensions(&unserved).await?;
         }
         Ok(())
     }
@@ -510,7 +510,24 @@ impl Tended {
         let state = |head: &Head| head.descriptor().grants.is_suspended();
         let news =
             unserved.iter().filter(|(key, head)| self.unserved.get(key).map(|it| it.1) != Some(state(head)));
-        let notes = Vec::from_iter(news.map(|(_, head)| self.shard.note_suspension(head)));
+        let needs_note = async |it| {
+            let (_, head): &(Key, Head) = it;
+            self.shard.needs_note(head).await.map(|needs| needs.then_some(it))
+        };
+        let due: Vec<_> = stream::iter(news).map(needs_note).buffered(REQUESTS_AT_ONCE).try_collect().await?;
+        // Only a later point overrides a note. So the tenant must get one, even if it comes back to its last point's state.
+        let mut draft = self.shard.draft();
+        for (key, _) in due.iter().flatten() {
+            let entry = self.shard.entries[key];
+            let newest = entry.newest.map(|(_, time)| (Mark::NONE, time));
+            draft
+                .changes
+                .extend((newest != entry.newest).then(|| (key.clone(), Some(Entry { newest, ..entry }))));
+        }
+        if !draft.changes.is_empty() {
+            self.shard.commit(draft).await?;
+        }
+        let notes = Vec::from_iter(due.iter().flatten().map(|(_, head)| self.shard.note_suspension(head)));
         stream::iter(notes).buffer_unordered(REQUESTS_AT_ONCE).try_collect::<()>().await?;
         let owner = |head: &Head| head.descriptor().owner.host.clone();
         self.unserved =

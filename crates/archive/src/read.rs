@@ -40,15 +40,20 @@ pub struct Verified {
     pub faults: Vec<(TenantName, Fault)>,
 }
 
+impl Summary {
+    fn of((name, id): Key, entry: &Entry) -> Self {
+        Self { name, id, newest: entry.newest.map(|(_, time)| time), deleted_at: entry.deleted_at }
+    }
+}
+
 impl Shard {
     /// In the order of their names.
     pub fn tenants(&self) -> impl Iterator<Item = Summary> {
-        self.entries.iter().map(|((name, id), entry)| Summary {
-            name: name.clone(),
-            id: *id,
-            newest: entry.newest.map(|(_, time)| time),
-            deleted_at: entry.deleted_at,
-        })
+        self.entries.iter().map(|(key, entry)| Summary::of(key.clone(), entry))
+    }
+
+    pub fn tenants_named(&self, name: &TenantName) -> impl Iterator<Item = Summary> {
+        self.named(name).into_iter().map(|(key, entry)| Summary::of(key, &entry))
     }
 
     pub async fn find(&self, name: &TenantName) -> Result<Found, Fault> {

@@ -33,18 +33,18 @@ impl Found {
 }
 
 impl Shard {
-    /// Leaves a note, unless the archive agrees with `head` already.
+    /// Whether the archive disagrees with `head` about its tenant's suspension.
+    pub(crate) async fn needs_note(&self, head: &Head) -> Result<bool, Fault> {
+        match self.find(&head.descriptor().name).await {
+            Err(Fault::Damage(..)) => Ok(true),
+            found => Ok(found?.is_suspended(head.tenant()).await? != state_of(head).1),
+        }
+    }
+
     pub(crate) async fn note_suspension(&self, head: &Head) -> Result<(), Fault> {
         let (generation, is_suspended) = state_of(head);
-        let known = match self.find(&head.descriptor().name).await {
-            Err(Fault::Damage(..)) => None,
-            found => Some(found?.is_suspended(head.tenant()).await?),
-        };
-        if known != Some(is_suspended) {
-            let state = if is_suspended { SUSPENDED } else { RESUMED };
-            let path = format!("{}/{generation}-{state}", folder(head.tenant()));
-            self.packs.archive.put_new(&path.into(), Default::default()).await?;
-        }
-        Ok(())
+        let state = if is_suspended { SUSPENDED } else { RESUMED };
+        let path = format!("{}/{generation}-{state}", folder(head.tenant()));
+        self.packs.archive.put_new(&path.into(), Default::default()).await.map(drop)
     }
 }

@@ -85,6 +85,9 @@ pub struct Listed {
 pub struct Mark([u8; 16]);
 
 impl Mark {
+    /// No tenant has it.
+    pub const NONE: Self = Self([0; 16]);
+
     /// From `level` 8 on, a suspension counts too. An earlier mark says nothing of that, so it equals no later one.
     pub fn new(head: &Head, version: Version, level: Level) -> Self {
         let suspension = (level >= Level::EIGHT).then(|| u8::from(head.descriptor().grants.is_suspended()));

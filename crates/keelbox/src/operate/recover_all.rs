@@ -11,6 +11,7 @@ use keelbox_admin::{Admin, Credentials, Place};
 use keelbox_archive::{Archive, Fault, Found, Reported, Shard};
 use keelbox_chain::{Head, HostName, Point, TenantId, TenantName};
 use keelbox_fleet::Access;
+use keelbox_machine::level::Level;
 
 use super::{
     archive, bulk, moment,
@@ -92,7 +93,8 @@ pub async fn run(admin: &Admin, access: &Access, args: &Args) -> Result<()> {
     let recovery = Recovery { admin, args, archive, reported, shards, heads, secrets };
     let (missing, mut jobs) = recovery.sort_out(wanted, &mut failures).await?;
 
-    let heard = BTreeSet::from_iter(admin.heard_hosts().await?.into_iter().map(|place| place.host));
+    let live = admin.live_hosts().await?.into_iter().map(|place| place.host);
+    let heard = BTreeSet::from_iter(live.filter(|host| !admin.is_revoked(host)));
     let is_usable = |place: &Place| heard.contains(&place.host) && !args.of_hosts.contains(&place.host);
     let names = Vec::from_iter(missing.iter().map(|lost| lost.new.clone()));
     let places = bulk::deal(access, is_usable, names.iter().enumerate());
@@ -152,14 +154,34 @@ impl Recovery<'_> {
             match listed.get(new).filter(|it| self.secrets.id_of(it) == Some(id) || it.secret == found.secret) {
                 None if self.secrets.offers(new).0.contains(&found.secret) => begun.push((lost, Successor::Made(found))),
                 // The archive's tenant is this very one, so it is not lost.
-                _ if lost.ids.contains(&id) => {}
+                made if lost.ids.contains(&id) && (made.is_some() || !self.has_displaced(name, id).await?) => {}
                 Some(&made) => begun.push((lost, Successor::Listed(made.clone()))),
                 None => failures.push(anyhow!(
-                    "cannot recover {name}: the name {new} is taken; give it another with `keelbox tenant recover`"
+                    "cannot recover {name}: the name {new} is taken; find its point with `keelbox archive list {name}`, and \
+                     give it another with `keelbox tenant recover`"
                 )),
             }
         }
         Ok((missing, begun))
+    }
+
+    /// Whether the tenant `id` has taken its name from a lost fleet's, which was not known to be deleted.
+    async fn has_displaced(&self, name: &TenantName, id: TenantId) -> Result<bool> {
+        let (Some(created), Ok(shard), true) = (
+            created_after(self.admin, id),
+            &self.shards[self.archive.shard_of(name) as usize],
+            self.admin.heard_level() >= Level::EIGHT,
+        ) else {
+            return Ok(false);
+        };
+        for other in shard.tenants_named(name).filter(|it| it.id != id) {
+            if other.deleted_at.is_none_or(|found| found > created)
+                && !self.admin.has_chain(name, other.id).await?
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Reads each name's points, and writes down which of them this run takes.
