@@ -45,14 +45,18 @@ A client that shuts its sending side gets `UNKNOWN` if the host takes over a sec
 ## What remains
 
 No server sees a close that the client's own machine or the network holds back. That includes one that trails the body's last byte by a round trip, because the window ended just there.
-Keelbox also does not look for a close behind a pipelined request, and takes a delay to hold up no more than 16 MiB. [The manual](../../docs/internals/files-details.md#what-an-answer-means) says so.
+Keelbox also takes a delay to hold up no more than 16 MiB. [The manual](../../docs/internals/files-details.md#what-an-answer-means) says so.
 
 ## The Redis port
 
 It gives no write up at the end of the input, but answers each within 4 s. The first reply makes a closed client's kernel reset the connection, and drop what it still holds.
 A probe closed pipelines of up to 18 MiB behind a ledger that was paused for 2 or 5 s, direct and relayed, with up to 4 MB still queued. It then wrote the last key again. The newer value stood in all 24 cases.
 
-## Open again
+## Behind a pipelined request
 
-A close behind a pipelined request still goes unseen, and the write is stored.
-`test_a_write_that_waits_is_given_up_though_a_request_follows_it` shows it, and is expected to fail.
+The host looks one byte past a write, so a request behind it hid the close, and the write was stored however late. Such input now counts as a possible end: the write must begin within a second.
+
+Counting that second from the write's arrival was rejected, since it would fail every deep pipeline. An answer to a closed socket resets it, and the next answer then fails. So the second runs from the last answer but one.
+The cost is that a pipelined write gets a 503 if the request before it took a second. No stock client pipelines.
+
+`test_a_write_that_waits_is_given_up_though_a_request_follows_it` failed before.

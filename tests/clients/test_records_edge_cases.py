@@ -14,7 +14,7 @@ def ask(fleet: Fleet, tenant: Tenant) -> Resp:
     return Resp.logged_in(fleet, tenant)
 
 
-@pytest.mark.bug("B859", open="Lua 5.1 gives another value")
+@pytest.mark.bug("B859")
 @pytest.mark.parametrize(
     ("expression", "value"),
     [("string.format('%.5d', 42)", b"00042"), ("string.gsub('a.b', '%.', '%-')", b"a-b")],

@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 
 import pytest
+from authority import NAME, Authority
 from fleet import Fleet, Tenant
 from lab import Labs, via
 from s3 import BUCKET, Store
@@ -17,7 +18,7 @@ from waiting import within
 TARGET = f"/{BUCKET}/key"
 
 
-@pytest.mark.bug("B1160", open="it reached another bucket")
+@pytest.mark.bug("B1160")
 @pytest.mark.parametrize("method", ["GET", "PUT", "DELETE"])
 def test_a_request_with_its_bucket_in_the_hosts_name_reaches_no_other_bucket(
     fleet: Fleet, tenant: Tenant, method: str
@@ -29,6 +30,23 @@ def test_a_request_with_its_bucket_in_the_hosts_name_reaches_no_other_bucket(
     _, body = store.send_signed(method, TARGET, {"Host": f"photos.localhost:{store.port}"})
     is_intact = store.keys() == ["key"] and store.get("key") == b"unrelated"
     assert is_intact and body != b"unrelated", "it reached another bucket"
+
+
+@pytest.mark.bug("B1160")
+@pytest.mark.parametrize("relayed", [False, True])
+def test_a_listing_by_a_buckets_name_is_refused_and_other_names_are_served(labs: Labs, relayed: bool) -> None:
+    lab = labs.start()
+    Authority(labs.folder).install(lab, f"*.{NAME}", f"west.{NAME}", "*.wild.test")
+    store = Store.with_bucket(lab, lab.tenants[0], relayed)
+
+    def listing(name: str) -> tuple[int, bytes]:
+        return store.send_signed("GET", "/", {"Host": f"{name}:{store.port}"})
+
+    for name in f"photos.{NAME}", f"my.photos.{NAME}.", "photos.files.wild.test", "photos.127.0.0.1":
+        status, body = listing(name)
+        assert status == 400 and b"path-style" in body, name
+    for name in NAME, f"west.{NAME}", "files.wild.test", "a.proxy.test":
+        assert listing(name)[0] == 200, name
 
 
 @pytest.mark.bug("B1161", open="the URL grants more than was asked for")
@@ -49,7 +67,7 @@ def test_a_url_that_boto3_presigns_by_default_keeps_its_limit(
     assert body != b"original" and store.get("key") == b"original", "the URL grants more than was asked for"
 
 
-@pytest.mark.bug("B661", open="an abandoned write was stored")
+@pytest.mark.bug("B661")
 def test_a_write_that_waits_is_given_up_though_a_request_follows_it(labs: Labs) -> None:
     lab = labs.start(hosts=1)
     store = Store.with_bucket(lab, lab.tenants[0])
@@ -63,7 +81,25 @@ def test_a_write_that_waits_is_given_up_though_a_request_follows_it(labs: Labs) 
     assert not within(2, store.keys), "an abandoned write was stored"
 
 
-@pytest.mark.bug("B1162", open="a stopping host failed a read")
+@pytest.mark.bug("B661")
+@pytest.mark.parametrize("relayed", [False, True])
+def test_a_deep_pipeline_of_writes_is_stored_as_it_is_answered(
+    fleet: Fleet, tenant: Tenant, relayed: bool
+) -> None:
+    """It outgrows the host's buffer, so its end is hidden from most of its writes."""
+    store, keys, requests = Store.with_bucket(fleet, tenant, relayed), [f"{n:03}" for n in range(200)], ""
+    for key in keys:
+        last = {"Connection": "close"} if key == keys[-1] else {}
+        headers = store.signed("PUT", f"/{BUCKET}/{key}", {"Host": "localhost", "Content-Length": "1"}) | last
+        lines = "".join(f"{name}: {value}\r\n" for name, value in headers.items())
+        requests += f"PUT /{BUCKET}/{key} HTTP/1.1\r\n{lines}\r\nx"
+    with closing(store.connect()) as connection:
+        connection.send(requests.encode())
+        answers = b"".join(iter(lambda: connection.sock.recv(1 << 16), b""))
+    assert answers.count(b"HTTP/1.1 200") == len(keys) and store.keys() == keys
+
+
+@pytest.mark.bug("B1162")
 def test_a_stopping_host_relays_each_read_that_it_answers(labs: Labs) -> None:
     lab = labs.start("--copies=1", hosts=2)
     [tenant] = lab.tenants

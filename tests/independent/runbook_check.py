@@ -44,13 +44,12 @@ def with_doubts(events: list[Event]) -> list[Event]:
 
 
 def may_meet(roll: Event, event: Event) -> bool:
-    """A replica's stop gives no error. A host's closes connections, fails uploads, and sends S3 on."""
+    """A replica's stop gives no error. A host's closes connections, and fails S3 writes."""
     error, is_there = event["error"], event["host"] == roll["node"]
     if not causes.explains(roll, event) or not roll["node"].startswith("host") or "Timeout" in error:
         return False
     if event["subject"] in (*causes.TRANSFERS, "draft"):
-        is_sent_on = is_there and error.startswith("FENCED this host is stopping")
-        return bool(is_sent_on or error.startswith("BROKEN") or event["kind"] not in ("read", "fetch"))
+        return bool(error.startswith("BROKEN") or event["kind"] not in ("read", "fetch"))
     return bool(is_there and (error.startswith("BROKEN") or event["kind"] == "open"))
 
 
@@ -128,7 +127,8 @@ def lies(events: list[Event]) -> Iterator[tuple[str, str, Event, Event]]:
                     {"outcome": "maybe", "error": error},
                 )
         for fetch in where(roll["sent"], roll["answered"], kind="fetch")[-1:]:
-            for host, error in [("another", "FENCED this host is stopping"), (roll["node"], "TRYAGAIN")]:
+            stopping = "FENCED this host is stopping"
+            for host, error in [("another", stopping), (roll["node"], stopping), (roll["node"], "TRYAGAIN")]:
                 yield f"a download's {error}", ROLLED, fetch, {"outcome": "no", "host": host, "error": error}
     for start in where(subject="life", kind="start")[3:4]:
         for roll in faults(events, "roll")[-1:]:

@@ -206,6 +206,6 @@ pub fn ledger_out_of_reach() -> Error {
     Error::try_again("the ledger is out of reach")
 }
 
-pub(crate) fn stopping() -> Error {
+pub fn stopping() -> Error {
     Error::Fenced("this host is stopping: connect to another".into())
 }

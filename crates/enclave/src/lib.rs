@@ -62,7 +62,7 @@ pub use config::{Config, Limits};
 pub use control::{Pinned, Released};
 pub use early::Early;
 pub use enclave::Enclave;
-pub use env::{Env, Event, checked, ledger_out_of_reach};
+pub use env::{Env, Event, checked, ledger_out_of_reach, stopping};
 pub use error::Error;
 pub use keelbox_chain::Generation;
 pub use keelbox_ledger_client::{LedgerTime, MAX_DOUBT, Reading};

@@ -18,7 +18,7 @@ use tokio::{
 
 use crate::{
     Condition, Enclave, Error, Tenant,
-    env::{Alarm, Env, Event, stopping},
+    env::{Alarm, Env, Event},
     phase::Phase,
     trunk::{self, OwnersClock, Relayer, Trunks},
     tunnel::Tunnels,
@@ -122,10 +122,6 @@ impl Enclave {
                 Place::Here(tenant) => return Ok(Route::Local(tenant)),
                 Place::At(head, confirmed) => (confirmed, head),
             };
-            // An S3 client tries again by itself after an error, and a Redis client does not.
-            if self.env.stopping.is_cancelled() && protocol == Protocol::Files {
-                return Err(stopping());
-            }
             if self.env.conditions().contains(&Condition::CutOffFromHosts) {
                 return Err(Error::Fenced(
                     "this host is cut off from the tenant's owner: connect to another".into(),

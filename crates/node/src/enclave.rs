@@ -92,7 +92,6 @@ async fn serve(args: &Args, program: impl AsyncFnOnce(Enclave) -> Result<()>) ->
     let (drive, displaced) = files.drive(&bundle)?;
     let (mut registry, tls) = (registry(&bundle), bundle.server.tls_config()?);
     let certificates = Certificates::new(&bundle.server)?;
-    let clients_tls = certificates.clone().tls_config();
     // Every port is bound before any tenant is fenced, so a second start by mistake evicts nobody.
     let records = listen_if_given("--records", &args.records).await?;
     let s3 = listen_if_given("--files", &args.s3).await?;
@@ -106,15 +105,15 @@ async fn serve(args: &Args, program: impl AsyncFnOnce(Enclave) -> Result<()>) ->
     config.limit_memory(args.memory).map_err(anyhow::Error::msg).context("--memory is too small")?;
     let (enclave, (placer, keeper)) =
         crate::start_with(drive.machine(), config, &mut registry, |enclave, services, registry| {
-            Keeper::start(enclave, certificates, &files.disk, services, registry)
+            Keeper::start(enclave, certificates.clone(), &files.disk, services, registry)
         })
         .await?;
     if let Some(listener) = records {
-        tokio::spawn(keelbox_resp::serve(enclave.clone(), listener, clients_tls.clone()));
+        tokio::spawn(keelbox_resp::serve(enclave.clone(), listener, certificates.clone().tls_config()));
     }
     if let Some(listener) = s3 {
         // A browser that is shown the wrong certificate does not try again.
-        tokio::spawn(keelbox_s3::serve(enclave.clone(), keeper.once_caught_up(listener), clients_tls));
+        tokio::spawn(keelbox_s3::serve(enclave.clone(), keeper.once_caught_up(listener), certificates));
     }
     let watched = placer.clone();
     tokio::spawn(monitor::serve(metrics, tls, registry, move || health(&watched)));

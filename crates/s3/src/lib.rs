@@ -35,16 +35,19 @@ use std::{sync::Arc, time::Duration};
 
 use keelbox_enclave::{Enclave, Protocol};
 use keelbox_machine::Listener;
-use rustls::ServerConfig;
+use keelbox_seal::Certificates;
 
 /// How long a connection may stay silent, between requests or in the middle of one.
 const SILENCE: Duration = Duration::from_secs(60);
 
 /// Serves S3 to clients on `listener`, and to those that other hosts relay here, until it is dropped.
-pub async fn serve(enclave: Enclave, listener: Box<dyn Listener>, tls: Arc<ServerConfig>) {
-    let clients = enclave.serve_clients(listener, tls, Protocol::Files, {
+pub async fn serve(enclave: Enclave, listener: Box<dyn Listener>, certificates: Arc<Certificates>) {
+    let clients = enclave.serve_clients(listener, certificates.clone().tls_config(), Protocol::Files, {
         let enclave = enclave.clone();
-        move |stream, client, relayer| http::serve(enclave.clone(), stream, client, relayer)
+        move |stream, client, relayer| {
+            let dialled = (!client.is_relayed()).then(|| certificates.clone());
+            http::serve(enclave.clone(), stream, client, relayer, dialled)
+        }
     });
     tokio::join!(clients, sweep::run(&enclave));
 }

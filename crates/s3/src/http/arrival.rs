@@ -47,6 +47,12 @@ pub enum Age {
 }
 
 impl Age {
+    pub fn note_last_byte(&self) {
+        if let Self::Direct(arrival) = self {
+            arrival.2.note_request(true);
+        }
+    }
+
     /// A client may have given up a write that has waited through a long pause, and have written again at another host.
     pub fn require_awaited(&self) -> io::Result<()> {
         match self {

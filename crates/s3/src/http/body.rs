@@ -168,6 +168,9 @@ impl Body for RequestBody {
             }
         };
         this.is_waiting = false;
+        if frame.is_none() || this.is_end_stream() {
+            this.age.iter().for_each(Age::note_last_byte);
+        }
         // The rest is still drained, so that the client hears why.
         this.refuse_if_old()?;
         match &frame {

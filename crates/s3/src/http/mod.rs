@@ -1,5 +1,6 @@
 //! Connections: finds each request's tenant, and answers here or through the host that owns it.
 
+mod address;
 mod arrival;
 mod awaited;
 mod backlog;
@@ -25,7 +26,7 @@ use std::{
 };
 
 use hyper::{
-    body::Incoming,
+    body::{Body as _, Incoming},
     header::{CONNECTION, EXPECT, HeaderValue, ORIGIN, VARY},
     server::conn::http1,
     service::service_fn,
@@ -34,11 +35,13 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use keelbox_chain::{Owner, TenantName};
 use keelbox_enclave::{Charge, Client, Enclave, Error, Protocol, Relayer, Route, Share};
 use keelbox_machine::Stream;
+use keelbox_seal::Certificates;
 use tokio::sync::Mutex;
 use tokio_io_timeout::TimeoutWriter;
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use self::{
+    address::Address,
     arrival::{Age, Arrival, Dated},
     billing::{Bill, Billed},
     ending::{Ending, Seat},
@@ -73,7 +76,7 @@ struct Connection {
     enclave: Enclave,
     kept: Mutex<Kept>,
     ending: Ending,
-    /// Held from the answer to a `GET` until the next request, so that a host that is stopping waits for its body.
+    /// Held from a read until the next request, so that a host that is stopping waits for all of its answer.
     download: parking_lot::Mutex<Option<TaskTrackerToken>>,
     relayer: Option<Relayer>,
     arrival: Arrival,
@@ -85,6 +88,7 @@ struct Connection {
 
 /// What the last request left for the next, which is most likely for the same tenant.
 struct Kept {
+    address: Address,
     payer: Payer,
     relay: Option<Relay>,
     /// Where the newest relay led.
@@ -131,7 +135,13 @@ impl Payer {
     }
 }
 
-pub async fn serve(enclave: Enclave, stream: Stream, client: Client, relayer: Option<Relayer>) {
+pub async fn serve(
+    enclave: Enclave,
+    stream: Stream,
+    client: Client,
+    relayer: Option<Relayer>,
+    certificates: Option<Arc<Certificates>>,
+) {
     let (is_relayed, began) = (client.is_relayed(), client.began());
     let (stream, arrival) = Dated::new(stream, enclave.env().pulse().vigil(began), began);
     let (input, output) = tokio::io::split(stream);
@@ -139,6 +149,7 @@ pub async fn serve(enclave: Enclave, stream: Stream, client: Client, relayer: Op
     let bill = Bill::default();
     let stream = tokio::io::join(parting.clone(), Billed(output, bill.clone()));
     let kept = Kept {
+        address: Address::new(certificates),
         payer: Payer { client, buffers: Arc::default() },
         relay: None,
         owner: None,
@@ -220,9 +231,11 @@ impl Connection {
         self: Arc<Self>,
         request: hyper::Request<Incoming>,
     ) -> std::result::Result<Response, Infallible> {
-        *self.download.lock() = None;
         let is_get = request.method() == hyper::Method::GET;
         let is_read = request.method().is_safe();
+        let awaited = is_read.then(|| self.enclave.env().relayed_clients.token());
+        *self.download.lock() = awaited;
+        self.parting.note_request(request.body().is_end_stream());
         let expects_continue = request.headers().contains_key(EXPECT);
         let is_from_page = request.headers().contains_key(ORIGIN);
         let age = (!is_read).then(|| {
@@ -269,7 +282,6 @@ impl Connection {
         if is_get && response.status().is_success() {
             // Otherwise what an `img` has put in the browser's cache would fail a script's request for it.
             response.headers_mut().entry(VARY).or_insert(HeaderValue::from_static("Origin"));
-            *self.download.lock() = Some(self.enclave.env().relayed_clients.token());
         }
         response.headers_mut().entry(REQUEST_ID).or_insert_with(|| header_value(&id));
         // A client that was never told to continue may or may not send its body, and botocore misreads the
@@ -313,6 +325,7 @@ impl Connection {
             return Ok(send_back(id));
         }
         let (mut head, mut body) = sent.into_parts();
+        kept.address.require_path_style(&head)?;
         let mut request = Request::parse(&head)?;
         if let Some(lift) = Lift::of(&request)? {
             head.headers = body.lift(lift).await?;
@@ -370,6 +383,12 @@ impl Connection {
                     return Ok(send_back(id));
                 }
                 Err(error) => return Err(error.into()),
+                // The stop could cut it off, and leave its fate unknown. Stock clients send it again.
+                Ok(Route::Relay(..))
+                    if !head.method.is_safe() && self.enclave.env().stopping.is_cancelled() =>
+                {
+                    return Err(keelbox_enclave::stopping().into());
+                }
                 Ok(Route::Relay(stream, owner, ..)) => {
                     kept.owner = Some(owner);
                     Relay::over(stream, self.enclave.share(&name), name.clone(), self.ending.clone()).await?

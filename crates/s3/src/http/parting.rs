@@ -2,6 +2,7 @@
 //!
 //! A client that only shuts its sending side looks the same as one that has closed, and may since have written again. So a
 //! read goes on after the end of the input. A write may begin only if that end came with the request, and only for a moment.
+//! The same holds if further requests hide whether the input has ended.
 
 use std::{
     future::poll_fn,
@@ -44,6 +45,10 @@ struct Input {
     /// A relay ends its side only once its own client's time is up.
     is_relayed: bool,
     backlog: Backlog,
+    /// The present request has been read to its end, so what lies ahead is another.
+    is_whole: bool,
+    /// When the last two answers were given, the older first.
+    answers: [Option<Instant>; 2],
 }
 
 #[derive(Clone, Copy)]
@@ -68,18 +73,27 @@ impl Parting {
                 last_open: now,
                 is_relayed,
                 backlog,
+                is_whole: false,
+                answers: [None; 2],
             }
             .into(),
         ))
     }
 
+    /// Notes how much of the present request has been read.
+    pub fn note_request(&self, is_whole: bool) {
+        self.0.lock().is_whole = is_whole;
+    }
+
     pub fn note_answer(&self) {
-        self.0.lock().backlog.note_answer();
+        let input = &mut *self.0.lock();
+        input.backlog.note_answer();
+        input.answers = [input.answers[1], Some(Instant::now())];
     }
 
     /// Whether a write is known to be too late. Any task may ask.
     pub fn is_over(&self) -> bool {
-        self.0.lock().end.is_some_and(|end| match end {
+        self.0.lock().possible_end().is_some_and(|end| match end {
             End::Shut { writes_until } => writes_until <= Instant::now(),
             End::Broken => true,
         })
@@ -91,12 +105,15 @@ impl Parting {
         poll_fn(|context| {
             let input = &mut *self.0.lock();
             let now = Instant::now();
-            let next_look = match input.look_ahead(context, now) {
+            input.look_ahead(context, now);
+            let next_look = match input.possible_end() {
                 Some(End::Broken) => return Poll::Ready(false),
                 _ if is_read => return Poll::Pending,
                 // After a pause, the write could be polled before the timer has fired.
                 Some(End::Shut { writes_until }) if writes_until <= now => return Poll::Ready(true),
                 Some(End::Shut { writes_until }) => writes_until,
+                // Another task may read the rest of the body.
+                None if input.ahead.is_some() => input.blind_deadline(),
                 None => input.last_read + PROMPT,
             };
             if next_look > now {
@@ -140,9 +157,20 @@ impl Input {
         self.last_read + GRACE.saturating_sub(self.backlog.held())
     }
 
-    fn look_ahead(&mut self, context: &mut Context, now: Instant) -> Option<End> {
+    /// The same, if unread input may hide the end. An answer to a closed socket resets it, and the next one then fails.
+    /// So the client was still there at the last answer but one.
+    fn blind_deadline(&self) -> Instant {
+        self.answers[0].map_or(self.deadline(), |heard| self.deadline().max(heard + GRACE))
+    }
+
+    fn possible_end(&self) -> Option<End> {
+        let is_hidden = self.is_whole && self.ahead.is_some();
+        self.end.or_else(|| is_hidden.then(|| End::Shut { writes_until: self.blind_deadline() }))
+    }
+
+    fn look_ahead(&mut self, context: &mut Context, now: Instant) {
         if self.is_wanted || self.ahead.is_some() || self.end.is_some() {
-            return self.end;
+            return;
         }
         let mut byte = [0];
         match self.poll(context, &mut ReadBuf::new(&mut byte)) {
@@ -157,7 +185,6 @@ impl Input {
                 self.end = Some(End::Shut { writes_until: if has_waited { now } else { self.deadline() } });
             }
         }
-        self.end
     }
 }
 

@@ -53,7 +53,7 @@ async fn upload(after_the_owner_has_closed: bool, share: fn(&[u8]) -> &[u8]) -> 
     let shares = Shares::new(fleet.enclave.machine().clone(), 256 << 20);
     let (serving, has_ended) = tokio::sync::oneshot::channel::<()>();
     shares.accept_relayed(Box::new(join(owner_in, owner_out)), |stream, client| {
-        let served = serve(fleet.enclave.clone(), stream, client, None);
+        let served = serve(fleet.enclave.clone(), stream, client, None, None);
         async move { (served.await, drop(serving)).0 }
     });
     let owner = tokio::spawn(async { _ = has_ended.await });
@@ -147,8 +147,9 @@ async fn an_object_that_a_hosts_clock_once_dated_past_9999_is_listed_read_and_de
     for (method, target) in requests {
         let signed = signed_headers(session, method, target).await;
         let (mut client, stream) = duplex(PIPE_BYTES);
-        shares
-            .accept_relayed(Box::new(stream), |stream, client| serve(enclave.clone(), stream, client, None));
+        shares.accept_relayed(Box::new(stream), |stream, client| {
+            serve(enclave.clone(), stream, client, None, None)
+        });
         let head = format!("{method} {target} HTTP/1.1\r\n{signed}Connection: close\r\n\r\n");
         client.write_all(head.as_bytes()).await.unwrap();
         let mut heard = String::new();
