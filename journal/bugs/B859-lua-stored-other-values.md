@@ -28,4 +28,4 @@ Scripts that relied on a wrong result get Valkey's now, odd ones too: `s:sub(1, 
 
 The first version of the call for `%` named the wrong variable in its error. The comparison also showed that Valkey's `pcall` gives a third result for a table, that `struct.size` skips unknown letters, and that `cmsgpack` reads an unsigned 64-bit integer as signed.
 
-The model that tried to break this fix timed one more cost, on a busy machine. Emptying a table of 8,000 items with `table.remove(t, 1)` took 1.1 s, where 0.7.0 took 0.4, so such a script can now pass its time limit.
+The model that tried to break this fix timed one more cost, on a busy machine. Emptying a table of 8,000 items with `table.remove(t, 1)` took 1.1 s, where 0.7.0 took 0.4, so such a script could pass its time limit. Each item had cost two lookups of the table. `insert` and `remove` now look it up once.

@@ -26,6 +26,6 @@ Nothing that was measured.
 
 ## What failed
 
-Starting again by slots was rejected, since a set that is often replaced would never be scanned to its end. A set that comes in by `SWAPDB`, or after a flush, can by chance have the same mark.
+Starting again by slots was rejected, since a set that is often replaced would never be scanned to its end.
 
-The rest is open, and now has a test that is expected to fail. After a flush and the same members, a scan missed about 500 of 2,000.
+The first fix took the mark from the set's number, and every database counted those from 1, again after each flush. After a flush and the same members, a scan missed about 500 of 2,000. Each count now begins at a random number, which needs no new format. Two sets have the same mark once in two million times.

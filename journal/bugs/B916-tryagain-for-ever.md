@@ -14,7 +14,7 @@ One ran out of time before it met the limit of work. The other needed more memor
 
 ## Fix
 
-A long trim copies what stays, as `LTRIM` does. A command that knows its size checks that first, and gets `ERR` at once. So does a transaction that outgrows the host's pool.
+A long trim copies what stays, as `LTRIM` does. A command that knows its size checks that first, and gets `ERR` at once. So does a transaction that outgrows the host's pool. A large group leaves its entries to the background.
 
 ## Test
 
@@ -22,8 +22,8 @@ A long trim copies what stays, as `LTRIM` does. A command that knows its size ch
 
 ## Cost
 
-A group or a consumer with over about 300,000 pending entries cannot be removed until some are acknowledged.
+A new kind of entry in `Due`, behind level 8. A consumer with over about 300,000 pending entries gets a quick `ERR`, until some are acknowledged. Before level 8 its group does too.
 
 ## What failed
 
-Deleting those in the background needs a new kind of entry in `Due`, and was not built.
+The first fix only refused such a group. A consumer's entries cannot be left to the background, since they lie among its group's, which stay in use. `COPY` and a long trim copy all of a stream's entries, so they must pass over those that await deletion, or the copy would keep them for ever.

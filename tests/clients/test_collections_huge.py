@@ -1,5 +1,8 @@
 """Commands that remove or copy very many members are done, or are refused for good."""
 
+import itertools
+import re
+
 import pytest
 from lab import Labs
 from raw import Resp
@@ -38,6 +41,40 @@ def test_a_long_trim_needs_little_memory_and_keeps_the_groups(labs: Labs, trim: 
     assert [client("XACK", "s", "g", 1, 2, 3), client("XLEN", "s"), client("PERSIST", "s")] == [2, 3, 1]
     client.many([("DEL", "s"), ("SCRIPT", "FLUSH")])
     eventually("its space is back", lambda: b"used_memory:8\r" in client("INFO", "memory"))
+
+
+@pytest.mark.bug("B916")
+@pytest.mark.parametrize("consumers", [1, 1500])
+def test_a_large_group_is_destroyed_with_little_memory_and_stays_out_of_a_copy(
+    labs: Labs, consumers: int
+) -> None:
+    client = client_of_a_small_host(labs)
+    repeat(client, 300_000, "'xadd', 's', i, 'f', i")
+    client.many([("XGROUP", "CREATE", "s", name, 0) for name in ("before", "large", "after")])
+    client("XREADGROUP", "GROUP", "before", "c", "COUNT", 2, "STREAMS", "s", ">")
+    for turn in range(30):
+        names = [(50 * turn + it) % consumers for it in range(50)]
+        client.many([("XREADGROUP", "GROUP", "large", it, "COUNT", 200, "STREAMS", "s", ">") for it in names])
+    client("XREADGROUP", "GROUP", "after", "c", "COUNT", 2, "STREAMS", "s", ">")
+    assert [client("XPENDING", "s", "large")[0], client("XTRIM", "s", "MAXLEN", "~", 0, "LIMIT", 20_000)] == [
+        300_000,
+        20_000,
+    ]
+    while client("XLEN", "s"):
+        assert client("XTRIM", "s", "MAXLEN", "~", 0, "LIMIT", 20_000) > 0
+    destroy = [
+        ("XGROUP", "DESTROY", "s", "large"),
+        ("COPY", "s", "copy"),
+        ("XGROUP", "CREATE", "s", "large", 0),
+    ]
+    assert client.many([("MULTI",), *destroy, ("EXEC",)])[-1] == [1, 1, "OK"]
+    assert client("XPENDING", "s", "large", "-", "+", 9) == []
+    eventually(
+        "its space is back", lambda: re.search(rb"used_memory:\d{1,4}\r", client("INFO", "memory")), 120
+    )
+    for key, group in itertools.product(["s", "copy"], ["before", "after"]):
+        assert [it[0] for it in client("XPENDING", key, group, "-", "+", 9, "c")] == [b"1-0", b"2-0"]
+        assert client("XACK", key, group, 1, 2, 3) == 2
 
 
 @pytest.mark.bug("B916")

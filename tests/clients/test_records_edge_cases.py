@@ -145,12 +145,13 @@ def test_a_range_of_names_takes_no_notice_of_a_removed_member(ask: Resp) -> None
     assert ask("ZREMRANGEBYLEX", "z", "[member:1000", "+") == 4000
 
 
-@pytest.mark.bug("B862", open="the scan missed members")
-def test_a_scan_outlasts_a_flush_that_stores_its_set_again(ask: Resp) -> None:
+@pytest.mark.bug("B862")
+@pytest.mark.parametrize("emptying", [("FLUSHDB",), ("SWAPDB", "0", "1")])
+def test_a_scan_outlasts_a_flush_that_stores_its_set_again(ask: Resp, emptying: tuple[str]) -> None:
     members = [b"user%d" % n for n in range(2000)]
     assert ask("SADD", "s", *members) == 2000
     cursor, seen = ask("SSCAN", "s", 0, "COUNT", 1000)
-    assert ask.many([("MULTI",), ("FLUSHDB",), ("SADD", "s", *members[::-1]), ("EXEC",)])[-1] == ["OK", 2000]
+    assert ask.many([("MULTI",), emptying, ("SADD", "s", *members[::-1]), ("EXEC",)])[-1] == ["OK", 2000]
     while cursor != b"0":
         cursor, page = ask("SSCAN", "s", cursor, "COUNT", 1000)
         seen += page

@@ -14,6 +14,7 @@ const EXPIRY: u8 = AT | AFTER | AFTER_DATED;
 pub const DUE_MEMBERS: u8 = 0;
 pub const DUE_START: u8 = 1;
 pub const DUE_EXPIRY: u8 = 2;
+pub const PART_BYTES: usize = 9;
 
 /// Every kind but a string is a **collection**. Its entry in `Records` is a header, which begins with its number. So do the
 /// keys of its other entries.
@@ -166,11 +167,19 @@ impl Members {
         pack(DUE_MEMBERS, &[self.number], space.as_slice())
     }
 
-    pub fn listed_at(due_key: &[u8]) -> Option<Self> {
+    /// Where those of a stream are listed whose names begin with `part`, a section and a number. It needs level 8.
+    pub fn due_key_of(self, part: &[u8; PART_BYTES]) -> Vec<u8> {
+        pack(DUE_MEMBERS, &[self.number], part)
+    }
+
+    /// With what their names begin.
+    pub fn listed_at(due_key: &[u8]) -> Option<(Self, &[u8])> {
         match unpack(due_key.strip_prefix(&[DUE_MEMBERS])?)? {
-            ([number], []) => Some(Self { space: Space::Fields, number }),
+            ([number], part) if [0, PART_BYTES].contains(&part.len()) => {
+                Some((Self { space: Space::Fields, number }, part))
+            }
             ([number], space) => {
-                (space == [Space::Ranks as u8]).then_some(Self { space: Space::Ranks, number })
+                (space == [Space::Ranks as u8]).then_some((Self { space: Space::Ranks, number }, &[]))
             }
         }
     }

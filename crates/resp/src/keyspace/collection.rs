@@ -2,17 +2,18 @@
 //!
 //! So changing a member costs a small commit, and deleting or renaming the whole changes only the header.
 
-use std::ops::Range;
+use std::{hash::BuildHasher, ops::Range};
 
 use bytes::Bytes;
+use foldhash::quality::FixedState;
 use keelbox_enclave::{
     Blob, KEY_WORK,
-    Space::{self, Fields, Records},
+    Space::{self, Due, Fields, Records},
     Txn, TxnError,
-    records::{self, Members},
+    records::{self, Members, pack},
 };
 
-use super::{Keyspace, Kind, Meta, Result, Stop, after, wrong_type};
+use super::{Keyspace, Kind, Meta, Result, Stop, after, after_prefix, wrong_type};
 use crate::reply::Reply;
 
 /// A collection of up to this many members is deleted at once. A larger one leaves them to the background.
@@ -65,17 +66,21 @@ impl<const N: usize> Header<N> {
 
 /// A collection's entries in one space, by their names. Their number is zero until the first is written.
 #[derive(Clone, Copy)]
-pub(super) struct Entries(Members);
+pub(super) struct Entries(
+    Members,
+    /// Where the numbers begin, if it is its database's first collection.
+    u64,
+);
 
 impl Entries {
     const NONE: Self = Self::of(0);
 
     const fn of(number: u64) -> Self {
-        Self(Members { space: Fields, number })
+        Self(Members { space: Fields, number }, 0)
     }
 
     pub fn in_space(self, space: Space) -> Self {
-        Self(Members { space, ..self.0 })
+        Self(Members { space, ..self.0 }, self.1)
     }
 
     /// A value, which is not read.
@@ -120,10 +125,28 @@ impl Entries {
         Ok(txn.replace(self.0.space, &self.0.key(name), Some(len), None)?)
     }
 
+    /// Deletes the first two of those whose names begin with a section and a number, and leaves the rest to the background.
+    pub fn discard_part(self, keys: &mut Keyspace, section: u8, number: u64) -> Result<()> {
+        let (part, next) = (pack(section, &[number], b""), pack(section, &[number.saturating_add(1)], b""));
+        if keys.txn.delete_range(Fields, &self.0.key(&part), &self.0.key(&next), 2)? == 2 {
+            let part = part.try_into().expect("it is a byte and a number");
+            keys.txn.put(Due, &self.0.due_key_of(&part), Bytes::new())?;
+            keys.agenda.has_garbage = true;
+        }
+        Ok(())
+    }
+
+    /// What has been [left to the background](Self::discard_part), in order.
+    fn discarded_parts(self, txn: &mut Txn) -> Result<Vec<Bytes>> {
+        let listed = self.0.due_key();
+        let marks = txn.scan_range(Due, &after(&listed), after_prefix(&listed).as_deref(), usize::MAX)?;
+        Ok(marks.into_iter().map(|(mark, _)| mark.slice(listed.len()..)).collect())
+    }
+
     fn claim_number(&mut self, txn: &mut Txn) -> Result<()> {
         if self.0.number == 0 {
             let last = txn.get(Fields, COUNTER)?.map(|last| unpack(&last).map(|([last], _)| last));
-            self.0.number = last.transpose()?.unwrap_or(0) + 1;
+            self.0.number = last.transpose()?.unwrap_or(self.1) + 1;
             txn.put(Fields, COUNTER, numbers(&[self.0.number]).into())?;
         }
         Ok(())
@@ -140,11 +163,18 @@ pub fn peek_field(txn: &mut Txn, header: &Blob, name: &[u8]) -> Result<Option<Bl
 }
 
 impl Keyspace<'_, '_> {
+    /// A database counts its collections from a random number, and afresh after a flush. So a number tells a collection from
+    /// one that a flush or a swap has put in its place.
+    fn new_entries(&mut self) -> Entries {
+        let seed = (self.txn.generation(), self.next_draw());
+        Entries(Entries::NONE.0, FixedState::default().hash_one(seed) >> 16)
+    }
+
     /// An empty one if the key is missing.
     pub(super) fn open<const N: usize>(&mut self, key: &[u8], kind: Kind) -> Result<Header<N>> {
         const { assert!((2 + N) * size_of::<u64>() <= MAX_HEADER_BYTES) };
         match self.find(key)? {
-            None => Ok(Header { entries: Entries::NONE, len: 0, own: [0; N], kind, stored: None }),
+            None => Ok(Header { entries: self.new_entries(), len: 0, own: [0; N], kind, stored: None }),
             Some(meta) if meta.kind == kind => {
                 let (entries, len, rest) = self.header(key)?;
                 let (own, _) = unpack(&rest)?;
@@ -168,7 +198,7 @@ impl Keyspace<'_, '_> {
             return self.change_meta(key, meta, Meta::PLAIN);
         }
         header.entries.claim_number(self.txn)?;
-        let Header { entries: Entries(Members { number, .. }), len, own, kind, stored } = header;
+        let Header { entries: Entries(Members { number, .. }, _), len, own, kind, stored } = header;
         if stored == Some((meta, number, len, own)) {
             self.txn.touch(Records, key);
             return Ok(());
@@ -209,7 +239,7 @@ impl Keyspace<'_, '_> {
 
     /// Makes a collection in `database` like the one at `key`, and returns its header. The values are shared.
     pub(super) fn copy_members(&mut self, key: &[u8], kind: Kind, database: u8) -> Result<Bytes> {
-        let ((original, len, rest), mut copy) = (self.header(key)?, Entries::NONE);
+        let ((original, len, rest), mut copy) = (self.header(key)?, self.new_entries());
         expect_members(self.txn, kind, len)?;
         self.within(database, |keys| copy.claim_number(keys.txn))?;
         for &space in kind.spaces() {
@@ -226,10 +256,11 @@ impl Keyspace<'_, '_> {
         database: u8,
         copy: &mut Entries,
     ) -> Result<()> {
-        let mut next = Some(from);
+        let (mut next, mut gaps) = (Some(from), original.discarded_parts(self.txn)?.into_iter().peekable());
         while let Some(from) = next {
-            let rows = original.scan(self.txn, &from, None, ROUND_MEMBERS as usize)?;
-            next = rows.last().map(|(last, _)| after(last));
+            let rows =
+                original.scan(self.txn, &from, gaps.peek().map(|gap| &gap[..]), ROUND_MEMBERS as usize)?;
+            next = rows.last().map(|(last, _)| after(last)).or_else(|| after_prefix(&gaps.next()?));
             self.within(database, |keys| {
                 rows.into_iter().try_for_each(|(name, value)| copy.put(keys.txn, &name, None, value))
             })?;

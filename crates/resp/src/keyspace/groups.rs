@@ -6,7 +6,7 @@ use bytes::Bytes;
 use keelbox_enclave::{Txn, records::pack};
 
 use super::{
-    End, ROUND_MEMBERS, Result, after, after_prefix,
+    End, Keyspace, ROUND_MEMBERS, Result, after, after_prefix,
     collection::{expect_entries, numbers, unpack, unreadable},
     stream::{CONSUMER, CONSUMERS_PENDING, GROUP, GROUPS_PENDING, Id, Shelf, Stream, Walk},
 };
@@ -15,6 +15,8 @@ use super::{
 const NONE: u64 = u64::MAX;
 /// How many of its stream's entries a delivery takes.
 const DELIVERY_ENTRIES: u64 = 3;
+/// The most entries of a group that are deleted along with it.
+const DELETED_AT_ONCE: u64 = 10_000;
 
 fn known(number: u64) -> Option<u64> {
     (number != NONE).then_some(number)
@@ -141,14 +143,31 @@ impl Group {
         1 + self.consumers + DELIVERY_ENTRIES * self.pending
     }
 
-    pub fn delete(mut self, txn: &mut Txn, stream: &Stream) -> Result<()> {
-        expect_entries(txn, self.entries())?;
-        let mut round = self.list_consumers(txn, stream, None)?;
+    /// A large one leaves its entries to the background. No later group or consumer gets their numbers.
+    pub fn delete(mut self, keys: &mut Keyspace, stream: &Stream) -> Result<()> {
+        let (entries, is_large) =
+            (stream.header.entries, self.entries() > DELETED_AT_ONCE && keys.moment.has_level_8);
+        expect_entries(
+            keys.txn,
+            if is_large { self.entries().min(DELIVERY_ENTRIES * self.consumers) } else { self.entries() },
+        )?;
+        let mut round = self.list_consumers(keys.txn, stream, None)?;
         while !round.is_empty() {
-            round.iter().try_for_each(|consumer| self.delete_consumer(txn, stream, consumer))?;
-            round = self.list_consumers(txn, stream, round.last())?;
+            for consumer in &round {
+                if !is_large {
+                    self.delete_consumer(keys.txn, stream, consumer)?;
+                } else if consumer.pending > 0 {
+                    entries.discard_part(keys, CONSUMERS_PENDING, consumer.number)?;
+                }
+            }
+            round = self.list_consumers(keys.txn, stream, round.last())?;
         }
-        stream.header.entries.delete(txn, &pack(GROUP, &[], &self.name), Self::BYTES)
+        if is_large {
+            for section in [CONSUMER, GROUPS_PENDING, GROUPS_PENDING + 1] {
+                entries.discard_part(keys, section, self.number)?;
+            }
+        }
+        entries.delete(keys.txn, &pack(GROUP, &[], &self.name), Self::BYTES)
     }
 
     fn consumer_name(&self, name: &[u8]) -> Vec<u8> {

@@ -14,7 +14,7 @@ use keelbox_enclave::{
 };
 
 use super::{
-    Deadline, Expiry, Keyspace, Meta, Result, Wait,
+    Deadline, Expiry, Keyspace, Meta, Result, Wait, after_prefix,
     collection::{unpack, unreadable},
 };
 
@@ -205,8 +205,9 @@ impl Keyspace<'_, '_> {
     fn delete_garbage(&mut self, mut limit: usize) -> Result<bool> {
         let marks = self.txn.scan_range(Due, &[DUE_MEMBERS], Some(&[DUE_MEMBERS + 1]), 16)?;
         for (mark, progress) in &marks {
-            let members = Members::listed_at(mark).ok_or_else(unreadable)?;
-            let (from, to) = (members.key(&self.txn.read(progress)?), members.end());
+            let (members, part) = Members::listed_at(mark).ok_or_else(unreadable)?;
+            let from = members.key(part.max(&self.txn.read(progress)?));
+            let to = after_prefix(part).map_or_else(|| members.end(), |end| members.key(&end));
             match self.delete_some(members.space, &from, Some(&to), &mut limit)? {
                 Some(next) => {
                     return Ok(self.txn.put(Due, mark, next.slice(size_of::<u64>()..)).map(|()| true)?);

@@ -9,7 +9,9 @@ use rilua::{
     LuaResult, RustFn, Val, runtime_error,
     vm::{
         closure::{Closure, RustClosure},
+        gc::arena::Arena,
         state::LuaState,
+        string::LuaString,
         table::Table,
     },
 };
@@ -64,6 +66,11 @@ pub trait State {
     fn field(&mut self, table: Val, name: &str) -> Val;
     fn set_field(&mut self, table: Val, name: &str, value: Val);
     fn set(&mut self, table: Val, key: Val, value: Val) -> LuaResult<()>;
+    fn change(
+        &mut self,
+        table: Val,
+        change: impl FnOnce(&mut Table, &Arena<LuaString>) -> LuaResult<()>,
+    ) -> LuaResult<()>;
     fn pairs(&self, table: Val) -> Vec<(Val, Val)>;
     fn function(&mut self, name: &str, function: RustFn, upvalues: &[Val]) -> Val;
     /// The running function's.
@@ -213,10 +220,18 @@ impl State for LuaState {
     }
 
     fn set(&mut self, table: Val, key: Val, value: Val) -> LuaResult<()> {
+        self.change(table, |table, strings| table.raw_set(key, value, strings))
+    }
+
+    fn change(
+        &mut self,
+        table: Val,
+        change: impl FnOnce(&mut Table, &Arena<LuaString>) -> LuaResult<()>,
+    ) -> LuaResult<()> {
         let Val::Table(table) = table else { return fail("table expected") };
         let table = self.gc.tables.get_mut(table).expect("a table in use is not collected");
         let before = table.estimated_memory();
-        table.raw_set(key, value, &self.gc.string_arena)?;
+        change(table, &self.gc.string_arena)?;
         self.gc.gc_state.track_alloc(table.estimated_memory().saturating_sub(before));
         Ok(())
     }

@@ -49,6 +49,13 @@ fn item(state: &LuaState, index: i64) -> LuaResult<Val> {
     Ok(state.table_argument(1)?.get_int(index))
 }
 
+/// Copies items from one index to another, with one lookup of the table for them all.
+fn shift(state: &mut LuaState, mut moves: impl Iterator<Item = (i64, i64)>) -> LuaResult<()> {
+    state.change(state.argument(1), |table, strings| {
+        moves.try_for_each(|(from, to)| table.raw_set(Val::Num(to as f64), table.get_int(from), strings))
+    })
+}
+
 fn insert(state: &mut LuaState) -> Given {
     let len = state.len(1)?;
     let (place, new) = match *state.arguments() {
@@ -57,7 +64,7 @@ fn insert(state: &mut LuaState) -> Given {
         _ => return fail("wrong number of arguments to 'insert'"),
     };
     refuse_view(state)?;
-    (place..=len).rev().try_for_each(|index| put(state, index + 1, item(state, index)?))?;
+    shift(state, (place..=len).rev().map(|index| (index, index + 1)))?;
     put(state, place, new).map(|()| 0)
 }
 
@@ -68,7 +75,7 @@ fn remove(state: &mut LuaState) -> Given {
         return Ok(0);
     }
     let removed = item(state, place)?;
-    (place..len).try_for_each(|index| put(state, index, item(state, index + 1)?))?;
+    shift(state, (place..len).map(|index| (index + 1, index)))?;
     put(state, len, Val::Nil)?;
     state.give([removed])
 }

@@ -107,7 +107,7 @@ fn xgroup(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
         txn.touch(keelbox_enclave::Space::Records, key);
     }
     let reply = match verb {
-        "destroy" => return group.delete(txn, &stream).map(|()| Reply::truth(true)),
+        "destroy" => return group.delete(&mut call.keys, &stream).map(|()| Reply::truth(true)),
         "createconsumer" => {
             let mut consumer = group.join(txn, &mut stream, check_name(&words[4])?)?;
             if consumer.is_stored {
