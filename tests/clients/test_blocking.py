@@ -242,6 +242,18 @@ def test_a_late_client_gets_just_what_those_ahead_leave(labs: Labs, first: str, 
     assert ahead.value() is not None
 
 
+@pytest.mark.bug("B1301")
+@pytest.mark.parametrize(("pop", "push"), [("BLPOP", "RPUSH {} x"), ("BZPOPMIN", "ZADD {} 1 x")])
+def test_a_late_client_passes_over_no_key_that_those_ahead_leave(labs: Labs, pop: str, push: str) -> None:
+    lab = labs.start("--copies=1", hosts=2)
+    [tenant], keys = lab.tenants, ["high", "mid", "low"]
+    [relay], client = lab.others(tenant), lab.connect(tenant)
+    ahead = waiter(lab, relay, pop, *keys, 0)
+    pushes = "; ".join(map(push.format, keys))
+    assert client.many([*words(f"MULTI; {pushes}; EXEC"), (pop, *keys, 0)])[-1][0] == b"mid"
+    assert ahead.value()[0] == b"high"
+
+
 @pytest.mark.bug("B1048")
 def test_a_consumer_is_told_when_its_stream_expires(fleet: Fleet, tenant: Tenant) -> None:
     client = Resp.logged_in(fleet, tenant)

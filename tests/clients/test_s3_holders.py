@@ -141,3 +141,21 @@ def test_a_reads_date_is_before_any_write_that_it_missed(labs: Labs) -> None:
     date = read.result()["ResponseMetadata"]["HTTPHeaders"]["date"]
     status, _ = store.send_signed("PUT", TARGET, {"If-Unmodified-Since": date}, b"edited")
     assert status == 412 or read.result()["Body"].read() == b"new"
+
+
+@pytest.mark.bug("B1302")
+def test_a_date_from_a_pause_of_the_ledger_matches_no_later_upload(labs: Labs) -> None:
+    lab = labs.start()
+    store = Store.with_bucket(lab, lab.tenants[0])
+    store.put("key", b"old")
+    time.sleep(1 + (0.2 - time.time()) % 1)
+    upload = {"Bucket": BUCKET, "Key": "key"}
+    upload["UploadId"] = store.s3.create_multipart_upload(**upload)["UploadId"]
+    part = {"PartNumber": 1, "ETag": store.s3.upload_part(**upload, PartNumber=1, Body=b"new")["ETag"]}
+    with ThreadPoolExecutor() as pool, lab.paused(*lab.replicas):
+        time.sleep(1.2)
+        read = pool.submit(store.s3.get_object, Bucket=BUCKET, Key="key")
+        time.sleep(0.3)
+    date = read.result()["ResponseMetadata"]["HTTPHeaders"]["date"]
+    store.s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": [part]})
+    assert store.send_signed("PUT", TARGET, {"If-Unmodified-Since": date}, b"edited")[0] == 412

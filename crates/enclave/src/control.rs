@@ -262,14 +262,13 @@ impl Enclave {
         if confirmed.generation() != serving.generation {
             return Err(Error::try_again("the tenant has just booted again"));
         }
-        // The hold is taken under the lock, so that the head cannot move on from the version first.
-        let head = serving.head.lock();
+        let (_hold, head) = serving.region.hold_with(|| serving.head.lock().clone());
         Ok(Pinned {
-            head: head.clone(),
             version: head.version(),
+            head,
             folder: serving.folder.clone(),
             serving: serving.clone(),
-            _hold: serving.region.hold(),
+            _hold,
         })
     }
 

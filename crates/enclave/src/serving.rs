@@ -41,6 +41,8 @@ pub(crate) struct Serving {
     pub mirrored: watch::Receiver<Progress>,
     pub replies: Arc<Replies>,
     /// The newest record of this generation that is known to be both published and durable.
+    ///
+    /// Locks are taken in this order: the region's, that of `replies`, and this one.
     pub head: Mutex<Head>,
     /// The line for transactions that have to wait. A long one holds it for writing, and the others for reading.
     pub turns: Arc<RwLock<()>>,

@@ -89,6 +89,8 @@ impl From<Verdict> for S3Error {
 /// A request whose signature matches its session's secret. The session ends when that secret is replaced.
 pub struct Call {
     pub session: Session,
+    /// The `Date` of a read's answer.
+    pub began: LedgerTime,
     validity: Validity,
     /// Set once the signature is known to have held: a long request must not fail for its age half-way.
     is_judged: AtomicBool,
@@ -101,6 +103,7 @@ pub struct Call {
 impl Call {
     pub fn new(session: Session, validity: Validity) -> Self {
         Self {
+            began: session.time(),
             session,
             validity,
             is_judged: AtomicBool::new(false),
@@ -110,8 +113,8 @@ impl Call {
         }
     }
 
-    pub fn until(self, cutoff: Cutoff) -> Self {
-        Self { cutoff, ..self }
+    pub fn between(self, began: LedgerTime, cutoff: Cutoff) -> Self {
+        Self { began, cutoff, ..self }
     }
 
     /// Notes the date, before a body is read.
@@ -171,7 +174,7 @@ impl Call {
         scope: Scope,
         work: impl Fn(&mut FileTxn) -> Result<T> + Send + Sync + 'static,
     ) -> Result<(T, Passed)> {
-        self.session.files().showing(scope, Box::pin(self.read(work))).await
+        self.session.files().showing(scope, self.began, Box::pin(self.read(work))).await
     }
 
     /// Runs a transaction that may write.

@@ -75,7 +75,11 @@ impl Reads {
     }
 
     fn note(&mut self, scope: Scope, time: Duration) {
-        for time in [time.saturating_sub(MARGIN), time + MARGIN] {
+        self.note_at(scope, [time.saturating_sub(MARGIN), time + MARGIN]);
+    }
+
+    fn note_at<const N: usize>(&mut self, scope: Scope, times: [Duration; N]) {
+        for time in times {
             let is_new = self.notes.insert((time.as_secs() as u32, scope));
             self.readers.0.fetch_add(is_new.into(), Relaxed);
         }
@@ -103,10 +107,12 @@ impl Reads {
 
 impl Files {
     /// Runs `read`, whose answer shows files to somebody who may later ask whether they are
-    /// [unmodified since](super::Metadata::is_unmodified_since) the time of that read.
-    pub async fn showing<T>(&self, scope: Scope, read: impl Future<Output = T>) -> T {
+    /// [unmodified since](super::Metadata::is_unmodified_since) the time of that read. The answer is `dated`, by
+    /// a time that can be well before the present.
+    pub async fn showing<T>(&self, scope: Scope, dated: LedgerTime, read: impl Future<Output = T>) -> T {
         let clock = self.clock(LedgerTime::ZERO);
         let note = || clock.with_reads(|reads, _| reads.note(scope, clock.guess()));
+        clock.with_reads(|reads, _| reads.note_at(scope, [dated.since_epoch()]));
         // A write that comes too soon to find this note is one that the read will see.
         note();
         let answer = read.await;

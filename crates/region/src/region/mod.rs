@@ -130,7 +130,13 @@ impl Region {
 
     /// Keeps every segment of the newest published version, and of the later ones so far.
     pub fn hold(&self) -> Hold {
-        Hold { _segments: self.0.state.lock().table.all().cloned().collect() }
+        self.hold_with(|| ()).0
+    }
+
+    /// The same, with what `published` finds while no segment can be added or given up.
+    pub fn hold_with<T>(&self, published: impl FnOnce() -> T) -> (Hold, T) {
+        let state = self.0.state.lock();
+        (Hold { _segments: state.table.all().cloned().collect() }, published())
     }
 
     /// What the newest sealed version needs, and what a finished chore has added since.

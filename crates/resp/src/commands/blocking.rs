@@ -63,13 +63,16 @@ impl Call<'_, '_> {
     ) -> Result<Option<&'k Bytes>> {
         self.keys.txn.expect_write();
         let want = if kind == Kind::List { Want::Element } else { Want::Member };
+        let mut has_skipped = false;
         for key in keys {
             let count = if self.has_become_other(key, kind)? { 0 } else { len(self, key)? };
             match self.left_of(key, &want, count) {
                 0 if count == 0 || !self.is_last_attempt() => {
+                    has_skipped |= count > 0;
                     self.lack(key, (want.clone(), wanted), count == 0)?
                 }
-                left if left < wanted.min(count) => return Err(Wait::Turn.into()),
+                // Those ahead may pop elsewhere, and leave what an earlier key holds.
+                left if has_skipped || left < wanted.min(count) => return Err(Wait::Turn.into()),
                 _ => return Ok(Some(key)),
             }
         }

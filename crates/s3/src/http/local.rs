@@ -67,7 +67,7 @@ pub(super) async fn answer(
     let relayer = connection.relayer.as_ref().filter(|_| !request.method.is_safe());
     let is_given_up = || progress.has_ended() && !relayer.is_none_or(Relayer::has_stayed);
     let outcome =
-        unless(is_given_up, pin!(run(&session, &request, verified, body, kept.cutoff.clone()))).await;
+        unless(is_given_up, pin!(run(&session, &request, verified, body, began, kept.cutoff.clone()))).await;
     let (reply, operation) = match outcome {
         Ok((reply, operation)) => (reply, Some(operation)),
         Err(failure) => (Reply::of_failure(session.clone(), failure).await, None),
@@ -119,6 +119,7 @@ async fn run(
     request: &Request,
     verified: Verified,
     mut body: RequestBody,
+    began: LedgerTime,
     cutoff: Cutoff,
 ) -> Result<(Reply, Operation)> {
     body.drain_however_slow();
@@ -132,7 +133,7 @@ async fn run(
         }
     }
     let payload = Payload::new(body, Decoder::new(request, verified.chunks)?);
-    let call = Call::new(session.clone(), verified.validity).until(cutoff);
+    let call = Call::new(session.clone(), verified.validity).between(began, cutoff);
     Ok((ops::run(operation, &call, request, payload).await?, operation))
 }
 

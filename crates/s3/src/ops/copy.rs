@@ -65,7 +65,11 @@ pub async fn from_source<'a, F: Future<Output = Result<Reply>>>(
     let source = Source::of(request)?;
     let (name, is_itself) = (source.name(), (&source.bucket, &source.key) == (&request.bucket, &request.key));
     let copy = Box::pin(copy(call, request, source));
-    if is_itself { copy.await } else { call.session.files().showing(Scope::name(&name), copy).await }
+    if is_itself {
+        copy.await
+    } else {
+        call.session.files().showing(Scope::name(&name), call.began, copy).await
+    }
 }
 
 pub async fn copy_object(call: &Call, request: &Request, source: Source) -> Result<Reply> {

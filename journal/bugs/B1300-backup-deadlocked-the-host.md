@@ -1,0 +1,25 @@
+# B1300: a backup beside a program deadlocked the host
+
+## Found by
+
+The model that checked a record of requests under faults, on hosts with four threads.
+
+## How it showed
+
+A program under `run --records` read keys with lifetimes, a client wrote, and a backup began. After 136 to 503 backups the host hung for good, for every tenant. Release 0.7.0 hung after 660.
+
+## Cause
+
+Three locks formed a ring. A transaction held the region and wanted the replies. The committer held the replies and wanted the head. `Enclave::pin` held the head and wanted the region.
+
+## Fix
+
+`pin` takes the region first, and reads the head under it. The head's comment gives the order.
+
+## Test
+
+`cargo test -p keelbox-enclave --test locks`.
+
+## Cost
+
+None.

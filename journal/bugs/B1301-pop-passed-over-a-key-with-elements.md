@@ -1,0 +1,29 @@
+# B1301: `BLPOP` passed over a key that had an element
+
+## Found by
+
+The model that tested the clients.
+
+## How it showed
+
+A worker waited on `high mid low`. Another client pushed to all three, and popped from the same three in that pipeline. It got `low`, though nobody took `mid`. Release 0.7.0 did the same.
+
+## Cause
+
+A line keeps an element for each client ahead in every one of its keys, though it takes from only one. The newcomer then went on to its next key.
+
+## Fix
+
+A pop that has passed over something waits for those ahead before it answers from a later key.
+
+## Test
+
+`pytest tests/clients -k B1301`.
+
+## Cost
+
+Such a pop waits for their turn, which is at most a second.
+
+## What failed
+
+B858's fix gave streams this rule. For lists it covered only the answer nil.
