@@ -28,4 +28,4 @@ Nothing that was measured.
 
 Starting again by slots was rejected, since a set that is often replaced would never be scanned to its end.
 
-The first fix took the mark from the set's number, and every database counted those from 1, again after each flush. After a flush and the same members, a scan missed about 500 of 2,000. Each count now begins at a random number, which needs no new format. Two sets have the same mark once in two million times.
+The first fix took the mark from the set's number, and every database counted those from 1, again after each flush. After a flush and the same members, a scan missed about 500 of 2,000. A new set now skips a random count of numbers, which needs no new format. Two sets have the same mark once in two million times.

@@ -11,7 +11,7 @@ use super::{
     table::{Keys, Spec, in_place, reads, syntax_error, writes},
 };
 use crate::{
-    keyspace::{End, Kind, ROUND_MEMBERS, Result, Set, rounds},
+    keyspace::{End, Kind, ROUND_MEMBERS, Result, SET_MARKS, Set, rounds},
     reply::Reply,
 };
 
@@ -29,9 +29,8 @@ pub static COMMANDS: &[Spec] = &[
     reads("sscan", -3, Keys::First, sscan, "Lists a set, a page at a time."),
 ];
 
-/// The two parts of a scan's cursor, which together fit a JavaScript number.
+/// The low part of a scan's cursor. With its set's mark, that fits a JavaScript number.
 const CURSOR_SLOTS: u64 = 1 << 32;
-const CURSOR_MARKS: u64 = (1 << 21) - 1;
 
 type Change = fn(&mut Set, &mut keelbox_enclave::Txn, &Bytes) -> Result<bool>;
 
@@ -128,7 +127,7 @@ fn sscan(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
     if !set.0.exists() {
         return Ok(page(None, Vec::new()));
     }
-    let (mut scan, mark) = (Scan::parse(&words[3..], Some(Kind::Set))?, set.0.number() % CURSOR_MARKS + 1);
+    let (mut scan, mark) = (Scan::parse(&words[3..], Some(Kind::Set))?, set.0.number() % SET_MARKS + 1);
     let from = call.cursors.find(cursor).ok().filter(|_| cursor > 0);
     // The cursors of release 0.7.0 have no mark.
     if from.is_some() || ![0, mark].contains(&(cursor / CURSOR_SLOTS)) || set.0.len >= CURSOR_SLOTS {

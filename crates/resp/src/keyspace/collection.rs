@@ -31,6 +31,8 @@ const ENTRY_WORK: u64 = 2 * KEY_WORK;
 const LIKELY_MEMBER_BYTES: u64 = 4 << 10;
 /// The key in `Fields` of the last number given to a collection.
 const COUNTER: &[u8] = b"";
+/// A scan tells sets apart by their numbers, modulo this.
+pub const SET_MARKS: u64 = (1 << 21) - 1;
 /// A longer header would not stay in the tree's leaves, and a full disk would refuse a delete that rewrites it.
 const MAX_HEADER_BYTES: usize = 64;
 /// How much of a long member begins its [name](name_of), and the length of that name.
@@ -60,7 +62,10 @@ impl<const N: usize> Header<N> {
 
     /// Takes out all the members in one step. The key keeps its expiry if it gets others before it is saved.
     pub(super) fn take(&mut self) -> Self {
-        std::mem::replace(self, Self { entries: Entries::NONE, len: 0, own: [0; N], ..*self })
+        std::mem::replace(
+            self,
+            Self { entries: Entries(Entries::NONE.0, self.entries.1), len: 0, own: [0; N], ..*self },
+        )
     }
 }
 
@@ -68,7 +73,7 @@ impl<const N: usize> Header<N> {
 #[derive(Clone, Copy)]
 pub(super) struct Entries(
     Members,
-    /// Where the numbers begin, if it is its database's first collection.
+    /// How many numbers they will skip.
     u64,
 );
 
@@ -146,7 +151,7 @@ impl Entries {
     fn claim_number(&mut self, txn: &mut Txn) -> Result<()> {
         if self.0.number == 0 {
             let last = txn.get(Fields, COUNTER)?.map(|last| unpack(&last).map(|([last], _)| last));
-            self.0.number = last.transpose()?.unwrap_or(self.1) + 1;
+            self.0.number = last.transpose()?.unwrap_or(0) + self.1 + 1;
             txn.put(Fields, COUNTER, numbers(&[self.0.number]).into())?;
         }
         Ok(())
@@ -163,18 +168,18 @@ pub fn peek_field(txn: &mut Txn, header: &Blob, name: &[u8]) -> Result<Option<Bl
 }
 
 impl Keyspace<'_, '_> {
-    /// A database counts its collections from a random number, and afresh after a flush. So a number tells a collection from
-    /// one that a flush or a swap has put in its place.
-    fn new_entries(&mut self) -> Entries {
-        let seed = (self.txn.generation(), self.next_draw());
-        Entries(Entries::NONE.0, FixedState::default().hash_one(seed) >> 16)
+    /// Each database counts its collections, and afresh after a flush. A set skips some numbers at random, so that a scan
+    /// tells it from one that a flush or a swap has put in its place.
+    fn new_entries(&mut self, kind: Kind) -> Entries {
+        let seed = (kind == Kind::Set).then(|| (self.txn.generation(), self.next_draw()));
+        Entries(Entries::NONE.0, seed.map_or(0, |seed| FixedState::default().hash_one(seed) % SET_MARKS))
     }
 
     /// An empty one if the key is missing.
     pub(super) fn open<const N: usize>(&mut self, key: &[u8], kind: Kind) -> Result<Header<N>> {
         const { assert!((2 + N) * size_of::<u64>() <= MAX_HEADER_BYTES) };
         match self.find(key)? {
-            None => Ok(Header { entries: self.new_entries(), len: 0, own: [0; N], kind, stored: None }),
+            None => Ok(Header { entries: self.new_entries(kind), len: 0, own: [0; N], kind, stored: None }),
             Some(meta) if meta.kind == kind => {
                 let (entries, len, rest) = self.header(key)?;
                 let (own, _) = unpack(&rest)?;
@@ -239,7 +244,7 @@ impl Keyspace<'_, '_> {
 
     /// Makes a collection in `database` like the one at `key`, and returns its header. The values are shared.
     pub(super) fn copy_members(&mut self, key: &[u8], kind: Kind, database: u8) -> Result<Bytes> {
-        let ((original, len, rest), mut copy) = (self.header(key)?, self.new_entries());
+        let ((original, len, rest), mut copy) = (self.header(key)?, self.new_entries(kind));
         expect_members(self.txn, kind, len)?;
         self.within(database, |keys| copy.claim_number(keys.txn))?;
         for &space in kind.spaces() {

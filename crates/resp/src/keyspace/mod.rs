@@ -46,7 +46,7 @@ use keelbox_machine::planted::{self, Bug};
 
 use self::collection::unreadable;
 pub use self::{
-    collection::{End, Header, ROUND_MEMBERS, name_of, peek_field, rounds},
+    collection::{End, Header, ROUND_MEMBERS, SET_MARKS, name_of, peek_field, rounds},
     groups::{Consumer, Delivery, Group},
     hash::Hash,
     list::List,
