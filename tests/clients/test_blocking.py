@@ -250,7 +250,11 @@ def test_a_late_client_passes_over_no_key_that_those_ahead_leave(labs: Labs, pop
     [relay], client = lab.others(tenant), lab.connect(tenant)
     ahead = waiter(lab, relay, pop, *keys, 0)
     pushes = "; ".join(map(push.format, keys))
-    assert client.many([*words(f"MULTI; {pushes}; EXEC"), (pop, *keys, 0)])[-1][0] == b"mid"
+    commands = words(f"MULTI; {pushes}; EXEC; {pop} high mid low 0")
+    with lab.paused(relay):
+        client.send(b"".join(encode(*command) for command in commands))
+        time.sleep(0.03)
+    assert [client.value() for _ in commands][-1][0] == b"mid"
     assert ahead.value()[0] == b"high"
 
 
