@@ -16,14 +16,10 @@ The gate and the conversation each keep a time of last progress, and [B1102](B11
 
 ## Fix
 
-**This is open.** In a trial, the conversation took a failure after 3.6 s or more for a time-out, and let no reply to an earlier request renew. Seed 241's last reply then came at 4.01 s. That change has not been through the client tests.
-
-## Test
-
-On 761d7537, `STOCK_SEEDS=241..242 cargo test --workspace --test stock no_stall` fails. No test is marked as expected to fail, since unrelated changes shift the seeds.
+That of [B1011](B1011-a-slow-read-renews-a-pipeline.md), which also has the test. A held reply is one more reply that comes after a stall.
 
 ## What failed
 
 The first guess was a write that ran after its own `TRYAGAIN`. Printing each attempt showed that an earlier one had timed out.
 
-A fix that mends seed 241 is in [held-replies.patch](../held-replies.patch). Its unit test, clippy and the client tests have not been run.
+A trial took a failure after 3.6 s or more for a time-out, and let no reply to an earlier request renew. It mended seed 241 and not B1011, so it was dropped.

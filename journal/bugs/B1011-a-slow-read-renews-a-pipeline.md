@@ -16,8 +16,21 @@ A reply that succeeds gives the rest of its pipeline 4 s more. [B116](B116-go-re
 
 ## Fix
 
-**This is open.** The host does as [the manual](../../docs/internals/records-details.md#clients-that-retry) says. One time-out for all clients would close it, but would fail every pipeline that needs over 4 s. Renewing only for libraries that are known to start afresh has not been tried.
+Only the libraries that are known to start afresh get more time from every reply. Any other client is taken to have one time-out, until its flight has proved slow by itself: replies must have kept
+coming for 1.5 s, and the wait for one counts as 0.5 s at most (`resp/src/conversation/flight.rs`). So no single stall makes a flight long.
+
+The conversation alone applies this, and gives its owner up after 4.4 s. No message has changed, and the rule holds with an owner of 0.7.0.
 
 ## Test
 
-On 761d7537, `STOCK_SEEDS=96..97 cargo test --workspace --test stock no_stall` fails. No test is marked as expected to fail, since unrelated changes shift the seeds. For the same reason, this bug can come to fail one of that test's eight usual seeds.
+`replies_give_an_unknown_client_more_time_only_once_its_pipeline_has_proved_long` in `crates/resp/src/conversation/tests.rs`. The simulator's test is unchanged.
+
+## Cost
+
+An unknown client's long pipeline gets errors if it stalls for over 3 s of its first 4. Some are `UNKNOWN` or `FENCED`, as when an owner is lost.
+
+A pipeline that has run for 1.5 s and then stalls can still outlast an unknown client's one time-out. The host cannot tell that client from `redis-cli --pipe`.
+
+## What failed
+
+One time-out for every unknown client was set aside, since it would fail each bulk load after 4 s.

@@ -9,6 +9,7 @@ use tokio::time::Instant;
 use super::{
     Conversation, Stage,
     flight::Arrival,
+    library::TimeOut,
     multi::unguarded,
     outage::{HOPELESS, Owner},
     subscribing::Hearing,
@@ -144,7 +145,7 @@ impl Conversation {
         let terms = Terms {
             may_write: self.clock.now < deadline && asked.arrival.earliest >= woke(),
             is_urgent: self.is_urgent(),
-            is_renewable: !self.habits.has_one_time_out,
+            is_renewable: self.habits.time_out != TimeOut::WholeFlight,
             is_billed: asked.is_billed,
         };
         self.exchange.sent += 1;
@@ -184,10 +185,10 @@ impl Conversation {
         self.asked.front().map(|oldest| self.flight.since(oldest.arrival))
     }
 
-    /// The client has had a sign of life for requests that came then. That gives it more time, unless it may have given up.
+    /// The client has had a sign of life for requests that came then. That can give it more time, unless it may have given up.
     pub(super) fn renew(&mut self, arrival: Arrival) {
-        if !self.habits.has_one_time_out && self.clock.now < self.flight.since(arrival) + PATIENCE {
-            self.flight.renew(self.clock.now);
+        if self.clock.now < self.flight.since(arrival) + PATIENCE {
+            self.flight.note_progress(self.habits.time_out, self.clock.now);
         }
     }
 

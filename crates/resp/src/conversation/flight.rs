@@ -14,11 +14,17 @@ use std::time::Duration;
 use keelbox_enclave::PATIENCE;
 use tokio::time::Instant;
 
+use super::library::TimeOut;
+
 /// A flight of which this much has waited through a pause may have filled the socket, and have more to come.
 const BACKED_UP_BYTES: usize = 16 << 10;
 /// The silence that ends such a flight. A client that never rests is believed again after [`PATIENCE`]: one that had left
 /// would have reset the connection on its first reply.
 const DRAINED: Duration = Duration::from_secs(1);
+/// A flight whose replies have kept coming for this long is slow by itself, and not for a stall.
+const LONG: Duration = Duration::from_millis(1500);
+/// The most that the wait for one reply counts towards that.
+const STEP: Duration = Duration::from_millis(500);
 
 /// When requests came.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -41,6 +47,8 @@ pub struct Flight {
     pub arrival: Arrival,
     /// When the client last had reason to start its time-out afresh.
     renewed: Instant,
+    /// For how long the flight's replies have kept coming, and until when.
+    flowed: (Duration, Instant),
     /// A client that gave up now might send a write again.
     pub has_written: bool,
     /// When the last request came, or the last reply was known.
@@ -60,6 +68,7 @@ impl Flight {
         Self {
             arrival: Arrival { since: now, earliest: began },
             renewed: began,
+            flowed: (Duration::ZERO, now),
             has_written: false,
             active: now,
             is_listening: false,
@@ -76,6 +85,15 @@ impl Flight {
 
     pub fn renew(&mut self, now: Instant) {
         self.renewed = now;
+    }
+
+    /// A reply, or a part of one, has come in time. A flight that has proved long gets more time even if its client's habits
+    /// are unknown, or it could never finish.
+    pub fn note_progress(&mut self, time_out: TimeOut, now: Instant) {
+        self.flowed = (self.flowed.0 + STEP.min(now - self.flowed.1), now);
+        if time_out == TimeOut::EachReply || time_out == TimeOut::Unknown && self.flowed.0 >= LONG {
+            self.renew(now);
+        }
     }
 
     pub fn note_silence(&mut self, now: Instant) {
@@ -97,6 +115,9 @@ impl Flight {
         self.active = now;
         self.burst_bytes = if self.is_listening { bytes } else { self.burst_bytes.saturating_add(bytes) };
         if std::mem::take(&mut self.is_listening) {
+            if !is_owed {
+                self.flowed = (Duration::ZERO, now);
+            }
             let is_draining = self.stale_bytes >= BACKED_UP_BYTES
                 && now < (self.listening_since + DRAINED).min(woke + PATIENCE);
             let earliest = if is_draining { self.arrival.earliest } else { earliest };

@@ -21,10 +21,18 @@ const MIGRATED: &[u8] = b">2\r\n+MIGRATED\r\n:1\r\n";
 /// `HELLO` and its `AUTH`, as go-redis alone spells them. That shows it even if it is told not to name itself.
 pub const GO_REDIS_LOGIN: [&str; 2] = ["hello", "auth"];
 
+/// What a client's time-out covers.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum TimeOut {
+    EachReply,
+    WholeFlight,
+    /// It is taken to cover the whole flight, unless that [has proved long](super::flight::Flight::note_progress).
+    Unknown,
+}
+
 #[derive(Clone, Copy)]
 pub struct Habits {
-    /// It gives all of a pipeline's replies one time-out together, where others start afresh with each.
-    pub has_one_time_out: bool,
+    pub time_out: TimeOut,
     /// It sends a pipeline again if the first reply is `TRYAGAIN`.
     pub resends_after_tryagain: bool,
     /// After a close, it never sends again a request that has had its reply.
@@ -43,16 +51,16 @@ pub struct Habits {
 /// By the start of a library's name, and its least major version. The first row that fits holds.
 #[rustfmt::skip]
 const LIBRARIES: [(&str, i64, Habits); 5] = [
-    ("go-redis", 0, Habits { has_one_time_out: true, resends_after_tryagain: true, ..Habits::NONE }),
-    ("ioredis", 0, Habits { keeps_its_replies: true, resumes: true, heeds_notices: true, ..Habits::NONE }),
-    ("node-redis", 5, Habits { keeps_its_replies: true, needs_last_word: true, ..Habits::NONE }),
-    ("node-redis", 0, Habits { keeps_its_replies: true, ..Habits::NONE }),
-    ("redis-py", 0, Habits { may_count: true, ..Habits::NONE }),
+    ("go-redis", 0, Habits { time_out: TimeOut::WholeFlight, resends_after_tryagain: true, ..Habits::NONE }),
+    ("ioredis", 0, Habits { keeps_its_replies: true, resumes: true, heeds_notices: true, ..Habits::PATIENT }),
+    ("node-redis", 5, Habits { keeps_its_replies: true, needs_last_word: true, ..Habits::PATIENT }),
+    ("node-redis", 0, Habits { keeps_its_replies: true, ..Habits::PATIENT }),
+    ("redis-py", 0, Habits { may_count: true, ..Habits::PATIENT }),
 ];
 
 impl Habits {
     pub const NONE: Self = Self {
-        has_one_time_out: false,
+        time_out: TimeOut::Unknown,
         resends_after_tryagain: false,
         keeps_its_replies: false,
         resumes: false,
@@ -60,6 +68,7 @@ impl Habits {
         heeds_notices: false,
         may_count: false,
     };
+    const PATIENT: Self = Self { time_out: TimeOut::EachReply, ..Self::NONE };
 
     pub fn of(profile: &Profile) -> Self {
         let [name, version] = profile.library.each_ref().map(|text| text.as_deref().unwrap_or_default());

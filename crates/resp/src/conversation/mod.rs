@@ -51,7 +51,7 @@ use self::{
     asking::{Asked, Exchange},
     flight::{Arrival, Flight},
     inbox::Inbox,
-    library::Habits,
+    library::{Habits, TimeOut},
     login::Login,
     multi::Multi,
     outage::{Owner, Purpose},
@@ -205,7 +205,7 @@ impl Conversation {
     pub fn begin_turn(&mut self, around: Surroundings) -> bool {
         (self.around, self.clock) = (around, Clock::at(around.now));
         // A client that takes no replies is not waiting for one, however long that lasts.
-        if self.stall.is_on() && !self.habits.has_one_time_out {
+        if self.stall.is_on() && self.habits.time_out != TimeOut::WholeFlight {
             self.flight.renew(around.now);
         }
         self.set_unread_limit();

@@ -197,6 +197,30 @@ fn each_reply_gives_a_pipeline_more_time_unless_its_client_has_one_time_out() {
     }
 }
 
+/// B1010, B1011
+#[test]
+fn replies_give_an_unknown_client_more_time_only_once_its_pipeline_has_proved_long() {
+    let (at_once, steady) = ([&[3900][..], &[0; 300]].concat(), [100; 39]);
+    for (gaps, verdict) in [
+        (&[3900][..], Err(Broken)),
+        (&[2000, 1900], Err(Broken)),
+        (&at_once, Err(Broken)),
+        (&[1300; 3], Ok(())),
+        (&steady, Ok(())),
+    ] {
+        let mut driver = Driver::asking(&("GET a\n".repeat(gaps.len()) + "INCR a\n"));
+        for gap in gaps {
+            driver.sent();
+            driver.wait(*gap * MOMENT);
+            driver.succeed();
+        }
+        driver.wait(400 * MOMENT);
+        assert_eq!(driver.conversation.note_owners_silence(), Ok(()));
+        driver.wait(100 * MOMENT);
+        assert_eq!(driver.conversation.note_owners_silence(), verdict, "{gaps:?}");
+    }
+}
+
 #[test]
 fn a_first_tryagain_stands_only_once_its_flight_has_ended_with_no_effect() {
     for (second, told) in [(None, "-UNKNOWN :1"), (Some(Error::try_again("booting")), "-TRYAGAIN -TRYAGAIN")]
