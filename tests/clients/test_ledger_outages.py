@@ -141,7 +141,7 @@ def test_a_lifetime_with_no_leader_stops_no_plain_request(labs: Labs) -> None:
     assert lab.ask(tenant, "SET", "session", 1, "EX", 100).startswith("TRYAGAIN")
 
 
-@pytest.mark.bug("B308", open="tenants have stopped")
+@pytest.mark.bug("B308")
 @pytest.mark.needs("nft")
 def test_a_move_that_meets_a_lost_leader_stops_no_read(labs: Labs) -> None:
     lab = labs.start(tenants=8, rtt="100ms")

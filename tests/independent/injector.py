@@ -17,11 +17,7 @@ from check import LATEST_START
 from nodes import HOSTS, PATIENCE, RACES, Fleet, Node, kill, paused, put_back, rotate_disks, set_race
 from record import Run, insist
 from retries import append_with_retries
-from stock import BROKEN, Client
-
-
-class CaughtMoving(Exception):
-    pass
+from stock import BROKEN
 
 
 def hold() -> None:
@@ -50,18 +46,12 @@ class Injector:
         self.client = run.client(run.create())
         self.be_served()
 
-    def be_served(self, before_each_try: Callable[[], object] = lambda: None) -> None:
+    def be_served(self) -> None:
         """Plain writes and reads, which need no leader."""
-
-        def attempt(step: steps.Step, client: Client) -> None:
-            before_each_try()
-            client.connect()
-            step(client)
-
         self.client.change_host()
         for _ in range(5):
-            insist(self.client, partial(attempt, steps.append), connect=False)
-            insist(self.client, partial(attempt, partial(steps.read, key="append")), connect=False)
+            insist(self.client, steps.append)
+            insist(self.client, partial(steps.read, key="append"))
 
     def be_served_and_audit(self) -> None:
         self.be_served()
@@ -144,34 +134,11 @@ class Injector:
         with self.fleet.split([replica.name], [HOSTS, *self.others(replica)]):
             self.be_served_and_audit()
 
-    def require_no_move(self) -> None:
-        """With no leader, `status` asks the hosts after 2 s. Only a planned fence gives this reason."""
-        for row in self.fleet.status()["tenants"]:
-            if (row["name"], row["reason"]) == (self.client.login.name, "starting the next generation"):
-                raise CaughtMoving(row)
-
     @contextmanager
-    def cut_between_replicas(self) -> Iterator[None]:
-        sides = [[replica.name] for replica in self.fleet.replicas]
-        with ThreadPoolExecutor() as pool, self.fleet.split(*sides):
-            look = pool.submit(self.require_no_move)
+    def leaderless(self) -> Iterator[None]:
+        with self.fleet.split(*[[replica.name] for replica in self.fleet.replicas]):
             time.sleep(1)
-            self.be_served(lambda: look.done() and look.result())
-            yield
-
-    @contextmanager
-    def leaderless(self, cuts_left: int = 3) -> Iterator[None]:
-        """A move that is under way waits for a leader. A cut that catches one is healed and made again."""
-        with ExitStack() as stack:
-            try:
-                stack.enter_context(self.cut_between_replicas())
-            except CaughtMoving:
-                if not cuts_left:
-                    raise
-                print("the cut caught the tenant in a move", flush=True)
-                self.be_served_and_audit()
-                self.fleet.await_whole()
-                stack.enter_context(self.leaderless(cuts_left - 1))
+            self.be_served()
             yield
 
     def have_no_leader(self, _: Node) -> None:

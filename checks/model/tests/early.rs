@@ -27,6 +27,7 @@ fn the_first_wording_and_each_shortcut_are_refuted() {
         (Flaw::NoConfirmation, 2, 1, RESTS),
         (Flaw::OutputIgnoresPosition, 1, 0, RESTS),
         (Flaw::ResendCommands, 1, 1, ONCE),
+        (Flaw::MarkOutlivesPause, 2, 1, RESTS),
     ] {
         println!("{flaw:?}");
         search(Early { steps, faults, flaw: Some(flaw) }, 1).assert_breaks(broken);

@@ -20,9 +20,20 @@ use tokio::{
 
 use crate::replies::{Replies, State};
 
+/// How far a drain that can be taken back has got.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) enum Pause {
+    #[default]
+    None,
+    Draining,
+    /// Every request has its reply, and nothing is sealed.
+    AtRest,
+}
+
 #[derive(Default)]
 pub(crate) struct Admission {
     is_draining: bool,
+    pub pause: Pause,
     /// Transactions that have been counted in and not out.
     running: usize,
     /// The committer is sealing on its own thread.
@@ -49,6 +60,15 @@ impl Admission {
     /// No more transactions will run, and each that has run has its ticket.
     pub fn is_drained(&self) -> bool {
         self.is_draining && self.running == 0
+    }
+
+    /// The same, though it may only be for a pause.
+    pub fn has_stopped(&self) -> bool {
+        self.is_shut() && self.running == 0
+    }
+
+    pub fn is_shut(&self) -> bool {
+        self.is_draining || self.pause != Pause::None
     }
 
     fn is_still(&self) -> bool {
@@ -111,7 +131,7 @@ impl Replies {
     /// Counts a transaction in. `is_long` is for the one that holds the [`Alone`].
     pub fn enter(&self, is_long: bool) -> Result<Running<'_>, Refusal> {
         let admission = &mut self.lock().admission;
-        if admission.is_draining {
+        if admission.is_shut() {
             return Err(Refusal::Draining);
         }
         if admission.has_long && !is_long {
@@ -150,6 +170,19 @@ impl Replies {
     /// Counts no more transactions in.
     pub fn drain(&self) {
         self.lock().admission.is_draining = true;
+        self.committer.raise();
+    }
+
+    /// The same, until [`resume`](Self::resume).
+    pub fn pause(&self) {
+        self.lock().admission.pause = Pause::Draining;
+        self.committer.raise();
+    }
+
+    pub fn resume(&self) {
+        let mut state = self.lock();
+        (state.admission.pause, state.admission.held_since) = (Pause::None, None);
+        drop(state);
         self.committer.raise();
     }
 

@@ -263,6 +263,7 @@ impl<'a> Boot<'a> {
             signal,
             published: Notify::new(),
             written: Notify::new(),
+            rested: Notify::new(),
             retired: CancellationToken::new(),
             answering: Mutex::default(),
             began: Instant::now(),

@@ -30,7 +30,7 @@ const SETTLING: Duration = Duration::from_secs(1);
 
 /// A drained tenant, waiting for another host to take it. Dropping this resumes it, if it is still ours.
 pub struct Released {
-    /// The end of the chain, which no anchor of this enclave will move.
+    /// The end of the chain, which no anchor of this enclave moves while this is held.
     pub head: Head,
     outcome: oneshot::Sender<Head>,
 }

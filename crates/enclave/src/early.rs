@@ -6,6 +6,7 @@
 //! - A transaction that [`Early::admits`] waits at the gate for just that. So its reply covers every earlier answer.
 //! - An answer that takes a key for alive [binds](Early::presume) the whole generation, until the ledger has answered in time.
 //! - A planned end admits no more, and then anchors a mark. That tells its successors that all its answers were covered.
+//! - If that end is taken back, answers begin again only once the mark's removal is anchored.
 
 use std::{sync::Arc, time::Duration};
 
@@ -21,6 +22,7 @@ use crate::{Error, LedgerTime, Session, replies::Replies, serving::Serving};
 const MARKS: u64 = 64;
 /// A key that an early answer takes for alive has this long left. A generation gives up on the ledger sooner.
 const LEAST_LIFE: Duration = Duration::from_secs(6);
+const UNMARK_RETRY: Duration = Duration::from_millis(100);
 
 /// The right to early answers from one generation.
 #[derive(Clone)]
@@ -37,7 +39,26 @@ pub(crate) enum Answering {
     NotYet,
     /// With the session that will write the mark.
     Until(CancellationToken, Box<Session>),
-    NoMore,
+    /// With that session, if there may be a mark.
+    NoMore(Option<Box<Session>>),
+    /// [`Until`](Self::Until), once the mark is gone.
+    Soon(CancellationToken, Box<Session>),
+}
+
+impl Answering {
+    /// Returns the session with which to write a mark, if one is needed.
+    fn end(&mut self) -> Option<Box<Session>> {
+        let (closer, needs_mark) = match std::mem::take(self) {
+            Self::NotYet => (None, false),
+            Self::NoMore(closer) => (closer, false),
+            Self::Until(ended, closer) | Self::Soon(ended, closer) => {
+                ended.cancel();
+                (Some(closer), true)
+            }
+        };
+        *self = Self::NoMore(closer.clone());
+        closer.filter(|_| needs_mark)
+    }
 }
 
 impl Early {
@@ -93,9 +114,7 @@ impl Serving {
 
     /// Call it before a planned drain, which then anchors the mark.
     pub async fn end_early_answers(&self) {
-        let answering = std::mem::replace(&mut *self.answering.lock(), Answering::NoMore);
-        let Answering::Until(ended, session) = answering else { return };
-        ended.cancel();
+        let Some(session) = self.answering.lock().end() else { return };
         let (generation, retired) = (self.generation, self.retired.clone());
         let write = move |txn: &mut Txn| {
             if retired.is_cancelled() || planted::is_on(Bug::DrainLeavesNoMark) {
@@ -106,6 +125,30 @@ impl Serving {
         };
         // Without the mark, the programs that have heard too much start again.
         drop(self.retired.run_until_cancelled(session.submit(write)).await);
+    }
+
+    /// Takes [`end_early_answers`](Self::end_early_answers) back.
+    pub fn resume_early_answers(self: &Arc<Self>) {
+        let answering = &mut *self.answering.lock();
+        let Answering::NoMore(Some(session)) = std::mem::take(answering) else { return };
+        let (serving, ended, key) = (self.clone(), self.retired.child_token(), mark_key(self.generation));
+        *answering = Answering::Soon(ended.clone(), session.clone());
+        let called_off = ended.clone();
+        let unmark = move |txn: &mut Txn| {
+            // So it cannot follow the next mark.
+            txn.exclude_others();
+            txn.waive_quota();
+            if called_off.is_cancelled() { Ok(()) } else { txn.delete(Space::Holders, &key).map(drop) }
+        };
+        tokio::spawn(ended.clone().run_until_cancelled_owned(async move {
+            while session.transact(unmark.clone()).await.is_err() {
+                tokio::time::sleep(UNMARK_RETRY).await;
+            }
+            let answering = &mut *serving.answering.lock();
+            if !ended.is_cancelled() {
+                *answering = Answering::Until(ended, session);
+            }
+        }));
     }
 }
 

@@ -52,6 +52,8 @@ pub(crate) struct Serving {
     pub published: Notify,
     /// Passes that on to the look for missing files.
     pub written: Notify,
+    /// Tells the life cycle that a pause has come to rest.
+    pub rested: Notify,
     /// Cancelled when the generation takes no more requests.
     pub retired: CancellationToken,
     pub answering: Mutex<Answering>,

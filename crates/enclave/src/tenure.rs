@@ -47,7 +47,7 @@ impl Tenure {
         let (number, serving) = self.newest.lock().clone();
         match serving.upgrade().filter(|it| !it.replies.lock().admission.is_drained()) {
             None => Tide::Ended(number),
-            Some(it) if it.retired.is_cancelled() || matches!(*it.answering.lock(), Answering::NoMore) => {
+            Some(it) if it.retired.is_cancelled() || matches!(*it.answering.lock(), Answering::NoMore(_)) => {
                 Tide::Ending
             }
             Some(_) => Tide::Serving,

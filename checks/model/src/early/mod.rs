@@ -2,7 +2,7 @@
 //!
 //! It has three runs (a web server, a database, and a twin that takes the database's volume), an ordinary client, one record,
 //! one key that expires, and up to three generations. A replaced generation goes on answering, as a clone would. Programs are
-//! arbitrary: each step is a change, a command or some bytes. The faults are a fence, a planned move, a takeover, a refused
+//! arbitrary: each step is a change, a command or some bytes. The faults are a fence, a move, one taken back, a takeover, a refused
 //! change and a lost answer. A run may dial again, or its stream may slide into the next generation unnoticed.
 //!
 //! Each fact is a bit, and all that a program does is tainted by all that it has seen.
@@ -18,7 +18,7 @@ use stateright::{Model, Property};
 pub use self::state::State;
 use self::state::{DB, DB_HOLDS, Kind, Owner, STALE, WEB, within};
 
-/// Each but the last four was part of the rule's first wording, or left open by it.
+/// Each but the last five was part of the rule's first wording, or left open by it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Flaw {
     /// A position is covered once the keys that its answer looked at are anchored.
@@ -43,6 +43,8 @@ pub enum Flaw {
     OutputIgnoresPosition,
     /// A command with no answer is sent again, as a change is.
     ResendCommands,
+    /// A generation whose planned end is taken back answers early again, with its mark still in the chain.
+    MarkOutlivesPause,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -71,6 +73,8 @@ pub enum Action {
     Expires,
     Fence,
     Move,
+    /// A move is taken back after its mark, and the mark's removal is anchored.
+    TakesMoveBack,
     TwinOpens,
     TwinStarts,
 }
@@ -124,7 +128,8 @@ impl Model for Early {
             actions
                 .extend([Action::Anchors, Action::Confirms, Action::ClientWrites].map(|act| act(generation)));
         }
-        actions.extend([Action::Expires, Action::Fence, Action::Move, Action::TwinOpens, Action::TwinStarts]);
+        actions.extend([Action::Expires, Action::Fence, Action::Move, Action::TakesMoveBack]);
+        actions.extend([Action::TwinOpens, Action::TwinStarts]);
     }
 
     fn next_state(&self, state: &State, action: Action) -> Option<State> {

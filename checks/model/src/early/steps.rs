@@ -88,6 +88,10 @@ impl Early {
                 state.owners[now] = Owner { left_mark: true, ..Owner::default() };
                 self.fence(state)?;
             }
+            Action::TakesMoveBack => {
+                require(state.owners[now].is_alive && ask_ledger(state, now, true))?;
+                state.owners[now].left_mark = self.has(Flaw::MarkOutlivesPause);
+            }
             Action::TwinOpens => {
                 require(state.owners[now].is_alive && !std::mem::replace(&mut state.twin_asked, true))?;
                 count(&mut state.faults, self.faults)?;

@@ -16,6 +16,7 @@ use tokio::{sync::oneshot, time::Instant};
 use super::sealing::{Attempt, Sealing, seal};
 use crate::{
     Error,
+    admission::Pause,
     env::{Env, ledger_out_of_reach},
     metrics::Wait,
     replies::State,
@@ -132,16 +133,20 @@ impl Generation {
         let (is_drained, wants_check) = (state.admission.is_drained(), state.gate.wants_check());
         let (is_live, is_abandoned) = (state.gate.is_live(), state.gate.is_abandoned());
         let confirms_reads = state.gate.confirms_reads();
+        let (has_stopped, pause) = (state.admission.has_stopped(), state.admission.pause);
         drop(state);
         let may_seal = !self.is_sealing && self.pipeline.may_seal();
-        self.is_held_up = is_drained || !is_live || !may_seal;
+        self.is_held_up = has_stopped || !is_live || !may_seal;
         if !is_live {
             let has_reads = !is_drained || wants_check || self.pipeline.awaits_confirmations();
             let has_writes = self.pipeline.awaits_last_answers(Instant::now().into_std());
             let is_over = is_abandoned || !(has_writes || confirms_reads && has_reads);
             return if is_over { Due::End } else { Due::Nothing };
         }
-        self.is_finishing = is_drained && !wants_check;
+        if pause == Pause::AtRest {
+            return if is_drained { Due::End } else { Due::Nothing };
+        }
+        self.is_finishing = has_stopped && !wants_check;
         if !may_seal {
             return Due::Nothing;
         }
@@ -161,7 +166,18 @@ impl Generation {
                 self.is_sealing = true;
             }
         }
-        self.is_finishing && !self.is_sealing && !self.pipeline.is_waiting()
+        self.is_finishing && !self.is_sealing && !self.pipeline.is_waiting() && !self.come_to_rest()
+    }
+
+    /// False if the generation has been drained for good.
+    fn come_to_rest(&self) -> bool {
+        let admission = &mut self.serving.replies.lock().admission;
+        let may_resume = !admission.is_drained();
+        if may_resume {
+            admission.pause = Pause::AtRest;
+            self.serving.rested.notify_one();
+        }
+        may_resume
     }
 
     pub fn on_job(&mut self, job: Job, io: &mut Io) {

@@ -4,6 +4,7 @@
 //! old and a clone is at work. From then on it boots only while that fence is its own, or on an order. So racing clones settle after one win each.
 
 mod orders;
+mod pause;
 mod phases;
 
 use std::{
@@ -80,6 +81,8 @@ pub(crate) struct Lifecycle {
     access: Option<Arc<Access>>,
     /// The generation that has been drained for the order that is being carried out.
     drained: Option<Arc<Serving>>,
+    /// The same, for as long as that can be taken back.
+    paused: Option<pause::Paused>,
     backoff: Backoff,
 }
 
@@ -95,6 +98,7 @@ impl Lifecycle {
             yielded_to: None,
             access: None,
             drained: None,
+            paused: None,
             backoff: REBOOT,
         }
     }
@@ -138,12 +142,15 @@ impl Lifecycle {
                 order => order.flatten(),
             };
             match order {
+                Some(order @ (Order::Fence { claim: false, .. } | Order::Release { .. })) => {
+                    return Box::pin(self.obey_in_a_pause(order, running)).await;
+                }
                 Some(Order::Fence { claim: true, .. }) => {
                     serving.fail(Error::try_again("too few copies: no mirror is answering"));
                 }
                 // A restore's consent is for the head as it is, and a noticed head has replaced this one.
                 Some(Order::Publish { .. } | Order::Notice(_) | Order::Recheck) => {}
-                _ => _ = serving.retired.run_until_cancelled(self.prepare_to_drain(&serving)).await,
+                None => _ = serving.retired.run_until_cancelled(self.prepare_to_drain(&serving)).await,
             }
             if !matches!(order, Some(Order::Publish { .. } | Order::Notice(_))) {
                 serving.end_early_answers().await;
@@ -190,13 +197,18 @@ impl Lifecycle {
         }
     }
 
-    /// Waits for the generation's last replies. Returns its last record, if it is certain which that is.
-    async fn retire(&mut self, running: &mut Running) -> Option<Head> {
-        let serving = &running.serving;
+    /// Has new requests wait for the next generation.
+    fn hold_requests(&self, serving: &Arc<Serving>) {
         let why =
             serving.replies.cause().map_or("starting the next generation".into(), |why| why.to_string());
         *self.entry.draining.lock() = Some(serving.clone());
         self.entry.phase.send_replace(self.entry.booting(why));
+    }
+
+    /// Waits for the generation's last replies. Returns its last record, if it is certain which that is.
+    async fn retire(&mut self, running: &mut Running) -> Option<Head> {
+        let serving = &running.serving;
+        self.hold_requests(serving);
         serving.drain();
         let voiding = tokio::spawn(serving.clone().void_failed_commits());
         if let Some(keep_open) = serving.region.keep_uploads_open() {
@@ -321,7 +333,7 @@ impl Lifecycle {
         let key = boot.key.signing_key();
         let fence = head.next_fence(*kind, descriptor, self.env.machine.random(), &key);
         let fence = self.env.stamped(fence, asked_by.as_ref(), &key);
-        boot.fence(&fence, None).await?;
+        Box::pin(self.append(&boot, &fence)).await?;
         let head = Head { fence: fence.clone(), last: fence };
         let next = match opened {
             Some(opened) => self.begin(boot, head.clone(), opened)?,

@@ -67,14 +67,25 @@ impl Lifecycle {
             Order::Publish { fence, after, answer } => (answer, self.publish(fence, after).await),
             Order::Release { answer, outcome } => {
                 let head = self.head(head).await.and_then(|head| self.owned(head));
-                let _ = answer.send(head);
-                return Next::Boot(outcome.await.ok());
+                let _ = answer.send(head.clone());
+                return Box::pin(self.follow_handover(head.ok(), outcome.await.ok())).await;
             }
         };
         let (reply, next) =
             result.map_or_else(|error| (Err(error), Next::Boot(None)), |(head, next)| (Ok(head), next));
         let _ = answer.send(reply);
         next
+    }
+
+    /// If no other host is known to have `taken` the tenant, a fence of this one's voids the offer.
+    async fn follow_handover(&mut self, offered: Option<Head>, taken: Option<Head>) -> Next {
+        if taken.is_some() || self.paused.is_none() || self.env.stopping.is_cancelled() {
+            self.end_pause().await;
+            return Next::Boot(taken);
+        }
+        let purpose = Purpose { kind: FenceKind::Boot, asked_by: None };
+        let keep: Edit = Box::new(|_, _| Ok(()));
+        self.fence(offered, &purpose, false, &keep).await.map_or(Next::Boot(None), |(_, next)| next)
     }
 
     /// A noticed head may be old. A first boot trusts it, since its fence will find out. So does an owner that it
@@ -105,8 +116,12 @@ impl Lifecycle {
             let warrant = if claim { Warrant::Claim } else { Warrant::Amend };
             match self.take(&current, purpose, descriptor, warrant).await {
                 Ok(taken) => return Ok(taken),
-                Err(BootError::Overtaken(newer)) if tries < MAX_ORDERED_FENCES => head = Some(newer),
-                Err(setback) => return Err(setback.error()),
+                Err(BootError::Overtaken(newer)) if tries < MAX_ORDERED_FENCES => head = self.catch_up(newer).await,
+                Err(BootError::Failed(error @ Error::TryAgain(_))) => return Err(error),
+                Err(setback) => {
+                    self.end_pause().await;
+                    return Err(setback.error());
+                }
             }
         }
     }

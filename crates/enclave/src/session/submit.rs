@@ -209,7 +209,7 @@ impl Session {
                 Err(Obstacle::Held(why)) => {
                     serving.shipper.note_waiting_write();
                     // Waiting here costs less than running the body again and again.
-                    while !serving.retired.is_cancelled() {
+                    while !serving.replies.lock().admission.is_shut() {
                         serving.gauge_load();
                         if serving.obstacle().is_none() {
                             break;

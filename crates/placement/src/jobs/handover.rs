@@ -121,7 +121,7 @@ impl Placer {
             return Err(setback);
         }
         self.env.undisputed_head(&descriptor.name).await?;
-        self.take_over(head, None, BY_ORDER, asked_by).await
+        self.take_over(head, None, false, BY_ORDER, asked_by).await
     }
 
     /// It waits for any move that is under way, since that may be an interrupted command's.

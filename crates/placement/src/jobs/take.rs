@@ -65,7 +65,7 @@ impl Placer {
         };
         let Reading::Newest(head) = self.compare_head(held, read).await else { return Err(changed_hands()) };
         let newest = if bar { self.bar(&head).await? } else { head };
-        self.claim(held, Some(newest), succession, None).await
+        self.claim(held, Some(newest), false, succession, None).await
     }
 
     /// Takes a tenant that this host holds and that is on offer.
@@ -80,7 +80,7 @@ impl Placer {
             return Err(Error::try_again("the tenant's owner still claims it"));
         }
         let newest = if bar { Some(self.bar(&held.head).await?) } else { last };
-        let head = self.take_over(&held.head, newest, placement, asked_by).await?;
+        let head = self.take_over(&held.head, newest, !bar, placement, asked_by).await?;
         if limit.is_some() {
             self.ask(Planner::say_owned).await;
         }
@@ -99,12 +99,13 @@ impl Placer {
         &self,
         held: &Head,
         newest: Option<Head>,
+        is_offer: bool,
         placement: Placement,
         asked_by: Option<&Label>,
     ) -> Result<Head, Error> {
         let head = held.clone();
         let succession = self.ask(move |planner| planner.succession(head.descriptor(), placement)).await;
-        self.claim(held, newest, succession, asked_by).await
+        self.claim(held, newest, is_offer, succession, asked_by).await
     }
 
     /// Fences, unless a newer generation than `held`'s has begun.
@@ -112,6 +113,7 @@ impl Placer {
         &self,
         held: &Head,
         newest: Option<Head>,
+        is_offer: bool,
         mut succession: Succession,
         asked_by: Option<&Label>,
     ) -> Result<Head, Error> {
@@ -123,8 +125,10 @@ impl Placer {
                 succession.stand_in = None;
             }
         }
+        // An owner that writes again has taken its offer back.
+        let offered = newest.as_ref().filter(|_| is_offer).map(Head::slot);
         let claimed = self.enclave.claim_for(asked_by, name, newest, move |head, descriptor| {
-            if head.generation() != generation {
+            if head.generation() != generation || offered.is_some_and(|slot| slot != head.slot()) {
                 return Err(changed_hands());
             }
             succession.apply(descriptor, &head.descriptor().owner.host);
