@@ -39,6 +39,10 @@ pub struct FirstReply {
     pub may_have_effect: bool,
     /// The reply that is being taken is that of a script which has run.
     pub is_from_script: bool,
+    /// A reply that was held back has been let stand.
+    pub has_invited_resend: bool,
+    /// The flight before it [may only have paused](Self::may_be_cut_in_two).
+    may_be_a_rest: bool,
 }
 
 enum State {
@@ -60,13 +64,15 @@ impl FirstReply {
             habit: Habit::None,
             may_have_effect: false,
             is_from_script: false,
+            has_invited_resend: false,
+            may_be_a_rest: false,
         }
     }
 
     /// Input `may_begin` a flight if the client had been sent every reply, and was not within a request.
     pub fn note_input(&mut self, bytes: usize, may_begin: bool, now: Instant) {
         if may_begin {
-            *self = Self { state: State::Owed, ..Self::given(now) };
+            *self = Self { state: State::Owed, may_be_a_rest: self.may_be_cut_in_two(), ..Self::given(now) };
         } else {
             self.heard = now;
         }
@@ -119,6 +125,19 @@ impl FirstReply {
         if self.bytes < SHORT_BYTES { LULL.0 } else { LULL.1 }
     }
 
+    /// Whether a silence may be only a pause between two pieces of a pipeline that has had an effect.
+    pub fn may_be_cut_in_two(&self) -> bool {
+        self.bytes >= SHORT_BYTES && (self.may_have_effect && !self.is_alone() || self.may_be_a_rest)
+    }
+
+    /// How long the flight has taken to arrive.
+    pub fn sending_time(&self) -> Duration {
+        self.heard - self.began
+    }
+
+    /// The silence that ends a flight of any length.
+    pub const LONGEST_LULL: Duration = LULL.1;
+
     /// What to say for the `error` that is held back, once it may go. The flight `is_settled` if the socket is being
     /// listened to between two requests, and no write awaits its answer.
     pub fn verdict(
@@ -143,7 +162,7 @@ impl FirstReply {
             }
             has_ended
         };
-        self.state = State::Given;
+        (self.state, self.has_invited_resend) = (State::Given, stands);
         let error = match error {
             _ if stands => self.habit.failure(error),
             // Whoever sends a pipeline judges each reply by itself.

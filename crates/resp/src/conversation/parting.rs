@@ -3,6 +3,7 @@
 //! A stock client connects again after a close, and sends again all of a pipeline that it has not had every reply to. So
 //! the moment must lie between two flights. A client that is owed nothing may still be writing one, and a client that has
 //! its replies begins the next at once. So its last reply is kept back: once it has stopped sending, it is waiting for that.
+//! But the client of a long flight may only have paused. So for as long as there is time, the host waits for a short one.
 //!
 //! A library that sends again only what has had no reply needs none of that, and is closed between any two of its writes.
 
@@ -11,7 +12,7 @@ use std::time::Duration;
 use keelbox_enclave::PATIENCE;
 use tokio::time::Instant;
 
-use super::{Conversation, Stage, first::SHORT_BYTES, library::MIGRATING, lull::Lull};
+use super::{Conversation, Stage, first::{FirstReply, SHORT_BYTES}, library::MIGRATING, lull::Lull};
 use crate::reply::Dialect;
 
 /// A close that comes too early cannot be made good, so it takes this many times the silence that ends a flight.
@@ -24,6 +25,10 @@ const TAIL_BYTES: usize = 8;
 const GATHERING: (Duration, usize) = (Duration::from_secs(1), 128 << 10);
 /// A client that resumes is given this long to be owed nothing, so that few of its requests cross the close.
 const OVERLAPPING: Duration = Duration::from_secs(1);
+/// For this long, no silence ends a long flight that has written. It leaves a flight that begins then time to arrive.
+const LONGEST_PAUSE: Duration = Duration::from_secs(8);
+/// Meanwhile its last reply is kept back only for this long a silence.
+const BRIEF_LULL: Duration = Duration::from_millis(50);
 /// A client that never rests is served for this long. The host waits a little longer, for its last replies.
 const LIMIT: Duration = Duration::from_secs(15);
 
@@ -32,6 +37,8 @@ const STOPPING: &[u8] = b"-FENCED this host is stopping: connect to another\r\n"
 pub struct Parting {
     began: Instant,
     lull: Lull,
+    /// When the last input had come of a flight whose last reply has been let go without a close.
+    spared: Option<Instant>,
     /// It goes on even if an owner is found.
     pub is_final: bool,
 }
@@ -47,6 +54,7 @@ impl Conversation {
         self.parting.get_or_insert_with(|| Parting {
             began,
             lull: Lull::since(heard, began),
+            spared: None,
             is_final: false,
         })
     }
@@ -88,7 +96,9 @@ impl Conversation {
         };
         let has_time =
             self.clock.now < (self.outbox.first.heard + PATIENCE / 2).min(parting.began + GATHERING.0);
-        if has_time && self.unread_bytes() < GATHERING.1 {
+        if parting.spared == Some(self.outbox.first.heard) {
+            0
+        } else if has_time && self.unread_bytes() < GATHERING.1 {
             usize::MAX
         } else if self.is_busy() {
             0
@@ -97,12 +107,27 @@ impl Conversation {
         }
     }
 
+    /// Whether a silence is taken for a pause, in a parting that `began` then.
+    fn outwaits_pause(&self, began: Instant) -> bool {
+        let first = &self.outbox.first;
+        first.may_be_cut_in_two()
+            && !self.habits.keeps_its_replies
+            && self.clock.now + first.sending_time() < began.min(first.heard) + LONGEST_PAUSE
+    }
+
     /// Stops reading if the moment has come, and says whether it has.
     pub(super) fn judge_parting(&mut self, socket_bytes: u64) -> bool {
         let Some(Parting { began, lull, .. }) = &mut self.parting else { return false };
         let (began, lull) = (*began, lull.measure(&mut self.clock, socket_bytes));
-        let has_ended = lull.is_some_and(|lull| match self.is_owed() {
-            true => lull >= CAUTION * self.outbox.first.ending_lull(),
+        let (heard, is_spared) = (self.outbox.first.heard, self.outwaits_pause(began));
+        let spared = &mut self.begin_parting().spared;
+        if is_spared {
+            return lull >= Some(BRIEF_LULL) && spared.replace(heard) != Some(heard);
+        }
+        let ending_lull = if spared.is_some() { FirstReply::LONGEST_LULL } else { self.outbox.first.ending_lull() };
+        let is_kept = self.is_owed() && self.begin_parting().spared != Some(heard);
+        let has_ended = lull.is_some_and(|lull| match is_kept {
+            true => lull >= CAUTION * ending_lull,
             false => lull.min(self.clock.now - self.flight.active) >= IDLE,
         });
         let may_overlap = self.would_resume() && self.clock.now >= began + OVERLAPPING;

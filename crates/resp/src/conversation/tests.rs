@@ -241,6 +241,42 @@ fn a_first_tryagain_stands_only_once_its_flight_has_ended_with_no_effect() {
     }
 }
 
+/// B6
+#[test]
+fn no_write_runs_until_a_first_tryagain_has_been_read_or_is_long_past() {
+    for (has_read, seconds, sent) in [(false, 29, "incr (late)"), (true, 1, "incr"), (false, 30, "incr")] {
+        let mut driver = Driver::asking("INCR a\n");
+        driver.sent();
+        driver.fail(Error::try_again("booting"));
+        driver.wait(100 * MOMENT);
+        assert!(driver.conversation.asks_for_echo() && driver.told() == "-TRYAGAIN");
+        driver.wait(seconds * SECOND);
+        has_read.then(|| driver.conversation.note_echo());
+        driver.send(b"INCR b\n");
+        assert_eq!(driver.sent(), sent);
+    }
+}
+
+/// B2
+#[test]
+fn a_host_that_stops_outwaits_a_pause_in_a_long_pipeline_that_has_written() {
+    let piece = "PING\n".repeat(1000);
+    let mut driver = Driver::asking(&format!("INCR a\n{piece}"));
+    driver.sent();
+    driver.succeed();
+    driver.conversation.see_off();
+    driver.settle();
+    for _ in 0..2 {
+        driver.wait(3900 * MOMENT);
+        assert!(driver.conversation.readable_bytes(false) > 0);
+        driver.send(piece.as_bytes());
+    }
+    driver.wait(100 * MOMENT);
+    assert!(driver.heard.ends_with(b"+PONG\r\n") && driver.told().split(' ').count() == 3001);
+    driver.wait(2 * SECOND);
+    assert_eq!(driver.conversation.outcome(), Some(Outcome::Close));
+}
+
 #[test]
 fn with_no_owner_each_request_waits_its_own_time_and_ping_needs_none() {
     let mut driver = Driver::logged_in();
