@@ -9,7 +9,7 @@ from raw import Error, encode
 from test_failover_reads import NOTHING_RIDES, alone
 
 
-@pytest.mark.bug("B73", open="the read has failed")
+@pytest.mark.bug("B73")
 def test_a_read_in_the_middle_of_a_pipeline_outlasts_a_write_that_is_given_up(labs: Labs) -> None:
     lab = labs.start(NOTHING_RIDES, "--copies=2", hosts=2)
     [tenant], replies = lab.tenants, []

@@ -108,7 +108,7 @@ impl Env {
 
     /// It beats from the first call on, so a front end calls this before it takes clients.
     pub fn pulse(&self) -> &Pulse {
-        self.pulse.get_or_init(Pulse::start)
+        self.pulse.get_or_init(|| Pulse::start(self.ledger.thaw().clone()))
     }
 
     /// What is wrong with this host as a whole.

@@ -2,10 +2,13 @@
 //!
 //! What a client sends meanwhile lies in its socket, and would look new when it is read. Its client may have given it up
 //! long ago, and have written again at another host.
+//!
+//! A machine that is frozen with its clock sees no gap. It learns of its pause from the ledger's time, a round trip later.
 
 use std::{future::ready, sync::Arc, task::Context, time::Duration};
 
 use crossbeam_utils::atomic::AtomicCell;
+use keelbox_ledger_client::Thaw;
 use keelbox_machine::Rare;
 use tokio::{
     sync::watch,
@@ -42,26 +45,41 @@ impl Beats {
     }
 }
 
+struct Shared {
+    stored: AtomicCell<Beats>,
+    thaw: Thaw,
+}
+
+impl Shared {
+    fn at(&self, now: Instant) -> Beats {
+        let beats = self.stored.load().at(now);
+        let Some(woke) = self.thaw.last().filter(|thawed| *thawed > beats.woke) else { return beats };
+        let paused = if woke < beats.calm { beats.paused } else { woke.checked_sub(GAP).unwrap_or(beats.paused) };
+        Beats { paused, calm: beats.calm.max(woke + AFTERMATH), woke, ..beats }
+    }
+}
+
 pub struct Pulse {
     /// Every request reads these several times. Reading this cell writes nothing, so threads do not contend for it.
-    beats: Arc<AtomicCell<Beats>>,
+    beats: Arc<Shared>,
     /// Told of the end of each aftermath.
     calmed: watch::Sender<()>,
 }
 
 impl Pulse {
     /// It beats for good, since relays go on while the host is stopping.
-    pub(crate) fn start() -> Self {
+    pub(crate) fn start(thaw: Thaw) -> Self {
         let now = Instant::now();
-        let beats = Arc::new(AtomicCell::new(Beats { last: now, paused: now, calm: now, woke: now }));
+        let stored = AtomicCell::new(Beats { last: now, paused: now, calm: now, woke: now });
+        let beats = Arc::new(Shared { stored, thaw });
         let calmed = watch::Sender::new(());
         let pulse = Self { beats: beats.clone(), calmed: calmed.clone() };
         tokio::spawn(async move {
             loop {
                 sleep(BEAT).await;
-                let before = beats.load();
-                let after = before.at(Instant::now());
-                beats.store(after);
+                let before = beats.stored.load();
+                let after = beats.at(Instant::now());
+                beats.stored.store(after);
                 if before.last < after.calm && after.calm <= after.last {
                     calmed.send_replace(());
                 }
@@ -72,12 +90,12 @@ impl Pulse {
 
     /// When this host last ended a pause that no client would have waited out.
     pub fn woke(&self) -> Instant {
-        self.beats.load().at(Instant::now()).woke
+        self.beats.at(Instant::now()).woke
     }
 
     /// When a pause began, if what it has held up is still coming in.
     pub fn recent_pause(&self) -> Option<Instant> {
-        let Beats { last, paused, calm, .. } = self.beats.load().at(Instant::now());
+        let Beats { last, paused, calm, .. } = self.beats.at(Instant::now());
         (last < calm).then_some(paused)
     }
 
@@ -90,7 +108,7 @@ impl Pulse {
 
 /// One connection's view of the pulse.
 pub struct Vigil {
-    beats: Arc<AtomicCell<Beats>>,
+    beats: Arc<Shared>,
     calmed: watch::Receiver<()>,
     /// When its socket was last known to be empty.
     empty: Instant,
@@ -110,19 +128,19 @@ impl Vigil {
             }));
         }
         let now = Instant::now();
-        if self.beats.load().at(now).calm <= now {
+        if self.beats.at(now).calm <= now {
             self.empty = now;
         }
     }
 
     pub fn woke(&self) -> Instant {
-        self.beats.load().at(Instant::now()).woke
+        self.beats.at(Instant::now()).woke
     }
 
     /// The earliest time at which input can have come that the connection was listening for.
     pub fn earliest_arrival(&self) -> Instant {
         let now = Instant::now();
-        let Beats { paused, calm, .. } = self.beats.load().at(now);
+        let Beats { paused, calm, .. } = self.beats.at(now);
         if self.empty < calm { self.empty.max(paused) } else { now }
     }
 }

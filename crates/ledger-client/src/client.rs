@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::{
-    Forbidden, HeardTime, Verdict,
+    Forbidden, HeardTime, Thaw, Verdict,
     directory::Directory,
     exchange::TICKS_TO_LEAVE,
     group::{Group, Request, Surroundings},
@@ -52,8 +52,8 @@ impl Client {
     pub fn start(machine: Machine, node: Node, layout: LedgerLayout, config: ClientConfig) -> Self {
         let directory = Arc::new(Directory::new(node, &layout));
         let inquirer = Inquirer::new(machine.clone(), directory.clone());
-        let (revoked, revocations) = Default::default();
-        let around = Arc::new(Surroundings { machine, config, directory, inquirer, revoked, revocations });
+        let (thaw, revoked, revocations) = Default::default();
+        let around = Arc::new(Surroundings { machine, config, directory, inquirer, thaw, revoked, revocations });
         let groups = (0..layout.groups.len()).map(|number| Group::start(&around, number)).collect();
         Self(Arc::new(Inner {
             layout,
@@ -62,6 +62,10 @@ impl Client {
             hosts: Mutex::default(),
             head_counts: Mutex::default(),
         }))
+    }
+
+    pub fn thaw(&self) -> &Thaw {
+        &self.0.around.thaw
     }
 
     pub fn layout(&self) -> &LedgerLayout {

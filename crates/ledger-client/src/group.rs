@@ -22,7 +22,7 @@ use tokio::{
 };
 
 use crate::{
-    ClientConfig,
+    ClientConfig, HeardTime, Thaw,
     directory::Directory,
     exchange::{Action, Exchange, Shared},
     inquiry::Inquirer,
@@ -37,6 +37,7 @@ pub(crate) struct Surroundings {
     pub config: ClientConfig,
     pub directory: Arc<Directory>,
     pub inquirer: Inquirer,
+    pub thaw: Thaw,
     pub revoked: watch::Sender<BTreeSet<HostName>>,
     pub revocations: watch::Sender<BTreeMap<HostName, Revocation>>,
 }
@@ -73,7 +74,8 @@ pub(crate) struct Group {
 impl Group {
     pub fn start(around: &Arc<Surroundings>, number: usize) -> Self {
         let (requests, queue) = mpsc::unbounded_channel();
-        let group = Self { requests, shared: Arc::default() };
+        let shared = Shared { time: HeardTime::new(around.thaw.clone()), ..Shared::default() };
+        let group = Self { requests, shared: Arc::new(shared) };
         if number == FIRST_GROUP {
             group.request(Request::Attend);
         }

@@ -45,5 +45,5 @@ pub use pipe::{Outcome, Outcomes, Pipe, Rider};
 pub use protocol::{Forbidden, GroupStatus, HostInfo, ReplicaState, ReplicaStatus, RunState, Ties, Verdict};
 pub use reading::{MAX_DOUBT, Reading, majority_reaches};
 pub use starts::{StartId, Starts};
-pub use time::{HeardTime, LedgerTime};
+pub use time::{HeardTime, LedgerTime, Thaw};
 pub use trouble::Trouble;

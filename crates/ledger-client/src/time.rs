@@ -9,11 +9,17 @@ use std::{
     time::Duration,
 };
 
+use crossbeam_utils::atomic::AtomicCell;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use crate::Reading;
+
+/// A clock that has lost this much on the ledger's has stood still. A client waits this much longer than a write may.
+const FREEZE: Duration = Duration::from_secs(1);
+/// A clock that runs may lose one part in so many.
+const DRIFT_DIVISOR: u32 = 1000;
 
 /// Milliseconds since 1970 on one group's clock, which is what a majority of its replicas say.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -47,6 +53,16 @@ impl Add<Duration> for LedgerTime {
     }
 }
 
+/// When any group's time last showed that this machine had been frozen with its clock. Cheap to clone.
+#[derive(Clone, Debug, Default)]
+pub struct Thaw(Arc<AtomicCell<Option<Instant>>>);
+
+impl Thaw {
+    pub fn last(&self) -> Option<Instant> {
+        self.0.load()
+    }
+}
+
 /// The latest moment that a client has heard a majority of one group say has passed. Cheap to clone.
 ///
 /// It is only a lower bound, since the host can delay the ledger's answers.
@@ -59,9 +75,14 @@ struct Heard {
     doubt_millis: AtomicU64,
     /// When a majority was last asked, and its `latest`.
     latest: Mutex<Option<(Instant, LedgerTime)>>,
+    thaw: Thaw,
 }
 
 impl HeardTime {
+    pub(crate) fn new(thaw: Thaw) -> Self {
+        Self(Arc::new(Heard { thaw, ..Heard::default() }))
+    }
+
     /// Zero until the group has answered.
     pub fn get(&self) -> LedgerTime {
         LedgerTime(self.0.millis.load(SeqCst))
@@ -92,7 +113,14 @@ impl HeardTime {
     /// Takes the answer to a question that left at `asked`, if that is known.
     pub(crate) fn note(&self, time: Reading, asked: Option<Instant>) {
         self.0.millis.fetch_max(time.earliest.0, SeqCst);
-        let (Some(asked), last) = (asked, &mut *self.0.latest.lock()) else { return };
+        let last = &mut *self.0.latest.lock();
+        if let Some((then, latest)) = *last
+            && latest + then.elapsed() + then.elapsed() / DRIFT_DIVISOR + FREEZE < time.earliest
+            && self.0.thaw.last() <= Some(then)
+        {
+            self.0.thaw.0.store(Some(Instant::now()));
+        }
+        let Some(asked) = asked else { return };
         if time.latest < LedgerTime::MAX {
             self.0.doubt_millis.store(time.doubt().as_millis() as u64, SeqCst);
             *last = (*last).max(Some((asked, time.latest)));

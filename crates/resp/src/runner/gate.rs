@@ -10,7 +10,7 @@ use std::{
 use keelbox_enclave::{Error, PATIENCE, Pending};
 use tokio::time::{Instant, timeout_at};
 
-use super::job::Ran;
+use super::job::{Job, Ran};
 use crate::{
     batch::{Answer, Blocked, Order},
     clock::Clock,
@@ -34,11 +34,15 @@ pub struct Gate {
     pub renewed: Option<Instant>,
     /// When a wait was last given up. Replies that were held behind it are no sign that the rest will come.
     gave_up: Option<Instant>,
+    /// The last thaw of this host that the runner has acted on.
+    pub thaw: Option<Instant>,
 }
 
 struct Entry {
     answer: Result<Answer<'static>, Gated>,
     may_write: bool,
+    /// It only read, and saw a write that has been given up.
+    is_undone: bool,
     bytes: usize,
 }
 
@@ -50,6 +54,9 @@ pub struct Gated {
     ticket: Option<u64>,
     deadline: Instant,
     is_renewable: bool,
+    /// The gate's, when they ran.
+    thaw: Option<Instant>,
+    pub may_run_again: bool,
     pub has_published: bool,
     pub stake: Option<Stake>,
     /// What is said in place of its reply.
@@ -100,6 +107,8 @@ impl Gate {
             ticket,
             deadline,
             is_renewable,
+            thaw: self.thaw,
+            may_run_again: false,
             has_published: false,
             stake: None,
             blocked: None,
@@ -123,7 +132,7 @@ impl Gate {
     fn add(&mut self, answer: Result<Answer<'static>, Gated>, may_write: bool, bytes: usize) {
         let bytes = bytes + 2 * size_of::<Entry>();
         self.bytes += bytes;
-        self.entries.push_back(Entry { answer, may_write, bytes });
+        self.entries.push_back(Entry { answer, may_write, is_undone: false, bytes });
     }
 
     pub fn is_waiting(&self) -> bool {
@@ -132,13 +141,22 @@ impl Gate {
 
     /// Takes replies from the ledger's gate as soon as it lets them go, even if the client is slow, since the ledger's
     /// time at that moment is a part of the answer. Says whether it took any.
-    pub fn clear(&mut self, context: &mut Context, clock: &mut Clock, shared: &Shared) -> bool {
+    pub fn clear(&mut self, context: &mut Context, clock: &mut Clock, job: &Job) -> bool {
         let before = self.cleared;
-        while let Some(Entry { answer, .. }) = self.entries.get_mut(self.cleared) {
+        while let Some(Entry { answer, may_write, is_undone, .. }) = self.entries.get_mut(self.cleared) {
             if let Err(gated) = answer {
                 let due = due(gated.deadline, gated.is_renewable, self.renewed);
                 let outcome = match gated.pending.poll_timed(context) {
-                    Poll::Ready(outcome) => outcome,
+                    // An older write of the same client's may have run after it, from a connection that was given up.
+                    Poll::Ready(Ok(_)) if *may_write && gated.thaw != job.last_thaw() => {
+                        Err(Error::Unknown("the write ran just as this host woke from a pause".into()))
+                    }
+                    Poll::Ready(outcome) => {
+                        *is_undone = outcome.is_err()
+                            && gated.may_run_again
+                            && gated.pending.poll_undone(context, false) == Poll::Ready(true);
+                        outcome
+                    }
                     Poll::Pending if self.is_urgent && clock.is_past(due) => {
                         self.gave_up = Some(clock.now);
                         Err(Error::Unknown(format!("the write may or may not take effect: {}", lateness())))
@@ -146,7 +164,7 @@ impl Gate {
                     Poll::Pending => break,
                 };
                 let known = match settle(gated.stake.take(), outcome) {
-                    Ok((ran, now)) => gated.replies(ran, now.as_millis(), shared),
+                    Ok((ran, now)) => gated.replies(ran, now.as_millis(), &job.shared),
                     Err(error) => Answer::Failed { error, requests: gated.requests },
                 };
                 let was_held = self.gave_up.is_some_and(|at| gated.deadline < at + PATIENCE);
@@ -160,11 +178,11 @@ impl Gate {
         self.cleared > before
     }
 
-    /// Whether the next answer says that another generation owns the tenant.
+    /// Whether the next answer is a failure that the next generation would not give.
     pub fn is_fenced(&self) -> bool {
         matches!(
             self.entries.front(),
-            Some(Entry { answer: Ok(Answer::Failed { error: Error::Fenced(_), .. }), .. })
+            Some(Entry { answer: Ok(Answer::Failed { error: Error::Fenced(_), .. }), .. } | Entry { is_undone: true, .. })
         )
     }
 

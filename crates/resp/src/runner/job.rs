@@ -5,6 +5,7 @@ use std::{ops::Range, sync::Arc};
 use keelbox_enclave::{Charge, KEY_WORK, LedgerTime, SLICE_WORK, Session, Space, Txn, TxnError};
 use keelbox_volume::Guard;
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use crate::{
     Server,
@@ -113,6 +114,11 @@ impl Job {
     /// A body that has not got to its end by now undoes itself.
     pub fn end_step(&self) -> Option<Progress> {
         self.progress.lock().take()?.1
+    }
+
+    /// When this host last found that it had been frozen with its clock.
+    pub fn last_thaw(&self) -> Option<Instant> {
+        self.server.enclave.env().ledger.thaw().last()
     }
 
     pub fn schedule(&self, agenda: Agenda) {

@@ -194,7 +194,16 @@ impl Runner {
         }
     }
 
+    /// Batches that came before a thaw was noticed may be of any age.
+    fn notice_thaw(&mut self) {
+        let thaw = self.job.last_thaw();
+        if std::mem::replace(&mut self.gate.thaw, thaw) != thaw {
+            self.queue.iter_mut().for_each(|queued| queued.order.terms.may_write = false);
+        }
+    }
+
     pub fn push(&mut self, order: Order) {
+        self.notice_thaw();
         // This host may have lost the tenant meanwhile, and a write that has run here cannot follow it.
         if let Some(pause) = self.job.server.enclave.env().pulse().recent_pause() {
             self.must_check |= self.checked_pause.replace(pause) != Some(pause);
@@ -275,6 +284,7 @@ impl Runner {
 
     /// Takes a step, and says whether anything has happened.
     pub fn poll(&mut self, context: &mut Context, mut means: Means) -> bool {
+        self.notice_thaw();
         let mut has_moved = match self.state {
             State::Idle if self.closed.poll(context).is_ready() => self.leave(),
             State::Idle => self.begin(&mut means),
@@ -297,7 +307,7 @@ impl Runner {
             (self.watching, has_moved) = (Watching::default(), true);
         }
         has_moved |= self.await_turn(context, &mut means) | self.take_mail(context, &mut means);
-        self.gate.clear(context, means.clock, &self.job.shared) | has_moved
+        self.gate.clear(context, means.clock, &self.job) | has_moved
     }
 
     fn leave(&mut self) -> bool {
@@ -427,7 +437,7 @@ impl Runner {
         let order = &self.queue[0].order;
         let is_overdue = self.gate.is_urgent && means.clock.is_past(self.gate.due(order));
         let is_too_late = order.batch.may_write(order.done..order.done + requests)
-            && (means.is_out_of_touch || means.clock.is_past(order.deadline));
+            && (!order.terms.may_write || means.is_out_of_touch || means.clock.is_past(order.deadline));
         // Before the task, which would otherwise go on to write.
         if is_overdue || is_too_late {
             self.give_up(requests, is_overdue);
@@ -560,6 +570,8 @@ impl Runner {
                     Err(pending) => {
                         let gated = self.gate.push_pending(pending, order, requests, ticket, reply_bytes);
                         (gated.has_published, gated.stake) = (has_published, stake);
+                        gated.may_run_again = self.job.guard.is_none()
+                            && matches!(order.batch.kind, Kind::Commands | Kind::Exec(Watches { count: 0, .. }));
                     }
                 }
                 means.charge.merge(charge);
