@@ -321,6 +321,34 @@ pub fn delay_an_exec(seed: u64, stalled_for: u64) -> Vec<String> {
     told
 }
 
+/// The owner is frozen with its clock, and so many hosts in all. A client gives a write up, and writes again on another
+/// connection: to a host that runs, or else to the owner. Returns the reply to that, and what the key then holds.
+pub fn write_through_a_freeze(seed: u64, frozen: usize) -> [String; 2] {
+    let (mut fleet, site, dialler, _) = stage(seed);
+    let frozen = fleet.hosts[..frozen].to_vec();
+    let [second, first] = [frozen.len() % fleet.hosts.len(), 0].map(|host| {
+        let dialler = dialler.clone();
+        let connected = fleet.world.spawn(site, async move { dialler.connect(host).await });
+        fleet.wait(connected).and_then(Result::ok).expect("it connects").0
+    });
+    let send = |fleet: &mut Fleet, mut link: Link, request: String| {
+        fleet.world.spawn(site, async move { exchange(&mut link, &[request], usize::MAX).await })
+    };
+    frozen.iter().for_each(|host| fleet.world.pause(*host));
+    // It takes longer to read.
+    send(&mut fleet, first, format!("MSET key earlier large {}", "v".repeat(100_000)));
+    fleet.run_for(6000);
+    let later = send(&mut fleet, second, "SET key later".to_owned());
+    fleet.run_for(3000);
+    frozen.iter().for_each(|host| fleet.world.resume(*host, false));
+    let told = fleet.wait(later).and_then(Result::ok).expect("it is answered").remove(0);
+    fleet.run_for(5000);
+    let read = fleet.world.spawn(site, async move {
+        dialler.call(&mut None, &["GET key".to_owned()], &mut SmallRng::seed_from_u64(0)).await.0.remove(0)
+    });
+    [told, fleet.wait(read).expect("it is answered")]
+}
+
 /// Plays one seed.
 pub fn run(seed: u64, weather: Weather) -> Told {
     let (mut fleet, site, dialler, open_port) = stage(seed);

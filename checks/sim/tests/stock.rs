@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use keelbox_sim::stock::{Weather, delay_an_exec, messages, run};
+use keelbox_sim::stock::{Weather, delay_an_exec, messages, run, write_through_a_freeze};
 
 fn seeds(default: u64) -> std::ops::Range<u64> {
     let asked = std::env::var("STOCK_SEEDS").unwrap_or(format!("0..{default}"));
@@ -44,6 +44,18 @@ fn a_write_that_a_relay_has_called_unknown_never_passes_a_later_one() {
         assert!(told[0].starts_with("-UNKNOWN "), "{told:?}");
         assert_eq!(told[1..], ["+OK", "$5 later"]);
     }
+}
+
+/// B4
+#[test]
+fn a_write_that_waited_in_a_frozen_machine_lands_over_no_acknowledged_one() {
+    let cases = seeds(6).flat_map(|seed| [(seed, 1), (seed, 4)]);
+    let lost = Vec::from_iter(cases.filter(|&(seed, frozen)| {
+        let [told, held] = write_through_a_freeze(seed, frozen);
+        println!("seed {seed}, {frozen} frozen: {told}, {held}");
+        told == "+OK" && held != "$5 later"
+    }));
+    assert_eq!(lost, []);
 }
 
 /// B851

@@ -54,7 +54,8 @@ impl Shared {
     fn at(&self, now: Instant) -> Beats {
         let beats = self.stored.load().at(now);
         let Some(woke) = self.thaw.last().filter(|thawed| *thawed > beats.woke) else { return beats };
-        let paused = if woke < beats.calm { beats.paused } else { woke.checked_sub(GAP).unwrap_or(beats.paused) };
+        let paused =
+            if woke < beats.calm { beats.paused } else { woke.checked_sub(GAP).unwrap_or(beats.paused) };
         Beats { paused, calm: beats.calm.max(woke + AFTERMATH), woke, ..beats }
     }
 }

@@ -11,7 +11,11 @@ use futures::FutureExt;
 use keelbox_machine::Stream;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 
-use crate::{Charge, Client, Exhausted, Share, Shed, echo::{Echo, Records}, outlet::UNSENT_BYTES};
+use crate::{
+    Charge, Client, Exhausted, Share, Shed,
+    echo::{Echo, Records},
+    outlet::UNSENT_BYTES,
+};
 
 /// rustls reads 4 KiB at a time, so a buffer under it saves most system calls of a large transfer.
 const READ_AHEAD_BYTES: usize = 64 << 10;
@@ -32,7 +36,14 @@ pub(crate) struct Socket {
 
 impl Socket {
     pub fn new(stream: Stream, client: Client) -> Self {
-        Self { stream, client, greeting: Bytes::new(), ahead: None, unsent: None, records: Records::default() }
+        Self {
+            stream,
+            client,
+            greeting: Bytes::new(),
+            ahead: None,
+            unsent: None,
+            records: Records::default(),
+        }
     }
 
     /// Waits for the client's first bytes, and fails if it has hung up since it sent them. They can still be read.
@@ -104,7 +115,11 @@ impl Socket {
 }
 
 impl AsyncRead for Socket {
-    fn poll_read(mut self: Pin<&mut Self>, context: &mut Context, into: &mut ReadBuf) -> Poll<io::Result<()>> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        into: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
         let before = into.filled().len();
         ready!(self.poll_bytes(context, into))?;
         if !self.client.is_relayed() && self.records.has_echo(&into.filled()[before..]) {

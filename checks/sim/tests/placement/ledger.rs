@@ -122,3 +122,42 @@ fn with_no_leader_a_tenant_is_served_and_its_dead_mirror_is_replaced_later() {
         crate::until(fleet, |fleet| !fleet.head(0).unwrap().descriptor().mirrors.contains(&dead));
     });
 }
+
+/// B308. The hosts have yet to notice that the leader is gone.
+#[test]
+fn a_move_or_a_change_that_meets_a_lost_leader_is_taken_back_and_made_later() {
+    for is_move in [true, false] {
+        crate::play_in_zones(3, 3, 1, |fleet, hosts| {
+            let (replicas, name, to) = (fleet.replicas.clone(), fleet.names[0].clone(), hosts[1]);
+            let before = generations(fleet);
+            let order = if is_move {
+                let to = fleet.host_name(to);
+                fleet.administer(async move |admin| admin.move_tenant(&name, &to).await.ok().map(drop))
+            } else {
+                fleet.in_enclave(hosts[0], async move |enclave| {
+                    enclave
+                        .amend(&name, keelbox_chain::FenceKind::Boot, |_, _| Ok(()))
+                        .await
+                        .map(drop)
+                        .unwrap()
+                })
+            };
+            let draining = fleet.in_enclave(hosts[0], async |enclave| {
+                while enclave.report()[0].state == keelbox_enclave::State::Serving {
+                    tokio::time::sleep(Duration::from_millis(1)).await;
+                }
+            });
+            while !draining.has_ended() {
+                fleet.tick();
+            }
+            replicas.iter().for_each(|&replica| crate::cut_both_ways(fleet, replica, &replicas));
+            for _ in 0..20 {
+                assert_eq!(fleet.ask(hosts[0], 0, Request::Put(0)), Ok(()));
+                fleet.run_for(SECOND / 2);
+            }
+            fleet.world.net.mend_all();
+            assert_eq!(fleet.wait(order), Some(Some(())));
+            assert!(generations(fleet) > before && (crate::owner(fleet, 0) == to) == is_move);
+        });
+    }
+}

@@ -116,7 +116,9 @@ impl Lifecycle {
             let warrant = if claim { Warrant::Claim } else { Warrant::Amend };
             match self.take(&current, purpose, descriptor, warrant).await {
                 Ok(taken) => return Ok(taken),
-                Err(BootError::Overtaken(newer)) if tries < MAX_ORDERED_FENCES => head = self.catch_up(newer).await,
+                Err(BootError::Overtaken(newer)) if tries < MAX_ORDERED_FENCES => {
+                    head = self.catch_up(newer).await
+                }
                 Err(BootError::Failed(error @ Error::TryAgain(_))) => return Err(error),
                 Err(setback) => {
                     self.end_pause().await;

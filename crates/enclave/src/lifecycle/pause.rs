@@ -80,7 +80,9 @@ impl Lifecycle {
 
     /// Appends a fence. Any generation that is paused for it goes on if it is late, and has ended if it succeeds.
     pub(super) async fn append(&mut self, boot: &Boot<'_>, fence: &Record) -> Result<(), BootError> {
-        let Some(Paused { running, patience, .. }) = &self.paused else { return boot.fence(fence, None).await };
+        let Some(Paused { running, patience, .. }) = &self.paused else {
+            return boot.fence(fence, None).await;
+        };
         let (serving, mut has_resumed) = (&running.serving, false);
         let go_on = async {
             sleep(*patience).await;
@@ -116,7 +118,8 @@ impl Lifecycle {
 
     /// A fence has lost its slot, and the chain is at `newer`. Returns the head to try next, if that is known.
     pub(super) async fn catch_up(&mut self, newer: Head) -> Option<Head> {
-        let has_written = |it: &mut Paused| it.has_resumed && it.running.serving.generation == newer.generation();
+        let has_written =
+            |it: &mut Paused| it.has_resumed && it.running.serving.generation == newer.generation();
         if let Some(Paused { running, patience, .. }) = self.paused.take_if(has_written) {
             return Box::pin(self.pause(running, 2 * patience)).await;
         }

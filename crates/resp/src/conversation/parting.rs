@@ -12,7 +12,12 @@ use std::time::Duration;
 use keelbox_enclave::PATIENCE;
 use tokio::time::Instant;
 
-use super::{Conversation, Stage, first::{FirstReply, SHORT_BYTES}, library::MIGRATING, lull::Lull};
+use super::{
+    Conversation, Stage,
+    first::{FirstReply, SHORT_BYTES},
+    library::MIGRATING,
+    lull::Lull,
+};
 use crate::reply::Dialect;
 
 /// A close that comes too early cannot be made good, so it takes this many times the silence that ends a flight.
@@ -124,7 +129,8 @@ impl Conversation {
         if is_spared {
             return lull >= Some(BRIEF_LULL) && spared.replace(heard) != Some(heard);
         }
-        let ending_lull = if spared.is_some() { FirstReply::LONGEST_LULL } else { self.outbox.first.ending_lull() };
+        let ending_lull =
+            if spared.is_some() { FirstReply::LONGEST_LULL } else { self.outbox.first.ending_lull() };
         let is_kept = self.is_owed() && self.begin_parting().spared != Some(heard);
         let has_ended = lull.is_some_and(|lull| match is_kept {
             true => lull >= CAUTION * ending_lull,

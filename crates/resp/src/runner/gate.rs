@@ -182,7 +182,10 @@ impl Gate {
     pub fn is_fenced(&self) -> bool {
         matches!(
             self.entries.front(),
-            Some(Entry { answer: Ok(Answer::Failed { error: Error::Fenced(_), .. }), .. } | Entry { is_undone: true, .. })
+            Some(
+                Entry { answer: Ok(Answer::Failed { error: Error::Fenced(_), .. }), .. }
+                    | Entry { is_undone: true, .. }
+            )
         )
     }
 

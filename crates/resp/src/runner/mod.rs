@@ -571,7 +571,10 @@ impl Runner {
                         let gated = self.gate.push_pending(pending, order, requests, ticket, reply_bytes);
                         (gated.has_published, gated.stake) = (has_published, stake);
                         gated.may_run_again = self.job.guard.is_none()
-                            && matches!(order.batch.kind, Kind::Commands | Kind::Exec(Watches { count: 0, .. }));
+                            && matches!(
+                                order.batch.kind,
+                                Kind::Commands | Kind::Exec(Watches { count: 0, .. })
+                            );
                     }
                 }
                 means.charge.merge(charge);
