@@ -21,7 +21,7 @@ reply has sent its whole pipeline. Silence is measured under TLS, so a record th
 
 `tests/clients/test_pipelines_moved.py`, at two speeds, on the owner and on a relay.
 
-The two open cases are in `test_relays_slow.py`, and are expected to fail.
+What is left is in `test_relays_slow.py`.
 
 ## Cost
 
@@ -37,15 +37,16 @@ back. And a reply that was late already was kept back past its client's time-out
 
 Making those hosts wait brought a third, which is [B141](B141-steady-client-holds-up-a-stop.md).
 
-**Still open:** a pipeline that is still arriving after 15 s, or that pauses for 1.6 s, is sent again. A longer wait only moves these limits. redis-py reads nothing while it writes, so no reply can reach it, and it
-sends everything again when a write fails. A host that must exit can outwait no pipeline of any length. A client that pauses inside a pipeline has sent the same bytes as one that waits for its last reply, and that one
-times out after 5 s.
+## Pauses
 
-## Settled in 0.6.0
+A pipeline that paused for 1.6 s was still cut. Now, for the first 8 s of a stop, no silence ends a flight of over 4 KiB that has written. Its replies go out, and the host waits for a short flight to close behind.
+So a stop with such a client takes up to 8 s longer. `test_a_stop_waits_for_a_pipeline_that_pauses` shows it.
 
-What is left is a limit, and will not be fixed: the same clients do the same on Valkey. See [settled limits](../settled-limits.md) for where it is stated, and what its test now asserts.
+## What is left, and why
 
-## Open again
+A pipeline is still sent again if it is arriving 15 s into the stop, if it pauses for 1.6 s after the first 8, or if it pauses within its first 4 KiB.
 
-A stop still cuts a pipeline that pauses, after a part of it has run.
-`test_a_stop_waits_for_a_pipeline_that_pauses` shows it, and is expected to fail.
+Some such case must remain. A host must exit in bounded time, and a pipeline can last longer than any bound. redis-py reads nothing while it writes, and sends everything again when a write fails.
+So either a part runs twice, or no part may run before the pipeline has ended. But a client that pauses has sent the same bytes as one that waits for its replies, and that one must be served.
+
+[B6](B6-writes-behind-a-first-tryagain.md)'s request for new keys does not tell them apart in time, since OpenSSL answers only with its next write. Closing on that write would give an error to every client that does not retry.

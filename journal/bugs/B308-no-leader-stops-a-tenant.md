@@ -10,16 +10,15 @@ The owner drained the tenant for a fence that could not land.
 
 ## Fix
 
-The planner starts no drain while it hears no leader of the tenant's group, and each job asks again just before its drain. A leader that is lost within a time-out of the drain can still stop that one tenant.
+The planner starts no drain while it hears no leader of the tenant's group, and each job asks again just before its drain. If the leader is lost later than that, [the drain is taken back](../taking-a-drain-back.md).
 
 ## Test
 
-`with_no_leader_a_tenant_is_served_and_its_dead_mirror_is_replaced_later`, in `checks/sim/tests/placement/ledger.rs`.
+- `with_no_leader_a_tenant_is_served_and_its_dead_mirror_is_replaced_later`, in `checks/sim/tests/placement/ledger.rs`
+- `a_move_or_a_change_that_meets_a_lost_leader_is_taken_back_and_made_later`, beside it
+- `test_a_move_that_meets_a_lost_leader_stops_no_read`, in `tests/clients/test_ledger_outages.py`
 
-`test_a_move_that_meets_a_lost_leader_stops_no_read`, in `tests/clients/test_ledger_outages.py`, shows the open part, and is expected to fail.
+## What is left
 
-## What is open
-
-Two designs were read through, and neither was built. Resuming a drained generation must undo the mark that ends its early answers, and its pipeline can begin only at a fence.
-The other is to hold writes, fence while the generation still serves reads, and let the writes go again if the fence is late. A late fence is then just a takeover's.
-That changes every planned move, since the reads that the fence catches must run again, and it needs a model first. Until then the leaderless fault of `tests/independent/injector.py` keeps its retry.
+A leader can be lost after a majority has heard its close, and before the owner has its verdict. That tenant stops until there is a leader. No fix exists: the fence may have been committed, and a successor
+may have acknowledged writes, so the old generation must not answer. If it has not been committed, no new generation may answer. Only a leader can say which holds.

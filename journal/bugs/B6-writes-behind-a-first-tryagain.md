@@ -22,7 +22,7 @@ of a client other than go-redis. So go-redis never sends again what has run.
 
 ## Test
 
-`tests/clients/test_pipelines_stalled.py`, where the open case is expected to fail.
+`tests/clients/test_pipelines_stalled.py`.
 
 ## Cost
 
@@ -32,14 +32,13 @@ In an outage or an overload, the first reply is `UNKNOWN` and not `TRYAGAIN` for
 
 Waiting for a silence of 400 ms after a long pipeline was not enough, since a client can pause for longer.
 
-**Still open:** a client that writes a pipeline in pieces, and pauses for 50 ms after its first request or within its first KiB, is taken to have ended it. Each reply is true, and no stock client sends again on it. Such a client
-has sent the same bytes as one with a single write. Answering both `UNKNOWN` would take the definite answer from every write in an outage, so it was not built.
+## The rest, fixed later
 
-## Settled in 0.6.0
+A client that paused for 50 ms within its pipeline's first KiB was taken to have ended it, and its later writes ran. That was long called a limit, since such a client has sent the same bytes as one with a single write.
 
-What is left is a limit, and will not be fixed: the same clients do the same on Valkey. See [settled limits](../settled-limits.md) for where it is stated, and what its test now asserts.
+But it has not read the same. A first `TRYAGAIN` that stands now goes behind a request for new TLS keys. The client's library sees that only when its program reads, and must answer before it sends more data.
+So input that comes ahead of the answer is the rest of the pipeline, and none of its writes runs (`shares/src/echo.rs`). rustls does not tell of the answer, so it is known by its record's length.
 
-## Open again
+`test_no_write_runs_behind_a_first_tryagain_if_its_pipeline_pauses_early` shows it.
 
-A write still runs behind a first `TRYAGAIN` if its pipeline pauses within its first KiB.
-`test_no_write_runs_behind_a_first_tryagain_if_its_pipeline_pauses_early` shows it, and is expected to fail.
+TLS 1.2 has no such request, and a proxy that ends TLS answers for its client. Those, and the port of `keelbox run`, are as before. A client whose TLS never answers, or pads its records, has its writes refused for 30 s, once.

@@ -40,7 +40,7 @@ A write whose only mirror is away for 1 to 5 s gets `TRYAGAIN`, where it used to
 ## What failed
 
 The first fix had every read wait. The model that reviewed it found a pipeline of 8,000 pairs of transactions 30 times slower, and failing after 4 s. So a read in the middle of a pipeline
-does not wait, and still gets `TRYAGAIN` with the write that it saw. `test_a_read_in_the_middle_of_a_pipeline_outlasts_a_write_that_is_given_up` is expected to fail.
+does not wait.
 That fix also gave writes up while new ones were still taken, so paused mirrors made a tenant boot up to seven times.
 
 `Session::confirm` first waited for no write either. A test used it to wait for a write whose client had gone, so it still waits for all of them, and `Session::check` does not.
@@ -48,11 +48,9 @@ That fix also gave writes up while new ones were still taken, so paused mirrors 
 Running a Redis read again only once its reply had failed was ruled out: later commands of its pipeline have run by then. Giving writes up whenever no mirror is whole was ruled out too,
 since a slow mirror would then never get one through. Running a watched `EXEC` again made it answer nil, which the test of [B173](B173-exec-tells-of-a-lost-write.md) forbids.
 
-## Settled in 0.6.0
+## A read in the middle of a pipeline
 
-What is left is a limit, and will not be fixed: the answer is a true `TRYAGAIN`, which the fourth promise allows. See [settled limits](../settled-limits.md) for where it is stated, and what its test now asserts.
+It still failed with the write that it saw. Later commands have run by then, but in the same generation, so their writes have been given up too. So the runner now treats such a read as it does a fenced request:
+unless a write behind it may have taken effect, it leaves, and the conversation sends the rest of the pipeline again. That costs nothing until a write is given up.
 
-## Open again
-
-A read in the middle of a pipeline still fails with the write that it saw.
-`test_a_read_in_the_middle_of_a_pipeline_outlasts_a_write_that_is_given_up` shows it, and is expected to fail.
+`test_a_read_in_the_middle_of_a_pipeline_outlasts_a_write_that_is_given_up` shows it. A read that ran in one transaction with a write of its own pipeline still shares that write's `TRYAGAIN`.

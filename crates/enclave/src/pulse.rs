@@ -53,7 +53,12 @@ struct Shared {
 impl Shared {
     fn at(&self, now: Instant) -> Beats {
         let beats = self.stored.load().at(now);
-        let Some(woke) = self.thaw.last().filter(|thawed| *thawed > beats.woke) else { return beats };
+        // What was read at that very moment has waited too.
+        let Some(woke) =
+            self.thaw.last().map(|at| at + Duration::from_micros(1)).filter(|thawed| *thawed > beats.woke)
+        else {
+            return beats;
+        };
         let paused =
             if woke < beats.calm { beats.paused } else { woke.checked_sub(GAP).unwrap_or(beats.paused) };
         Beats { paused, calm: beats.calm.max(woke + AFTERMATH), woke, ..beats }

@@ -119,6 +119,7 @@ impl HeardTime {
             && self.0.thaw.last() <= Some(then)
         {
             self.0.thaw.0.store(Some(Instant::now()));
+            tracing::info!("the ledger's time has leapt, so this machine may have been frozen");
         }
         let Some(asked) = asked else { return };
         if time.latest < LedgerTime::MAX {

@@ -178,7 +178,7 @@ impl Conversation {
         self.flight.has_written || self.inbox.has_requests()
     }
 
-    pub(super) fn awaits_write(&self) -> bool {
+    pub fn awaits_write(&self) -> bool {
         self.asked.iter().flat_map(Asked::writers).any(|may_write| may_write)
     }
 

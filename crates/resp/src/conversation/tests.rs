@@ -215,6 +215,7 @@ fn replies_give_an_unknown_client_more_time_only_once_its_pipeline_has_proved_lo
             driver.succeed();
         }
         driver.wait(400 * MOMENT);
+        driver.settle();
         assert_eq!(driver.conversation.note_owners_silence(), Ok(()));
         driver.wait(100 * MOMENT);
         assert_eq!(driver.conversation.note_owners_silence(), verdict, "{gaps:?}");
