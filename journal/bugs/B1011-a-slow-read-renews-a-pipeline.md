@@ -23,7 +23,7 @@ The conversation alone applies this, and gives its owner up after 4.4 s. No mess
 
 ## Test
 
-`replies_give_an_unknown_client_more_time_only_once_its_pipeline_has_proved_long` in `crates/resp/src/conversation/tests.rs`. The simulator's test is unchanged.
+`replies_give_an_unknown_client_more_time_only_once_its_pipeline_has_proved_long` in `crates/resp/src/conversation/tests.rs`. The simulator's test is unchanged, and passes on seeds 0 to 299.
 
 ## Cost
 

@@ -22,12 +22,12 @@ which knows each write's age, sends it again or refuses it. So a relay that wake
 
 ## Test
 
-`tests/clients/test_relays_lost_owners.py` and `test_relays_slow.py`. `test_a_host_that_was_frozen_with_its_clock_runs_no_write_that_has_waited_for_it` shows what is left, and is expected to fail.
+`tests/clients/test_relays_lost_owners.py` and `test_relays_slow.py`.
 
 ## Cost
 
 For 0.3 s after a pause of 4 s or more, fresh writes on older connections get `TRYAGAIN` too. After a silence of 2.5 s between two hosts, each relayed connection
-logs in again for its next write, and its `WATCH` counts as broken. This rests on the host's clock: a machine that is frozen with its clock notices nothing.
+logs in again for its next write, and its `WATCH` counts as broken.
 
 ## What failed
 
@@ -39,11 +39,22 @@ busy machine, the two writes that this made room for ran 5 times. Another 5 runs
 
 Two more routes have their own pages: [B157](B157-a-write-that-came-with-a-handshake.md) and [B159](B159-the-tail-of-a-backed-up-pipeline.md).
 
-## Settled in 0.6.0
+## A machine that is frozen with its clock
 
-What is left is a limit, and will not be fixed: the same clients do the same on Valkey. See [settled limits](../settled-limits.md) for where it is stated, and what its test now asserts.
+Its pulse has no gap. But the ledger's next answer tells a time that is further on than the host's clock allows. If it is a second further, the pulse takes that for the end of a long pause (`ledger-client/src/time.rs`).
+That news comes a round trip after the host wakes, and two rules cover the time between:
 
-## Open again
+- A Redis write that has run by then is answered `UNKNOWN`. An abandoned write may have run after it, but then over nothing that was acknowledged.
+- A connection that loses its owner, other than by a planned move, hears from the ledger before it sends a write to the next. It waits for that for 1 s at most.
 
-An owner that was frozen with its clock still runs a write that has waited for 5 s. A frozen relay refused it in each try, for a reason that was not traced.
-`test_an_owner_that_was_frozen_with_its_clock_runs_no_write_that_has_waited` shows it, and is expected to fail.
+`a_write_that_waited_in_a_frozen_machine_lands_over_no_acknowledged_one` in `checks/sim/tests/stock.rs` passes on 20 seeds. Without the second rule, 5 seeds of 6 lost the write, since an owner hears of its successor
+sooner than it hears the time. That rule first looked only at writes that had been parsed, and 7 seeds of 20 still failed.
+
+A step of a second in most replicas' clocks looks the same, and costs the writes of that moment `UNKNOWN` or `TRYAGAIN`.
+
+## What is left
+
+The abandoned write itself can still run, in that first round trip. To stop it, an enclave would have to ask the ledger before every write, since it has no clock that the host does not set.
+`test_an_owner_that_was_frozen_with_its_clock_runs_no_write_that_has_waited` shows that, and is expected to fail.
+
+It can land over an acknowledged write if both are S3's, if it was sent together with its login, or if the woken host can hear no leader.

@@ -140,7 +140,7 @@ def test_a_read_in_the_middle_of_a_pipeline_never_shows_a_write_that_is_given_up
     replies = reader.many(alone("GET", "other") + alone("GET", "key") + alone("GET", "other"))
     before, stuck, after = replies[2::3]
     assert before == after == [b"old"]
-    assert stuck == [b"old"] or stuck.startswith("TRYAGAIN")
+    assert stuck in ([b"old"], [read])
     assert lab.insist(tenant, "GET", "key") == b"old"
 
 
@@ -166,7 +166,7 @@ def test_a_rider_that_no_mirror_takes_is_in_doubt_and_shown_only_by_the_next_gen
         assert read == b"old" or lab.log(tenant.host).count("generation ended") > ended
     before, stuck, after = replies.result()[2::3]
     assert before == after == [b"old"]
-    assert stuck == [b"old"] or stuck.startswith("TRYAGAIN")
+    assert stuck in ([b"old"], [read])
     # Nothing rides on a machine so busy that the holders were late already.
     assert (writer.value().split()[0], read) in [
         ("UNKNOWN", b"new"),

@@ -185,7 +185,7 @@ impl Connection {
         let (server, client, stale) = (self.server.clone(), self.client.clone(), self.lost.clone());
         let heir = self.heir.take().filter(|_| self.conversation.is_search_unseen());
         let (is_stranger, number) = (self.bound.is_none(), self.route.is_none().then(|| client.number()));
-        let may_be_stale = self.route.is_none() && !self.was_moved && self.conversation.awaits_write();
+        let may_be_stale = self.route.is_none() && !self.was_moved && self.conversation.may_hold_write();
         Box::pin(async move {
             let name = tenant_name(&credentials.0);
             // This host may have lost the owner by being frozen with its clock, which any answer of the ledger's shows.
