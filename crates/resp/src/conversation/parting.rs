@@ -17,6 +17,7 @@ use super::{
     first::{FirstReply, SHORT_BYTES},
     library::MIGRATING,
     lull::Lull,
+    outage::Owner,
 };
 use crate::reply::Dialect;
 
@@ -117,6 +118,8 @@ impl Conversation {
         let first = &self.outbox.first;
         first.may_be_cut_in_two()
             && !self.habits.keeps_its_replies
+            // Each further flight would wait afresh for an owner, while its client's write timed out.
+            && !matches!(self.owner, Owner::Lost { searched: Some(_), .. })
             && self.clock.now + first.sending_time() < began.min(first.heard) + LONGEST_PAUSE
     }
 
@@ -125,9 +128,10 @@ impl Conversation {
         let Some(Parting { began, lull, .. }) = &mut self.parting else { return false };
         let (began, lull) = (*began, lull.measure(&mut self.clock, socket_bytes));
         let (heard, is_spared) = (self.outbox.first.heard, self.outwaits_pause(began));
+        let is_answered = self.asked.is_empty() && self.is_listening_between_requests();
         let spared = &mut self.begin_parting().spared;
         if is_spared {
-            return lull >= Some(BRIEF_LULL) && spared.replace(heard) != Some(heard);
+            return is_answered && lull >= Some(BRIEF_LULL) && spared.replace(heard) != Some(heard);
         }
         let ending_lull =
             if spared.is_some() { FirstReply::LONGEST_LULL } else { self.outbox.first.ending_lull() };
