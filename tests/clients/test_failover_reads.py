@@ -140,7 +140,7 @@ def test_a_read_in_the_middle_of_a_pipeline_never_shows_a_write_that_is_given_up
     replies = reader.many(alone("GET", "other") + alone("GET", "key") + alone("GET", "other"))
     before, stuck, after = replies[2::3]
     assert before == after == [b"old"]
-    assert stuck in ([b"old"], [read])
+    assert stuck == [b"old"]
     assert lab.insist(tenant, "GET", "key") == b"old"
 
 
