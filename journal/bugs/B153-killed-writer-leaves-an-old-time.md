@@ -19,7 +19,7 @@ The kernel dates a file that it writes, and sends the time in a call of the writ
 A file is noted when its bytes change at another time than its stored one, and the note goes when the kernel sends a time. Before any output leaves, and twice a second, the
 sandbox's first process is asked for the times of the files that are still noted. So the stored time is the one that was shown.
 
-A call that is killed before it has changed any byte can still show a time that is not kept.
+A call can be killed before it has changed any byte. So a file is noted already when the kernel asks for its capabilities, which it does just before it dates it.
 
 ## Test
 

@@ -14,7 +14,13 @@ With a timer whose handler lacks `SA_RESTART`, about one `flock(LOCK_UN)` or `LO
 
 ## Fix
 
-It is open.
+It is open. With a plain bind of the machine's files, these three cannot all hold:
+
+1. A lock on one of them excludes processes outside. So it is on the machine's own inode.
+2. Its end waits for the gate (R25). So `LOCK_UN` is stopped, and so is the `LOCK_NB` that takes it, or the run would have no copy to outlast a `close`.
+3. No signal fails those calls. But a filter sees only a descriptor's number, and Linux ends a stopped call for any signal that comes before the listener has it, or that is pending already.
+
+Only another way of stopping calls escapes this: tracing every thread, a security module, or serving the machine's files through FUSE.
 
 ## Test
 

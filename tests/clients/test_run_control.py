@@ -648,3 +648,15 @@ def test_a_restart_runs_what_was_deployed_just_before(runner: Runner, control: C
                 control.output(["cat", str(app)])
                 deploy(version)
                 control.restart()
+
+
+@pytest.mark.bug("B1243")
+@pytest.mark.usefixtures("idle")
+@pytest.mark.parametrize("rest", ["| cat", "2>&1 | cat", "& wait"])
+def test_what_a_redirected_job_leaves_running_is_treated_as_off_a_terminal(
+    runner: Runner, control: Control, rest: str
+) -> None:
+    job = shell("setsid -f sleep 600 >/dev/null 2>&1; (sleep 1; echo $((6*7)) late >&2) &")
+    with login_shell(runner) as terminal:
+        line = f"{shlex.join(control.argv('exec', job))} {rest}; echo $((6*7)) done\n"
+        assert "42 late" in terminal.type(line, "42 done")

@@ -230,6 +230,24 @@ def test_a_long_paste_reaches_a_program_whose_output_is_redirected(runner: Runne
     assert runner.output(["cat", "notes"]).splitlines() == lines
 
 
+@pytest.mark.bug("B1244")
+def test_ctrl_c_reaches_the_foreground_job_of_a_redirected_shell(runner: Runner) -> None:
+    with login_shell(runner) as terminal:
+        run = shlex.join(runner.argv(["env", "PS1=in\\145r> ", "bash", "--norc"]))
+        terminal.type(f"{run} >/dev/null\n", "iner> ")
+        terminal.type("sh -c 'echo $((6*7)) >&2; exec sleep 600'\n", "42")
+        terminal.type("\x03", "iner> ")
+
+
+@pytest.mark.bug("B1244")
+def test_a_redirected_program_can_take_ctrl_c_as_a_key(runner: Runner) -> None:
+    source = "import os, sys, tty; tty.setraw(0); sys.stdout = sys.stderr\n"
+    source += "print(6 * 7, 'up'); print([*os.read(0, 1)])"
+    with login_shell(runner) as terminal:
+        terminal.type(f"{shlex.join(runner.argv(python(source)))} >/dev/null\n", "42 up")
+        terminal.type("\x03", "[3]")
+
+
 @pytest.mark.bug("B1121")
 @pytest.mark.parametrize("redirection", ["", "| cat"])
 def test_keys_that_are_typed_ahead_keep_their_meaning(runner: Runner, redirection: str) -> None:

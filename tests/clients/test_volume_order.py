@@ -278,7 +278,7 @@ def test_a_file_keeps_the_times_that_a_killed_process_gave_it(runner: Runner, ch
 import os, time
 from ctypes import CDLL, c_long
 libc, size = CDLL(None), 4_000_000
-for name in map(str, range(20)):
+for name in map(str, range(40)):
     with open(name, 'wb') as made:
         made.write(b'a' * size)
     before = os.stat(name).st_mtime_ns
@@ -289,13 +289,9 @@ for name in map(str, range(20)):
         os._exit(0)
     while os.stat(name).st_mtime_ns == before:
         pass
-    time.sleep(0.0005)
+    if int(name) % 2: time.sleep(0.0005)
     os.kill(child, 15)
     os.wait()
-    with open(name, 'rb') as changed:
-        is_changed = changed.read(1) != b'a'
-    if not is_changed:
-        os.remove(name)
 {look}
 """
     assert runner.output(python(source)) == runner.output(python(look))
@@ -355,15 +351,21 @@ print(((it := os.statvfs('.')).f_blocks - it.f_bfree) * it.f_frsize)
 
 @pytest.mark.bug("B262")
 @pytest.mark.parametrize("wrapper", [[], ["setarch", "--uname-2.6"]], ids=["this kernel", "an old name"])
-def test_stores_come_before_a_call_that_follows_munmap(runner: Runner, wrapper: list[str]) -> None:
+@pytest.mark.parametrize("syncs", [False, True], ids=["alone", "beside syncs"])
+def test_stores_come_before_a_call_that_follows_munmap(
+    runner: Runner, wrapper: list[str], syncs: bool
+) -> None:
     """Only a kernel before 6.16 can show the bug: see `scripts/test-kernel`."""
-    source = """
+    source = f"""
 import ctypes, itertools, mmap, os
 # Python's own `mmap` also closes a descriptor, which waits for the pages.
 libc, file, size = ctypes.CDLL(None), os.open('data', os.O_CREAT | os.O_RDWR), 600 * 8192
 libc.mmap.restype = ctypes.POINTER(ctypes.c_int64)
 os.ftruncate(file, size)
 os.mkdir('0')
+if {syncs} and not os.fork():
+    while True:
+        os.fdatasync(file)
 for turn in itertools.count(1):
     view = libc.mmap(None, size, mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED, file, 0)
     for at in range(0, size // 8, 1024):

@@ -106,9 +106,22 @@ impl Keyboard {
     fn give_back(&self, state: &mut State) {
         if let Some(present) = modes_in_foreground()
             && let Some(found) = state.found.take()
-            && (!self.is_shared || present.local_modes == self.raw(&found).local_modes)
+            && (!self.is_shared || self.are_ours(&present, &found))
         {
             set(&found);
+        }
+    }
+
+    fn are_ours(&self, present: &Termios, found: &Termios) -> bool {
+        (present.local_modes ^ self.raw(found).local_modes).difference(LocalModes::ISIG).is_empty()
+    }
+
+    fn follow_signal_keys(&self, state: &State) {
+        if let Some((present, found)) = modes_in_foreground().zip(state.found.as_ref())
+            && self.are_ours(&present, found)
+            && present.local_modes != self.raw(found).local_modes
+        {
+            set(&self.raw(found));
         }
     }
 
@@ -116,9 +129,10 @@ impl Keyboard {
         let mut raw = found.clone();
         raw.make_raw();
         if self.is_shared {
-            // The rest of a pipeline may write to the terminal, and must get its signals.
+            // The rest of a pipeline may write to the terminal, and must get its signals, unless the command wants those keys.
             raw.output_modes = found.output_modes;
-            raw.local_modes |= found.local_modes & LocalModes::ISIG;
+            let commands = termios::tcgetattr(&self.commands).map_or(LocalModes::ISIG, |it| it.local_modes);
+            raw.local_modes |= found.local_modes & commands & LocalModes::ISIG;
         }
         raw
     }
@@ -132,6 +146,7 @@ pub fn follow_command() {
         (true, false) => keyboard.take(&mut state),
         // A command that is busy with a paste will come back for the rest.
         (false, true) if state.is_paused || !has_keys() => keyboard.give_back(&mut state),
+        (true, true) => keyboard.follow_signal_keys(&state),
         _ => {}
     }
 }

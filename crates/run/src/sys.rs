@@ -296,11 +296,12 @@ fn set_option(socket: BorrowedFd, level: i32, option: i32, value: i32) -> io::Re
     check(unsafe { libc::setsockopt(socket.as_raw_fd(), level, option, (&raw const value).cast(), bytes) })
 }
 
-/// Makes the command's own process group the foreground one of the terminal that is its standard input.
+/// Gives the command a process group, and makes that the foreground one of the terminal that is its standard input.
 pub fn take_foreground(command: &mut Command) {
     // SAFETY: between fork and exec, this calls only async-signal-safe functions.
     unsafe {
         command.pre_exec(|| {
+            check(libc::setpgid(0, 0))?;
             // A background group is stopped for asking, unless it ignores the signal.
             let before = libc::signal(libc::SIGTTOU, libc::SIG_IGN);
             check(libc::tcsetpgrp(libc::STDIN_FILENO, libc::getpid()))?;

@@ -25,7 +25,7 @@ impl Terminal {
     pub fn take(wiring: &Wiring, windows: Vec<Option<OwnedFd>>) -> io::Result<Self> {
         let windows = wiring.destinations().into_iter().zip(windows);
         let starts_behind = wiring.interactive && !keyboard::is_in_foreground();
-        let is_shared = !wiring.terminals[0] || starts_behind;
+        let is_shared = wiring.is_shared;
         let mut terminal = Self {
             keyboard: None,
             windows: windows.filter_map(|(ours, commands)| Some((ours, commands?))).collect(),

@@ -2,6 +2,7 @@
 
 use super::Ports;
 use super::hold::Output;
+use super::jobs::copy_terminal;
 use super::ports::STARTUP_PATIENCE;
 use super::source::Source;
 use super::sweeps::Stop;
@@ -29,7 +30,7 @@ use std::sync::atomic::{
 };
 use std::time::Duration;
 use tokio::io::Interest;
-use tokio::task::spawn_blocking;
+use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
@@ -150,15 +151,22 @@ impl Desk {
             tokio::spawn(input_ended.clone().run_until_cancelled_owned(kept));
         }
         hand_over(input)?;
-        let mut outputs = Vec::new();
-        for output in ungated {
+        let (has_ended, written_bytes) = (CancellationToken::new(), AtomicUsize::new(0));
+        let (mut outputs, mut copies) = (Vec::new(), JoinSet::new());
+        for mut output in ungated {
             let (ours, theirs) = UnixStream::pair()?;
             hand_over(theirs.into())?;
             isatty(&output).then(|| hand_over(output.try_clone()?)).transpose()?;
-            outputs.push((source(super::pipes::insulate_output(output)?)?, source(ours.into())?));
+            if wiring.is_shared && isatty(&output) {
+                let ((copy, to), sandbox) = (UnixStream::pair()?, self.ports.command.sandbox.clone());
+                copies.spawn(copy_terminal(source(output)?, source(to.into())?, sandbox, has_ended.clone()));
+                output = copy.into();
+            } else {
+                output = super::pipes::insulate_output(output)?;
+            }
+            outputs.push((source(output)?, source(ours.into())?));
         }
 
-        let (has_ended, written_bytes) = (CancellationToken::new(), AtomicUsize::new(0));
         let status = async {
             let last = loop {
                 match job.receive().await.ok().flatten().map(|it| it.0) {

@@ -1,15 +1,22 @@
 //! The jobs that are being followed. A job can hand its output to a process of the command's, and stopping that process
 //! closes the output as if it were whole.
 
+use super::source::{CHUNK_BYTES, Source};
 use crate::sandbox::{Sandbox, processes};
 use parking_lot::Mutex;
 use std::ffi::OsString;
 use std::io;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::ffi::OsStringExt;
 use std::path::PathBuf;
+use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
+use tokio::{task::spawn_blocking, time::sleep};
+use tokio_util::sync::CancellationToken;
+
+const LOOK_PERIOD: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub struct Jobs(Mutex<Vec<Weak<Job>>>);
@@ -25,10 +32,6 @@ pub struct Job {
 impl Jobs {
     /// Takes the outer ends of a job's outputs.
     pub fn add(&self, outputs: &[OwnedFd]) -> io::Result<Arc<Job>> {
-        let name = |output| match rustix::pty::ptsname(output, []) {
-            Ok(terminal) => Ok(OsString::from_vec(terminal.into_bytes()).into()),
-            Err(_) => rustix::fs::fstat(output).map(|it| processes::pipe_name(it.st_ino)),
-        };
         let outputs = outputs.iter().map(name).collect::<Result<_, _>>()?;
         let job = Arc::new(Job { shepherd: OnceLock::new(), outputs, is_cut: false.into() });
         let mut all = self.0.lock();
@@ -70,4 +73,50 @@ fn commands_processes(sandbox: &Sandbox, jobs: &[Arc<Job>]) -> impl Iterator<Ite
         processes::inner_id(*process).is_some_and(|id| jobs.iter().all(|job| job.shepherd.get() != Some(&id)))
     };
     sandbox.eldest_processes().into_iter().filter(is_commands).flat_map(processes::below)
+}
+
+/// What `/proc` calls the inner end of an output.
+fn name(output: impl AsFd) -> io::Result<PathBuf> {
+    Ok(match rustix::pty::ptsname(&output, []) {
+        Ok(terminal) => OsString::from_vec(terminal.into_bytes()).into(),
+        Err(_) => processes::pipe_name(rustix::fs::fstat(output)?.st_ino),
+    })
+}
+
+/// Copies a job's terminal until the job `has_ended`, and no process has it open but as its input.
+pub async fn copy_terminal(
+    terminal: Arc<Source>,
+    to: Arc<Source>,
+    sandbox: Arc<Sandbox>,
+    has_ended: CancellationToken,
+) -> io::Result<()> {
+    let name = name(&terminal)?;
+    let has_writer = async || {
+        sleep(LOOK_PERIOD).await;
+        let (name, sandbox) = (name.clone(), sandbox.clone());
+        let may_write = move |process| {
+            processes::is_hidden(process) || processes::open_files(process).any(|it| it.0 > 0 && it.1 == name)
+        };
+        let look = move || sandbox.eldest_processes().into_iter().flat_map(processes::below).any(may_write);
+        spawn_blocking(look).await.unwrap_or(true)
+    };
+    let mut deserted = pin!(async {
+        has_ended.cancelled().await;
+        // One look can miss a process that gets a new parent meanwhile.
+        while has_writer().await || has_writer().await {}
+    });
+    loop {
+        tokio::select! {
+            read = terminal.read() => match &read?[..] {
+                [] => return Ok(()),
+                bytes => to.write(bytes).await?,
+            },
+            () = &mut deserted => break,
+        }
+    }
+    let mut rest = vec![0; CHUNK_BYTES];
+    while let Ok(length @ 1..) = rustix::io::read(&terminal, &mut rest[..]) {
+        to.write(&rest[..length]).await?;
+    }
+    Ok(())
 }

@@ -112,9 +112,16 @@ impl Runner {
         // A terminal seems to end when nobody has it open, yet `/dev/tty` can open it again.
         let terminal = wiring.interactive.then(|| inner.0[0].try_clone());
         inner.give_to(&mut command);
+        if wiring.is_shared {
+            // The shepherd leads it, since a leader's end would hang up what the job has left running.
+            sys::lead_session(&mut command, true);
+        }
         let prepare = |job: &mut Command| {
             sys::undo_our_settings(job, self.open_files);
-            sys::lead_session(job, wiring.interactive);
+            match wiring.is_shared {
+                true => sys::take_foreground(job),
+                false => sys::lead_session(job, wiring.interactive),
+            }
         };
         match self.errands.children.start_job(|| Shepherd::start(command, prepare)) {
             Ok(mut job) => {

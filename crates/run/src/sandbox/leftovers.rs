@@ -11,6 +11,8 @@ const LOOK_PERIOD: Duration = Duration::from_millis(2);
 
 struct Process {
     parent: i32,
+    /// That of its terminal, if it has one.
+    foreground_group: Option<Pid>,
     is_exiting: bool,
     has_ended: bool,
 }
@@ -27,6 +29,10 @@ pub(super) fn has_its_files(pid: Pid) -> bool {
 pub(super) fn live_threads(pid: Pid) -> impl Iterator<Item = Pid> {
     let threads = processes::threads(pid.as_raw_pid() as u32).map(|thread| thread as i32);
     threads.filter(|&thread| describe(thread).is_some_and(|it| !it.is_exiting)).filter_map(Pid::from_raw)
+}
+
+pub(super) fn foreground_group(pid: Pid) -> Option<Pid> {
+    describe(pid.as_raw_pid())?.foreground_group.filter(|it| !it.is_init())
 }
 
 /// Returns once they have all closed their files.
@@ -69,5 +75,6 @@ fn describe(pid: i32) -> Option<Process> {
     let threads = *fields.get(17)?;
     let has_ended = threads == "0" || (threads == "1" && ["Z", "X"].contains(&state));
     let is_exiting = fields[6].parse::<u32>().ok()? & libc::PF_EXITING as u32 != 0;
-    Some(Process { parent: parent.parse().ok()?, is_exiting, has_ended })
+    let foreground_group = Pid::from_raw(fields[5].parse::<i32>().ok()?.max(0));
+    Some(Process { parent: parent.parse().ok()?, foreground_group, is_exiting, has_ended })
 }

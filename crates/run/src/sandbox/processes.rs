@@ -47,6 +47,11 @@ pub fn open_files(process: u32) -> impl Iterator<Item = (RawFd, PathBuf)> {
         .filter_map(move |it| Some((it, fs::read_link(format!("/proc/{process}/fd/{it}")).ok()?)))
 }
 
+/// Whether we may not look at its files.
+pub fn is_hidden(process: u32) -> bool {
+    fs::read_link(format!("/proc/{process}/cwd")).is_err_and(|it| it.kind() == std::io::ErrorKind::PermissionDenied)
+}
+
 pub fn pipe_name(inode: u64) -> PathBuf {
     format!("pipe:[{inode}]").into()
 }

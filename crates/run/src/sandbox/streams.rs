@@ -28,6 +28,8 @@ static OUR_TERMINAL: LazyLock<Option<File>> =
 pub struct Wiring {
     /// A person is typing, or may bring us to the foreground: all input goes to the command's terminal, which does the echoing and editing.
     pub interactive: bool,
+    /// Others may use that keyboard too, since our output is redirected or we start in the background.
+    pub is_shared: bool,
     /// Output and errors go to one place, so they share a stream to stay in order.
     pub merged: bool,
     /// Whether output, and errors, go to a terminal.
@@ -46,7 +48,8 @@ impl Wiring {
         let terminals = [stdout(), stderr()].map(isatty);
         let is_input_unreadable =
             fs::fcntl_getfl(stdin()).is_ok_and(|it| it & OFlags::RWMODE == OFlags::WRONLY);
-        Self { interactive, is_input_unreadable, merged: same(stdout(), stderr()), terminals }
+        let is_shared = interactive && !(terminals[0] && crate::keyboard::is_in_foreground());
+        Self { interactive, is_shared, is_input_unreadable, merged: same(stdout(), stderr()), terminals }
     }
 
     /// For each of the command's separate outputs, whether it is a terminal. A person types at the first that is.
