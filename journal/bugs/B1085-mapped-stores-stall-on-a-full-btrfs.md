@@ -1,4 +1,4 @@
-# B1085: stores through a mapping stall on a full btrfs
+# B1085: a program stalled on a full btrfs or XFS
 
 ## Found by
 
@@ -10,20 +10,26 @@ A program that changed a third of a mapped file's pages on a full disk had not e
 
 ## Cause
 
-Not traced.
+There were three, and each left accepted writes with no room.
+
+1. Until its next commit, btrfs shows written bytes as free, even once they are synced. On a disk of 320 MiB that was up to 30 MiB too much, which the host promised. It shows removed bytes as used for as long.
+2. btrfs frees an extent only whole. The ballast was one extent, so cutting it short freed nothing, and the cleaner ran out of room in the middle of a round.
+3. On any filesystem, a volume that opened just after something else had filled the disk was promised room from a look of up to a second ago. On XFS that stalled 3 runs of 24.
 
 ## Fix
 
-None. **It is open.**
+1. `crates/machine/src/btrfs.rs` takes off what `/sys` shows as written. On a disk that is short of room it also asks for a commit before it looks.
+2. On btrfs a file is allocated in pieces of 128 KiB. A host allocates the ballast that it finds anew, since that may be a copy or an older release's.
+3. The owner looks at its disk when a volume is opened or resumed.
 
 ## Test
 
-`test_stores_through_a_mapping_go_on_when_the_disk_is_full[btrfs]`, which runs only with `--runxfail`.
+`test_stores_through_a_mapping_go_on_when_the_disk_is_full[btrfs]` in `tests/filesystems`, and `pytest tests/clients -k B1085`.
 
 ## Cost
 
-None.
+A btrfs with under a quarter free, and under 4 GiB, commits up to five times a second. Each opening of a volume takes a `statfs`.
 
 ## What failed
 
-No fix was tried. The suite was added to `scripts/test`, and taken out again after the time-out on XFS.
+The stores were blamed, but the first stall came while `cat` filled the disk. Allocating in pieces seemed to change nothing, since the test copies its ballast from another disk.

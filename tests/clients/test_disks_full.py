@@ -135,8 +135,8 @@ def test_a_deleted_tenant_leaves_no_larger_reserve_behind(labs: Labs) -> None:
     assert values_that_fit() > 0.75 * before
 
 
-@pytest.mark.bug("B78")
-def test_a_run_waits_while_another_program_has_taken_the_room_of_its_writes(labs: Labs) -> None:
+@pytest.mark.bug("B78", open="the run waited for room")
+def test_a_run_ends_though_another_program_has_taken_the_room_of_its_writes(labs: Labs) -> None:
     source = """
 import os
 file = os.open('file', os.O_CREAT | os.O_WRONLY)
@@ -156,9 +156,24 @@ os.unlink('file')
         eventually("the program ends", lambda: not children(sandbox))
         lab.disks["host-0"].fill()
         runner.proxies[0].flowing.set()
-        assert not within(5, lambda: run.poll() is not None)
+        has_ended = within(5, lambda: run.poll() is not None)
         (lab.disk("host-0") / "filler").unlink()
         assert run.wait(60) == 0
+        assert has_ended, "the run waited for room"
+
+
+@pytest.mark.bug("B1085")
+def test_a_run_that_starts_just_after_the_disk_was_filled_is_promised_no_room(labs: Labs) -> None:
+    lab = labs.start(hosts=1, disks={"host-0": Disk("tmpfs", 300)})
+    runner, filler = proxied(lab), lab.disk("host-0") / "filler"
+    write = python("open('file', 'wb').write(b'x' * (20 << 20))")
+    for _ in range(3):
+        eventually("there is room", lambda: runner.finish(write)[0] == 0)
+        with filler.open("wb") as file, suppress(OSError):
+            os.posix_fallocate(file.fileno(), 0, lab.disks["host-0"].free())
+        lab.disks["host-0"].fill()
+        assert "No space left" in runner.finish(write)[2]
+        filler.unlink()
 
 
 @pytest.mark.bug("B188")

@@ -337,8 +337,6 @@ with open("large", "r+b") as file, mmap.mmap(file.fileno(), 0) as pages:
 
 
 def test_stores_through_a_mapping_go_on_when_the_disk_is_full(disk: Disk) -> None:
-    if disk.kind == "btrfs":
-        pytest.xfail("B1085: it times out after five minutes, which --runxfail shows")
     with fleet_on(disk, ["host-0"], "--hosts", "1", "--tenants", "1") as fleet:
         runner = Runner(fleet, fleet.tenants[0])
         assert "No space left" in runner.finish(shell("cat /dev/urandom > large"))[2]

@@ -104,6 +104,12 @@ impl Session {
         &self.share
     }
 
+    /// Has the host look at its free space now, as it otherwise does once a second.
+    pub async fn look_at_disk(&self) {
+        let headroom = self.tenant.0.env.store.headroom().clone();
+        let _ = self.off_thread(move || headroom.refresh()).await;
+    }
+
     pub fn machine(&self) -> &Machine {
         &self.tenant.0.env.machine
     }

@@ -20,7 +20,7 @@ use rustix::{
 };
 
 use crate::{
-    Disk, File, Machine, Open, Os, Space,
+    Disk, File, Machine, Open, Os, Space, btrfs,
     file::{Uncached, WITHOUT_TIMES},
 };
 
@@ -239,8 +239,13 @@ impl<T: Base> Disk for T {
     }
 
     fn space(&self, dir: &Path) -> io::Result<Space> {
-        let stat = rustix::fs::fstatvfs(self.at(dir, |base, dir| open_folder(base, dir, OFlags::PATH))?)?;
-        Ok(Space { free_bytes: stat.f_bavail * stat.f_frsize, total_bytes: stat.f_blocks * stat.f_frsize })
+        let folder = self.at(dir, |base, dir| open_folder(base, dir, OFlags::PATH))?;
+        let stat = rustix::fs::fstatvfs(&folder)?;
+        let free_bytes = match btrfs::holds(folder.as_fd()) {
+            true => btrfs::free_bytes(folder.as_fd())?,
+            false => stat.f_bavail * stat.f_frsize,
+        };
+        Ok(Space { free_bytes, total_bytes: stat.f_blocks * stat.f_frsize })
     }
 }
 

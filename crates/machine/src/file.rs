@@ -61,7 +61,7 @@ impl File for fs::File {
     }
 
     fn truncate(&self, size: u64) -> io::Result<()> {
-        self.set_len(size)
+        self.set_len(size).map(|()| crate::btrfs::note_truncation())
     }
 
     fn sync(&self) -> io::Result<()> {
@@ -73,6 +73,9 @@ impl File for fs::File {
     }
 
     fn allocate(&self, size: u64) -> io::Result<()> {
+        if crate::btrfs::holds(self) {
+            return crate::btrfs::allocate(self, size);
+        }
         Ok(rustix::fs::fallocate(self, rustix::fs::FallocateFlags::empty(), 0, size)?)
     }
 }

@@ -4,6 +4,7 @@
 //! the same code over its own disk and network, and a seed replays exactly.
 
 mod backoff;
+mod btrfs;
 mod cache;
 mod clock;
 mod crew;

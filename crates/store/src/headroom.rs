@@ -270,6 +270,7 @@ impl Headroom {
         if self.is_ballast_lent.swap(false, Relaxed) {
             *self.loan.lock() = Loan::default();
         }
+        let _ = self.ballast.renew_once();
         if lacking > 0 {
             let _ = self.ballast.grow_to(bytes).map_err(|error| self.explain(error));
         }

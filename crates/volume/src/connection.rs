@@ -60,6 +60,8 @@ const GATHERED_BYTES: usize = 8 << 10;
 const STALL_LIMIT: Duration = Duration::from_secs(60);
 /// How long `df` waits for deleted bytes to be freed. A client that hears nothing for 3 s leaves.
 const USAGE_PATIENCE: Duration = Duration::from_secs(2);
+/// How long an opening waits to learn of the disk's free space.
+const LOOK_PATIENCE: Duration = Duration::from_secs(1);
 /// What a row or an edit takes in memory, besides its bytes.
 const STEP_BYTES: usize = 256;
 /// What a reply takes while it waits, unless it is a list or a fetch's answer.
@@ -328,6 +330,10 @@ async fn manage(
     seen: Arc<Sighting>,
 ) -> Result<(Reply, Option<Bound>), Last> {
     let is_onlooker = session.is_read_only();
+    if matches!(request, Request::Open { .. } | Request::Resume { .. }) {
+        // The reply promises room, which something else may have taken since the last look.
+        let _ = timeout(LOOK_PATIENCE, session.look_at_disk()).await;
+    }
     let body = move |txn: &mut Txn| match &request {
         Request::Open { name, .. } if is_onlooker => Ok((onlooker::open(txn, name)?, None)),
         Request::Open { name, session, replaces } => catalog::open(txn, name, *session, *replaces),

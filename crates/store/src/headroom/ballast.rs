@@ -5,7 +5,7 @@ use std::{
     path::{Path, PathBuf},
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
 };
 
@@ -21,6 +21,7 @@ pub struct Ballast {
     path: PathBuf,
     /// Held while the length changes, since cutting to a stale length would lengthen the file with a hole.
     cutting: Mutex<()>,
+    is_renewed: AtomicBool,
     spares_dir: PathBuf,
     pub wanted_spares: u64,
     /// The files are numbered from 0, and go from the highest down.
@@ -34,6 +35,7 @@ impl Ballast {
             disk,
             path: dir.join("ballast"),
             cutting: Mutex::default(),
+            is_renewed: AtomicBool::new(false),
             spares_dir: dir.join("spares"),
             wanted_spares: usual_bytes / BYTES_PER_SPARE,
             spares: AtomicU64::new(0),
@@ -48,6 +50,17 @@ impl Ballast {
     pub fn grow_to(&self, bytes: u64) -> io::Result<()> {
         let _cutting = self.cutting.lock();
         self.disk.open(&self.path, Open::OrCreate)?.allocate(bytes)
+    }
+
+    /// Allocates a file that an earlier process has left anew. A copy of it may be one extent, which btrfs frees only whole.
+    pub fn renew_once(&self) -> io::Result<()> {
+        let _cutting = self.cutting.lock();
+        if self.is_renewed.swap(true, Relaxed) {
+            return Ok(());
+        }
+        let bytes @ 1.. = self.bytes() else { return Ok(()) };
+        let file = self.disk.open(&self.path, Open::Existing)?;
+        file.truncate(0).and_then(|()| file.allocate(bytes))
     }
 
     /// Gives up `bytes`, or everything if less than `least_bytes` would be left.
