@@ -27,3 +27,5 @@ A reset after a failed write still gives 125, even if the program read the error
 ## What failed
 
 A reset looks the same whether the client asked for it or left replies unread. Forgiving old failures would give 0 to a program that never heard of a lost write.
+
+Linux counts the two kinds of reset apart, but only for a whole network namespace. And a reply that crosses the close counts as neither, so that way could give 0 for an error that nobody read. It was not built.

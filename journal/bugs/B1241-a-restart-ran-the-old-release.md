@@ -2,7 +2,7 @@
 
 ## Found by
 
-The model that fixed B843, by reading.
+The model that fixed B843.
 
 ## How it showed
 

@@ -27,3 +27,5 @@ A run needs that much room, which is about twice what it uses to start.
 ## What failed
 
 Making everything before the open was weighed. The program's own process cannot be.
+
+What is left is a limit. The program's process must be made after the open, and `ulimit -u` is shared with all of the user's other processes, so no place can be kept for it.

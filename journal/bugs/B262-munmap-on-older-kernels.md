@@ -21,7 +21,7 @@ On such a kernel, while any file could be mapped, each change first sends a mark
 ## Test
 
 `test_stores_come_before_a_call_that_follows_munmap`, in `tests/clients/test_volume_order.py`. It can fail only on such a kernel, with `scripts/test-kernel`.
-On 6.12 it failed before the fix and passes now. The finder's script showed the bug after 5 kills of 8 before, and none of 24 now. The open part has no test, as nobody has made it show.
+On 6.12 it failed before the fix and passes now. The finder's script showed the bug after 5 kills of 8 before, and none of 24 now. Nobody has made the open part show: that test passed on 6.12 beside a loop of syncs too. `test_stores_come_before_a_later_call_while_their_file_is_synced` aims at it, and has given no verdict on such a kernel.
 
 ## Cost
 
@@ -29,7 +29,7 @@ On Linux 6.6 to 6.15, each write or other change makes a round trip through the 
 
 ## What failed
 
-A direct read waits for the second queue too, but takes the file's lock, which the waiting change may hold.
+A direct read waits for the second queue too, but takes the file's lock, which the waiting change may hold. A seek to the end takes only that lock, so each change could pass the locks of the files that no waiting change holds. That was not built, since nothing shows whether it works.
 
 Two first tests passed without the fix. They used Python's `mmap`, which closes a descriptor after `munmap`, and a close waits for the pages.
 

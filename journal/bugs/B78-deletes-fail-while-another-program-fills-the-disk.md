@@ -22,7 +22,7 @@ What cleaning frees goes straight back into the ballast, and a chore ends early 
 
 `test_deletes_work_while_another_program_keeps_filling_the_disk`, `test_disks_full_at_random.py`, and
 `a_disk_that_is_filled_during_its_first_burst_still_takes_a_commit` in `crates/store/tests/failures.rs`.
-`test_a_program_ends_though_another_has_taken_the_room_of_its_writes` is expected to fail, and so is
+`test_a_run_ends_though_another_program_has_taken_the_room_of_its_writes` is expected to fail, and so is
 `test_deletes_work_beside_a_program_that_takes_each_block_as_it_is_freed`. In six runs of that, deletes stopped after 347 to 1,338 of 3,000. It passed once, on cores that were busy.
 
 ## Cost
@@ -45,3 +45,5 @@ and that seed is too rarely wrong to confirm it.
 ## Settled in 0.6.0
 
 What is left is a limit, and will not be fixed: a host can swap files, stop clocks and withhold blocks, and a stranger is known only by its address. See [settled limits](../settled-limits.md) for where it is stated, and what its test now asserts.
+
+A program's wait counts as open again, since allocating its room would end it. [B1085](B1085-mapped-stores-stall-on-a-full-btrfs.md) mends the case of a run that starts after the disk was filled.

@@ -351,21 +351,15 @@ print(((it := os.statvfs('.')).f_blocks - it.f_bfree) * it.f_frsize)
 
 @pytest.mark.bug("B262")
 @pytest.mark.parametrize("wrapper", [[], ["setarch", "--uname-2.6"]], ids=["this kernel", "an old name"])
-@pytest.mark.parametrize("syncs", [False, True], ids=["alone", "beside syncs"])
-def test_stores_come_before_a_call_that_follows_munmap(
-    runner: Runner, wrapper: list[str], syncs: bool
-) -> None:
+def test_stores_come_before_a_call_that_follows_munmap(runner: Runner, wrapper: list[str]) -> None:
     """Only a kernel before 6.16 can show the bug: see `scripts/test-kernel`."""
-    source = f"""
+    source = """
 import ctypes, itertools, mmap, os
 # Python's own `mmap` also closes a descriptor, which waits for the pages.
 libc, file, size = ctypes.CDLL(None), os.open('data', os.O_CREAT | os.O_RDWR), 600 * 8192
 libc.mmap.restype = ctypes.POINTER(ctypes.c_int64)
 os.ftruncate(file, size)
 os.mkdir('0')
-if {syncs} and not os.fork():
-    while True:
-        os.fdatasync(file)
 for turn in itertools.count(1):
     view = libc.mmap(None, size, mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED, file, 0)
     for at in range(0, size // 8, 1024):
@@ -386,6 +380,36 @@ print(min(os.listdir()), min(memoryview(open('data', 'rb').read()).cast('q')[::1
             time.sleep(1 + rng.random())
         renamed, oldest_page = map(int, runner.output(python(check), f"--volume=v{kill}").split())
         assert oldest_page >= renamed >= 2
+
+
+@pytest.mark.bug("B262")
+def test_stores_come_before_a_later_call_while_their_file_is_synced(runner: Runner) -> None:
+    """Only a kernel before 6.16 can show the bug."""
+    source = """
+import ctypes, mmap, os
+libc, file = ctypes.CDLL(None), os.open('data', os.O_CREAT | os.O_RDWR)
+libc.mmap.restype = ctypes.POINTER(ctypes.c_int8)
+os.ftruncate(file, 1 << 30)
+os.mkdir('1200')
+if not os.fork():
+    others = mmap.mmap(file, 1200 * 4096)
+    while True:
+        others[::8192] = bytes(600)
+        os.fdatasync(file)
+for page in range(1201, 1 << 18):
+    view = libc.mmap(None, 1, mmap.PROT_WRITE, mmap.MAP_SHARED, file, page * 4096)
+    view[0] = 1
+    libc.munmap(view, 1)
+    os.rename(str(page - 1), str(page))
+    if page == 1202:
+        print('going')
+"""
+    check = "import os; print(*os.pread(os.open('data', 0), 1, int(min(os.listdir())) * 4096))"
+    for kill in range(4):
+        with runner.start(python(source), f"--volume=v{kill}") as run:
+            assert read_line(run.stdout) == "going\n"
+            time.sleep(1)
+        assert runner.output(python(check), f"--volume=v{kill}") == "1\n"
 
 
 @pytest.mark.bug("B266")

@@ -51,7 +51,12 @@ impl File for fs::File {
             }
             // Without the advice, the write only fails again.
             _ = rustix::fs::fadvise(self, 0, None, Advice::DontNeed);
-            outcome = self.write_all_at(bytes, offset);
+            // A longer write makes a unit of its own, and reads all of one that it covers in part.
+            let (first, rest) =
+                bytes.split_at(bytes.len().min((BLOCK_BYTES - offset % BLOCK_BYTES) as usize));
+            let mut blocks = std::iter::once(first).chain(rest.chunks(BLOCK_BYTES as usize));
+            let write = |at, block: &[u8]| self.write_all_at(block, at).map(|()| at + block.len() as u64);
+            outcome = blocks.try_fold(offset, write).map(drop);
         }
         outcome
     }

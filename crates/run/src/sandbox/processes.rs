@@ -49,7 +49,8 @@ pub fn open_files(process: u32) -> impl Iterator<Item = (RawFd, PathBuf)> {
 
 /// Whether we may not look at its files.
 pub fn is_hidden(process: u32) -> bool {
-    fs::read_link(format!("/proc/{process}/cwd")).is_err_and(|it| it.kind() == std::io::ErrorKind::PermissionDenied)
+    fs::read_link(format!("/proc/{process}/cwd"))
+        .is_err_and(|it| it.kind() == std::io::ErrorKind::PermissionDenied)
 }
 
 pub fn pipe_name(inode: u64) -> PathBuf {
