@@ -27,3 +27,5 @@ A creation also waits for one mirror to attach. If none does, the tenant exists 
 ## What failed
 
 The first fix left out creations with no key, so that they would not lose their secrets. They then reported a tenant that took no writes.
+
+Having the host wait for those too would slow `create-many`, which is for benchmarks and still returns once its tenants are served. So the command asks again instead, which costs it one more read of the ledger. The first test for this case put a file in place of the mirror's folder. That proved nothing, since the mirror sets such a file aside.

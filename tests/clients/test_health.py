@@ -1,9 +1,14 @@
 """`status`, `/health`, `can-stop` and the metrics agree on which nodes do their work."""
 
+import struct
+import subprocess
 import threading
+import time
+from contextlib import closing
 
 import pytest
 from disks import Disk
+from fleet import ROOT
 from installed import install
 from lab import Lab, Labs
 from proxy import Proxy
@@ -113,3 +118,35 @@ def test_a_list_of_tenants_waits_for_the_ledger_as_long_as_it_is_told_to(labs: L
     listed = lab.operate("--timeout=60s", "tenant", "list")
     waking.join()
     assert "t00000" in listed.stdout, listed.stderr
+
+
+@pytest.mark.bug("B1288")
+def test_no_replica_can_stop_that_one_host_needs_for_its_majority(labs: Labs) -> None:
+    lab = labs.start("--copies=1", tenants=3)
+    proxies = link_by_proxies(lab, ("host-0", "ledger-2"))
+    lab.admin("can-stop", "ledger-0", "--wait")
+    cut(proxies)
+    eventually("it is needed", lambda: "host-0 cannot reach ledger-2" in objection(lab, "ledger-0"), 25)
+    lab.admin("can-stop", "ledger-2", "--wait")
+
+
+@pytest.mark.bug("B1289")
+@pytest.mark.root
+def test_no_tenant_is_created_on_a_full_host_beside_one_with_room(labs: Labs) -> None:
+    lab = install(labs, hosts=2, tenants=0, top="copies = 1", disks={"host-0": (disk := Disk("tmpfs", 512))})
+    disk.fill(leave=12 * MIB)
+    eventually("it is full", lambda: "disk full" in lab.operate("status").stdout)
+    assert all("host-1" in lab.admin("tenant", "create", name) for name in ("a", "b", "c"))
+
+
+@pytest.mark.bug("B1282")
+def test_a_host_whose_clock_runs_at_half_speed_serves(labs: Labs) -> None:
+    lab = labs.start(hosts=1)
+    shim, race = lab.folder / "racing.so", lab.folder / "race"
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", shim, ROOT / "tests/independent/racing.c"], check=True)
+    race.write_bytes(struct.pack("qqd", time.monotonic_ns(), 0, 0.5))
+    lab.stop("host-0")
+    lab.start("host-0", env={"LD_PRELOAD": str(shim), "KEELBOX_RACE": str(race)})
+    lab.insist(lab.tenants[0], "SET", "count", 0)
+    with closing(lab.connect(lab.tenants[0])) as client:
+        assert [client.many([("INCR", "count")]) for _ in range(200)][-1] == [200]

@@ -4,9 +4,12 @@ import shutil
 from pathlib import Path
 
 import pytest
+from archives import Archive
 from installed import install
 from lab import Lab, Labs
 from test_administrators import Administrator, first_of
+from test_archive_drill import recover_all
+from test_archive_recoveries import lose
 from test_ledger_disks import wait_for_replicas
 from waiting import eventually, within
 
@@ -97,3 +100,14 @@ def test_an_operator_is_shut_out_though_one_group_is_down(labs: Labs) -> None:
     lab.start(*keys)
     first.json("admin revoke leaver")
     assert_turned_away(lab, labs, lab.folder / "fleet/spares/ledger-0/3.bundle")
+
+
+@pytest.mark.bug("B1287")
+def test_a_revoked_operators_spares_do_not_work_in_a_recovered_fleet(labs: Labs) -> None:
+    archive = Archive.beside(lab := install(labs, hosts=1, top="copies = 1\nledger_groups = 1"))
+    first_of(lab).issue("leaver", "operator")
+    lab.admin("admin", "revoke", "leaver")
+    archive.once()
+    shutil.copy(lab.folder / "fleet/authority.toml", lab.folder)
+    recover_all(new := lose(labs, archive))
+    assert_turned_away(new.lab, labs, lab.folder / "fleet/spares/ledger-0/3.bundle")

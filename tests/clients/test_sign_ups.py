@@ -157,12 +157,12 @@ def test_no_sign_up_succeeds_until_its_tenant_takes_writes(labs: Labs) -> None:
     assert lab.ask(Tenant("acme", made["secret"], "host-0"), "SET", "key", 1) == "OK"
 
 
-@pytest.mark.bug("B886", open="has been made")
+@pytest.mark.bug("B886")
 def test_nor_does_one_with_no_key(labs: Labs) -> None:
     lab = labs.start("--copies=2", hosts=2)
     lab.kill("host-1")
     ran = lab.operate("--timeout=5s", "tenant", "create", "acme", "--host=host-0")
-    assert ran.returncode and "acme has been made, but takes no writes" in ran.stderr, "has been made"
+    assert ran.returncode and "acme has been made, but takes no writes" in ran.stderr
 
 
 @pytest.mark.bug("B938")

@@ -3,7 +3,7 @@
 //! The ledger's first group judges each decree. The command then copies it to the other groups, and waits for the running nodes
 //! to hear it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use anyhow::{Result, anyhow, ensure};
 use futures::{FutureExt, future::join_all};
@@ -140,12 +140,15 @@ impl Admin {
 
     /// For the operators that were revoked before level 8, or while a group was down.
     pub(crate) async fn end_revoked_spares(&self) -> Result<()> {
-        let roster = self.roster().await?;
-        let is_due = roster.administrators().iter().any(|it| it.is_revoked && it.role == Role::Administrator);
-        if !is_due {
+        self.end_spares_revoked_in(&self.roster().await?).await
+    }
+
+    async fn end_spares_revoked_in(&self, known: &Roster) -> Result<()> {
+        let is_due = known.administrators().iter().any(|it| it.is_revoked && it.role == Role::Administrator);
+        if !is_due && !known.has_ended_spares() {
             return Ok(());
         }
-        let deadline = self.deadline();
+        let (roster, deadline) = (self.roster().await?, self.deadline());
         while !self.try_to_end_spares(&roster).await? {
             deadline.retry_after("no replica of some group answers").await?;
         }
@@ -158,11 +161,8 @@ impl Admin {
         if roster.has_ended_spares() || !self.machine.levels.allow(Level::EIGHT) {
             return Ok(true);
         }
-        let groups: Option<Vec<_>> = self.ledger.serials_in_use().await.into_iter().collect();
-        let Some(mut serials) = groups.map(|it| BTreeSet::from_iter(it.concat())) else { return Ok(false) };
-        serials.retain(|(name, serial)| !self.heard_roster().has_appointed(name, *serial));
-        // Each replica's highest comes last, and stays.
-        let decree = Decree::sign(&self.identity, Act::EndSpares { in_use: BTreeMap::from_iter(serials) })?;
+        let Some(in_use) = self.ledger.unappointed_serials().await else { return Ok(false) };
+        let decree = Decree::sign(&self.identity, Act::EndSpares { in_use })?;
         self.note_change();
         Ok(self.of_ledger(self.ledger.enact(decree, false)).await??)
     }
@@ -196,6 +196,10 @@ impl Admin {
                      `keelbox admin revoke {label} --with-issued`"
                 ))
             );
+        }
+        // The authority has signed the earlier fleet's spares too.
+        if !self.roster().await?.has_ended_spares() {
+            self.end_spares_revoked_in(&earlier).await?;
         }
         Ok(())
     }

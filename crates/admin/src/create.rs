@@ -152,12 +152,33 @@ impl Admin {
         host: Option<&HostName>,
     ) -> Result<Credentials> {
         let new = NewTenant::plain(name, quota_bytes, host);
-        self.create_from(None, &mut Vec::new(), &new).await.map(Created::without_key)
+        self.make(None, &mut Vec::new(), &new).await.map(Created::without_key)
     }
 
     /// [`create`](Self::create) for a creator that may have been interrupted. A tenant is its own too if it has a secret that
-    /// was `offered`, or was made with the same key. It has all of the `contents`, or is not made.
+    /// was `offered`, or was made with the same key. It has all of the `contents`, or is not made. This returns only once
+    /// the tenant takes writes.
     pub async fn create_from(
+        &self,
+        contents: Option<&Supply<'_>>,
+        offered: &mut impl Offers,
+        new: &NewTenant,
+    ) -> Result<Created> {
+        let (created, deadline) = (self.make(contents, offered, new).await?, self.deadline());
+        // For any other request, the host has waited.
+        if contents.is_none() && new.key.is_none() {
+            let creator = Creator { admin: self, new, contents, place: None };
+            let secrets = Vec::from_iter(created.secret.clone());
+            while let Some(head) = self.any_head(&new.name).await?.filter(|it| !it.is_deleted())
+                && let Err(setback) = creator.once_served(&head, secrets.clone()).await
+            {
+                deadline.retry_after(setback).await?;
+            }
+        }
+        Ok(created)
+    }
+
+    async fn make(
         &self,
         contents: Option<&Supply<'_>>,
         offered: &mut impl Offers,

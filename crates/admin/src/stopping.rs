@@ -3,11 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail};
+use futures::future::{OptionFuture, join_all};
 use keelbox_chain::{Head, HostName, TenantName};
 use keelbox_enclave::{
     Condition,
     admin::{HostReport, ServedReport},
 };
+use keelbox_ledger_client::GroupStatus;
+use keelbox_machine::level::Level;
 
 use crate::{Admin, Code};
 
@@ -24,7 +27,9 @@ impl Admin {
         let reports = self.reports(heads.iter(), &heard, |host| holders.contains(host)).await;
         let drained = heard.iter().filter(|it| it.draining).map(|it| &it.owner.host).collect();
         let cell = Cell::new(&reports, drained);
-        let mut causes = heads.iter().filter_map(|head| Some((head, cell.objection(head, host)?)));
+        let mut causes = heads.iter().filter_map(|head| {
+            Some((head, cell.objection(head, self.ledger.group_of(&head.descriptor().name), host)?))
+        });
         let Some((first, cause)) = causes.next() else { return Ok(Ok(())) };
         let others = match causes.count() {
             0 => String::new(),
@@ -44,7 +49,23 @@ impl Admin {
         if groups.is_empty() {
             bail!(Code::NoSuchHost.saying(format!("{name} runs no group of the ledger")));
         }
-        Ok(groups.iter().try_for_each(|group| group.may_stop(name)))
+        let verdict = async |group: &GroupStatus| {
+            group.may_stop(name)?;
+            let misses =
+                self.machine.levels.allow(Level::EIGHT).then(|| self.ledger.hosts_that_miss(group.group));
+            let misses = OptionFuture::from(misses).await.unwrap_or_default();
+            misses.iter().find(|(_, missed)| group.is_needed_without(**missed, name)).map_or(
+                Ok(()),
+                |(host, missed)| {
+                    Err(format!(
+                        "{host} cannot reach {} of group {}",
+                        group.names(*missed).join(" or "),
+                        group.group
+                    ))
+                },
+            )
+        };
+        Ok(join_all(Vec::from_iter(groups.iter().map(verdict))).await.into_iter().collect())
     }
 }
 
@@ -68,7 +89,7 @@ impl<'a> Cell<'a> {
     }
 
     /// Why the tenant of `head` cannot do without `host`, if it cannot.
-    fn objection(&self, head: &Head, host: &HostName) -> Option<String> {
+    fn objection(&self, head: &Head, group: usize, host: &HostName) -> Option<String> {
         let descriptor = head.descriptor();
         let owner = &descriptor.owner.host;
         let others = Vec::from_iter(descriptor.holders().filter(|holder| *holder != host));
@@ -97,7 +118,17 @@ impl<'a> Cell<'a> {
             return others.iter().find_map(|holder| trouble(holder));
         }
         let heirs = whole.iter().map(|it| **it).filter(|holder| !self.drained.contains(holder));
-        let next_owners = if owner == host { Vec::from_iter(heirs) } else { vec![owner] };
+        let mut next_owners = if owner == host { Vec::from_iter(heirs) } else { vec![owner] };
+        if owner == host
+            && let Some(&first) = next_owners.first()
+        {
+            // A takeover needs the group's leader.
+            next_owners
+                .retain(|it| !self.reports[it].conditions.contains(&Condition::CutOffFromLedger { group }));
+            if next_owners.is_empty() {
+                return Some(format!("has a copy on {first}, which is cut off from ledger group {group}"));
+            }
+        }
         let copies_of = |owner| whole.iter().filter(|it| self.are_in_touch(owner, it)).count();
         match next_owners.first() {
             None => Some("has only drained hosts to go to".to_owned()),

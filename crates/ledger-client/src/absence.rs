@@ -88,6 +88,13 @@ impl GroupStatus {
             _ => Err(format!("the other replicas of group {group} do not reach each other")),
         }
     }
+
+    /// Whether a host that cannot reach the `missed` members has a majority only with the member `name`.
+    pub fn is_needed_without(&self, missed: Members, name: &str) -> bool {
+        let reached = self.writable() - missed;
+        let others = reached.iter().filter(|&member| self.replicas[member].0 != name).collect();
+        self.is_majority(reached) && !self.is_majority(others)
+    }
 }
 
 /// What the operator is told of a group that waits for `members`.

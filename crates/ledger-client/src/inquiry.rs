@@ -1,6 +1,10 @@
 //! The calls that any replica can answer: locked history, and each replica's own status.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
 
 use futures::{
     Stream,
@@ -14,9 +18,9 @@ use tokio::time::{Instant, sleep};
 
 use crate::{
     Client, GroupStatus, LedgerTime, Reading, ReplicaState, ReplicaStatus, Verdict,
-    directory::{Caller, Directory},
+    directory::{Caller, Directory, Whereabouts},
     group::Request,
-    protocol::{Cursor, FIRST_GROUP, Finding, INQUIRY_SERVICE, Inquiry, Tier},
+    protocol::{Cursor, FIRST_GROUP, Finding, INQUIRY_SERVICE, Inquiry, Members, Tier},
 };
 
 pub(crate) const STATUS_DEADLINE: Duration = Duration::from_secs(1);
@@ -117,12 +121,45 @@ impl Client {
         join_all((0..self.groups()).map(|group| self.group_status(group))).await
     }
 
-    /// For each group, each member's newest serial that any member which answers knows of. `None` if none answers.
-    pub async fn serials_in_use(&self) -> Vec<Option<Vec<(String, Serial)>>> {
-        join_all(Vec::from_iter((0..self.groups()).map(|group| self.serials_in(group)))).await
+    /// For each group, each member's newest machine that any member which answers knows of. `None` if none answers.
+    pub async fn machines_in_use(&self) -> Vec<Option<Vec<(String, Whereabouts)>>> {
+        join_all(Vec::from_iter((0..self.groups()).map(|group| self.machines_in(group)))).await
     }
 
-    async fn serials_in(&self, group: usize) -> Option<Vec<(String, Serial)>> {
+    /// For each replica, the highest serial in use by a machine that may have no appointment. `None` unless some member of
+    /// each group answers.
+    pub async fn unappointed_serials(&self) -> Option<BTreeMap<String, Serial>> {
+        let groups = self.machines_in_use().await;
+        let (node, mut machines) = (self.0.around.directory.node(), BTreeMap::<_, Vec<_>>::new());
+        for (group, members) in groups.into_iter().enumerate() {
+            for (name, Whereabouts { address, serial }) in members? {
+                let has_proof = node.has_met_appointed(&name, &group.to_string(), serial);
+                machines.entry((name, serial)).or_default().push((address, has_proof));
+            }
+        }
+        // Machines that share a name can share a serial too, and the roster's appointment is of only one.
+        machines.retain(|(name, serial), seats| {
+            let is_one = seats.iter().all(|(address, _)| *address == seats[0].0);
+            !(node.administrators().roster().has_appointed(name, *serial)
+                && (is_one || seats.iter().all(|it| it.1)))
+        });
+        // Each replica's highest comes last, and stays.
+        Some(machines.into_keys().collect())
+    }
+
+    /// From level 8 on. The hosts that say that they cannot reach some members of `group`, each with those.
+    pub async fn hosts_that_miss(&self, group: usize) -> BTreeMap<String, Members> {
+        let ask = |member| self.0.around.inquirer.ask((group, member), Inquiry::Misses, STATUS_DEADLINE);
+        let mut all = BTreeMap::new();
+        for finding in join_all(Vec::from_iter((0..self.0.layout.groups[group].len()).map(ask))).await {
+            if let Some(Finding::Misses(misses)) = finding {
+                all.extend(misses);
+            }
+        }
+        all
+    }
+
+    async fn machines_in(&self, group: usize) -> Option<Vec<(String, Whereabouts)>> {
         let (inquirer, members) = (&self.0.around.inquirer, &self.0.layout.groups[group]);
         let ask = |member| {
             inquirer.ask((group, member), Inquiry::Addresses { group, mine: Vec::new() }, STATUS_DEADLINE)
@@ -134,8 +171,7 @@ impl Client {
                 is_heard = true;
             }
         }
-        let serials = inquirer.directory.whereabouts(group).into_iter().map(|it| it.serial);
-        is_heard.then(|| members.iter().cloned().zip(serials).collect())
+        is_heard.then(|| members.iter().cloned().zip(inquirer.directory.whereabouts(group)).collect())
     }
 
     pub async fn group_status(&self, group: usize) -> GroupStatus {

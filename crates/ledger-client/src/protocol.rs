@@ -533,6 +533,8 @@ pub enum Inquiry {
     Decrees {
         summary: Digest,
     },
+    /// From level 8 on. The members that each host has lately said it cannot reach.
+    Misses,
 }
 
 /// Where a reading of history goes on.
@@ -569,6 +571,7 @@ pub enum Finding {
     Decrees(Vec<Decree>),
     /// `Status`, from level 8 on.
     StatusAndHearing(ReplicaStatus, Hearing),
+    Misses(Vec<(String, Members)>),
 }
 
 impl Finding {

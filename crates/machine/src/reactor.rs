@@ -50,7 +50,7 @@ impl Reactor {
 
 /// Sleeps on a timer of the kernel's.
 pub(crate) async fn sleep_exact(until: Instant) -> io::Result<()> {
-    let wait = until.saturating_duration_since(Instant::now());
+    let mut wait = until.saturating_duration_since(Instant::now());
     if wait.is_zero() {
         return Ok(());
     }
@@ -62,12 +62,13 @@ pub(crate) async fn sleep_exact(until: Instant) -> io::Result<()> {
         }
         None => new_timer()?,
     };
-    let it_value = Timespec::try_from(wait).map_err(io::Error::other)?;
-    let once = Itimerspec { it_interval: Timespec::default(), it_value };
-    timerfd_settime(&timer, TimerfdTimerFlags::empty(), &once)?;
-    // Each ring is an edge, so the timer is never read. The clock tells this ring from news of its last.
-    while std::time::Instant::now() < due {
+    // Each ring is an edge, so the timer is never read. A ring may be news of its last, or early by a clock that is slow.
+    while !wait.is_zero() {
+        let it_value = Timespec::try_from(wait).map_err(io::Error::other)?;
+        let once = Itimerspec { it_interval: Timespec::default(), it_value };
+        timerfd_settime(&timer, TimerfdTimerFlags::empty(), &once)?;
         timer.readable().await?.clear_ready();
+        wait = due.saturating_duration_since(std::time::Instant::now());
     }
     if let Some(reactor) = reactor {
         let spares = &mut *reactor.spare_timers.lock();

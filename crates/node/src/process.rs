@@ -78,6 +78,7 @@ pub fn cores() -> usize {
     thread::available_parallelism().map_or(1, NonZeroUsize::get)
 }
 
+/// It is the last thing that a process does.
 pub fn block_on<T>(threads: usize, task: impl Future<Output = Result<T>>) -> Result<T> {
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     builder
@@ -85,6 +86,14 @@ pub fn block_on<T>(threads: usize, task: impl Future<Output = Result<T>>) -> Res
         .max_blocking_threads((threads * BLOCKING_THREADS_PER_WORKER).min(MAX_BLOCKING_THREADS));
     let runtime = runtime_with_crew(&mut builder, threads)?;
     let result = runtime.block_on(task);
+    // The crew's tasks outlive the runtime, and panic if they then touch a timer. That must not change the exit status.
+    let (report, ending) = (std::panic::take_hook(), thread::current().id());
+    std::panic::set_hook(Box::new(move |panic| {
+        while thread::current().id() != ending {
+            thread::park();
+        }
+        report(panic);
+    }));
     // A hung disk must not keep the process from ending.
     runtime.shutdown_background();
     result

@@ -196,6 +196,11 @@ impl Node {
         Serial(self.0.serials.note(name, scope, serial).load(Relaxed))
     }
 
+    /// Whether the machine that this node last met in `scope` has proved an appointment with this serial.
+    pub fn has_met_appointed(&self, name: &str, scope: &str, serial: Serial) -> bool {
+        self.0.serials.has_met_appointed(name, scope, serial)
+    }
+
     /// Returns once a peer has turned this node away as an earlier machine.
     pub async fn replaced(&self) {
         self.0.serials.replaced.cancelled().await;

@@ -18,7 +18,7 @@ use keelbox_machine::{
     Stream,
     level::{Level, Levels},
 };
-use keelbox_seal::{Peer, Role, Serial, Warrant, WarrantProof};
+use keelbox_seal::{Decree, Peer, Role, Serial, Warrant, WarrantProof};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio_util::sync::CancellationToken;
@@ -54,6 +54,8 @@ pub(crate) struct Serials {
 #[derive(Default)]
 struct Seat {
     heard: BTreeSet<Serial>,
+    /// That of the last machine here to prove an appointment.
+    appointed: Option<Serial>,
     /// The highest of them that counts. It is shared with the open links that it can end.
     newest: Arc<AtomicU32>,
 }
@@ -62,11 +64,12 @@ struct Seat {
 pub(crate) struct Place {
     name: String,
     serial: Serial,
-    /// The id of the one that it has proved to be its own.
-    appointment: Option<Digest>,
+    /// The one that it has proved to be its own, and its id.
+    appointment: Option<(Decree, Digest)>,
     /// Of its name and the link's scope, if it runs that.
     newest: Option<Arc<AtomicU32>>,
     administrators: Administrators,
+    levels: Levels,
 }
 
 impl Serials {
@@ -77,7 +80,7 @@ impl Serials {
     /// Returns the newest serial of this name and scope.
     pub fn note(&self, name: &str, scope: &str, serial: Serial) -> Arc<AtomicU32> {
         let mut seats = self.seats.lock();
-        let Seat { heard, newest } = seats.entry((name.to_owned(), scope.to_owned())).or_default();
+        let Seat { heard, newest, .. } = seats.entry((name.to_owned(), scope.to_owned())).or_default();
         if heard.insert(serial) && heard.len() > MAX_SERIALS {
             heard.pop_first();
         }
@@ -102,16 +105,29 @@ impl Serials {
         let (name, serial) = ((peer.role == Role::Ledger).then_some(&peer.name)?, handshake.serial);
         let decree =
             theirs.and_then(|it| it.warrant.as_ref()?.appointment_of(name, serial, &handshake.theirs));
-        let is_taken = |decree: &&_| {
-            let roster = self.administrators.roster();
-            (self.levels.allow(Level::EIGHT) || roster.has_ended_spares())
-                && !roster.has_revoked_signer_of(decree)
+        let mut place = Place {
+            name: name.clone(),
+            serial,
+            appointment: decree.map(|it| (it.clone(), it.id())),
+            newest: None,
+            administrators: self.administrators.clone(),
+            levels: self.levels.clone(),
         };
-        self.administrators.learn(decree.filter(is_taken).cloned().as_slice());
-        let (appointment, administrators) = (decree.map(|it| it.id()), self.administrators.clone());
-        let place = Place { name: name.clone(), serial, appointment, newest: None, administrators };
-        let scope = service.and_then(|it| it.split_once('/')).filter(|_| place.counts());
-        Some(Place { newest: scope.map(|(_, scope)| self.note(name, scope, serial)), ..place })
+        if place.counts()
+            && let Some((_, scope)) = service.and_then(|it| it.split_once('/'))
+        {
+            place.newest = Some(self.note(name, scope, serial));
+            self.seats.lock().entry((name.clone(), scope.to_owned())).or_default().appointed =
+                decree.map(|_| serial);
+        }
+        Some(place)
+    }
+
+    pub fn has_met_appointed(&self, name: &str, scope: &str, serial: Serial) -> bool {
+        self.seats
+            .lock()
+            .get(&(name.to_owned(), scope.to_owned()))
+            .is_some_and(|it| it.appointed == Some(serial))
     }
 
     /// A replica that lacks a revocation may have taken a revoked operator's machine for the later one.
@@ -126,9 +142,20 @@ impl Serials {
 }
 
 impl Place {
+    /// It also puts the appointment in the roster as soon as that may be, since a link can outlast an upgrade.
     fn counts(&self) -> bool {
+        let is_due = |(decree, id): &&(Decree, Digest)| {
+            let roster = self.administrators.roster();
+            !roster.has(*id)
+                && (self.levels.allow(Level::EIGHT) || roster.has_ended_spares())
+                && roster.would_stand(decree)
+        };
+        if let Some((decree, _)) = self.appointment.as_ref().filter(is_due) {
+            self.administrators.learn(std::slice::from_ref(decree));
+        }
+        let appointment = self.appointment.as_ref().map(|(_, id)| *id);
         self.serial == Serial::default()
-            || self.administrators.roster().admits_machine(&self.name, self.serial, self.appointment)
+            || self.administrators.roster().admits_machine(&self.name, self.serial, appointment)
     }
 
     fn check(&self, if_replaced: &'static str) -> Result<(), &'static str> {

@@ -2,12 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use keelbox_machine::Machine;
+use keelbox_machine::{Machine, level::Level};
 use keelbox_seal::{Act, Authority, Decree, Peer, Role, Serial, Warrant};
 use keelbox_wire::{Node, Services};
 
 struct Fleet {
     authority: Authority,
+    machine: Machine,
     host: Node,
     /// The longest name makes the longest greeting.
     replica: Peer,
@@ -17,8 +18,9 @@ impl Fleet {
     fn new() -> Self {
         let authority = Authority::generate(&Machine::os());
         let host = authority.identity(&Machine::os(), Peer::new(Role::Enclave, "host"));
-        let host = Node::new(Machine::os(), &host, BTreeMap::new()).unwrap();
-        Self { authority, host, replica: Peer::new(Role::Ledger, "r".repeat(63)) }
+        let machine = Machine::os();
+        let host = Node::new(machine.clone(), &host, BTreeMap::new()).unwrap();
+        Self { authority, machine, host, replica: Peer::new(Role::Ledger, "r".repeat(63)) }
     }
 
     /// Starts a machine that offers `service`, and returns its address.
@@ -65,4 +67,31 @@ async fn once_spares_are_ended_only_the_machine_in_use_and_an_appointed_one_coun
     assert!(fleet.reaches(&fleet.start(2, Some(&"o".repeat(63)), "ledger/0").await, "ledger/0").await);
     assert!(!fleet.reaches(&fleet.start(2, None, "ledger/0").await, "ledger/0").await);
     assert!(!fleet.reaches(&in_use, "ledger/0").await);
+}
+
+/// B1285.
+#[tokio::test]
+async fn one_machines_appointment_is_not_taken_for_its_siblings() {
+    let fleet = Fleet::new();
+    for (scope, appointed_by) in [("0", Some("admin")), ("1", None)] {
+        let service = &format!("ledger/{scope}");
+        assert!(fleet.reaches(&fleet.start(1, appointed_by, service).await, service).await);
+        assert_eq!(
+            fleet.host.has_met_appointed(&fleet.replica.name, scope, Serial(1)),
+            appointed_by.is_some()
+        );
+    }
+}
+
+/// B1286.
+#[tokio::test]
+async fn an_appointment_is_taken_from_a_link_that_is_older_than_level_8() {
+    let fleet = Fleet::new();
+    let address = fleet.start(1, Some("admin"), "ledger/0").await;
+    let link = fleet.host.connect(&address, &fleet.replica, "ledger/0").await.unwrap();
+    let has_it = || fleet.host.administrators().roster().has_appointed(&fleet.replica.name, Serial(1));
+    assert!(!has_it());
+    fleet.machine.levels.hear_at_least(Level::EIGHT);
+    drop(link.split::<u8, u8>().0.send(&0).await);
+    assert!(has_it());
 }

@@ -168,7 +168,7 @@ pub struct HostReport {
     pub copies: usize,
     /// False until the ledger has said which tenants this host owns.
     pub knows_its_tenants: bool,
-    /// False if it or one of its mirrors holds as many tenants as it may.
+    /// False if it or one of its mirrors holds as many tenants as it may, or too few of them have good disks.
     pub has_capacity: bool,
     pub conditions: Vec<crate::Condition>,
     /// Why a balancer should send it no clients, such as that it is stopping.

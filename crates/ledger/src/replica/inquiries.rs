@@ -56,6 +56,7 @@ pub(super) async fn serve(group: Arc<Group>, peer: Peer, link: Link) -> io::Resu
         | Inquiry::Addresses { .. }
         | Inquiry::InheritedTime { .. }
         | Inquiry::Order(_)
+        | Inquiry::Misses
         | Inquiry::Decrees { .. } => 0,
     };
     rpc::serve_large(link, reply_bytes, |inquiry| {
@@ -104,6 +105,10 @@ async fn answer(
             }))
         }
         _ if peer.role == Role::Ledger => Some(Finding::Forbidden),
+        Inquiry::Misses if !peer.role.may(Power::Look) => Some(Finding::Forbidden),
+        Inquiry::Misses => {
+            Some(Finding::Misses(group.incarnation()?.words.lock().misses(tokio::time::Instant::now())))
+        }
         Inquiry::Order(_) if !peer.role.may(Power::Operate) => Some(Finding::Forbidden),
         Inquiry::Order(order @ Order { waiver: Waiver::GiveUp(absent), .. }) => {
             group.incarnation()?.give_up(&order, absent).await.then_some(Finding::Obeyed)

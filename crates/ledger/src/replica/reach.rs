@@ -32,6 +32,12 @@ impl Words {
         }
     }
 
+    /// The hosts that miss any member.
+    pub fn misses(&self, now: Instant) -> Vec<(String, Members)> {
+        let missing = self.0.iter().filter(|(_, (it, heard))| !it.is_empty() && now - *heard <= WINDOW);
+        missing.map(|(host, (it, _))| (host.clone(), *it)).collect()
+    }
+
     pub fn sum(&mut self, members: usize, now: Instant) -> Reach {
         self.0.retain(|_, (_, heard)| now - *heard <= WINDOW);
         let missed_by = |member| self.0.values().filter(|(it, _)| it.contains(member)).count();

@@ -2,6 +2,7 @@
 
 use std::io;
 
+use keelbox_machine::{Open, is_out_of_space};
 use parking_lot::Mutex;
 
 use super::{Folder, folder::is_lost};
@@ -38,7 +39,16 @@ impl StandingsFile {
         let mut all = synced.clone();
         all.merge(news);
         if all != *synced {
-            self.folder.replace(NAME, &self.folder.frames(NAME).file_of(&all))?;
+            let bytes = self.folder.frames(NAME).file_of(&all);
+            match self.folder.replace(NAME, &bytes) {
+                // A full disk must not keep a peer from coming back. The file fits a sector and never shrinks, and if it
+                // tears all the same, the disk counts as lost.
+                Err(error) if is_out_of_space(&error) => {
+                    let file = self.folder.open(NAME, Open::Existing).map_err(|_| error)?;
+                    file.write_at(&bytes, 0).and_then(|()| file.sync()).and_then(|()| self.folder.sync())?;
+                }
+                replaced => replaced?,
+            }
             synced.clone_from(&all);
         }
         Ok(all)

@@ -31,6 +31,7 @@ pub(super) async fn create(
     enclave.publish_after(*after, name, fence).await?;
     drop(counted);
     enclave.env().save_creations().await?;
+    // A creator with no key asks again if it wants to wait, which one of thousands of tenants does not.
     if request.is_none() {
         return Ok(());
     }

@@ -51,9 +51,13 @@ impl Planner {
 
     pub fn vacancy(&self) -> Vacancy {
         let (view, held) = (&self.view, &self.view.tenants.held);
+        let mirrors = view.hosts.mirrors_for_new_tenant();
+        let is_bad = |mirror| view.status_of(mirror).is_some_and(|it| it.has_bad_disk);
+        // A host with a bad disk has handed its tenants over, and so would look the emptiest.
+        let has_disks = !view.health.has_bad_disk() && (mirrors.is_empty() || !mirrors.iter().all(is_bad));
         Vacancy {
             copies: view.copies,
-            has_capacity: self.require_capacity(&view.hosts.mirrors_for_new_tenant()).is_ok(),
+            has_capacity: has_disks && self.require_capacity(&mirrors).is_ok(),
             tenants: held.count(|it| it.lineup.owner.host == view.me.host) + self.coming(),
         }
     }

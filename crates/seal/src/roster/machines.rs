@@ -70,6 +70,11 @@ impl Roster {
         !self.has_revoked(by.0.as_str(), by.1) || self.machines.spared.contains(id)
     }
 
+    /// Whether an appointment would stand. A revocation may spare one that only its signer had met.
+    pub fn would_stand(&self, decree: &Decree) -> bool {
+        !self.has_revoked_signer_of(decree) || self.machines.spared.contains(&decree.id())
+    }
+
     /// The ids of those that stand. A revocation spares them all, since their machines have started.
     pub fn appointments(&self) -> BTreeSet<Digest> {
         self.standing().map(|(id, _)| *id).collect()
