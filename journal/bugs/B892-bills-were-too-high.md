@@ -16,7 +16,7 @@ The batch that brings subscriptions to a new owner counted as the client's. A do
 
 That batch is not billed. An S3 answer is billed as it is written, by the host that has the client's connection. Each reading leaves every host's counts with two other hosts, as vouchers that only an enclave can make.
 
-Totals can still fall between two processes while a host and both of its keepers are silent. The answer then names them as missing.
+It also leaves their sum with the ledger. While a host and both of its keepers are silent, a reader that has seen less than that sum fails, and reports no lower total.
 
 ## Test
 
@@ -24,7 +24,7 @@ Totals can still fall between two processes while a host and both of its keepers
 
 ## Cost
 
-Two orders, a header between hosts and the file `usage-kept`, all at level 8. Before that, an owner bills what it has given a relay. A reading moves each count about five times in place of once, and syncs one file on each host. The time was not measured.
+Two orders, a header between hosts and the file `usage-kept`, all at level 8. Before that, an owner bills what it has given a relay. A reading moves each count about five times in place of once, syncs one file on each host, and makes one entry of the log. A viewer may make that entry, so a false one could fail readings while a host is down. The time was not measured.
 
 ## What failed
 

@@ -108,3 +108,18 @@ def test_so_is_one_that_holds_nothing_and_that_the_leader_has_never_heard(labs: 
     assert "host-2" in [it["name"] for it in json.loads(older.run("status --json").stdout)["hosts"]]
     assert older.run("host revoke host-2 --yes").returncode == 0
     assert older.run("upgrade finish").returncode == 0
+
+
+@pytest.mark.bug("B892")
+def test_no_total_falls_though_a_host_and_all_that_keep_its_counts_are_down(labs: Labs) -> None:
+    lab = labs.start()
+    lab.insist(lab.tenants[0], "SET", "key", "value")
+    # By then the ledger has enrolled every host.
+    time.sleep(2)
+    before, other = billed(lab)["requests"], f"--seen={lab.folder}/other"
+    lab.kill(*lab.hosts)
+    assert billed(lab)["requests"] == before > 0
+    assert "the totals would fall" in lab.operate("usage", other).stderr
+    lab.start("host-2")
+    eventually("a keeper answers", lambda: lab.operate("usage", other).returncode == 3)
+    assert billed(lab, other)["requests"] == before

@@ -57,7 +57,9 @@ def test_writes_cost_a_full_ledger_no_further_fences(labs: Labs) -> None:
 
 @pytest.mark.bug("B1284")
 def test_an_excused_replica_comes_back_beside_one_with_no_room_at_all(labs: Labs) -> None:
-    lab = install(labs, hosts=1, top=f"copies = 1\n{ONE_GROUP}", disks={"ledger-0": (disk := Disk("tmpfs", 64))})
+    lab = install(
+        labs, hosts=1, top=f"copies = 1\n{ONE_GROUP}", disks={"ledger-0": (disk := Disk("tmpfs", 64))}
+    )
     lab.kill("ledger-2")
     eventually("it is excused", lambda: all("a peer is excused" in lab.log(it) for it in REPLICAS[:2]))
     disk.fill()

@@ -40,7 +40,14 @@ impl Admin {
     /// It fails if this credential is known to be unable to appoint the next.
     pub async fn serial_to_replace(&self, replica: &str) -> Result<Serial> {
         self.require(Power::Operate)?;
-        let serials = self.ledger.machines_in_use().await.into_iter().flatten().flatten().map(|(name, it)| (name, it.serial));
+        let serials = self
+            .ledger
+            .machines_in_use()
+            .await
+            .into_iter()
+            .flatten()
+            .flatten()
+            .map(|(name, it)| (name, it.serial));
         ensure!(!self.is_revoked_credential(), crate::administrators::dismissed());
         Ok(serials.filter(|(name, _)| name == replica).map(|(_, serial)| serial).max().unwrap_or_default())
     }

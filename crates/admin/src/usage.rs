@@ -2,11 +2,12 @@
 //!
 //! Each host counts what it has served, so a tenant's traffic is the sum over all hosts that have ever owned it. A host
 //! can hide its counts and show them again, so the sum is of the highest counts that have been [`Seen`]. A reading also
-//! leaves each host's counts with other hosts, for readers that have seen less.
+//! leaves each host's counts with other hosts, for readers that have seen less, and their sum with the ledger, so that a reader
+//! which finds none of those hosts knows that it is behind.
 
 use std::{collections::BTreeMap, time::Duration};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use futures::future::join_all;
 use keelbox_chain::{Head, HostName, RunId, TenantId, TenantName};
 use keelbox_enclave::{
@@ -14,11 +15,12 @@ use keelbox_enclave::{
     admin::{HostReport, Order, Outcome},
     keep_highest,
 };
+use keelbox_ledger_client::Billed;
 use keelbox_machine::{Backoff, level::Level};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
-use crate::{Admin, ORDER, Place};
+use crate::{Admin, Code, ORDER, Place};
 
 /// How many other hosts keep each host's counts.
 const KEEPERS: usize = 2;
@@ -72,14 +74,29 @@ pub struct Reading {
     missing_hosts: Vec<HostName>,
     stored: BTreeMap<TenantId, (u64, u64)>,
     counts: Vec<Counts>,
+    /// Of the missing hosts.
+    billed: BTreeMap<HostName, Billed>,
+}
+
+fn sum(totals: &Totals) -> u128 {
+    totals.values().flat_map(|it| [it.requests, it.received_bytes, it.sent_bytes]).map(u128::from).sum()
 }
 
 impl Reading {
     /// Adds the counts to `seen`, and gives every tenant, in the order of their names. A deleted one is there if it had any
-    /// traffic.
-    pub fn add_to(self, seen: &mut Seen) -> Usage {
-        let Self { heads, missing_hosts, stored, counts } = self;
+    /// traffic. It fails rather than give less than another reader has been given.
+    pub fn add_to(self, seen: &mut Seen) -> Result<Usage> {
+        let Self { heads, missing_hosts, stored, counts, billed } = self;
         counts.into_iter().for_each(|counts| seen.hear(counts));
+        for (host, billed) in billed {
+            ensure!(
+                seen.counters.get(&billed.counter).map_or(0, sum) >= billed.sum,
+                Code::Unavailable.saying(format!(
+                    "the totals would fall, since neither {host} nor the hosts that keep its counts answer; start one of \
+                     them, or revoke {host} if it is gone for good"
+                ))
+            );
+        }
         let sums = seen.sums();
         let usage = |head: &Head| TenantUsage {
             name: head.descriptor().name.clone(),
@@ -94,7 +111,7 @@ impl Reading {
             traffic: sums.get(&head.tenant()).copied().unwrap_or_default(),
         };
         let billed = heads.iter().filter(|head| !head.is_deleted() || sums.contains_key(&head.tenant()));
-        Usage { missing_hosts, tenants: billed.map(usage).collect() }
+        Ok(Usage { missing_hosts, tenants: billed.map(usage).collect() })
     }
 }
 
@@ -115,12 +132,21 @@ impl Admin {
         let answers = join_all(places.iter().map(|place| self.settled_usage_at(place))).await;
         let answers = Vec::from_iter(answers.into_iter().flatten());
         self.spread_vouchers(&answers).await;
+        let own = answers.iter().filter_map(|it| it.vouchers.first().filter(|own| own.host == it.place.host));
+        let sums = own
+            .map(|it| (it.host.clone(), Billed { counter: it.counts.counter, sum: sum(&it.counts.totals) }));
+        let news = BTreeMap::from_iter(sums.filter(|(host, it)| book.lacks(host, *it)));
+        if !news.is_empty() {
+            self.of_ledger(self.ledger.note_billed(Vec::from_iter(news))).await??;
+        }
 
         let mut missing = self.expected_hosts(live(), &heard, &book);
         // A ledger that has gone back may have forgotten a host.
         let vouched_for = answers.iter().flat_map(|it| &it.vouchers).map(|it| &it.host);
         missing.extend(vouched_for.filter(|host| !self.is_revoked(host) && !self.ledger.is_draining(host)));
         answers.iter().for_each(|it| _ = missing.remove(&it.report.me.host));
+        let mut billed = book.billed.clone();
+        billed.retain(|host, _| missing.contains(host));
         let missing_hosts = missing.into_iter().cloned().collect();
         let (mut stored, mut counts) = (BTreeMap::new(), Vec::new());
         for answer in answers {
@@ -130,7 +156,7 @@ impl Admin {
             }
             counts.extend(answer.counts.into_iter().chain(answer.vouchers.into_iter().map(|it| it.counts)));
         }
-        Ok(Reading { heads, missing_hosts, stored, counts })
+        Ok(Reading { heads, missing_hosts, stored, counts, billed })
     }
 
     async fn settled_usage_at<'a>(&self, place: &'a Place) -> Option<Answer<'a>> {

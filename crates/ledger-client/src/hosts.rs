@@ -15,7 +15,7 @@ use keelbox_seal::Revocation;
 use tokio::{sync::watch, time::Instant};
 
 use crate::{
-    Client, DrainTurn, Forbidden, HostBook, HostInfo, RunState, Ties,
+    Billed, Client, DrainTurn, Forbidden, HostBook, HostInfo, RunState, Ties,
     client::unanswered,
     protocol::{Answer, FIRST_GROUP, HostChanges, HostsVersion, Op, QUIET_HOST, Read, Write},
 };
@@ -179,6 +179,11 @@ impl Client {
             Answer::HostBook(book) => Ok(*book),
             other => Err(other),
         })
+    }
+
+    /// From level 8 on.
+    pub async fn note_billed(&self, hosts: Vec<(HostName, Billed)>) -> Result<(), Forbidden> {
+        self.mark(FIRST_GROUP, Write::NoteBilled(hosts)).await.map(drop)
     }
 
     /// Raises the fleet's level in every group. A leader that does not speak it forbids that.

@@ -37,7 +37,7 @@ pub use absence::give_up_advice;
 pub use cargo::{Cargo, Load, MAX_HOST_CARGO, MAX_RIDING_SLOTS, MAX_TENANT_CARGO, Parcels};
 pub use claims::{Claim, Claims};
 pub use client::{Client, ClientConfig};
-pub use host_book::{DrainTurn, HostBook};
+pub use host_book::{Billed, DrainTurn, HostBook};
 pub use inquiry::HistoryError;
 pub use majority::is_majority;
 pub use orders::{ForceId, Forcing, Order, Waiver};

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::members::Members;
 use crate::{
-    Cargo, DrainTurn, ForceId, Forcing, HostBook, LedgerTime, Order, Reading, StartId, Starts,
+    Billed, Cargo, DrainTurn, ForceId, Forcing, HostBook, LedgerTime, Order, Reading, StartId, Starts,
     directory::Whereabouts,
 };
 
@@ -366,6 +366,8 @@ pub enum Write {
     SetDrainingIn(HostName, bool, DrainTurn),
     /// From level 8 on, and a leader's own. Hosts that it has heard.
     Enrol(Vec<HostName>),
+    /// From level 8 on. Whoever reads usage sends this.
+    NoteBilled(Vec<(HostName, Billed)>),
 }
 
 /// A generation's newest anchor, with all its cargo.

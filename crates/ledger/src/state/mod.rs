@@ -354,6 +354,14 @@ impl State {
                 }
                 Answer::Flag(stands)
             }
+            Write::NoteBilled(hosts) => {
+                for (host, billed) in hosts {
+                    if self.stored.hosts.lacks(host, *billed) {
+                        self.stored.hosts.billed.insert(host.clone(), *billed);
+                    }
+                }
+                Answer::Flag(true)
+            }
             Write::Enrol(hosts) => {
                 self.stored.hosts.enrolled.extend(hosts.iter().cloned());
                 Answer::Flag(true)

@@ -105,6 +105,10 @@ impl Connection<'_> {
                 role.may(Power::Operate)
                     && *level <= self.incarnation.group.process.machine.levels.standing().newest
             }
+            (role, Op::Write(Write::NoteBilled(hosts))) => {
+                let enrolled = self.incarnation.store.state.lock().stored.hosts.enrolled.len();
+                role.may(Power::Look) && (1..=enrolled).contains(&hosts.len())
+            }
             (Role::Enclave, _) => true,
             (_, Op::Read(Read::HeadWithCargo(_)) | Op::Write(Write::Doubt(..))) => false,
             (role, op) if role.may(Power::Look) => op.record().is_none() && role.may(power_for(op)),
