@@ -14,7 +14,7 @@ The crew's threads outlive the runtime. A task that one of them is polling as th
 
 ## Fix
 
-Once the main task has its result, a thread that panics stands still until the process exits.
+Once the main task has its result, a panic on another thread no longer ends the process.
 
 ## Test
 

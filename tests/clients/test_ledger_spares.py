@@ -1,6 +1,7 @@
 """A spare bundle replaces a replica only on the order of an operator that is not revoked."""
 
 import shutil
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -36,11 +37,12 @@ def replace(lab: Lab, who: Administrator, replica: str) -> None:
     wait_for_replicas(lab)
 
 
-def assert_turned_away(lab: Lab, labs: Labs, bundle: Path) -> None:
-    """The machine is left running."""
+def assert_turned_away(lab: Lab, labs: Labs, bundle: Path, is_foreign: bool = False) -> None:
+    """The machine is left running. A foreign bundle has the addresses of an earlier fleet."""
     disk, key = labs.new_folder(), bundle.with_name("platform.key")
     address, log = f"127.0.3.{labs.count}:7400", disk.with_suffix(".log")
     flags = [f"--bundle={bundle}", f"--platform-key={key}", f"--peers={address}", f"--advertise={address}"]
+    flags += [f"--via={it}={lab.address(it, 'peers')}" for it in lab.replicas if is_foreign]
     with log.open("w") as out:
         lab.spawn(lab.program, "ledger", *flags, "--disk", disk, stderr=out)
     eventually("it is heard", lambda: "no standing operator" in log.read_text() or has_lost_a_replica(lab))
@@ -110,4 +112,18 @@ def test_a_revoked_operators_spares_do_not_work_in_a_recovered_fleet(labs: Labs)
     archive.once()
     shutil.copy(lab.folder / "fleet/authority.toml", lab.folder)
     recover_all(new := lose(labs, archive))
-    assert_turned_away(new.lab, labs, lab.folder / "fleet/spares/ledger-0/3.bundle")
+    assert_turned_away(new.lab, labs, lab.folder / "fleet/spares/ledger-0/3.bundle", is_foreign=True)
+
+
+@pytest.mark.bug("B1290")
+def test_init_makes_new_spares_after_another_operator_has_used_its_copies_up(labs: Labs) -> None:
+    lab = install(labs, hosts=1, tenants=0, top="copies = 1\nledger_groups = 1")
+    other = with_spares(lab, first_of(lab).issue("other", "operator"))
+    for _ in range(2):
+        prepare(other, "ledger-0")
+    replace(lab, other, "ledger-0")
+    assert "keelbox init" in first_of(lab).run("ledger replace ledger-0 --address 127.0.0.1").stderr
+    subprocess.run(
+        [lab.program, "init", lab.folder / "fleet.toml", "--out", lab.folder / "fleet"], check=True
+    )
+    prepare(first_of(lab), "ledger-0")

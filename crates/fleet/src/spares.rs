@@ -53,6 +53,10 @@ impl Spares {
         number.map(Serial).with_context(|| format!("{} must hold one number", path.display()))
     }
 
+    fn note_taken(&self, serial: u32) -> Result<()> {
+        files::write(&self.0.join("taken"), format!("{serial}\n").as_bytes())
+    }
+
     fn open(&self, serial: u32) -> Result<Bundle> {
         Ok(Bundle::read(&self.bundle(serial), &PlatformKey::read(&self.key())?)?)
     }
@@ -112,8 +116,11 @@ impl Access {
         }
 
         let spares = Spares::of(&folder, &node);
-        let serial =
-            spares.after(spares.taken()?.max(known).0).next().with_context(|| no_spare(name, &spares.0))?;
+        // Another operator's copy of the spares has been used, and `init` must make the next ones from there.
+        if known > spares.taken()? && spares.0.is_dir() {
+            spares.note_taken(known.0)?;
+        }
+        let serial = spares.after(spares.taken()?.0).next().with_context(|| no_spare(name, &spares.0))?;
         let spare = spares.open(serial)?;
         ensure!(
             spare.identity.ca == self.credential.ca && spare.ledger.groups == self.ledger.groups,
@@ -129,7 +136,7 @@ impl Access {
         }
 
         // First, so that a run which is cut short gives no serial out twice.
-        files::write(&spares.0.join("taken"), format!("{serial}\n").as_bytes())?;
+        spares.note_taken(serial)?;
         let (paths, key) = (folder.node(name), PlatformKey::generate(&machine));
         files::write(&paths.platform_key, key.to_file_text().as_bytes())?;
         files::write(

@@ -89,10 +89,9 @@ pub fn block_on<T>(threads: usize, task: impl Future<Output = Result<T>>) -> Res
     // The crew's tasks outlive the runtime, and panic if they then touch a timer. That must not change the exit status.
     let (report, ending) = (std::panic::take_hook(), thread::current().id());
     std::panic::set_hook(Box::new(move |panic| {
-        while thread::current().id() != ending {
-            thread::park();
+        if thread::current().id() == ending {
+            report(panic);
         }
-        report(panic);
     }));
     // A hung disk must not keep the process from ending.
     runtime.shutdown_background();

@@ -59,7 +59,10 @@ impl SeenFile {
                 Ok(usage)
             })
         };
-        MACHINE.blocking(update).await.context("cannot keep the counts; name another place with --seen FILE")
+        MACHINE
+            .blocking(update)
+            .await
+            .context("cannot keep the counts; name another place with --seen FILE")?
     }
 }
 
