@@ -42,7 +42,7 @@ def assert_turned_away(lab: Lab, labs: Labs, bundle: Path, is_foreign: bool = Fa
     disk, key = labs.new_folder(), bundle.with_name("platform.key")
     address, log = f"127.0.3.{labs.count}:7400", disk.with_suffix(".log")
     flags = [f"--bundle={bundle}", f"--platform-key={key}", f"--peers={address}", f"--advertise={address}"]
-    flags += [f"--via={it}={lab.address(it, 'peers')}" for it in lab.replicas if is_foreign]
+    flags += [f"--via={it}=127.0.0.1:{lab.address(it, 'peers')[1]}" for it in lab.replicas if is_foreign]
     with log.open("w") as out:
         lab.spawn(lab.program, "ledger", *flags, "--disk", disk, stderr=out)
     eventually("it is heard", lambda: "no standing operator" in log.read_text() or has_lost_a_replica(lab))

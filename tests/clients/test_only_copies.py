@@ -124,6 +124,4 @@ def test_an_unsynced_only_copy_is_read_and_takes_writes_once_its_disk_works(labs
     assert lab.insist(tenant, "GET", "key") == bytes(100_000)
     assert "TRYAGAIN" in str(lab.ask(tenant, "SET", "key", "refused"))
     flag.unlink()
-    t = time.time()
     assert lab.insist(tenant, "APPEND", "key", "x") == 100_001
-    print("TOOK", time.time() - t)
