@@ -25,7 +25,8 @@ If the archiver runs and cannot store the point, the deletion fails, unless it h
 ## Cost
 
 Deleting a tenant with new writes waits for a round. One that no host serves is given 10 s to fail over, if a holder answers. A deletion that fails has held the tenant's writes meanwhile. A hung owner costs each deletion 2 s more.
-With no running archiver, or for a tenant that cannot be served, a deletion still gives up the writes since the last point.
+With no running archiver, or for a tenant that cannot be served, a deletion still gives up the writes since the last point. So does one in the second or so before the archiver finds a tenant's holders, if all of them have just started.
+By reading, a write can also slip through if its thread stalls between its look at the hold and its taking effect, for as long as the deletion needs to find the tenant stored. No test shows either.
 
 ## What failed
 
