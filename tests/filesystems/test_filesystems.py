@@ -216,6 +216,24 @@ def test_a_host_that_something_else_has_filled_still_reads_and_deletes(disk: Dis
         assert records.mget(0, 1, "new") == [value, None, value]
 
 
+def test_a_host_that_was_killed_starts_on_a_disk_with_no_free_block(disk: Disk) -> None:
+    flags = ["--hosts", "1", "--tenants", "1"]
+    with fleet_on(disk, ["host-0"], *flags) as fleet:
+        records = client(fleet, fleet.tenants[0])
+        insist(records.set, "key", "kept")
+        fleet.cluster["hosts"][0]["pid"].send_signal(signal.SIGKILL)
+    # With two such names in a folder, XFS needs a block for a third.
+    logs = list(disk.path.glob("host-0/log/*"))
+    if len(logs) == 1:
+        logs[0].with_name("x" * len(logs[0].name)).touch()
+    disk.fill()
+    with fleet_on(disk, ["host-0"], *flags) as fleet:
+        records = client(fleet, fleet.tenants[0])
+        insist(records.get, "key")
+        assert records.get("key") == b"kept"
+        insist(records.delete, "key")
+
+
 def test_a_write_that_is_larger_than_the_free_space_is_refused_and_harms_nothing(disk: Disk) -> None:
     with fleet_on(disk, ["host-0"], "--hosts", "1", "--tenants", "1") as fleet:
         records, value = client(fleet, fleet.tenants[0]), random.Random(0).randbytes(MIB)

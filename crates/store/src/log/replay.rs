@@ -188,7 +188,8 @@ impl Shared {
                 // A process that still writes the file finds the name gone, and acknowledges nothing more from it.
                 let is_copy = names::is_of_copy(name) || self.replays.are_bytes_lacking();
                 let (path, renamed) = (dir.join(name), dir.join(self.name_for(self.run, is_copy)));
-                match machine.disk.rename(&path, &renamed) {
+                // XFS renames nothing without some free blocks.
+                match self.store.headroom().insist(0, |_| {}, || machine.disk.rename(&path, &renamed)) {
                     Ok(()) => unread.push(UnreadFile { path: renamed, unreadable: Vec::new() }),
                     Err(error) => note(&path, error),
                 }
