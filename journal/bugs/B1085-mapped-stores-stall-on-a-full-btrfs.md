@@ -22,6 +22,8 @@ There were three, and each left accepted writes with no room.
 2. On btrfs a file is allocated in pieces of 128 KiB. A host allocates the ballast that it finds anew, since that may be a copy or an older release's.
 3. The owner looks at its disk when a volume is opened or resumed.
 
+**A rarer stall is open.** After these fixes, the same test timed out once on ext4, on a very busy machine. That was not traced. The likeliest cause is that [the cleaner has too little room](../full-disk-invariant.md#what-is-left) for evenly spread stores.
+
 ## Test
 
 `test_stores_through_a_mapping_go_on_when_the_disk_is_full[btrfs]` in `tests/filesystems`, and `pytest tests/clients -k B1085`.
