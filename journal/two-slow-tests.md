@@ -23,7 +23,7 @@ They failed at a load of about 100 on 32 cores. No test was changed.
 |---|---|---|
 | Looking for blind writes from the newest ([B360](bugs/B360-counts-walked-every-write.md)) | The transaction that counts keys fell from 2.32 s to 0.25 s, measured together with the next row | Yes |
 | `opt-level = 3` for the region in debug builds | `COPY` fell from 1.23 s to 1.09 s, and `KEYS` over a million from 0.98 s to 0.85 s | No: too little to save a test |
-| [A stranger's wait for its tenant's lock in a task of its own](strangers-off-the-lock.patch) | See below | No: no test was seen to need it |
+| [A stranger's wait for its tenant's lock in a task of its own](bugs/B88-flood-starves-old-strangers.md) | See below | Later, once a test had forced the case |
 
 `test_a_stranger_who_knows_a_name_cannot_hold_that_tenants_lock` also failed twice under that load, with gaps of 6.6 s and 15.9 s between writes. It passed once on each release on five cores, and its `KEYS` costs the same on both.
 The suspect is what [B88](bugs/B88-flood-starves-old-strangers.md) left: a wrong login that is handed the tenant's lock keeps it until its own next turn.

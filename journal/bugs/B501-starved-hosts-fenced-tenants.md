@@ -38,3 +38,6 @@ The limit of 5 s could go by a `Clock` too. Neither was built, since each slows 
 ## Test
 
 `hosts_that_run_for_a_quarter_of_each_heartbeat_fence_nothing` holds for the even rhythm. No test shows the bug.
+
+Real hosts with a quota of 25%, 10% and 3% of a core served 30 busy tenants for 12 s, once each, with no fence and no error. `test_starved_hosts_fence_nothing_and_fail_no_write` in
+`tests/clients/test_starved.py` is the first of those runs. The failed run had far more tenants.

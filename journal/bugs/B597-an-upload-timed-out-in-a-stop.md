@@ -11,3 +11,8 @@ A step of an upload in two parts, through another host, had no answer for 6 s. I
 ## Cause
 
 Unknown. In those seconds that tenant's other requests took up to 5.4 s, and another tenant's took 2.8 s, so a lack of processor time is likely. The record does not rule out an upload that hangs as its tenant is handed over. The run was not repeated.
+
+## Under a fixed quota
+
+An owner with 25%, 10% and 3% of a core was stopped, once each, under 50 relayed writers and relayed uploads of 1 MiB. No upload waited for 6 s. None was in parts, so the cause is still unknown.
+`test_a_starved_owner_that_stops_answers_every_relayed_write_and_upload` in `tests/clients/test_starved.py` is the first of those runs.

@@ -27,4 +27,6 @@ Handshakes lose up to an eighth of their turns while old strangers are busy. Not
 
 ## What failed
 
-Nothing was tried first. A wrong login still queues for its tenant's lock, so a source with thousands of busy connections can hold that for one rotation of them.
+Nothing was tried first. A login still queued for its tenant's lock, and once it was handed that, kept it until its own next turn.
+
+So that wait is now left to a task which needs no turn among the strangers (`Session::submit_for_stranger`). `a_login_that_gets_no_turn_does_not_keep_its_tenants_lock` in `crates/enclave/tests/shares.rs` forces the case.

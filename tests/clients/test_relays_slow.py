@@ -334,3 +334,21 @@ def test_an_owner_does_not_cut_off_a_relayed_client_that_reads_slowly(labs: Labs
             del moments[0]
     heard += client.read(len(expected) - len(heard))
     assert len(heard) == len(expected) and client("PING") == "PONG"
+
+
+@pytest.mark.bug("B531")
+def test_an_owner_that_stops_waits_for_a_late_relay_to_take_its_last_replies(labs: Labs) -> None:
+    lab = labs.start()
+    # It fits in a tunnel's window, so the owner has sent it all at once.
+    [tenant], page = lab.tenants, bytes(200_000)
+    relay = lab.others(tenant)[-1]
+    trunk = proxy_between(lab, relay, tenant.host)
+    lab.insist(via(tenant, relay), "SET", "page", page)
+    lab.settle()
+    client = lab.connect(via(tenant, relay))
+    trunk.down = 130_000
+    client.send(encode("GETSET", "page", "new"))
+    eventually("it has run", lambda: lab.ask(tenant, "STRLEN", "page") == 3)
+    lab.signal(signal.SIGTERM, tenant.host)
+    reply = client.value()
+    assert len(reply) == len(page), reply

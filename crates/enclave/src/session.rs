@@ -11,6 +11,7 @@ use std::{
     time::Duration,
 };
 
+use futures::FutureExt;
 use keelbox_chain::{Head, TenantName};
 use keelbox_commit::{Arrival, Gate};
 use keelbox_ledger_client::HeardTime;
@@ -22,6 +23,7 @@ use tokio::{
     task::yield_now,
     time::{sleep, timeout},
 };
+use tokio_util::task::AbortOnDropHandle;
 
 pub use self::submit::SLICE_WORK;
 use crate::{
@@ -160,6 +162,19 @@ impl Session {
         F: Fn(&mut Txn) -> Result<T, RegionError> + Send + Sync + 'static,
     {
         self.submit_many(body, None, Vec::<fn(&mut Txn) -> _>::new).await
+    }
+
+    /// A place at the gate for the answer to a stranger. Any wait behind a long transaction is left to another task:
+    /// in a flood, a stranger that was handed the tenant's lock would keep it until its own next turn.
+    pub async fn submit_for_stranger(&self) -> Pending<()> {
+        if let Some(pending) = self.submit(|_| Ok(())).now_or_never() {
+            return pending;
+        }
+        let session = self.clone();
+        let submitting = tokio::spawn(async move { (session.submit(|_| Ok(())).await,) });
+        AbortOnDropHandle::new(submitting)
+            .await
+            .map_or_else(|error| Pending::failed(Error::try_again(error)), |(pending,)| pending)
     }
 
     /// Asks the ledger now for the confirmation that reads need, so that it travels while they run.

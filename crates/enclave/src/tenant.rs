@@ -86,7 +86,8 @@ impl Tenant {
     pub async fn login_after(&self, secret: &[u8], newest: Option<Generation>) -> Result<Session, Error> {
         let session = self.login_unconfirmed(secret).await?;
         if newest.is_none() || session.if_serving(|serving| serving.generation) != newest {
-            session.check().await?;
+            let verdict = session.submit_for_stranger().await;
+            if verdict.must_run_again().await { session.check().await } else { verdict.await }?;
         }
         Ok(session)
     }
@@ -99,7 +100,7 @@ impl Tenant {
             Err(refusal) => refusal,
         };
         // A stranger must not hold one of the tenant's seats while it waits to be turned away.
-        let verdict = stranger.submit(|_| Ok(())).await;
+        let verdict = stranger.submit_for_stranger().await;
         drop(stranger);
         verdict.await.and(Err(refusal))
     }

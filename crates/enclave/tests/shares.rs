@@ -170,3 +170,26 @@ async fn a_panic_ends_one_generation_of_one_tenant() {
     assert_eq!(fleet.session.transact(|txn| txn.get(Records, b"key")).await, Ok(Some("kept".into())));
     assert_eq!((generation(&fleet.session).await, generation(&neighbour).await), (before.0 + 1, before.1));
 }
+
+/// B88. In a flood, a stranger's task can go without a turn for seconds.
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_login_that_gets_no_turn_does_not_keep_its_tenants_lock() {
+    let folder = tempfile::tempdir().unwrap();
+    let fleet = support::start(folder.path()).await.unwrap();
+    let ((finish, finished), (began, mut has_begun)) = (mpsc::channel(), tokio::sync::mpsc::channel(1));
+    let (session, finished) = (fleet.session.clone(), Mutex::new(finished));
+    let body = move |txn: &mut Txn| {
+        txn.spend(2 * SLICE_WORK)?;
+        began.try_send(()).unwrap();
+        Ok(finished.lock().recv_timeout(Duration::from_secs(60)))
+    };
+    let long = tokio::spawn(async move { session.transact(body).await });
+    has_begun.recv().await;
+    let mut login = Box::pin(fleet.session.tenant().login(b"wrong"));
+    assert!(login.as_mut().now_or_never().is_none());
+    finish.send(()).unwrap();
+    assert_eq!(long.await.unwrap(), Ok(Ok(())));
+    let next = fleet.session.transact(|txn| txn.spend(2 * SLICE_WORK));
+    assert_eq!(tokio::time::timeout(Duration::from_secs(20), next).await, Ok(Ok(())));
+    assert_eq!(login.await.err(), Some(Error::WrongSecret));
+}

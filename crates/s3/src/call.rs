@@ -69,7 +69,7 @@ impl Reply {
             return Self(Err(error));
         }
         // A stranger must not wait in one of the tenant's seats.
-        let confirmation = session.submit(|_| Ok(())).await;
+        let confirmation = session.submit_for_stranger().await;
         drop(session);
         // The answer's `Date` is what a client sets its clock by.
         Self(Err(confirmation.timed().await.map_or_else(of_tenant, |_| error)))

@@ -24,6 +24,7 @@ pub(crate) use self::orders::{Answer, Order, Purpose};
 use crate::{
     Error,
     access::Access,
+    admission::Pause,
     boot::{BOOT_TURN, Boot, BootError},
     chores::in_turn,
     committer::Committer,
@@ -241,7 +242,10 @@ impl Lifecycle {
         if running.began.elapsed() >= SOUND_GENERATION {
             self.backoff.reset();
         }
-        if let Err(cause) = &drained {
+        // One that was at rest has been replaced on purpose.
+        if let Err(cause) = &drained
+            && serving.replies.lock().admission.pause != Pause::AtRest
+        {
             tracing::warn!(tenant = %self.entry.name, generation = serving.generation.number, %cause, "generation ended");
         }
         drained.ok().map(|()| serving.head.lock().clone())

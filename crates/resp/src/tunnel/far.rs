@@ -64,6 +64,9 @@ struct Far {
     alarm: Alarm,
 }
 
+/// A relay that has not taken them by then has given this host up.
+const LAST_REPLIES: std::time::Duration = keelbox_enclave::PATIENCE;
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Stage {
     Open,
@@ -95,7 +98,7 @@ pub async fn serve(server: Arc<Server>, stream: Stream, client: Client, relayer:
         while !poll_fn(|context| far.turn(context)).await? {
             pause().await;
         }
-        drop(claim);
+        let _claim = (far.stage == Stage::Left).then_some(claim);
         far.finish().await
     };
     let served = Box::pin(served);
@@ -156,8 +159,13 @@ impl Far {
         let mut stream = { self }.wire.stream;
         if let Some((server, session, unread)) = volumes {
             crate::serve_volumes(server, session, &mut stream, unread).await;
+            return stream.shutdown().await;
         }
-        stream.shutdown().await
+        stream.shutdown().await?;
+        // The relay ends the tunnel once it has the last replies, which until then may be only in this host's memory.
+        let _ =
+            tokio::time::timeout(LAST_REPLIES, tokio::io::copy(&mut stream, &mut tokio::io::sink())).await;
+        Ok(())
     }
 
     /// Does a little of all that can be done. Ready with whether the tunnel is over.
