@@ -24,16 +24,11 @@ Before it goes outside, the command asks every running host whether the ledger h
 
 A change from outside takes up to 2 s more if a host hangs, and 1 s more if no holder answers.
 
-## What failed
+## While the holders are down
 
-No fix is possible while every host that remembers is down. The running nodes are then just as they would be if the lost records had never been made, and the command must work
-in that case. [The promises](../../docs/promises.md#a-ledger-that-goes-back) say so. `tests/clients/test_ledger_silent_holders.py` shows it, and that the operator must choose once such a host is back. A leaked secret must be replaced even then. A tombstone settles the lost heads, which is what the operator asked for.
+The running nodes are then just as they would be if the lost records had never been made.
 
-## Settled in 0.6.0
+A deletion cannot be taken back, so it waits for the holders [as a restore does](B46-restore-hides-the-loss.md), or for `--without`.
 
-What is left is a limit, and will not be fixed: a majority of the ledger has gone back, and the running nodes cannot tell that from an honest history. See [settled limits](../settled-limits.md) for where it is stated, and what its test now asserts.
-
-## Open again
-
-A rotation still goes through on the old ledger while the only holder is down. The command could demand that the operator names the silent host. That has not been tried.
-`test_no_command_changes_an_old_ledger_unasked_while_a_holder_is_silent` shows it, and is expected to fail.
+A leaked secret must be replaced even then, so a rotation, a revocation and a suspension go through. They used to cost the default of `reinstate`. It now keeps the lost writes together with what was withdrawn.
+A new quota, credential or resumption still leaves the choice to the operator. `pytest tests/clients -k B120` shows the first two cases.

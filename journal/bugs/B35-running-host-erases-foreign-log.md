@@ -24,7 +24,7 @@ never touches another fleet's, however it got there.
 
 `tests/clients/test_disks_host_log.py`, with and without the label and the heads; `another_fleets_log_is_left_as_it_is` in `crates/store/tests/failures.rs`.
 
-The last assertion of `test_a_busy_host_exits_when_another_fleets_files_are_moved_into_its_folder` shows the gap below, and is expected to fail.
+`test_a_busy_host_exits_when_another_fleets_files_are_moved_into_its_folder` covers `heads`.
 
 ## Cost
 
@@ -37,12 +37,8 @@ The first version ran the whole check four times a second, which on an unlabelle
 The first `is_own` took whatever came before `.log` for a mark, so a copy that an operator named `host-1.old.log` was skipped. The model that read the fix found that.
 Only 16 hex digits count now.
 
-One gap is left, which that model showed too. If another fleet's files are moved into the folder of a running node, it has a quarter of a second before it exits. A host
-can add files and replace `heads` meanwhile, and a replica can write into a file of the same name. No write was lost in those runs. Closing the gap would take a look at
-the label before every write.
+That model also moved another fleet's files into the folder of a running host, which replaced `heads` in the quarter of a second before it exited.
+A host now reads that file just before it would replace it, and leaves another fleet's alone. Its own heads stay in `heads.new`, which a start reads too.
 
-Such a look would only narrow the gap, since a file can be moved in between the look and the write. Names that have the fleet's mark would close it, and need a new layout of both kinds of disk. That was not built.
-
-## Settled in 0.6.0
-
-What is left is a limit, and will not be fixed: a host can swap files, stop clocks and withhold blocks, and a stranger is known only by its address. See [settled limits](../settled-limits.md) for where it is stated, and what its test now asserts.
+That narrows the gap to the moment between the look and the rename, but for a process's first rename. Other small files can still be replaced in that quarter of a second, and a replica can write into a file of the same name.
+Names that have the fleet's mark would close it, and need a new layout of both kinds of disk. That was not built.

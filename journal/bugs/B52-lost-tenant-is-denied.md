@@ -33,16 +33,11 @@ A mistyped name costs one more round trip to the ledger, and can wait up to 4 s 
 Having every host save the lost heads would put every tenant's head on every host once a ledger was formatted again, and holders would hand a discarded head back to one another.
 So only names are saved, and only their keeper ends them.
 
-A name is still denied if all its holders were down before the ledger went back. No fix is possible: every running node then has the very state that it would have had if
-the tenant had never been made. The only safe rule would deny no name and create no tenant while any host is down.
+## What is left is a limit
 
-`tests/clients/test_ledger_silent_holders.py` shows it, and that the operator must choose once such a host is back.
+A name is still denied, and can be given away, if all its holders were down before the ledger went back.
 
-## Settled in 0.6.0
+Take two runs. In the first, a tenant is created, the power fails, the ledger's old disks are put back, and the tenant's holders stay down. In the second, nobody creates it, the power fails, and the same hosts stay down.
+Unless a creation waits for every host, some hosts have the same disks after both, and they may be the ones that run. The second run is a plain power cut, after which a sign-up must work with no operator. So it works in the first too.
 
-What is left is a limit, and will not be fixed: a majority of the ledger has gone back, and the running nodes cannot tell that from an honest history. See [settled limits](../settled-limits.md) for where it is stated, and what its test now asserts.
-
-## Open again
-
-A creation under a lost name still goes through on the old ledger while the only holder is down. The command could demand that the operator names the silent host. That has not been tried.
-`test_no_command_changes_an_old_ledger_unasked_while_a_holder_is_silent` shows it, and is expected to fail.
+No data is lost. When a holder returns, both tenants are kept until the operator chooses: see `test_a_lost_tenant_whose_name_was_given_away_loses_nothing`.

@@ -14,20 +14,23 @@ Its commit was whole on the owner's disk, where nothing told it from an acknowle
 
 ## Fix
 
-The owner syncs the hashes of such commits as void before it answers their writers. Holders ask each other for those, and leave the commits out of what they offer.
+The owner has the hashes of such commits synced as void, by itself and its mirrors, before it answers their writers. Holders ask each other for those, and leave the commits out of what they offer.
+The writers get `UNKNOWN` unless two holders have the record, or the only one. A ledger that still answers counts as one holder.
 
-**A part is open.** Only the owner has that record. The write can still appear if the owner's disk hangs for over 0.25 s and the process then dies, if that disk is lost while a mirror has the commit, or if the owner does not answer.
+**A part is open.** If the ledger had to count, the write can appear should the ledger be lost afterwards, together with the one record, before a second host has the tenant's next fence. With one copy whose syncs fail there is no record, and the ledger's loss is enough.
 
 ## Test
 
-`pytest tests/clients -k B864`. The case in which the owner loses `heads` is expected to fail.
+`pytest tests/clients -k B864`.
 
 ## Cost
 
-One sync before such an error. After a forcing, one more call between holders for each tenant that has commits past its head.
+Up to 0.75 s before such an error. An owner that reaches neither a mirror nor the ledger says `UNKNOWN` where it said `TRYAGAIN`. After a forcing, one more call between holders for each tenant that has commits past its head.
 
 ## What failed
 
-Answering `UNKNOWN` for every sealed commit would close the rest. It was not built, since every loss of both mirrors and every failed sync would then leave writes in doubt, and job queues die of that.
+At first only the owner kept the record, and the error was certain even if the sync failed.
+
+Never counting the ledger would close the rest. It was not built, since every loss of both mirrors would then leave writes in doubt, and job queues die of that.
 
 A void by generation and version number was dropped on paper. Another branch uses the same numbers, so it could have hidden acknowledged writes.

@@ -363,33 +363,40 @@ def test_a_forced_group_has_the_date_and_leaves_the_level_to_the_hosts(labs: Lab
     assert ordered - 1 < forcing["time"] / 1000 < time.time()
 
 
-@pytest.mark.parametrize(
-    "keeps_the_owners_heads",
-    [
-        pytest.param(True, marks=pytest.mark.bug("B864")),
-        pytest.param(False, marks=pytest.mark.bug("B864", open="the write has appeared")),
-    ],
-)
-def test_a_write_that_was_told_it_had_no_effect_does_not_appear(
-    labs: Labs, keeps_the_owners_heads: bool
-) -> None:
-    lab = labs.start()
-    lab.insist(lab.tenants[0], "SET", "k", "old")
-    lab.settle()
-    owner, mirrors = lab.owner(lab.tenants[0]), lab.others(lab.tenants[0])
+def fail_a_write_and_lose_the_ledger(lab: Lab, stopped: list[str], loses_heads: bool) -> tuple[Error, int]:
+    """Returns the write's error, and the length that its value has after the forcing. The old value's is 3."""
+    owner = lab.owner(lab.tenants[0])
     tenant = via(lab.tenants[0], owner)
+    lab.insist(tenant, "SET", "k", "old")
+    lab.settle()
     with closing(lab.connect(tenant)) as client:
-        lab.pause(*lab.replicas)
-        lab.kill(*mirrors)
+        lab.pause(*(it for it in stopped if it in lab.replicas))
+        lab.kill(*(it for it in stopped if it in lab.hosts))
         # Too large to ride, so its anchor is never sent.
         answer = client("SET", "k", bytes(900_000))
     assert isinstance(answer, Error)
     lab.kill(owner, *lab.replicas)
-    for file in [] if keeps_the_owners_heads else lab.disk(owner).glob("heads*"):
+    for file in lab.disk(owner).glob("heads*") if loses_heads else []:
         file.unlink()
     lose_the_ledger(lab)
-    assert answer.startswith("TRYAGAIN"), answer
-    assert lab.insist(tenant, "STRLEN", "k") == 3, "the write has appeared"
+    return answer, lab.insist(tenant, "STRLEN", "k")
+
+
+@pytest.mark.bug("B864")
+def test_a_write_that_was_told_it_had_no_effect_does_not_appear(labs: Labs) -> None:
+    lab = labs.start()
+    answer, length = fail_a_write_and_lose_the_ledger(lab, lab.others(lab.tenants[0]), loses_heads=False)
+    assert answer.startswith("TRYAGAIN") and length == 3, answer
+
+
+@pytest.mark.bug("B864")
+@pytest.mark.parametrize("loses_heads", [False, True])
+def test_no_write_is_denied_on_the_strength_of_one_disk(labs: Labs, loses_heads: bool) -> None:
+    lab = labs.start()
+    answer, length = fail_a_write_and_lose_the_ledger(
+        lab, [*lab.replicas, *lab.others(lab.tenants[0])], loses_heads
+    )
+    assert length == 3 or (loses_heads and answer.startswith("UNKNOWN")), answer
 
 
 @pytest.mark.bug("B887")

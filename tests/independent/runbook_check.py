@@ -11,8 +11,6 @@ import check
 from answers import PROGRAM
 from check import Event, Violations
 
-# In seconds, for how long before the ledger's loss a write that is called failed may have been sent.
-JUST_BEFORE = 1
 # In seconds, how long after a fault's end a program that it has silenced may be heard to start.
 LATEST_START = 2
 # In seconds, how long before that fault it may have last spoken. It prints a line every 30 ms.
@@ -28,19 +26,6 @@ ROLLED, ENDED = "an orderly stop gave an error", "a program was ended with no ca
 
 def faults(events: list[Event], *kinds: str) -> list[Event]:
     return [it for it in events if it["subject"] == "fault" and (not kinds or it["kind"] in kinds)]
-
-
-def with_doubts(events: list[Event]) -> list[Event]:
-    """A forced ledger may keep a write that got `TRYAGAIN` or `FENCED` as it was lost, and no other."""
-    spans = [(fault["lost"] - JUST_BEFORE, fault["forced"]) for fault in faults(events, "force")]
-
-    def is_in_doubt(event: Event) -> bool:
-        has_failed = event["kind"] == "write" and event.get("error", "").startswith(("TRYAGAIN", "FENCED"))
-        return has_failed and any(start < event["answered"] and event["sent"] < end for start, end in spans)
-
-    return [
-        event | {"outcome": "maybe", "error": "UNKNOWN"} if is_in_doubt(event) else event for event in events
-    ]
 
 
 def may_meet(roll: Event, event: Event) -> bool:
@@ -85,7 +70,7 @@ def check_lives(events: list[Event]) -> Violations:
 
 
 def judge(events: list[Event]) -> Violations:
-    yield from check.check(with_doubts(events))
+    yield from check.check(events)
     yield from check_rolls(events)
     yield from check_lives(events)
 

@@ -188,15 +188,6 @@ impl Recorder {
         (history.receipts, history.chains) = (later, BTreeMap::new());
     }
 
-    /// A reinstatement keeps commits whose anchors are lost, and warns that writes which were reported as failed may appear.
-    pub fn doubt_failures_since(&self, since: Duration) {
-        for operation in self.history.lock().operations.iter_mut().filter(|it| it.returned >= since) {
-            if matches!(operation.outcome, Outcome::Fenced | Outcome::TryAgain) {
-                operation.outcome = Outcome::Unknown;
-            }
-        }
-    }
-
     pub fn with_history<T>(&self, read: impl FnOnce(&mut History) -> T) -> T {
         read(&mut self.history.lock())
     }

@@ -3,10 +3,7 @@
 //! The disks that are left are behind, and the hosts may lose power, their memory of the last heads, and one disk. After
 //! `ledger force` and `reinstate` the run ends with the checks of any other, so no acknowledged write may be missing.
 
-use std::time::Duration;
-
 use keelbox_admin::rewind::{Keep, Obstacle};
-use keelbox_history::Outcome;
 use keelbox_machine::memory::Loss;
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::SliceRandom};
 
@@ -43,12 +40,11 @@ pub fn run_with_lost_ledger(seed: u64) -> Run {
     fleet.start_load();
     for _ in 0..rng.random_range(1..=2) {
         fleet.run_for(rng.random_range(200..1500));
-        let began = fleet.log.lock().now();
         fleet.lose_the_ledger(rng);
         fleet.force_the_ledger();
         fleet.run_for(pick(rng, &[0, 300, 3000]));
         fleet.start_all();
-        fleet.reinstate_all(began);
+        fleet.reinstate_all();
         for tenant in 0..fleet.names.len() {
             assert!(
                 fleet.run_until(|fleet| fleet.ask_owner(tenant, &[Request::Put(0)]).is_ok()),
@@ -104,8 +100,8 @@ impl Fleet {
     }
 
     /// Takes the default where there is one, and else the last commit of the newest generation. Until it is done, a tenant
-    /// may boot by itself, so it looks again. A write that has failed `since` then may appear, if commits with no anchor are kept.
-    pub fn reinstate_all(&mut self, since: Duration) {
+    /// may boot by itself, so it looks again.
+    pub fn reinstate_all(&mut self) {
         let is_done = self.run_until(|fleet| {
             let log = fleet.log.clone();
             let pass = fleet.administer(async move |admin| {
@@ -141,15 +137,6 @@ impl Fleet {
                         format!("reinstated with {tail:?}, by default: {}", default.is_ok()),
                         outcome.is_ok().into(),
                     );
-                    let tenant = log.number(&disputed.name, dispute.tenant);
-                    for operation in
-                        log.operations.iter_mut().filter(|it| it.tenant == tenant && it.returned >= since)
-                    {
-                        if tail.is_some() && matches!(operation.outcome, Outcome::Fenced | Outcome::TryAgain)
-                        {
-                            operation.outcome = Outcome::Unknown;
-                        }
-                    }
                 }
                 rewind.names.is_empty() && rewind.unchecked.is_empty() && rewind.silent_hosts.is_empty()
             });

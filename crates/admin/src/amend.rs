@@ -103,6 +103,9 @@ impl Admin {
         if !from_outside {
             return Ok(self.order(&owner, order, ORDER).await.map_err(Into::into));
         }
+        if matches!(change, Change::Delete) {
+            self.require_holders_heard(head).await?;
+        }
         self.require_undisputed(head).await?;
         let outcome = self.order_any(order).await;
         // An idle owner would not learn of the fence until its next request.

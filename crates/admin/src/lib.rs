@@ -116,6 +116,8 @@ pub struct Admin {
     /// Hosts that the ledger had not heard from, and that did not answer when last asked about a name.
     absent: Mutex<BTreeSet<Place>>,
     takes_lost_names: bool,
+    /// Silent holders that a restore or a deletion need not hear.
+    waived: Vec<HostName>,
     skips_last_points: bool,
     patience: Duration,
     links: Mutex<BTreeMap<Place, OrderLink>>,
@@ -196,6 +198,7 @@ impl Admin {
             tallies: tally::Tallies::default(),
             absent: Mutex::default(),
             takes_lost_names: false,
+            waived: Vec::new(),
             skips_last_points: false,
             patience,
             links: Mutex::default(),
@@ -207,6 +210,11 @@ impl Admin {
     pub fn staying_linked(self) -> Self {
         self.ledger.attend_all();
         self
+    }
+
+    /// With this, a restore or a deletion gives up whatever only these hosts have.
+    pub fn going_without(self, waived: Vec<HostName>) -> Self {
+        Self { waived, ..self }
     }
 
     /// With this, a new tenant may take the name of one that the ledger has lost.

@@ -34,7 +34,7 @@ impl Admin {
         // The head of a tenant that nobody serves stands still anyway.
         let _ = self.order(&owner, Order::KeepStill(name), ORDER).await;
         let mut request = RestoreRequest::new(&self.head_to_restore(backup).await?, backup);
-        request.loses_nothing &= !is_disputed;
+        request.loses_nothing &= !is_disputed && self.unheard_holders(&head).await?.is_empty();
         Ok((request, is_disputed))
     }
 
@@ -68,6 +68,7 @@ impl Admin {
                 "the authorisation is not valid: it was made for another backup, or before 0.5.0. {outcome}"
             );
         }
+        self.require_holders_heard(&head).await?;
         self.require_undisputed(&head).await?;
         let copying = self.time_to_copy(backup.bytes());
         let slot = match self.send_restore(&head, backup, authorisation, host, progress).await {

@@ -30,6 +30,8 @@ pub(crate) struct State {
     pub awaited: u64,
     /// The commits that have left for the holders, until they are released or void. Oldest first.
     pub sealed: VecDeque<Version>,
+    /// The last commit that was given up with too little record of that. A reinstatement might keep it.
+    pub unvoided: u64,
     /// Why the gate closed. The first cause stands.
     cause: Option<Error>,
     for_holders: BTreeMap<u64, Vec<Waker>>,
@@ -80,6 +82,7 @@ impl Replies {
             admission: Admission::default(),
             awaited: 0,
             sealed: VecDeque::new(),
+            unvoided: 0,
             cause: None,
             for_holders: BTreeMap::new(),
             for_version: BTreeMap::new(),
@@ -181,8 +184,10 @@ impl Replies {
             {
                 state.for_version.entry(ticket.version()).or_default()
             }
-            Outcome::NotApplied => return Poll::Ready(Err(cause(&state))),
-            Outcome::Unknown => {
+            Outcome::NotApplied if ticket.is_read() || state.unvoided < ticket.version() => {
+                return Poll::Ready(Err(cause(&state)));
+            }
+            Outcome::NotApplied | Outcome::Unknown => {
                 let text = format!("the write may or may not have taken effect: {}", cause(&state));
                 return Poll::Ready(Err(Error::Unknown(text)));
             }

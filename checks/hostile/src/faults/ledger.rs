@@ -163,7 +163,6 @@ pub async fn force(episode: &mut Episode<'_>) -> Result<()> {
     });
     stage.recorder.require(Promise::Live, reinstated.await);
     stage.served(&stage.recorder.tenants(), Expect::Served, "after `reinstate`").await;
-    stage.recorder.doubt_failures_since(began);
     Ok(())
 }
 

@@ -205,7 +205,6 @@ fn a_write_just_after_a_move_to_other_holders_altogether_is_kept() {
             let (past, former) = (settle(fleet), holders(fleet));
             let target = *fleet.hosts.iter().find(|it| !former.contains(it)).unwrap();
             let (name, to) = (fleet.names[0].clone(), fleet.host_name(target));
-            let began = fleet.world.now();
             let moved = fleet.administer(async move |admin| admin.move_tenant(&name, &to).await.unwrap());
             fleet.wait(moved).unwrap();
             assert!(fleet.run_until(|fleet| holders(fleet).iter().all(|it| !former.contains(it))));
@@ -228,7 +227,7 @@ fn a_write_just_after_a_move_to_other_holders_altogether_is_kept() {
                 matches!(&answer, Err(Error::Refused(why)) if why.contains(LEDGER_WENT_BACK)),
                 "{answer:?}"
             );
-            fleet.reinstate_all(Duration::from_millis(began));
+            fleet.reinstate_all();
             assert_served(fleet);
         });
     }
@@ -289,7 +288,7 @@ fn an_owner_that_was_paused_across_the_loss_acknowledges_no_write_that_its_mirro
             let answer = hold_a_rider_back(fleet, true, restarts_mirrors);
             assert!(matches!(answer, Err(Error::Unknown(_))), "{answer:?}");
             fleet.world.net.mend_all();
-            fleet.reinstate_all(Duration::MAX);
+            fleet.reinstate_all();
             assert_served(fleet);
         });
     }

@@ -10,7 +10,7 @@ use std::{
 };
 
 use keelbox_chain::{
-    Digest, Era, Head, HostName, Lineage, Record, TenantId, TenantName, Version, Withdrawals,
+    Digest, Era, Head, HostName, Lineage, Record, Rotation, TenantId, TenantName, Version, Withdrawals,
 };
 use keelbox_ledger_client::ForceId;
 use keelbox_region::Beyond;
@@ -72,15 +72,13 @@ impl Kept<'_> {
         self.tail.map_or(self.head().last.hash(), Tail::hash)
     }
 
-    /// Whether going on from this is proved to give up nothing of `other`.
-    pub fn has_all_of(&self, other: Kept) -> bool {
+    fn has_version_of(&self, other: Kept) -> bool {
         let kind = |it: &Kept| it.tail.map(|tail| tail.kind);
-        let has_its_version = match (kind(self), kind(&other)) {
+        match (kind(self), kind(&other)) {
             (None | Some(TailKind::Unbroken), None | Some(TailKind::Earlier)) => true,
             (Some(TailKind::Earlier), None) => other.version().number <= self.version().number,
             _ => self.version() == other.version(),
-        };
-        has_its_version && self.covers(&other)
+        }
     }
 
     pub fn version(&self) -> Version {
@@ -260,6 +258,26 @@ impl Dispute {
         Withdrawals::of(kept, &Vec::from_iter(self.heads()), &self.history)
     }
 
+    /// Whether `kept` gives up nothing of `other`, once it has lost what the other heads have withdrawn.
+    fn merges(&self, kept: &Lineage, other: &Lineage) -> bool {
+        let (ours, theirs, withdrawals) = (kept.head(), other.head(), self.withdrawals(kept));
+        let (mut merged, wanted) = (ours.descriptor().clone(), theirs.descriptor());
+        withdrawals.apply(&mut merged.grants, wanted.grants.suspended_since.unwrap_or_default());
+        match withdrawals.rotates {
+            Some(Rotation::Fresh) => return false,
+            Some(Rotation::To(secret)) => merged.sealed_secret = secret,
+            None => {}
+        }
+        let is_alike = (&merged.sealed_secret, merged.quota_bytes, &merged.grants, ours.is_deleted())
+            == (&wanted.sealed_secret, wanted.quota_bytes, &wanted.grants, theirs.is_deleted());
+        kept.covers(other) || is_alike && ours.era() >= theirs.era() && kept.has_writes_of(other)
+    }
+
+    /// Whether going on from `kept` is proved to give up nothing of `other`.
+    pub fn keeps_all_of(&self, kept: Kept, other: Kept) -> bool {
+        kept.has_version_of(other) && (kept.covers(&other) || self.merges(&kept, &other))
+    }
+
     /// Each head, followed by its tails. A presumed head only stands for those.
     pub fn options(&self) -> impl Iterator<Item = Kept<'_>> {
         self.heads().flat_map(|lineage| {
@@ -297,7 +315,8 @@ impl Dispute {
             rivals.clone().filter(|it| lineage.has(&it.head().last) != Some(true)).count()
         };
         let fit = rivals.clone().filter(|lineage| rivals.clone().all(|other| lineage.covers(other)));
-        let lineage = fit.min_by_key(unrelated).ok_or(Obstacle::Forked)?;
+        let merged = rivals.clone().filter(|lineage| rivals.clone().all(|other| self.merges(lineage, other)));
+        let lineage = fit.min_by_key(unrelated).or(merged.min_by_key(unrelated)).ok_or(Obstacle::Forked)?;
         let tail = self.tails.iter().find(|tail| tail.is_of(lineage));
         let is_another =
             |it: &&Tail| it.kind != TailKind::Earlier && tail.is_none_or(|own| own.version != it.version);

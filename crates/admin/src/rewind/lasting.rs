@@ -9,7 +9,7 @@ use keelbox_enclave::admin::Order;
 use keelbox_machine::level::Level;
 
 use super::{LEDGER_WENT_BACK, WENT_BACK_ADVICE};
-use crate::{Admin, ORDER, Place, QUESTION};
+use crate::{Admin, Code, ORDER, Place, QUESTION};
 
 /// As for a write, so that one lost disk loses nothing.
 const KEEPERS: usize = 2;
@@ -51,6 +51,37 @@ impl Admin {
             );
             deadline.retry_after(setback).await?;
         }
+    }
+
+    /// The holders that may have writes which the ledger has lost, with no running node able to tell. They do not answer, they
+    /// have been silent since before the ledger's leader was elected, and they are enough to have acknowledged a write.
+    pub(crate) async fn unheard_holders(&self, head: &Head) -> Result<Vec<HostName>> {
+        let descriptor = head.descriptor();
+        let heard = self.of_ledger(self.ledger.heard_by(self.ledger.group_of(&descriptor.name))).await?;
+        let mut unheard = Vec::from_iter(descriptor.holders().cloned());
+        unheard.retain(|host| heard.iter().all(|it| it.owner.host != *host));
+        let mut places = self.places([head].into_iter(), &[]);
+        places.retain(|place| unheard.contains(&place.host));
+        let answers = self.lost(&places, Some(std::slice::from_ref(&descriptor.name)), QUESTION).await;
+        unheard.retain(|host| answers.iter().all(|(place, _)| place.host != *host));
+        let are_enough = unheard.len() >= (1 + descriptor.mirrors.len()).min(KEEPERS);
+        Ok(if are_enough { unheard } else { Vec::new() })
+    }
+
+    /// Before an order that gives data up.
+    pub(crate) async fn require_holders_heard(&self, head: &Head) -> Result<()> {
+        let mut unheard = self.unheard_holders(head).await?;
+        unheard.retain(|host| !self.waived.contains(host) && !self.is_revoked(host));
+        let (name, hosts) =
+            (&head.descriptor().name, Vec::from_iter(unheard.iter().map(HostName::as_str)).join(","));
+        ensure!(
+            unheard.is_empty(),
+            Code::Unavailable.saying(format!(
+                "the ledger's leader has never heard from {hosts}, which may have more of {name} than the ledger knows of. \
+                 Start each, or give that up with `--without {hosts}`, or for all tenants with `keelbox host revoke`"
+            ))
+        );
+        Ok(())
     }
 
     /// Fails unless `next` is proved to follow `earlier`, since another branch's head can look like an order's result. Only

@@ -10,7 +10,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::future::join_all;
-use keelbox_chain::{Digest, FenceKind, Generation, Head, HostName, Record, TenantId};
+use keelbox_chain::{Digest, FenceKind, Generation, Head, HostName, Record, TenantId, TenantName};
 use keelbox_ledger_client::{ForceId, Verdict};
 use keelbox_region::{Beyond, Folder};
 use keelbox_seal::{Peer, Role};
@@ -21,6 +21,7 @@ use tokio::sync::Semaphore;
 use super::{
     LEDGER_WENT_BACK,
     stamps::{self, Stamps},
+    voids,
 };
 use crate::{Enclave, Env, Error, checked, chores::contained, phase::Phase};
 
@@ -37,6 +38,7 @@ pub const AWAITS_HOLDERS: &str = "the ledger may have lost records, so every hos
 pub(crate) struct Checks {
     links: rpc::Clients<Head, Result<Beyond, Error>>,
     pub(super) stamp_links: rpc::Clients<Head, Result<Option<Stamps>, Error>>,
+    pub(super) void_links: rpc::Clients<(TenantName, Vec<Digest>), bool>,
     looks: Semaphore,
     /// The generations that the ledger has turned a fence after away. Another try would cost it a close for nothing.
     failed: Mutex<BTreeMap<TenantId, (Generation, ForceId)>>,
@@ -45,7 +47,13 @@ pub(crate) struct Checks {
 impl Checks {
     pub fn new(node: &Node) -> Self {
         let (links, looks) = (rpc::Clients::new(node, SERVICE), Semaphore::new(LOOKS_AT_ONCE));
-        Self { links, stamp_links: rpc::Clients::new(node, stamps::SERVICE), looks, failed: Mutex::default() }
+        Self {
+            links,
+            stamp_links: rpc::Clients::new(node, stamps::SERVICE),
+            void_links: rpc::Clients::new(node, voids::SERVICE),
+            looks,
+            failed: Mutex::default(),
+        }
     }
 }
 

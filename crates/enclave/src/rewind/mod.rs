@@ -43,6 +43,7 @@ pub(crate) fn start(enclave: &Enclave, services: &mut Services) {
     inquiry::register(&enclave.env, services);
     missing::register(&enclave.env, services);
     stamps::register(&enclave.env, services);
+    voids::register(&enclave.env, services);
     tokio::spawn(cut_off::keep_examining(enclave.env.clone()));
     tokio::spawn(saved::keep(enclave.env.clone()));
     tokio::spawn(inquiry::run(enclave.env.clone()));

@@ -1,29 +1,90 @@
 //! Keeping "this write had no effect" true though the ledger is lost.
 //!
 //! A generation that fails may have sealed commits which it will never anchor. On a disk those look like acknowledged ones,
-//! so a reinstatement would keep them. The owner therefore records them as **void** before their writers are answered.
+//! so a reinstatement would keep them. The holders therefore record them as **void** before their writers are answered.
+//!
+//! The answer is certain once two holders have synced that, or the only one. A ledger that still answers counts as one, since
+//! it too says that the commits have no anchor. Otherwise the writers get `UNKNOWN`.
 
 use std::{sync::Arc, time::Duration};
 
-use tokio::time::timeout;
+use futures::{StreamExt, stream::FuturesUnordered};
+use keelbox_chain::{Digest, HostName, TenantName};
+use keelbox_machine::level::Level;
+use keelbox_seal::{Peer, Role};
+use keelbox_wire::{Services, rpc};
+use tokio::time::{sleep, timeout};
 
-use crate::serving::Serving;
+use crate::{Env, serving::Serving};
 
-/// The answers wait no longer for a disk that hangs. The record is then only in memory, until a later sync.
-const SYNC_PATIENCE: Duration = Duration::from_millis(250);
+pub(super) const SERVICE: &str = "voids";
+/// How long the holders are awaited before the ledger counts for one of them.
+const HOLDERS_PATIENCE: Duration = Duration::from_millis(250);
+/// The answers wait no longer in all.
+const PATIENCE: Duration = Duration::from_millis(750);
+
+pub(super) fn register(env: &Arc<Env>, services: &mut Services) {
+    let env = env.clone();
+    services.add(SERVICE, &[Role::Enclave], move |_, link| {
+        let mirrors = env.mirrors.clone();
+        rpc::serve(link, move |(name, commits): (TenantName, Vec<Digest>)| {
+            let mirrors = mirrors.clone();
+            async move { mirrors.seen().knows(&name) && mirrors.void(&name, &commits).await.is_ok() }
+        })
+    });
+}
 
 impl Serving {
     /// Runs from a generation's drain until its end.
     pub(crate) async fn void_failed_commits(self: Arc<Self>) {
         while let Some(commits) = self.replies.next_to_void().await {
-            let recorded = timeout(SYNC_PATIENCE, self.env.mirrors.void(self.folder.name(), &commits)).await;
-            if !matches!(recorded, Ok(Ok(()))) {
+            let digests = Vec::from_iter(commits.iter().map(|it| it.digest));
+            // An earlier level has no such record.
+            let is_certain = !self.env.machine.levels.allow(Level::EIGHT)
+                || timeout(PATIENCE, self.record_voids(&digests)).await.unwrap_or(false);
+            if !is_certain {
                 tracing::warn!(tenant = %self.folder.name(), "cannot save which commits have failed");
             }
             self.replies.decide(|state| {
                 state.sealed.retain(|it| !commits.contains(it));
+                state.unvoided =
+                    commits.last().filter(|_| !is_certain).map_or(state.unvoided, |it| it.number);
                 None
             });
         }
+    }
+
+    async fn record_voids(&self, commits: &[Digest]) -> bool {
+        let descriptor = self.head.lock().descriptor().clone();
+        let holders = [&descriptor.owner.host].into_iter().chain(&descriptor.mirrors);
+        let mut calls = FuturesUnordered::from_iter(
+            holders.map(|host| self.env.void_on(host, &descriptor.name, commits)),
+        );
+        let mut wanted = calls.len().min(2);
+        let mut ledger = std::pin::pin!(async {
+            tokio::join!(self.env.ledger.head(&descriptor.name), sleep(HOLDERS_PATIENCE))
+        });
+        let mut has_ledger = false;
+        while wanted > 0 {
+            tokio::select! {
+                biased;
+                Some(is_synced) = calls.next() => wanted -= usize::from(is_synced),
+                _ = &mut ledger, if !has_ledger => (has_ledger, wanted) = (true, wanted - 1),
+                else => return false,
+            }
+        }
+        true
+    }
+}
+
+impl Env {
+    /// Whether `host` has synced these voids.
+    async fn void_on(&self, host: &HostName, name: &TenantName, commits: &[Digest]) -> bool {
+        if *host == self.me.host {
+            return self.mirrors.void(name, commits).await.is_ok();
+        }
+        let Some(address) = self.mirrors.address_of(host).await else { return false };
+        let link = self.checks.void_links.at(&address, &Peer::new(Role::Enclave, host.as_str()));
+        link.call((name.clone(), commits.to_vec()), PATIENCE).await.unwrap_or(false)
     }
 }

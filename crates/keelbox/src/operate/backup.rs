@@ -104,6 +104,9 @@ pub struct Restore {
     /// The host that will serve the tenant [default: its owner]
     #[arg(long, value_name = "HOST")]
     on: Option<HostName>,
+    /// Do not wait for this holder, though it may have writes that the ledger has lost
+    #[arg(long, value_name = "HOST", value_delimiter = ',')]
+    pub without: Vec<HostName>,
     /// Print JSON
     #[arg(long)]
     json: bool,

@@ -189,7 +189,7 @@ fn rows(name: &TenantName, (dispute, kept): &Choice) -> Vec<[String; 8]> {
         let outcome = match kept {
             Ok(kept) if *kept == option && head.is_deleted() => "kept: deleted again",
             Ok(kept) if *kept == option => "kept",
-            Ok(kept) if kept.has_all_of(option) => "has no other writes",
+            Ok(kept) if dispute.keeps_all_of(*kept, option) => "has no other writes",
             Ok(_) => "GIVEN UP",
             Err(Obstacle::Settled) if dispute.in_ledger.as_ref() == Some(&option) => "served",
             Err(Obstacle::Settled) => "left out earlier",

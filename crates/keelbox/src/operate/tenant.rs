@@ -116,6 +116,9 @@ pub enum Command {
     #[command(after_help = "Example:\n  keelbox --config admin.toml tenant delete acme --yes")]
     Delete {
         name: TenantName,
+        /// Do not wait for this holder, though it may have writes that the ledger has lost
+        #[arg(long, value_name = "HOST", value_delimiter = ',')]
+        without: Vec<HostName>,
         /// Confirm; only an archive or a backup brings its data back
         #[arg(long)]
         yes: bool,
@@ -218,7 +221,8 @@ pub async fn run(fleet: &Fleet, command: Command) -> Result<ExitCode> {
             waiting(format!("moving {name} to {to}"), admin.move_tenant(&name, &to)).await?;
             say!("{name} is served by {to}.");
         }
-        Command::Delete { name, yes, skip_archive } => {
+        Command::Delete { name, without, yes, skip_archive } => {
+            let admin = admin.going_without(without);
             ensure!(
                 yes,
                 Code::Usage
@@ -233,7 +237,9 @@ pub async fn run(fleet: &Fleet, command: Command) -> Result<ExitCode> {
         }
         Command::Discard(args) => return leftovers::discard(&admin, &args).await,
         Command::Backup(args) => backup::take(&admin, &args).await?,
-        Command::Restore(args) => return backup::restore(&admin, &args).await,
+        Command::Restore(args) => {
+            return backup::restore(&admin.going_without(args.without.clone()), &args).await;
+        }
         Command::Recover(args) => recover::recover(&admin, &args).await?,
         Command::Clone(args) => recover::clone(&admin, &args).await?,
         Command::Auditor { name, out } => {

@@ -17,7 +17,7 @@ use std::{
     path::Path,
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::SeqCst},
+        atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
     },
     time::Duration,
 };
@@ -62,6 +62,8 @@ pub struct HeadsFile {
     saves: (AtomicU64, Arc<tokio::sync::Mutex<u64>>),
     /// Told of a fresh file, which is synced at once.
     begun: Notify,
+    /// This process has given a file its name.
+    was_ours: AtomicBool,
 }
 
 struct Appending {
@@ -88,6 +90,7 @@ impl HeadsFile {
             voids: Mutex::default(),
             saves: Default::default(),
             begun: Notify::new(),
+            was_ours: AtomicBool::default(),
         })
     }
 
@@ -293,7 +296,13 @@ impl HeadsFile {
             *open = Some(appending);
             return Ok(true);
         }
+        // Such files have been moved in under this process, which will stop. Its own heads can stay where they are.
+        if self.was_ours.load(SeqCst) && self.is_of_another_fleet() {
+            *open = Some(appending);
+            return disk.sync_dir(dir).map(|()| true);
+        }
         disk.rename(&dir.join(FRESH_NAME), &dir.join(NAME))?;
+        self.was_ours.store(true, SeqCst);
         *open = Some(Appending { is_fresh: false, ..appending });
         drop(open);
         self.store.headroom().reclaim();
@@ -302,6 +311,13 @@ impl HeadsFile {
             self.seen.changed.notify_one();
         }
         disk.sync_dir(dir).map(|()| true).inspect_err(|_| *self.open.lock() = None)
+    }
+
+    /// Blocking. Whether the named file has well signed heads, of which this fleet's key opens none.
+    fn is_of_another_fleet(&self) -> bool {
+        let found = contents_of(&self.store, &self.store.disk_dir().join(NAME)).unwrap_or_default().heads;
+        let mut heads = found.iter().map(|(lineage, _)| lineage.head());
+        heads.clone().all(|head| self.keys.key_of(head).is_err()) && heads.any(|head| head.verify().is_ok())
     }
 
     /// A full disk still acknowledges deletes, so it must remember them too.

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
 use futures::future::join_all;
-use keelbox_chain::{Digest, Head, HostName, Milestone, TenantName, Version};
+use keelbox_chain::{Digest, Head, HostName, Milestone, TenantName};
 use keelbox_ledger_client::Client;
 use keelbox_machine::level::Level;
 use keelbox_seal::{Peer, Role};
@@ -86,12 +86,12 @@ impl Mirrors {
     }
 
     /// Durably records that these commits were never acknowledged, and never will be.
-    pub async fn void(&self, name: &TenantName, commits: &[Version]) -> io::Result<()> {
+    pub async fn void(&self, name: &TenantName, commits: &[Digest]) -> io::Result<()> {
         {
             let mut voids = self.host.heads.voids.lock();
             let voids = voids.entry(name.clone()).or_default();
             voids.drain(..voids.len().saturating_sub(MAX_VOIDS.saturating_sub(commits.len())));
-            voids.extend(commits.iter().map(|it| it.digest));
+            voids.extend(commits);
         }
         self.sync_seen().await
     }
