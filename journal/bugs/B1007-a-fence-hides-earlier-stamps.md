@@ -30,3 +30,6 @@ If the ledger goes back to between a takeover and the fenced owner's last commit
 ## What failed
 
 Making every change wait for a holder was dropped on paper, since no secret could then be revoked while a tenant's hosts are down.
+
+At first a host made the chain unchecked though another remembered the lost head. A random story of rewinds showed that this can come between `reinstate`'s survey and its fence, which then failed.
+A host now asks the others first, and the command asks again.

@@ -193,7 +193,7 @@ impl Admin {
         let (name, deadline) = (&kept.head().descriptor().name, self.deadline());
         let expected = dispute.in_ledger.as_ref().map(|lineage| lineage.head().clone());
         let former = dispute.other_holders(&kept);
-        let choice = Reinstatement {
+        let mut choice = Reinstatement {
             kept: kept.lineage.clone(),
             version: kept.tail.map(|tail| tail.version),
             force: dispute.force,
@@ -202,17 +202,20 @@ impl Admin {
             rank: dispute.next_rank,
             gives_up_writes: dispute.may_give_up_writes(kept),
         };
-        let order = match dispute.withdrawals(&kept) {
+        let order = |choice: &Reinstatement| match dispute.withdrawals(&kept) {
             none if none == Default::default() => Order::Reinstate(Box::new(choice.clone())),
             withdrawals => Order::ReinstateWithout(Box::new(choice.clone()), withdrawals),
         };
         let end = loop {
-            let outcome = self.order_any(order.clone()).await;
+            let outcome = self.order_any(order(&choice)).await;
             match self.end_of_chain(name, dispute.tenant, self.any_head(name).await?).await? {
                 end if end == choice.expected => {
                     let setback =
                         outcome.err().map_or("the ledger does not show it".into(), |e| e.to_string());
                     deadline.retry_after(setback).await?;
+                    if choice.force.is_none() {
+                        choice.force = Box::pin(self.doubt_since(name, dispute)).await?;
+                    }
                 }
                 end => break end,
             }
@@ -240,6 +243,14 @@ impl Admin {
         let places: BTreeSet<_> = holders.iter().flatten().chain(&dispute.places).collect();
         self.ask_all(places, Order::Notice(name.clone()), QUESTION).await;
         Ok(())
+    }
+
+    /// A host may make the chain unchecked after `dispute` was found. The choice stands if the hosts, asked again, offer the same.
+    async fn doubt_since(&self, name: &TenantName, dispute: &Dispute) -> Result<Option<ForceId>> {
+        let fresh = self.rewind(Some(std::slice::from_ref(name))).await?;
+        let offers = |it: &Dispute| BTreeSet::from_iter(it.options().map(|kept| kept.hash()));
+        let is_same = |it: &&Dispute| it.silent.is_subset(&dispute.silent) && offers(it) == offers(dispute);
+        Ok(fresh.names.iter().flat_map(|it| &it.tenants).find(is_same).and_then(|it| it.force))
     }
 
     /// The tenants that their hosts refuse now, for any cause.

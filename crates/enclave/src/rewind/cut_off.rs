@@ -22,6 +22,13 @@ const READING_ROUNDS: usize = 8;
 /// An owner that outlives a rewind may repair its chain. Its commits that are on their way would look cut off meanwhile.
 const REPAIRS_END_WITHIN: Duration = Duration::from_secs(3);
 
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Occasion {
+    Background,
+    /// Its maker judges the commits that are past the head.
+    Fence,
+}
+
 /// The last commit of one segment.
 struct End {
     version: Version,
@@ -127,7 +134,10 @@ impl Env {
             }
             let examine = |name: TenantName| async move {
                 let is_over = match self.head(&name).await {
-                    Ok(head) => matches!(self.examine(&head).await, Ok(false)) && round >= READING_ROUNDS,
+                    Ok(head) => {
+                        matches!(self.examine(&head, Occasion::Background).await, Ok(false))
+                            && round >= READING_ROUNDS
+                    }
                     Err(error) => matches!(error, Error::NoSuchTenant),
                 };
                 if is_over {
@@ -141,7 +151,7 @@ impl Env {
 
     /// Examines the folder of `head`'s tenant, unless that has been done. False if it cannot be read. Refused if it has
     /// commits that the ledger has lost, and a fence has cut off.
-    pub(super) async fn examine(&self, head: &Head) -> Result<bool, Error> {
+    pub(super) async fn examine(&self, head: &Head, occasion: Occasion) -> Result<bool, Error> {
         let name = &head.descriptor().name;
         if !self.mirrors.unexamined().contains(name) {
             return Ok(true);
@@ -152,7 +162,7 @@ impl Env {
             end.lacks_milestone || end.is_lost_to(&chain, &[]) || end.stamp.is_past(end.generation(), head)
         }) {
             let Some(ends) = self.ends(head, self.mirrors.voids(head).await).await? else { return Ok(false) };
-            let is_clear = timeout(self.limits.boot_wait, self.judge(head, ends)).await;
+            let is_clear = timeout(self.limits.boot_wait, self.judge(head, ends, occasion)).await;
             if !is_clear.map_err(|_| ledger_out_of_reach())?? {
                 return Ok(true);
             }
@@ -162,7 +172,7 @@ impl Env {
     }
 
     /// False while the chain is unchecked, since the fence that ends that may not ask this host for its commits.
-    async fn judge(&self, stale: &Head, ends: Vec<End>) -> Result<bool, Error> {
+    async fn judge(&self, stale: &Head, ends: Vec<End>, occasion: Occasion) -> Result<bool, Error> {
         let name = &stale.descriptor().name;
         let head = self.head(name).await?;
         if head.tenant() != stale.tenant() || head.is_deleted() {
@@ -174,11 +184,7 @@ impl Env {
         let chain = self.known_lineage(Lineage::read(&fences, &head));
         let lost = Vec::from_iter(earlier.iter().filter(|end| end.is_lost_to(&chain, &fences)));
         if let Some((first, last)) = lost.first().zip(lost.last()) {
-            // A head that was really seen tells more.
-            for (_, lineages) in self.mirrors.canvass(&head).await {
-                lineages.iter().flatten().for_each(|lineage| self.mirrors.seen().note(lineage.head()));
-            }
-            self.head(name).await?;
+            self.require_none_seen(&head).await?;
             let key = self.keys.key_of(&head).map_err(Error::try_again)?.signing_key();
             let at_fork = first.fork(&chain, &fences).map(|(fence, next)| {
                 let is_restore = next.version().segment.generation > fence.generation().number;
@@ -197,7 +203,19 @@ impl Env {
         if stamps.is_empty() {
             return Ok(true);
         }
-        self.doubt_if_behind(&head, stamps, true).await.map(|_| false)
+        if occasion == Occasion::Background {
+            self.require_none_seen(&head).await?;
+            self.doubt_if_behind(&head, stamps, true).await?;
+        }
+        Ok(false)
+    }
+
+    /// Fails if any host has seen a head that the ledger lacks. That tells more than a stamp, and an operator may be acting on it.
+    async fn require_none_seen(&self, head: &Head) -> Result<(), Error> {
+        for (_, lineages) in self.mirrors.canvass(head).await {
+            lineages.iter().flatten().for_each(|lineage| self.mirrors.seen().note(lineage.head()));
+        }
+        self.head(&head.descriptor().name).await.map(drop)
     }
 
     fn known_lineage(&self, mut lineage: Lineage) -> Lineage {

@@ -183,7 +183,7 @@ impl Env {
     async fn own_stamps(&self, head: Head) -> Result<Option<Stamps>, Error> {
         let folder = self.folder_of(&head)?;
         self.log.first_replay().await;
-        Box::pin(self.examine(&head)).await?;
+        Box::pin(self.examine(&head, super::cut_off::Occasion::Fence)).await?;
         let look = move || {
             let has_copy = head.version() == Version::EMPTY || !folder.segments()?.is_empty();
             has_copy.then(|| folder.stamps_beyond(&head)).transpose()
