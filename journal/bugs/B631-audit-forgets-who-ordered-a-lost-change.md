@@ -14,11 +14,12 @@ An administrator's label is only in the fence that it ordered, and those fences 
 
 ## Fix
 
-None. It takes the loss of most of a group's disks. The operator's guide now states the limit.
+Each fence repeats the last eight orders, so the head that hosts remember has them, and a reinstatement carries them on. Earlier lost orders are still not named.
 
 ## Test
 
-The check demands the reinstatement in place of those two changes, and every other change as before.
-`pytest tests/clients -k B631` shows the bug, and is expected to fail.
+`pytest tests/clients -k B631`. The independent check no longer excuses the lost changes.
 
-A host keeps only the newest fence of each branch, so a fix needs hosts to keep each fence's label too, and a reinstatement to carry those. That was not built.
+## Cost
+
+Format 7 of a fence, at level 8. About 10 bytes for each order with short labels, and one more signature for each fence.

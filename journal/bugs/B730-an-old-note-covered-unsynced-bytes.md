@@ -27,7 +27,7 @@ It took both, with no third whole copy, and the tenant would then have been refu
 
 Healing puts and syncs each piece in one disk job, as a mirror does with what it is sent. That costs up to one more sync of the folder for each healed segment.
 
-A kill between a write and its sync, or a failed sync, can still leave such bytes for an old note to cover. No note on a disk that the host can rewind can rule that out. It is damage to one copy, and is left to the scrub.
+A kill between a write and its sync is covered by [B810](B810-files-put-back-were-not-synced.md): a process syncs each segment before it counts on it. A failed sync can still leave such bytes for an old note to cover. No note on a disk that the host can rewind can rule that out. It is damage to one copy, and is left to the scrub.
 
 ## What else was tried
 

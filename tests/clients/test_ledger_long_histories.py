@@ -49,13 +49,15 @@ def test_an_audit_says_where_a_reinstated_branch_is_no_longer_known(labs: Labs) 
     assert "is not known, and may hold a restore" in lab.admin("audit", tenant.name)
 
 
-@pytest.mark.bug("B162")
-def test_a_chain_that_is_135_fences_ahead_stays_refused_until_the_operator_chooses(labs: Labs) -> None:
+@pytest.mark.bug("B162", open="it is taken for a fork")
+def test_a_chain_that_is_135_fences_ahead_is_not_taken_for_a_fork(labs: Labs) -> None:
     lab = labs.start()
     tenant = lose_a_restore_and_135_fences(lab)
     ran = lab.operate("reinstate", "--yes")
-    assert ran.returncode == 3 and f"choose with `keelbox reinstate {tenant.name} --keep HEAD`" in ran.stdout
-    assert "REFUSED" in lab.ask(tenant, "DBSIZE")
+    if ran.returncode:
+        assert ran.returncode == 3 and f"`keelbox reinstate {tenant.name} --keep HEAD`" in ran.stdout
+        assert "REFUSED" in lab.ask(tenant, "DBSIZE")
+    assert ran.returncode == 0, "it is taken for a fork"
 
 
 def blake3(block: bytes) -> bytes:

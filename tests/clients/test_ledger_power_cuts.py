@@ -293,14 +293,16 @@ def test_forcing_undoes_no_change_whose_command_has_succeeded(labs: Labs, order:
     assert not within(3, lambda: lab.ask(tenant, "GET", "n") == b"100")
 
 
-@pytest.mark.bug("B631", open="nobody is named")
+@pytest.mark.bug("B631")
 def test_audit_says_who_ordered_a_change_that_the_ledger_has_lost(labs: Labs) -> None:
     lab = labs.start()
     lab.admin("tenant", "suspend", lab.tenants[0].name)
+    lab.admin("tenant", "set-quota", lab.tenants[0].name, "1GiB")
     lab.stop(*NODES)
     lose_the_ledger(lab)
     changes = json.loads(lab.admin("audit", lab.tenants[0].name, "--json"))["changes"]
-    assert "suspend" in [it["change"] for it in changes], "nobody is named"
+    assert [it["change"] for it in changes] == ["create", "suspend", "set-quota", "reinstate"]
+    assert changes[2] == {"slot": 0, "by": changes[3]["by"], "change": "set-quota", "bytes": 1 << 30}
 
 
 @pytest.mark.bug("B1004", open="anchors are gone")
@@ -364,7 +366,7 @@ def test_a_forced_group_has_the_date_and_leaves_the_level_to_the_hosts(labs: Lab
 
 
 def fail_a_write_and_lose_the_ledger(lab: Lab, stopped: list[str], loses_heads: bool) -> tuple[Error, int]:
-    """Returns the write's error, and the length that its value has after the forcing. The old value's is 3."""
+    """Returns the write's error, and the length that its value has after the forcing. It was 3."""
     owner = lab.owner(lab.tenants[0])
     tenant = via(lab.tenants[0], owner)
     lab.insist(tenant, "SET", "k", "old")
@@ -382,11 +384,18 @@ def fail_a_write_and_lose_the_ledger(lab: Lab, stopped: list[str], loses_heads: 
     return answer, lab.insist(tenant, "STRLEN", "k")
 
 
-@pytest.mark.bug("B864")
-def test_a_write_that_was_told_it_had_no_effect_does_not_appear(labs: Labs) -> None:
+@pytest.mark.parametrize(
+    "loses_heads",
+    [
+        pytest.param(False, marks=pytest.mark.bug("B864")),
+        pytest.param(True, marks=pytest.mark.bug("B864", open="the write has appeared")),
+    ],
+)
+def test_a_write_that_was_told_it_had_no_effect_does_not_appear(labs: Labs, loses_heads: bool) -> None:
     lab = labs.start()
-    answer, length = fail_a_write_and_lose_the_ledger(lab, lab.others(lab.tenants[0]), loses_heads=False)
-    assert answer.startswith("TRYAGAIN") and length == 3, answer
+    answer, length = fail_a_write_and_lose_the_ledger(lab, lab.others(lab.tenants[0]), loses_heads)
+    assert answer.startswith("TRYAGAIN"), answer
+    assert length == 3, "the write has appeared"
 
 
 @pytest.mark.bug("B864")

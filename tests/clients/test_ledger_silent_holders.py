@@ -59,7 +59,8 @@ def test_a_restore_without_the_holder_leaves_a_choice_once_that_is_back(labs: La
     tenant, _ = command_on_the_old_ledger(lab, "restore")
     token, told = consent(lab, tenant, lab.folder / "backup")
     assert "LOSES" in told
-    assert restore(lab, tenant, lab.folder / "backup", token, "--on=host-1", "--without=host-0")[0] == 0
+    status, said = restore(lab, tenant, lab.folder / "backup", token, "--on=host-1", "--without=host-0")
+    assert status == 0, said
     lab.start("host-0")
     await_refusal(lab, via(tenant, "host-1"))
     ran = lab.operate("reinstate", "--yes")

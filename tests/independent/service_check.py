@@ -251,7 +251,6 @@ def check_audit(lawful: list[Event], audit: Event) -> Findings:
 
     rows = [it for it in audit["reply"]["changes"] if it["change"] in AUDITED.values()]
     named = Counter(entry(it["by"], it["change"], it.get("label", it.get("bytes"))) for it in rows)
-    is_reinstated = bool(of(audit["reply"]["changes"], change="reinstate"))
     # Orders that overlap may share one change, which then names any one of their administrators.
     possible, due = set(), defaultdict(list)
     for order in (it for it in lawful if it["kind"] in AUDITED):
@@ -261,8 +260,7 @@ def check_audit(lawful: list[Event], audit: Event) -> Findings:
             possible.add(change)
         # Several administrators suspend and resume this tenant at once, so one may find it done already.
         may_be_idle = order["tenant"].startswith("ordered") and may_find_it_done(order, lawful)
-        is_lost = order["tenant"].startswith(REWOUND) and kind in ("suspend", "revoke") and is_reinstated
-        if order["outcome"] == "ok" and order["answered"] < audit["sent"] and not (may_be_idle or is_lost):
+        if order["outcome"] == "ok" and order["answered"] < audit["sent"] and not may_be_idle:
             result = order["reply"]["secret"] if kind == "rotate" else fields.get("quota_bytes")
             due[result or order["sent"]].append(change)
             if kind == "rotate":

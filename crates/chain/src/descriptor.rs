@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{BootId, Digest, Grants, HostName, Label, PublicKey, RunId, TenantName};
+use crate::{BootId, Digest, Grants, HostName, Label, Ordered, PublicKey, RunId, TenantName};
 
 /// The enclave process that serves a tenant.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -85,6 +85,9 @@ pub struct Fence {
     /// The administrator that ordered this very fence.
     #[serde(skip)]
     pub asked_by: Option<Label>,
+    /// The chain's last orders, oldest first, with this fence's own.
+    #[serde(skip)]
+    pub orders: Vec<Ordered>,
 }
 
 /// The fields of a fence that its body has no place for.
@@ -93,17 +96,25 @@ pub(crate) struct Annex {
     asked_by: Option<Label>,
     origin: Option<Origin>,
     grants: Grants,
+    #[serde(skip)]
+    pub orders: Vec<Ordered>,
 }
 
 impl Fence {
     /// `None` if it would be empty.
     pub(crate) fn annex(&self) -> Option<Annex> {
         let Descriptor { grants, origin, .. } = &self.descriptor;
-        let annex = Annex { asked_by: self.asked_by.clone(), origin: *origin, grants: grants.clone() };
+        let annex = Annex {
+            asked_by: self.asked_by.clone(),
+            origin: *origin,
+            grants: grants.clone(),
+            orders: self.orders.clone(),
+        };
         (annex != Annex::default()).then_some(annex)
     }
 
-    pub(crate) fn set_annex(&mut self, Annex { asked_by, origin, grants }: Annex) {
+    pub(crate) fn set_annex(&mut self, Annex { asked_by, origin, grants, orders }: Annex) {
+        self.orders = orders;
         (self.asked_by, self.descriptor.origin, self.descriptor.grants) = (asked_by, origin, grants);
     }
 }

@@ -193,7 +193,11 @@ impl Head {
         boot_id: BootId,
         key: &SigningKey,
     ) -> Record {
-        self.fence_at(self.version(), Fence { kind, boot_id, descriptor, asked_by: None }, key)
+        self.fence_at(
+            self.version(),
+            Fence { kind, boot_id, descriptor, asked_by: None, orders: Vec::new() },
+            key,
+        )
     }
 
     /// The fence that starts the next generation at `target`, giving up what came after it.
@@ -207,7 +211,13 @@ impl Head {
     ) -> Record {
         self.fence_at(
             target,
-            Fence { kind: FenceKind::Restore { authorisation }, boot_id, descriptor, asked_by: None },
+            Fence {
+                kind: FenceKind::Restore { authorisation },
+                boot_id,
+                descriptor,
+                asked_by: None,
+                orders: Vec::new(),
+            },
             key,
         )
     }
@@ -246,7 +256,7 @@ impl Head {
     ) -> Record {
         let head = kept.head();
         let kind = FenceKind::Reinstate { kept: head.last.hash(), is_tombstone: head.is_deleted() };
-        let fence = Fence { kind, boot_id, descriptor, asked_by: None };
+        let fence = Fence { kind, boot_id, descriptor, asked_by: None, orders: Vec::new() };
         let departure =
             version.map(|(_, is_unbroken)| Departure { from: head.version().number, is_unbroken });
         let version = version.map_or(head.version(), |(version, _)| version);

@@ -15,6 +15,7 @@ mod id;
 mod key;
 mod lineage;
 mod name;
+mod order;
 mod point;
 mod presumed;
 mod record;
@@ -28,6 +29,7 @@ pub use id::{BootId, Digest, Era, Extent, Generation, RunId, SegmentId, Slot, Te
 pub use key::{PublicKey, SigningKey};
 pub use lineage::{Lineage, Span};
 pub use name::{HostName, InvalidName, Label, MAX_NAME_BYTES, TenantName};
+pub use order::{Change, Ordered};
 pub use point::Point;
 pub use record::{Departure, Invalid, MAX_RECORD_BYTES, Record, Sequel};
 pub use stamp::{Milestone, Released, Stamp};

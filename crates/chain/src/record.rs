@@ -2,7 +2,8 @@
 //!
 //! Format 2 is format 1 with an [`Ancestry`] after the body. Format 3 adds when writes were given up. Format 4 is a fence's
 //! level, and then the fence in one of the other formats. Format 5 is format 3 with a [`Departure`].
-//! Format 6 is a fence's [`Annex`], and then the fence in format 1, 2, 3 or 5. A record has the lowest format that holds it.
+//! Format 6 is a fence's [`Annex`], and then the fence in format 1, 2, 3 or 5. Format 7 is format 6 with the last orders after the annex.
+//! A record has the lowest format that holds it.
 
 use std::{fmt, hash::Hash, sync::Arc};
 
@@ -11,8 +12,8 @@ use keelbox_machine::level::Level;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::{
-    BootId, Descriptor, Digest, Era, Fence, FenceKind, Generation, Label, PublicKey, SigningKey, Slot, Span,
-    TenantId, Version, descriptor::Annex, key::SIGNATURE_BYTES,
+    BootId, Descriptor, Digest, Era, Fence, FenceKind, Generation, Label, Ordered, PublicKey, SigningKey,
+    Slot, Span, TenantId, Version, descriptor::Annex, key::SIGNATURE_BYTES, order::KEPT_ORDERS,
 };
 
 pub(crate) const PLAIN: u8 = 1;
@@ -21,6 +22,7 @@ const WITH_UNDOING: u8 = 3;
 const WITH_LEVEL: u8 = 4;
 const WITH_DEPARTURE: u8 = 5;
 const WITH_ANNEX: u8 = 6;
+const WITH_ORDERS: u8 = 7;
 pub const MAX_RECORD_BYTES: usize = 16 << 10;
 /// Room for any anchor, so that signing one allocates once.
 const ANCHOR_BYTES: usize = 224;
@@ -156,7 +158,13 @@ impl Record {
         key: &SigningKey,
     ) -> Self {
         let kind = Kind::Fence(
-            Box::new(Fence { kind: FenceKind::Create, boot_id, descriptor, asked_by: None }),
+            Box::new(Fence {
+                kind: FenceKind::Create,
+                boot_id,
+                descriptor,
+                asked_by: None,
+                orders: Vec::new(),
+            }),
             None,
         );
         let (previous, generation) = (Digest::ZERO, version.segment.generation.max(1));
@@ -260,9 +268,26 @@ impl Record {
 
     /// This fence, naming the administrator that ordered it.
     pub fn on_behalf_of(self, administrator: Label, key: &SigningKey) -> Self {
+        self.annexed(|fence| fence.asked_by = Some(administrator), key)
+    }
+
+    /// The last orders that a fence repeats.
+    pub fn orders(&self) -> &[Ordered] {
+        self.fence().map_or(&[], |fence| &fence.orders)
+    }
+
+    /// This fence, with the orders of the fence that it goes on from, and its own.
+    pub fn with_orders(self, before: Option<&Self>, key: &SigningKey) -> Self {
+        let mut orders = before.map_or(&[][..], Self::orders).to_vec();
+        orders.extend(Ordered::of(&self, before));
+        orders.drain(..orders.len().saturating_sub(KEPT_ORDERS));
+        if orders.is_empty() { self } else { self.annexed(|fence| fence.orders = orders, key) }
+    }
+
+    fn annexed(self, edit: impl FnOnce(&mut Fence), key: &SigningKey) -> Self {
         let mut body = self.0.body.clone();
         let Kind::Fence(fence, _) = &mut body.kind else { return self };
-        fence.asked_by = Some(administrator);
+        edit(fence);
         let (level, message) = split_level(self.bytes()).expect("it has been parsed");
         let bytes = join_annex(fence.annex(), split_annex(message).expect("it has been parsed").1);
         Self::signed(bytes, body, key).at_level(level, key)
@@ -368,8 +393,11 @@ fn split_level(record: &[u8]) -> Option<(Level, &[u8])> {
 }
 
 fn join_annex(annex: Option<Annex>, rest: &[u8]) -> Vec<u8> {
-    let annex = annex.map(|annex| postcard::to_stdvec(&(WITH_ANNEX, annex)).expect("an annex serialises"));
-    [&annex.unwrap_or_default(), rest].concat()
+    let annex = annex.map(|annex| match annex.orders.is_empty() {
+        true => postcard::to_stdvec(&(WITH_ANNEX, &annex)),
+        false => postcard::to_stdvec(&(WITH_ORDERS, &annex, &annex.orders)),
+    });
+    [&annex.transpose().expect("an annex serialises").unwrap_or_default(), rest].concat()
 }
 
 fn split_annex(message: &[u8]) -> Option<(Option<Annex>, &[u8])> {
@@ -377,6 +405,12 @@ fn split_annex(message: &[u8]) -> Option<(Option<Annex>, &[u8])> {
         [WITH_ANNEX, rest @ ..] => {
             let (annex, rest) = postcard::take_from_bytes::<Annex>(rest).ok()?;
             (annex != Annex::default()).then_some((Some(annex), rest))
+        }
+        [WITH_ORDERS, rest @ ..] => {
+            let ((mut annex, orders), rest) =
+                postcard::take_from_bytes::<(Annex, Vec<Ordered>)>(rest).ok()?;
+            annex.orders = orders;
+            (1..=KEPT_ORDERS).contains(&annex.orders.len()).then_some((Some(annex), rest))
         }
         message => Some((None, message)),
     }

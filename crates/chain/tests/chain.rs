@@ -116,7 +116,7 @@ fn a_chain_keeps_its_name_and_key_and_ends_at_a_tombstone() {
 #[test]
 fn other_formats_and_trailing_bytes_are_refused() {
     let bytes = created().fence.bytes().to_vec();
-    assert_eq!(Record::parse([&[7], &bytes[1..]].concat().into()), Err(Invalid::Format(7)));
+    assert_eq!(Record::parse([&[8], &bytes[1..]].concat().into()), Err(Invalid::Format(8)));
     assert_eq!(Record::parse([&[2], &bytes[1..]].concat().into()), Err(Invalid::Malformed));
     let boot = fence(&created(), FenceKind::Boot, 0).bytes().to_vec();
     assert_eq!(Record::parse([&[1], &boot[1..]].concat().into()), Err(Invalid::Malformed));
@@ -356,4 +356,20 @@ fn a_reinstatement_has_room_for_the_most_credentials() {
     assert_eq!(fence.ancestors().len(), 128);
     // Each ancestor's three numbers may come to take seven bytes more.
     assert!(fence.bytes().len() + 128 * 3 * 7 < keelbox_chain::MAX_RECORD_BYTES);
+}
+
+#[test]
+fn a_fence_repeats_the_last_eight_orders() {
+    let mut head = created();
+    for quota_bytes in 1..=10 {
+        let fence =
+            head.next_fence(FenceKind::Boot, Descriptor { quota_bytes, ..descriptor() }, [1; 16], &key());
+        let fence =
+            fence.on_behalf_of("billing".parse().unwrap(), &key()).with_orders(Some(&head.fence), &key());
+        head = then(head, fence.at_level(Level(8), &key()));
+    }
+    let stored = golden(include_str!("golden/v7.hex"));
+    assert_eq!(stored, std::slice::from_ref(&head.fence), "{}", hex::encode(head.fence.bytes()));
+    let changes = stored[0].orders().iter().map(|it| it.change.clone());
+    assert!(changes.eq((3..=10).map(|bytes| keelbox_chain::Change::SetQuota { bytes })));
 }

@@ -160,7 +160,7 @@ impl Enclave {
             grants: Default::default(),
             origin,
         };
-        self.env.stamped(Record::create(id, descriptor, machine.random(), &signing), asked_by, &signing)
+        self.env.stamped(Record::create(id, descriptor, machine.random(), &signing), None, asked_by, &signing)
     }
 
     /// [`publish`](Self::publish) for a creation, which lands only if `after` is still the last tenant to have had the name.

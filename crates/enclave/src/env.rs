@@ -147,12 +147,21 @@ impl Env {
         checked(self.read_head(name).await?.ok_or(Error::NoSuchTenant)?)
     }
 
-    /// A new fence, with the fleet's level in it, and the administrator that asked for it if that level allows.
-    pub fn stamped(&self, mut fence: Record, asked_by: Option<&Label>, key: &SigningKey) -> Record {
+    /// A new fence, with the fleet's level in it, and the administrator that asked for it and the orders up to `before`, if that level allows.
+    pub fn stamped(
+        &self,
+        mut fence: Record,
+        before: Option<&Head>,
+        asked_by: Option<&Label>,
+        key: &SigningKey,
+    ) -> Record {
         // Not the level in force, which a host can hold down by never marking its disk.
         let level = self.machine.levels.standing().needed();
         if let Some(administrator) = asked_by {
             fence = fence.on_behalf_of(administrator.clone(), key);
+        }
+        if level >= keelbox_machine::level::Level::EIGHT {
+            fence = fence.with_orders(before.map(|it| &it.fence), key);
         }
         fence.at_level(level, key)
     }

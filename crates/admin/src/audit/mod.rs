@@ -19,8 +19,8 @@ use keelbox_chain::{
 };
 use serde::Serialize;
 
-pub use self::changes::{Change, Ordered};
 use crate::ledger::Forced;
+pub use keelbox_chain::{Change, Ordered};
 
 /// The chain breaks its rules: the ledger, or what was read from it, cannot be trusted.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -101,6 +101,7 @@ pub struct Findings {
     /// Each time that the chain's group went on without most of its disks, perhaps before the tenant was created.
     pub forcings: Vec<Forced>,
     /// What administrators have ordered from level 7 on, as far as the fences are retained.
+    #[serde(serialize_with = "changes::flat")]
     pub changes: Vec<Ordered>,
     pub receipt: Option<Standing>,
 }

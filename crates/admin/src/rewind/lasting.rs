@@ -59,7 +59,7 @@ impl Admin {
         let descriptor = head.descriptor();
         let heard = self.of_ledger(self.ledger.heard_by(self.ledger.group_of(&descriptor.name))).await?;
         let mut unheard = Vec::from_iter(descriptor.holders().cloned());
-        unheard.retain(|host| heard.iter().all(|it| it.owner.host != *host));
+        unheard.retain(|host| heard.iter().all(|it| it.host != *host));
         let mut places = self.places([head].into_iter(), &[]);
         places.retain(|place| unheard.contains(&place.host));
         let answers = self.lost(&places, Some(std::slice::from_ref(&descriptor.name)), QUESTION).await;

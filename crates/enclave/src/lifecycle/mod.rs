@@ -336,7 +336,7 @@ impl Lifecycle {
         }
         let key = boot.key.signing_key();
         let fence = head.next_fence(*kind, descriptor, self.env.machine.random(), &key);
-        let fence = self.env.stamped(fence, asked_by.as_ref(), &key);
+        let fence = self.env.stamped(fence, Some(head), asked_by.as_ref(), &key);
         Box::pin(self.append(&boot, &fence)).await?;
         let head = Head { fence: fence.clone(), last: fence };
         let next = match opened {

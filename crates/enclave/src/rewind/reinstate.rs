@@ -58,7 +58,7 @@ impl Env {
         };
         let (terms, group) = (Terms { descriptor, undone_at, version }, self.ledger.group_of(name));
         let fence = Head::reinstate_as(terms, expected.as_ref(), kept, *rank, self.machine.random(), &key);
-        let fence = self.stamped(fence, asked_by, &key);
+        let fence = self.stamped(fence, Some(&head), asked_by, &key);
         crate::env::require_readable(&fence)?;
         let verdict = match force {
             Some(force) => self.ledger.append_checked(group, fence.clone(), *force).await,

@@ -203,7 +203,7 @@ async fn amend_from_outside(
     apply(change, env, generation, &head, &mut descriptor)?;
     let key = env.keys.key_of(&head).map_err(unsealable)?;
     let fence = head.next_fence(kind_of(change), descriptor, env.machine.random(), &key.signing_key());
-    let fence = env.stamped(fence, asked_by, &key.signing_key());
+    let fence = env.stamped(fence, Some(&head), asked_by, &key.signing_key());
     match env.append_fence(&fence, None).await? {
         Verdict::Published => Ok(()),
         _ => Err(Error::try_again("the ledger did not take the fence")),

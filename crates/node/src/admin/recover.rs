@@ -97,7 +97,7 @@ impl Recoverer {
         let (id, descriptor) = (draft.tenant(), placed.descriptor.clone());
         let fence =
             Record::create_with(placed.version, id, descriptor, env.machine.random(), &key.signing_key());
-        let fence = env.stamped(fence, caller.label().as_ref(), &key.signing_key());
+        let fence = env.stamped(fence, None, caller.label().as_ref(), &key.signing_key());
         if let Err(error) = enclave.publish_after(*after, name, fence).await {
             // The creation can land until another tenant has had the name.
             if env

@@ -102,7 +102,7 @@ impl Restorer {
         let (version, descriptor) = (placed.version, placed.descriptor.clone());
         let fence =
             head.restore(version, authorisation, descriptor, env.machine.random(), &key.signing_key());
-        let fence = env.stamped(fence, caller.label().as_ref(), &key.signing_key());
+        let fence = env.stamped(fence, Some(&head), caller.label().as_ref(), &key.signing_key());
         if let Err(error) = self.enclave.publish(&name, fence.clone()).await {
             // The fence can land for as long as its slot is free.
             let has_lost_its_slot = |now: Head| {
