@@ -128,8 +128,13 @@ impl Restorer {
         {
             return Err(Error::Refused("the backup is of another tenant with the same name".into()));
         }
-        let secret = self.enclave.env().keys.secret_of(head);
-        if RestoreRequest::new(head, backup).is_authorised(&secret.map_err(unsealable)?, authorisation) {
+        let secret = self.enclave.env().keys.secret_of(head).map_err(unsealable)?;
+        // While holders are silent, the tenant is asked to consent to a loss that the ledger does not show.
+        let warned = RestoreRequest { loses_nothing: false, ..RestoreRequest::new(head, backup) };
+        if [RestoreRequest::new(head, backup), warned]
+            .iter()
+            .any(|it| it.is_authorised(&secret, authorisation))
+        {
             Ok(())
         } else {
             Err(Error::WrongSecret)
