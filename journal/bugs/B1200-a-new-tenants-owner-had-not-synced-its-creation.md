@@ -23,3 +23,7 @@ The owner syncs its heads before it answers a creation, a recovery, or a creator
 ## Cost
 
 One sync for each creation. Creations that are under way together share it.
+
+## What failed
+
+The earlier sync saved every group's milestone, and two stories then showed that a starting host dialled all those groups at once. It now checks a group's milestones when it attends the group.

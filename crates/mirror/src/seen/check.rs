@@ -202,7 +202,8 @@ impl Host {
                     checked_groups.send_modify(|groups| _ = groups.remove(&group));
                     self.check_group(group).await;
                     checked_groups.send_modify(|groups| _ = groups.insert(group));
-                    if self.ledger.has_gone_back(group).await {
+                    // Asking would dial every group at a start. Its first link brings this round again.
+                    if self.ledger.attends(group) && self.ledger.has_gone_back(group).await {
                         tracing::warn!(group, "the ledger's group lacks entries that it once had");
                     }
                     sleep(self.machine.jitter(GROUP_GAP)).await;
