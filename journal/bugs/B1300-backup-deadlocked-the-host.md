@@ -23,3 +23,7 @@ Three locks formed a ring. A transaction held the region and wanted the replies.
 ## Cost
 
 None.
+
+## The search for others
+
+A build from before the fix had `parking_lot` replaced by a wrapper, which noted each pair of locks that one thread held together, by their types. It ran this bug's script and about 180 client tests, from every file but the floods. It saw 263 pairs among 152 types, and found this ring. Its only other rings came from taking all locks of `()` for one, and their call sites ruled those out. It does not see tokio's locks, of which B1106 was one.

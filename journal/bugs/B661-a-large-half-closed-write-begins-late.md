@@ -56,7 +56,10 @@ A probe closed pipelines of up to 18 MiB behind a ledger that was paused for 2 o
 
 The host looks one byte past a write, so a request behind it hid the close, and the write was stored however late. Such input now counts as a possible end: the write must begin within a second.
 
-Counting that second from the write's arrival was rejected, since it would fail every deep pipeline. An answer to a closed socket resets it, and the next answer then fails. So the second runs from the last answer but one.
-The cost is that a pipelined write gets a 503 if the request before it took a second. No stock client pipelines.
+Counting that second from the write's arrival was rejected, since it would fail every deep pipeline. Output to a closed socket resets it, and later output then fails. So the second runs from the last output but one.
+The first version counted from answers' heads. The model that tried to break it showed that this failed every write behind a slow download.
+The cost is that a pipelined write gets a 503 if its connection has stood still for a second. No stock client pipelines.
 
 `test_a_write_that_waits_is_given_up_though_a_request_follows_it` failed before.
+
+Still open: a write with a body that is never read, such as a copy in chunked encoding, is not known to be whole. That case of the test is expected to fail. A client that has shut its sending side, and still takes its answers, counts as present.

@@ -244,13 +244,16 @@ def test_a_late_client_gets_just_what_those_ahead_leave(labs: Labs, first: str, 
 
 @pytest.mark.bug("B1301")
 @pytest.mark.parametrize(("pop", "push"), [("BLPOP", "RPUSH {} {}"), ("BZPOPMIN", "ZADD {} 1 {}")])
-def test_a_late_client_passes_over_no_key_that_those_ahead_leave(labs: Labs, pop: str, push: str) -> None:
+@pytest.mark.parametrize("last", ["low", "text"])
+def test_a_late_client_passes_over_no_key_that_those_ahead_leave(
+    labs: Labs, pop: str, push: str, last: str
+) -> None:
     lab = labs.start("--copies=1", hosts=2)
     [tenant], keys = lab.tenants, ["high", "mid", "low"]
     [relay], client = lab.others(tenant), lab.connect(tenant)
     ahead = waiter(lab, relay, pop, *keys, 0)
     pushes = "; ".join(map(push.format, [*keys, "low"], "abcd"))
-    commands = words(f"MULTI; {pushes}; EXEC; {pop} high mid low 0")
+    commands = words(f"MULTI; SET text 1; {pushes}; EXEC; {pop} high mid {last} 0")
     with lab.paused(relay):
         client.send(b"".join(encode(*command) for command in commands))
         time.sleep(0.03)

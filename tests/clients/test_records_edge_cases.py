@@ -156,3 +156,16 @@ def test_a_scan_outlasts_a_flush_that_stores_its_set_again(ask: Resp, emptying: 
         cursor, page = ask("SSCAN", "s", cursor, "COUNT", 1000)
         seen += page
     assert len(set(seen)) == 2000, "the scan missed members"
+
+
+@pytest.mark.bug("B862", open="the scan missed members")
+def test_a_scan_finds_members_that_one_transaction_removes_and_adds(ask: Resp) -> None:
+    members = [b"user%d" % n for n in range(2000)]
+    assert ask("SADD", "s", *members) == 2000
+    cursor, seen = ask("SSCAN", "s", 0, "COUNT", 1000)
+    again = list(set(members) - set(seen))[:100]
+    assert ask.many([("MULTI",), ("SREM", "s", *again), ("SADD", "s", *again), ("EXEC",)])[-1] == [100, 100]
+    while cursor != b"0":
+        cursor, page = ask("SSCAN", "s", cursor, "COUNT", 1000)
+        seen += page
+    assert len(set(seen)) == 2000, "the scan missed members"

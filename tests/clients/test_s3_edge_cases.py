@@ -11,7 +11,7 @@ import pytest
 from authority import NAME, Authority
 from fleet import Fleet, Tenant
 from lab import Labs, via
-from s3 import BUCKET, Store
+from s3 import BUCKET, MIB, Store
 from test_s3_half_close import send
 from waiting import within
 
@@ -38,14 +38,22 @@ def test_a_listing_by_a_buckets_name_is_refused_and_other_names_are_served(labs:
     lab = labs.start()
     Authority(labs.folder).install(lab, f"*.{NAME}", f"west.{NAME}", "*.wild.test")
     store = Store.with_bucket(lab, lab.tenants[0], relayed)
+    for bucket in "photos", "west":
+        store.s3.create_bucket(Bucket=bucket)
 
     def listing(name: str) -> tuple[int, bytes]:
         return store.send_signed("GET", "/", {"Host": f"{name}:{store.port}"})
 
-    for name in f"photos.{NAME}", f"my.photos.{NAME}.", "photos.files.wild.test", "photos.127.0.0.1":
+    for name in (
+        f"photos.{NAME}",
+        f"my.photos.{NAME}.",
+        "photos.wild.test",
+        "photos.files.wild.test",
+        "photos.127.0.0.1",
+    ):
         status, body = listing(name)
         assert status == 400 and b"path-style" in body, name
-    for name in NAME, f"west.{NAME}", "files.wild.test", "a.proxy.test":
+    for name in NAME, f"west.{NAME}", f"east.{NAME}", "files.wild.test", "a.proxy.test":
         assert listing(name)[0] == 200, name
 
 
@@ -67,18 +75,34 @@ def test_a_url_that_boto3_presigns_by_default_keeps_its_limit(
     assert body != b"original" and store.get("key") == b"original", "the URL grants more than was asked for"
 
 
-@pytest.mark.bug("B661")
-def test_a_write_that_waits_is_given_up_though_a_request_follows_it(labs: Labs) -> None:
+@pytest.mark.parametrize(
+    "is_copy",
+    [
+        pytest.param(False, marks=pytest.mark.bug("B661")),
+        pytest.param(True, marks=pytest.mark.bug("B661", open="an abandoned write was stored")),
+    ],
+)
+def test_a_write_that_waits_is_given_up_though_a_request_follows_it(labs: Labs, is_copy: bool) -> None:
     lab = labs.start(hosts=1)
     store = Store.with_bucket(lab, lab.tenants[0])
+    store.put("source")
+
+    def copy_with_a_body() -> http.client.HTTPSConnection:
+        connection, source = store.connect(), {"x-amz-copy-source": f"{BUCKET}/source"}
+        connection.request(
+            "PUT", TARGET, iter([b""]), store.signed("PUT", TARGET, source, at=time.time() + 60)
+        )
+        return connection
+
     with lab.paused(*lab.replicas):
-        connection = labs.enter_context(closing(send(store, "PUT", b"old", at=time.time() + 60)))
+        connection = copy_with_a_body() if is_copy else send(store, "PUT", b"old", at=time.time() + 60)
+        labs.enter_context(closing(connection))
         with suppress(OSError):
             time.sleep(0.1)
             connection.sock.sendall(b"GET / HTTP/1.1\r\nHost: localhost\r\n\r\n" * 1000)
             socket.socket.shutdown(connection.sock, socket.SHUT_WR)
         time.sleep(1.5)
-    assert not within(2, store.keys), "an abandoned write was stored"
+    assert not within(2, lambda: "key" in store.keys()), "an abandoned write was stored"
 
 
 @pytest.mark.bug("B661")
@@ -86,8 +110,15 @@ def test_a_write_that_waits_is_given_up_though_a_request_follows_it(labs: Labs) 
 def test_a_deep_pipeline_of_writes_is_stored_as_it_is_answered(
     fleet: Fleet, tenant: Tenant, relayed: bool
 ) -> None:
-    """It outgrows the host's buffer, so its end is hidden from most of its writes."""
+    """It follows a slow download, and is too long for most of its writes to see its end."""
     store, keys, requests = Store.with_bucket(fleet, tenant, relayed), [f"{n:03}" for n in range(200)], ""
+    store.put("key", bytes(24 * MIB))
+    headers = store.signed("GET", TARGET, {"Host": "localhost"})
+    requests += (
+        f"GET {TARGET} HTTP/1.1\r\n"
+        + "".join(f"{name}: {value}\r\n" for name, value in headers.items())
+        + "\r\n"
+    )
     for key in keys:
         last = {"Connection": "close"} if key == keys[-1] else {}
         headers = store.signed("PUT", f"/{BUCKET}/{key}", {"Host": "localhost", "Content-Length": "1"}) | last
@@ -95,8 +126,11 @@ def test_a_deep_pipeline_of_writes_is_stored_as_it_is_answered(
         requests += f"PUT /{BUCKET}/{key} HTTP/1.1\r\n{lines}\r\nx"
     with closing(store.connect()) as connection:
         connection.send(requests.encode())
-        answers = b"".join(iter(lambda: connection.sock.recv(1 << 16), b""))
-    assert answers.count(b"HTTP/1.1 200") == len(keys) and store.keys() == keys
+        answers = bytearray()
+        while piece := connection.sock.recv(1 << 14):
+            answers += piece
+            time.sleep(0.001)
+    assert answers.count(b"HTTP/1.1 200") == 1 + len(keys) and store.keys() == [*keys, "key"]
 
 
 @pytest.mark.bug("B1162")

@@ -24,7 +24,8 @@ use s3s::S3Error;
 
 use crate::{
     cutoff::Cutoff,
-    error::{Failure, Result, of_tenant, unavailable},
+    error::{Failure, Result, of_tenant, refuse, unavailable},
+    names,
     reply::{self, Response},
     signature::Validity,
 };
@@ -98,6 +99,8 @@ pub struct Call {
     body_bytes: AtomicU64,
     start: parking_lot::Mutex<Option<Start>>,
     cutoff: Cutoff,
+    /// The host's name may mean this bucket, and not the one in the path.
+    rival_bucket: Option<Arc<str>>,
 }
 
 impl Call {
@@ -110,11 +113,16 @@ impl Call {
             body_bytes: AtomicU64::new(0),
             start: None.into(),
             cutoff: Cutoff::default(),
+            rival_bucket: None,
         }
     }
 
-    pub fn between(self, began: LedgerTime, cutoff: Cutoff) -> Self {
-        Self { began, cutoff, ..self }
+    pub fn until(self, cutoff: Cutoff) -> Self {
+        Self { cutoff, ..self }
+    }
+
+    pub fn unless_there_is(self, rival_bucket: Option<Arc<str>>) -> Self {
+        Self { rival_bucket, ..self }
     }
 
     /// Notes the date, before a body is read.
@@ -215,8 +223,17 @@ impl Call {
         &self,
         work: impl Fn(&mut FileTxn) -> Result<T> + Send + Sync + 'static,
     ) -> Result<T> {
-        let signed = self.validity.signed();
+        let (signed, rival_bucket) = (self.validity.signed(), self.rival_bucket.clone());
         let work = move |txn: &mut FileTxn| {
+            if let Some(bucket) = &rival_bucket
+                && txn.metadata(&names::bucket(bucket))?.is_some()
+            {
+                refuse!(
+                    InvalidRequest,
+                    "the host's name begins with that of the bucket {bucket}, so the request has two meanings. Send \
+                     path-style requests to another name, or to one that the fleet's certificate spells out"
+                );
+            }
             txn.note_signed_date(signed);
             work(txn)
         };

@@ -45,8 +45,7 @@ pub async fn serve(enclave: Enclave, listener: Box<dyn Listener>, certificates: 
     let clients = enclave.serve_clients(listener, certificates.clone().tls_config(), Protocol::Files, {
         let enclave = enclave.clone();
         move |stream, client, relayer| {
-            let dialled = (!client.is_relayed()).then(|| certificates.clone());
-            http::serve(enclave.clone(), stream, client, relayer, dialled)
+            http::serve(enclave.clone(), stream, client, relayer, Some(certificates.clone()))
         }
     });
     tokio::join!(clients, sweep::run(&enclave));

@@ -26,7 +26,6 @@ const SUBJECT_ALT_NAME: &[u64] = &[2, 5, 29, 17];
 const EXTENSION_REQUEST: &[u64] = &[1, 2, 840, 113_549, 1, 9, 14];
 const ECDSA_WITH_SHA256: &[u64] = &[1, 2, 840, 10_045, 4, 3, 2];
 const MAX_COMMON_NAME_BYTES: usize = 64;
-const MAX_NAME_BYTES: usize = 253;
 
 /// A P-256 key that follows from the fleet's key and a number. So every enclave has it, and it is never stored or sent.
 pub struct CertificateKey {
@@ -120,16 +119,19 @@ impl Certificates {
         &self.own.cert[0]
     }
 
-    /// The ways to split a name that no certificate spells out into a prefix, and a name that one of them is for.
-    pub fn prefixes<'a>(&self, name: &'a str) -> Vec<(&'a str, &'a str)> {
-        let public = self.public.read().clone();
-        let shown = || public.iter().chain([&self.own]).map(|it| &it.cert[0]);
+    /// Whether a client that dials `name` finds it in one of them.
+    pub fn cover(&self, name: &str) -> bool {
+        self.any(|it| is_certificate_for(it, name))
+    }
+
+    /// The same, with no help from a wildcard.
+    pub fn spell_out(&self, name: &str) -> bool {
         let spells = |it: EndEntityCert| it.valid_dns_names().any(|own| own.eq_ignore_ascii_case(name));
-        if name.len() > MAX_NAME_BYTES || shown().any(|it| EndEntityCert::try_from(it).is_ok_and(spells)) {
-            return Vec::new();
-        }
-        let splits = name.match_indices('.').map(|(dot, _)| (&name[..dot], &name[dot + 1..]));
-        splits.filter(|(_, rest)| shown().any(|it| is_certificate_for(it, rest))).collect()
+        self.any(|it| EndEntityCert::try_from(it).is_ok_and(spells))
+    }
+
+    fn any(&self, holds: impl Fn(&CertificateDer) -> bool) -> bool {
+        self.public.read().iter().chain([&self.own]).any(|it| holds(&it.cert[0]))
     }
 
     /// From the next handshake on. Open connections stay.

@@ -65,10 +65,13 @@ impl Call<'_, '_> {
         let want = if kind == Kind::List { Want::Element } else { Want::Member };
         let mut has_skipped = false;
         for key in keys {
+            if has_skipped && self.keys.find(key)?.is_some_and(|meta| meta.kind != kind) {
+                return Err(Wait::Turn.into());
+            }
             let count = if self.has_become_other(key, kind)? { 0 } else { len(self, key)? };
             match self.left_of(key, &want, count) {
                 0 if count == 0 || !self.is_last_attempt() => {
-                    has_skipped |= count > 0;
+                    has_skipped |= count > 0 && self.has_chooser_ahead(key, &want);
                     self.lack(key, (want.clone(), wanted), count == 0)?
                 }
                 // Those ahead may pop elsewhere, and leave what an earlier key holds.
@@ -97,6 +100,11 @@ impl Call<'_, '_> {
     pub(super) fn left_of(&self, key: &Bytes, want: &Want, count: u64) -> u64 {
         let in_line = self.waiting.as_ref().filter(|it| !it.passes_others);
         in_line.map_or(count, |it| self.stay.lines.left_for(&self.line(key, want.clone()), it.ticket, count))
+    }
+
+    fn has_chooser_ahead(&self, key: &Bytes, want: &Want) -> bool {
+        let name = self.line(key, want.clone());
+        self.waiting.as_ref().is_some_and(|it| self.stay.lines.has_chooser_ahead(&name, it.ticket))
     }
 
     /// Unless the key `is_empty`, what it holds is for clients that came earlier.

@@ -6,7 +6,7 @@
 //! A line decides only whose turn it is. Every answer comes from a transaction, through the gate.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -68,6 +68,8 @@ pub struct Lines {
 struct Line {
     /// Each with its [count](Lack::count).
     clients: BTreeMap<Ticket, (u64, Waker)>,
+    /// Those of them that wait for other keys too.
+    choosers: BTreeSet<Ticket>,
     /// Until this is ready, the key has nothing for them.
     change: Option<BoxFuture<'static, Option<()>>>,
 }
@@ -99,6 +101,11 @@ impl Lines {
         let mut ahead = lines.get(name).into_iter().flat_map(|line| line.clients.range(..ticket));
         ahead.try_fold(count, |left, (_, (taken, _))| left.checked_sub(*taken)).unwrap_or(0)
     }
+
+    /// Whether a client ahead may take from another key instead.
+    pub fn has_chooser_ahead(&self, name: &Name, ticket: Ticket) -> bool {
+        self.lines.lock().get(name).is_some_and(|line| line.choosers.range(..ticket).next().is_some())
+    }
 }
 
 impl Line {
@@ -120,6 +127,7 @@ impl Standing {
                 line.change = Some(Box::pin(retired.clone().run_until_cancelled_owned(written)));
                 line.wake_first();
             }
+            line.choosers.extend((self.names.len() > 1).then_some(self.ticket));
             line.clients.entry(self.ticket).or_insert_with(|| (count, Waker::noop().clone()));
         }
     }
@@ -128,7 +136,7 @@ impl Standing {
     pub fn has_turn(&self, context: &mut Context) -> bool {
         let lines = &mut *self.lines.lines.lock();
         self.names.iter().any(|name| {
-            let Line { clients, change } = lines.get_mut(name).expect("it stands there");
+            let Line { clients, change, .. } = lines.get_mut(name).expect("it stands there");
             clients.get_mut(&self.ticket).expect("it stands there").1.clone_from(context.waker());
             let is_first = clients.keys().next() == Some(&self.ticket);
             change.take_if(|change| is_first && change.as_mut().poll(context).is_ready());
@@ -144,6 +152,7 @@ impl Drop for Standing {
             // A command may name a key twice.
             let Some(line) = lines.get_mut(name) else { continue };
             line.clients.remove(&self.ticket);
+            line.choosers.remove(&self.ticket);
             line.wake_first();
             if line.clients.is_empty() {
                 lines.remove(name);

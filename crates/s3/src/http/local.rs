@@ -18,7 +18,6 @@ use super::{
 use crate::{
     call::{Call, Reply},
     conditions::http_date,
-    cutoff::Cutoff,
     error::{Failure, Result, refuse},
     object::date_header,
     operation::Operation,
@@ -63,11 +62,13 @@ pub(super) async fn answer(
             return response;
         }
     };
-    let began = session.time();
+    let rival_bucket = kept.address.wild_label.clone().filter(|label| **label != request.bucket);
+    let call = Call::new(session.clone(), verified.validity)
+        .until(kept.cutoff.clone())
+        .unless_there_is(rival_bucket);
     let relayer = connection.relayer.as_ref().filter(|_| !request.method.is_safe());
     let is_given_up = || progress.has_ended() && !relayer.is_none_or(Relayer::has_stayed);
-    let outcome =
-        unless(is_given_up, pin!(run(&session, &request, verified, body, began, kept.cutoff.clone()))).await;
+    let outcome = unless(is_given_up, pin!(run(&call, &request, verified, body))).await;
     let (reply, operation) = match outcome {
         Ok((reply, operation)) => (reply, Some(operation)),
         Err(failure) => (Reply::of_failure(session.clone(), failure).await, None),
@@ -80,8 +81,11 @@ pub(super) async fn answer(
         name_payer(&mut response, session.billed_to());
     }
     let headers = response.headers_mut();
-    let date =
-        if request.method.is_safe() { date_of_read(began, headers) } else { session.time().since_epoch() };
+    let date = if request.method.is_safe() {
+        date_of_read(call.began, headers)
+    } else {
+        session.time().since_epoch()
+    };
     headers.insert(DATE, date_header(date));
     if operation.is_some_and(Operation::reports_encryption) {
         headers.insert("x-amz-server-side-encryption", HeaderValue::from_static("AES256"));
@@ -115,15 +119,13 @@ async fn unless<T>(
 }
 
 async fn run(
-    session: &Session,
+    call: &Call,
     request: &Request,
     verified: Verified,
     mut body: RequestBody,
-    began: LedgerTime,
-    cutoff: Cutoff,
 ) -> Result<(Reply, Operation)> {
     body.drain_however_slow();
-    let operation = Operation::of(request)?;
+    let (session, operation) = (&call.session, Operation::of(request)?);
     if session.is_read_only() && !request.method.is_safe() {
         return Err(Error::ReadOnly.into());
     }
@@ -133,8 +135,7 @@ async fn run(
         }
     }
     let payload = Payload::new(body, Decoder::new(request, verified.chunks)?);
-    let call = Call::new(session.clone(), verified.validity).between(began, cutoff);
-    Ok((ops::run(operation, &call, request, payload).await?, operation))
+    Ok((ops::run(operation, call, request, payload).await?, operation))
 }
 
 /// Counts a document against the tenant's memory until the client has read it.

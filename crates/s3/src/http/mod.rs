@@ -38,7 +38,7 @@ use keelbox_machine::Stream;
 use keelbox_seal::Certificates;
 use tokio::sync::Mutex;
 use tokio_io_timeout::TimeoutWriter;
-use tokio_util::task::task_tracker::TaskTrackerToken;
+use tokio_util::{io::InspectWriter, task::task_tracker::TaskTrackerToken};
 
 use self::{
     address::Address,
@@ -147,9 +147,13 @@ pub async fn serve(
     let (input, output) = tokio::io::split(stream);
     let parting = Parting::new(input, arrival.clone(), is_relayed);
     let bill = Bill::default();
+    let output = InspectWriter::new(output, {
+        let parting = parting.clone();
+        move |_: &[u8]| parting.note_output()
+    });
     let stream = tokio::io::join(parting.clone(), Billed(output, bill.clone()));
     let kept = Kept {
-        address: Address::new(certificates),
+        address: Address::new(certificates, is_relayed),
         payer: Payer { client, buffers: Arc::default() },
         relay: None,
         owner: None,

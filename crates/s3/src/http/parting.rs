@@ -26,6 +26,8 @@ use super::{arrival::Arrival, backlog::Backlog};
 const PROMPT: Duration = Duration::from_millis(250);
 /// How long after it was sent a write may begin, if the input has ended.
 const GRACE: Duration = Duration::from_secs(1);
+/// How long a closed socket's reset is taken to need.
+const RESET: Duration = Duration::from_millis(50);
 
 /// A client's input, in which a clone can look one byte ahead. All are polled by one task.
 #[derive(Clone)]
@@ -47,8 +49,8 @@ struct Input {
     backlog: Backlog,
     /// The present request has been read to its end, so what lies ahead is another.
     is_whole: bool,
-    /// When the last two answers were given, the older first.
-    answers: [Option<Instant>; 2],
+    /// The last two times at which the socket has taken output, [`RESET`] or more apart. The older is first.
+    outputs: [Option<Instant>; 2],
 }
 
 #[derive(Clone, Copy)]
@@ -74,7 +76,7 @@ impl Parting {
                 is_relayed,
                 backlog,
                 is_whole: false,
-                answers: [None; 2],
+                outputs: [None; 2],
             }
             .into(),
         ))
@@ -86,9 +88,14 @@ impl Parting {
     }
 
     pub fn note_answer(&self) {
-        let input = &mut *self.0.lock();
-        input.backlog.note_answer();
-        input.answers = [input.answers[1], Some(Instant::now())];
+        self.0.lock().backlog.note_answer();
+    }
+
+    pub fn note_output(&self) {
+        let (outputs, now) = (&mut self.0.lock().outputs, Instant::now());
+        if outputs[1].is_none_or(|last| now >= last + RESET) {
+            *outputs = [outputs[1], Some(now)];
+        }
     }
 
     /// Whether a write is known to be too late. Any task may ask.
@@ -157,10 +164,10 @@ impl Input {
         self.last_read + GRACE.saturating_sub(self.backlog.held())
     }
 
-    /// The same, if unread input may hide the end. An answer to a closed socket resets it, and the next one then fails.
-    /// So the client was still there at the last answer but one.
+    /// The same, if unread input may hide the end. Output to a closed socket resets it, and later output then fails.
+    /// So the client was still there at the last output but one.
     fn blind_deadline(&self) -> Instant {
-        self.answers[0].map_or(self.deadline(), |heard| self.deadline().max(heard + GRACE))
+        self.outputs[0].map_or(self.deadline(), |heard| self.deadline().max(heard + GRACE))
     }
 
     fn possible_end(&self) -> Option<End> {
