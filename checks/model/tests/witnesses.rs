@@ -47,7 +47,7 @@ fn an_anchor_may_have_a_deadline_and_the_disk_may_be_full() {
     assert_sound(&[
         Bounds { anchors: 2, dated: Some(0), ..WRITE },
         Bounds { anchors: 3, dated: Some(1), ..READ },
-        HELD_BACK,
+        HELD_BACK.with(1, &[Fault::PowerCut]),
         HELD_AND_SWEPT.with(1, &[Fault::PowerCut]),
         Bounds { anchors: 2, is_full: true, endings: &[Ending::Boot, Ending::Bar], ..WRITE },
     ]);

@@ -7,7 +7,7 @@ use std::{cell::Cell, ops::Range, panic};
 use keelbox_machine::planted::{self, Bug};
 use keelbox_sim::{FIRST_EARLY_SEED, early, run};
 
-const SEEDS: Range<u64> = FIRST_EARLY_SEED..FIRST_EARLY_SEED + 25;
+const SEEDS: Range<u64> = FIRST_EARLY_SEED..FIRST_EARLY_SEED + 50;
 const LOSSES: &str = "programs that had heard what was lost";
 
 #[test]
