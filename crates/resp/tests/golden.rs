@@ -40,7 +40,14 @@ async fn converse(fleet: &support::Fleet, requests: &str) -> String {
 #[tokio::test]
 async fn commands_write_the_golden_entries() {
     assert_eq!(entries_after(WRITES).await, GOLDEN);
-    assert_eq!(entries_after(&collection_writes()).await, COLLECTIONS);
+    assert_eq!(without_skip(entries_after(&collection_writes()).await), COLLECTIONS);
+}
+
+/// The set is the second of four collections, and skips some numbers at random.
+fn without_skip(entries: String) -> String {
+    let (_, header) = entries.split_once(&format!("0:{}:", hex::encode("set"))).unwrap();
+    let set = u64::from_str_radix(&header[..16], 16).unwrap();
+    (0..3).fold(entries, |all, n| all.replace(&format!(":{:016x}", set + n), &format!(":{:016x}", 2 + n)))
 }
 
 async fn entries_after(writes: &str) -> String {
