@@ -27,7 +27,7 @@ A recovery with `--at` says so and goes on.
 
 ## Cost
 
-The lag of a tenant that was created since the last round is too high. The numbers are only in memory, so they are gone once all eight hosts have restarted with no round since. An archiver that goes on from the earlier state replaces them.
+The lag of a tenant that was created since the last round is too high. The numbers are only in memory, so they are gone once all eight hosts have restarted with no round since. An archiver that goes on from the earlier state replaces them once it has copied all of a shard's tenants. If one stays unserved, the others' points can still lift the shard's number past the remembered one, which hides the loss.
 
 ## What failed
 

@@ -25,9 +25,11 @@ If the archiver runs and cannot store the point, the deletion fails, unless it h
 ## Cost
 
 Deleting a tenant with new writes waits for a round. One that no host serves is given 10 s to fail over, if a holder answers. A deletion that fails has held the tenant's writes meanwhile. A hung owner costs each deletion 2 s more.
-With no running archiver, or for a tenant that cannot be served, a deletion still gives up the writes since the last point. So does one in the second or so before the archiver finds a tenant's holders, if all of them have just started.
-By reading, a write can also slip through if its thread stalls between its look at the hold and its taking effect, for as long as the deletion needs to find the tenant stored. No test shows either.
+With no running archiver, or for a tenant that cannot be served, a deletion still gives up the writes since the last point. So does one below level 8. Even with no archiver, a deletion waits until a restarted owner is 3 s old.
+By reading, a write can also slip through if its thread stalls between its look at the hold and its taking effect, for as long as the deletion needs to find the tenant stored. No test shows that.
 
 ## What failed
 
 Two designs lost by reasoning. Suspending the tenant first would leave it suspended if the command were killed, and would bring it back suspended. Keeping a deleted tenant's files until an archiver calls would keep them for ever in a fleet whose archiving has ended.
+
+The model that tried to break the first fix found two holes in it. It took any archive's word for the running one's, so a host now keeps a mark for each. And it took a host that was silent, or had just started, for one with no archiver.

@@ -72,3 +72,23 @@ def test_an_archiver_that_has_ended_stops_no_deletion(labs: Labs) -> None:
     archiver.kill()
     lab.insist(tenant := lab.tenants[0], "SET", "key", "last")
     assert "Deleted" in lab.admin("tenant", "delete", tenant.name, "--yes")
+
+
+def test_a_deletion_does_not_take_another_archives_word(labs: Labs) -> None:
+    (archive := Archive.beside(lab := labs.start(hosts=1))).start()
+    await_first_point(archive)
+    lab.insist(tenant := lab.tenants[0], "SET", "key", "last")
+    Archive(lab, f"{labs.folder}/other").once()
+    lab.admin("tenant", "delete", tenant.name, "--yes")
+    assert lab.insist(archive.recover(tenant.name, "back"), "GET", "key") == b"last"
+
+
+def test_a_deletion_lets_the_archiver_find_a_host_that_has_just_started(labs: Labs) -> None:
+    (archive := Archive.beside(lab := labs.start(hosts=1))).start()
+    await_first_point(archive)
+    lab.insist(tenant := lab.tenants[0], "SET", "key", "last")
+    lab.kill(tenant.host)
+    lab.start(tenant.host)
+    lab.insist(tenant, "PING")
+    lab.admin("tenant", "delete", tenant.name, "--yes")
+    assert lab.insist(archive.recover(tenant.name, "back"), "GET", "key") == b"last"

@@ -108,6 +108,8 @@ pub struct Archiver<'a> {
     shards: BTreeMap<u32, Tended>,
     /// When it last read the stored decrees and revocations, to mend them.
     mended_at: Option<u64>,
+    /// The tenants whose hosts wait to hear of their points.
+    awaited: BTreeSet<TenantName>,
 }
 
 struct Tended {
@@ -149,7 +151,15 @@ impl<'a> Archiver<'a> {
         };
         let shards =
             (0..archive.shards()).filter(|it| settings.share.has(*it)).map(|it| (it, tended(it))).collect();
-        Self { admin, archive, settings, fleet: Fleet::default(), shards, mended_at: None }
+        Self {
+            admin,
+            archive,
+            settings,
+            fleet: Fleet::default(),
+            shards,
+            mended_at: None,
+            awaited: BTreeSet::new(),
+        }
     }
 
     /// Returns only if the archive is replaced. Dropping it at any moment harms nothing.
@@ -165,7 +175,7 @@ impl<'a> Archiver<'a> {
         };
         tokio::select! {
             biased;
-            never = deletions::attend(self.admin, hear) => match never {},
+            never = deletions::attend(self.admin, archive.location, hear) => match never {},
             replaced = self.make_rounds(awaited, report) => replaced,
         }
     }
@@ -180,6 +190,7 @@ impl<'a> Archiver<'a> {
         loop {
             // Rounds in between are only for those, and to carry on with large copies and prunings.
             let urgent = awaited.borrow_and_update().clone();
+            self.awaited = urgent.clone();
             let is_due = Instant::now() >= due;
             if is_due {
                 due = Instant::now() + self.settings.every;
@@ -342,7 +353,9 @@ impl<'a> Archiver<'a> {
                 let caught_up = tended.catch_up(&mut round).await;
                 round.failures.extend(caught_up.err());
             }
-            round.manifests.extend(outcome.is_ok().then_some((*number, tended.shard.manifest.number)));
+            // If the archive was put back, the hosts must not forget that while a tenant has yet to be copied again.
+            let is_current = outcome.is_ok() && round.failures.is_empty() && tended.unserved.is_empty();
+            round.manifests.extend(is_current.then_some((*number, tended.shard.manifest.number)));
             round.failures.extend(outcome.with_context(|| format!("shard {number}")).err());
             if tended.shard.retract_stale_damage(&mut round.failures).await {
                 tended.is_damaged = was_damaged;
@@ -362,13 +375,17 @@ impl<'a> Archiver<'a> {
         if self.admin.heard_level() >= Level::EIGHT {
             self.fleet.report_manifests(archive.location, std::mem::take(&mut round.manifests)).await;
         }
-        let mut unserved = BTreeMap::<_, Vec<_>>::new();
-        for (key, (owner, _)) in self.shards.values().flat_map(|it| &it.unserved) {
-            unserved.entry(owner).or_default().push(key);
+        let mut more = BTreeMap::<_, Vec<_>>::new();
+        for (key, (_, owner)) in served.iter().filter(|(key, _)| self.awaited.contains(&key.0)) {
+            more.entry(&owner.place.host).or_default().push(key);
         }
+        for (key, (owner, _)) in self.shards.values().flat_map(|it| &it.unserved) {
+            more.entry(owner).or_default().push(key);
+        }
+        let location = (self.admin.heard_level() >= Level::EIGHT).then_some(archive.location);
         // The hosts are not told of points that will be erased, so their alert fires.
         match archive.require_lasting() {
-            Ok(()) => self.fleet.report(&unserved, newest).await,
+            Ok(()) => self.fleet.report(location, &more, newest).await,
             Err(expiry) => round.expiry = Some(expiry),
         }
         round

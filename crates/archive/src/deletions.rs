@@ -18,7 +18,11 @@ use crate::fleet::QUESTION;
 const PAUSE: Duration = Duration::from_millis(500);
 
 /// Keeps asking every host, and passes their answers on.
-pub(crate) async fn attend(admin: &Admin, hear: impl Fn(BTreeSet<TenantName>)) -> Infallible {
+pub(crate) async fn attend(
+    admin: &Admin,
+    archive: [u8; 16],
+    hear: impl Fn(BTreeSet<TenantName>),
+) -> Infallible {
     let mut links = BTreeMap::new();
     loop {
         if let Ok(Ok(heard)) = timeout(QUESTION, admin.heard_hosts()).await {
@@ -28,7 +32,8 @@ pub(crate) async fn attend(admin: &Admin, hear: impl Fn(BTreeSet<TenantName>)) -
                 links.insert(place, link);
             }
         }
-        let ask = async |link: &ArchiveLink| match link.call(ArchiveRequest::Awaited, QUESTION).await {
+        let ask = async |link: &ArchiveLink| match link.call(ArchiveRequest::Awaited(archive), QUESTION).await
+        {
             Ok(Ok(ArchiveReply::Awaited(names))) => names,
             _ => Vec::new(),
         };

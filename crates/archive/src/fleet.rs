@@ -26,7 +26,7 @@ const SLOW_FAILURES: (usize, Duration) = (8, Duration::from_secs(1));
 pub(crate) struct Fleet(BTreeMap<Place, Host>);
 
 pub(crate) struct Host {
-    place: Place,
+    pub place: Place,
     link: ArchiveLink,
     cursor: Option<Cursor>,
     tenants: BTreeMap<TenantName, Listed>,
@@ -73,19 +73,25 @@ impl Fleet {
         Ok(try_join_all(have_answered.map(ask)).await?.into_iter().flatten().collect())
     }
 
-    /// Tells each host the mark and age of its tenants' newest points, for its gauge. That includes the `unserved`.
+    /// Tells each host the mark and age of its tenants' newest points, and of `more` than it has named. From level 8 on, it
+    /// says in which `archive`.
     pub async fn report(
         &self,
-        unserved: &BTreeMap<&HostName, Vec<&Key>>,
+        archive: Option<[u8; 16]>,
+        more: &BTreeMap<&HostName, Vec<&Key>>,
         newest: impl Fn(&Key) -> Option<(Mark, Duration)>,
     ) {
         let tell = async |host: &Host| {
             let point = |key: &Key| newest(key).map(|(mark, age)| (key.0.clone(), mark, age));
-            let unserved = unserved.get(&host.place.host).into_iter().flatten().copied();
-            let points = Vec::from_iter(host.named.iter().chain(unserved).filter_map(point));
+            let more = more.get(&host.place.host).into_iter().flatten().copied();
+            let points = Vec::from_iter(host.named.iter().chain(more).filter_map(point));
             if !points.is_empty() {
+                let request = match archive {
+                    Some(archive) => ArchiveRequest::StoredIn(archive, points),
+                    None => ArchiveRequest::Stored(points),
+                };
                 // A host that has missed this names those tenants again.
-                let _ = host.call(ArchiveRequest::Stored(points), QUESTION).await;
+                let _ = host.call(request, QUESTION).await;
             }
         };
         join_all(self.0.values().map(tell)).await;

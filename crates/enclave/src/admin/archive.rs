@@ -23,11 +23,14 @@ pub enum ArchiveRequest {
     /// Level 8. `Copy`, with what the archiver's wall clock says.
     CopyAt { name: TenantName, tenant: TenantId, have: Vec<Extent>, clock: Duration },
     /// Level 8. The tenants whose deletion waits for a point. An archiver counts as running while it keeps asking.
-    Awaited,
+    /// Here and below, an archive is named by the digest of its location.
+    Awaited([u8; 16]),
     /// Level 8, for operators. If an archiver runs, this holds the tenant's writes for a moment, and has it make a point.
     LastPoint(TenantName, TenantId),
-    /// Level 8. In the archive whose location has this digest, these shards have reached manifests of these numbers.
+    /// Level 8. In this archive, these shards have reached manifests of these numbers.
     Manifests([u8; 16], Vec<(u32, u64)>),
+    /// Level 8. `Stored`, in this archive.
+    StoredIn([u8; 16], Vec<(TenantName, Mark, Duration)>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -111,7 +111,7 @@ pub fn run(command: &Command) -> Result<()> {
         !has_counted_writes
             && is_as_copied(&source, &target, only, tally)
                 .with_context(|| format!("cannot check that {source} was not written to meanwhile"))?,
-        "{source} was written to meanwhile, so the copy may lack those writes; stop its writers, and run the command again with --replace"
+        "{source} was written to meanwhile, so the copy may lack those writes; stop its writers, and copy it again into empty databases, since --replace does not delete the keys that they have deleted"
     );
     Ok(())
 }

@@ -86,7 +86,7 @@ impl Supplier {
             ArchiveRequest::CopyAt { name, tenant, have, clock } => {
                 self.copy(&caller, &holds, &name, tenant, &have, clock).await
             }
-            ArchiveRequest::Awaited => Ok(ArchiveReply::Awaited(self.last_points.awaited())),
+            ArchiveRequest::Awaited(archive) => Ok(ArchiveReply::Awaited(self.last_points.awaited(archive))),
             ArchiveRequest::LastPoint(name, tenant) => {
                 self.last_points.ask_for(caller, name, tenant).await.map(ArchiveReply::LastPoint)
             }
@@ -94,7 +94,11 @@ impl Supplier {
                 Ok(ArchiveReply::Manifests(self.manifests.exchange(archive, news)))
             }
             ArchiveRequest::Stored(points) => {
-                self.changes.note_stored(points);
+                self.changes.note_stored(None, points);
+                Ok(ArchiveReply::Done)
+            }
+            ArchiveRequest::StoredIn(archive, points) => {
+                self.changes.note_stored(Some(archive), points);
                 Ok(ArchiveReply::Done)
             }
             ArchiveRequest::Unserved => {

@@ -17,6 +17,9 @@ use prometheus_client::{
 };
 use tokio::time::Instant;
 
+/// The most archives that a host tells apart.
+pub(super) const MAX_ARCHIVES: usize = 16;
+
 /// Cheap to clone.
 #[derive(Clone)]
 pub(super) struct Changes {
@@ -43,6 +46,8 @@ struct Row {
     changed: u64,
     is_served: bool,
     stored: Option<Mark>,
+    /// The same for each archive that has named itself.
+    stored_in: Vec<([u8; 16], Mark)>,
     /// The archive has all that was acknowledged before then.
     safe_at: Instant,
 }
@@ -77,10 +82,13 @@ impl Changes {
         }
     }
 
-    pub fn note_stored(&self, points: Vec<(TenantName, Mark, Duration)>) {
+    pub fn note_stored(&self, archive: Option<[u8; 16]>, points: Vec<(TenantName, Mark, Duration)>) {
         let mut table = self.table.lock();
         for (name, mark, age) in points {
             if let Some(row) = table.rows.get_mut(&name) {
+                row.stored_in.retain(|(other, _)| Some(*other) != archive);
+                row.stored_in.splice(..0, archive.map(|archive| (archive, mark)));
+                row.stored_in.truncate(MAX_ARCHIVES);
                 let made = Instant::now().checked_sub(age).unwrap_or(row.safe_at);
                 // Until the first word of a tenant's points, its time was only a guess.
                 row.safe_at = if row.stored.replace(mark).is_some() { row.safe_at.max(made) } else { made };
@@ -91,9 +99,11 @@ impl Changes {
         }
     }
 
-    /// Whether the archive has this tenant's head. `None` unless it is served here.
-    pub fn is_stored(&self, name: &TenantName, id: TenantId) -> Option<bool> {
-        self.look().rows.get(name).filter(|row| row.is_served && row.listed.tenant == id).map(Row::is_stored)
+    /// Whether each of the `archives` has this tenant's head. `None` unless it is served here.
+    pub fn is_stored(&self, name: &TenantName, id: TenantId, archives: &[[u8; 16]]) -> Option<bool> {
+        let table = self.look();
+        let row = table.rows.get(name).filter(|row| row.is_served && row.listed.tenant == id)?;
+        Some(archives.iter().all(|archive| row.stored_in.contains(&(*archive, row.listed.mark))))
     }
 
     /// No write that the archive lacks is older. `None` until an archiver has called.
@@ -130,6 +140,7 @@ impl Changes {
                     changed: look,
                     is_served: true,
                     stored: None,
+                    stored_in: Vec::new(),
                     safe_at: table.asked_at.unwrap_or(now),
                 });
                 if !row.is_served || (row.listed.generation, row.listed.mark) != (generation, mark) {

@@ -11,7 +11,10 @@ use keelbox_seal::Power;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
-use super::{Caller, changes::Changes};
+use super::{
+    Caller,
+    changes::{Changes, MAX_ARCHIVES},
+};
 
 /// An archiver counts as running for this long after it has asked, which covers its restart.
 const RUNNING: Duration = Duration::from_secs(10);
@@ -26,7 +29,8 @@ pub(super) struct LastPoints {
     enclave: Enclave,
     changes: Changes,
     began: Instant,
-    asked_at: Mutex<Option<Instant>>,
+    /// For each archive.
+    asked_at: Mutex<BTreeMap<[u8; 16], Instant>>,
     /// When each was last asked for.
     awaited: Mutex<BTreeMap<TenantName, Instant>>,
 }
@@ -42,9 +46,18 @@ impl LastPoints {
         }
     }
 
+    /// The archives whose archivers run.
+    fn running(&self) -> Vec<[u8; 16]> {
+        let mut asked_at = self.asked_at.lock();
+        asked_at.retain(|_, at| at.elapsed() < RUNNING);
+        asked_at.keys().copied().collect()
+    }
+
     /// For an archiver.
-    pub fn awaited(&self) -> Vec<TenantName> {
-        *self.asked_at.lock() = Some(Instant::now());
+    pub fn awaited(&self, archive: [u8; 16]) -> Vec<TenantName> {
+        if self.running().iter().filter(|other| **other != archive).count() < MAX_ARCHIVES {
+            self.asked_at.lock().insert(archive, Instant::now());
+        }
         let mut awaited = self.awaited.lock();
         awaited.retain(|_, since| since.elapsed() < HOLD);
         awaited.keys().cloned().collect()
@@ -52,12 +65,15 @@ impl LastPoints {
 
     pub async fn ask_for(&self, caller: Caller, name: TenantName, id: TenantId) -> Result<LastPoint, Error> {
         caller.peer.require(Power::Operate).map_err(Error::Refused)?;
-        match *self.asked_at.lock() {
-            Some(at) if at.elapsed() < RUNNING => {}
-            None if self.began.elapsed() < FOUND => return Ok(LastPoint::TooSoonToTell),
-            _ => return Ok(LastPoint::NoArchiver),
+        let archives = self.running();
+        if archives.is_empty() {
+            // A tenant in its first generation is no older than this process.
+            let is_new = self.enclave.known(&name).and_then(|tenant| tenant.generation()) == Some(1);
+            let is_sure = is_new || self.began.elapsed() >= FOUND;
+            return Ok(if is_sure { LastPoint::NoArchiver } else { LastPoint::TooSoonToTell });
         }
-        let Some(tenant) = self.enclave.known(&name).filter(|_| self.changes.is_stored(&name, id).is_some())
+        let Some(tenant) =
+            self.enclave.known(&name).filter(|_| self.changes.is_stored(&name, id, &archives).is_some())
         else {
             return Ok(LastPoint::Unserved);
         };
@@ -69,7 +85,7 @@ impl LastPoints {
         }));
         let _ = timeout(ANSWER, hold).await;
         let is_still = self.enclave.known(&name).is_some_and(|tenant| tenant.rests_for_deletion(HOLD / 2));
-        if is_still && self.changes.is_stored(&name, id) == Some(true) {
+        if is_still && self.changes.is_stored(&name, id, &archives) == Some(true) {
             self.awaited.lock().remove(&name);
             return Ok(LastPoint::Stored);
         }
