@@ -29,3 +29,5 @@ A lifetime that is moved by under 2 s is taken for drift between the clocks.
 ## What failed
 
 The first fix had only the count. Redis has one for all databases, a save sets it to zero, and a tenant has none. A tenant's version is no substitute, since upkeep and files move it too.
+
+The message at first advised a repeat with `--replace`, which keeps the keys that the source has since deleted. It now advises an empty target, and `--replace` says how many such keys there are.

@@ -28,3 +28,5 @@ None beyond B1075's. A later tenant that 0.7.0 created still fails the command, 
 ## What failed
 
 Taking a tenant's first point for its creation lost by reasoning: a large first copy can take hours, and thinning removes early points.
+
+At first an id had the ledger's time alone. After a step back of the clocks it was then dated after its own first point, so it now has its host's time if that is earlier.

@@ -15,7 +15,9 @@ from lab import Labs
 from mock_bucket import MockBucket
 from raw import encode
 from s3 import MIB
+from test_archive import names
 from test_archive_faults import seconds
+from test_archive_recoveries import lose
 from test_upgrade import wall_clock
 from waiting import eventually, within
 
@@ -151,6 +153,47 @@ def test_one_run_fails_if_the_ledger_has_lost_a_tenant(labs: Labs) -> None:
     lab.admin("ledger", "force", "--yes")
     eventually("it is refused", lambda: [it["state"] for it in lab.status()["tenants"]] == ["refused"])
     assert f"{tenant.name} has no new point" in archive.failure("archive", "run", "--once", "--timeout=10s")
+
+
+@pytest.mark.parametrize(
+    "rounds",
+    [
+        pytest.param(1, marks=pytest.mark.bug("B894")),
+        pytest.param(3, marks=pytest.mark.bug("B894", open="it passes for current")),
+    ],
+)
+def test_a_put_back_archive_is_not_current_while_a_tenant_is_not_copied_again(
+    labs: Labs, rounds: int
+) -> None:
+    archive = Archive.beside(lab := labs.start("--copies=1", hosts=2, tenants=2))
+    archive.once("--shards=1")
+    shutil.copytree(archive.folder, earlier := labs.folder / "earlier")
+    lost, other = lab.tenants
+    lab.insist(lost, "SET", "key", "archived")
+    archive.once()
+    shutil.rmtree(archive.folder)
+    earlier.rename(archive.folder)
+    lab.kill(lost.host)
+    for _ in range(rounds):
+        archive.failure("archive", "run", "--once", "--timeout=2s")
+        lab.insist(other, "INCR", "n")
+    ran = archive.attempt("tenant", "recover", lost.name, "--as=back")
+    assert "put back" in ran.stderr, "it passes for current"
+
+
+@pytest.mark.bug("B1260")
+def test_a_tenant_is_not_dated_after_its_point_once_the_clocks_step_back(labs: Labs) -> None:
+    archive = Archive.beside(lab := labs.start(hosts=1))
+    lab.stop(*lab.nodes)
+    lab.start(*lab.nodes, env=labs.enter_context(wall_clock(lab.folder, int(time.time()) + 20)))
+    lab.insist(lab.tenants[0], "SET", "dated", 1, "EX", 3600)
+    with (lab.folder / "clock.offset").open("r+b") as offset:
+        offset.write(bytes(8))
+    lab.admin("tenant", "create", "acme")
+    archive.once()
+    [point], new = archive.listed("acme"), lose(labs, archive)
+    new.attempt("archive", "recover", "--at", point["time"], f"--out={labs.folder}/out")
+    assert "acme" in names(new.lab)
 
 
 @pytest.mark.bug("B1263")

@@ -315,3 +315,12 @@ def test_keys_that_expire_during_a_copy_do_not_count_as_writes(labs: Labs) -> No
         source.execute()
     assert "Copied" in copy(lab, "import", valkey.url)
     assert "Copied" in copy(lab, "export", valkey.url, "--replace")
+
+
+@pytest.mark.bug("B1083")
+def test_a_repeat_tells_of_the_keys_that_the_source_no_longer_has(labs: Labs) -> None:
+    source = (valkey := Valkey(lab := labs.start(hosts=1))).database(0)
+    source.mset({"kept": 1, "deleted": 2})
+    assert "does not delete" not in copy(lab, "import", valkey.url, "--replace")
+    source.delete("deleted")
+    assert "also has 1 keys" in copy(lab, "import", valkey.url, "--replace")

@@ -268,7 +268,7 @@ fn created_after(admin: &Admin, id: TenantId) -> Option<u64> {
 fn may_have_replaced(admin: &Admin, found: &Found, [other, chosen]: [TenantId; 2], at: u64) -> bool {
     let points_of = |id| found.points().into_iter().filter(move |point| point.head.tenant() == id);
     let (created, reach) = (created_after(admin, other), |id| points_of(id).map(|point| point.until).max());
-    let came_later = reach(other).or(created).is_none_or(|time| Some(time) > reach(chosen));
+    let came_later = reach(other).is_none_or(|time| Some(time) > reach(chosen));
     // An id from 0.7.0 has no date, but a recovered tenant's creation counts on from the numbers of its source's point.
     let is_made_from = |first: &Point, source: &Point| {
         let fence = &first.head.fence;

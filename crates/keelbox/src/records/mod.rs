@@ -105,6 +105,7 @@ pub fn run(command: &Command) -> Result<()> {
         evicted == 0,
         "{target} has evicted {evicted} keys meanwhile, perhaps copied ones; give it more memory, and run the command again with --replace"
     );
+    let copied = tally.copied;
     // A count that has not risen proves nothing, since a save sets it to zero, and a tenant has none.
     let has_counted_writes = changes.map_or(Ok(false), |before| source.changes().map(|now| now > before))?;
     ensure!(
@@ -113,6 +114,17 @@ pub fn run(command: &Command) -> Result<()> {
                 .with_context(|| format!("cannot check that {source} was not written to meanwhile"))?,
         "{source} was written to meanwhile, so the copy may lack those writes; stop its writers, and copy it again into empty databases, since --replace does not delete the keys that they have deleted"
     );
+    if flags.replace {
+        let filled = patiently(|| target.databases())?
+            .into_iter()
+            .filter(|it| only.is_none_or(|only| it.number == only));
+        let others = filled.map(|it| it.keys).sum::<usize>().saturating_sub(copied);
+        if others > 0 {
+            eprintln!(
+                "{target} also has {others} keys that {source} lacks. --replace does not delete those."
+            );
+        }
+    }
     Ok(())
 }
 
