@@ -26,4 +26,4 @@ A read's `Date` is older by the time that the read took.
 
 ## What failed
 
-The same happens with a time that the client takes from its own clock once the answer has come. That time is after the write, so the object really is unmodified since then. The answer may take any time to arrive, so no margin would cover it. Nobody else has tried to refute that.
+The same happens with a time that the client takes from its own clock once the answer has come. That time is after the write, so the object really is unmodified since then. The answer may take any time to arrive, so no margin would cover it. The model that tried to refute that agreed for delays in the client and the network. But the host itself holds an answer while the ledger pauses, and could read again after that wait. This part is open, with a test that is expected to fail.

@@ -14,7 +14,9 @@ Version 2 signs none of those options, and boto3 leaves them out of the URL. So 
 
 ## Fix
 
-None has been tried. Keelbox could refuse version 2 unless the tenant allows it. That would break programs that follow the released manual.
+None. The URL is the same, byte for byte, with and without each option, so no server can tell them apart. The model that tried to refute this confirmed it with boto3 1.45.11. It also found that boto3 signs in version 4 for any region but the oldest ones.
+
+The only fix is to refuse version 2 altogether. That would break every program that presigns with boto3's defaults, as the released manual allows, most of which give no such option. So the bug stays open.
 
 ## Test
 

@@ -27,3 +27,5 @@ A new kind of entry in `Due`, behind level 8. A consumer with over about 300,000
 ## What failed
 
 The first fix only refused such a group. A consumer's entries cannot be left to the background, since they lie among its group's, which stay in use. `COPY` and a long trim copy all of a stream's entries, so they must pass over those that await deletion, or the copy would keep them for ever.
+
+The model that tried to break this got `TRYAGAIN` for a group of 300,000 consumers. Each now counts for more work, so that this should get `ERR`. That was not run again.

@@ -127,8 +127,14 @@ def test_a_url_carries_headers_in_capitals(store: Store) -> None:
     assert {"ContentType": "image/png", "CacheControl": "no-cache"}.items() <= store.head("key").items()
 
 
-@pytest.mark.bug("B1103")
-def test_a_reads_date_is_before_any_write_that_it_missed(labs: Labs) -> None:
+@pytest.mark.parametrize(
+    "clock",
+    [
+        pytest.param("host", marks=pytest.mark.bug("B1103")),
+        pytest.param("client", marks=pytest.mark.bug("B1103", open="a stale write has passed")),
+    ],
+)
+def test_a_reads_date_is_before_any_write_that_it_missed(labs: Labs, clock: str) -> None:
     lab = labs.start()
     store = Store.with_bucket(lab, lab.tenants[0])
     store.put("key", b"old")
@@ -139,8 +145,10 @@ def test_a_reads_date_is_before_any_write_that_it_missed(labs: Labs) -> None:
         time.sleep(1.2)
     written.result()
     date = read.result()["ResponseMetadata"]["HTTPHeaders"]["date"]
+    if clock == "client":
+        date = email.utils.formatdate(usegmt=True)
     status, _ = store.send_signed("PUT", TARGET, {"If-Unmodified-Since": date}, b"edited")
-    assert status == 412 or read.result()["Body"].read() == b"new"
+    assert status == 412 or read.result()["Body"].read() == b"new", "a stale write has passed"
 
 
 @pytest.mark.bug("B1302")

@@ -17,6 +17,8 @@ const NONE: u64 = u64::MAX;
 const DELIVERY_ENTRIES: u64 = 3;
 /// The most entries of a group that are deleted along with it.
 const DELETED_AT_ONCE: u64 = 10_000;
+/// Leaving a consumer's entries to the background counts as deleting this many.
+const CONSUMER_WORK: u64 = 10;
 
 fn known(number: u64) -> Option<u64> {
     (number != NONE).then_some(number)
@@ -149,7 +151,7 @@ impl Group {
             (stream.header.entries, self.entries() > DELETED_AT_ONCE && keys.moment.has_level_8);
         expect_entries(
             keys.txn,
-            if is_large { self.entries().min(DELIVERY_ENTRIES * self.consumers) } else { self.entries() },
+            if is_large { self.entries().min(CONSUMER_WORK * self.consumers) } else { self.entries() },
         )?;
         let mut round = self.list_consumers(keys.txn, stream, None)?;
         while !round.is_empty() {
