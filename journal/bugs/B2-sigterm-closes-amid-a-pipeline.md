@@ -42,6 +42,9 @@ Making those hosts wait brought a third, which is [B141](B141-steady-client-hold
 A pipeline that paused for 1.6 s was still cut. Now, for the first 8 s of a stop, no silence ends a flight of over 4 KiB that has written. Its replies go out, and the host waits for a short flight to close behind.
 So a stop with such a client takes up to 8 s longer. `test_a_stop_waits_for_a_pipeline_that_pauses` shows it.
 
+The first version of that also let replies go while there was no owner. On two busy cores, 11 of 40 restarts of a whole fleet then repeated a pipeline, whose write had timed out. Without that, 1 of 40 still did.
+So a stopping host that has looked for an owner in vain now refuses at once the requests that keep it from reading on.
+
 ## What is left, and why
 
 A pipeline is still sent again if it is arriving 15 s into the stop, if it pauses for 1.6 s after the first 8, or if it pauses within its first 4 KiB.

@@ -164,8 +164,12 @@ impl Conversation {
                 }
                 self.turn_down_all(&told) || is_closing
             }
-            Owner::Lost { .. } => {
-                let mut has_answered = false;
+            Owner::Lost { since, searched } => {
+                // A client that is still writing its pipeline must get to the end of it before this host exits.
+                let is_in_the_way = searched.is_some_and(|searched| searched >= since + SEARCH_LIMIT)
+                    && self.parting.as_ref().is_some_and(|parting| parting.is_final)
+                    && self.inbox.has_requests();
+                let mut has_answered = is_in_the_way && self.turn_down_all(&no_owner());
                 while let Some(since) = self.waiting_since()
                     && self.clock.is_past(since + if self.doubts > 0 { OWNER_PATIENCE } else { PATIENCE })
                 {

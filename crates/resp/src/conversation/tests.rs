@@ -354,6 +354,20 @@ fn a_host_that_stops_and_finds_no_owner_hangs_up_only_if_no_write_or_watch_is_at
     }
 }
 
+/// B2
+#[test]
+fn a_host_that_stops_and_has_found_no_owner_does_not_hold_up_a_client_that_is_writing() {
+    let mut driver = Driver::asking("INCR a\n");
+    driver.conversation.see_off();
+    driver.lose_owner(Orderly);
+    driver.wait(3 * SECOND);
+    driver.fail_search(Error::try_again("nobody answers"));
+    for _ in 0..100 {
+        assert!(driver.conversation.readable_bytes(false) > 0);
+        driver.send(array(&["SET", "k", &"x".repeat(CHUNK_BYTES / 2)]).as_bytes());
+    }
+}
+
 #[test]
 fn a_client_that_takes_no_replies_is_dropped_after_a_minute() {
     let mut driver = Driver::logged_in();
