@@ -219,6 +219,33 @@ def test_commits_behind_any_fences_are_offered(labs: Labs, lost_fences: int, new
     assert lab.insist(tenant, "GET", "n") == b"103"
 
 
+@pytest.mark.bug("B1201")
+@pytest.mark.parametrize("is_away", [False, True])
+def test_files_that_can_be_read_only_later_show_a_rewind_too(labs: Labs, is_away: bool) -> None:
+    lab = labs.start("--copies=1", hosts=2)
+    tenant = via(lab.tenants[0], lab.owner(lab.tenants[0]))
+    lab.insist(tenant, "SET", "n", 100)
+    others, shim, folder = lab.others(tenant), lab.folder / "bad_disk.so", lab.region(tenant.host, tenant)
+    lose_writes_with_the_ledger(lab, tenant, [])
+    run("cc", "-shared", "-fPIC", "-o", shim, Path(__file__).with_name("bad_disk.c"))
+    lab.start(*others)
+    lab.admin("tenant", "set-quota", tenant.name, "2GiB")
+    with lab.paused(*lab.replicas):
+        lab.start(tenant.host, env={"LD_PRELOAD": str(shim), "BAD_DISKS": str(lab.folder)})
+        # It replays its log meanwhile.
+        time.sleep(3)
+        fault = lab.folder / f"{lab.nodes[tenant.host]['pid']}.fails-reads"
+        if is_away:
+            folder.rename(lab.folder / "away")
+        else:
+            fault.touch()
+    time.sleep(5)
+    if is_away:
+        shutil.copytree(lab.folder / "away", folder, dirs_exist_ok=True)
+    fault.unlink(missing_ok=True)
+    await_refusal(lab, tenant)
+
+
 @pytest.mark.bug("B802")
 def test_damage_to_the_last_witnessed_frames_does_not_pass_for_a_power_cut(labs: Labs) -> None:
     lab, tenant = start(labs)

@@ -17,7 +17,7 @@ use crate::{Env, Error, chores::contained, ledger_out_of_reach};
 
 const FOLDERS_AT_ONCE: usize = 8;
 const RETRY: Backoff = Backoff::new(Duration::from_millis(500), Duration::from_secs(10));
-/// A folder that still cannot be read after so many rounds is damaged, and must not keep its strays for ever.
+/// A copy that no head gives this host is never healed. If it cannot be read for so many rounds, it is damaged.
 const READING_ROUNDS: usize = 8;
 /// An owner that outlives a rewind may repair its chain. Its commits that are on their way would look cut off meanwhile.
 const REPAIRS_END_WITHIN: Duration = Duration::from_secs(3);
@@ -137,6 +137,7 @@ impl Env {
                     Ok(head) => {
                         matches!(self.examine(&head, Occasion::Background).await, Ok(false))
                             && round >= READING_ROUNDS
+                            && head.descriptor().holders().all(|it| *it != self.me.host)
                     }
                     Err(error) => matches!(error, Error::NoSuchTenant),
                 };
@@ -147,6 +148,17 @@ impl Env {
             stream::iter(names).for_each_concurrent(FOLDERS_AT_ONCE, examine).await;
             sleep(retry.pause()).await;
         }
+    }
+
+    /// For a boot whose version has opened. If an earlier try has failed, the files may have come only since.
+    pub(crate) async fn examine_opened(&self, head: &Head, is_retry: bool) -> Result<(), Error> {
+        let name = &head.descriptor().name;
+        let was_examined = is_retry && self.mirrors.unexamined().insert(name.clone());
+        let outcome = self.examine(head, Occasion::Fence).await;
+        if was_examined {
+            self.mirrors.unexamined().remove(name);
+        }
+        outcome.map(drop)
     }
 
     /// Examines the folder of `head`'s tenant, unless that has been done. False if it cannot be read. Refused if it has

@@ -15,24 +15,46 @@ use crate::{
 const FIRST_WINDOW_BYTES: u64 = 4096;
 
 impl Folder {
-    /// Blocking. Each segment's last commit but for the `voids`, if that has a stamp.
+    /// Blocking. Each segment's last commit but for the `voids`, if that has a stamp. It goes round bad blocks, but fails if
+    /// they leave no commit, since the whole disk may then be out of order for a while.
     pub fn last_commits(&self, voids: &[Digest]) -> Result<Vec<(Version, Stamp)>, Error> {
         let mut commits = Vec::new();
-        for segment in self.segments()?.into_iter().filter(|it| !it.is_of_restore()) {
-            commits.extend(self.last_commit(segment, voids)?);
+        // Such a spell may end in the middle of the first pass.
+        for _ in 0..2 {
+            let mut has_failed = false;
+            commits.clear();
+            for segment in self.segments()?.into_iter().filter(|it| !it.is_of_restore()) {
+                let last = self.last_commit(segment, voids, &mut has_failed);
+                has_failed |= last.is_err();
+                commits.extend(last.ok().flatten());
+            }
+            if !has_failed {
+                return Ok(commits);
+            }
         }
-        Ok(commits)
+        if commits.is_empty() {
+            Err(std::io::Error::other("no commit can be read").into())
+        } else {
+            Ok(commits)
+        }
     }
 
-    fn last_commit(&self, segment: SegmentId, voids: &[Digest]) -> Result<Option<(Version, Stamp)>, Error> {
+    fn last_commit(
+        &self,
+        segment: SegmentId,
+        voids: &[Digest],
+        has_failed: &mut bool,
+    ) -> Result<Option<(Version, Stamp)>, Error> {
         let Some(file) = self.view(segment)? else { return Ok(None) };
+        let size = file.size()?;
+        // The reads below take a bad block for zeros.
+        *has_failed |= size > 0 && file.read_at(&mut [0], size - 1).is_err();
         let first = read_exact(&*file, 0, HEADER_BYTES)?.unwrap_or_default();
         if matches!(frame::header(&first), Some((Kind::Value | Kind::Node, _)))
             && unless_lacking(self.read(segment, 0, 0).map_err(Error::from))?.is_some()
         {
             return Ok(None);
         }
-        let size = file.size()?;
         let (mut end, mut window, mut tries) =
             (size.min(u32::MAX.into()), FIRST_WINDOW_BYTES, 0..MAX_FALSE_HEADERS);
         while end > 0 && !tries.is_empty() {
