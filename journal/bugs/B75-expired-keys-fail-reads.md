@@ -51,3 +51,5 @@ The wait stays. With no mirror nothing can be stored, so the only bound that eve
 ## Settled in 0.6.0
 
 What is left is a limit, and will not be fixed: the answer is a true `TRYAGAIN`, which the fourth promise allows. See [settled limits](../settled-limits.md) for where it is stated, and what its test now asserts.
+
+In 0.8.0 it counts as open again, since the ways above could fix it at a cost. It has its expected-failure test back.

@@ -22,7 +22,15 @@ A route that ends without the owner's last word closes the subscriber. So does a
 
 ## Cost
 
-A failover closes subscribers. Celery reads its results before it subscribes again, so by reading it can still miss one that is stored in that round trip.
+A failover closes subscribers.
+
+## What is left
+
+After a close, Celery reads its results, and only then subscribes on a new connection. It misses a result that is stored between the two.
+`test_celery_gets_a_result_that_is_stored_as_it_connects_again` shows that, and is expected to fail.
+
+Nothing tells that connection from any new subscriber's. So a fix would send every subscriber messages from before it subscribed, which is a wrong answer. Never closing
+would need [stored messages](../subscribers-and-gaps.md#what-was-rejected), and would not help a client whose own host dies. Celery can fix it by subscribing first.
 
 ## What failed
 

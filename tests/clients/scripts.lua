@@ -261,3 +261,6 @@ return #string.dump(function(a) return a % 2 .. 'x' end) > 0
 local k = 'a key that has more than thirty-two bytes' local t = {[k] = 1} return {t[k:sub(1, 9) .. k:sub(10)], t[k:upper():lower()], t[table.concat({k})], t[cjson.decode(cjson.encode(k))], t[(k:gsub('a', 'a'))]}
 local function f() return #f end local _, e = pcall(f) local t = {[e .. ''] = 1} return {t[e], t[select(2, coroutine.resume(coroutine.create(f)))], xpcall(f, function(e) return t[e] end)}
 local function f() error('up', 2) end local function g() return f() end return {select(2, pcall(g)), select(2, pcall(function() f() end))}
+xpcall(error, function() error({err = 'OLD error'}) end) local x return x.y
+local f xpcall(error, function() local kept = 7 f = function() return kept end error('again') end) local t = {unpack({}, 1, 40)} return f()
+local lengths = {} for holes = 0, 127 do local packed = '\151' for at = 0, 6 do packed = packed .. (bit.band(holes, 2^at) > 0 and '\192' or '\1') end lengths[holes + 1] = #cmsgpack.unpack(packed) end return lengths

@@ -21,6 +21,19 @@ app = celery.Celery(broker=os.environ["REDIS_URL"] + "?ssl_cert_reqs=required")
 def touch(name):
     pathlib.Path(name).touch()
 """
+# The result is stored between the two steps with which Celery recovers from a close.
+CALLER = """
+import threading
+app.conf.result_backend = app.conf.broker_url
+read = app.backend.client.mget
+def read_and_finish(keys):
+    found = read(keys)
+    app.backend.store_result("job", 7, "SUCCESS")
+    threading.Timer(3, os._exit, [3]).start()
+    return found
+app.backend.client.mget = read_and_finish
+os._exit(app.AsyncResult("job").get(timeout=60))
+"""
 BULLMQ = """
 const connection = { url: process.env.REDIS_URL };
 const queue = new Queue("q", { connection }).on("error", () => {});
@@ -32,9 +45,9 @@ queue.add("pay", {}).then(() => new PatientWorker("q", work, { connection }).on(
 """
 
 
-def start(lab: Lab, folder: Path, *command: str) -> "subprocess.Popen[bytes]":
+def start(lab: Lab, folder: Path, *command: str, relayed: bool = False) -> "subprocess.Popen[bytes]":
     [tenant] = lab.tenants
-    url = f"rediss://{tenant.name}:{tenant.secret}@localhost:{lab.port(tenant)}/0"
+    url = f"rediss://{tenant.name}:{tenant.secret}@localhost:{lab.port(tenant, relayed=relayed)}/0"
     trust = dict.fromkeys(["SSL_CERT_FILE", "NODE_EXTRA_CA_CERTS"], lab.ca)
     env = {"REDIS_URL": url, "RQ_REDIS_URL": url, "NODE_PATH": str(ROOT / ".tools/node_modules"), **trust}
     return lab.spawn(
@@ -105,3 +118,15 @@ def test_bullmq_files_a_finished_job_as_completed(labs: Labs, tmp_path: Path) ->
     lab.insist(lab.tenants[0], "SET", "is", "back")
     eventually("it is filed", lambda: lab.ask(lab.tenants[0], "HEXISTS", "bull:q:1", "finishedOn") == 1)
     assert lab.ask(lab.tenants[0], "HGET", "bull:q:1", "returnvalue") == b'"paid"'
+
+
+@pytest.mark.bug("B851", open="the caller still waits")
+def test_celery_gets_a_result_that_is_stored_as_it_connects_again(labs: Labs, tmp_path: Path) -> None:
+    lab = labs.start()
+    [tenant] = lab.tenants
+    lab.settle()
+    caller = start(lab, tmp_path, sys.executable, "-c", CELERY + CALLER, relayed=True)
+    eventually("it waits", lambda: lab.ask(tenant, "PUBSUB", "CHANNELS") == [b"celery-task-meta-job"])
+    lab.kill(tenant.host)
+    assert caller.wait(90) != 3, "the caller still waits"
+    assert caller.returncode == 7

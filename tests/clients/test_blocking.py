@@ -26,6 +26,16 @@ def block(client: Raw, *command: Word) -> None:
     assert client.reply() == b":0\r\n"
 
 
+def block_surely(client: Raw, *command: Word) -> None:
+    """For a ledger that is so near that it can confirm a read before a busy owner takes its next step.
+
+    The owner takes a step for each part of a long reply that it sends.
+    """
+    assert client.call("SET", "long", bytes(1 << 19)) == b"+OK\r\n"
+    client.send(encode("GET", "long") + encode(*command))
+    assert len(client.reply()) > 1 << 19
+
+
 def waiter(lab: Lab, host: str, *command: Word) -> Resp:
     client = lab.connect(via(lab.tenants[0], host))
     block(client, *command)
@@ -59,6 +69,9 @@ WAKINGS = [
     ("RPUSH c 1", "BLMOVE a b RIGHT LEFT 0", "COPY c a"),
     ("SET b text", "BRPOPLPUSH a b 0", "LPUSH a 1"),
     ("", "BZPOPMIN a b 0", "FLUSHDB; ZADD b 2 x 1.5 y"),
+    ("", "BZPOPMIN a b 0", "SET a text; ZADD b 1 x"),
+    ("", "BLPOP a b 0", "SET b text; RPUSH a 1"),
+    ("", "XREAD BLOCK 0 STREAMS a b 0 0", "SET b text; XADD a 1 f v"),
     ("ZADD b 1 x 2 y", "BZMPOP 0 1 a MAX COUNT 2", "ZUNIONSTORE a 1 b"),
     ("XADD a 1 f old; XADD b 5 f old", "XREAD BLOCK 0 STREAMS a b $ 9", "XADD b 6 f early; XADD a 2 f new"),
     ("", "XREAD COUNT 1 BLOCK 0 STREAMS a +", "SET a text; GET a; DEL a; XADD a 1 f v"),
@@ -69,6 +82,8 @@ WAKINGS = [
 ]
 
 
+@pytest.mark.bug("B1325")
+@pytest.mark.bug("B1327")
 @pytest.mark.needs("valkey-server")
 @pytest.mark.parametrize(("protocol", "relayed"), [(2, False), (2, True), (3, True)])
 def test_replies_match(fleet: Fleet, tenant: Tenant, valkey: list[Raw], protocol: int, relayed: bool) -> None:
@@ -81,7 +96,7 @@ def test_replies_match(fleet: Fleet, tenant: Tenant, valkey: list[Raw], protocol
     for before, waiting, then in WAKINGS:
         for client, other in sides:
             other.pipeline(("FLUSHDB",), *words(before))
-            block(client, *waiting.split())
+            block_surely(client, *waiting.split())
             for command in words(then):
                 other.call(*command)
         assert sides[0][0].reply() == sides[1][0].reply(), (waiting, then)

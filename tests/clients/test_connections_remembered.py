@@ -44,6 +44,76 @@ def test_a_script_whose_first_eval_was_refused_counts_as_loaded(labs: Labs) -> N
     assert client.many([("MULTI",), ("EVALSHA", sha1(script).hexdigest(), 0), ("EXEC",)])[-1] == [1]
 
 
+@pytest.mark.bug("B914", open="NOSCRIPT")
+def test_a_read_only_clients_long_script_outlasts_a_move(labs: Labs) -> None:
+    lab = labs.start()
+    [tenant] = lab.tenants
+    reader = lab.connect(lab.add_credential(tenant, "reader", "--read-only"))
+    sha = reader("SCRIPT", "LOAD", "return 7" + " " * 40_000)
+    lab.move(tenant, lab.others(tenant)[0])
+    assert (reply := reader("EVALSHA_RO", sha, 0)) == 7, reply
+
+
+@pytest.mark.bug("B914")
+@pytest.mark.parametrize("relayed", [False, True])
+@pytest.mark.parametrize(
+    ("before", "after"),
+    [
+        ("WATCH w; SET w 1; MULTI", ""),
+        ("SET w text; MULTI; INCR w", ""),
+        ("MULTI; GET", ""),
+        ("MULTI", "GET"),
+    ],
+)
+def test_a_script_counts_as_loaded_though_its_transactions_do_not_run(
+    fleet: Fleet, tenant: Tenant, before: str, after: str, relayed: bool
+) -> None:
+    client, script = Resp.logged_in(fleet, tenant, relayed), f"return 7 -- {before} {relayed}".encode()
+    sha = sha1(script).hexdigest()
+    for command in [("EVAL", script, 0), ("EVALSHA", sha.encode(), 0)]:
+        assert not isinstance(client.many([*words(before), command, *words(after), ("EXEC",)])[-1], list)
+    assert client("EVALSHA", sha, 0) == 7
+    assert Resp.logged_in(fleet, tenant)("SCRIPT", "FLUSH") == "OK"
+    assert client("EVALSHA", sha, 0).startswith("NOSCRIPT")
+
+
+@pytest.mark.bug("B914")
+def test_a_script_that_ran_while_nothing_could_be_stored_outlasts_a_move(labs: Labs) -> None:
+    lab = labs.start()
+    [tenant] = lab.tenants
+    client, mirrors = lab.connect(tenant), lab.others(tenant)
+    lab.kill(*mirrors)
+    eventually("writes are turned away", lambda: client("SET", "k", 1).startswith("TRYAGAIN"))
+    eventually("the script runs", lambda: client("EVAL_RO", "return 7", 0) == 7)
+    for mirror in mirrors:
+        lab.start(mirror)
+    lab.settle()
+    lab.move(tenant, mirrors[0])
+    assert client("EVALSHA", sha1(b"return 7").hexdigest(), 0) == 7
+
+
+@pytest.mark.bug("B1322")
+def test_a_move_brings_no_flushed_script_back(labs: Labs) -> None:
+    lab = labs.start()
+    [tenant] = lab.tenants
+    client = lab.connect(tenant)
+    sha = client("SCRIPT", "LOAD", "return 7")
+    assert lab.ask(tenant, "SCRIPT", "FLUSH") == "OK"
+    lab.move(tenant, lab.others(tenant)[0])
+    assert client("SCRIPT", "EXISTS", sha) == [0]
+    assert str(client("EVALSHA", sha, 0)).startswith("NOSCRIPT")
+
+
+@pytest.mark.bug("B1321")
+def test_a_refused_login_is_remembered_after_a_resumption(fleet: Fleet, tenant: Tenant) -> None:
+    fleet.admin("tenant", "suspend", tenant.name)
+    client = Resp.logged_in(fleet, tenant)
+    refusal = client("AUTH", "another", "wrong")
+    fleet.admin("tenant", "resume", tenant.name)
+    assert refusal != "OK" and client("SET", "k", 1).startswith("ERR a login for another tenant")
+    assert client.many([("AUTH", tenant.name, tenant.secret), ("GET", "k")]) == ["OK", None]
+
+
 @pytest.mark.bug("B1047")
 def test_a_lifetime_starts_though_its_client_has_gone(labs: Labs) -> None:
     lab = labs.start(hosts=1, rtt="200ms")

@@ -232,6 +232,17 @@ def test_a_key_whose_deadline_could_not_be_stored_is_not_found_after_its_end(lab
     assert replies[-1] is None and all(it is None or it.startswith("TRYAGAIN") for it in replies), replies
 
 
+@pytest.mark.bug("B75", open="the read got TRYAGAIN")
+def test_a_key_whose_deadline_could_not_be_stored_is_read_at_once_after_its_end(labs: Labs) -> None:
+    lab = labs.start()
+    [tenant] = lab.tenants
+    client, mirrors = lab.connect(tenant), lab.others(tenant)
+    eventually("it is set", lambda: client("SET", "session", "v", "PX", 2000) == "OK")
+    lab.kill(*mirrors)
+    time.sleep(2.2)
+    assert (reply := client("GET", "session")) is None, f"the read got {reply}"
+
+
 @pytest.mark.bug("B75")
 def test_many_expired_keys_fail_no_listing_or_watch(labs: Labs) -> None:
     lab = labs.start(rtt="2ms")

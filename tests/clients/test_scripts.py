@@ -52,6 +52,8 @@ def sandboxes(lab: Lab, host: str) -> list[Pid]:
     return [Pid(int(pid)) for pid in children]
 
 
+@pytest.mark.bug("B1324")
+@pytest.mark.bug("B1326")
 @pytest.mark.needs("valkey-server")
 @pytest.mark.parametrize("dialect", [2, 3])
 def test_replies_are_valkeys(fleet: Fleet, tenant: Tenant, valkey: list[Raw], dialect: int) -> None:

@@ -136,6 +136,10 @@ impl Batch {
         changes.flatten()
     }
 
+    pub fn has_script(&self) -> bool {
+        self.commands.iter().any(Command::is_script)
+    }
+
     pub fn may_write(&self, requests: std::ops::Range<usize>) -> bool {
         self.commands_of(requests).iter().any(Command::may_write)
     }
@@ -199,6 +203,8 @@ pub enum Answer<'a> {
     MessagesLost,
     /// No more messages will come from this runner.
     Bookmark(Bookmark),
+    /// A script that the oldest batch brings may not have been stored, whatever its reply is. From level 8.
+    Unstored,
     /// The owner's last word: no request that is unanswered has had an effect, or will. They may be sent again.
     Left,
 }

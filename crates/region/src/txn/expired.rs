@@ -64,6 +64,13 @@ impl Txn<'_> {
         self.heard().max(self.access.peek(|state| state.expired.before))
     }
 
+    /// [`heard`](Txn::heard) is read before the transaction's turn, so keys may have been hidden by a later time. This moves it on
+    /// to that, and says whether it has. All that the transaction has done by then must be done again.
+    pub fn catch_up(&mut self) -> bool {
+        let reached = if self.access.mode == Mode::Dry { self.heard() } else { self.expired_before() };
+        std::mem::replace(&mut self.time.heard, reached) < reached
+    }
+
     /// Whether `Due` lists a deadline that is before `now`, and has not been heard to pass.
     pub fn has_deadline_in_doubt(&mut self, now: u64) -> Result<bool, Error> {
         let [from, to] = [self.heard(), now].map(|time| [&[DUE_EXPIRY][..], &time.to_be_bytes()].concat());

@@ -10,7 +10,7 @@ use keelbox_enclave::Space::{KeyMeta, Records};
 use super::{Call, error, float::Float};
 use crate::{
     batch::{Attempt, Blocked},
-    keyspace::{Kind, Result, Wait},
+    keyspace::{Kind, Result, Wait, wrong_type},
     stay::lines::{Lack, Name, Ticket, Want},
 };
 
@@ -63,12 +63,14 @@ impl Call<'_, '_> {
     ) -> Result<Option<&'k Bytes>> {
         self.keys.txn.expect_write();
         let want = if kind == Kind::List { Want::Element } else { Want::Member };
-        let mut has_skipped = false;
+        let (mut has_skipped, mut has_met_other) = (false, false);
         for key in keys {
             if has_skipped && self.keys.find(key)?.is_some_and(|meta| meta.kind != kind) {
                 return Err(Wait::Turn.into());
             }
-            let count = if self.has_become_other(key, kind)? { 0 } else { len(self, key)? };
+            let is_other = self.has_become_other(key, kind)?;
+            let count = if is_other { 0 } else { len(self, key)? };
+            has_met_other |= is_other;
             match self.left_of(key, &want, count) {
                 0 if count == 0 || !self.is_last_attempt() => {
                     has_skipped |= count > 0 && self.has_chooser_ahead(key, &want);
@@ -76,13 +78,14 @@ impl Call<'_, '_> {
                 }
                 // Those ahead may pop elsewhere, and leave what an earlier key holds.
                 left if has_skipped || left < wanted.min(count) => return Err(Wait::Turn.into()),
+                _ if has_met_other => return Err(wrong_type().into()),
                 _ => return Ok(Some(key)),
             }
         }
         Ok(None)
     }
 
-    /// A client that is waiting already is not told if its key is given a value of another kind.
+    /// A client that is waiting already is not told that its key has a value of another kind, until some key has something for it.
     pub(super) fn has_become_other(&mut self, key: &[u8], kind: Kind) -> Result<bool> {
         let has_waited = self.waiting.as_ref().is_some_and(|it| it.attempt.waited.is_some());
         Ok(has_waited && self.keys.find(key)?.is_some_and(|meta| meta.kind != kind))

@@ -64,6 +64,8 @@ pub struct Call<'a, 'txn> {
     pub has_raised: bool,
     pub is_in_script: bool,
     pub has_run_script: bool,
+    /// A request may have brought a script that has not been stored.
+    pub has_unstored_script: bool,
     /// The client's credential is.
     pub is_read_only: bool,
 }
@@ -144,7 +146,9 @@ pub fn exec(call: &mut Call, watches: &[Watched], commands: &[Command]) -> Resul
     call.room.begin_reply();
     call.keys.is_reading = !commands.iter().any(Command::may_write);
     call.keys.margin_millis = call.keys.is_reading.then_some(READ_MARGIN_MILLIS);
-    own_error_as_reply(run_all(call, watches, commands, call.keys.margin_millis))
+    let reply = own_error_as_reply(run_all(call, watches, commands, call.keys.margin_millis))?;
+    call.has_unstored_script |= !matches!(reply, Reply::Array(_)) && commands.iter().any(Command::is_script);
+    Ok(reply)
 }
 
 /// Valkey carries on past a failed command. Here the transaction takes effect whole or not at all.

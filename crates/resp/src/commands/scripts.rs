@@ -39,13 +39,9 @@ fn eval(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
 }
 
 fn evaluate(call: &mut Call, sha: Sha, text: &Bytes, keys: usize, words: &[Bytes]) -> Result<Reply> {
-    let (end, reply) = run(call, sha, Text::Given(text), Some((keys, words)))?;
-    // A script that only reads or deletes must not fail for want of room for itself.
-    if end != End::Uncompiled
-        && call.keys.script(sha)?.is_none()
-        && !call.keys.txn.is_held()
-        && (call.keys.txn.is_still() || call.keys.txn.has_room_for(text.len() as u64 + SCRIPT_BYTES))
-    {
+    let ran = run(call, sha, Text::Given(text), Some((keys, words)));
+    let (end, reply) = ran.inspect_err(|_| call.has_unstored_script = true)?;
+    if end != End::Uncompiled && call.keys.script(sha)?.is_none() {
         keep(call, Script { origin: Origin::Evaluated, sha, text: text.clone() })?;
     }
     Ok(reply)
@@ -111,12 +107,19 @@ fn load(call: &mut Call, text: &Bytes) -> Result<Reply> {
 fn keep(call: &mut Call, script: Script) -> Result<()> {
     let unstored = match script.origin {
         _ if call.is_read_only => &call.stay.scripts,
-        // A commit would void the restore's token.
-        Origin::Evaluated if call.keys.txn.is_still() => &call.stay.put_off_scripts,
+        Origin::Evaluated if must_put_off(call, &script.text) => &call.stay.put_off_scripts,
         _ => return call.keys.keep_script(script),
     };
     unstored.keep(script.sha, &script.text, call.room.share());
+    call.has_unstored_script = true;
     Ok(())
+}
+
+/// An `EVAL` must not fail, or void a restore's token, only because its script is stored.
+fn must_put_off(call: &mut Call, text: &[u8]) -> bool {
+    let txn = &mut *call.keys.txn;
+    let writes_anyway = txn.has_effect() && !call.has_raised;
+    txn.is_still() || txn.is_held() && !writes_anyway || !txn.has_room_for(text.len() as u64 + SCRIPT_BYTES)
 }
 
 /// Other clients do not see those of read-only ones, or they would not load them for good.

@@ -74,6 +74,7 @@ impl Rig {
                 has_raised: false,
                 is_in_script: false,
                 has_run_script: false,
+                has_unstored_script: false,
                 is_read_only: false,
             };
             match command.run(call).inspect(|_| event()) {

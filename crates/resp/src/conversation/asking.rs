@@ -12,6 +12,7 @@ use super::{
     library::TimeOut,
     multi::unguarded,
     outage::{HOPELESS, Owner},
+    scripts::Fate,
     subscribing::Hearing,
 };
 use crate::{
@@ -61,6 +62,8 @@ pub struct Exchange {
     is_torn: bool,
     /// Since when it has been listened to in vain.
     silent_since: Option<Instant>,
+    /// That of the oldest batch's scripts, if their requests get replies.
+    scripts_fate: Fate,
 }
 
 /// How an owner was lost.
@@ -211,6 +214,7 @@ impl Conversation {
             Answer::Left => return Err(Ending::Orderly),
             Answer::Blocked(blocked) if is_attempt() => self.note_blocked(blocked),
             Answer::Woken => self.wake(),
+            Answer::Unstored => self.exchange.scripts_fate = Fate::Unstored,
             Answer::Messages(messages) => self.note_messages(&messages),
             Answer::MessagesLost => self.note_gap(Duration::ZERO),
             Answer::Bookmark(bookmark) => self.note_bookmark(bookmark),
@@ -234,6 +238,10 @@ impl Conversation {
         self.outbox.first.is_from_script = !matches!(answer, Answer::Failed { .. })
             && matches!(oldest.batch.commands_of(oldest.done..oldest.done + 1), [command] if command.is_script());
         self.outbox.first.may_have_effect |= answer.may_have_run() && oldest.batch.may_write(range);
+        if requests > 0 && !matches!(answer, Answer::Failed { .. }) {
+            let commands = oldest.batch.commands_of(oldest.done..oldest.done + requests);
+            self.scripts.note(commands, self.exchange.scripts_fate);
+        }
         let is_own = oldest.batch.kind.brings_subscriptions();
         let billed = if is_own { 0 } else { requests as u64 };
         if is_own && !self.has_gap() {
@@ -305,7 +313,7 @@ impl Conversation {
         let may_write = oldest.writers().next() == Some(true);
         self.failed_writes += u64::from(may_write);
         let error = error(may_write);
-        self.scripts.note_failure(oldest.batch.commands_of(oldest.done..oldest.done + 1));
+        self.scripts.note(oldest.batch.commands_of(oldest.done..oldest.done + 1), Fate::Failed);
         if let (Kind::Watch(number), Reply::Error(why)) = (oldest.batch.kind, &error)
             && self.failed_watch.as_ref().is_none_or(|(failed, _)| *failed != number)
         {
@@ -319,6 +327,14 @@ impl Conversation {
 
     /// Ends so many of the oldest requests, whose replies `give` puts in the outbox.
     fn answer(&mut self, requests: usize, give: impl FnOnce(&mut Self)) {
+        // A confirmation would say that every earlier message has come.
+        if self.asked[0].batch.kind == Kind::Unsubscribe && self.has_gap() {
+            if self.may_be_cut_off() && !self.awaits_write() {
+                return self.abandon();
+            }
+            self.asked[0].instead = Some(Reply::error("ERR a message may have been missed: connect again"));
+            self.forget_confirmation();
+        }
         self.give_notice();
         self.flight.active = self.clock.now;
         let oldest = &mut self.asked[0];
@@ -358,6 +374,7 @@ impl Conversation {
     pub(super) fn forget_oldest(&mut self) -> Asked {
         let oldest = self.asked.pop_front().expect("it has just been answered");
         self.asked_bytes -= oldest.bytes;
+        self.exchange.scripts_fate = Fate::Stored;
         match self.exchange.sent {
             0 => self.exchange.unsent_bytes -= oldest.commands_bytes(),
             _ => self.exchange.sent -= 1,
@@ -410,7 +427,6 @@ impl Conversation {
         self.owner = Owner::Lost { since: self.clock.now, searched: None };
         self.exchange.unsent_bytes = self.asked.iter().map(Asked::commands_bytes).sum();
         self.interrupt_hearing(ending);
-        self.scripts.lose_owner();
         if ending == Ending::Broken {
             let writers = (1..).zip(self.asked.range(..sent).flat_map(Asked::writers));
             self.doubts = writers.filter(|(_, may_write)| *may_write).last().map_or(0, |(count, _)| count);

@@ -20,9 +20,10 @@ pub struct Astray {
 
 impl Astray {
     /// Follows any request, whatever becomes of it.
-    pub fn note_request(&mut self, words: &[Bytes], database: u8, bound_to: Option<&TenantName>) {
+    pub fn after(mut self, words: &[Bytes], database: u8, bound_to: Option<&TenantName>) -> Self {
         self.database |= is(&words[0], "select") && words[1..] != [itoa::Buffer::new().format(database)];
         self.tenant |= bound_to.zip(named_tenant(words)).is_some_and(|(own, named)| own.as_str() != named);
+        self
     }
 
     /// Follows a request that has succeeded, outside a transaction.

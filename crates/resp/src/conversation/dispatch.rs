@@ -7,6 +7,7 @@ use super::{
     Conversation, MEAGRE_BYTES, Stage,
     flight::Arrival,
     library::{Habit, Habits},
+    scripts::Fate,
     suspended::is_handshake,
 };
 use crate::{
@@ -70,11 +71,7 @@ impl Conversation {
         let found =
             table::find(&words).and_then(|spec| self.profile.astray.check(self.check_subscriber(spec)?));
         self.outbox.first.note_request(|| self.habits.of_request(&words));
-        self.profile.astray.note_request(
-            &words,
-            self.profile.database,
-            self.tenant.as_ref().map(|(name, _)| name),
-        );
+        self.profile.astray = self.profile.astray.after(&words, self.profile.database, self.tenants_name());
         let error = match found {
             Ok(spec) => return self.take_command(spec, words, arrival),
             Err(error) => error,
@@ -166,9 +163,7 @@ impl Conversation {
     }
 
     fn answer_here(&mut self, spec: &Spec, words: &[Bytes], arrival: Arrival) {
-        let tenant =
-            self.tenant.as_ref().map(|(name, _)| name).or(self.suspended.as_ref().map(|(name, _)| name));
-        let tenant = tenant.expect("it has logged in");
+        let tenant = &self.tenants_name().expect("it has logged in").clone();
         let answer = self.profile.answer(spec.name, &words[1..], tenant, self.outbox.dialect, self.clock.now);
         let reply = answer.unwrap_or_else(|error| error);
         self.habits = Habits::of(&self.profile);
@@ -192,6 +187,9 @@ impl Conversation {
             Role::Login => self.profile.astray.tenant = true,
             _ => {}
         }
+        if let Some((_, commands)) = self.multi.queued() {
+            self.scripts.note(commands, Fate::Failed);
+        }
         self.multi.doom();
         self.say(error);
     }
@@ -207,6 +205,9 @@ impl Conversation {
     fn queue(&mut self, words: usize, command: Command, arrival: Arrival) {
         let bytes = command.bytes();
         let has_room = self.around.has_room || self.multi.held_bytes() + bytes < MEAGRE_BYTES;
+        if !has_room || self.multi.queued().is_none() {
+            self.scripts.note(std::slice::from_ref(&command), Fate::Failed);
+        }
         match if has_room { self.multi.queue(command, words, bytes) } else { Err(Cause::Overloaded.reply()) }
         {
             Ok(()) => self.say(Reply::Status("QUEUED")),

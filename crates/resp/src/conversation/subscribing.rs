@@ -108,6 +108,13 @@ impl Conversation {
         self.append(Reply::Encoded(reply.into()));
     }
 
+    /// The oldest request must be one that [`subscribe`](Self::subscribe) has taken.
+    pub(super) fn forget_confirmation(&mut self) {
+        let bytes = self.asked[0].then.remove(0).bytes();
+        self.asked[0].bytes -= bytes;
+        self.asked_bytes -= bytes;
+    }
+
     /// The subscriptions that the client has been told of.
     fn told_subscriptions(&self) -> Subscriptions {
         let mut told = self.profile.subscriptions.clone();

@@ -4,6 +4,7 @@
 //! first other request has the login tried again. Until that succeeds the client is a stranger, with a stranger's limits.
 
 use bytes::Bytes;
+use keelbox_chain::TenantName;
 use keelbox_enclave::Error;
 
 use super::{Conversation, Stage, flight::Arrival, login::Login};
@@ -15,6 +16,11 @@ pub type Postponed = Option<(&'static Spec, Vec<Bytes>)>;
 impl Conversation {
     pub(super) fn is_suspended(&self) -> bool {
         self.suspended.is_some()
+    }
+
+    /// That of the tenant which the client has logged in to, whether or not it is suspended.
+    pub(super) fn tenants_name(&self) -> Option<&TenantName> {
+        self.tenant.as_ref().map(|(name, _)| name).or(self.suspended.as_ref().map(|(name, _)| name))
     }
 
     pub(super) fn ask_if_resumed(&mut self, request: Postponed, arrival: Arrival) {

@@ -487,15 +487,22 @@ impl<'a, 'txn> Keyspace<'a, 'txn> {
 
     /// [`heard`](Self::heard), for telling a client. That was read before the transaction's turn, so another may have told a later one.
     pub fn tell_millis(&mut self) -> Result<u64> {
-        self.txn.exclude_others();
-        Ok(self.timeline.tell(self.heard(), 0)? / 1000)
+        Ok(self.tell(0)? / 1000)
     }
 
     /// The same in microseconds. Each request gets one reading, which is later than any before it.
     pub fn tell_micros(&mut self) -> Result<u64> {
-        self.txn.exclude_others();
-        let micros = self.told_micros.map_or_else(|| self.timeline.tell(self.heard(), 1), Ok)?;
+        let micros = self.told_micros.map_or_else(|| self.tell(1), Ok)?;
         Ok(*self.told_micros.insert(micros))
+    }
+
+    /// A key that ends after the time that is told must be alive.
+    fn tell(&mut self, rise_micros: u64) -> Result<u64> {
+        self.txn.exclude_others();
+        if self.txn.catch_up() {
+            return Err(Wait::Nothing.into());
+        }
+        Ok(self.timeline.tell(self.heard(), rise_micros)?)
     }
 
     /// The expiry of a key that is to live for `millis` from this request.

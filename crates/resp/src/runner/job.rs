@@ -49,6 +49,7 @@ pub enum Progress {
         charge: Charge,
         has_published: bool,
         stake: Option<Stake>,
+        has_unstored_script: bool,
     },
     Watched(Vec<Watched>),
     /// A blocking command has found nothing, in this generation.
@@ -151,6 +152,7 @@ impl Job {
                 has_raised: false,
                 is_in_script: false,
                 has_run_script: false,
+                has_unstored_script: false,
                 is_read_only: self.is_read_only,
             };
             call.keys.least_margin_millis =
@@ -238,6 +240,7 @@ impl Step {
             ticket: self.moment.ticket,
             charge: call.room.charge,
             has_published: ran.post.is_some(),
+            has_unstored_script: call.has_unstored_script,
             stake: ran.post.as_ref().filter(|_| call.keys.txn.has_effect()).map(|post| post.stake()),
         })
     }

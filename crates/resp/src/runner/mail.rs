@@ -6,7 +6,6 @@
 use std::{sync::Arc, task::Context, time::Duration};
 
 use keelbox_enclave::{Early, FREE_BYTES, Session, Tide, Traffic, Txn};
-use keelbox_machine::level::Level;
 use tokio::time::{Instant, sleep};
 
 use super::{Means, Runner, State};
@@ -166,7 +165,7 @@ impl Runner {
             };
             self.job.stay.absentees.put(self.client, absentee, session.share(), mail.bytes);
         }
-        if self.takes_bookmarks || !is_run && session.machine().levels.allow(Level::EIGHT) {
+        if self.client_has_level_8() {
             self.gate.push(Answer::Bookmark(bookmark), false);
         }
     }

@@ -20,6 +20,7 @@ use keelbox_enclave::{
     Arrived, Charge, Error, Exhausted, FREE_BYTES, LedgerTime, PATIENCE, Pending, Session, Shed,
 };
 use keelbox_machine::Rare;
+use keelbox_machine::level::Level;
 use keelbox_volume::{Guard, protocol::READ_ONLY};
 use tokio::time::{Instant, timeout_at};
 use tokio_util::sync::{ReusableBoxFuture, WaitForCancellationFutureOwned};
@@ -226,6 +227,18 @@ impl Runner {
         self.gate.push(answer, false);
     }
 
+    fn client_has_level_8(&self) -> bool {
+        self.takes_bookmarks
+            || self.job.guard.is_none() && self.session().machine().levels.allow(Level::EIGHT)
+    }
+
+    /// Call it before the answer to the requests that brought them goes to the gate.
+    pub fn tell_of_unstored_scripts(&mut self) {
+        if self.client_has_level_8() {
+            self.gate.push(Answer::Unstored, false);
+        }
+    }
+
     /// Whether a blocking command has yet to make its attempt. No conversation sends anything behind that.
     pub fn has_attempt(&self) -> bool {
         self.queue.back().is_some_and(|last| matches!(last.order.batch.kind, Kind::Blocking(_)))
@@ -374,6 +387,9 @@ impl Runner {
             Kind::Receipt => self.start(Task::Receipt, 1),
             // Nobody has watched their keys since an earlier owner did, so they count as changed.
             Kind::Exec(watches) if watches.count > 0 && watches != self.watching.watches => {
+                if batch.has_script() {
+                    self.tell_of_unstored_scripts();
+                }
                 self.answer(1, Answer::one(Reply::Aborted))
             }
             Kind::Watch(_) if !self.make_room_to_watch(watch_bytes(&batch.commands[0]), means.charge) => {
@@ -557,7 +573,11 @@ impl Runner {
                 charge,
                 has_published,
                 mut stake,
+                has_unstored_script,
             }) => {
+                if has_unstored_script {
+                    self.tell_of_unstored_scripts();
+                }
                 self.job.schedule(agenda);
                 let order = &self.queue[0].order;
                 let may_write = order.batch.may_write(order.done..order.done + requests);

@@ -47,7 +47,7 @@ pub struct Stay {
     pub lines: Arc<Lines>,
     pub hub: Arc<Hub>,
     pub scripts: scripts::Unstored,
-    /// Those that other clients have run while the tenant was kept still for a restore.
+    /// Those that other clients have run while they could not be stored.
     pub put_off_scripts: scripts::Unstored,
     pub absentees: Lockers<Absentee>,
     pub watches: Lockers<Watching>,

@@ -258,7 +258,10 @@ impl Far {
                 self.billed_requests +=
                     if terms.is_billed && self.relayer.is_some() { requests } else { own_requests };
                 match kind {
-                    Kind::Exec(_) if is_dropped => self.runner.refuse(Answer::one(discarded())),
+                    Kind::Exec(_) if is_dropped => {
+                        self.runner.tell_of_unstored_scripts();
+                        self.runner.refuse(Answer::one(discarded()));
+                    }
                     _ if is_dropped && kind.changes_subscriptions() => {
                         self.runner.refuse(Answer::MessagesLost);
                         self.runner.refuse(Answer::one(Reply::OK));
@@ -347,6 +350,7 @@ impl Far {
                     self.wire.put(&ToRelay::Failed { error, requests });
                 }
                 Some(Answer::Blocked(blocked)) => self.wire.put(&ToRelay::Blocked(blocked)),
+                Some(Answer::Unstored) => self.wire.put(&ToRelay::Unstored),
                 Some(Answer::Woken) => self.wire.put(&ToRelay::Woken),
                 Some(Answer::Messages(messages)) => {
                     self.encoding_bytes = messages.iter().map(|message| message.bytes()).sum();

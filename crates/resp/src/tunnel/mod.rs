@@ -66,7 +66,7 @@ enum ToOwner {
     Run { kind: Kind, dialect: Dialect, database: u8, requests: usize, deadline: Duration, terms: Terms },
     /// The traffic of which the owner sees nothing.
     Bill(Traffic),
-    /// A run can read [`ToRelay::Bookmark`]. From level 8, at which every relay can.
+    /// A run can read [`ToRelay::Bookmark`] and [`ToRelay::Unstored`]. From level 8, at which every relay can.
     TakesBookmarks,
 }
 
@@ -89,6 +89,7 @@ enum ToRelay {
     /// With the sum of the bills that have been taken, and the head that has taken the tenant, if one has.
     Left(Traffic, Option<Head>),
     Bookmark(Bookmark),
+    Unstored,
 }
 
 /// Whether these bytes of an owner's may tell a client anything of the records.

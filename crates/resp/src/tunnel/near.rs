@@ -165,7 +165,8 @@ impl Link {
             self.order = Some(order);
             return false;
         }
-        if kind.changes_subscriptions() && std::mem::take(&mut self.wants_bookmarks) {
+        if self.wants_bookmarks && (kind.changes_subscriptions() || batch.has_script()) {
+            self.wants_bookmarks = false;
             self.wire.put(&ToOwner::TakesBookmarks);
         }
         let deadline = self.clock.as_ref().map_or_else(|| *deadline - Instant::now(), |it| it.at(*deadline));
@@ -245,6 +246,7 @@ impl Link {
                 }
                 Some((ToRelay::Failed { error, requests }, len)) => (Answer::Failed { error, requests }, len),
                 Some((ToRelay::Blocked(blocked), len)) => (Answer::Blocked(blocked), len),
+                Some((ToRelay::Unstored, len)) => (Answer::Unstored, len),
                 Some((ToRelay::Woken, len)) => (Answer::Woken, len),
                 Some((ToRelay::MessagesLost, len)) => (Answer::MessagesLost, len),
                 Some((ToRelay::Bookmark(bookmark), len)) => (Answer::Bookmark(bookmark), len),

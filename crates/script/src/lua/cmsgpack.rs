@@ -112,8 +112,13 @@ fn read(state: &mut LuaState, at: &mut usize, depth: usize) -> LuaResult<Val> {
         F64 => Val::Num(f64::from_bits(number)),
         FixStr(_) | Str8 | Str16 | Str32 => state.string(take(state, at, number, <[u8]>::to_vec)?),
         FixArray(_) | Array16 | Array32 => {
-            let items: LuaResult<Vec<_>> = (0..number).map(|_| read(state, at, depth + 1)).collect();
-            state.array(&items?)
+            // It grows as Valkey's does, since that decides the length of one that has a nil.
+            let table = state.array(&[]);
+            for index in 1..=number {
+                let item = read(state, at, depth + 1)?;
+                state.set(table, Val::Num(index as f64), item)?;
+            }
+            table
         }
         FixMap(_) | Map16 | Map32 => {
             let table = state.array(&[]);

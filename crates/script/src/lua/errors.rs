@@ -35,7 +35,11 @@ pub const LIBRARY: Library = &[
     ("xpcall", |state| {
         let handler = state.function("handle", handle, &[state.any(2)?]);
         state.set_argument(2, handler);
-        base::lua_xpcall(state)
+        let given = base::lua_xpcall(state)?;
+        // The library leaves both of these behind if the handler fails.
+        state.error_object = None;
+        state.close_upvalues(state.base);
+        Ok(given)
     }),
 ];
 

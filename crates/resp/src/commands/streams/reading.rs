@@ -12,7 +12,7 @@ use crate::{
         Call, error, name, number,
         table::{Keys, Spec, is, reads, syntax_error, writes},
     },
-    keyspace::{Consumer, End, Group, Id, Kind, Result, Stream, Wait},
+    keyspace::{Consumer, End, Group, Id, Kind, Result, Stream, Wait, wrong_type},
     parser::integer,
     reply::{Dialect, Reply},
     stay::lines::Want,
@@ -108,9 +108,10 @@ fn reply(call: &mut Call, found: Vec<(&Bytes, Vec<Reply>)>) -> Result<Reply> {
 
 fn xread(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
     let (reading, mut found) = (Reading::begin(call, words)?, Vec::new());
-    let mut lasts = Vec::new();
+    let (mut lasts, mut has_met_other) = (Vec::new(), false);
     for (key, start) in reading.keys.iter().zip(reading.starts) {
         if call.has_become_other(key, Kind::Stream)? {
+            has_met_other = true;
             continue;
         }
         let stream = Stream::open(&mut call.keys, key)?;
@@ -126,6 +127,9 @@ fn xread(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
             _ => stream.walk(id(start)?.all_after(), End::Low, reading.limit),
         };
         found.extend(Some((key, entries(call, walk)?)).filter(|(_, items)| !items.is_empty()));
+    }
+    if has_met_other && !found.is_empty() {
+        return Err(wrong_type().into());
     }
     if let Some(waiting) = call.waiting.as_mut().filter(|_| found.is_empty()) {
         // Only a first attempt has these signs.

@@ -5,7 +5,7 @@ use std::cell::Cell;
 use keelbox_region::{Allowance, Config, Pins, Time, Txn};
 
 use super::Rig;
-use crate::keyspace::{Expiry, Keyspace, Moment, Result, Stop};
+use crate::keyspace::{Expiry, Keyspace, Moment, Result, Stop, Wait};
 
 impl Rig {
     /// Runs `body` as long work, which lets go of the region's lock between its lookups.
@@ -73,4 +73,20 @@ async fn a_transaction_starts_over_if_a_tally_hides_its_key() {
     rig.at(0, rig.timeline.ticket(), |keys| keys.set(b"k", "v".into(), Expiry::At(2000)));
     let tally = || assert!(rig.at(3000, rig.timeline.ticket(), |keys| Ok(keys.txn.tally_expired()?)));
     assert_eq!(rig.looks_around(1000, tally), [false, false]);
+}
+
+/// B1320
+#[tokio::test]
+async fn a_key_that_ends_after_the_time_that_was_told_is_alive() {
+    let rig = Rig::new(Config::default()).await;
+    rig.at(3000, rig.timeline.ticket(), |keys| Ok(keys.txn.count_expired()?));
+    let told_and_found = rig.at(1000, rig.timeline.ticket(), |keys| {
+        let micros = match keys.tell_micros() {
+            Err(Stop::Wait(Wait::Nothing)) => keys.tell_micros(),
+            told => told,
+        }?;
+        keys.set(b"k", "v".into(), Expiry::At(micros / 1000 + 2))?;
+        Ok((micros, exists(keys)?))
+    });
+    assert_eq!(told_and_found, (3_000_000, true));
 }

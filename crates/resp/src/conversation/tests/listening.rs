@@ -131,3 +131,24 @@ fn a_message_that_may_have_been_published_is_not_sent_again() {
     check("PUBLISH a 1\n", 0, Broken, "-UNKNOWN", "");
     check("PUBLISH a 1\n", 0, Orderly, "", "publish");
 }
+
+/// B1323
+#[test]
+fn no_unsubscribe_is_confirmed_after_a_gap() {
+    // After a close, the second would send its write again.
+    for (requests, told) in [("UNSUBSCRIBE a\n", ""), ("UNSUBSCRIBE a\nINCR n\n", "-ERR -UNKNOWN")] {
+        let mut driver = Driver::asking("SUBSCRIBE a\n");
+        driver.sent();
+        driver.succeed();
+        driver.told();
+        driver.send(requests.as_bytes());
+        driver.sent();
+        driver.lose_owner(Broken);
+        driver.find_owner();
+        if !driver.sent().is_empty() {
+            driver.succeed();
+        }
+        driver.wait(SECOND);
+        assert_eq!((driver.told().as_str(), driver.conversation.outcome()), (told, Some(Outcome::Close)));
+    }
+}
