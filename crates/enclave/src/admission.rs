@@ -231,7 +231,7 @@ impl Running<'_> {
         let (result, wakes_committer) = replies.leave(|state| {
             let (result, has_work) = last_step(state);
             state.admission.running -= 1;
-            (result, has_work || state.admission.is_drained())
+            (result, has_work || state.admission.has_stopped())
         });
         if wakes_committer {
             replies.committer.raise();
@@ -251,5 +251,28 @@ impl Drop for Running<'_> {
 impl Drop for Alone {
     fn drop(&mut self) {
         self.replies.lock().admission.has_long = false;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::signal::Signals;
+
+    /// B1328
+    #[test]
+    fn the_last_transaction_before_a_drain_or_a_pause_wakes_the_committer() {
+        for shut in [Replies::drain, Replies::pause] {
+            let signals = Arc::new(Signals::default());
+            let replies = Replies::new(0, Default::default(), signals.issue());
+            let running = replies.enter(false).ok();
+            shut(&replies);
+            replies.committer.lower();
+            signals.work.take(&mut Vec::new());
+            drop(running);
+            let mut woken = Vec::new();
+            signals.work.take(&mut woken);
+            assert_eq!(woken, [replies.committer.id()]);
+        }
     }
 }
