@@ -32,6 +32,8 @@ There were three, and each left accepted writes with no room.
 
 A btrfs with under a quarter free, and under 4 GiB, commits up to five times a second. Each opening of a volume takes a `statfs`.
 
+**This cost is open, and the fix brought it.** A host on a short btrfs can refuse writes as full while it has room. With 690 MiB free, and another program writing and deleting a file of 300 MiB, the model that reviewed the fixes saw 8 to 10% of writes get `TRYAGAIN`. The likely cause is that written bytes are taken off at once, and deleted ones come back only with a commit. The fix was kept, since a refusal can be retried and the stall did not end. `tests/filesystems` has an expected-failure test.
+
 ## What failed
 
 The stores were blamed, but the first stall came while `cat` filled the disk. Allocating in pieces seemed to change nothing, since the test copies its ballast from another disk.

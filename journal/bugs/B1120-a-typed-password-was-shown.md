@@ -27,3 +27,5 @@ Such a run now changes the terminal's modes, so SIGKILL leaves it with no echo. 
 ## What failed
 
 Copying the program's modes to the real terminal was weighed. Both terminals would then echo, unless the inner one had `EXTPROC`, which loses a Ctrl-D that follows unread input.
+
+At first only a run that started in the background looked whether it had been brought forward. The model that reviewed the fixes saw the password after Ctrl-Z, `bg` and `fg`.

@@ -20,6 +20,6 @@ The job's shepherd leads the session, and lasts as long as any of its processes.
 
 `pytest tests/clients -k B1243`.
 
-## Cost
+## What failed
 
-Such a job that stops itself with SIGTSTP stays stopped until `keelbox exec` gets SIGCONT.
+At first such a job stayed stopped if it sent itself SIGTSTP, since its group was no longer an orphan. The model that reviewed the fixes hung its terminal with Ctrl-Z in `vi`. Now the shepherd resumes the group when the job's first process stops so.

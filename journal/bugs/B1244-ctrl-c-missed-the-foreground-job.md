@@ -14,8 +14,12 @@ The real terminal keeps its signals for the rest of a pipeline, and the run pass
 
 ## Fix
 
-SIGINT and SIGQUIT go to the foreground group of the command's terminal, if it has one. While the command has turned those keys off, so has the real terminal.
+SIGINT, SIGQUIT and SIGTSTP go to the foreground group of the command's terminal, if it has one. While the command has turned those keys off, so has the real terminal.
 
 ## Test
 
 `pytest tests/clients -k B1244`.
+
+## What failed
+
+The first fix left Ctrl-Z out, as the model that reviewed the fixes found.

@@ -28,6 +28,10 @@ A version that was shown before a link led to it is covered within that half sec
 
 A change to the entries of those folders shows up to a second late, and `inotify` does not report a file that is replaced in them. Each entry takes a mount.
 
+**This cost is open, and 0.7.0 did not have it.** Each entry of those folders is on another filesystem than the folder. So `find -xdev`, `cp -ax` and `tar --one-file-system` skip what is in their subfolders, and `git` in a subfolder does not find a repository above it. It has an expected-failure test. The fix was kept, since a readable secret is worse, and a secret in a folder of its own spares the program's files.
+
+If a link there replaces a file, or the reverse, a listing still gives the old type.
+
 ## What failed
 
 A mount on the file is the obvious way, but Linux detaches it when the file is replaced. Mounting again on a timer leaves a gap. Neither was built.
@@ -35,3 +39,5 @@ A mount on the file is the obvious way, but Linux detaches it when the file is r
 The first fix mounted on the file's own folder, and knew only Kubernetes's simplest layout. The model that tested the clients read the next secret through a new folder and through three kinds of link.
 
 The second put the whole folder of `/` behind an overlay, which can take out only names that are known at the start. It also caused [B1240](B1240-a-secret-changed-the-files-around-it.md).
+
+The third at first had two more faults, which the model that reviewed the fixes found before any release. A link was mounted on a regular file, so listings called it one. And a folder on the path was unmounted once it was renamed, which emptied it for a program that worked in it. Now its mounts move to a covered place, and stay until it is deleted or 64 later ones have followed. Its own entries are no longer followed there, and `getcwd` gives a path that leads nowhere.

@@ -660,3 +660,11 @@ def test_what_a_redirected_job_leaves_running_is_treated_as_off_a_terminal(
     with login_shell(runner) as terminal:
         line = f"{shlex.join(control.argv('exec', job))} {rest}; echo $((6*7)) done\n"
         assert "42 late" in terminal.type(line, "42 done")
+
+
+@pytest.mark.bug("B1243")
+@pytest.mark.usefixtures("idle")
+def test_a_redirected_job_that_suspends_itself_goes_on(runner: Runner, control: Control) -> None:
+    job = shell("sh -c 'kill -TSTP 0'; echo $((6*7)) on")
+    with login_shell(runner) as terminal:
+        terminal.type(f"{shlex.join(control.argv('exec', job))} | cat\n", "42 on")

@@ -213,3 +213,43 @@ def test_the_folders_on_the_way_to_the_secret_are_read_only(runner: Runner) -> N
         Path(folder, "secret").write_text(runner.tenant.secret)
         command = shell(f"for it in /var /var/tmp {folder}; do mkdir $it/new 2>&1 || true; done")
         assert runner.output(command, f"--secret-file={folder}/secret").count("Read-only") == 3
+
+
+@pytest.mark.bug("B843")
+@pytest.mark.parametrize("base", ["/tmp", "/var/tmp"])
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_a_program_keeps_its_folder_when_that_is_renamed(
+    runner: Runner, base: str, is_replaced: bool
+) -> None:
+    with tempfile.TemporaryDirectory(dir=base) as folder:
+        for name in ["app", "new"]:
+            Path(folder, name, "pages").mkdir(parents=True)
+            for file, text in {"config": name, "pages/index": name, "secret": runner.tenant.secret}.items():
+                Path(folder, name, file).write_text(text)
+        has_moved = f"grep -qs new {folder}/app/config" if is_replaced else f"test ! -e {folder}/app"
+        look = "echo $(cat config pages/index secret)"
+        command = shell(f"cd {folder}/app; {look}; until {has_moved}; do sleep 0.1; done; {look}")
+        with runner.start(command, f"--secret-file={folder}/app/secret") as run:
+            assert read_line(run.stdout) == "appapp\n"
+            os.rename(f"{folder}/app", f"{folder}/old")
+            if is_replaced:
+                os.rename(f"{folder}/new", f"{folder}/app")
+            assert read_line(run.stdout) == "appapp\n"
+
+
+def find_beside_secret(runner: Runner, conditions: str) -> str:
+    with tempfile.TemporaryDirectory(dir="/var/tmp") as folder:
+        Path(folder, "secret").write_text(runner.tenant.secret)
+        Path(folder, "src/inner").mkdir(parents=True)
+        Path(folder, "current").symlink_to("src")
+        return runner.output(shell(f"cd {folder}; find . {conditions}"), f"--secret-file={folder}/secret")
+
+
+@pytest.mark.bug("B843")
+def test_a_link_beside_the_secret_is_listed_as_a_link(runner: Runner) -> None:
+    assert find_beside_secret(runner, "-type l") == "./current\n"
+
+
+@pytest.mark.bug("B843", open="it is another filesystem")
+def test_a_folder_beside_the_secret_is_on_its_parents_filesystem(runner: Runner) -> None:
+    assert find_beside_secret(runner, "-xdev -name inner") == "./src/inner\n", "it is another filesystem"

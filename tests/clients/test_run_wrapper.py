@@ -171,6 +171,22 @@ def test_a_password_is_hidden_in_a_run_that_is_brought_forward(runner: Runner) -
         assert "hunter" not in terminal.type("hunter\n", "HUNTER"), "the password was shown"
 
 
+@pytest.mark.bug("B1120")
+def test_a_password_is_hidden_after_a_spell_in_the_background(runner: Runner) -> None:
+    script = (
+        "import getpass, os, signal; signal.signal(signal.SIGCONT, lambda *_: os.write(1, b'%d on' % 42)); "
+    )
+    script += "print(6 * 7, 'up'); os.read(0, 9); print(getpass.getpass().upper())"
+    with login_shell(runner) as terminal:
+        terminal.type(f"{shlex.join(runner.argv(python(script)))}\n", "42 up")
+        terminal.type("\x1a", "Stopped")
+        terminal.type("bg\n", "42 on")
+        terminal.type("fg\n", "getpass")
+        eventually(lambda: not termios.tcgetattr(terminal.master)[3] & termios.ISIG)
+        terminal.type("go\n", "Password:")
+        assert "hunter" not in terminal.type("hunter\n", "HUNTER")
+
+
 @pytest.mark.bug("B1124")
 @pytest.mark.parametrize("is_prompt_first", [False, True])
 def test_another_program_of_a_pipeline_can_ask_for_a_password(
@@ -237,6 +253,15 @@ def test_ctrl_c_reaches_the_foreground_job_of_a_redirected_shell(runner: Runner)
         terminal.type(f"{run} >/dev/null\n", "iner> ")
         terminal.type("sh -c 'echo $((6*7)) >&2; exec sleep 600'\n", "42")
         terminal.type("\x03", "iner> ")
+
+
+@pytest.mark.bug("B1244")
+def test_ctrl_z_stops_the_foreground_job_of_a_redirected_shell(runner: Runner) -> None:
+    with login_shell(runner) as terminal:
+        run = shlex.join(runner.argv(["env", "PS1=in\\145r> ", "bash", "--norc"]))
+        terminal.type(f"{run} >/dev/null\n", "iner> ")
+        terminal.type("sh -c 'echo $((6*7)) >&2; exec sleep 600'\n", "42")
+        assert "Stopped" in terminal.type("\x1a", "iner> ")
 
 
 @pytest.mark.bug("B1244")

@@ -409,3 +409,23 @@ def test_a_full_replica_drops_what_has_expired_and_comes_back(disk: Disk) -> Non
             "it catches up",
             lambda: votes(fleet, "ledger-0") and replicas(fleet)["ledger-0"]["applied"] >= applied,
         )
+
+
+def test_a_scratch_file_does_not_make_a_roomy_btrfs_seem_full(tmp_path: Path) -> None:
+    disk = Disk("btrfs", 3000, image=tmp_path / "image")
+    disk.install(tmp_path / "mount")
+    with ExitStack() as undo:
+        undo.callback((tmp_path / "image").unlink)
+        undo.callback(disk.unmount)
+        fleet = undo.enter_context(fleet_on(disk, ["host-0"], "--hosts", "1", "--copies", "1"))
+        records, refusals = client(fleet, fleet.tenants[0]), 0
+        insist(records.set, "key", 1)
+        run("sync", "-f", disk.path)
+        run("fallocate", "-l", str(shutil.disk_usage(disk.path).free - 690 * MIB), disk.path / "filler")
+        script = "for _ in $(seq 8); do head -c 300M /dev/zero >scratch; sleep 1; rm scratch; done"
+        with subprocess.Popen(shell(script), cwd=disk.path) as neighbour:
+            while neighbour.poll() is None:
+                refusals += not is_taken(lambda: records.set("key", os.urandom(20_000)))
+        if refusals:
+            pytest.xfail("B1085 is open")
+        assert len(records.get("key")) == 20_000

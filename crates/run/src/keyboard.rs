@@ -6,7 +6,7 @@
 //! starts in the background, since nothing tells it when it is brought forward.
 
 use crate::gate;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use rustix::event::Timespec;
 use rustix::fs::OFlags;
 use rustix::io::Errno;
@@ -39,6 +39,8 @@ pub struct Keyboard {
 struct State {
     /// The run is suspended, or over.
     is_paused: bool,
+    /// A thread is looking whether the run has been brought forward.
+    awaits_foreground: bool,
     /// The modes that we found, while ours are set.
     found: Option<Termios>,
 }
@@ -61,10 +63,27 @@ impl Keyboard {
     }
 
     /// The shell may have set its own modes meanwhile.
-    pub fn resume(&self) {
+    pub fn resume(self: &Arc<Self>) {
         let mut state = self.state.lock();
         state.is_paused = false;
+        if !self.is_shared && !is_in_foreground() && !state.awaits_foreground {
+            let keyboard = self.clone();
+            state.awaits_foreground =
+                thread::Builder::new().spawn(move || keyboard.await_foreground()).is_ok();
+        }
         if self.is_wanted() {
+            self.take(&mut state);
+        }
+    }
+
+    /// A shell sends no signal when it brings a running job forward.
+    fn await_foreground(&self) {
+        let mut state = self.state.lock();
+        while !state.is_paused && !is_in_foreground() {
+            MutexGuard::unlocked(&mut state, || thread::sleep(LOOK_PERIOD));
+        }
+        state.awaits_foreground = false;
+        if !state.is_paused {
             self.take(&mut state);
         }
     }

@@ -200,7 +200,7 @@ impl Drop for Succession<'_> {
 
 pub(super) fn send(pid: Pid, signal: Signal, group: bool) {
     // Their keys would reach the group that is in the foreground.
-    let is_key = group && [Signal::INT, Signal::QUIT].contains(&signal);
+    let is_key = group && [Signal::INT, Signal::QUIT, Signal::TSTP].contains(&signal);
     let pid = is_key.then(|| super::leftovers::foreground_group(pid)).flatten().unwrap_or(pid);
     // It may have ended just now.
     let _ = if group { process::kill_process_group(pid, signal) } else { process::kill_process(pid, signal) };

@@ -12,7 +12,7 @@ use rustix::mount::{self, FsPickFlags, UnmountFlags};
 use rustix::thread::UnshareFlags;
 use std::collections::HashMap;
 use std::ffi::{OsStr, OsString};
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{DirEntryExt, MetadataExt};
 use std::path::{Path, PathBuf};
@@ -20,6 +20,8 @@ use std::{fs, io, thread};
 
 /// Of the machine's, in each folder. Linux allows a namespace 100,000 mounts.
 const MAX_ENTRIES: usize = 40_000;
+/// In each folder. The oldest make way.
+const MAX_RETIRED: usize = 64;
 
 /// What a listed folder stands for.
 pub struct Original {
@@ -45,6 +47,10 @@ pub struct Listed {
     /// As the command has it.
     view: OwnedFd,
     writable: OwnedFd,
+    /// Lies beneath the view if there is a secret, and holds the mounts of the retired.
+    cellar: Option<OwnedFd>,
+    /// Listed folders that have been moved away. A process may be in one, and unmounting it would empty it.
+    retired: Vec<(PathBuf, Listed)>,
     entries: HashMap<OsString, Entry>,
     shown: HashMap<OsString, Shown>,
     /// When the machine's folder had last changed, at each of the last two listings. One is not enough, since a change
@@ -91,7 +97,8 @@ impl Listed {
         overlaid: Option<OwnedFd>,
         setting: Setting,
     ) -> io::Result<Self> {
-        let view = mounts::create("tmpfs", &[], WRITABLE, at)?.root;
+        let cover = || mounts::create("tmpfs", &[], WRITABLE, at).map(|it| it.root);
+        let (cellar, view) = (setting.hidden.map(|_| cover()).transpose()?, cover()?);
         let (writable, shown) = (mounts::copy(at, WRITABLE)?, HashMap::new());
         let entries = original.list()?;
         if entries.len() > MAX_ENTRIES {
@@ -99,8 +106,17 @@ impl Listed {
                 "it has over {MAX_ENTRIES} entries; move some into a folder"
             )));
         }
-        let mut listed =
-            Self { original, view, writable, entries, shown, listed_at: [None; 2], is_due: false };
+        let mut listed = Self {
+            original,
+            view,
+            writable,
+            cellar,
+            retired: vec![],
+            entries,
+            shown,
+            listed_at: [None; 2],
+            is_due: false,
+        };
         for (name, &entry) in &listed.entries {
             match listed.add(name, name, entry, overlaid.as_ref(), setting) {
                 Ok(shown) => drop(listed.shown.insert(name.clone(), shown)),
@@ -163,7 +179,7 @@ impl Listed {
                         && let Ok(shown) = self.add(name, &interim, entry, None, setting)
                     {
                         if let Means::Listed(below) = &shown.means
-                            && mounts::attach(&below.view, &within(&self.view, name)).is_ok()
+                            && below.move_to(&within(&self.view, name)).is_ok()
                         {
                             self.shown.insert(name.clone(), shown);
                         }
@@ -173,8 +189,8 @@ impl Listed {
                 }
                 Some(shown) if !shown.entry.is_folder && !entry.is_folder => continue,
                 Some(_) => {
-                    self.shown.remove(name);
-                    self.remove(name);
+                    let retired = self.shown.remove(name).and_then(|shown| self.retire(name, shown));
+                    self.retired.extend(retired);
                 }
                 None => {}
             }
@@ -225,13 +241,44 @@ impl Listed {
 
     /// Takes out what has gone, or has become the secret.
     pub fn prune(&mut self, setting: Setting) {
+        self.clear_cellar();
         if !self.is_due {
             return;
         }
         let has_gone = |name: &OsString, _: &mut Shown| {
             !self.entries.contains_key(name) || setting.has(|it| it.hides(&self.original.path.join(name)))
         };
-        Vec::from_iter(self.shown.extract_if(has_gone)).iter().for_each(|(name, _)| self.remove(name));
+        for (name, shown) in Vec::from_iter(self.shown.extract_if(has_gone)) {
+            self.retired.extend(self.retire(&name, shown));
+        }
+    }
+
+    /// Takes an entry out. A listed folder goes to the cellar, and is given back with its place there.
+    fn retire(&self, name: &OsStr, shown: Shown) -> Option<(PathBuf, Self)> {
+        let mut retired = None;
+        if let (Means::Listed(below), Some(cellar)) = (shown.means, &self.cellar) {
+            let place = within(cellar, below.view.as_raw_fd().to_string().as_ref());
+            retired = fs::create_dir_all(&place)
+                .and_then(|()| below.move_to(&place))
+                .ok()
+                .map(|()| (place, *below));
+        }
+        self.remove(name);
+        retired
+    }
+
+    /// Unmounts the retired folders that have been deleted, or are too many.
+    fn clear_cellar(&mut self) {
+        let mut cleared = Vec::from_iter(self.retired.extract_if(.., |(_, it)| it.original.is_deleted()));
+        cleared.extend(self.retired.drain(..self.retired.len().saturating_sub(MAX_RETIRED)));
+        for (place, _) in cleared {
+            unmount_all(&place);
+            let _ = fs::remove_dir(place);
+        }
+    }
+
+    fn move_to(&self, place: &Path) -> io::Result<()> {
+        mounts::attach(self.cellar.as_ref().unwrap_or(&self.view), place)
     }
 
     /// Stops following this path of the machine's, if it is one of the entries.
@@ -254,7 +301,11 @@ impl Listed {
             self.original.mount_folder(name, &at, overlaid, setting)
         } else {
             let file = self.original.file(name, setting)?;
-            fs::File::create_new(made)?;
+            // A listing gives the type of what is mounted on.
+            match rustix::fs::readlinkat(&file, "", []) {
+                Ok(target) => rustix::fs::symlink(target, made)?,
+                Err(_) => drop(fs::File::create_new(made)?),
+            }
             mounts::attach(&file, &at).map(|()| Means::Bound)
         };
         mounted.map(|means| Shown { entry, means }).inspect_err(|_| self.remove(shown_as))
@@ -262,12 +313,16 @@ impl Listed {
 
     fn remove(&self, name: &OsStr) {
         let (made, at) = (within(&self.writable, name), within(&self.view, name));
-        while mount::unmount(&at, UnmountFlags::DETACH | UnmountFlags::NOFOLLOW).is_ok() {}
+        unmount_all(&at);
         let _ = fs::remove_file(&made).or_else(|_| fs::remove_dir(&made));
     }
 }
 
 impl Original {
+    fn is_deleted(&self) -> bool {
+        rustix::fs::fstat(&self.folder).is_ok_and(|it| it.st_nlink == 0)
+    }
+
     /// Without sockets, pipes and devices.
     fn list(&self) -> io::Result<HashMap<OsString, Entry>> {
         let mut entries = HashMap::new();
@@ -320,6 +375,10 @@ impl Original {
             mounts::overlay(&found, setting.empty, mask, at).map(|_| Means::OwnOverlay)
         }
     }
+}
+
+fn unmount_all(at: &Path) {
+    while mount::unmount(at, UnmountFlags::DETACH | UnmountFlags::NOFOLLOW).is_ok() {}
 }
 
 fn within(folder: &OwnedFd, name: &OsStr) -> PathBuf {

@@ -49,7 +49,11 @@ fn tend(job: Pid, reports: BorrowedFd) {
     let reap = |options| retry_on_intr(|| process::wait(options));
     // A report fails if nobody follows the job any more.
     let _ = rustix::io::write(reports, &job.as_raw_pid().to_ne_bytes());
-    while let Ok(Some((pid, status))) = reap(WaitOptions::empty()) {
+    while let Ok(Some((pid, status))) = reap(WaitOptions::UNTRACED) {
+        // No shell is there to resume it, as after an editor's Ctrl-Z.
+        if pid == job && status.stopping_signal() == Some(Signal::TSTP.as_raw()) {
+            let _ = process::kill_process_group(job, Signal::CONT);
+        }
         if let Some(status) = as_a_shell_gives(status).filter(|_| pid == job) {
             while let Ok(Some(_)) = reap(WaitOptions::NOHANG) {}
             let _ = rustix::io::write(reports, &[status, reap(WaitOptions::NOHANG).is_ok().into()]);
