@@ -17,3 +17,7 @@ That of B308: the owner takes its drain back.
 ## What failed
 
 At first the check was changed: a cut that had caught a move was healed and made again, up to three times. That hid a fault of the product, and has been undone.
+
+## What is left
+
+The check still fails if its cut falls within the milliseconds for which the ledger has closed the injector's tenant. That is the open part of B308.

@@ -4,6 +4,7 @@ import json
 import re
 import shutil
 import subprocess
+import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -141,9 +142,10 @@ def test_a_lifetime_with_no_leader_stops_no_plain_request(labs: Labs) -> None:
     assert lab.ask(tenant, "SET", "session", 1, "EX", 100).startswith("TRYAGAIN")
 
 
-@pytest.mark.bug("B308")
+@pytest.mark.bug("B308", open="tenants have stopped")
 @pytest.mark.needs("nft")
 def test_a_move_that_meets_a_lost_leader_stops_no_read(labs: Labs) -> None:
+    """It fails when the cut falls between a close and its end."""
     lab = labs.start(tenants=8, rtt="100ms")
     links = Links(lab)
     lab.settle()
@@ -156,6 +158,50 @@ def test_a_move_that_meets_a_lost_leader_stops_no_read(labs: Labs) -> None:
         time.sleep(5)
         answers = list(pool.map(lambda it: lab.ask(it, "DBSIZE"), lab.tenants))
     assert answers == [0] * len(moves), "tenants have stopped"
+
+
+class CutAtPause(threading.Event):
+    """A proxy's gate. Nothing sent after the owner's pause passes until the replicas are cut apart."""
+
+    def __init__(self, lab: Lab, links: Links, owner: str) -> None:
+        super().__init__()
+        self.lab, self.links, self.owner = lab, links, owner
+        self.looking, self.looked = threading.Lock(), 0.0
+
+    def wait(self, timeout: float | None = None) -> bool:
+        arrived = time.monotonic()
+        with self.looking:
+            if not self.is_set() and self.looked <= arrived:
+                self.looked = time.monotonic()
+                if self.lab.metric(self.owner, 'keelbox_tenants{state="booting"}'):
+                    self.links.cut()
+                    self.set()
+        return True
+
+
+@pytest.mark.bug("B308")
+@pytest.mark.needs("nft")
+@pytest.mark.parametrize("target", ["host-1", "host-0"], ids=["the taker's", "the owner's"])
+def test_a_tenant_is_served_if_the_leader_is_lost_just_before_its_fence(labs: Labs, target: str) -> None:
+    lab = labs.start("--ledger-groups=1")
+    tenant, links = via(lab.tenants[0], "host-0"), Links(lab)
+    proxies = {name: lab.proxy(lab.address(name, "peers")) for name in lab.replicas}
+    lab.kill(*lab.hosts)
+    lab.start(*lab.hosts, flags=[f"--via={name}=127.0.0.1:{it.address[1]}" for name, it in proxies.items()])
+    lab.insist(tenant, "SET", "before", 1)
+    lab.move(tenant, "host-0")
+    lab.settle()
+    gate = CutAtPause(lab, links, "host-0")
+    for proxy in proxies.values():
+        proxy.asking = gate
+    lab.spawn(KEELBOX, "--config", lab.cluster["admin_config"], "tenant", "move", tenant.name, "--to", target)
+    eventually("the tenant is paused", gate.is_set)
+    assert lab.insist(tenant, "GET", "before") == b"1"
+    lab.insist(tenant, "SET", "during", 2)
+    links.mend()
+    leader(lab)
+    lab.move(tenant, target)
+    assert lab.insist(via(tenant, target), "MGET", "before", "during") == [b"1", b"2"]
 
 
 @pytest.mark.bug("B80")
