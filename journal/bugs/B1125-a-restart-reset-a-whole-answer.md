@@ -31,3 +31,7 @@ While the command stops, each signal to its first thread passes through the trac
 ## What failed
 
 Trusting every command that handles SIGTERM was weighed. Some raise it again amid an answer.
+
+## Still open
+
+The model that tried to break this fix had a second thread run a helper, close its answer and exit 143. About a third of such whole answers were reset. It suspects that `pass_stop` releases the exit's stop for a stale SIGCHLD. This has no test yet.

@@ -27,3 +27,7 @@ The tests marked B495 in `tests/clients/test_run_beside.py` and `tests/clients/t
 
 The first fix knew a job's processes by its session and group, which a daemon leaves. Looking for whoever holds the output open was weighed next. It misses a daemon that writes into a pipe to `cat`.
 A mark that processes inherit, such as an unused resource limit, needs no process, but a program can reset it.
+
+## Still open
+
+The model that tried to break this fix got status 0 with cut output in four ways: the restart comes while the descriptor is in flight, the server takes it during its grace, a SIGHUP ends the run, or the server is killed. `note_cuts` looks only as an orderly stop begins. None of these has a test yet.

@@ -29,3 +29,7 @@ Two orders, a header between hosts and the file `usage-kept`, all at level 8. Be
 ## What failed
 
 Keeping the counts in the ledger was rejected: every reading would put megabytes through Raft.
+
+## Still open
+
+The model that tried to break this fix emptied a host's disk while both keepers of its counts were down. 201 requests fell to 0, with status 3. The ledger's mark is checked only for hosts that are missing. This has no test yet.

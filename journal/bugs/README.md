@@ -40,7 +40,7 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B32](B32-new-file-is-dated-early.md) | A new file was dated before an earlier write | fixed |
 | [B33](B33-two-histories.md) | Two histories of one group matched | fixed in part; the rest is a limit |
 | [B34](B34-lone-replica-cuts-its-log.md) | A lone replica took damage for a torn tail | fixed |
-| [B35](B35-running-host-erases-foreign-log.md) | A running host erased another fleet's log | open |
+| [B35](B35-running-host-erases-foreign-log.md) | A running host erased another fleet's log | fixed in part; the rest is open |
 | [B36](B36-zeroed-log-header.md) | Nine zeroed bytes hid a whole log file | fixed |
 | [B37](B37-damaged-keys-in-the-log.md) | Damaged keys made a host's own disk another fleet's | fixed |
 | [B38](B38-btrfs-healing-beside-a-reader.md) | On btrfs, healing beside a reader zeroed good blocks | fixed |
@@ -51,7 +51,7 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B43](B43-clone-on-an-old-disk.md) | A clone on an old disk displaced the working owner | fixed |
 | [B44](B44-late-write-past-a-stopped-clock.md) | A replica with stopped clocks lets in a late write | a limit |
 | [B45](B45-reinstate-forgets-a-move.md) | `reinstate` forgot a move | fixed |
-| [B46](B46-restore-hides-the-loss.md) | A restore hid what it would lose | open |
+| [B46](B46-restore-hides-the-loss.md) | A restore hid what it would lose | fixed |
 | [B47](B47-used-token.md) | A used token passed for another backup | fixed |
 | [B48](B48-late-orders.md) | An interrupted command undid a later one | fixed |
 | [B49](B49-revoke-takes-the-last-copy.md) | `host revoke` took a tenant's only copy | fixed |
@@ -78,13 +78,13 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B70](B70-a-takeover-fills-a-host-without-room.md) | A takeover filled a host without room | fixed |
 | [B71](B71-a-change-of-mirrors-voids-uploads.md) | A change of mirrors voids uploads | fixed in part; the rest is open |
 | [B72](B72-a-hung-only-mirror-is-replaced-late.md) | A hung only mirror is replaced late | fixed |
-| [B73](B73-reads-stall-when-the-last-mirror-dies.md) | Reads stall when the last mirror dies | open |
+| [B73](B73-reads-stall-when-the-last-mirror-dies.md) | Reads stall when the last mirror dies | fixed in part; the rest is open |
 | [B74](B74-a-lifetime-with-no-leader-stops-its-tenant.md) | A lifetime with no leader stops its tenant | fixed |
-| [B75](B75-expired-keys-fail-reads.md) | Expired keys fail reads | fixed in part; the rest is a limit |
+| [B75](B75-expired-keys-fail-reads.md) | Expired keys fail reads | fixed in part; the rest is open |
 | [B76](B76-uploads-overrun-the-mirrors.md) | Uploads overran the mirrors | fixed |
 | [B77](B77-deletes-free-nothing-on-a-full-disk.md) | Deletes freed nothing on a full disk | fixed |
-| [B78](B78-deletes-fail-while-another-program-fills-the-disk.md) | Deletes failed while another program filled the disk | fixed in part; the rest is a limit |
-| [B79](B79-large-writes-get-no-enospc.md) | Large writes hung or ended the run, where `ENOSPC` is promised | fixed |
+| [B78](B78-deletes-fail-while-another-program-fills-the-disk.md) | Deletes failed while another program filled the disk | fixed in part; the rest is open |
+| [B79](B79-large-writes-get-no-enospc.md) | Large writes hung or ended the run, where `ENOSPC` is promised | fixed in part; the rest is open |
 | [B80](B80-ledger-fills-past-its-reserve.md) | The ledger filled a small disk past its reserve | fixed |
 | [B81](B81-failed-restore-keeps-its-copy.md) | A failed restore kept its copy | fixed |
 | [B82](B82-renamed-keys-keep-their-space.md) | Renamed keys keep their space | fixed |
@@ -125,7 +125,7 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B117](B117-keyv-hides-refused-writes.md) | Keyv, set up as the guide said, reported refused writes as stored | fixed |
 | [B118](B118-a-mirror-on-a-failed-drive-counts-as-whole.md) | A mirror on a failed drive counts as whole | fixed |
 | [B119](B119-the-reserve-never-shrinks.md) | The reserve never shrank | fixed |
-| [B120](B120-commands-on-an-old-ledger.md) | Commands appended to a ledger that had gone back | open |
+| [B120](B120-commands-on-an-old-ledger.md) | Commands appended to a ledger that had gone back | fixed |
 | [B121](B121-a-restore-unshares-copies.md) | A restore unshared copies | fixed |
 | [B122](B122-log-file-eaten-while-copied.md) | A log file was removed while the operator copied it in | fixed |
 | [B123](B123-overlapping-attempts.md) | Overlapping runs of `create --attempts` lost the secret | fixed |
@@ -201,7 +201,7 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B232](B232-an-owner-cuts-off-a-slow-relayed-reader.md) | An owner cut off a relayed client that read slowly, and redis-py wrote twice | fixed |
 | [B233](B233-a-short-reply-is-over-its-limit.md) | A reply of 15 MB was said to be over 64 MiB | fixed |
 | [B234](B234-a-late-refusal-resets-an-upload.md) | A late refusal reset a boto3 upload | fixed |
-| [B245](B245-writes-wait-for-an-idle-tenant.md) | Writes behind a bad dead block waited for the tenant to be idle | fixed in part; the rest is a limit |
+| [B245](B245-writes-wait-for-an-idle-tenant.md) | Writes behind a bad dead block waited for the tenant to be idle | fixed in part; the rest is open |
 | [B246](B246-a-secret-for-a-closed-output.md) | A secret was issued to a closed output | fixed |
 | [B247](B247-tenants-for-a-file-that-is-refused.md) | `create-many` created its tenants, and then refused its file | fixed |
 | [B248](B248-a-restore-holds-up-other-discards.md) | A restore held up the discards of other tenants | fixed |
@@ -215,7 +215,7 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B256](B256-a-lost-clone-stops-a-takeover.md) | Beside a mirror's lost clone, a cut-off owner is not taken over | fixed |
 | [B260](B260-descriptors-on-their-way.md) | One stalled run kept the same user's other runs from starting | fixed |
 | [B261](B261-folders-changed-their-numbers.md) | Folders outside the volume got a new inode number twice a second | fixed |
-| [B262](B262-munmap-on-older-kernels.md) | Before Linux 6.16, a later call could pass the stores of a `munmap` | fixed in part; the rest is a limit |
+| [B262](B262-munmap-on-older-kernels.md) | Before Linux 6.16, a later call could pass the stores of a `munmap` | fixed in part; the rest is open |
 | [B263](B263-output-to-dev-tty.md) | Output to `/dev/tty` was dropped once a program had redirected its streams | fixed |
 | [B264](B264-exec-beside-a-refused-write.md) | On Linux 6.12, an `exec` beside a refused write stopped the run for good | fixed |
 | [B265](B265-replaced-file-in-a-user-namespace.md) | In a user namespace, a file that is replaced beside a mount never shows | fixed |
@@ -239,7 +239,7 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B305](B305-a-storm-of-copies.md) | Hosts that came back had their data copied elsewhere | fixed |
 | [B306](B306-every-tenant-waits-for-the-last.md) | With two hosts lost, every tenant waited for the last copy | fixed |
 | [B307](B307-a-dead-disk-keeps-its-tenants.md) | A dead disk kept its tenants | fixed |
-| [B308](B308-no-leader-stops-a-tenant.md) | With no leader, a change of mirrors stopped a tenant | open |
+| [B308](B308-no-leader-stops-a-tenant.md) | With no leader, a change of mirrors stopped a tenant | fixed in part; the rest is open |
 | [B309](B309-an-order-behind-a-stuck-write.md) | An order behind a stuck write stopped all reads | fixed |
 | [B310](B310-a-slow-link-starts-over.md) | On a very slow link, copies started over without end | fixed |
 | [B311](B311-drain-and-revoke-at-size.md) | `host drain` gave up amid a copy, and `host revoke` read unpaced | fixed |
@@ -280,10 +280,10 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B501](B501-starved-hosts-fenced-tenants.md) | Starved hosts once fenced 242 tenants, and 67 writes got `UNKNOWN` | open |
 | [B502](B502-overlays-were-refreshed-once.md) | A program stopped seeing the machine's new files behind an overlay | fixed |
 | [B530](B530-an-unsent-write-was-called-unknown.md) | A relay said `UNKNOWN` of an S3 write that it had never sent | fixed |
-| [B531](B531-a-starved-roll-gave-unknown.md) | A rolling upgrade on a starved machine gave a write `UNKNOWN` | open |
+| [B531](B531-a-starved-roll-gave-unknown.md) | A rolling upgrade on a starved machine gave a write `UNKNOWN` | fixed |
 | [B560](B560-a-begun-write-was-given-up.md) | A half-closed S3 client got 503 for a write that took effect | fixed |
 | [B590](B590-a-recovery-took-the-wrong-point.md) | A recovery took the wrong point | fixed |
-| [B591](B591-a-point-once-lacked-a-write.md) | A point once lacked a write that was acknowledged just before its time | open |
+| [B591](B591-a-point-once-lacked-a-write.md) | A point once lacked a write that was acknowledged just before its time | fixed in part; the rest is open |
 | [B592](B592-a-failed-recovery-left-files.md) | A failed recovery left its files until the host restarted | fixed |
 | [B593](B593-a-paused-owner-outlasted-the-ledger.md) | An owner that was paused across the ledger's loss acknowledged a write that was then lost | fixed in part; the rest is a limit |
 | [B594](B594-a-mirror-counted-without-its-heads.md) | A mirror counted after a move that it could not save | fixed |
@@ -292,12 +292,12 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B597](B597-an-upload-timed-out-in-a-stop.md) | A large upload once timed out as a starved host stopped | open |
 | [B600](B600-a-job-takes-half-its-input-for-whole.md) | A job took half its input for the whole | fixed |
 | [B601](B601-bytes-for-a-refused-link-give-0.md) | Bytes for a link that reached no program were dropped, with status 0 | fixed |
-| [B602](B602-a-failed-deploy-of-a-worker-gives-0.md) | `keelbox restart` gave 0 for a worker that died at its start | fixed |
+| [B602](B602-a-failed-deploy-of-a-worker-gives-0.md) | `keelbox restart` gave 0 for a worker that died at its start | fixed in part; the rest is open |
 | [B603](B603-force-and-give-up-name-each-other.md) | `ledger force` and `ledger give-up` sent the operator to each other | fixed |
 | [B604](B604-a-reload-kills-a-restarting-run.md) | A signal to reload killed a run that was starting afresh | fixed |
 | [B620](B620-a-simulated-cell-of-900-tenants.md) | A simulated cell of 900 tenants lost touch with a healthy ledger | fixed |
-| [B630](B630-an-idle-tenant-stayed-with-a-dead-clone.md) | An idle tenant stayed with a dead clone for minutes | fixed in part; the rest is a limit |
-| [B631](B631-audit-forgets-who-ordered-a-lost-change.md) | After a reinstatement, `audit` does not say who ordered the changes that the ledger had lost | open |
+| [B630](B630-an-idle-tenant-stayed-with-a-dead-clone.md) | An idle tenant stayed with a dead clone for minutes | fixed in part; the rest is open |
+| [B631](B631-audit-forgets-who-ordered-a-lost-change.md) | After a reinstatement, `audit` does not say who ordered the changes that the ledger had lost | fixed in part; the rest is open |
 | [B640](B640-the-first-group-held-revocations-up.md) | With the first group down, a healthy group's secrets could not be taken back | fixed |
 | [B641](B641-a-viewer-could-stop-writes.md) | A viewer could stop a tenant's writes | fixed |
 | [B650](B650-a-rotation-gave-a-reinstated-secret.md) | `rotate-secret` could exit 0 with a secret that was already out | fixed |
@@ -372,7 +372,7 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B848](B848-ended-watches-kept-memory.md) | Watches that had ended kept their memory | fixed |
 | [B849](B849-stalled-subscribers-passed-the-cap.md) | Stalled subscribers took a host past `--memory` | fixed |
 | [B850](B850-messages-for-nobody-filled-a-new-host.md) | Messages for nobody filled a host that had just started | fixed |
-| [B851](B851-failover-loses-messages-without-a-close.md) | A failover lost messages and left the subscriber open | fixed |
+| [B851](B851-failover-loses-messages-without-a-close.md) | A failover lost messages and left the subscriber open | fixed in part; the rest is open |
 | [B852](B852-planned-change-loses-a-programs-messages.md) | Planned changes lost the messages of a program under `run --records` | fixed |
 | [B853](B853-full-share-loses-a-programs-messages.md) | A full share made a program's subscriber miss messages | fixed |
 | [B854](B854-two-moves-lose-messages.md) | A subscriber that was behind missed the messages between two moves | fixed |
@@ -407,7 +407,7 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B883](B883-a-repaired-rewind-paged-nobody.md) | A ledger that went back and was repaired paged nobody | fixed |
 | [B884](B884-failed-revocation-revokes.md) | A revocation got 404, and had revoked | fixed |
 | [B885](B885-clone-denied-a-tenant-that-appeared.md) | `tenant clone` said that no tenant was made, and one appeared | fixed |
-| [B886](B886-a-sign-up-succeeded-with-no-mirror.md) | A sign-up succeeded for a tenant that took no writes | fixed in part; the rest is open |
+| [B886](B886-a-sign-up-succeeded-with-no-mirror.md) | A sign-up succeeded for a tenant that took no writes | fixed |
 | [B887](B887-audit-invented-a-restore.md) | `audit` invented a restore | fixed |
 | [B888](B888-a-forcing-was-dated-1970.md) | A forcing was dated 1970 | fixed |
 | [B889](B889-show-called-damaged-copies-whole.md) | `tenant show` called damaged copies whole | fixed |
@@ -435,9 +435,9 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B911](B911-a-runaway-script-held-the-long-thread.md) | A runaway script ran for 14 s, and failed a neighbour's writes | fixed |
 | [B912](B912-leaked-connections-stop-a-neighbour.md) | Leaked connections stopped a neighbour's writes | fixed |
 | [B913](B913-job-workers-end-at-a-failover.md) | Job workers take the errors of a failover for fatal | fixed in part; the rest is open |
-| [B914](B914-noscript-for-ever.md) | `NOSCRIPT` for a script that the connection had sent | fixed |
+| [B914](B914-noscript-for-ever.md) | `NOSCRIPT` for a script that the connection had sent | fixed in part; the rest is open |
 | [B915](B915-quota-stays-used.md) | Quota stayed used after a client left, or a move met a batch delete | fixed |
-| [B916](B916-tryagain-for-ever.md) | Work that could never fit got `TRYAGAIN` for ever | fixed in part; the rest is open |
+| [B916](B916-tryagain-for-ever.md) | Work that could never fit got `TRYAGAIN` for ever | fixed |
 | [B917](B917-two-large-scripts-never-succeed.md) | Two large scripts in one transaction never succeeded | fixed |
 | [B918](B918-a-short-pause-killed-an-idle-program.md) | A short pause killed an idle program | fixed |
 | [B919](B919-planned-changes-failed-a-program.md) | Planned changes failed a program | fixed in part; the rest is open |
@@ -457,7 +457,7 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B933](B933-late-blmpop-takes-all.md) | A late `BLMPOP` took all from earlier waiters | fixed |
 | [B934](B934-hexadecimal-time-out.md) | A blocking time-out in hexadecimal was refused | fixed |
 | [B935](B935-a-fresh-start-forgot-nohup.md) | A fresh start forgot `nohup` | fixed |
-| [B936](B936-a-deletion-leaves-its-last-writes-out.md) | A deletion leaves its last writes out of a running archive | open |
+| [B936](B936-a-deletion-leaves-its-last-writes-out.md) | A deletion leaves its last writes out of a running archive | fixed in part; the rest is open |
 | [B937](B937-a-plain-revocation-ended-a-new-administrator.md) | A plain revocation ended an administrator that had just been issued | fixed |
 | [B938](B938-create-took-a-drained-host.md) | `create --host` took a drained host | fixed |
 | [B939](B939-sigterm-cut-an-api-request.md) | SIGTERM cut an API request that made headway | fixed |
@@ -469,10 +469,10 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B1004](B1004-a-replacement-gets-no-trail.md) | A replica that is replaced gets no trail | open |
 | [B1005](B1005-a-known-rewind-did-not-wait-for-holders.md) | A host that knew of a rewind did not wait for the holders | fixed |
 | [B1006](B1006-a-slow-disk-hid-every-stamp.md) | A slow disk hid every stamp | fixed |
-| [B1007](B1007-a-fence-hides-earlier-stamps.md) | A fence that is made while the holders are down hides their stamps | open |
-| [B1010](B1010-held-replies-renew-at-the-conversation.md) | A reply behind a time-out still doubled a pipeline's wait | open |
-| [B1011](B1011-a-slow-read-renews-a-pipeline.md) | A slow read lets a pipeline outlast a single time-out | open |
-| [B1020](B1020-an-abandoned-host-resume-undid-a-drain.md) | An abandoned `resume` of a host undid a later drain | fixed in part; the rest is open |
+| [B1007](B1007-a-fence-hides-earlier-stamps.md) | A fence that is made while the holders are down hides their stamps | fixed |
+| [B1010](B1010-held-replies-renew-at-the-conversation.md) | A reply behind a time-out still doubled a pipeline's wait | fixed |
+| [B1011](B1011-a-slow-read-renews-a-pipeline.md) | A slow read lets a pipeline outlast a single time-out | fixed in part; the rest is open |
+| [B1020](B1020-an-abandoned-host-resume-undid-a-drain.md) | An abandoned `resume` of a host undid a later drain | fixed |
 | [B1021](B1021-a-recovered-fleet-had-an-unlisted-operator.md) | A recovered fleet had an operator that it did not list | fixed |
 | [B1022](B1022-a-time-out-in-doubt-said-forbidden.md) | A time-out in doubt could say `forbidden` | fixed |
 | [B1023](B1023-no-operator-could-be-revoked-while-a-group-was-down.md) | No operator could be revoked while one ledger group was down | fixed |
@@ -486,7 +486,7 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B1047](B1047-lifetime-starts-late.md) | A lifetime started late if its client had gone | fixed |
 | [B1048](B1048-expiry-wakes-no-consumer.md) | A stream's expiry did not wake a blocked `XREADGROUP` | fixed |
 | [B1049](B1049-reset-publisher-closes-subscribers.md) | A publisher that was reset closed the subscribers | fixed |
-| [B1060](B1060-a-late-pruning-hides-new-points.md) | A pruning that outlasts an archive's being put back can hide another archiver's new points | open |
+| [B1060](B1060-a-late-pruning-hides-new-points.md) | A pruning that outlasts an archive's being put back can hide another archiver's new points | fixed |
 | [B1061](B1061-a-second-recovery-left-tenants-out.md) | A second recovery silently left tenants out | fixed |
 | [B1062](B1062-a-recovery-guessed-who-had-a-name.md) | A recovery at a time gave a name its deleted tenant's data | fixed |
 | [B1063](B1063-an-earlier-tombstone-excused-a-lost-tenant.md) | An earlier tenant's tombstone excused one that the ledger had lost | fixed |
@@ -498,21 +498,21 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B1069](B1069-a-resumed-tenant-came-back-suspended.md) | A resumed tenant was recovered suspended | fixed |
 | [B1070](B1070-a-backup-verified-with-bytes-after-its-end.md) | A backup verified with bytes after its end | fixed |
 | [B1071](B1071-a-new-archive-folder-was-not-synced.md) | A new archive's folder was not synced into its parent | fixed |
-| [B1072](B1072-once-ignores-its-timeout-on-a-hung-bucket.md) | `archive run --once` ignores its timeout on a hung bucket | open |
-| [B1073](B1073-a-full-archive-cannot-be-pruned.md) | An archive in a full store cannot be pruned | open |
-| [B1074](B1074-a-run-as-root-leaves-its-own-folders.md) | A run as root leaves folders that the archiver's service cannot write | open |
-| [B1075](B1075-a-second-recovery-at-a-time-refuses-quiet-tenants.md) | A second recovery at a time refuses quiet tenants | open |
+| [B1072](B1072-once-ignores-its-timeout-on-a-hung-bucket.md) | `archive run --once` ignores its timeout on a hung bucket | fixed |
+| [B1073](B1073-a-full-archive-cannot-be-pruned.md) | An archive in a full store cannot be pruned | fixed |
+| [B1074](B1074-a-run-as-root-leaves-its-own-folders.md) | A run as root leaves folders that the archiver's service cannot write | fixed |
+| [B1075](B1075-a-second-recovery-at-a-time-refuses-quiet-tenants.md) | A second recovery at a time refuses quiet tenants | fixed |
 | [B1080](B1080-a-last-mirror-could-be-dropped.md) | A last mirror could be dropped while the owner was not whole | fixed |
 | [B1081](B1081-a-move-ignored-zones.md) | During a move, one zone could have every copy of a write | fixed |
 | [B1082](B1082-an-import-raised-a-streams-counter.md) | A copy raised a stream's `max-deleted-entry-id` | fixed |
 | [B1083](B1083-an-import-of-a-changing-source-exited-0.md) | An import exited 0 though its source was being written | fixed in part; the rest is open |
 | [B1084](B1084-an-unsyncable-only-copy-was-not-served.md) | An only copy on a read-only disk was neither read nor moved | fixed |
-| [B1085](B1085-mapped-stores-stall-on-a-full-btrfs.md) | Stores through a mapping stall on a full btrfs | open |
-| [B1086](B1086-an-only-copy-stays-on-a-disk-whose-syncs-hang.md) | An only copy stays on a disk whose syncs hang | open |
+| [B1085](B1085-mapped-stores-stall-on-a-full-btrfs.md) | Stores through a mapping stall on a full btrfs | fixed in part; the rest is open |
+| [B1086](B1086-an-only-copy-stays-on-a-disk-whose-syncs-hang.md) | An only copy stays on a disk whose syncs hang | fixed |
 | [B1100](B1100-a-virtual-hosted-listing-looked-empty.md) | A listing with its bucket in the host's name got the list of buckets | fixed |
 | [B1101](B1101-a-reader-could-evict-a-run.md) | A read-only client could end a run's connection | fixed |
 | [B1102](B1102-held-reads-renew-a-stalled-pipeline.md) | Reads behind a stalled write doubled a pipeline's wait | fixed |
-| [B1103](B1103-a-reads-date-is-after-a-write-that-it-missed.md) | A read's `Date` was after a write that it had missed | fixed |
+| [B1103](B1103-a-reads-date-is-after-a-write-that-it-missed.md) | A read's `Date` was after a write that it had missed | fixed in part; the rest is open |
 | [B1104](B1104-a-close-hides-behind-other-bytes.md) | The API missed a close behind other bytes | fixed |
 | [B1105](B1105-notes-of-reads-pass-the-memory-cap.md) | The notes of reads took a host past its memory cap | fixed |
 | [B1106](B1106-a-move-beside-s3-writes-deadlocks-the-host.md) | A move beside S3 writes deadlocked the host | fixed |
@@ -526,13 +526,56 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B1127](B1127-a-linked-secret-made-a-deploy-run-old-code.md) | A linked secret made a deploy run the old code | fixed |
 | [B1128](B1128-a-run-exited-125-though-every-reply-was-read.md) | A run exited 125 though its program had read every reply | fixed in part; the rest is open |
 | [B1140](B1140-a-resumed-coroutine-lost-its-locals.md) | A resumed coroutine lost its locals | fixed |
-| [B1141](B1141-similar-long-keys-make-a-table-slow.md) | Similar long keys make a Lua table slow (open) | open |
+| [B1141](B1141-similar-long-keys-make-a-table-slow.md) | Similar long keys make a Lua table slow | open |
 | [B1142](B1142-a-flat-script-was-called-nested.md) | A flat script was called "nested too deeply" | fixed |
-| [B1160](B1160-a-virtual-hosted-request-reaches-another-bucket.md) | A request with its bucket in the host's name reaches another bucket (open) | open |
-| [B1161](B1161-a-version-2-url-drops-its-limits.md) | A presigned URL of version 2 drops its limits (open) | open |
-| [B1162](B1162-a-stopping-host-fails-an-s3-read.md) | A stopping host answers an S3 read with 503 (open) | open |
-| [B1163](B1163-a-reused-name-forgets-its-idempotency-key.md) | A reused name forgets its idempotency key (open) | open |
-| [B1164](B1164-revoking-an-operator-asks-no-choice.md) | Revoking an operator asks no choice about what it issued (open) | open |
-| [B1165](B1165-a-read-only-script-voids-a-restores-token.md) | A read-only script voids a restore's token (open) | open |
-| [B1166](B1166-fewer-copies-stop-an-older-administrator.md) | After `copies` is lowered, an older administrator's file creates no tenant (open) | open |
-| [B1167](B1167-a-named-zone-is-taken-for-none.md) | A time with a named zone is said to name none (open) | open |
+| [B1160](B1160-virtual-hosted-request-reached-another-bucket.md) | A request with its bucket in the host's name reached another bucket | fixed |
+| [B1161](B1161-a-version-2-url-drops-its-limits.md) | A presigned URL of version 2 drops its limits | open |
+| [B1162](B1162-stopping-host-failed-an-s3-read.md) | A stopping host answered an S3 read with 503 | fixed |
+| [B1163](B1163-a-reused-name-forgets-its-idempotency-key.md) | A reused name forgets its idempotency key | fixed |
+| [B1164](B1164-revoking-an-operator-asks-no-choice.md) | Revoking an operator asks no choice about what it issued | fixed |
+| [B1165](B1165-a-read-only-script-voids-a-restores-token.md) | A read-only script voids a restore's token | fixed |
+| [B1166](B1166-fewer-copies-stop-an-older-administrator.md) | After `copies` is lowered, an older administrator's file creates no tenant | fixed |
+| [B1167](B1167-a-named-zone-is-taken-for-none.md) | A time with a named zone is said to name none | fixed |
+| [B1200](B1200-a-new-tenants-owner-had-not-synced-its-creation.md) | A new tenant's owner had not synced its creation | fixed |
+| [B1201](B1201-unreadable-files-passed-for-examined.md) | Files that could not be read passed for examined | fixed |
+| [B1220](B1220-two-stories-with-thin-margins.md) | Two of the simulator's stories failed on some schedules | open |
+| [B1240](B1240-a-secret-changed-the-files-around-it.md) | `--secret-file` changed how the files around it were shown | fixed |
+| [B1241](B1241-a-restart-ran-the-old-release.md) | A restart right after a deploy ran the old release | fixed |
+| [B1242](B1242-a-long-paste-lost-lines.md) | A long paste lost lines | fixed |
+| [B1243](B1243-a-redirected-job-lost-what-it-left-running.md) | A redirected job lost what it had left running | fixed |
+| [B1244](B1244-ctrl-c-missed-the-foreground-job.md) | Ctrl-C missed the foreground job of a redirected run | fixed |
+| [B1245](B1245-btrfs-refused-healed-bytes.md) | Btrfs refused healed bytes | fixed |
+| [B1246](B1246-a-host-did-not-start-on-a-full-xfs.md) | A killed host served nothing on a full XFS | fixed |
+| [B1260](B1260-a-recovery-at-a-time-failed-for-later-tenants.md) | A recovery at a time failed for tenants that did not yet exist | fixed |
+| [B1261](B1261-a-buckets-rules-defeated-the-archive.md) | A bucket's expiry rule or versions defeated the archive, unnoticed | fixed |
+| [B1262](B1262-init-refused-a-new-fleet-with-more-groups.md) | `init` refused the new fleet that the manual advised for more ledger groups | fixed |
+| [B1263](B1263-the-lag-left-out-unserved-tenants.md) | `status` said that the archive had every write of a tenant that was not served | fixed |
+| [B1264](B1264-an-old-note-outranked-a-later-suspension.md) | An old note outranked a later suspension in the archive | fixed |
+| [B1265](B1265-a-recovery-skipped-a-tenant-whose-name-was-taken.md) | A recovery silently skipped a tenant whose name was taken | fixed |
+| [B1266](B1266-a-recovery-used-a-drained-host.md) | A recovery put tenants on a drained host | fixed |
+| [B1267](B1267-a-reused-label-stopped-recoveries.md) | A reused label stopped every recovery in a recovered fleet | fixed |
+| [B1280](B1280-an-only-copy-was-slow-to-take-writes-again.md) | An only copy was slow to take writes after its disk had recovered | fixed |
+| [B1281](B1281-a-tombstone-hid-a-lost-tenant-from-status.md) | An earlier tenant's tombstone hid a lost one from `status` | fixed |
+| [B1282](B1282-a-slow-clock-hung-a-host.md) | A host whose clock ran slow hung, and looked alive | fixed |
+| [B1283](B1283-an-ending-node-could-abort.md) | A node that was ending could abort | fixed |
+| [B1284](B1284-a-full-disk-kept-an-excused-peer-out.md) | A replica with no room kept an excused peer out | fixed |
+| [B1285](B1285-a-revocation-shut-out-a-replicas-sibling.md) | A revocation shut out the sibling of an appointed replica | fixed |
+| [B1286](B1286-a-revocation-shut-out-a-replica-replaced-amid-an-upgrade.md) | A revocation shut out a replica that was replaced amid an upgrade | fixed |
+| [B1287](B1287-a-recovered-fleet-obeyed-ended-spares.md) | A recovered fleet obeyed a revoked operator's spares | fixed |
+| [B1288](B1288-can-stop-ignored-a-few-hosts-broken-links.md) | `can-stop` ignored the broken links of a few hosts | fixed |
+| [B1289](B1289-sign-ups-went-to-full-hosts.md) | Sign-ups went to hosts with full disks | fixed |
+| [B1290](B1290-another-operator-used-the-spares-up.md) | A replica could not be replaced once another operator had used its spares up | fixed |
+| [B1300](B1300-backup-deadlocked-the-host.md) | A backup beside a program deadlocked the host | fixed |
+| [B1301](B1301-pop-passed-over-a-key-with-elements.md) | `BLPOP` passed over a key that had an element | fixed |
+| [B1302](B1302-date-of-a-read-was-not-noted.md) | A read's `Date` matched a later upload | fixed |
+| [B1303](B1303-deleted-objects-files-can-linger.md) | A deleted object's files can linger after a new generation | open |
+| [B1304](B1304-btrfs-with-room-is-called-full.md) | A btrfs with room is called full beside a scratch file | open |
+| [B1320](B1320-key-expires-before-the-time-told.md) | A key expired inside the script that dated it by `TIME` | fixed |
+| [B1321](B1321-refused-login-forgotten-at-a-resumption.md) | A refused login was forgotten after a resumption | fixed |
+| [B1322](B1322-move-brings-a-flushed-script-back.md) | A move brought a flushed script back | fixed |
+| [B1323](B1323-unsubscribe-confirmed-past-a-gap.md) | `UNSUBSCRIBE` was confirmed past a dropped message | fixed |
+| [B1324](B1324-error-of-a-handler-raised-again.md) | An `xpcall` handler's error was raised again | fixed |
+| [B1325](B1325-woken-client-passes-over-a-wrong-type.md) | A woken client passed over a key of the wrong type | fixed |
+| [B1326](B1326-length-of-an-unpacked-array-with-nil.md) | An unpacked array with a nil had another length than in Valkey | fixed |
+| [B1327](B1327-test-wrote-before-its-client-waited.md) | A test wrote before its client had begun to wait | fixed |
+| [B1328](B1328-move-stalls-behind-a-transaction.md) | A move stalled behind a transaction that had ended | fixed |

@@ -40,6 +40,7 @@ def test_an_upload_outlasts_boots_and_reaches_the_mirrors(labs: Labs, seed: int)
 
 
 @pytest.mark.bug("B71")
+@pytest.mark.bug("B1303", open="that its files are removed")
 def test_a_download_outlasts_the_removal_of_its_files(labs: Labs) -> None:
     lab = labs.start(hosts=1)
     tenant, body = lab.tenants[0], os.urandom(48 * MIB)
