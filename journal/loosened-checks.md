@@ -45,12 +45,13 @@ One check was loosened since, and a model that had not written it found the reas
 | A crowded host's restart | It demanded no syncs, and now counts them (B810) | Looser, and fair |
 | The archive's short `--keep` | Since B827 it thins nothing between kept points | Looser |
 | The comparison with Valkey | Valkey's lag is capped at its own `XLEN`, since it has B866 too | Fair |
-| The golden collections | A set's random number is taken off before the comparison (B862) | |
-| A download that outlasts its files | Its wait for their removal is expected to fail at times (B1303) | |
-| `forget` in the archive's tests | It may leave packs of one byte, where it left none (B1060) | |
-| A full archive | Its bucket has a limit of bytes, where it refused every write (B1073) | |
-| A failed write beside a lost ledger | It may get `UNKNOWN` if the mirrors are down too (B864) | |
-| Blocked clients beside Valkey | It makes sure that the client is waiting (B1327) | |
+| The golden collections | A set's random number is taken off before the comparison (B862) | Fair |
+| A download that outlasts its files | Its wait for their removal is expected to fail at times (B1303) | None |
+| A move that meets a lost leader | It is expected to fail at times again, beside a test that must pass (B308) | None |
+| `forget` in the archive's tests | It may leave packs of one byte, where it left none (B1060) | Fair |
+| A full archive | Its bucket has a limit of bytes, where it refused every write (B1073) | Fair |
+| A failed write beside a lost ledger | It may get `UNKNOWN` if the mirrors are down too (B864) | Fair |
+| Blocked clients beside Valkey | It makes sure that the client is waiting (B1327) | Fair |
 
 These are strict again. The leaderless fault no longer cuts twice, a stopping host may fail no S3 read, and a forced ledger excuses no `TRYAGAIN` or lost order. The held anchor has its power cut, and the early answers their 50 seeds.
 

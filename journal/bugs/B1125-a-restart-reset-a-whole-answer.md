@@ -34,4 +34,4 @@ Trusting every command that handles SIGTERM was weighed. Some raise it again ami
 
 ## Still open
 
-The model that tried to break this fix had a second thread run a helper, close its answer and exit 143. About a third of such whole answers were reset. It suspects that `pass_stop` releases the exit's stop for a stale SIGCHLD. This has no test yet.
+The model that tried to break this fix had a second thread run a helper, close its answer and exit 143. About a third of such whole answers were reset, against 1 of 32 before the fix. It suspects that `pass_stop` releases the exit's stop for a stale SIGCHLD. This has no test yet.

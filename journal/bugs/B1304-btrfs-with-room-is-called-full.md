@@ -18,7 +18,7 @@ None yet. B1085's fix stays, since without it a program's stores stall for minut
 
 ## Test
 
-None yet.
+In `tests/filesystems`, under B1085. It is expected to fail.
 
 ## Cost
 

@@ -41,3 +41,7 @@ Take two runs. In the first, a tenant is created, the power fails, the ledger's 
 Unless a creation waits for every host, some hosts have the same disks after both, and they may be the ones that run. The second run is a plain power cut, after which a sign-up must work with no operator. So it works in the first too.
 
 No data is lost. When a holder returns, both tenants are kept until the operator chooses: see `test_a_lost_tenant_whose_name_was_given_away_loses_nothing`.
+
+## A second opinion
+
+A reviewing model refuted the limit: it is a trade against availability. Under B46's rule, `create` could need `--without`, and an unknown name could get `TRYAGAIN`. So the bug is open.

@@ -45,3 +45,7 @@ A point that was made before the step keeps its date. Clients then live through 
 ## Cost
 
 After a step back, the lag is too high by up to the step.
+
+## A second opinion
+
+A reviewing model tried to refute the limit for points that are already signed, and could not.

@@ -21,3 +21,7 @@ Such a command must spend 1 s at rest, with no thread that computes or waits for
 ## Cost
 
 The restart of a worker that is busy at once takes 10 s.
+
+## A second opinion
+
+A reviewing model tried to refute the limit, and could not.

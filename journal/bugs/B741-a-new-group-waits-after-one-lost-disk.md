@@ -35,3 +35,7 @@ Having a new group wait until every replica has stored something was rejected, s
 Let A lose its disk, B be whole, and C start on a disk that has only been formatted. Perhaps C never stored anything. Or A led, A and C committed a write that B lacks, and C was formatted again. B and C hold the same bytes in both cases, and going on in the second loses that write.
 
 Only B could tell them apart, if a leader counted C for nothing until B had stored that C is in use. Then a new group in which B fails first would stop instead.
+
+## A second opinion
+
+A reviewing model refuted the limit. Each format could write a random id, which a peer notes in the first rounds and syncs lazily. The same id would then mean that the disk was not formatted again. So the rest is open, and has no test.

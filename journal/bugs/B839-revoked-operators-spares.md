@@ -35,3 +35,7 @@ See the design.
 The machine that 0.7.0 put in place has its bundle, its platform key and its disk. The revoked operator has the first two. A replica must rejoin on an empty disk with no operator, and it then holds exactly the twin's bytes. Its address is its host's word, and may change. So no peer can admit the one and refuse the other until the real machine has a new bundle, which is what `ledger replace` gives it.
 
 A twin is a clone, which any replica's host can start.
+
+## A second opinion
+
+A reviewing model refuted the limit in part. The real machine could keep a fresh key from `EndSpares` on, and peers could refuse a twin with none while it answers. So the rest is open, and has no test.

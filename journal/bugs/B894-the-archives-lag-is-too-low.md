@@ -32,3 +32,7 @@ The lag of a tenant that was created since the last round is too high. The numbe
 ## What failed
 
 Going by what each owner knows of its tenants' points lost by reasoning. That is gone after a move or a deletion, and it would condemn a copy of the archive at another URL.
+
+## A second opinion
+
+A reviewing model refuted the limit. With no archiver, `status` cannot see a put-back, but after a few missed rounds it could say that it does not know. That part is open, and has no test.

@@ -283,7 +283,7 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B531](B531-a-starved-roll-gave-unknown.md) | A rolling upgrade on a starved machine gave a write `UNKNOWN` | fixed |
 | [B560](B560-a-begun-write-was-given-up.md) | A half-closed S3 client got 503 for a write that took effect | fixed |
 | [B590](B590-a-recovery-took-the-wrong-point.md) | A recovery took the wrong point | fixed |
-| [B591](B591-a-point-once-lacked-a-write.md) | A point once lacked a write that was acknowledged just before its time | fixed in part; the rest is open |
+| [B591](B591-a-point-once-lacked-a-write.md) | A point once lacked a write that was acknowledged just before its time | fixed in part; the rest is a limit |
 | [B592](B592-a-failed-recovery-left-files.md) | A failed recovery left its files until the host restarted | fixed |
 | [B593](B593-a-paused-owner-outlasted-the-ledger.md) | An owner that was paused across the ledger's loss acknowledged a write that was then lost | fixed in part; the rest is a limit |
 | [B594](B594-a-mirror-counted-without-its-heads.md) | A mirror counted after a move that it could not save | fixed |
@@ -292,7 +292,7 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B597](B597-an-upload-timed-out-in-a-stop.md) | A large upload once timed out as a starved host stopped | open |
 | [B600](B600-a-job-takes-half-its-input-for-whole.md) | A job took half its input for the whole | fixed |
 | [B601](B601-bytes-for-a-refused-link-give-0.md) | Bytes for a link that reached no program were dropped, with status 0 | fixed |
-| [B602](B602-a-failed-deploy-of-a-worker-gives-0.md) | `keelbox restart` gave 0 for a worker that died at its start | fixed in part; the rest is open |
+| [B602](B602-a-failed-deploy-of-a-worker-gives-0.md) | `keelbox restart` gave 0 for a worker that died at its start | fixed in part; the rest is a limit |
 | [B603](B603-force-and-give-up-name-each-other.md) | `ledger force` and `ledger give-up` sent the operator to each other | fixed |
 | [B604](B604-a-reload-kills-a-restarting-run.md) | A signal to reload killed a run that was starting afresh | fixed |
 | [B620](B620-a-simulated-cell-of-900-tenants.md) | A simulated cell of 900 tenants lost touch with a healthy ledger | fixed |
@@ -516,7 +516,7 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B1104](B1104-a-close-hides-behind-other-bytes.md) | The API missed a close behind other bytes | fixed |
 | [B1105](B1105-notes-of-reads-pass-the-memory-cap.md) | The notes of reads took a host past its memory cap | fixed |
 | [B1106](B1106-a-move-beside-s3-writes-deadlocks-the-host.md) | A move beside S3 writes deadlocked the host | fixed |
-| [B1120](B1120-a-typed-password-was-shown.md) | A typed password was shown | fixed in part; the rest is open |
+| [B1120](B1120-a-typed-password-was-shown.md) | A typed password was shown | fixed |
 | [B1121](B1121-an-early-ctrl-d-became-a-nul.md) | An early Ctrl-D became a NUL | fixed |
 | [B1122](B1122-stalled-links-took-much-memory.md) | Stalled links took much memory | fixed in part; the rest is open |
 | [B1123](B1123-the-postgresql-recipe-needed-no-password.md) | The PostgreSQL recipe needed no password | fixed |
