@@ -70,13 +70,22 @@ def test_another_fleets_files_that_are_copied_over_a_running_hosts_keep_their_lo
     assert contents(place / "log").items() >= log.items()
 
 
-@pytest.mark.bug("B35")
-def test_a_busy_host_exits_when_another_fleets_files_are_moved_into_its_folder(labs: Labs) -> None:
+@pytest.mark.parametrize(
+    "has_saved",
+    [
+        pytest.param(True, marks=pytest.mark.bug("B35")),
+        pytest.param(False, marks=pytest.mark.bug("B35", open="the other fleet's heads are replaced")),
+    ],
+)
+def test_a_busy_host_exits_when_another_fleets_files_are_moved_into_its_folder(
+    labs: Labs, has_saved: bool
+) -> None:
     running, other = labs.start(hosts=1), labs.start(hosts=1)
     kill_with_writes_in_the_log(other)
     writes = running.probe(running.tenants[0], "INCR", "n", pause=0)
     eventually("it is busy", lambda: writes.seen().successes > 100)
-    eventually("it has saved its heads", (running.disk(HOST) / "heads").exists)
+    if has_saved:
+        eventually("it has saved its heads", (running.disk(HOST) / "heads").exists)
     place, label = running.disk(HOST), (other.disk(HOST) / "label").read_bytes()
     heads = (other.disk(HOST) / "heads").read_bytes()
     for name in "heads", "label":
