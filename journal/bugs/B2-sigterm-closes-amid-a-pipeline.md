@@ -49,7 +49,10 @@ So a stopping host that has looked for an owner in vain now refuses at once the 
 
 A pipeline is still sent again if it is arriving 15 s into the stop, if it pauses for 1.6 s after the first 8, or if it pauses within its first 4 KiB.
 
+The model that tested the fixes found one more: all that comes before the pause is one large write. `may_be_cut_in_two` takes a lone request for a whole flight. Without that rule, any client that had just written
+a large value would hold up a stop for 8 s. That has not been tried. `test_a_stop_waits_for_a_pipeline_that_pauses_behind_one_large_write` is expected to fail.
+
 Some such case must remain. A host must exit in bounded time, and a pipeline can last longer than any bound. redis-py reads nothing while it writes, and sends everything again when a write fails.
 So either a part runs twice, or no part may run before the pipeline has ended. But a client that pauses has sent the same bytes as one that waits for its replies, and that one must be served.
 
-[B6](B6-writes-behind-a-first-tryagain.md)'s request for new keys does not tell them apart in time, since OpenSSL answers only with its next write. Closing on that write would give an error to every client that does not retry.
+A request for new keys, as tried for [B6](B6-writes-behind-a-first-tryagain.md), does not tell them apart in time, since OpenSSL answers only with its next write. Closing on that write would give an error to every client that does not retry.

@@ -58,3 +58,9 @@ The abandoned write itself can still run, in that first round trip. To stop it, 
 `test_an_owner_that_was_frozen_with_its_clock_runs_no_write_that_has_waited` shows that, and is expected to fail.
 
 It can land over an acknowledged write if both are S3's, if it was sent together with its login, or if the woken host can hear no leader.
+
+The model that tested the fixes showed three ways in which an old write is acknowledged over a newer one. All are open, and have no test yet:
+
+- An S3 `PUT` waits in a frozen relay. S3 never asks for the time first.
+- The woken owner hears the ledger 2 s after it hears the hosts. `find` in `resp/src/connection.rs` goes on once `TIME_PATIENCE` has passed. Refusing the write then would close this, at a cost to hosts that are far from the ledger.
+- The tenant is moved while a relay is frozen. This is a race, probably because `was_moved` skips the question. Asking then too would add a round trip to the ledger to each planned move.

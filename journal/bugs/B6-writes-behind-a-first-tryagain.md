@@ -32,13 +32,19 @@ In an outage or an overload, the first reply is `UNKNOWN` and not `TRYAGAIN` for
 
 Waiting for a silence of 400 ms after a long pipeline was not enough, since a client can pause for longer.
 
-## The rest, fixed later
+## What is left
 
-A client that paused for 50 ms within its pipeline's first KiB was taken to have ended it, and its later writes ran. That was long called a limit, since such a client has sent the same bytes as one with a single write.
+A client that pauses for 50 ms within its pipeline's first KiB is taken to have ended it, and its later writes run. It has sent the same bytes as a client with a single write.
+`test_no_write_runs_behind_a_first_tryagain_if_its_pipeline_pauses_early` shows that, and is expected to fail.
 
-But it has not read the same. A first `TRYAGAIN` that stands now goes behind a request for new TLS keys. The client's library sees that only when its program reads, and must answer before it sends more data.
-So input that comes ahead of the answer is the rest of the pipeline, and none of its writes runs (`shares/src/echo.rs`). rustls does not tell of the answer, so it is known by its record's length.
+## A fix that was undone
 
-`test_no_write_runs_behind_a_first_tryagain_if_its_pipeline_pauses_early` shows it.
+Such a client has not read the same bytes. So a first `TRYAGAIN` went behind a request for new TLS keys, which a client must answer before it sends more data. Writes that came ahead of the answer were refused, for up to 30 s.
+rustls does not tell of the answer, so it was known by its record's length. The model that tested the fixes found two faults, before any release:
 
-TLS 1.2 has no such request, and a proxy that ends TLS answers for its client. Those, and the port of `keelbox run`, are as before. A client whose TLS never answers, or pads its records, has its writes refused for 30 s, once.
+- Java pads its records, so its answer was missed. After one `TRYAGAIN`, a healthy fleet refused its writes for 30 s.
+- An event loop, such as Python's asyncio, reads the request before its program reads the reply. Its answer came first, and the writes ran as before.
+
+Knowing a padded answer would mend the first. But a library that answers late or never still looks like a pipeline that has paused, and would be refused writes in plain use. That is worse than the bug, in which each reply is true by itself.
+
+Not tried: asking for new keys at every login, and relying only on clients that have answered. That would not help an event loop either.

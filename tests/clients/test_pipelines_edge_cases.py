@@ -43,6 +43,23 @@ def test_an_owner_that_was_frozen_with_its_clock_runs_no_write_that_has_waited(l
     assert not has_run, "a write ran after a stock client would have given it up"
 
 
+@pytest.mark.bug("B2", open="the pipeline was cut")
+def test_a_stop_waits_for_a_pipeline_that_pauses_behind_one_large_write(labs: Labs) -> None:
+    lab = labs.start("--copies=1", hosts=2)
+    [tenant], replies = lab.tenants, []
+    [relay] = lab.others(tenant)
+    lab.insist(via(tenant, relay), "SET", "probe", 1)
+    client = logged_in(lab, via(tenant, relay))
+    client.send(encode("RPUSH", "list", bytes(10_000)))
+    within(5, lambda: lab.ask(tenant, "LLEN", "list") == 1)
+    lab.signal(signal.SIGTERM, relay)
+    time.sleep(4)
+    with suppress(OSError):
+        client.send(encode("INCR", "last"))
+        replies = [client.value() for _ in range(2)]
+    assert replies or lab.insist(tenant, "LLEN", "list") == 0, "the pipeline was cut after a part had run"
+
+
 @pytest.mark.bug("B2")
 def test_a_stop_waits_for_a_pipeline_that_pauses(labs: Labs) -> None:
     """redis-py sends a pipeline again if it is cut, and so repeats the `INCR`."""
@@ -61,7 +78,7 @@ def test_a_stop_waits_for_a_pipeline_that_pauses(labs: Labs) -> None:
     assert replies or lab.insist(tenant, "GET", "n") == b"0", "the pipeline was cut after a part had run"
 
 
-@pytest.mark.bug("B6")
+@pytest.mark.bug("B6", open="a write ran behind a first TRYAGAIN")
 def test_no_write_runs_behind_a_first_tryagain_if_its_pipeline_pauses_early(labs: Labs) -> None:
     lab = labs.start(hosts=1)
     [tenant] = lab.tenants

@@ -133,9 +133,6 @@ impl Connection {
         let mut buffer = ReadBuf::uninit(&mut buffer[..count]);
         match Pin::new(&mut self.stream).poll_read(context, &mut buffer) {
             Poll::Ready(Ok(())) if !buffer.filled().is_empty() => {
-                if !self.client.awaits_echo() {
-                    self.conversation.note_echo();
-                }
                 self.conversation.note_input(
                     buffer.filled(),
                     self.vigil.earliest_arrival(),
@@ -242,9 +239,6 @@ impl Connection {
 
     /// Writes to the client, and says whether anything has happened.
     fn send(&mut self, context: &mut Context) -> io::Result<bool> {
-        if self.conversation.asks_for_echo() {
-            self.client.ask_for_echo();
-        }
         let may_be_cut_off = self.conversation.may_be_cut_off();
         let output = self.conversation.output();
         if output.is_empty() && !self.is_unflushed {

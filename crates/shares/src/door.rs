@@ -9,7 +9,6 @@ use std::{
     time::Duration,
 };
 
-use crossbeam_utils::atomic::AtomicCell;
 use futures::future::{AbortHandle, Abortable};
 use keelbox_machine::{Listener, Stream};
 use parking_lot::Mutex;
@@ -23,7 +22,6 @@ use tokio_rustls::TlsAcceptor;
 
 use crate::{
     Charge, Exhausted, Share, Shares,
-    echo::Echo,
     lobby::{Lobby, MAX_WAITING, Source},
     outlet::Outlet,
     processor::{grow_old, in_slices},
@@ -63,7 +61,6 @@ struct Connection {
     close: AbortHandle,
     received_bytes: AtomicU64,
     may_be_shed: AtomicBool,
-    echo: AtomicCell<Echo>,
     payer: Mutex<Payer>,
     /// How long its next refusal waits.
     refusal_delay: Mutex<Duration>,
@@ -135,19 +132,6 @@ impl Client {
     /// then send a write again, which is assumed at first.
     pub fn allow_shedding(&self, is_harmless: bool) {
         self.0.may_be_shed.store(is_harmless, Relaxed);
-    }
-
-    /// Has the next write ask for [a sign](crate::echo) that the client has read it. Only TLS 1.3 can.
-    pub fn ask_for_echo(&self) {
-        let _ = self.0.echo.compare_exchange(Echo::None, Echo::Wanted);
-    }
-
-    pub fn awaits_echo(&self) -> bool {
-        self.0.echo.load() == Echo::Awaited
-    }
-
-    pub(crate) fn echo(&self) -> &AtomicCell<Echo> {
-        &self.0.echo
     }
 
     pub(crate) fn may_be_shed(&self) -> bool {
@@ -324,7 +308,6 @@ impl Shares {
             close,
             received_bytes: AtomicU64::new(0),
             may_be_shed: AtomicBool::new(false),
-            echo: AtomicCell::new(Echo::None),
             payer: Mutex::new(payer),
             refusal_delay: Mutex::default(),
         }));

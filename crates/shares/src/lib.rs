@@ -7,7 +7,6 @@
 //! - A panic in a tenant's work ends that work and no other.
 
 mod door;
-mod echo;
 mod lobby;
 mod memory;
 mod outlet;

@@ -7,9 +7,8 @@ use std::{
 };
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio_rustls::server::TlsStream;
 
-use crate::{Charge, Client, FREE_BYTES, echo::Echo, socket::Socket};
+use crate::{Charge, Client, FREE_BYTES};
 
 /// The most that rustls keeps for a client that does not read.
 pub(crate) const UNSENT_BYTES: usize = 64 << 10;
@@ -17,16 +16,16 @@ pub(crate) const UNSENT_BYTES: usize = 64 << 10;
 const UNPAID_BYTES: usize = FREE_BYTES / 2;
 
 /// Gives TLS only what the tenant has room for. A tenant that has none is served in smaller records.
-pub(crate) struct Outlet {
-    tls: TlsStream<Socket>,
+pub(crate) struct Outlet<S> {
+    tls: S,
     client: Client,
     unflushed_bytes: usize,
     /// Kept until the next flush.
     charge: Option<Charge>,
 }
 
-impl Outlet {
-    pub fn new(tls: TlsStream<Socket>, client: Client) -> Self {
+impl<S: AsyncWrite + Unpin> Outlet<S> {
+    pub fn new(tls: S, client: Client) -> Self {
         Self { tls, client, unflushed_bytes: 0, charge: None }
     }
 
@@ -41,7 +40,7 @@ impl Outlet {
     }
 }
 
-impl AsyncRead for Outlet {
+impl<S: AsyncRead + Unpin> AsyncRead for Outlet<S> {
     fn poll_read(
         mut self: Pin<&mut Self>,
         context: &mut Context,
@@ -51,7 +50,7 @@ impl AsyncRead for Outlet {
     }
 }
 
-impl AsyncWrite for Outlet {
+impl<S: AsyncWrite + Unpin> AsyncWrite for Outlet<S> {
     fn poll_write(self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
         self.poll_write_vectored(context, &[IoSlice::new(bytes)])
     }
@@ -61,10 +60,6 @@ impl AsyncWrite for Outlet {
         context: &mut Context,
         slices: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
-        if self.client.echo().load() == Echo::Wanted {
-            let has_asked = self.tls.get_mut().1.refresh_traffic_keys().is_ok();
-            self.client.echo().store(if has_asked { Echo::Awaited } else { Echo::None });
-        }
         let count = if self.can_pay_for(slices.iter().map(|slice| slice.len()).sum()) {
             ready!(Pin::new(&mut self.tls).poll_write_vectored(context, slices))?
         } else {

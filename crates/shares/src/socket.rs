@@ -11,11 +11,7 @@ use futures::FutureExt;
 use keelbox_machine::Stream;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 
-use crate::{
-    Charge, Client, Exhausted, Share, Shed,
-    echo::{Echo, Records},
-    outlet::UNSENT_BYTES,
-};
+use crate::{Charge, Client, Exhausted, Share, Shed, outlet::UNSENT_BYTES};
 
 /// rustls reads 4 KiB at a time, so a buffer under it saves most system calls of a large transfer.
 const READ_AHEAD_BYTES: usize = 64 << 10;
@@ -31,19 +27,11 @@ pub(crate) struct Socket {
     ahead: Option<(BytesMut, Charge)>,
     /// Held from when the socket is full until it has been flushed.
     unsent: Option<(Share, Shed)>,
-    records: Records,
 }
 
 impl Socket {
     pub fn new(stream: Stream, client: Client) -> Self {
-        Self {
-            stream,
-            client,
-            greeting: Bytes::new(),
-            ahead: None,
-            unsent: None,
-            records: Records::default(),
-        }
+        Self { stream, client, greeting: Bytes::new(), ahead: None, unsent: None }
     }
 
     /// Waits for the client's first bytes, and fails if it has hung up since it sent them. They can still be read.
@@ -82,9 +70,11 @@ impl Socket {
         }
         Poll::Ready(Err(io::Error::other(Exhausted)))
     }
+}
 
-    fn poll_bytes(&mut self, context: &mut Context, into: &mut ReadBuf) -> Poll<io::Result<()>> {
-        let Self { stream, client, greeting, ahead, .. } = self;
+impl AsyncRead for Socket {
+    fn poll_read(self: Pin<&mut Self>, context: &mut Context, into: &mut ReadBuf) -> Poll<io::Result<()>> {
+        let Self { stream, client, greeting, ahead, .. } = self.get_mut();
         if !greeting.is_empty() {
             into.put_slice(&greeting.split_to(greeting.len().min(into.remaining())));
             return Poll::Ready(Ok(()));
@@ -109,21 +99,6 @@ impl Socket {
         if into.remaining() == 0 && !client.is_relayed() {
             let charge = client.tenant().and_then(|share| share.try_charge(READ_AHEAD_BYTES).ok());
             *ahead = charge.map(|charge| (BytesMut::new(), charge));
-        }
-        Poll::Ready(Ok(()))
-    }
-}
-
-impl AsyncRead for Socket {
-    fn poll_read(
-        mut self: Pin<&mut Self>,
-        context: &mut Context,
-        into: &mut ReadBuf,
-    ) -> Poll<io::Result<()>> {
-        let before = into.filled().len();
-        ready!(self.poll_bytes(context, into))?;
-        if !self.client.is_relayed() && self.records.has_echo(&into.filled()[before..]) {
-            let _ = self.client.echo().compare_exchange(Echo::Awaited, Echo::None);
         }
         Poll::Ready(Ok(()))
     }

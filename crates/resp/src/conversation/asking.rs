@@ -146,9 +146,7 @@ impl Conversation {
         let asked = self.asked.get(self.exchange.sent)?;
         let (deadline, bytes) = (self.flight.since(asked.arrival) + PATIENCE, asked.commands_bytes());
         let terms = Terms {
-            may_write: self.clock.now < deadline
-                && asked.arrival.earliest >= woke()
-                && !asked.arrival.is_refused,
+            may_write: self.clock.now < deadline && asked.arrival.earliest >= woke(),
             is_urgent: self.is_urgent(),
             is_renewable: self.habits.time_out != TimeOut::WholeFlight,
             is_billed: asked.is_billed,

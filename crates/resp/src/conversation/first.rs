@@ -39,8 +39,6 @@ pub struct FirstReply {
     pub may_have_effect: bool,
     /// The reply that is being taken is that of a script which has run.
     pub is_from_script: bool,
-    /// A reply that was held back has been let stand.
-    pub has_invited_resend: bool,
     /// The flight before it [may only have paused](Self::may_be_cut_in_two).
     may_be_a_rest: bool,
 }
@@ -64,7 +62,6 @@ impl FirstReply {
             habit: Habit::None,
             may_have_effect: false,
             is_from_script: false,
-            has_invited_resend: false,
             may_be_a_rest: false,
         }
     }
@@ -162,7 +159,7 @@ impl FirstReply {
             }
             has_ended
         };
-        (self.state, self.has_invited_resend) = (State::Given, stands);
+        self.state = State::Given;
         let error = match error {
             _ if stands => self.habit.failure(error),
             // Whoever sends a pipeline judges each reply by itself.

@@ -8,7 +8,6 @@
 //! - A write that has waited for that long never runs. Input counts as having waited through a pause of this host, and so
 //!   does the rest of a flight that the pause has backed up in its client's socket.
 //! - What may be a flight's [first reply](super::first) invites a resend only if the flight has ended, and had no effect.
-//!   If it had only paused, its rest comes before the client has read that reply, and no write of that runs.
 
 use std::time::Duration;
 
@@ -26,8 +25,6 @@ const DRAINED: Duration = Duration::from_secs(1);
 const LONG: Duration = Duration::from_millis(1500);
 /// The most that the wait for one reply counts towards that.
 const STEP: Duration = Duration::from_millis(500);
-/// How long the rest of a refused flight is looked for. A client's TLS may fail to show that it has read the refusal.
-const REFUSAL: Duration = Duration::from_secs(30);
 
 /// When requests came.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -36,14 +33,12 @@ pub struct Arrival {
     since: Instant,
     /// They came no sooner than this.
     pub earliest: Instant,
-    /// Their flight's first reply has said that none of its writes takes effect.
-    pub is_refused: bool,
 }
 
 impl Arrival {
     /// That of a request which the conversation makes by itself.
     pub fn at(now: Instant) -> Self {
-        Self { since: now, earliest: now, is_refused: false }
+        Self { since: now, earliest: now }
     }
 }
 
@@ -54,8 +49,6 @@ pub struct Flight {
     renewed: Instant,
     /// For how long the flight's replies have kept coming, and until when.
     flowed: (Duration, Instant),
-    /// Since when a first reply that invites a resend has been unread.
-    pub refused: Option<Instant>,
     /// A client that gave up now might send a write again.
     pub has_written: bool,
     /// When the last request came, or the last reply was known.
@@ -73,8 +66,7 @@ impl Flight {
     /// For a connection that `began` then.
     pub fn new(began: Instant, now: Instant) -> Self {
         Self {
-            arrival: Arrival { earliest: began, ..Arrival::at(now) },
-            refused: None,
+            arrival: Arrival { since: now, earliest: began },
             renewed: began,
             flowed: (Duration::ZERO, now),
             has_written: false,
@@ -131,9 +123,8 @@ impl Flight {
             let earliest = if is_draining { self.arrival.earliest } else { earliest };
             let is_stale = now >= earliest + PATIENCE;
             // Reads are still worth an answer.
-            self.arrival = Arrival { earliest, ..Arrival::at(if is_stale { now } else { earliest }) };
+            self.arrival = Arrival { since: if is_stale { now } else { earliest }, earliest };
         }
-        self.arrival.is_refused = self.refused.is_some_and(|since| now < since + REFUSAL);
         self.stale_bytes =
             if self.arrival.earliest < woke { self.stale_bytes.saturating_add(bytes) } else { 0 };
     }

@@ -237,20 +237,6 @@ impl Conversation {
         })
     }
 
-    /// Whether the driver is to find out when the client has read the next output. It says so once.
-    pub fn asks_for_echo(&mut self) -> bool {
-        let has_invited = std::mem::take(&mut self.outbox.first.has_invited_resend);
-        if has_invited {
-            self.flight.refused.get_or_insert(self.clock.now);
-        }
-        has_invited
-    }
-
-    /// The client has read that, or there is no way to tell.
-    pub fn note_echo(&mut self) {
-        self.flight.refused = None;
-    }
-
     /// What may be written to the client.
     pub fn output(&mut self) -> &[u8] {
         let kept_bytes = self.kept_bytes();

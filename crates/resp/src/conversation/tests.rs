@@ -242,22 +242,6 @@ fn a_first_tryagain_stands_only_once_its_flight_has_ended_with_no_effect() {
     }
 }
 
-/// B6
-#[test]
-fn no_write_runs_until_a_first_tryagain_has_been_read_or_is_long_past() {
-    for (has_read, seconds, sent) in [(false, 29, "incr (late)"), (true, 1, "incr"), (false, 30, "incr")] {
-        let mut driver = Driver::asking("INCR a\n");
-        driver.sent();
-        driver.fail(Error::try_again("booting"));
-        driver.wait(100 * MOMENT);
-        assert!(driver.conversation.asks_for_echo() && driver.told() == "-TRYAGAIN");
-        driver.wait(seconds * SECOND);
-        has_read.then(|| driver.conversation.note_echo());
-        driver.send(b"INCR b\n");
-        assert_eq!(driver.sent(), sent);
-    }
-}
-
 /// B2
 #[test]
 fn a_host_that_stops_outwaits_a_pause_in_a_long_pipeline_that_has_written() {
