@@ -27,3 +27,7 @@ A new message, at level 8. Until the upgrade is finished, a read-only client's s
 ## What failed
 
 Storing a count of flushes would let a flush reach the scripts that connections keep. It was not built: it needs a new stored format and two messages.
+
+## Still open
+
+The model that tried to break the last fix sent a stored script as `EVAL` in a transaction whose `WATCH` broke. After `SCRIPT FLUSH`, that connection's `EVALSHA` ran it and stored it again, which 0.7.0 did not. `exec` calls it unstored without looking. This has no test yet.

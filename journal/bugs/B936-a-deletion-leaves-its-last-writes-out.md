@@ -33,3 +33,7 @@ By reading, a write can also slip through if its thread stalls between its look 
 Two designs lost by reasoning. Suspending the tenant first would leave it suspended if the command were killed, and would bring it back suspended. Keeping a deleted tenant's files until an archiver calls would keep them for ever in a fleet whose archiving has ended.
 
 The model that tried to break the first fix found two holes in it. It took any archive's word for the running one's, so a host now keeps a mark for each. And it took a host that was silent, or had just started, for one with no archiver.
+
+## Still open
+
+The model that tried to break the last fix restarted an only copy's host just before the deletion. An archiver that then asked over 3 s late, or the slower of two, was not waited for. This has no test yet.

@@ -546,7 +546,7 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B1244](B1244-ctrl-c-missed-the-foreground-job.md) | Ctrl-C missed the foreground job of a redirected run | fixed |
 | [B1245](B1245-btrfs-refused-healed-bytes.md) | Btrfs refused healed bytes | fixed |
 | [B1246](B1246-a-host-did-not-start-on-a-full-xfs.md) | A killed host served nothing on a full XFS | fixed |
-| [B1260](B1260-a-recovery-at-a-time-failed-for-later-tenants.md) | A recovery at a time failed for tenants that did not yet exist | fixed |
+| [B1260](B1260-a-recovery-at-a-time-failed-for-later-tenants.md) | A recovery at a time failed for tenants that did not yet exist | fixed in part; the rest is open |
 | [B1261](B1261-a-buckets-rules-defeated-the-archive.md) | A bucket's expiry rule or versions defeated the archive, unnoticed | fixed |
 | [B1262](B1262-init-refused-a-new-fleet-with-more-groups.md) | `init` refused the new fleet that the manual advised for more ledger groups | fixed |
 | [B1263](B1263-the-lag-left-out-unserved-tenants.md) | `status` said that the archive had every write of a tenant that was not served | fixed |
@@ -566,13 +566,13 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B1289](B1289-sign-ups-went-to-full-hosts.md) | Sign-ups went to hosts with full disks | fixed |
 | [B1290](B1290-another-operator-used-the-spares-up.md) | A replica could not be replaced once another operator had used its spares up | fixed |
 | [B1300](B1300-backup-deadlocked-the-host.md) | A backup beside a program deadlocked the host | fixed |
-| [B1301](B1301-pop-passed-over-a-key-with-elements.md) | `BLPOP` passed over a key that had an element | fixed |
+| [B1301](B1301-pop-passed-over-a-key-with-elements.md) | `BLPOP` passed over a key that had an element | fixed in part; the rest is open |
 | [B1302](B1302-date-of-a-read-was-not-noted.md) | A read's `Date` matched a later upload | fixed |
 | [B1303](B1303-deleted-objects-files-can-linger.md) | A deleted object's files can linger after a new generation | open |
 | [B1304](B1304-btrfs-with-room-is-called-full.md) | A btrfs with room is called full beside a scratch file | open |
 | [B1320](B1320-key-expires-before-the-time-told.md) | A key expired inside the script that dated it by `TIME` | fixed |
 | [B1321](B1321-refused-login-forgotten-at-a-resumption.md) | A refused login was forgotten after a resumption | fixed |
-| [B1322](B1322-move-brings-a-flushed-script-back.md) | A move brought a flushed script back | fixed |
+| [B1322](B1322-move-brings-a-flushed-script-back.md) | A move brought a flushed script back | fixed in part; the rest is open |
 | [B1323](B1323-unsubscribe-confirmed-past-a-gap.md) | `UNSUBSCRIBE` was confirmed past a dropped message | fixed |
 | [B1324](B1324-error-of-a-handler-raised-again.md) | An `xpcall` handler's error was raised again | fixed |
 | [B1325](B1325-woken-client-passes-over-a-wrong-type.md) | A woken client passed over a key of the wrong type | fixed |

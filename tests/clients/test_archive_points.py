@@ -181,7 +181,7 @@ def test_a_put_back_archive_is_not_current_while_a_tenant_is_not_copied_again(
     assert "put back" in ran.stderr, "it passes for current"
 
 
-@pytest.mark.bug("B1260")
+@pytest.mark.bug("B1260", open="it is left out")
 def test_a_tenant_is_not_dated_after_its_point_once_the_clocks_step_back(labs: Labs) -> None:
     archive = Archive.beside(lab := labs.start(hosts=1))
     lab.stop(*lab.nodes)
@@ -193,7 +193,7 @@ def test_a_tenant_is_not_dated_after_its_point_once_the_clocks_step_back(labs: L
     archive.once()
     [point], new = archive.listed("acme"), lose(labs, archive)
     new.attempt("archive", "recover", "--at", point["time"], f"--out={labs.folder}/out")
-    assert "acme" in names(new.lab)
+    assert "acme" in names(new.lab), "it is left out"
 
 
 @pytest.mark.bug("B1263")

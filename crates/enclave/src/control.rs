@@ -143,10 +143,7 @@ impl Enclave {
     ) -> Record {
         let (machine, keys) = (&self.env.machine, &self.env.keys);
         let heard = self.env.ledger.heard_time(self.env.ledger.group_of(name)).get();
-        // As in a point, since the ledger's time is ahead for a while after the clocks have stepped back.
-        #[expect(clippy::disallowed_methods, reason = "it can only make an id claim less")]
-        let date = heard.since_epoch().min(machine.wall_time()).as_millis() as u64;
-        let (id, key) = (TenantId::dated(machine.random(), date), TenantKey::generate(machine));
+        let (id, key) = (TenantId::dated(machine.random(), heard.as_millis()), TenantKey::generate(machine));
         let signing = key.signing_key();
         let sealed_secret = keys.seal_secret(machine, id, secret);
         let origin = mark.map(|request| Origin { request, first_secret: Digest::of(&sealed_secret) });
