@@ -19,3 +19,7 @@ A checkpoint that is sealed during the drain itself can still meet a hang.
 ## Test
 
 `an_order_behind_a_stuck_write_stops_no_read_of_another_key`, in `checks/sim/tests/placement/failover.rs`.
+
+## Cost
+
+Writes pause a little earlier before an order. That was not timed.

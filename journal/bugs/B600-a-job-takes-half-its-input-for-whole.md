@@ -19,3 +19,7 @@ It misses a job that spins on a read that does not block, and sees nothing where
 ## Test
 
 The tests marked B600 in `tests/clients/test_run_control.py`.
+
+## Cost
+
+A look through `/proc` every 5 s. That was not timed.

@@ -30,3 +30,7 @@ If the ledger's time was too late when the culprit chose its number, a host that
 ## Test
 
 `the_highest_number_that_a_host_takes_blocks_no_later_change` searches for that number on real nodes, and then runs the command. It fails without the fix. `a_certificate_that_only_a_stopped_host_has_does_not_return_with_it` has the stopped host.
+
+## Cost
+
+None that was measured.

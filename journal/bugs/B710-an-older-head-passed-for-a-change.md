@@ -24,3 +24,7 @@ A head names only its newest ancestors. Where those do not reach back far enough
 ## Test
 
 `checks/sim/tests/stories/amendments.rs`. Its first three tests fail without the fix, and the last has the long fork.
+
+## Cost
+
+A command may read the ledger's fences as well. That was not timed.

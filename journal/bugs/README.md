@@ -537,7 +537,7 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B1166](B1166-fewer-copies-stop-an-older-administrator.md) | After `copies` is lowered, an older administrator's file creates no tenant | fixed |
 | [B1167](B1167-a-named-zone-is-taken-for-none.md) | A time with a named zone is said to name none | fixed |
 | [B1200](B1200-a-new-tenants-owner-had-not-synced-its-creation.md) | A new tenant's owner had not synced its creation | fixed |
-| [B1201](B1201-unreadable-files-passed-for-examined.md) | Files that could not be read passed for examined | fixed |
+| [B1201](B1201-unreadable-files-passed-for-examined.md) | Files that could not be read passed for examined | fixed in part; the rest is open |
 | [B1220](B1220-two-stories-with-thin-margins.md) | Two of the simulator's stories failed on some schedules | open |
 | [B1240](B1240-a-secret-changed-the-files-around-it.md) | `--secret-file` changed how the files around it were shown | fixed |
 | [B1241](B1241-a-restart-ran-the-old-release.md) | A restart right after a deploy ran the old release | fixed |
