@@ -21,3 +21,8 @@ A mirror whose folder is put back while it runs still examines that only at its 
 ## Test
 
 `pytest tests/clients -k B1201`.
+
+## Still open
+
+With three copies, a holder that has missed the writes takes over. If the other two return with read errors for 2 s, the old version is served for good, and `reinstate` sees nothing.
+`test_holders_that_return_with_read_errors_show_a_rewind_too` is expected to fail.

@@ -38,6 +38,13 @@ static int is_lost_file(int file) {
     return has(flag);
 }
 
+// Reads fail, and writes wait. This fault's file has no PID in its name, so it can be there before the node starts.
+static int is_in_unreadable_folder(int file) {
+    char path[4096];
+    snprintf(path, sizeof path, "%s/fails-reads-of-tenants", getenv("BAD_DISKS"));
+    return access(path, F_OK) == 0 && has_in_its_path(file, "/tenants/");
+}
+
 int fdatasync(int file) {
     while (has("hangs") || (has("hangs-on-heads") && has_in_its_path(file, "/heads"))) usleep(10000);
     if (has("is-very-slow")) sleep(6);
@@ -46,7 +53,7 @@ int fdatasync(int file) {
 }
 
 ssize_t pwrite64(int file, const void *from, size_t count, off64_t offset) {
-    while (is_in_hung_folder(file)) usleep(10000);
+    while (is_in_hung_folder(file) || is_in_unreadable_folder(file)) usleep(10000);
     return is_lost_file(file) ? failure() : REAL(pwrite64)(file, from, count, offset);
 }
 
@@ -55,5 +62,6 @@ ssize_t pread64(int file, void *into, size_t count, off64_t offset) {
     while (has("hangs-on-long-reads") && count >= 128 << 10) usleep(10000);
     if (has("reads-slowly")) usleep(1000000);
     if (has("reads-2-mb-a-second")) usleep(count / 2);
+    if (is_in_unreadable_folder(file)) return failure();
     return has("fails-reads") || is_lost_file(file) ? failure() : REAL(pread64)(file, into, count, offset);
 }

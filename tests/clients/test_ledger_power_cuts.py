@@ -246,6 +246,36 @@ def test_files_that_can_be_read_only_later_show_a_rewind_too(labs: Labs, is_away
     await_refusal(lab, tenant)
 
 
+@pytest.mark.bug("B1201", open="the lost writes are noticed")
+def test_holders_that_return_with_read_errors_show_a_rewind_too(labs: Labs) -> None:
+    lab = labs.start()
+    tenant = via(lab.tenants[0], lab.owner(lab.tenants[0]))
+    lab.insist(tenant, "SET", "n", 100)
+    lab.settle()
+    behind, mirror = lab.others(tenant)
+    folders = [lab.region(host, tenant) for host in (tenant.host, mirror)]
+    # The segment then begins in its file, and ends in the log.
+    eventually(
+        "the files are written",
+        lambda: all(any(file.stat().st_size for file in it.glob("*")) for it in folders),
+    )
+    lose_writes_with_the_ledger(lab, tenant, [behind])
+    for file in lab.disk(behind).glob("heads*"):
+        file.unlink()
+    lab.start(behind)
+    assert lab.insist(via(tenant, behind), "GET", "n") == b"100"
+    shim, fault = lab.folder / "bad_disk.so", lab.folder / "fails-reads-of-tenants"
+    run("cc", "-shared", "-fPIC", "-o", shim, Path(__file__).with_name("bad_disk.c"))
+    fault.touch()
+    lab.start(tenant.host, mirror, env={"LD_PRELOAD": str(shim), "BAD_DISKS": str(lab.folder)})
+    time.sleep(2)
+    fault.unlink()
+    eventually(
+        "the lost writes are noticed",
+        lambda: WENT_BACK in str(lab.ask(via(tenant, behind), "GET", "n")),
+    )
+
+
 @pytest.mark.bug("B802")
 def test_damage_to_the_last_witnessed_frames_does_not_pass_for_a_power_cut(labs: Labs) -> None:
     lab, tenant = start(labs)
