@@ -22,7 +22,16 @@ A mirror whose folder is put back while it runs still examines that only at its 
 
 `pytest tests/clients -k B1201`.
 
-## Still open
+## What the first fix missed
 
-With three copies, a holder that has missed the writes takes over. If the other two return with read errors for 2 s, the old version is served for good, and `reinstate` sees nothing.
-`test_holders_that_return_with_read_errors_show_a_rewind_too` is expected to fail.
+The model that tried to break that fix found it. With three copies, a holder that had missed the writes took over. The other two returned with read errors for 2 s. The old version was served for good, and `reinstate` saw nothing.
+
+The fix learned of read errors only by reading each segment's last byte. Just after a start, that byte is in a buffer, where the replay of the log has put it. So that read succeeded, while the longer read that looks for commits reached the file, failed, and gave zeros. The folder passed for one without commits.
+
+Now the read that looks for commits reports its own failure. A commit that is found in a buffer no longer excuses such a failure either: the disk itself must give a byte of some segment. That second rule has no test of its own.
+
+The handover back to a returning holder was suspected first, but the folder had passed by then. The test showed nothing until it also held up the writes that empty the buffer.
+
+## Cost
+
+A healthy disk gets one read less for each segment. After a failed read, it gets up to two more for each. A folder of which no file can be read stays unexamined, and keeps its leftovers meanwhile.

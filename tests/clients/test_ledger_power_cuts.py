@@ -246,7 +246,7 @@ def test_files_that_can_be_read_only_later_show_a_rewind_too(labs: Labs, is_away
     await_refusal(lab, tenant)
 
 
-@pytest.mark.bug("B1201", open="the lost writes are noticed")
+@pytest.mark.bug("B1201")
 def test_holders_that_return_with_read_errors_show_a_rewind_too(labs: Labs) -> None:
     lab = labs.start()
     tenant = via(lab.tenants[0], lab.owner(lab.tenants[0]))

@@ -16,11 +16,13 @@ const FIRST_WINDOW_BYTES: u64 = 4096;
 
 impl Folder {
     /// Blocking. Each segment's last commit but for the `voids`, if that has a stamp. It goes round bad blocks, but fails if
-    /// they leave no commit, since the whole disk may then be out of order for a while.
+    /// they leave no commit or no readable file, since the whole disk may then be out of order for a while.
     pub fn last_commits(&self, voids: &[Digest]) -> Result<Vec<(Version, Stamp)>, Error> {
-        let mut commits = Vec::new();
+        let (mut commits, mut disk_answers) = (Vec::new(), false);
         // Such a spell may end in the middle of the first pass.
-        for _ in 0..2 {
+        for is_second in [false, true] {
+            // A commit that is still in a buffer says nothing of the disk.
+            disk_answers = is_second && self.segments()?.into_iter().any(|it| self.is_readable_on_disk(it));
             let mut has_failed = false;
             commits.clear();
             for segment in self.segments()?.into_iter().filter(|it| !it.is_of_restore()) {
@@ -32,7 +34,7 @@ impl Folder {
                 return Ok(commits);
             }
         }
-        if commits.is_empty() {
+        if commits.is_empty() || !disk_answers {
             Err(std::io::Error::other("no commit can be read").into())
         } else {
             Ok(commits)
@@ -47,8 +49,6 @@ impl Folder {
     ) -> Result<Option<(Version, Stamp)>, Error> {
         let Some(file) = self.view(segment)? else { return Ok(None) };
         let size = file.size()?;
-        // The reads below take a bad block for zeros.
-        *has_failed |= size > 0 && file.read_at(&mut [0], size - 1).is_err();
         let first = read_exact(&*file, 0, HEADER_BYTES)?.unwrap_or_default();
         if matches!(frame::header(&first), Some((Kind::Value | Kind::Node, _)))
             && unless_lacking(self.read(segment, 0, 0).map_err(Error::from))?.is_some()
@@ -60,7 +60,12 @@ impl Folder {
         while end > 0 && !tries.is_empty() {
             let start = end.saturating_sub(window);
             let len = size.min(end + HEADER_BYTES as u64 - 1) - start;
-            let bytes = read_exact(&*file, start, len as usize)?.unwrap_or_default();
+            let mut bytes = vec![0; len as usize];
+            if file.read_at(&mut bytes, start).is_err() {
+                *has_failed = true;
+                // This takes a bad block for zeros.
+                bytes = read_exact(&*file, start, len as usize)?.unwrap_or_default();
+            }
             let begins_a_commit = |at: &usize| matches!(frame::header(&bytes[*at..]), Some((Kind::Commit, len)) if start + (at + len) as u64 <= size);
             for (at, _) in (0..bytes.len()).rev().filter(begins_a_commit).zip(&mut tries) {
                 if let Some(version) = self.commits(segment, start + at as u64).next().transpose()?

@@ -426,6 +426,13 @@ impl Folder {
         self.view_as(Open::ToRead, segment)
     }
 
+    /// Blocking. Whether the disk itself gives the first or the last byte of a segment's file.
+    pub fn is_readable_on_disk(&self, segment: SegmentId) -> bool {
+        let Ok(file) = self.store().disk().open(&self.path(segment), Open::ToRead) else { return false };
+        let last = file.size().unwrap_or(0).saturating_sub(1);
+        [0, last].into_iter().any(|at| file.read_at(&mut [0], at).is_ok())
+    }
+
     pub(super) fn view_as(&self, how: Open, segment: SegmentId) -> io::Result<Option<Arc<dyn File>>> {
         let chunks: Vec<_> =
             self.0.buffer.lock().close().iter().filter(|chunk| chunk.segment == segment).cloned().collect();
