@@ -23,3 +23,18 @@ The other two runs of the fixed build were noisy, so a worse tail is not ruled o
 
 The machine's processor time was 421, 371 and 383 s with 0.7.0, and 432, 406 and 433 s with the fixes.
 Each bug's page has its cost in availability and formats.
+
+## Again, at `82e1d221`
+
+The same command, in turn with 0.7.0. All six runs were quiet, and none reported a failed request or a wrong answer.
+
+| Run | `peak` | `mix` | `slow-disk` |
+|---|---|---|---|
+| 0.7.0, first | 33.1, 35.4 | 33.3, 36.3 | 34.8, 37.0 |
+| Fixed, first | 33.5, 35.9 | 34.2, 37.6 | 37.4, 40.1 |
+| 0.7.0, second | 33.3, 35.7 | 33.4, 36.6 | 34.9, 37.2 |
+| Fixed, second | 33.5, 35.8 | 33.6, 36.6 | 37.2, 39.6 |
+| 0.7.0, third | 33.1, 35.6 | 33.4, 36.5 | 34.9, 37.2 |
+| Fixed, third | 33.5, 36.2 | 33.8, 37.0 | 37.3, 39.5 |
+
+By the medians, the disks wrote 18 to 24% more, and the machine used 8.5% more processor time.

@@ -35,3 +35,7 @@ The handover back to a returning holder was suspected first, but the folder had 
 ## Cost
 
 A healthy disk gets one read less for each segment. After a failed read, it gets up to two more for each. A folder of which no file can be read stays unexamined, and keeps its leftovers meanwhile.
+
+## Still open
+
+By reading: if only the segment with the cut-off commits fails, and another gives a commit from the disk, the folder still counts as examined. That has not been shown, and has no test.
