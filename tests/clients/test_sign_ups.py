@@ -124,6 +124,7 @@ def test_retries_outlast_kills_of_the_api_a_host_and_the_ledgers_leader(labs: La
             for number in 0, 1, 0, 1:
                 wait_for_more()
                 apis[number].process.kill()
+                assert within(120, lambda: max(list(tries.values())) > 1), "nobody has met the dead API"
                 apis[number] = serve(lab)
             for hosts, leaders in (["host-0"], 0), ([], 1), (["host-1"], 1):
                 wait_for_more()
