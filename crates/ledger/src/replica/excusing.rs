@@ -148,8 +148,10 @@ impl Incarnation {
                 let lagging =
                     self.peers_that(|it, _| it.health.as_ref().is_some_and(|it| it.standings != standings));
                 let unsettled = unheard | self.members_that_are(Standing::Marked) | (rest & lagging);
-                let has_majority = 2 * (rest.count() + 1) > self.group.members().len();
-                let dead = unheard & self.peers_that(PeerView::is_silent);
+                // A peer that has just restarted is absent only until its next poll.
+                let silent = self.peers_that(PeerView::is_silent);
+                let has_majority = 2 * silent.count() < self.group.members().len();
+                let dead = unheard & silent;
                 if unsettled.is_empty() || !has_majority || self.mark(dead).await.is_err() {
                     break;
                 }

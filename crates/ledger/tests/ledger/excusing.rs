@@ -131,6 +131,22 @@ async fn a_replica_that_is_told_to_stop_has_a_dead_peer_excused_first() {
     }
 }
 
+/// B1501
+#[tokio::test(start_paused = true)]
+async fn a_peer_that_has_just_restarted_helps_to_excuse_a_dead_one_before_a_stop() {
+    for outage in (0..100).step_by(5) {
+        let mut cluster = Cluster::with(3, 1, |_| ()).await;
+        cluster.settled().await;
+        cluster.kill(1);
+        sleep(millis(200 + outage)).await;
+        cluster.start(1).await;
+        cluster.settled().await;
+        cluster.kill(2);
+        cluster.stop(0).await;
+        assert!(cluster.has_excused(&[2]), "{outage}");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_member_of_five_that_restarts_too_early_is_excused_as_well_and_returns() {
     let mut cluster = Cluster::with(5, 1, |_| ()).await;

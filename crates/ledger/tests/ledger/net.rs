@@ -148,11 +148,12 @@ impl Net for Plug {
                 near_in,
             );
             tokio::spawn(async move {
+                // A killed process's tasks may take one more turn, on a disk that nobody will read again.
                 tokio::select! {
+                    biased;
                     () = near.killed.cancelled() => {}
                     () = far.killed.cancelled() => {}
-                    () = forth => {}
-                    () = back => {}
+                    () = async { tokio::select! { () = forth => {}, () = back => {} } } => {}
                 }
             });
             let distance = self.network.distances.lock().get(&self.node).copied();
@@ -258,5 +259,19 @@ impl System for Threads {
 
     fn sleep_exact(&self, until: Instant) -> BoxFuture<'static, ()> {
         sleep_until(until).boxed()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn nothing_that_a_process_writes_after_its_death_arrives() {
+    for _ in 0..64 {
+        let network = Network::default();
+        let victim = network.plug("victim");
+        let port = victim.listen("port").await.unwrap();
+        let mut near = network.plug("client").connect("port").await.unwrap();
+        let mut far = port.accept().await.unwrap();
+        victim.kill();
+        far.write_all(b"synced").await.unwrap();
+        assert_eq!(near.read(&mut [0; 8]).await.unwrap(), 0);
     }
 }
