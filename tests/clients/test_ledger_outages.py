@@ -230,8 +230,10 @@ def test_status_names_a_replica_whose_disk_is_full_to_the_last_byte(labs: Labs) 
 @pytest.mark.bug("B83")
 @pytest.mark.needs("nft")
 @pytest.mark.flood
-def test_a_backlog_of_anchors_crosses_slow_links(labs: Labs) -> None:
-    lab = install(labs, tenants=0, top=ONE_GROUP)
+@pytest.mark.parametrize("attempt", range(3))
+def test_a_backlog_of_anchors_crosses_slow_links(labs: Labs, attempt: int) -> None:
+    """The bug showed in three tries of five."""
+    lab = install(labs, top=ONE_GROUP)
     links = Links(lab)
     lab.kill(*lab.hosts)
 
@@ -240,8 +242,10 @@ def test_a_backlog_of_anchors_crosses_slow_links(labs: Labs) -> None:
         links.cut()
 
     build_a_backlog(lab, cut)
+    lab.start(*lab.hosts)
     links.mend()
     eventually("the backlog is in the log", lambda: rows(lab)[1] < 1000, 90)
+    assert lab.insist(lab.tenants[0], "DBSIZE") == 0
     assert_the_ledger_works(lab)
 
 

@@ -79,9 +79,12 @@ impl Operator {
     pub async fn status(&self) -> Result<Vec<TenantStatus>> {
         #[derive(Deserialize)]
         struct Status {
+            complete: bool,
             tenants: Vec<TenantStatus>,
         }
-        Ok(self.json::<Status>(&["status"]).await?.tenants)
+        let Status { complete, tenants } = self.json(&["status"]).await?;
+        ensure!(complete, "a ledger group did not answer, so `status` may lack tenants");
+        Ok(tenants)
     }
 
     /// Fails unless every tenant is served, with this many whole copies.

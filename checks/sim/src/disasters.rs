@@ -3,7 +3,7 @@
 //! The disks that are left are behind, and the hosts may lose power, their memory of the last heads, and one disk. After
 //! `ledger force` and `reinstate` the run ends with the checks of any other, so no acknowledged write may be missing.
 
-use keelbox_admin::rewind::{Keep, Obstacle};
+use keelbox_admin::rewind::{Keep, Obstacle, TailKind};
 use keelbox_machine::memory::Loss;
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::SliceRandom};
 
@@ -95,8 +95,11 @@ impl Fleet {
             anyhow::Ok(())
         });
         self.wait(forced).expect("the administrator lives").expect("every replica runs");
-        // A receipt may be a fence that nobody remembers. The stories judge receipts with an audit.
-        self.log.lock().receipts.clear();
+        // A receipt may be a fence that nobody remembers, or rest on an earlier reinstatement that is now lost.
+        let mut log = self.log.lock();
+        let (before, now) = (log.forced_at, log.now());
+        log.receipts.retain(|it| !it.record.is_fence && it.invoked > before);
+        log.forced_at = now;
     }
 
     /// Takes the default where there is one, and else the last commit of the newest generation. Until it is done, a tenant
@@ -127,6 +130,16 @@ impl Fleet {
                     };
                     let outcome = admin.reinstate(dispute, kept).await;
                     let (mut log, tail) = (log.lock(), kept.tail.map(|it| it.kind));
+                    if tail.is_some_and(|kind| kind != TailKind::Unbroken) {
+                        // Nothing proves that such a tail has the commits of later receipts.
+                        let head = kept.head();
+                        let tenant =
+                            (0..).zip(&log.tenants).find(|(_, it)| it.1 == head.tenant()).map(|it| it.0);
+                        let end = (head.generation().number, head.slot().0);
+                        log.receipts.retain(|it| {
+                            Some(it.tenant) != tenant || (it.record.generation, it.record.slot) <= end
+                        });
+                    }
                     log.tell(format!(
                         "{} goes on from {:?} with {:?}: {outcome:?}",
                         disputed.name,

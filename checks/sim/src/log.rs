@@ -30,6 +30,8 @@ pub struct Entries {
     /// What went wrong besides what the history shows.
     pub violations: Vec<Violation>,
     pub receipts: Vec<Receipt>,
+    /// When the ledger was last forced.
+    pub forced_at: Duration,
     /// Each chain, and when its reading began.
     pub chains: BTreeMap<Tenant, (Duration, Vec<Published>)>,
     /// Clients wait while this is set.

@@ -8,7 +8,7 @@ use keelbox_enclave::{Enclave, Space::Records};
 use keelbox_resp::Server;
 use keelbox_sim::{
     Fleet, Shape,
-    world::{Millis, Task},
+    world::{Millis, Site, Task, World},
 };
 use tokio::{
     io::{AsyncBufReadExt, AsyncWriteExt, BufReader, DuplexStream},
@@ -26,11 +26,20 @@ struct Client {
 
 impl Client {
     fn new() -> Self {
+        Self::with_disks(|world, site| world.set_disk_delay(site, 1))
+    }
+
+    /// For bounds that leave less slack than one stall of a disk takes.
+    fn on_steady_disks() -> Self {
+        Self::with_disks(World::steady_disk)
+    }
+
+    fn with_disks(set_up: fn(&mut World, Site)) -> Self {
         let (region, limits) = Default::default();
         let mut fleet = Fleet::start(0, Shape { copies: 3, tenants: 1, region, limits, ..Shape::default() });
         fleet.world.net.steady();
         fleet.replicas.iter().for_each(|replica| fleet.world.net.set_distance(*replica, TRIP));
-        fleet.sites().into_iter().for_each(|site| fleet.world.steady_disk(site));
+        fleet.sites().into_iter().for_each(|site| set_up(&mut fleet.world, site));
         // Until the pace no longer takes the new distance for a queue.
         fleet.run_for(25_000);
         let name = fleet.names[0].clone();
@@ -136,7 +145,7 @@ impl Client {
 
 #[test]
 fn a_small_write_of_any_kind_waits_for_its_holders_and_the_ledger_side_by_side() {
-    let mut client = Client::new();
+    let mut client = Client::on_steady_disks();
     let writes =
         ["SET k 1", "SET k 1 EX 60", "EXPIRE k 60", "HSET h f 1", "RPUSH l 1", "SADD s 1", "ZADD z 1 m"];
     for write in writes.into_iter().chain(["XADD x * f 1", "DEL k"]) {
@@ -161,7 +170,7 @@ fn a_small_write_of_any_kind_waits_for_its_holders_and_the_ledger_side_by_side()
 #[test]
 fn holders_sync_many_ticks_at_once_and_writes_wait_no_longer_for_that() {
     const WRITES: u64 = 1000;
-    let Client { fleet, .. } = &mut Client::new();
+    let Client { fleet, .. } = &mut Client::on_steady_disks();
     let name = fleet.names[0].clone();
     let load = fleet.in_enclave(fleet.hosts[0], async move |enclave| {
         let session = &enclave.tenant(&name).await.unwrap().session().await.unwrap();

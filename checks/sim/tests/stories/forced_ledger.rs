@@ -119,6 +119,25 @@ fn a_tenant_with_commits_past_the_head_is_refused_and_untouched_until_they_are_r
     }
 }
 
+/// B1502
+#[test]
+fn a_receipt_is_not_called_given_up_when_the_reinstatement_that_kept_it_is_lost() {
+    play(quiet(), |fleet, host| {
+        let past = settle(fleet);
+        [0, 1].into_iter().for_each(|record| insist(fleet, host, Request::Put(record)));
+        let kept = receipt(fleet, host);
+        cut_power_and_forget(fleet, &past);
+        for standing in [Standing::Descends, Standing::Unprovable] {
+            lose_the_ledger(fleet, &past.ledger);
+            fleet.start_all();
+            fleet.run_for(TIDIED);
+            reinstate(fleet).unwrap();
+            assert_served(fleet);
+            assert_eq!(audit(fleet, kept.clone()).receipt, Some(standing));
+        }
+    });
+}
+
 #[test]
 fn a_tenant_waits_for_every_holder_unless_the_operator_goes_on_without_one() {
     play(quiet(), |fleet, host| {

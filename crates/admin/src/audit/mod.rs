@@ -369,7 +369,10 @@ impl Audit {
         let mut has = if departures().any(|it| keeps_commit_of(it, receipt)) {
             Some(true)
         } else {
-            lineage.has(receipt)
+            // A lost departure may have kept commits past the end of the receipt's generation.
+            let next = lineage.spans().skip_while(|span| span.generation != generation).nth(1);
+            let may_be_kept = next.is_some_and(|span| self.may_be_a_departure(&span, &self.head.fence));
+            lineage.has(receipt).filter(|&has| has || !may_be_kept)
         };
         if has == Some(false) {
             // A reinstatement has a higher generation than every head that its operator was told of.
