@@ -18,6 +18,8 @@ A restart traces the old command, and holds it at the start of its exit, before 
 
 The tracer is a thread that keeps the sandbox's privileges, so the command may have changed its user or forbidden tracing. It takes any thread that still lives, and comes back after an `open` with `O_DIRECT` has needed its place.
 
+Two threads are traced, if there are two. One was not enough: the model that tried to break the fix had a second thread run a helper, close its answer and exit, and a third of those answers were reset. The traced thread had stopped for SIGCHLD, the exit moved it on to its last stop, and passing the signal ended that stop. Linux cannot be told which stop to end. So the tracer takes a second thread first, and then checks the stop: if the exit slips in after the check, the second thread keeps the files open.
+
 It stays open where Linux lets nobody trace: under a debugger, or in a container that forbids it. The client then gets every byte and a reset. Linux closes a socket at an exit just as for `close`, so only a tracer can tell the two apart, and the other guess would make half an answer look whole (B877).
 
 ## Test
@@ -26,12 +28,10 @@ It stays open where Linux lets nobody trace: under a debugger, or in a container
 
 ## Cost
 
-While the command stops, each signal to its first thread passes through the tracer, and even an ignored one can interrupt a wait.
+While the command stops, each signal to those threads passes through the tracer, and even an ignored one can interrupt a wait.
 
 ## What failed
 
 Trusting every command that handles SIGTERM was weighed. Some raise it again amid an answer.
 
-## Still open
-
-The model that tried to break this fix had a second thread run a helper, close its answer and exit 143. About a third of such whole answers were reset, against 1 of 32 before the fix. It suspects that `pass_stop` releases the exit's stop for a stale SIGCHLD. This has no test yet.
+Tracing every thread was weighed too. The end of each waits for a list, which a pool of thousands would feel.

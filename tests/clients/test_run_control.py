@@ -591,6 +591,45 @@ ctypes.CDLL(None).pthread_exit(0)
 
 
 @pytest.mark.bug("B1125")
+@pytest.mark.parametrize("is_late", [False, True], ids=["an old thread", "a new thread"])
+def test_a_restart_closes_in_order_though_a_signal_meets_the_exit(
+    runner: Runner, control: Control, is_late: bool
+) -> None:
+    server = f"""
+import os, signal, socket, threading
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+listener, stopping = socket.create_server(("127.0.0.1", 8000)), threading.Event()
+whole = listener.accept()[0]
+def finish():
+    stopping.wait()
+    whole.sendall(b"rest")
+    signal.pthread_kill(threading.main_thread().ident, signal.SIGCHLD)
+    for _ in range(100):
+        if "tracing stop" in open("/proc/self/status").read(): break
+    whole.close(), os._exit(143)
+thread = threading.Thread(target=finish)
+{is_late} or thread.start()
+whole.sendall(b"half")
+cut = listener.accept()[0]
+cut.sendall(b"half")
+signal.sigwait([signal.SIGTERM])
+{is_late} and thread.start()
+stopping.set(), thread.join()
+"""
+    port = free_port()
+    with runner.start(python(server), control.flag, f"--publish=127.0.0.1:{port}=8000"):
+        for _ in range(4):
+            with dial(port) as whole:
+                assert whole.recv(100) == b"half"
+                with dial(port) as cut:
+                    assert cut.recv(100) == b"half"
+                    control.restart()
+                    assert whole.makefile("rb").read() == b"rest"
+                    with pytest.raises(ConnectionResetError):
+                        cut.recv(100)
+
+
+@pytest.mark.bug("B1125")
 def test_a_program_that_is_being_stopped_can_open_a_file_for_direct_reads(
     runner: Runner, control: Control
 ) -> None:

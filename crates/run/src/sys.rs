@@ -235,6 +235,16 @@ pub fn trace_event(status: i32) -> i32 {
     status >> 16
 }
 
+/// Whether a thread that the calling one traces has stopped, and not for its exit.
+pub fn is_stopped_for_signal(thread: Pid) -> bool {
+    // SAFETY: this request writes one `siginfo_t`, which holds only numbers.
+    unsafe {
+        let mut signal: libc::siginfo_t = std::mem::zeroed();
+        libc::ptrace(libc::PTRACE_GETSIGINFO, thread.as_raw_pid(), 0_usize, &mut signal) == 0
+            && signal.si_code != libc::PTRACE_EVENT_EXIT << 8 | libc::SIGTRAP
+    }
+}
+
 /// Lets a process that has stopped with this wait status do what it would have done untraced.
 pub fn pass_stop(process: Pid, status: i32) {
     let (request, signal) = match (trace_event(status), libc::WSTOPSIG(status)) {

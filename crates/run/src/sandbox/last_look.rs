@@ -12,6 +12,8 @@ const THREAD_NAME: &str = "keelbox-look";
 const YIELD_PERIOD: Duration = Duration::from_millis(20);
 /// How often a command that is not being traced is tried again.
 const RETRY_PERIOD: Duration = Duration::from_millis(2);
+/// The end of each one waits for a list.
+const MAX_TRACED_THREADS: usize = 2;
 
 /// The command's exit goes on once this is dropped.
 pub(super) type Exit = Sender<()>;
@@ -60,26 +62,47 @@ impl Watch {
 
     /// Any one thread keeps the files open.
     fn trace(&mut self) {
-        let traced = leftovers::live_threads(self.command).next();
-        let traced = traced.filter(|&it| !direct_calls::may_be_opening(it) && sys::trace_exit(it).is_ok());
+        let mut traced = Vec::new();
+        self.add_threads(&mut traced);
         self.attaching = None;
-        if traced.is_some_and(|it| follow_to_exit(it, &self.stops)) {
-            let (exit, released) = mpsc::channel();
-            drop(self.announce.send(exit));
-            let _ = released.recv();
+        while !traced.is_empty() {
+            match self.stops.recv_timeout(YIELD_PERIOD) {
+                Ok((other, _)) if !traced.contains(&other) => {}
+                Ok((thread, status)) if sys::trace_event(status) == libc::PTRACE_EVENT_EXIT => {
+                    let (exit, released) = mpsc::channel();
+                    drop(self.announce.send(exit));
+                    let _ = released.recv();
+                    sys::pass_stop(thread, status);
+                    traced.retain(|&it| it != thread);
+                }
+                Ok((thread, status)) => self.pass_signal(thread, status, &mut traced),
+                Err(RecvTimeoutError::Timeout) => {
+                    traced.retain(|&it| leftovers::is_live(it));
+                    if traced.iter().copied().any(direct_calls::may_be_opening) {
+                        return;
+                    }
+                }
+                Err(RecvTimeoutError::Disconnected) => return,
+            }
         }
     }
-}
 
-fn follow_to_exit(traced: Pid, stops: &Receiver<Stop>) -> bool {
-    loop {
-        match stops.recv_timeout(YIELD_PERIOD) {
-            Ok((other, _)) if other != traced => {}
-            Ok((_, status)) if sys::trace_event(status) == libc::PTRACE_EVENT_EXIT => return true,
-            Ok((_, status)) => sys::pass_stop(traced, status),
-            Err(RecvTimeoutError::Timeout) if !direct_calls::may_be_opening(traced) => {}
-            Err(_) => return false,
+    /// Another thread's exit moves this one on to its own last stop, which Linux may then end in place of the signal's.
+    /// So a second thread is traced first.
+    fn pass_signal(&self, thread: Pid, status: i32, traced: &mut Vec<Pid>) {
+        if sys::is_stopped_for_signal(thread) {
+            self.add_threads(traced);
         }
+        if sys::is_stopped_for_signal(thread) {
+            sys::pass_stop(thread, status);
+        }
+    }
+
+    fn add_threads(&self, traced: &mut Vec<Pid>) {
+        let wanted = MAX_TRACED_THREADS - traced.len();
+        let free = leftovers::live_threads(self.command).filter(|&it| !direct_calls::may_be_opening(it));
+        let added = free.filter(|it| !traced.contains(it) && sys::trace_exit(*it).is_ok());
+        traced.extend(Vec::from_iter(added.take(wanted)));
     }
 }
 

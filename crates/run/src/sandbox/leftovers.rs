@@ -28,7 +28,11 @@ pub(super) fn has_its_files(pid: Pid) -> bool {
 
 pub(super) fn live_threads(pid: Pid) -> impl Iterator<Item = Pid> {
     let threads = processes::threads(pid.as_raw_pid() as u32).map(|thread| thread as i32);
-    threads.filter(|&thread| describe(thread).is_some_and(|it| !it.is_exiting)).filter_map(Pid::from_raw)
+    threads.filter_map(Pid::from_raw).filter(|&thread| is_live(thread))
+}
+
+pub(super) fn is_live(thread: Pid) -> bool {
+    describe(thread.as_raw_pid()).is_some_and(|it| !it.is_exiting)
 }
 
 pub(super) fn foreground_group(pid: Pid) -> Option<Pid> {
