@@ -19,6 +19,15 @@ The program's end cannot, so a job that had left any then gives 137. The parent 
 
 A process of the program's own is not the job's, even if the job hands it a descriptor. Like any server that a job talks to, it can be restarted, and the job must check its answer. It may also write straight to the job's output. So before the run stops or kills the program's processes, it looks whether any of them holds that, and the status is then 137: `crates/run/src/gate/jobs.rs`. That is so even if the process then finishes its answer.
 
+That look was not enough. The model that tried to break it got status 0 with cut output in four ways: the restart came while the descriptor was in flight, the server took it during its grace, a SIGHUP ended the run, or the server was killed. Two things were added, in `crates/run/src/sandbox/borrowers.rs`:
+
+- When the job's last process has ended, the sandbox asks the pipe itself whether it still has a writer, which counts a descriptor in flight. If so, the output is whole only if the same command still runs after its end, and has not been told to stop.
+- While a job is followed, the run notes which of the program's processes hold its output. If a signal kills one, the status is 137.
+
+## Cost
+
+A program that closes a job's output and ends at once can give that job 137, though the output was whole. While any job runs, the run reads the program's descriptors ten times a second, for at most a twentieth of one core.
+
 ## Test
 
 The tests marked B495 in `tests/clients/test_run_beside.py` and `tests/clients/test_run_control.py`.
@@ -30,4 +39,4 @@ A mark that processes inherit, such as an unused resource limit, needs no proces
 
 ## Still open
 
-The model that tried to break this fix got status 0 with cut output in four ways: the restart comes while the descriptor is in flight, the server takes it during its grace, a SIGHUP ends the run, or the server is killed. `note_cuts` looks only as an orderly stop begins. None of these has a test yet.
+A worker can be killed before the run has seen it with the output, while the program goes on. The same holds for the command itself, if it dies before the job does and the job ends before the run. Linux says neither who closed a pipe nor whose queue a descriptor waits in, so only tracing every process would tell. `test_a_job_fails_if_a_worker_is_killed_before_it_takes_the_output` is expected to fail.

@@ -671,6 +671,104 @@ def test_output_that_the_command_writes_for_a_job_is_whole_or_fails(runner: Runn
             assert job.wait(PATIENCE) != 0, "half the output has passed for the whole"
 
 
+PRELOADER = """
+import os, signal, socket, time
+it, path = socket.socket(socket.AF_UNIX), '\\0server'
+def listen():
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+    it.bind(path), it.listen(), print('ready')
+def begin():
+    output = socket.recv_fds(it.accept()[0], 1, 1)[1][0]
+    os.write(output, b'half\\n')
+    return output
+def lend():
+    it.connect(path), socket.send_fds(it, [b'x'], [1]), os.write(2, b'%d\\n' % os.getppid())
+"""
+
+
+@contextmanager
+def job_that_has_lent_its_output(control: Control, rest: str = "") -> Iterator[Process]:
+    """All its own processes have ended."""
+    with control.start(python(f"{PRELOADER}lend()\n{rest}")) as job:
+        control.output(shell(f"while test -e /proc/{int(read_line(job.stderr))}; do sleep 0.05; done"))
+        yield job
+
+
+@pytest.mark.bug("B495")
+@pytest.mark.parametrize("rest", ["", "os.fork() or time.sleep(0.3)"], ids=["alone", "with a child"])
+def test_a_job_fails_if_a_restart_drops_its_output_on_the_way(
+    runner: Runner, control: Control, rest: str
+) -> None:
+    with runner.start(python(f"{PRELOADER}listen(); signal.sigwait([signal.SIGTERM])"), control.flag) as run:
+        assert read_line(run.stdout) == "ready\n"
+        with job_that_has_lent_its_output(control, rest) as job:
+            control.restart()
+            assert job.wait(PATIENCE) == 137
+
+
+@pytest.mark.bug("B495")
+def test_a_job_fails_if_it_lends_its_output_to_a_command_that_is_stopping(
+    runner: Runner, control: Control
+) -> None:
+    server = "listen(); signal.sigwait([signal.SIGTERM]); print('stopping'); begin(); input()"
+    with runner.start(python(PRELOADER + server), control.flag) as run:
+        assert read_line(run.stdout) == "ready\n" and run.stdin is not None
+        with control.start([], "restart"):
+            assert read_line(run.stdout) == "stopping\n"
+            with job_that_has_lent_its_output(control) as job:
+                run.stdin.write(b"\n")
+                assert job.wait(PATIENCE) == 137
+
+
+@pytest.mark.bug("B495")
+@pytest.mark.parametrize("end", ["a hang-up", "os.kill(os.getpid(), 9)", "os._exit(1)"])
+def test_a_job_fails_if_the_command_ends_with_its_output(runner: Runner, control: Control, end: str) -> None:
+    with runner.start(python(f"{PRELOADER}listen(); begin(); eval(input())"), control.flag) as run:
+        assert read_line(run.stdout) == "ready\n" and run.stdin is not None
+        with job_that_has_lent_its_output(control) as job:
+            assert read_line(job.stdout) == "half\n"
+            if end == "a hang-up":
+                run.send_signal(signal.SIGHUP)
+            else:
+                run.stdin.write(f"{end}\n".encode())
+            assert job.wait(PATIENCE) == 137
+
+
+def watched_processes(run: Process) -> int:
+    listing = subprocess.run(["ls", "-l", f"/proc/{run.pid}/fd"], capture_output=True, text=True)
+    return listing.stdout.count("pidfd")
+
+
+@pytest.mark.bug("B495")
+@pytest.mark.parametrize("reaps", ["os.wait()", "pass"])
+@pytest.mark.parametrize(
+    ("end", "status"), [("os.kill(os.getpid(), 9)", 137), ("os._exit(0)", 0), ("os.close(output)", 0)]
+)
+def test_a_job_fails_only_if_the_worker_with_its_output_is_killed(
+    runner: Runner, control: Control, reaps: str, end: str, status: int
+) -> None:
+    server = f"listen()\nif os.fork(): {reaps}\nelse: output = begin(); input(); {end}\ntime.sleep(600)"
+    with runner.start(python(PRELOADER + server), control.flag) as run:
+        assert read_line(run.stdout) == "ready\n" and run.stdin is not None
+        before = watched_processes(run)
+        with job_that_has_lent_its_output(control) as job:
+            eventually(lambda: watched_processes(run) > before)
+            run.stdin.write(b"\n")
+            assert job.wait(PATIENCE) == status
+
+
+@pytest.mark.bug("B495", open="no output has passed for the whole")
+def test_a_job_fails_if_a_worker_is_killed_before_it_takes_the_output(
+    runner: Runner, control: Control
+) -> None:
+    server = "if os.fork(): it.close(); time.sleep(600)\nlisten(); input(); os.kill(os.getpid(), 9)"
+    with runner.start(python(PRELOADER + server), control.flag) as run:
+        assert read_line(run.stdout) == "ready\n" and run.stdin is not None
+        with job_that_has_lent_its_output(control) as job:
+            run.stdin.write(b"\n")
+            assert job.wait(PATIENCE) == 137, "no output has passed for the whole"
+
+
 @pytest.mark.bug("B1241")
 def test_a_restart_runs_what_was_deployed_just_before(runner: Runner, control: Control) -> None:
     with tempfile.TemporaryDirectory(dir="/tmp") as folder:

@@ -256,6 +256,16 @@ pub fn pass_stop(process: Pid, status: i32) {
     unsafe { libc::ptrace(request, process.as_raw_pid(), 0_usize, signal as usize) };
 }
 
+/// The wait status of a process that any parent has reaped. Linux keeps it from 6.15 on.
+pub fn reaped_status(process: BorrowedFd) -> Option<i32> {
+    // SAFETY: it holds only numbers.
+    let mut facts: libc::pidfd_info = unsafe { std::mem::zeroed() };
+    facts.mask = libc::PIDFD_INFO_EXIT.into();
+    // SAFETY: this request writes one `pidfd_info`.
+    check(unsafe { libc::ioctl(process.as_raw_fd(), libc::PIDFD_GET_INFO, &mut facts) }).ok()?;
+    (facts.mask & u64::from(libc::PIDFD_INFO_EXIT) != 0).then_some(facts.exit_code)
+}
+
 /// Adds restrictions to a mount, and with `recursive` to those below it.
 pub fn restrict_mount(mount: BorrowedFd, restrictions: MountAttrFlags, recursive: bool) -> io::Result<()> {
     let change =

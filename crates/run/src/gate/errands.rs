@@ -2,7 +2,7 @@
 
 use super::Ports;
 use super::hold::Output;
-use super::jobs::copy_terminal;
+use super::jobs::{copy_terminal, watch_borrowers};
 use super::ports::STARTUP_PATIENCE;
 use super::source::Source;
 use super::sweeps::Stop;
@@ -189,8 +189,10 @@ impl Desk {
         let done = async {
             let ((status, has_left_any), _) = tokio::try_join!(status, written)?;
             // The command's end kills what the job has left, which may have been writing its output.
-            let is_killed = has_left_any && self.ports.command.ending.is_cancelled();
-            if !is_killed && !followed.is_cut() {
+            let is_killed =
+                has_left_any && (!is_whole(job).await || self.ports.command.ending.is_cancelled());
+            let followed = followed.clone();
+            if !is_killed && !spawn_blocking(move || followed.is_cut()).await? {
                 return Ok(status);
             }
             self.ports.command.gate.pass().await?;
@@ -203,6 +205,7 @@ impl Desk {
                 Err(stopped.into())
             }
             failure = stalled => failure,
+            never = watch_borrowers(self.ports.command.clone()) => match never {},
         }
     }
 
@@ -359,6 +362,11 @@ fn keep_open(
             () = kill_readers => {}
         }
     })
+}
+
+/// Asks whether the output of a job that has ended was closed by its writer's own will.
+async fn is_whole(job: &Watched) -> bool {
+    job.send(&Order::Proceed, None).is_ok() && matches!(job.receive().await, Ok(Some((Event::StillRuns, _))))
 }
 
 fn source(stream: OwnedFd) -> io::Result<Arc<Source>> {

@@ -44,7 +44,8 @@ pub enum Event {
     /// A job has ended, with this status.
     Exited {
         status: u8,
-        /// Some process that descends from it still runs.
+        /// Some process that descends from it still runs, or another has its output. Once that output has ended,
+        /// [`Order::Proceed`] gets [`Event::StillRuns`], unless a stop of the command may have cut it.
         has_left_any: bool,
     },
     /// An old command has had SIGTERM. It is looked at after the next [`Order::Proceed`].

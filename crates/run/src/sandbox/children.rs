@@ -83,6 +83,14 @@ impl Children {
         lead.pid.into_iter().for_each(|pid| send(pid, signal, group));
     }
 
+    /// The command, unless it is ending or has been told to.
+    pub fn steady_command(&self) -> Option<Pid> {
+        let lead = self.lead.lock();
+        let pid = lead.pid.filter(|_| !lead.is_stopping && !lead.is_restarting);
+        drop(lead);
+        pid.filter(|&it| super::leftovers::has_its_files(it))
+    }
+
     pub fn start_job(&self, start: impl FnOnce() -> io::Result<Shepherd>) -> io::Result<Job<'_>> {
         let mut births = self.births.lock();
         if births.is_over {

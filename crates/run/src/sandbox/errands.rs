@@ -3,8 +3,9 @@
 //! These threads descend from the one that started the command, so every restriction on it binds them too. They have a
 //! table of descriptors of their own, since a fork would otherwise copy, and then flush, the files that the syncer holds.
 
+use super::borrowers::Output;
 use super::channel::{CannotRun, Channel, Event, Order};
-use super::children::{self, Children, Succession, killed_by};
+use super::children::{self, Children, Job, Succession, killed_by};
 use super::last_look::{Exit, Tracer};
 use super::launch::Launch;
 use super::leftovers;
@@ -105,6 +106,7 @@ impl Runner {
     ) -> Result<()> {
         ensure!(!words.is_empty(), "no command was given");
         let (inner, outer) = streams::create(wiring)?;
+        let outputs = outer[1..].iter().map(Output::of).collect::<io::Result<Vec<_>>>()?;
         outer.into_iter().try_for_each(|end| channel.send(&Event::Descriptor, Some(end.as_fd())))?;
         await_order(channel)?;
         let mut command = self.command(words);
@@ -124,19 +126,45 @@ impl Runner {
             }
         };
         match self.errands.children.start_job(|| Shepherd::start(command, prepare)) {
-            Ok(mut job) => {
+            Ok(job) => {
                 // If nobody follows it any more, it is told so below.
                 let _ = channel.send(&Event::Forked(job.shepherd.pid.as_raw_pid()), None);
-                let (status, has_left_any) = follow(channel, &job.shepherd)?;
-                channel.send(&Event::Exited { status, has_left_any }, None)?;
-                drop((job.followed.take(), terminal));
-                while let Ok(Some(_)) = channel.receive::<Order>() {}
+                let outcome = follow(channel, &job.shepherd)?;
+                drop(terminal);
+                self.see_out(channel, job, outcome, &outputs)?;
             }
             Err(error) => {
                 channel.send(&Event::CannotRun(self.errands.launch.cannot_run(words, &error)), None)?
             }
         }
         Ok(())
+    }
+
+    /// Reports a job's end. Output that stays open after the last of its processes has been lent to the command, and is
+    /// whole only if that very command goes on.
+    fn see_out(
+        &self,
+        channel: &Channel,
+        mut job: Job,
+        outcome: (u8, bool),
+        outputs: &[Output],
+    ) -> Result<()> {
+        let (children, (status, mut has_processes)) = (&self.errands.children, outcome);
+        let find_borrower =
+            || Some(children.steady_command()).filter(|_| outputs.iter().any(Output::is_open));
+        let mut lent_to = if has_processes { None } else { find_borrower() };
+        channel.send(&Event::Exited { status, has_left_any: has_processes || lent_to.is_some() }, None)?;
+        job.followed = None;
+        loop {
+            if has_processes && has_news(&job.shepherd, channel)? {
+                (has_processes, lent_to) = (false, find_borrower());
+            }
+            let Ok(Some((order, _))) = channel.receive() else { return Ok(()) };
+            if let Order::Proceed = order {
+                let is_whole = lent_to.is_none_or(|it| it.is_some() && it == children.steady_command());
+                channel.send(if is_whole { &Event::StillRuns } else { &Event::Stopped }, None)?;
+            }
+        }
     }
 
     fn restart(&self, channel: &Channel, replacement: Vec<OsString>) -> Result<Event> {
@@ -196,13 +224,18 @@ fn await_order(channel: &Channel) -> Result<()> {
     Ok(())
 }
 
+/// Waits for either, and says whether the shepherd has reported or ended.
+fn has_news(shepherd: &Shepherd, channel: &Channel) -> Result<bool> {
+    let mut watched = [PollFd::new(&shepherd.reports, PollFlags::IN), PollFd::new(&channel.0, PollFlags::IN)];
+    retry_on_intr(|| poll(&mut watched, None))?;
+    Ok(!watched[0].revents().is_empty())
+}
+
 /// Passes signals on until the job has ended, and gives its [outcome](Shepherd::outcome).
 fn follow(channel: &Channel, shepherd: &Shepherd) -> Result<(u8, bool)> {
-    let Shepherd { job, reports, .. } = shepherd;
+    let job = &shepherd.job;
     loop {
-        let mut watched = [PollFd::new(reports, PollFlags::IN), PollFd::new(&channel.0, PollFlags::IN)];
-        retry_on_intr(|| poll(&mut watched, None))?;
-        if !watched[0].revents().is_empty() {
+        if has_news(shepherd, channel)? {
             return Ok(shepherd.outcome());
         }
         let Ok(Some((Order::Signal { number, group }, _))) = channel.receive() else {

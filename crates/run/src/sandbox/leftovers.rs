@@ -15,6 +15,8 @@ struct Process {
     foreground_group: Option<Pid>,
     is_exiting: bool,
     has_ended: bool,
+    /// As `wait` gives it, once it is exiting.
+    status: i32,
 }
 
 pub(super) fn are_there(children: &Children) -> io::Result<bool> {
@@ -33,6 +35,10 @@ pub(super) fn live_threads(pid: Pid) -> impl Iterator<Item = Pid> {
 
 pub(super) fn is_live(thread: Pid) -> bool {
     describe(thread.as_raw_pid()).is_some_and(|it| !it.is_exiting)
+}
+
+pub(super) fn exit_status(process: u32) -> Option<i32> {
+    describe(process as i32).filter(|it| it.is_exiting).map(|it| it.status)
 }
 
 pub(super) fn foreground_group(pid: Pid) -> Option<Pid> {
@@ -80,5 +86,6 @@ fn describe(pid: i32) -> Option<Process> {
     let has_ended = threads == "0" || (threads == "1" && ["Z", "X"].contains(&state));
     let is_exiting = fields[6].parse::<u32>().ok()? & libc::PF_EXITING as u32 != 0;
     let foreground_group = Pid::from_raw(fields[5].parse::<i32>().ok()?.max(0));
-    Some(Process { parent: parent.parse().ok()?, foreground_group, is_exiting, has_ended })
+    let status = fields.get(49)?.parse().ok()?;
+    Some(Process { parent: parent.parse().ok()?, foreground_group, is_exiting, has_ended, status })
 }

@@ -4,6 +4,7 @@
 //! Its first process is a fork of ours, which builds it, starts the command and reaps orphans. This module is
 //! the handle that stays outside.
 
+mod borrowers;
 mod caller;
 mod channel;
 mod children;
@@ -40,6 +41,7 @@ pub mod sync_calls;
 pub mod syncer;
 mod write_back;
 
+pub use borrowers::Borrower;
 pub use channel::{CannotRun, Channel, Event, MAX_MESSAGE_BYTES, Order, Watched};
 pub use children::killed_by;
 pub use connections::{Connections, Flow, Tables};

@@ -47,6 +47,11 @@ pub fn open_files(process: u32) -> impl Iterator<Item = (RawFd, PathBuf)> {
         .filter_map(move |it| Some((it, fs::read_link(format!("/proc/{process}/fd/{it}")).ok()?)))
 }
 
+pub fn can_write(process: u32, descriptor: RawFd) -> bool {
+    fs::symlink_metadata(format!("/proc/{process}/fd/{descriptor}"))
+        .is_ok_and(|it| !it.permissions().readonly())
+}
+
 /// Whether we may not look at its files.
 pub fn is_hidden(process: u32) -> bool {
     fs::read_link(format!("/proc/{process}/cwd"))
