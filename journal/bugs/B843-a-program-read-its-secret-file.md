@@ -28,9 +28,16 @@ A version that was shown before a link led to it is covered within that half sec
 
 A change to the entries of those folders shows up to a second late, and `inotify` does not report a file that is replaced in them. Each entry takes a mount.
 
-**This cost is open, and 0.7.0 did not have it.** Each entry of those folders is on another filesystem than the folder. So `find -xdev`, `cp -ax` and `tar --one-file-system` skip what is in their subfolders, and `git` in a subfolder does not find a repository above it. It has an expected-failure test. The fix was kept, since a readable secret is worse, and a secret in a folder of its own spares the program's files.
+**This cost is open, and 0.7.0 did not have it.** Each entry of those folders is on another filesystem than the folder. So `find -xdev`, `cp -ax` and `tar --one-file-system` skip what is in their subfolders. It has an expected-failure test. `git` failed for the same reason, and the run now tells it to cross filesystems.
 
-If a link there replaces a file, or the reverse, a listing still gives the old type.
+The fix was kept, since a readable secret is worse: it gives away all of a tenant's data, in every layout. The cost needs a secret inside the tree that is copied, and moving that file ends it.
+
+No way of showing the folder has neither fault. Those tools compare the device numbers of a folder and its subfolder. A lock excludes outsiders only on the machine's own inode (B1240), so the subfolder has the machine's device number. Linux gives a folder that number only if it is on the same filesystem. That leaves two candidates, and neither was built:
+
+| The folder that is shown | Its price |
+|---|---|
+| The secret's own, with a mount over the file | Linux takes that mount away when the file is replaced, so each new secret is readable for a moment. Landlock could refuse new files, but then all of them, for good. `fanotify` could refuse just the secret, but needs root, and its mark does not follow a program into a mount namespace of its own |
+| A stand-in that the run makes on that filesystem | It needs a place there that is writable, and a killed run leaves it behind. Whoever then tidies that place, as in `/var/tmp`, unmounts a running program's files. Below an overlay it does not help |
 
 ## What failed
 

@@ -237,6 +237,42 @@ def test_a_program_keeps_its_folder_when_that_is_renamed(
             assert read_line(run.stdout) == "appapp\n"
 
 
+@pytest.mark.bug("B1440")
+@pytest.mark.parametrize("base", ["/tmp", "/var/tmp"])
+@pytest.mark.parametrize(
+    ("move", "place"),
+    [("app old", "old/secret"), ("app/secret app/spare", "app/spare"), ("app attic", "attic/app/secret")],
+)
+def test_a_secret_stays_hidden_when_it_is_moved(runner: Runner, base: str, move: str, place: str) -> None:
+    with tempfile.TemporaryDirectory(dir=base) as folder:
+        subprocess.run(["mkdir", "app", "attic"], cwd=folder, check=True)
+        Path(folder, "app/secret").write_text(runner.tenant.secret)
+        wait = "until test -e moved; do sleep 0.1; done; echo seen; until test -e later; do sleep 0.1; done"
+        command = shell(f"cd {folder}; echo ready; {wait}; cat {place} || true; echo end")
+        with runner.start(command, f"--secret-file={folder}/app/secret") as run:
+            assert read_line(run.stdout) == "ready\n"
+            subprocess.run(shell(f"mv {move}; touch moved"), cwd=folder, check=True)
+            assert read_line(run.stdout) == "seen\n"
+            Path(folder, "later").touch()
+            assert read_line(run.stdout) == "end\n"
+
+
+@pytest.mark.bug("B1441")
+@pytest.mark.parametrize("base", ["/tmp", "/var/tmp"])
+def test_a_listing_follows_a_link_that_becomes_a_file_and_the_reverse(runner: Runner, base: str) -> None:
+    with tempfile.TemporaryDirectory(dir=base) as folder:
+        Path(folder, "secret").write_text(runner.tenant.secret)
+        subprocess.run(shell("echo 1 >a; echo 2 >b; ln -s a c"), cwd=folder, check=True)
+        wait = "until test -L b -a ! -L c; do sleep 0.1; done"
+        look = "echo $(find . -name '?' -type l) $(find . -name c -type f) $(cat b c)"
+        with runner.start(
+            shell(f"cd {folder}; echo ready; {wait}; {look}"), f"--secret-file={folder}/secret"
+        ) as run:
+            assert read_line(run.stdout) == "ready\n"
+            subprocess.run(shell("ln -s a new; mv new b; sed -i s/1/3/ c"), cwd=folder, check=True)
+            assert read_line(run.stdout) == "./b ./c 1 3\n"
+
+
 def find_beside_secret(runner: Runner, conditions: str) -> str:
     with tempfile.TemporaryDirectory(dir="/var/tmp") as folder:
         Path(folder, "secret").write_text(runner.tenant.secret)
@@ -248,6 +284,15 @@ def find_beside_secret(runner: Runner, conditions: str) -> str:
 @pytest.mark.bug("B843")
 def test_a_link_beside_the_secret_is_listed_as_a_link(runner: Runner) -> None:
     assert find_beside_secret(runner, "-type l") == "./current\n"
+
+
+@pytest.mark.bug("B843")
+def test_git_finds_a_repository_that_holds_the_secret(runner: Runner) -> None:
+    with tempfile.TemporaryDirectory(dir="/var/tmp") as folder:
+        Path(folder, "secret").write_text(runner.tenant.secret)
+        subprocess.run(shell("git init -q; mkdir src"), cwd=folder, check=True)
+        command = ["git", "-C", f"{folder}/src", "rev-parse", "--show-toplevel"]
+        assert runner.output(command, f"--secret-file={folder}/secret") == f"{folder}\n"
 
 
 @pytest.mark.bug("B843", open="it is another filesystem")

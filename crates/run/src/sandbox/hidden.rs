@@ -8,9 +8,9 @@ use super::machine::copy_owner_and_mode;
 use super::mounts::{self, READ_ONLY, path_of};
 use super::scratch;
 use crate::sys;
-use rustix::fs::{CWD, FileType, Mode};
+use rustix::fs::{CWD, FileType, Mode, OFlags};
 use rustix::thread::UnshareFlags;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -19,6 +19,8 @@ use std::{fs, io, thread};
 
 /// As many as Linux follows.
 const MAX_LINKS: usize = 40;
+/// An older one stays hidden only where it last was.
+const MAX_FOLLOWED_VERSIONS: usize = 8;
 
 /// The link to the present version of a volume of Kubernetes. The name of each version begins with two dots too.
 const KUBERNETES_LINK: &str = "..data";
@@ -44,6 +46,32 @@ pub struct Trail {
     folders_of_versions: BTreeSet<PathBuf>,
 }
 
+struct Scout {
+    path: PathBuf,
+    /// The latest files that it has led to, by inode. Linux tells where each is, whatever has been renamed since.
+    versions: VecDeque<(u64, fs::File)>,
+}
+
+impl Scout {
+    fn follow(&mut self, trail: Trail) -> Trail {
+        let (mut trail, file) = trail.follow(&self.path);
+        self.versions.retain(|(_, it)| it.metadata().is_ok_and(|it| it.nlink() > 0));
+        let how = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+        if let Ok(version) = rustix::fs::open(file, how, Mode::empty()).map(fs::File::from)
+            && let Some(inode) = version.metadata().ok().filter(|it| it.is_file()).map(|it| it.ino())
+        {
+            self.versions.retain(|(known, _)| *known != inode);
+            self.versions.push_front((inode, version));
+            self.versions.truncate(MAX_FOLLOWED_VERSIONS);
+        }
+        for (inode, version) in &self.versions {
+            let place = fs::read_link(path_of(version)).ok().filter(|it| inode_of(it) == Some(*inode));
+            trail.files.extend(place.map(|it| (it, Some(*inode))));
+        }
+        trail
+    }
+}
+
 impl Hidden {
     /// `None` if the file has no name, as one in memory. The masks are made at `masks`.
     pub fn new(path: &Path, masks: &Path) -> io::Result<Option<Self>> {
@@ -54,8 +82,9 @@ impl Hidden {
         let path = std::path::absolute(path)?;
         let ((orders, trails), (report, reports)) = (mpsc::channel::<Trail>(), mpsc::channel());
         thread::Builder::new().spawn(move || {
-            report.send(sys::unshare(UnshareFlags::NEWNS).map(|()| Trail::default().follow(&path))).ok()?;
-            trails.into_iter().try_for_each(|trail| report.send(Ok(trail.follow(&path))).ok())
+            let mut scout = Scout { path, versions: VecDeque::new() };
+            report.send(sys::unshare(UnshareFlags::NEWNS).map(|()| scout.follow(Trail::default()))).ok()?;
+            trails.into_iter().try_for_each(|trail| report.send(Ok(scout.follow(trail))).ok())
         })?;
         let trail = reports.recv().map_err(io::Error::other)??;
         fs::create_dir(masks)?;
@@ -78,13 +107,12 @@ impl Hidden {
 }
 
 impl Trail {
-    fn follow(mut self, path: &Path) -> Self {
+    /// Also gives where the path leads now.
+    fn follow(mut self, path: &Path) -> (Self, PathBuf) {
         let (file, links) = resolve(path);
-        let inode =
-            |file: &Path| fs::symlink_metadata(file).ok().filter(|it| it.is_file()).map(|it| it.ino());
         let is_there = |path: &Path| path.canonicalize().is_ok_and(|it| it == path);
-        self.files.retain(|file, known| is_there(file) && known.is_some() && inode(file) == *known);
-        self.files.insert(file.clone(), inode(&file));
+        self.files.retain(|file, known| is_there(file) && known.is_some() && inode_of(file) == *known);
+        self.files.insert(file.clone(), inode_of(&file));
         self.folders_of_versions.retain(|folder| is_there(folder));
         self.own_links.clear();
         for (link, target) in &links {
@@ -94,7 +122,7 @@ impl Trail {
                 self.own_links.insert(link.clone());
             }
         }
-        Self { links, ..self }
+        (Self { links, ..self }, file)
     }
 
     fn names(&self) -> impl Iterator<Item = &PathBuf> {
@@ -135,6 +163,10 @@ impl Trail {
             }
         }
     }
+}
+
+fn inode_of(file: &Path) -> Option<u64> {
+    fs::symlink_metadata(file).ok().filter(|it| it.is_file()).map(|it| it.ino())
 }
 
 /// Where an absolute path leads, or will once its missing parts are there, and the links on the way.

@@ -65,6 +65,7 @@ struct Entry {
     /// No other file can get it while this one is mounted.
     inode: u64,
     is_folder: bool,
+    is_link: bool,
 }
 
 struct Shown {
@@ -187,7 +188,14 @@ impl Listed {
                     }
                     continue;
                 }
-                Some(shown) if !shown.entry.is_folder && !entry.is_folder => continue,
+                Some(shown) if !shown.entry.is_folder && !entry.is_folder => {
+                    if shown.entry.is_link != entry.is_link
+                        && let Ok(shown) = self.add(name, &interim, entry, None, setting)
+                    {
+                        mounted.push((interim, name.clone(), shown));
+                    }
+                    continue;
+                }
                 Some(_) => {
                     let retired = self.shown.remove(name).and_then(|shown| self.retire(name, shown));
                     self.retired.extend(retired);
@@ -216,7 +224,12 @@ impl Listed {
             mount::unmount(&self.original.top, UnmountFlags::DETACH)?;
             for (interim, name, shown) in mounted {
                 let folder = &self.writable;
-                if rustix::fs::renameat_with(folder, interim, folder, &name, RenameFlags::NOREPLACE).is_ok() {
+                let how = if self.shown.contains_key(&name) {
+                    RenameFlags::EXCHANGE
+                } else {
+                    RenameFlags::NOREPLACE
+                };
+                if rustix::fs::renameat_with(folder, interim, folder, &name, how).is_ok() {
                     self.shown.insert(name, shown);
                 }
             }
@@ -226,11 +239,12 @@ impl Listed {
         interims.iter().for_each(|interim| self.remove(interim));
     }
 
-    /// Follows the files and links that have been replaced.
+    /// Follows the files and links that have been replaced by their like.
     pub fn replace(&mut self, setting: Setting) {
         for (name, shown) in self.shown.iter_mut().take_while(|_| self.is_due) {
             if let Some(&entry) = self.entries.get(name).filter(|it| **it != shown.entry)
                 && !(entry.is_folder || shown.entry.is_folder)
+                && entry.is_link == shown.entry.is_link
                 && let Ok(file) = self.original.file(name, setting)
                 && mounts::replace(&file, &within(&self.view, name)).is_ok()
             {
@@ -331,7 +345,8 @@ impl Original {
             if let Ok(kind) = entry.file_type()
                 && (kind.is_dir() || kind.is_file() || kind.is_symlink())
             {
-                entries.insert(entry.file_name(), Entry { inode: entry.ino(), is_folder: kind.is_dir() });
+                let (is_folder, is_link) = (kind.is_dir(), kind.is_symlink());
+                entries.insert(entry.file_name(), Entry { inode: entry.ino(), is_folder, is_link });
             }
         }
         Ok(entries)
