@@ -517,7 +517,7 @@ components:
         archive_lag_seconds: {$ref: "#/components/schemas/CountIfKnown"}
     Status:
       type: object
-      required: [complete, tenants, hosts, ledger, cells, cells_forming, leftovers, refusals, level, nodes]
+      required: [complete, tenants, hosts, revoked_hosts, ledger, cells, cells_forming, leftovers, refusals, level, nodes]
       properties:
         complete: {type: boolean, description: "False if a ledger group did not answer, so that tenants may be missing"}
         tenants: {type: array, items: {$ref: "#/components/schemas/Tenant"}}
@@ -525,6 +525,7 @@ components:
         ledger: {$ref: "#/components/schemas/Objects", description: Each group's leader and replicas}
         cells: {$ref: "#/components/schemas/Objects", description: The hosts that mirror one another}
         cells_forming: {type: boolean}
+        revoked_hosts: {type: array, items: {type: string}}
         leftovers: {$ref: "#/components/schemas/Objects", description: What hosts keep until nobody can need it}
         refusals: {type: object, description: "The nodes that refuse the caller, each with its cause"}
         level: {$ref: "#/components/schemas/CountIfKnown"}

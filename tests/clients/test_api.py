@@ -278,6 +278,18 @@ def test_a_wrong_file_is_named(labs: Labs) -> None:
         assert cause in lab.operate("api", "serve", "--cert", files[0], "--key", files[1]).stderr
 
 
+@pytest.mark.bug("B1506")
+def test_a_repeated_clone_is_found_after_its_sources_name_is_reused(labs: Labs) -> None:
+    api = serve(lab := labs.start(hosts=1))
+    request = "/v1/tenants/t00000/clone", {"name": "copy"}, {"Idempotency-Key": "once"}
+    made = checked(api, "POST", *request).body
+    lab.admin("tenant", "delete", "t00000", "--yes")
+    lab.admin("tenant", "create", "t00000")
+    assert checked(api, "POST", *request).body == made
+    lab.admin("tenant", "delete", "copy", "--yes")
+    assert checked(api, "POST", *request).code == (409, "refused")
+
+
 @pytest.mark.bug("B695")
 def test_a_repeated_clone_is_found_after_its_source_is_deleted(labs: Labs) -> None:
     lab = labs.start(hosts=1)

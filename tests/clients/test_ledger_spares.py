@@ -127,3 +127,39 @@ def test_init_makes_new_spares_after_another_operator_has_used_its_copies_up(lab
         [lab.program, "init", lab.folder / "fleet.toml", "--out", lab.folder / "fleet"], check=True
     )
     prepare(first_of(lab), "ledger-0")
+
+
+@pytest.mark.bug("B1503")
+def test_a_file_from_before_the_ledger_was_spread_replaces_no_giver(labs: Labs) -> None:
+    keys = {f"ledger-{n + 3}": f'takes = {{ group = 1, from = "ledger-{n}" }}' for n in range(3)}
+    lab = install(labs, hosts=1, replicas=6, tenants=0, top="copies = 1\nledger_groups = 2", keys=keys)
+    tables, earlier = (lab.folder / "fleet.toml").read_text().split("[["), labs.new_folder()
+    (earlier / "fleet.toml").write_text("[[".join(it for it in tables if "takes" not in it))
+    shutil.copy(lab.folder / "fleet/authority.toml", earlier)
+    subprocess.run([lab.program, "init", earlier / "fleet.toml", "--out", earlier], check=True)
+    lab.kill("ledger-0")
+    replacement = ["ledger", "replace", "ledger-0", "--address=127.0.3.9"]
+    ran = subprocess.run([lab.program, "--config", earlier / "admin.toml", *replacement], capture_output=True)
+    assert ran.returncode and b"runs group 1 for ledger-0" in ran.stderr
+    lab.admin(*replacement)
+
+
+@pytest.mark.bug("B1504")
+def test_a_silent_ledger_is_not_taken_to_have_replaced_nobody(labs: Labs) -> None:
+    lab = install(labs, hosts=1, tenants=0, top="copies = 1\nledger_groups = 1")
+    with lab.paused(*lab.replicas):
+        assert "no replica answers" in first_of(lab).run("ledger replace ledger-0 --address 127.0.0.1").stderr
+        prepare(first_of(lab), "ledger-0", "127.0.0.1 --offline")
+
+
+@pytest.mark.bug("B1505", open="a spare has shut the replica out")
+def test_a_replaced_machine_does_not_work_in_a_recovered_fleet(labs: Labs) -> None:
+    archive = Archive.beside(lab := install(labs, hosts=1, top="copies = 1\nledger_groups = 1"))
+    other = with_spares(lab, first_of(lab).issue("other", "operator"))
+    replace(lab, other, "ledger-0")
+    replaced = shutil.copytree(lab.folder / "fleet/nodes/ledger-0", labs.new_folder() / "files")
+    replace(lab, other, "ledger-0")
+    archive.once()
+    shutil.copy(lab.folder / "fleet/authority.toml", lab.folder)
+    recover_all(new := lose(labs, archive))
+    assert_turned_away(new.lab, labs, replaced / "bundle", is_foreign=True)

@@ -73,3 +73,27 @@ def test_a_revoked_host_is_not_missed(labs: Labs) -> None:
     eventually("it is missed", lambda: "not hearing host-2" in str(lab.status()["hosts"]))
     lab.admin("host", "revoke", "host-2", "--yes", "--force")
     eventually("it is no longer missed", lambda: "not hearing" not in str(lab.status()["hosts"]))
+
+
+@pytest.mark.bug("B1507")
+@pytest.mark.root
+def test_a_machine_that_shares_a_replicas_name_is_named_by_its_address(labs: Labs) -> None:
+    keys = {f"ledger-{n + 3}": f'takes = {{ group = 1, from = "ledger-{n}" }}' for n in range(3)}
+    lab = install(labs, hosts=1, replicas=6, tenants=0, top="copies = 1\nledger_groups = 2", keys=keys)
+    lab.kill("ledger-3")
+    said = lab.operate("--timeout=10s", "upgrade", "finish").stderr
+    assert f"ledger-0's machine at 127.0.0.1:{lab.address('ledger-3', 'peers')[1]}" in said
+
+
+@pytest.mark.bug("B1508")
+def test_an_administrator_is_not_revoked_as_a_host(labs: Labs) -> None:
+    lab = labs.start(hosts=1, tenants=0)
+    lab.admin("admin", "issue", "bob", "--role=operator", f"--out={labs.folder}/bob.toml")
+    assert "is an administrator" in lab.operate("host", "revoke", "bob", "--yes", "--retired").stderr
+
+
+@pytest.mark.bug("B1509")
+def test_a_revoked_host_is_named_though_no_file_has_it(labs: Labs) -> None:
+    lab = labs.start(hosts=1, tenants=0)
+    lab.admin("host", "revoke", "gone", "--yes", "--retired")
+    assert re.search("1 of 1 up.*revoked: gone", lab.admin("status"))

@@ -5,6 +5,7 @@ import http.client
 import itertools
 import json
 import random
+import signal
 import threading
 import time
 from collections import Counter
@@ -174,3 +175,20 @@ def test_a_drained_or_revoked_host_is_refused_a_new_tenant(labs: Labs) -> None:
         lab.admin("host", *order)
         ran = lab.operate("--timeout=10s", "tenant", "create", "acme", "--host=host-1", "--json")
         assert '"refused"' in ran.stdout + ran.stderr and f"is {cause}" in ran.stdout + ran.stderr
+
+
+@pytest.mark.bug("B1510")
+def test_a_clone_does_not_land_on_a_host_that_was_drained_meanwhile(labs: Labs) -> None:
+    lab = labs.start("--copies=1", hosts=2)
+    lab.move(source := lab.tenants[0], "host-0")
+    for number in range(80):
+        lab.insist(source, "SET", number, random.randbytes(1 << 20))
+    order = ["tenant", "clone", source.name, "--as=copy", "--host=host-1"]
+    clone = lab.spawn(lab.program, "--config", lab.cluster["admin_config"], *order)
+    assert within(60, (lab.disk("host-1") / "recovering").exists, pause=0.001)
+    clone.send_signal(signal.SIGSTOP)
+    lab.admin("host", "drain", "host-1")
+    clone.send_signal(signal.SIGCONT)
+    clone.wait()
+    ran = lab.operate("tenant", "show", "copy", "--json")
+    assert ran.returncode or json.loads(ran.stdout)["host"] != "host-1"

@@ -72,10 +72,16 @@ impl NewTenant {
     }
 
     /// The same key with other fields is another request. Fences keep a digest of this, so it can never change.
-    fn id(&self) -> Option<RequestId> {
-        let (IdempotencyKey(key), source) = (self.key.as_ref()?, self.source.as_ref().map(Head::tenant));
+    fn id(&self, source: Option<impl Serialize>) -> Option<RequestId> {
+        let IdempotencyKey(key) = self.key.as_ref()?;
         let fields = postcard::to_stdvec(&(key, &self.name, self.quota_bytes, &self.host, source));
         Some(RequestId(Digest::of(&fields.expect("the fields serialise"))))
+    }
+
+    /// The id before level 8, and from then on. The second outlasts a reuse of the source's name.
+    fn ids(&self) -> [Option<RequestId>; 2] {
+        let source = self.source.as_ref();
+        [self.id(source.map(Head::tenant)), self.id(source.map(|it| &it.descriptor().name))]
     }
 
     /// The name was taken, and not by this request.
@@ -209,14 +215,27 @@ impl Admin {
         creator.run(offered, self.any_head(name).await?, None).await.map(Created::without_key)
     }
 
+    /// The id under which the request has made this tenant, if it has.
+    fn id_that_made(&self, new: &NewTenant, head: &Head) -> Option<RequestId> {
+        new.ids().into_iter().flatten().find(|id| id.has_made(head, &self.identity.peer.name))
+    }
+
     fn has_made(&self, new: &NewTenant, head: Option<&Head>) -> bool {
-        head.zip(new.id()).is_some_and(|(head, id)| id.has_made(head, &self.identity.peer.name))
+        head.is_some_and(|head| self.id_that_made(new, head).is_some())
     }
 
     /// Whether the request has made any of the tenants that have had the name.
     async fn has_ever_made(&self, new: &NewTenant) -> Result<bool> {
-        let Some(id) = new.id().filter(|_| self.machine.levels.allow(Level::EIGHT)) else { return Ok(false) };
-        self.of_ledger(self.ledger.has_origin(&new.name, id.mark(&self.identity.peer.name))).await
+        let marks =
+            BTreeSet::from_iter(new.ids().iter().flatten().map(|id| id.mark(&self.identity.peer.name)));
+        for mark in marks {
+            if self.machine.levels.allow(Level::EIGHT)
+                && self.of_ledger(self.ledger.has_origin(&new.name, mark)).await?
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     fn require_power_to_create(&self, contents: Option<&Supply<'_>>) -> Result<()> {
@@ -373,7 +392,8 @@ impl Creator<'_, '_> {
     }
 
     async fn send(&self, place: &Place, creation: Creation) -> Result<()> {
-        let order = match (self.contents, self.new.id()) {
+        let id = self.new.ids()[usize::from(self.admin.machine.levels.allow(Level::EIGHT))];
+        let order = match (self.contents, id) {
             (Some(contents), id) => return self.admin.send_recovery(place, creation, id, contents).await,
             (None, Some(id)) => Order::CreateOnce(creation, id),
             (None, None) => Order::Create(creation),
@@ -386,7 +406,11 @@ impl Creator<'_, '_> {
     async fn once_served(&self, head: &Head, offered: Vec<Secret>) -> Result<Option<Secret>> {
         let (admin, descriptor) = (self.admin, head.descriptor());
         let (name, owner) = (&descriptor.name, Place::from(&descriptor.owner));
-        let order = Order::Recall(Recall { head: head.clone(), request: self.new.id(), offered });
+        let order = Order::Recall(Recall {
+            head: head.clone(),
+            request: admin.id_that_made(self.new, head),
+            offered,
+        });
         let outcome = admin.order(&owner, order, QUESTION).await;
         if let Err(Failure::Silent(..)) = outcome {
             // The owner may have died before its mirrors heard of the tenant.
@@ -410,7 +434,7 @@ fn a_request_keeps_its_mark_in_every_release() {
     let key = Some(" \"order-17\"\n".parse().unwrap());
     let new = NewTenant { key, ..NewTenant::plain(&"acme".parse().unwrap(), 1 << 30, None) };
     assert_eq!(
-        new.id().unwrap().mark("signups").to_string(),
-        "b8f58401d688eb8e2601ea7b3d28862446040cd996fd28b927438d2a3598a15a"
+        new.ids().map(|id| id.unwrap().mark("signups").to_string()),
+        ["b8f58401d688eb8e2601ea7b3d28862446040cd996fd28b927438d2a3598a15a"; 2]
     );
 }

@@ -36,20 +36,40 @@ pub fn lost_disks(group: &GroupStatus) -> &[String] {
 }
 
 impl Admin {
-    /// The newest serial of a replica's machines that the ledger knows of. It waits a second at most, and needs no quorum.
-    /// It fails if this credential is known to be unable to appoint the next.
-    pub async fn serial_to_replace(&self, replica: &str) -> Result<Serial> {
+    /// The newest serial of a replica's machines that the ledger knows of, or `None` if no member answers in the groups that the
+    /// machine `runs`. It waits a second at most, and needs no quorum. It fails if this credential is known to be unable to
+    /// appoint the next.
+    pub async fn serial_to_replace(
+        &self,
+        replica: &str,
+        runs: impl Fn(usize) -> bool,
+    ) -> Result<Option<Serial>> {
         self.require(Power::Operate)?;
-        let serials = self
-            .ledger
-            .machines_in_use()
-            .await
-            .into_iter()
-            .flatten()
-            .flatten()
-            .map(|(name, it)| (name, it.serial));
+        let groups = self.ledger.machines_in_use().await.into_iter().enumerate();
+        let serials = Vec::from_iter(groups.filter_map(|(group, members)| {
+            Some((group, members?.into_iter().find(|(name, _)| name == replica)?.1.serial))
+        }));
         ensure!(!self.is_revoked_credential(), crate::administrators::dismissed());
-        Ok(serials.filter(|(name, _)| name == replica).map(|(_, serial)| serial).max().unwrap_or_default())
+        let is_heard = serials.iter().any(|&(group, _)| runs(group));
+        Ok(serials.into_iter().map(|(_, serial)| serial).max().filter(|_| is_heard))
+    }
+
+    /// A group that the machine at `address` is thought to run, and the other machine that has taken it.
+    pub async fn taken_group(
+        &self,
+        replica: &str,
+        address: &str,
+        runs: impl Fn(usize) -> bool,
+    ) -> Option<(usize, String)> {
+        let groups = self.ledger.status().await;
+        let seats = Vec::from_iter(groups.iter().filter(|it| runs(it.group)).filter_map(|it| {
+            let member = it.replicas.iter().position(|(name, _)| name == replica)?;
+            Some((it.group, &it.addresses[member], it.replicas[member].1.is_some()))
+        }));
+        // One that has them all is the same replica, after a move or a replacement.
+        let is_taker = |other: &str| other != address && seats.iter().any(|(_, it, _)| *it != other);
+        let (group, taker, _) = seats.iter().find(|(_, other, answers)| *answers && is_taker(other))?;
+        Some((*group, taker.to_string()))
     }
 
     /// All groups, or `only` one, once each has a leader or has counted its lost disks. That takes every replica's answer.

@@ -111,6 +111,8 @@ pub struct Survey {
     pub complete: bool,
     pub ledger: Vec<GroupStatus>,
     pub hosts: Vec<HostStatus>,
+    /// With those that have left the fleet file, and so are not among `hosts`.
+    pub revoked_hosts: BTreeSet<HostName>,
     /// As the hosts work them out from the ledger's list. Empty without it, or with one copy.
     pub cells: Vec<Cell>,
     /// Some host that answers has yet to tell this leader its place, as just after a restart, so the cells may be wrong.
@@ -224,6 +226,7 @@ impl Admin {
             complete: groups.iter().all(Option::is_some),
             ledger,
             hosts,
+            revoked_hosts: self.ledger.revoked().borrow().clone(),
             cells,
             cells_forming,
             tenants,

@@ -71,13 +71,20 @@ impl NodeRelease {
 impl Releases {
     /// Why the fleet cannot rise to `level`, if there is a reason.
     pub fn obstacles_to(&self, level: Level) -> Option<String> {
-        let mut causes = BTreeMap::<String, BTreeSet<&str>>::new();
-        for NodeRelease { name, greeting, .. } in &self.nodes {
+        let mut causes = BTreeMap::<String, BTreeSet<(&str, String)>>::new();
+        for NodeRelease { name, address, greeting, .. } in &self.nodes {
+            // The machines that have taken groups from a replica have its name.
+            let shown = match self.nodes.iter().any(|it| it.name == *name && it.address != *address) {
+                true => format!("{name}'s machine at {address}"),
+                false => name.clone(),
+            };
             let (cause, who) = match greeting {
-                None => ("not heard".to_owned(), name),
-                Some(it) if it.standing.newest < level => (format!("still on {}", it.release), name),
+                None => ("not heard".to_owned(), (&**name, shown)),
+                Some(it) if it.standing.newest < level => {
+                    (format!("still on {}", it.release), (&**name, shown))
+                }
                 Some(Greeting { older_peer: Some(peer), standing, .. }) if standing.newest == level => {
-                    ("running an earlier release somewhere".to_owned(), peer)
+                    ("running an earlier release somewhere".to_owned(), (&**peer, peer.clone()))
                 }
                 Some(_) => continue,
             };
@@ -86,8 +93,9 @@ impl Releases {
         // A node that answers with its release need not be named again for what others say of it.
         let mut named = BTreeSet::new();
         let lists = causes.iter().rev().filter_map(|(cause, names)| {
-            let names = Vec::from_iter(names.iter().copied().filter(|name| named.insert(*name)));
-            (!names.is_empty()).then(|| format!("{cause}: {}", some_of(&names)))
+            let new = Vec::from_iter(names.iter().map(|(_, shown)| &**shown).filter(|it| named.insert(*it)));
+            named.extend(names.iter().map(|(name, _)| *name));
+            (!new.is_empty()).then(|| format!("{cause}: {}", some_of(&new)))
         });
         Some(Vec::from_iter(lists).join("; ")).filter(|it| !it.is_empty())
     }

@@ -91,6 +91,12 @@ async fn other_bearer(admin: &Admin, access: &Access, name: &HostName) -> Option
         None
     } else if access.credential.peer.name == name.as_str() {
         Some("the administrator")
+    } else if admin
+        .administrators()
+        .await
+        .is_ok_and(|all| all.iter().any(|it| it.label.as_str() == name.as_str()))
+    {
+        Some("an administrator")
     } else if access.replicas.iter().any(|replica| replica.name == *name) {
         Some("a replica of the ledger")
     } else {

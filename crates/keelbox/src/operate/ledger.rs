@@ -2,11 +2,11 @@
 
 use std::{net::IpAddr, process::ExitCode};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
 use keelbox_admin::{Admin, Code, ledger::lost_disks};
 use keelbox_chain::HostName;
-use keelbox_fleet::{Access, Replaced};
+use keelbox_fleet::{Access, Replaced, port};
 use keelbox_ledger_client::{GroupStatus, protocol::Members};
 
 use super::{
@@ -82,6 +82,10 @@ The running fleet changes only once the new machine starts.")]
         /// The local IP address to bind [default: every interface, or --address if the old machine bound its own]
         #[arg(long, value_name = "IP")]
         listen: Option<IpAddr>,
+        /// Go on though no replica answers. Use the spares/ from which this replica was last replaced, or its old machine
+        /// may not be shut out
+        #[arg(long)]
+        offline: bool,
     },
 }
 
@@ -90,8 +94,8 @@ pub fn run(fleet: &Fleet, command: Command) -> Result<ExitCode> {
         let (admin, access) = fleet.as_administrator()?;
         match command {
             Command::GiveUp { replicas, yes } => give_up(&admin, &access, &replicas, yes).await,
-            Command::Replace { replica, address, listen } => {
-                replace(&admin, &access, &replica, &address, listen).await
+            Command::Replace { replica, address, listen, offline } => {
+                replace(&admin, &access, &replica, &address, listen, offline).await
             }
             Command::Force { group, yes } => force(&admin, &access, group, yes).await,
         }
@@ -188,8 +192,27 @@ async fn replace(
     name: &HostName,
     address: &str,
     listen: Option<IpAddr>,
+    is_offline: bool,
 ) -> Result<ExitCode> {
-    let known = admin.serial_to_replace(access.replica(name)?.identity().as_str()).await?;
+    let old = access.replica(name)?;
+    let member = old.identity().as_str();
+    let runs = |group| match &old.takes {
+        Some(takes) => takes.group == group,
+        None => access.ledger.apart(group, member).is_none(),
+    };
+    let known = admin.serial_to_replace(member, runs).await?;
+    let known = known.or(is_offline.then(Default::default)).with_context(|| {
+        Code::Unavailable.saying(format!(
+            "no replica answers that could name the newest machine of {name}; try again, or add --offline if they are all lost"
+        ))
+    })?;
+    if let Some((group, taker)) = admin.taken_group(member, &old.advertised(port::PEERS), runs).await {
+        bail!(Code::Refused.saying(format!(
+            "the machine at {taker} runs group {group} for {name}, and would be shut out. {} is from before that: use the \
+             one that `keelbox init` last wrote, or one issued from it",
+            access.path.display()
+        )));
+    }
     let _lock = keelbox_fleet::lock(access.folder(), "another keelbox command")?;
     let Replaced { node, spares_left } = Access::read(&access.path)?.replace(name, address, listen, known)?;
     let (folder, address) = (access.folder().display(), &node.address);

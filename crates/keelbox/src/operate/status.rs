@@ -199,7 +199,7 @@ fn summary(survey: &Survey) -> String {
     }
 
     let (tenants, hosts, ledger) =
-        (tenants.join(", "), hosts_summary(&survey.hosts), ledger_summary(&survey.ledger));
+        (tenants.join(", "), hosts_summary(survey), ledger_summary(&survey.ledger));
     let cells = match &survey.cells[..] {
         [] => String::new(),
         _ if survey.cells_forming => "\nCells    not known until every host has reached the ledger".into(),
@@ -241,14 +241,14 @@ fn cells_summary(cells: &[Cell]) -> String {
     format!("{}{zones}{}", cells.len(), lists.concat())
 }
 
-fn hosts_summary(hosts: &[HostStatus]) -> String {
+fn hosts_summary(Survey { hosts, revoked_hosts, .. }: &Survey) -> String {
     let those = |label, is: fn(&HostStatus) -> bool| {
         names(label, hosts.iter().filter(|host| is(host)).map(|host| host.name.as_str()).collect())
     };
     let troubles = [
         those("down", |host| !host.reachable && !host.revoked),
         those("draining", |host| host.draining),
-        those("revoked", |host| host.revoked),
+        names("revoked", revoked_hosts.iter().map(|it| it.as_str()).collect()),
         those(UNLISTED, |host| host.reachable && !host.listed),
         those("old bundle, with too few copies", |host| host.has_old_bundle),
     ];

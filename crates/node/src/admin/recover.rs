@@ -28,6 +28,8 @@ use super::{
 };
 
 const TURN_WAIT: Duration = Duration::from_secs(5);
+/// Only the first group knows of drains, and its outage must not stop a recovery.
+const DRAIN_QUESTION: Duration = Duration::from_secs(2);
 
 pub(super) struct Recoverer {
     placer: Placer,
@@ -94,6 +96,12 @@ impl Recoverer {
         let generation = source.head().generation().number.saturating_add(1);
         let placed =
             Placed::copy(&self.placer, opened, (&draft, &key), generation, source.version().number).await?;
+        // A drain counts only heads, so one that began during the copy may be over.
+        let hosts = timeout(DRAIN_QUESTION, env.ledger.hosts()).await.unwrap_or_default();
+        if hosts.iter().any(|it| it.draining && it.owner.host == env.me.host) {
+            placed.discard(env).await;
+            return Err(Error::Refused("it was drained during the copy".into()));
+        }
         let (id, descriptor) = (draft.tenant(), placed.descriptor.clone());
         let fence =
             Record::create_with(placed.version, id, descriptor, env.machine.random(), &key.signing_key());
