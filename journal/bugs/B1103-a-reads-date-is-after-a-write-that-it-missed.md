@@ -16,14 +16,22 @@ A write landed while a read's answer waited for the ledger, and a second ended i
 
 A read's `Date` is the ledger's time as last heard before the read began, or its `Last-Modified` if that is later.
 
+For clients that use their own clocks, a generation lists the reads under way, and a write strikes out those that could show it. A read that has been struck out, and in which a second has ended, is made again. That covers `GET` with its first piece, `HEAD`, listings and a 304.
+
 ## Test
 
 `pytest tests/clients -k B1103`, which fails on 0.7.0.
 
 ## Cost
 
-A read's `Date` is older by the time that the read took.
+A read's `Date` is older by the time that the read took. A read that a write overtakes as a second ends waits for the ledger again, twice at most. It was not timed.
 
 ## What failed
 
-The same happens with a time that the client takes from its own clock once the answer has come. That time is after the write, so the object really is unmodified since then. The answer may take any time to arrive, so no margin would cover it. The model that tried to refute that agreed for delays in the client and the network. But the host itself holds an answer while the ledger pauses, and could read again after that wait. This part is open, with a test that is expected to fail.
+The same happens with a time that the client takes from its own clock once the answer has come. That time is after the write, so the object really is unmodified since then. The answer may take any time to arrive, so no margin would cover it. The model that tried to refute that agreed for delays in the client and the network. But the host itself holds an answer while the ledger pauses, and could read again after that wait. It now does.
+
+Reading again until no write has overtaken the read was rejected: a name that is written all the time could then never be read while the ledger takes a second to answer.
+
+## What is left
+
+A write can come while the answer is in the network, or during the third try. The client's date is then after that write. Its request is the same, byte for byte, as that of a client which did see the write and must pass, so no server can refuse just one of them.

@@ -18,6 +18,8 @@ None. The URL is the same, byte for byte, with and without each option, so no se
 
 The only fix is to refuse version 2 altogether. That would break every program that presigns with boto3's defaults, as the released manual allows, most of which give no such option. So the bug stays open.
 
+The manual's example now names a region that is not Amazon's, so a program that copies it presigns in version 4.
+
 ## Test
 
-`pytest tests/clients -k B1161`. It is expected to fail.
+`pytest tests/clients -k B1161`. It passes with the manual's region, and is expected to fail with `us-east-1`.

@@ -6,7 +6,9 @@ import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
+from typing import Any
 
+import boto3
 import pytest
 from authority import NAME, Authority
 from fleet import Fleet, Tenant
@@ -57,18 +59,27 @@ def test_a_listing_by_a_buckets_name_is_refused_and_other_names_are_served(labs:
         assert listing(name)[0] == 200, name
 
 
-@pytest.mark.bug("B1161", open="the URL grants more than was asked for")
+@pytest.mark.parametrize(
+    "region",
+    [
+        pytest.param("keelbox", marks=pytest.mark.bug("B1161")),
+        pytest.param(
+            "us-east-1", marks=pytest.mark.bug("B1161", open="the URL grants more than was asked for")
+        ),
+    ],
+)
 @pytest.mark.parametrize(
     ("method", "limit"),
     [("GET", {"Range": "bytes=0-1"}), ("PUT", {"IfNoneMatch": "*"}), ("PUT", {"ContentLength": 1})],
     ids=["range", "condition", "length"],
 )
 def test_a_url_that_boto3_presigns_by_default_keeps_its_limit(
-    fleet: Fleet, tenant: Tenant, method: str, limit: dict[str, object]
+    fleet: Fleet, tenant: Tenant, method: str, limit: dict[str, object], region: str
 ) -> None:
     store = Store.with_bucket(fleet, tenant)
     store.put("key", b"original")
-    url = store.s3.generate_presigned_url(
+    login: dict[str, Any] = {"aws_access_key_id": tenant.name, "aws_secret_access_key": tenant.secret}
+    url = boto3.client("s3", region, endpoint_url=store.endpoint, **login).generate_presigned_url(
         f"{method.lower()}_object", {"Bucket": BUCKET, "Key": "key", **limit}
     )
     _, body = store.send(method, url, body=b"replaced" if method == "PUT" else None)

@@ -127,13 +127,8 @@ def test_a_url_carries_headers_in_capitals(store: Store) -> None:
     assert {"ContentType": "image/png", "CacheControl": "no-cache"}.items() <= store.head("key").items()
 
 
-@pytest.mark.parametrize(
-    "clock",
-    [
-        pytest.param("host", marks=pytest.mark.bug("B1103")),
-        pytest.param("client", marks=pytest.mark.bug("B1103", open="a stale write has passed")),
-    ],
-)
+@pytest.mark.bug("B1103")
+@pytest.mark.parametrize("clock", ["host", "client"])
 def test_a_reads_date_is_before_any_write_that_it_missed(labs: Labs, clock: str) -> None:
     lab = labs.start()
     store = Store.with_bucket(lab, lab.tenants[0])
@@ -149,6 +144,25 @@ def test_a_reads_date_is_before_any_write_that_it_missed(labs: Labs, clock: str)
         date = email.utils.formatdate(usegmt=True)
     status, _ = store.send_signed("PUT", TARGET, {"If-Unmodified-Since": date}, b"edited")
     assert status == 412 or read.result()["Body"].read() == b"new", "a stale write has passed"
+
+
+@pytest.mark.bug("B1103")
+def test_no_kind_of_read_is_held_into_a_later_second_than_a_write_that_it_missed(labs: Labs) -> None:
+    lab = labs.start()
+    store = Store.with_bucket(lab, lab.tenants[0])
+    store.put("key", b"old")
+    unchanged = {"If-None-Match": store.head("key")["ETag"]}
+    with ThreadPoolExecutor(5) as pool, lab.paused(*lab.replicas):
+        head, listing = pool.submit(store.head, "key"), pool.submit(store.s3.list_objects_v2, Bucket=BUCKET)
+        check = pool.submit(store.send_signed, "GET", TARGET, unchanged)
+        time.sleep(0.3)
+        written = pool.submit(store.put, "key", b"newer")
+        time.sleep(1.2)
+        date = email.utils.formatdate(usegmt=True)
+    written.result()
+    sizes = [head.result()["ContentLength"], listing.result()["Contents"][0]["Size"], len(check.result()[1])]
+    status, _ = store.send_signed("PUT", TARGET, {"If-Unmodified-Since": date}, b"edited")
+    assert status == 412 or sizes == [5, 5, 5]
 
 
 @pytest.mark.bug("B1302")

@@ -38,6 +38,9 @@ const SLOWEST_BYTES_PER_SECOND: u64 = 8 << 10;
 /// the connection, and no more than the second figure is ever kept.
 const FOUND_BYTES: (u64, u64) = (32 << 10, 64 << 20);
 
+/// A name that is written all the time must be readable while the ledger is slow.
+const MAX_READ_TRIES: u32 = 3;
+
 /// Proof that a transaction of this request has been through the reply gate.
 pub struct Passed {
     /// For what it found, until that has been made into a reply.
@@ -182,7 +185,33 @@ impl Call {
         scope: Scope,
         work: impl Fn(&mut FileTxn) -> Result<T> + Send + Sync + 'static,
     ) -> Result<(T, Passed)> {
-        self.session.files().showing(scope, self.began, Box::pin(self.read(work))).await
+        self.show_after(scope, work, |found| async { Ok(found) }).await
+    }
+
+    /// The same for one that also waits for `prepare`.
+    ///
+    /// A client may take the time of the answer for the date of what it saw. So a read that a write has overtaken while
+    /// this host held it is made again.
+    pub async fn show_after<T: Send + 'static, U, F: Future<Output = Result<U>>>(
+        &self,
+        scope: Scope,
+        work: impl Fn(&mut FileTxn) -> Result<T> + Send + Sync + 'static,
+        prepare: impl Fn(T) -> F,
+    ) -> Result<(U, Passed)> {
+        let (files, work, mut tries) = (self.session.files(), Arc::new(work), 0);
+        loop {
+            let (glance, work) = (files.glance(scope), work.clone());
+            let read = async {
+                let (found, passed) = self.read(move |txn| work(txn)).await?;
+                Ok((prepare(found).await?, passed))
+            };
+            let answer = files.showing(scope, self.began, Box::pin(read)).await;
+            tries += 1;
+            let shows_state = matches!(answer, Ok(_) | Err(Failure::Verdict(_)));
+            if !shows_state || tries == MAX_READ_TRIES || !glance.is_overtaken() {
+                return answer;
+            }
+        }
     }
 
     /// Runs a transaction that may write.

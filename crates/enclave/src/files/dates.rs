@@ -146,6 +146,7 @@ impl FileTxn<'_, '_> {
         start: Option<Start>,
     ) -> Result<Metadata, FileError> {
         let now = self.now()?;
+        self.clock.with_reads(|reads, _| reads.note_write(name));
         let began = match start {
             None => now,
             Some(Start { date, is_proven: true }) => date.min(now),

@@ -42,7 +42,7 @@ pub use dates::{Start, restored_date};
 pub use extents::{EXTENT_BYTES, Extents, RANGED_EXTENT_BYTES};
 pub use metadata::{Entry, Labels, Metadata};
 pub use reader::Reader;
-pub use reads::Scope;
+pub use reads::{Glance, Scope};
 pub(crate) use reads::{Readers, Reads};
 pub use txn::FileTxn;
 pub use writer::Writer;

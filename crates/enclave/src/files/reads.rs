@@ -7,12 +7,12 @@ use std::{
     collections::BTreeSet,
     sync::{
         Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
 
-use super::Files;
+use super::{Files, dates::Clock};
 use crate::LedgerTime;
 
 /// For a tenant, and for all of a host's together. They take about 24 bytes each.
@@ -39,6 +39,16 @@ impl Scope {
         let hash = *blake3::hash(prefix).as_bytes().first_chunk().expect("a hash has 32 bytes");
         Self { prefix_len: prefix.len() as u16, hash }
     }
+
+    /// Those that cover `name` and may be in a set. `first_from` finds the set's first that is no less than a scope.
+    fn covering(name: &[u8], first_from: impl Fn(Self) -> Option<Self>) -> impl Iterator<Item = Self> {
+        let len_from = move |prefix_len| {
+            let scope = first_from(Self { prefix_len, hash: [0; 4] })?;
+            (usize::from(scope.prefix_len) <= name.len()).then_some(scope.prefix_len)
+        };
+        let lens = std::iter::successors(len_from(0), move |len| len_from(len + 1));
+        lens.map(|len| Self::prefix(&name[..len.into()])).chain([Self::name(name)])
+    }
 }
 
 #[derive(Default)]
@@ -49,6 +59,8 @@ pub(crate) struct Reads {
     forgotten: u32,
     /// This generation made the tenant's first file, so no other has shown any.
     pub(super) is_first: bool,
+    /// The [`Glance`]s under way in whose scopes nothing has been written, each with its number.
+    undisturbed: BTreeSet<(Scope, u64)>,
     readers: Readers,
 }
 
@@ -64,7 +76,8 @@ impl Drop for Reads {
 
 impl Reads {
     pub fn new(readers: &Readers) -> Self {
-        Self { notes: BTreeSet::new(), forgotten: 0, is_first: false, readers: readers.clone() }
+        let (notes, undisturbed) = Default::default();
+        Self { notes, forgotten: 0, is_first: false, undisturbed, readers: readers.clone() }
     }
 
     fn is_overfull(&self) -> bool {
@@ -95,17 +108,58 @@ impl Reads {
         if second <= self.forgotten || !self.is_first && date.as_secs() <= (began + MARGIN).as_secs() {
             return true;
         }
-        let len_from = |prefix_len| {
-            let (noted, scope) = self.notes.range((second, Scope { prefix_len, hash: [0; 4] })..).next()?;
-            (*noted == second && usize::from(scope.prefix_len) <= name.len()).then_some(scope.prefix_len)
-        };
-        let lens = std::iter::successors(len_from(0), |len| len_from(len + 1));
-        let mut scopes = lens.map(|len| Scope::prefix(&name[..len.into()])).chain([Scope::name(name)]);
-        scopes.any(|scope| self.notes.contains(&(second, scope)))
+        let first_from =
+            |scope| self.notes.range((second, scope)..).next().filter(|it| it.0 == second).map(|it| it.1);
+        Scope::covering(name, first_from).any(|scope| self.notes.contains(&(second, scope)))
+    }
+
+    pub(super) fn note_write(&mut self, name: &[u8]) {
+        if self.undisturbed.is_empty() {
+            return;
+        }
+        let first_from = |scope| self.undisturbed.range((scope, 0)..).next().map(|it| it.0);
+        for scope in Vec::from_iter(Scope::covering(name, first_from)) {
+            self.undisturbed.extract_if((scope, 0)..=(scope, u64::MAX), |_| true).for_each(drop);
+        }
+    }
+}
+
+/// One try at a read, from before it looks until its answer is ready.
+pub struct Glance {
+    clock: Clock,
+    key: (Scope, u64),
+    began: Duration,
+}
+
+impl Glance {
+    /// Whether it may have missed a write in an earlier second than that of its answer. That write would pass for
+    /// unmodified since the answer.
+    pub fn is_overtaken(&self) -> bool {
+        let now = self.clock.guess();
+        // With the whole margin, a quick read of a busy name would be overtaken at every try as a second ends.
+        let answered = now + MARGIN.min(now.saturating_sub(self.began));
+        answered.as_secs() > self.began.as_secs()
+            && self.clock.with_reads(|reads, _| reads.undisturbed.contains(&self.key)) == Some(false)
+    }
+}
+
+impl Drop for Glance {
+    fn drop(&mut self) {
+        self.clock.with_reads(|reads, _| reads.undisturbed.remove(&self.key));
     }
 }
 
 impl Files {
+    /// Call it before a read looks.
+    pub fn glance(&self, scope: Scope) -> Glance {
+        // A glance can outlast its generation, so no generation counts them.
+        static NUMBERS: AtomicU64 = AtomicU64::new(0);
+        let (clock, key) = (self.clock(LedgerTime::ZERO), (scope, NUMBERS.fetch_add(1, Relaxed)));
+        let began = clock.guess();
+        clock.with_reads(|reads, _| reads.undisturbed.insert(key));
+        Glance { clock, key, began }
+    }
+
     /// Runs `read`, whose answer shows files to somebody who may later ask whether they are
     /// [unmodified since](super::Metadata::is_unmodified_since) the time of that read. The answer is `dated`, by
     /// a time that can be well before the present.
@@ -138,6 +192,17 @@ mod tests {
         assert!(["b/key", "b/in/", "b/in/x", "c/key"].iter().all(|name| has(&reads, name, 10)));
         assert!(!["b/keys", "b/ke", "b/in", "d/"].iter().any(|name| has(&reads, name, 10)));
         assert_eq!([5, 6, 9, 11].map(|second| has(&reads, "b/key", second)), [true, false, false, false]);
+    }
+
+    #[test]
+    fn a_write_disturbs_only_the_reads_that_could_show_it() {
+        let others = [Scope::name(b"b/ke"), Scope::prefix(b"c/"), Scope::prefix(b"b/keys")];
+        let own = [Scope::name(b"b/key"), Scope::prefix(b"b/"), Scope::prefix(b"b/key")];
+        let twice = |scope| [(scope, 1), (scope, 2)];
+        let mut reads = Reads::default();
+        reads.undisturbed.extend(others.into_iter().chain(own).flat_map(twice));
+        reads.note_write(b"b/key");
+        assert!(reads.undisturbed == others.into_iter().flat_map(twice).collect());
     }
 
     #[test]

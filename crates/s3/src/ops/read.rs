@@ -155,11 +155,13 @@ pub async fn get_object(call: &Call, request: &Request) -> Result<Reply> {
         let headers = query.headers(&object, part.as_ref());
         Ok((headers, txn.view(&names::object(&bucket, &key), part.unwrap_or(0..object.file.len))?))
     };
-    let ((headers, view), passed) = call.show(scope(request), look).await?;
     // A failure in the first piece, and so in any small object, can still be told as a status. A later one
     // breaks the connection off short of its `Content-Length`.
-    let mut reader = call.session.files().reader(view);
-    let first = reader.next().await.transpose()?;
+    let begin = |(headers, view)| async {
+        let mut reader = call.session.files().reader(view);
+        Ok((headers, reader.next().await.transpose()?, reader))
+    };
+    let ((headers, first, reader), passed) = call.show_after(scope(request), look, begin).await?;
     let frames = futures::stream::iter(first.map(Ok)).chain(reader).map_ok(Frame::data);
     Ok(passed.reply(response(headers, overrides, Body::http_body(StreamBody::new(frames)))))
 }
