@@ -40,8 +40,27 @@ def test_an_upload_outlasts_boots_and_reaches_the_mirrors(labs: Labs, seed: int)
 
 
 @pytest.mark.bug("B71")
-@pytest.mark.bug("B1303", open="that its files are removed")
 def test_a_download_outlasts_the_removal_of_its_files(labs: Labs) -> None:
+    """The object is gone before the new generation begins, so the download cannot hold its files there."""
+    lab = labs.start(hosts=1)
+    tenant, body = lab.tenants[0], os.urandom(48 * MIB)
+    bucket = Bucket(lab, tenant, timeout=60)
+    bucket.insist("object", body)
+    response = bucket.download("object")
+    first = response.read(MIB)
+    assert bucket.call("DELETE", "object").status == 204
+    lab.admin("tenant", "set-quota", tenant.name, "1000MiB")
+    eventually("its files are removed", lambda: lab.held(tenant.host, tenant) < 8 * MIB, 55)
+    assert first + response.read() == body
+
+
+@pytest.mark.bug("B71")
+@pytest.mark.bug("B1303")
+@pytest.mark.parametrize("pause", [0, 1])
+def test_an_object_that_a_new_generation_deletes_stays_only_until_its_download_ends(
+    labs: Labs, pause: int
+) -> None:
+    """In the pause, the download finds its object in the new generation."""
     lab = labs.start(hosts=1)
     tenant, body = lab.tenants[0], os.urandom(48 * MIB)
     bucket = Bucket(lab, tenant, timeout=60)
@@ -49,9 +68,11 @@ def test_a_download_outlasts_the_removal_of_its_files(labs: Labs) -> None:
     response = bucket.download("object")
     first = response.read(MIB)
     lab.admin("tenant", "set-quota", tenant.name, "1000MiB")
+    time.sleep(pause)
     assert bucket.call("DELETE", "object").status == 204
-    eventually("its files are removed", lambda: lab.held(tenant.host, tenant) < 8 * MIB, 55)
+    time.sleep(1)
     assert first + response.read() == body
+    eventually("its room is given back", lambda: taken_bytes(lab, tenant) < 8 * MIB, 55)
 
 
 @pytest.mark.bug("B71")
