@@ -1,4 +1,4 @@
-# B1141: similar long keys make a Lua table slow (open)
+# B1141: similar long keys make a Lua table slow
 
 ## Found by
 
@@ -14,16 +14,18 @@ A table places a string by the library's hash, which reads only 32 of its bytes.
 
 ## Fix
 
-None yet. The hash is a private field that only the library sets, so this needs a release of the library that hashes every byte.
+Keelbox makes every long string itself, and now gives it a hash of all its bytes.
+
+The field is private, so one line of unsafe code reaches it through a struct with the same fields. Rust does not promise that the two are laid out alike. So the library is pinned, their sizes are compared at compile time, and the field is checked before each write. It runs only in a sandbox, which holds no key. A release of the library that hashes every byte would replace it.
 
 ## Test
 
-`pytest tests/clients -k B1141`. It is expected to fail.
+`pytest tests/clients -k B1141`.
 
 ## Cost
 
-None.
+A second pass over each new long string, which was not timed. Keys of 32 bytes or more come in a new order in `pairs` and `cjson.encode`.
 
 ## What failed
 
-Interning by a better hash mended the making of such strings, but not their use as keys. Patching the library would mean keeping a copy of it here.
+Interning by a better hash mended the making of such strings, but not their use as keys. Patching the library would mean keeping a copy of it here. Lua's own hash over every byte was tried, in the hope of Valkey's order of keys. It gave another order, and reads a byte at a time.

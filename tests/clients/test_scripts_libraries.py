@@ -79,7 +79,9 @@ def test_a_step_along_a_string_does_not_copy_it(fleet: Fleet, tenant: Tenant, st
     ("keep", "count"),
     [
         pytest.param("all[i] = job", 25_000, marks=pytest.mark.bug("B927")),
-        pytest.param("all[job] = i", 80_000, marks=pytest.mark.bug("B1141", open="over its limit of 1 s")),
+        pytest.param(
+            "all[job] = " + "all[job] or " * 30 + "i", 10_000, marks=pytest.mark.bug("B1141"), id="keys"
+        ),
     ],
 )
 def test_a_script_may_hold_many_similar_strings(fleet: Fleet, tenant: Tenant, keep: str, count: int) -> None:

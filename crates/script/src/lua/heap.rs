@@ -10,7 +10,7 @@ use rilua::{
     vm::{
         gc::collector::{DEFAULT_GC_PAUSE, EST_STRING_SIZE},
         state::LuaState,
-        string::StringTable,
+        string::{LuaString, StringTable},
         value::Userdata,
     },
 };
@@ -85,12 +85,32 @@ pub fn intern(state: &mut LuaState, bytes: &[u8]) -> Val {
         alike.find(|string| alive(state, *string) == Some(bytes)).unwrap_or_else(|| {
             let gc = &mut state.gc;
             gc.gc_state.track_alloc(EST_STRING_SIZE + bytes.len());
-            let string = Val::Str(StringTable::new().intern(bytes, &mut gc.string_arena, gc.current_white));
+            let new = StringTable::new().intern(bytes, &mut gc.string_arena, gc.current_white);
+            // This one decides the order of `pairs`, so it is the same in every sandbox.
+            let hash_as_key = foldhash::quality::FixedState::default().hash_one(bytes) as u32;
+            set_hash(gc.string_arena.get_mut(new).expect("it has just been made"), hash_as_key);
+            let string = Val::Str(new);
             strings.arrivals += 1;
             strings.all.insert((hash, strings.arrivals), string);
             string
         })
     })
+}
+
+/// Sets what places a string in a table, which the library has no way to do. It must be in none yet.
+#[allow(unsafe_code)]
+fn set_hash(string: &mut LuaString, hash: u32) {
+    struct Twin {
+        hash: u32,
+        _data: Box<[u8]>,
+    }
+    const { assert!(size_of::<Twin>() == size_of::<LuaString>() && align_of::<Twin>() == align_of::<LuaString>()) };
+    let old = string.hash();
+    // SAFETY: the pinned release has exactly these fields, in this order, and the compiler lays both out alike. Rust does
+    // not promise that, so the field is checked before it is written.
+    let field = unsafe { &mut (*std::ptr::from_mut(string).cast::<Twin>()).hash };
+    assert_eq!(*field, old, "the library's strings are laid out as their twin is");
+    *field = hash;
 }
 
 fn alive(state: &LuaState, string: Val) -> Option<&[u8]> {
