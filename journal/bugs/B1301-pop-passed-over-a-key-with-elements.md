@@ -30,6 +30,4 @@ B858's fix gave streams this rule. For lists it covered only the answer nil.
 
 The first version waited behind any client ahead. The model that tried to break it put 3,800 relayed clients there, and after its second of waiting the newcomer took one of their elements. It now waits only if somebody ahead has other keys to choose from. So long a line of such clients can still be passed, as under B858. That model also got `WRONGTYPE` from a later key, which now waits too.
 
-## Still open
-
-The model that tried to break the last fix put clients in `BRPOPLPUSH high high` ahead. They have one key, and still leave its element, so `BLPOP high low` gets `low`, as on 0.7.0. This has no test yet.
+That left out clients in `BRPOPLPUSH high high`, as the model that tried to break the last fix found. They have one key, and still leave its element. So does a move to a key of the wrong type, and a move to another of the newcomer's keys hides the element from it. Every waiting move now counts as a client that may leave something.

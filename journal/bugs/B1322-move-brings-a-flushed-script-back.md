@@ -16,18 +16,22 @@ The first fix of B914 had a connection send all its scripts again to a new owner
 
 The owner says when it has not stored a script, and the connection keeps only those.
 
+The model that tried to break that sent a stored script as `EVAL` in a transaction whose `WATCH` broke. `exec` called it unstored without looking, so it outlasted a flush, which in 0.7.0 it did not. The owner now stores the scripts of a transaction that does not run, so the connection has no need to keep them.
+
 ## Test
 
 `pytest tests/clients -k B1322`.
 
 ## Cost
 
-A new message, at level 8. Until the upgrade is finished, a read-only client's scripts do not outlast a move, as in 0.7.0.
+A new message, at level 8. Until the upgrade is finished, a read-only client's scripts do not outlast a move, as in 0.7.0. An `EXEC` that does not run is a write if it brings a new script.
 
 ## What failed
 
 Storing a count of flushes would let a flush reach the scripts that connections keep. It was not built: it needs a new stored format and two messages.
 
+Only looking whether each script is stored was rejected. The message is about a whole batch, so one new script would have kept all the others.
+
 ## Still open
 
-The model that tried to break the last fix sent a stored script as `EVAL` in a transaction whose `WATCH` broke. After `SCRIPT FLUSH`, that connection's `EVALSHA` ran it and stored it again, which 0.7.0 did not. `exec` calls it unstored without looking. This has no test yet.
+A connection keeps the script of a request that no owner has answered, as in a transaction with a malformed command. It also keeps all those of a batch in which one could not be stored. Another client's flush does not reach them. `test_a_flush_reaches_a_script_whose_request_no_owner_saw` is expected to fail.

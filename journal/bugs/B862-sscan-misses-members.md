@@ -16,13 +16,15 @@ The cursor was a slot, and the new set had other slots.
 
 The cursor also marks its set. If another set has taken the key, the scan starts again in the order of the members' names.
 
+A member that one transaction removed and added again went to the last slot, where a scan missed it. The model that tried to break the second fix found that. A `MULTI` or a script now notes the slot of each member that it removes or moves. One that comes back takes its old slot, whoever is there goes to their own, and so on. So no member ends above the slot that it began in.
+
 ## Test
 
 `pytest tests/clients -k B862`.
 
 ## Cost
 
-Nothing that was measured.
+A `MULTI` or a script keeps two notes for each member that it removes. A scan amid such removals, in the same transaction, may start again by names. Nothing was timed.
 
 ## What failed
 
@@ -30,4 +32,4 @@ Starting again by slots was rejected, since a set that is often replaced would n
 
 The first fix took the mark from the set's number, and every database counted those from 1, again after each flush. After a flush and the same members, a scan missed about 500 of 2,000. A new set now skips a random count of numbers, which needs no new format. Two sets have the same mark once in two million times.
 
-Still open, with a test that is expected to fail: a member that one transaction removes and adds again moves to the last slot, and a scan misses it. The model that tried to break the second fix found that. Always scanning by names would cure it, but those cursors do not outlast the owner, as the manual promises of these.
+Always scanning by names was rejected, since those cursors do not outlast the owner, as the manual promises of these. Swapping a returning member with just the one in its slot is not enough: if two return in the order in which they left, the second swap moves a member up.

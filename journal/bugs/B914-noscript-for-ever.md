@@ -15,7 +15,7 @@ Libraries take a script for loaded while their connection lasts. The owner had n
 ## Fix
 
 The conversation keeps the text of a script that has not been stored, and sends `EVALSHA` as `EVAL` until it has. The owner says when a request has left one unstored: because the client is
-read-only, nothing could be stored just then, or its transaction did not run. An `EVAL` that writes anyway stores its script even while the owner waits for a mirror.
+read-only, or nothing could be stored just then. An `EVAL` that writes anyway stores its script even while the owner waits for a mirror.
 
 ## Test
 
@@ -27,8 +27,8 @@ A new message, at level 8. A read-only client's `EVALSHA` always carries the tex
 
 ## What is left
 
-A connection keeps up to 32 KiB of unstored scripts, or 1 MiB if their requests failed. Past that a client can still get `NOSCRIPT`, as it can if its host had no memory to read the request.
-`test_a_read_only_clients_long_script_outlasts_a_move` is expected to fail.
+A connection keeps up to 1 MiB of unstored scripts. Past that a client can still get `NOSCRIPT`, as it can if its host had no memory to read the request.
+`test_a_read_only_clients_long_scripts_outlast_a_move` is expected to fail with 1.2 MB of them.
 
 ## What failed
 
@@ -36,4 +36,4 @@ Storing a read-only client's scripts was rejected: such a client could then fill
 
 The first fix guessed which scripts the owner lacked. It missed one that met a planned move, forgot one whose `EXEC` answered nil, and caused [B1322](B1322-move-brings-a-flushed-script-back.md).
 
-One limit of 1 MiB was rejected. A read-only program that builds a new text for each `EVAL` would then hold that much of its tenant's share on every connection.
+One limit of 1 MiB was rejected. A read-only program that builds a new text for each `EVAL` would then hold that much of its tenant's share on every connection. A plain limit of 32 KiB lost a single long script. So the low limit holds only past 32 scripts, on a connection that has never sent `EVALSHA` or `SCRIPT`.

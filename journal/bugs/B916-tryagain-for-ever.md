@@ -14,7 +14,7 @@ One ran out of time before it met the limit of work. The other needed more memor
 
 ## Fix
 
-A long trim copies what stays, as `LTRIM` does. A command that knows its size checks that first, and gets `ERR` at once. So does a transaction that outgrows the host's pool. A large group leaves its entries to the background.
+A long trim copies what stays, as `LTRIM` does. A command that knows its size checks that first, and gets `ERR` at once. So does a transaction that outgrows the host's pool. A large group leaves its entries to the background. To remove a large consumer, the others are copied under a new number for their group, and the old one is left in the same way.
 
 ## Test
 
@@ -22,10 +22,14 @@ A long trim copies what stays, as `LTRIM` does. A command that knows its size ch
 
 ## Cost
 
-A new kind of entry in `Due`, behind level 8. A consumer with over about 300,000 pending entries gets a quick `ERR`, until some are acknowledged. Before level 8 its group does too.
+A new kind of entry in `Due`, behind level 8. Before level 8, a group or a consumer with over about 300,000 pending entries gets a quick `ERR`.
+
+## Still open
+
+Such a consumer still gets `ERR` if the others of its group have over half as many, or the quota has no room for their copy. A test of that is expected to fail. It checks that the refusal is `ERR`, and changes nothing.
 
 ## What failed
 
-The first fix only refused such a group. A consumer's entries cannot be left to the background, since they lie among its group's, which stay in use. `COPY` and a long trim copy all of a stream's entries, so they must pass over those that await deletion, or the copy would keep them for ever.
+The first fix only refused such a group. A consumer's entries alone cannot be left to the background, since they lie among its group's, and every `XPENDING` would have to pass over them. `COPY` and a long trim copy all of a stream's entries, so they must pass over those that await deletion, or the copy would keep them for ever.
 
 The model that tried to break this got `TRYAGAIN` for a group of 300,000 consumers. Each now counts for more work, so that this should get `ERR`. That was not run again.

@@ -276,6 +276,23 @@ def test_a_late_client_passes_over_no_key_that_those_ahead_leave(
     assert ahead.value()[0] == b"high"
 
 
+@pytest.mark.bug("B1301")
+@pytest.mark.parametrize(("target", "key"), [("high", b"high"), ("mid", b"mid"), ("text", b"high")])
+def test_a_late_client_passes_over_no_element_that_one_ahead_only_moves(
+    labs: Labs, target: str, key: bytes
+) -> None:
+    lab = labs.start("--copies=1", hosts=2)
+    [tenant] = lab.tenants
+    [relay], client = lab.others(tenant), lab.connect(tenant)
+    ahead = waiter(lab, relay, "BRPOPLPUSH", "high", target, 0)
+    commands = words("MULTI; SET text 1; RPUSH high a; RPUSH low b; EXEC; BLPOP high mid low 0")
+    with lab.paused(relay):
+        client.send(b"".join(encode(*command) for command in commands))
+        time.sleep(0.03)
+    assert [client.value() for _ in commands][-1] == [key, b"a"]
+    assert ahead.value().startswith("WRONGTYPE" if target == "text" else b"a")
+
+
 @pytest.mark.bug("B1048")
 def test_a_consumer_is_told_when_its_stream_expires(fleet: Fleet, tenant: Tenant) -> None:
     client = Resp.logged_in(fleet, tenant)

@@ -1,6 +1,7 @@
 """What a connection remembers through a suspension, a move or a refusal, and what outlasts it."""
 
 import time
+from concurrent.futures import ThreadPoolExecutor
 from hashlib import sha1
 
 import pytest
@@ -44,14 +45,39 @@ def test_a_script_whose_first_eval_was_refused_counts_as_loaded(labs: Labs) -> N
     assert client.many([("MULTI",), ("EVALSHA", sha1(script).hexdigest(), 0), ("EXEC",)])[-1] == [1]
 
 
-@pytest.mark.bug("B914", open="NOSCRIPT")
-def test_a_read_only_clients_long_script_outlasts_a_move(labs: Labs) -> None:
+@pytest.mark.parametrize(
+    ("is_loaded", "count"),
+    [
+        pytest.param(True, 20, marks=pytest.mark.bug("B914")),
+        pytest.param(False, 20, marks=pytest.mark.bug("B914")),
+        pytest.param(True, 30, marks=pytest.mark.bug("B914", open="NOSCRIPT")),
+    ],
+)
+def test_a_read_only_clients_long_scripts_outlast_a_move(labs: Labs, is_loaded: bool, count: int) -> None:
     lab = labs.start()
     [tenant] = lab.tenants
     reader = lab.connect(lab.add_credential(tenant, "reader", "--read-only"))
-    sha = reader("SCRIPT", "LOAD", "return 7" + " " * 40_000)
+    scripts = [b"return %d" % number + b" " * 40_000 for number in range(count)]
+    reader.many([("SCRIPT", "LOAD", it) if is_loaded else ("EVAL_RO", it, 0) for it in scripts])
     lab.move(tenant, lab.others(tenant)[0])
-    assert (reply := reader("EVALSHA_RO", sha, 0)) == 7, reply
+    for number, script in enumerate(scripts):
+        assert (reply := reader("EVALSHA_RO", sha1(script).hexdigest(), 0)) == number, reply
+
+
+@pytest.mark.bug("B914")
+@pytest.mark.parametrize("rights", [(), ("--read-only",)])
+def test_scripts_that_are_sent_during_moves_count_as_loaded(labs: Labs, rights: tuple[str]) -> None:
+    lab = labs.start()
+    [tenant] = lab.tenants
+    client, scripts = lab.connect(lab.add_credential(tenant, "other", *rights)), list[bytes]()
+    with ThreadPoolExecutor(1) as pool:
+        moves = [pool.submit(lab.move, tenant, host) for host in lab.others(tenant)]
+        while not moves[-1].done() and len(scripts) < 5000:
+            scripts.append(b"return %d" % len(scripts))
+            client("SCRIPT", "LOAD", scripts[-1])
+    assert [move.exception() for move in moves] == [None, None]
+    replies = client.many([("EVALSHA_RO", sha1(script).hexdigest(), 0) for script in scripts])
+    assert replies == list(range(len(scripts)))
 
 
 @pytest.mark.bug("B914")
@@ -102,6 +128,34 @@ def test_a_move_brings_no_flushed_script_back(labs: Labs) -> None:
     lab.move(tenant, lab.others(tenant)[0])
     assert client("SCRIPT", "EXISTS", sha) == [0]
     assert str(client("EVALSHA", sha, 0)).startswith("NOSCRIPT")
+
+
+@pytest.mark.bug("B1322")
+@pytest.mark.parametrize("cause", ["write", "error", "move"])
+def test_a_flush_reaches_the_scripts_of_a_transaction_that_did_not_run(labs: Labs, cause: str) -> None:
+    """With one copy no owner awaits a mirror, which would leave the scripts unstored."""
+    lab = labs.start("--copies=1", hosts=2)
+    [tenant] = lab.tenants
+    client, scripts = lab.connect(tenant), [b"return 'stored'", b"return 'new'", b"not Lua"]
+    client.many([("EVAL", scripts[0], 0), ("SET", "w", "text"), ("WATCH", "w")])
+    if cause == "move":
+        lab.move(tenant, lab.others(tenant)[0])
+    elif cause == "write":
+        client("SET", "w", 1)
+    reply = client.many([("MULTI",), ("INCR", "w"), *[("EVAL", it, 0) for it in scripts], ("EXEC",)])[-1]
+    assert reply.startswith("EXECABORT") if cause == "error" else reply is None
+    assert lab.ask(tenant, "SCRIPT", "FLUSH") == "OK"
+    for script in scripts:
+        assert str(client("EVALSHA", sha1(script).hexdigest(), 0)).startswith("NOSCRIPT")
+
+
+@pytest.mark.bug("B1322", open="a flushed script has run")
+def test_a_flush_reaches_a_script_whose_request_no_owner_saw(fleet: Fleet, tenant: Tenant) -> None:
+    client = Resp.logged_in(fleet, tenant)
+    sha = client("SCRIPT", "LOAD", "return 7")
+    assert client.many([("MULTI",), ("EVAL", "return 7", 0), ("GET",), ("EXEC",)])[-1].startswith("EXECABORT")
+    assert Resp.logged_in(fleet, tenant)("SCRIPT", "FLUSH") == "OK"
+    assert str(client("EVALSHA", sha, 0)).startswith("NOSCRIPT"), "a flushed script has run"
 
 
 @pytest.mark.bug("B1321")

@@ -1,5 +1,6 @@
 """Corners of scripts and collections."""
 
+import itertools
 import random
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -158,7 +159,36 @@ def test_a_scan_outlasts_a_flush_that_stores_its_set_again(ask: Resp, emptying: 
     assert len(set(seen)) == 2000, "the scan missed members"
 
 
-@pytest.mark.bug("B862", open="the scan missed members")
+@pytest.mark.bug("B862")
+@pytest.mark.parametrize("how", ["transaction", "script", "scan inside"])
+def test_a_scan_finds_every_member_that_others_never_saw_gone(ask: Resp, how: str) -> None:
+    names = [b"m%d" % n * (n % 7 * 9 + 1) for n in range(60)]
+    script = "for i = 1, #ARGV, 3 do redis.call(unpack(ARGV, i, i + 2)) end"
+    for seed in range(12):
+        rng, members, cursor, seen = random.Random(seed), set(names[:50]), b"", set[bytes]()
+        always = set(members)
+        ask.many([("DEL", "s"), ("SADD", "s", *names[:50])])
+        while cursor != b"0":
+            gone = rng.sample(names, 12)
+            back = rng.sample(gone[1:] + rng.sample(names, 2), 13)
+            steps: list[tuple[str | bytes | int, ...]] = [("SREM", "s", it) for it in gone]
+            steps += [("SADD", "s", it) for it in back]
+            scan = ("SSCAN", "s", cursor or 0, "COUNT", 8)
+            if how == "scan inside":
+                cursor, page = ask.many([("MULTI",), *steps[:12], scan, *steps[12:], ("EXEC",)])[-1][12]
+                always -= set(gone)
+            elif how == "script":
+                cursor, page = ask.many([("EVAL", script, 0, *itertools.chain(*steps)), scan])[-1]
+            else:
+                cursor, page = ask.many([("MULTI",), *steps, ("EXEC",), scan])[-1]
+            members = members - set(gone) | set(back)
+            always &= members
+            seen |= set(page)
+            assert sorted(ask("SMEMBERS", "s")) == sorted(members)
+        assert always <= seen, "the scan missed members"
+
+
+@pytest.mark.bug("B862")
 def test_a_scan_finds_members_that_one_transaction_removes_and_adds(ask: Resp) -> None:
     members = [b"user%d" % n for n in range(2000)]
     assert ask("SADD", "s", *members) == 2000

@@ -25,6 +25,8 @@ pub struct Waiting {
     pub ticket: Ticket,
     /// It has waited long enough for those ahead to take what is there.
     pub passes_others: bool,
+    /// See [`Lack::is_move`].
+    pub is_move: bool,
     pub lacks: Vec<Lack>,
     pub blocked: Blocked,
 }
@@ -76,7 +78,7 @@ impl Call<'_, '_> {
                     has_skipped |= count > 0 && self.has_chooser_ahead(key, &want);
                     self.lack(key, (want.clone(), wanted), count == 0)?
                 }
-                // Those ahead may pop elsewhere, and leave what an earlier key holds.
+                // Those ahead may leave, or put back, what an earlier key holds.
                 left if has_skipped || left < wanted.min(count) => return Err(Wait::Turn.into()),
                 _ if has_met_other => return Err(wrong_type().into()),
                 _ => return Ok(Some(key)),
@@ -122,7 +124,7 @@ impl Call<'_, '_> {
         let Some(waiting) = self.waiting.as_mut().filter(|it| !it.attempt.is_last) else { return Ok(()) };
         let (bytes, watches) =
             (name.bytes(), spaces.iter().map(|it| self.keys.txn.watch(*it, key)).collect());
-        waiting.lacks.push(Lack { name, count, watches });
+        waiting.lacks.push(Lack { name, count, is_move: waiting.is_move, watches });
         self.hold(bytes)
     }
 }

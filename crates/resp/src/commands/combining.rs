@@ -232,7 +232,7 @@ fn store_set(call: &mut Call, words: &[Bytes], operation: Operation) -> Result<R
     let members = Combination::open(call, operation, &words[2..], false)?.members(call)?;
     call.keys.vacate(&words[1])?;
     let mut set = Set::open(&mut call.keys, &words[1])?;
-    members.iter().try_for_each(|(_, member)| set.add(call.keys.txn, member).map(drop))?;
+    members.iter().try_for_each(|(_, member)| set.add(&mut call.keys, member).map(drop))?;
     call.keys.save(&words[1], set.0).map(|()| set.0.len.into())
 }
 

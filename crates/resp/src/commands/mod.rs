@@ -99,6 +99,16 @@ impl Command {
         matches!(self, Self::Keys(spec, _) if scripts::has(spec))
     }
 
+    /// The script that it brings.
+    pub fn script_text(&self) -> Option<&Bytes> {
+        let Self::Keys(spec, words) = self else { return None };
+        match (spec.name, &words[1..]) {
+            ("eval" | "eval_ro", [text, ..]) => Some(text),
+            ("script", [verb, text]) if table::is(verb, "load") => Some(text),
+            _ => None,
+        }
+    }
+
     /// Whether all that it does is get its keys' values.
     pub fn is_get(&self) -> bool {
         matches!(self, Self::Keys(Spec { effect: Effect::Reads, fetch: Fetch::Value, .. }, _))
@@ -142,22 +152,28 @@ fn own_error_as_reply(result: Result<Reply>) -> Result<Reply> {
 }
 
 /// Runs the commands of a `MULTI`. It undoes its whole transaction if one fails, so it never shares that with others.
-pub fn exec(call: &mut Call, watches: &[Watched], commands: &[Command]) -> Result<Reply> {
+///
+/// `watches` is `None` if they have been lost.
+pub fn exec(call: &mut Call, watches: Option<&[Watched]>, commands: &[Command]) -> Result<Reply> {
     call.room.begin_reply();
+    call.keys.homes.get_or_insert_default();
     call.keys.is_reading = !commands.iter().any(Command::may_write);
     call.keys.margin_millis = call.keys.is_reading.then_some(READ_MARGIN_MILLIS);
     let reply = own_error_as_reply(run_all(call, watches, commands, call.keys.margin_millis))?;
-    call.has_unstored_script |= !matches!(reply, Reply::Array(_)) && commands.iter().any(Command::is_script);
+    if !matches!(reply, Reply::Array(_)) {
+        scripts::keep_unrun(call, commands)?;
+    }
     Ok(reply)
 }
 
 /// Valkey carries on past a failed command. Here the transaction takes effect whole or not at all.
 fn run_all(
     call: &mut Call,
-    watches: &[Watched],
+    watches: Option<&[Watched]>,
     commands: &[Command],
     margin_millis: Option<u64>,
 ) -> Result<Reply> {
+    let Some(watches) = watches else { return Ok(Reply::Aborted) };
     for watched in watches {
         if call.keys.has_changed(watched)? {
             return Ok(Reply::Aborted);

@@ -8,11 +8,11 @@ use keelbox_script::{End, Sha};
 
 use self::running::{Text, run};
 use super::{
-    Call, error, number, read_only,
+    Call, Command, error, number, read_only,
     table::{Keys, Spec, is, reads, writes, wrong_arity},
 };
 use crate::{
-    keyspace::{Origin, Result, SCRIPT_BYTES, Script},
+    keyspace::{Origin, Result, SCRIPT_BYTES, Script, Stop},
     reply::{Reply, quote},
 };
 
@@ -102,6 +102,23 @@ fn load(call: &mut Call, text: &Bytes) -> Result<Reply> {
         keep(call, Script { origin: Origin::Loaded, sha, text: text.clone() })?;
     }
     call.string(sha.to_string())
+}
+
+/// Libraries take the scripts of a transaction for loaded though it has not run. They are stored, since a `SCRIPT FLUSH`
+/// would not reach them in their connection.
+pub fn keep_unrun(call: &mut Call, commands: &[Command]) -> Result<()> {
+    for text in commands.iter().filter_map(Command::script_text) {
+        let sha = hash(call, text)?;
+        if call.keys.script(sha)?.is_none() {
+            match run(call, sha, Text::Given(text), None) {
+                Ok((End::Uncompiled, _)) => {}
+                Ok(_) => keep(call, Script { origin: Origin::Evaluated, sha, text: text.clone() })?,
+                Err(Stop::Reply(_)) => call.has_unstored_script = true,
+                Err(stop) => return Err(stop),
+            }
+        }
+    }
+    Ok(())
 }
 
 fn keep(call: &mut Call, script: Script) -> Result<()> {

@@ -11,7 +11,7 @@ use super::{
     table::{Keys, Spec, in_place, reads, syntax_error, writes},
 };
 use crate::{
-    keyspace::{End, Kind, ROUND_MEMBERS, Result, SET_MARKS, Set, rounds},
+    keyspace::{End, Keyspace, Kind, ROUND_MEMBERS, Result, SET_MARKS, Set, rounds},
     reply::Reply,
 };
 
@@ -32,7 +32,7 @@ pub static COMMANDS: &[Spec] = &[
 /// The low part of a scan's cursor. With its set's mark, that fits a JavaScript number.
 const CURSOR_SLOTS: u64 = 1 << 32;
 
-type Change = fn(&mut Set, &mut keelbox_enclave::Txn, &Bytes) -> Result<bool>;
+type Change = fn(&mut Set, &mut Keyspace, &Bytes) -> Result<bool>;
 
 fn change(call: &mut Call, words: &[Bytes], change: Change) -> Result<Reply> {
     call.keys.txn.expect_write();
@@ -42,7 +42,7 @@ fn change(call: &mut Call, words: &[Bytes], change: Change) -> Result<Reply> {
 
 fn apply(call: &mut Call, key: &[u8], mut set: Set, members: &[Bytes], change: Change) -> Result<Reply> {
     let before = set.0.len;
-    let changed = count(members, |member| change(&mut set, call.keys.txn, member))?;
+    let changed = count(members, |member| change(&mut set, &mut call.keys, member))?;
     if set.0.len != before {
         call.keys.save(key, set.0)?;
     }
@@ -122,6 +122,7 @@ fn smove(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
 /// Its cursor is how many slots are left, and a mark of the set, so it outlasts the owner.
 ///
 /// A set that has taken that one's place has other slots. The scan then starts again, and goes by names, which no set can reorder.
+/// So it does if its own transaction could yet move a member up past it.
 fn sscan(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
     let (cursor, set) = (cursor(&words[2])?, Set::open(&mut call.keys, &words[1])?);
     if !set.0.exists() {
@@ -129,14 +130,20 @@ fn sscan(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
     }
     let (mut scan, mark) = (Scan::parse(&words[3..], Some(Kind::Set))?, set.0.number() % SET_MARKS + 1);
     let from = call.cursors.find(cursor).ok().filter(|_| cursor > 0);
+    let left = if cursor == 0 { u64::MAX } else { cursor % CURSOR_SLOTS };
+    let is_unsettled = call.keys.homes.as_ref().is_some_and(|homes| homes.has_any_below(&set, left));
     // The cursors of release 0.7.0 have no mark.
-    if from.is_some() || ![0, mark].contains(&(cursor / CURSOR_SLOTS)) || set.0.len >= CURSOR_SLOTS {
+    if from.is_some()
+        || is_unsettled
+        || ![0, mark].contains(&(cursor / CURSOR_SLOTS))
+        || set.0.len >= CURSOR_SLOTS
+    {
         let rows = set.by_name(call.keys.txn, &from.unwrap_or_default(), scan.keys + 1)?;
         let (count, items) =
             fill_page(call, rows.iter().take(scan.keys).map(|(_, member)| member), &mut scan)?;
         return Ok(page(rows.get(count).map(|(name, _)| name.clone()), items));
     }
-    let slots = if cursor == 0 { set.0.len } else { set.0.len.min(cursor % CURSOR_SLOTS) };
+    let slots = set.0.len.min(left);
     let members = set.range(call.keys.txn, End::High.of(slots, scan.keys as u64))?;
     let (count, items) = fill_page(call, members.iter().rev(), &mut scan)?;
     let next =

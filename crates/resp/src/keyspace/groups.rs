@@ -6,7 +6,7 @@ use bytes::Bytes;
 use keelbox_enclave::{Txn, records::pack};
 
 use super::{
-    End, Keyspace, ROUND_MEMBERS, Result, after, after_prefix,
+    End, Keyspace, Kind, ROUND_MEMBERS, Result, after, after_prefix,
     collection::{expect_entries, numbers, unpack, unreadable},
     stream::{CONSUMER, CONSUMERS_PENDING, GROUP, GROUPS_PENDING, Id, Shelf, Stream, Walk},
 };
@@ -15,7 +15,7 @@ use super::{
 const NONE: u64 = u64::MAX;
 /// How many of its stream's entries a delivery takes.
 const DELIVERY_ENTRIES: u64 = 3;
-/// The most entries of a group that are deleted along with it.
+/// The most entries of a group or a consumer that are deleted along with it.
 const DELETED_AT_ONCE: u64 = 10_000;
 /// Leaving a consumer's entries to the background counts as deleting this many.
 const CONSUMER_WORK: u64 = 10;
@@ -157,7 +157,7 @@ impl Group {
         while !round.is_empty() {
             for consumer in &round {
                 if !is_large {
-                    self.delete_consumer(keys.txn, stream, consumer)?;
+                    self.delete_consumer_at_once(keys.txn, stream, consumer)?;
                 } else if consumer.pending > 0 {
                     entries.discard_part(keys, CONSUMERS_PENDING, consumer.number)?;
                 }
@@ -165,11 +165,16 @@ impl Group {
             round = self.list_consumers(keys.txn, stream, round.last())?;
         }
         if is_large {
-            for section in [CONSUMER, GROUPS_PENDING, GROUPS_PENDING + 1] {
-                entries.discard_part(keys, section, self.number)?;
-            }
+            self.discard_parts(keys, stream)?;
         }
         entries.delete(keys.txn, &pack(GROUP, &[], &self.name), Self::BYTES)
+    }
+
+    /// Leaves all that lies under its number to the background.
+    fn discard_parts(&self, keys: &mut Keyspace, stream: &Stream) -> Result<()> {
+        [CONSUMER, GROUPS_PENDING, GROUPS_PENDING + 1]
+            .into_iter()
+            .try_for_each(|section| stream.header.entries.discard_part(keys, section, self.number))
     }
 
     fn consumer_name(&self, name: &[u8]) -> Vec<u8> {
@@ -205,8 +210,56 @@ impl Group {
         stream.put_numbers(txn, &self.consumer_name(&consumer.name), &mut consumer.is_stored, &stored)
     }
 
-    /// What it has pending is forgotten.
-    pub fn delete_consumer(&mut self, txn: &mut Txn, stream: &Stream, consumer: &Consumer) -> Result<()> {
+    /// What it has pending is forgotten. If that is much, and most of the group's, the others go to a new number, and the
+    /// old one is left to the background. The group has yet to be saved.
+    pub fn delete_consumer(
+        &mut self,
+        keys: &mut Keyspace,
+        stream: &mut Stream,
+        consumer: &Consumer,
+    ) -> Result<()> {
+        let (pending, consumers) =
+            (self.pending.saturating_sub(consumer.pending), self.consumers.saturating_sub(1));
+        let is_large = DELIVERY_ENTRIES * consumer.pending > DELETED_AT_ONCE && keys.moment.has_level_8;
+        if !is_large || !keys.should_copy(Kind::Stream, pending + consumers, consumer.pending)? {
+            return self.delete_consumer_at_once(keys.txn, stream, consumer);
+        }
+        let (name, number) = (self.name.clone(), stream.next_number(keys.txn)?);
+        let old = std::mem::replace(self, Self { name, number, pending, consumers, ..*self });
+        let mut round = old.list_consumers(keys.txn, stream, None)?;
+        while !round.is_empty() {
+            for other in round.iter().filter(|other| other.name != consumer.name) {
+                self.copy_consumer(keys.txn, stream, &old, other)?;
+            }
+            round = old.list_consumers(keys.txn, stream, round.last())?;
+        }
+        stream.header.entries.discard_part(keys, CONSUMERS_PENDING, consumer.number)?;
+        old.discard_parts(keys, stream)
+    }
+
+    /// Its own list of entries stays where it is.
+    fn copy_consumer(
+        &self,
+        txn: &mut Txn,
+        stream: &mut Stream,
+        from: &Self,
+        consumer: &Consumer,
+    ) -> Result<()> {
+        let mut pending = consumer.walk(stream, Id::ALL, u64::MAX);
+        while let Some((id, _)) = pending.next(txn)? {
+            // A dry run may find it gone at this second look.
+            if let Some(delivery) = from.delivery(txn, stream, id)? {
+                self.shelf().add(txn, &mut stream.header.entries, id, delivery.encode())?;
+            }
+        }
+        self.save_consumer(
+            txn,
+            stream,
+            &mut Consumer { name: consumer.name.clone(), is_stored: false, ..*consumer },
+        )
+    }
+
+    fn delete_consumer_at_once(&mut self, txn: &mut Txn, stream: &Stream, consumer: &Consumer) -> Result<()> {
         expect_entries(txn, DELIVERY_ENTRIES * consumer.pending)?;
         let (mut pending, entries) = (consumer.walk(stream, Id::ALL, u64::MAX), stream.header.entries);
         let len = Delivery { consumer: consumer.name.clone(), time: 0, count: 0 }.encode().len();

@@ -171,6 +171,8 @@ pub struct Keyspace<'a, 'txn> {
     /// What the transaction has left for the background.
     pub agenda: Agenda,
     pub published: Vec<Publication>,
+    /// `None` until a request of several commands has begun.
+    pub homes: Option<set::Homes>,
     /// The keys that it has found expired and a successor could find alive, so that their deletion must be stored.
     /// Each is with its database as that was before the `swaps`.
     told_gone: Vec<(u8, Bytes)>,
@@ -199,6 +201,7 @@ impl<'a, 'txn> Keyspace<'a, 'txn> {
             told_micros: None,
             agenda: Agenda::default(),
             published: Vec::new(),
+            homes: None,
             told_gone: Vec::new(),
             swaps: Vec::new(),
             kept_scripts: Vec::new(),
@@ -229,6 +232,7 @@ impl<'a, 'txn> Keyspace<'a, 'txn> {
         self.txn.rollback();
         self.swaps.clear();
         self.published.clear();
+        self.homes = self.homes.take().map(|_| Default::default());
         (self.has_meta, self.agenda) = (HasMeta::Unknown, Agenda::default());
         std::mem::take(&mut self.kept_scripts).into_iter().try_for_each(|script| self.keep_script(script))?;
         std::mem::take(&mut self.told_gone)

@@ -1,9 +1,13 @@
 //! Sets: the members fill slots from 0, and each member's name leads to its slot.
 //!
 //! The last member takes the slot of one that is removed. So a random choice is even and takes one lookup, and a scan from the
-//! last slot down misses no member that stays.
+//! last slot down misses no member that stays. To others, one that a `MULTI` or a script removes and adds again has stayed,
+//! so it goes back to its [slot](Homes).
 
-use std::ops::Range;
+use std::{
+    collections::{BTreeMap, BTreeSet, btree_map::Entry},
+    ops::Range,
+};
 
 use bytes::Bytes;
 use keelbox_enclave::{Blob, Txn, records::pack};
@@ -19,6 +23,33 @@ const MEMBER: u8 = 1;
 const SLOT_BYTES: usize = size_of::<u64>();
 
 pub struct Set(pub Header<0>);
+
+/// The slots that members had before a transaction removed or moved them, by their sets' numbers.
+#[derive(Default)]
+pub struct Homes {
+    by_entry: BTreeMap<(u64, Vec<u8>), u64>,
+    /// Each is the home of the first member that left it, and of no other.
+    slots: BTreeSet<(u64, u64)>,
+}
+
+impl Homes {
+    fn note(&mut self, set: &Set, entry: Vec<u8>, slot: u64) {
+        if let Entry::Vacant(home) = self.by_entry.entry((set.0.number(), entry))
+            && self.slots.insert((set.0.number(), slot))
+        {
+            home.insert(slot);
+        }
+    }
+
+    fn of(&self, set: &Set, entry: &[u8]) -> Option<u64> {
+        self.by_entry.get(&(set.0.number(), entry.to_vec())).copied().filter(|slot| *slot < set.0.len)
+    }
+
+    /// Whether a member may yet go back to a slot below this.
+    pub fn has_any_below(&self, set: &Set, slot: u64) -> bool {
+        self.slots.range((set.0.number(), 0)..(set.0.number(), slot)).next().is_some()
+    }
+}
 
 fn slot_name(slot: u64) -> Vec<u8> {
     pack(SLOT, &[slot], b"")
@@ -68,19 +99,31 @@ impl Set {
     }
 
     /// Says whether it is new.
-    pub fn add(&mut self, txn: &mut Txn, member: &Bytes) -> Result<bool> {
-        let (entry, Header { entries, len, .. }) = (Self::entry_in(txn, member)?, &mut self.0);
-        if entries.blob(txn, &entry)?.is_some() {
+    pub fn add(&mut self, keys: &mut Keyspace, member: &Bytes) -> Result<bool> {
+        let txn = &mut *keys.txn;
+        let mut entry = Self::entry_in(txn, member)?;
+        if self.0.entries.blob(txn, &entry)?.is_some() {
             return Ok(false);
         }
-        entries.put(txn, &entry, None, Bytes::from(numbers(&[*len])))?;
-        entries.put(txn, &slot_name(*len), None, Blob::prepare(member.clone()))?;
+        let (mut member, mut entry_len) = (Blob::prepare(member.clone()), None);
+        // Whoever has taken its home goes to their own, and so on, so that none ends above the slot that it began in.
+        while let Some(home) = keys.homes.as_ref().and_then(|homes| homes.of(self, &entry)) {
+            let guest = self.get(txn, home)?;
+            let guest_member = txn.read(&guest)?;
+            self.0.entries.put(txn, &entry, entry_len, Bytes::from(numbers(&[home])))?;
+            self.0.entries.put(txn, &slot_name(home), Some(guest.len()), member)?;
+            (entry, member, entry_len) = (Self::entry_in(txn, &guest_member)?, guest, Some(SLOT_BYTES));
+        }
+        let Header { entries, len, .. } = &mut self.0;
+        entries.put(txn, &entry, entry_len, Bytes::from(numbers(&[*len])))?;
+        entries.put(txn, &slot_name(*len), None, member)?;
         *len += 1;
         Ok(true)
     }
 
     /// Says whether it was there.
-    pub fn remove(&mut self, txn: &mut Txn, member: &Bytes) -> Result<bool> {
+    pub fn remove(&mut self, keys: &mut Keyspace, member: &Bytes) -> Result<bool> {
+        let txn = &mut *keys.txn;
         let entry = Self::entry_in(txn, member)?;
         let Some(slot) = self.0.entries.get(txn, &entry)? else { return Ok(false) };
         let (([slot], _), last) = (unpack(&slot)?, self.0.len.checked_sub(1).ok_or_else(unreadable)?);
@@ -92,9 +135,15 @@ impl Set {
             last_len = moved.len();
             self.0.entries.put(txn, &moved_entry, Some(SLOT_BYTES), Bytes::from(numbers(&[slot])))?;
             self.0.entries.put(txn, &slot_name(slot), Some(member.len()), moved)?;
+            if let Some(homes) = &mut keys.homes {
+                homes.note(self, moved_entry, last);
+            }
         }
         self.0.entries.delete(txn, &entry, SLOT_BYTES)?;
         self.0.entries.delete(txn, &slot_name(last), last_len)?;
+        if let Some(homes) = &mut keys.homes {
+            homes.note(self, entry, slot);
+        }
         self.0.len = last;
         Ok(true)
     }

@@ -73,6 +73,8 @@ pub struct Step {
     pub batch: Arc<Batch>,
     pub range: Range<usize>,
     pub watched: Option<Arc<Vec<Watched>>>,
+    /// Nobody has watched the keys of its `EXEC` since an earlier owner did, so they count as changed.
+    pub has_lost_watches: bool,
     pub moment: Moment,
     pub free_bytes: usize,
     /// That of a blocking command.
@@ -197,6 +199,7 @@ impl Step {
             attempt,
             ticket: self.ticket?,
             passes_others: self.passes_others,
+            is_move: false,
             lacks: Vec::new(),
             blocked: Blocked::default(),
         })
@@ -207,7 +210,9 @@ impl Step {
         match self.batch.kind {
             Kind::Watch(_) => return watch_all(&mut call.keys, &commands[0]).map(Progress::Watched),
             Kind::Exec(_) => {
-                let reply = commands::exec(&mut call, self.watched.as_ref().map_or(&[], |it| it), commands)?;
+                let watches =
+                    (!self.has_lost_watches).then(|| self.watched.as_ref().map_or(&[][..], |it| it));
+                let reply = commands::exec(&mut call, watches, commands)?;
                 ran.add(reply, &mut call, || self.batch.may_write(0..1));
             }
             // The gate confirms that this is where messages are published.

@@ -385,11 +385,7 @@ impl Runner {
             Kind::Unwatch | Kind::Resubscribe | Kind::Resume(_) => self.answer(1, Answer::one(Reply::OK)),
             _ if std::mem::take(&mut self.must_check) => self.start(Task::Check, requests),
             Kind::Receipt => self.start(Task::Receipt, 1),
-            // Nobody has watched their keys since an earlier owner did, so they count as changed.
-            Kind::Exec(watches) if watches.count > 0 && watches != self.watching.watches => {
-                if batch.has_script() {
-                    self.tell_of_unstored_scripts();
-                }
+            _ if self.has_lost_watches(batch.kind) && !batch.has_script() => {
                 self.answer(1, Answer::one(Reply::Aborted))
             }
             Kind::Watch(_) if !self.make_room_to_watch(watch_bytes(&batch.commands[0]), means.charge) => {
@@ -418,6 +414,10 @@ impl Runner {
         self.answer(1, Answer::one(Reply::OK));
     }
 
+    fn has_lost_watches(&self, kind: Kind) -> bool {
+        matches!(kind, Kind::Exec(watches) if watches.count > 0 && watches != self.watching.watches)
+    }
+
     fn make_room_to_watch(&self, bytes: usize, charge: &Charge) -> bool {
         self.watching.bytes + bytes < FREE_BYTES / 2 || charge.share().try_charge(bytes).is_ok()
     }
@@ -444,7 +444,16 @@ impl Runner {
             watched.is_none() && self.job.guard.is_none() && !matches!(batch.kind, Kind::Watch(_));
         let (moment, ticket) = (self.job.begin_step(*now), self.waiter.as_ref().map(|it| it.standing.ticket));
         let passes_others = self.head.waiting_since.is_some_and(|since| since.elapsed() > 2 * TURN);
-        let step = Step { batch: batch.clone(), range, watched, moment, free_bytes, ticket, passes_others };
+        let step = Step {
+            batch: batch.clone(),
+            range,
+            watched,
+            has_lost_watches: self.has_lost_watches(batch.kind),
+            moment,
+            free_bytes,
+            ticket,
+            passes_others,
+        };
         self.start(Task::Submit { step, arrived: arrived.clone(), may_run_again }, requests);
     }
 

@@ -52,6 +52,7 @@ pub fn run(
     // A script that another overtook would run twice. This also leaves a tenant in need of one sandbox at a time.
     call.keys.txn.exclude_others();
     call.keys.txn.spend(KEY_WORK)?;
+    call.keys.homes.get_or_insert_default();
     let database = call.keys.txn.database();
     (call.is_in_script, call.has_run_script) = (true, true);
     let ending = converse(call, sha, text, request);

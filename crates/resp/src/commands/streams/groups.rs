@@ -117,9 +117,9 @@ fn xgroup(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
             group.save_consumer(txn, &mut stream, &mut consumer).map(|()| Reply::truth(true))?
         }
         "delconsumer" => match group.consumer(txn, &stream, &words[4])? {
-            Some(consumer) => {
-                group.delete_consumer(txn, &stream, &consumer).map(|()| consumer.pending.into())?
-            }
+            Some(consumer) => group
+                .delete_consumer(&mut call.keys, &mut stream, &consumer)
+                .map(|()| consumer.pending.into())?,
             None => return Ok(Reply::Integer(0)),
         },
         _ => {
@@ -127,7 +127,7 @@ fn xgroup(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
             Reply::OK
         }
     };
-    group.save(txn, &mut stream)?;
+    group.save(call.keys.txn, &mut stream)?;
     if !stream.exists() {
         stream.save(&mut call.keys, key)?;
     }
