@@ -81,27 +81,27 @@ def test_a_large_group_is_destroyed_with_little_memory_and_stays_out_of_a_copy(
     "kept",
     [
         pytest.param(2000, marks=pytest.mark.bug("B916")),
-        pytest.param(160_000, marks=pytest.mark.bug("B916", open="the consumer cannot be removed")),
+        pytest.param(200_000, marks=pytest.mark.bug("B916", open="the consumer cannot be removed")),
     ],
 )
 def test_a_large_consumer_is_removed_with_little_memory(labs: Labs, kept: int) -> None:
     client = client_of_a_small_host(labs)
-    repeat(client, 300_000 + kept, "'xadd', 's', i, 'f', i")
+    repeat(client, 400_000 + kept, "'xadd', 's', i, 'f', i")
     client("XGROUP", "CREATE", "s", "g", 0)
     read = "redis.call('xreadgroup', 'group', 'g', ARGV[1], 'count', 1000, 'streams', 's', '>')"
-    for name in ["large", "a", *["large"] * 299, *["z"] * (kept // 1000 - 1)]:
+    for name in ["large", "a", *["large"] * 399, *["z"] * (kept // 1000 - 1)]:
         assert client("EVAL", read, 0, name) is None
     reply = client("XGROUP", "DELCONSUMER", "s", "g", "large")
-    if reply != 300_000:
-        assert reply.startswith("ERR the transaction") and client("XPENDING", "s", "g")[0] == 300_000 + kept
-    assert reply == 300_000, "the consumer cannot be removed"
+    if reply != 400_000:
+        assert reply.startswith("ERR the transaction") and client("XPENDING", "s", "g")[0] == 400_000 + kept
+    assert reply == 400_000, "the consumer cannot be removed"
     owners = [[b"a", b"1000"], [b"z", b"%d" % (kept - 1000)]]
-    assert client("XPENDING", "s", "g") == [kept, b"1001-0", b"%d-0" % (300_000 + kept), owners]
+    assert client("XPENDING", "s", "g") == [kept, b"1001-0", b"%d-0" % (400_000 + kept), owners]
     assert client("XAUTOCLAIM", "s", "g", "large", 0, 0, "COUNT", 1, "JUSTID")[1] == [b"1001-0"]
     assert [it[0] for it in client("XPENDING", "s", "g", "-", "+", 9, "large")] == [b"1001-0"]
     assert client("XACK", "s", "g", 1, 1001, 1002, 2001) == 2
     assert [client("XGROUP", "DELCONSUMER", "s", "g", it) for it in "az"] == [998, kept - 1000]
-    assert client("XTRIM", "s", "MAXLEN", 0) == 300_000 + kept
+    assert client("XTRIM", "s", "MAXLEN", 0) == 400_000 + kept
     eventually(
         "its space is back", lambda: re.search(rb"used_memory:\d{1,4}\r", client("INFO", "memory")), 120
     )

@@ -181,3 +181,29 @@ def test_a_lifetime_starts_though_its_client_has_gone(labs: Labs) -> None:
     eventually("it is set", lambda: reader("GET", "lock") == b"1")
     time.sleep(2)
     assert reader("PTTL", "lock") < 99_000
+
+
+@pytest.mark.bug("B1482")
+@pytest.mark.parametrize("command", ["EVAL", "EVALSHA"])
+def test_the_script_that_is_forgotten_is_the_one_least_recently_used(
+    fleet: Fleet, tenant: Tenant, command: str
+) -> None:
+    client, scripts = Resp.logged_in(fleet, tenant), [b"return %d" % it for it in range(1201)]
+    shas = [sha1(script).hexdigest() for script in scripts]
+    client.many([("SCRIPT", "FLUSH"), ("EVAL", scripts[0], 0)])
+    for first in range(1, 1201, 300):
+        client.many([("EVAL", script, 0) for script in scripts[first : first + 300]])
+        assert client("SCRIPT", "EXISTS", shas[0]) == [1]
+        assert client(command, scripts[0] if command == "EVAL" else shas[0], 0) == 0
+    assert client("SCRIPT", "EXISTS", *shas) == [1] + [0] * 701 + [1] * 499
+
+
+@pytest.mark.bug("B1482", open="a script in use was forgotten")
+def test_the_use_of_a_script_outlasts_a_move(labs: Labs) -> None:
+    lab = labs.start("--copies=1", hosts=2)
+    [tenant] = lab.tenants
+    client = lab.connect(tenant)
+    client.many([("EVAL", f"return {it}", 0) for it in [*range(500), 0]])
+    lab.move(tenant, lab.others(tenant)[0])
+    assert client("EVAL", "return 500", 0) == 500
+    assert client("EVALSHA", sha1(b"return 0").hexdigest(), 0) == 0, "a script in use was forgotten"

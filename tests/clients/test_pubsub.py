@@ -3,7 +3,9 @@
 import socket
 import struct
 import time
+from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from itertools import takewhile
 from typing import Any
 
@@ -344,3 +346,41 @@ def test_a_publisher_that_is_reset_closes_no_subscriber(fleet: Fleet, tenant: Te
         publisher.close()
     count = other.many(words("MULTI; GET n; PUBLISH news end; EXEC"))[-1][0]
     assert list(map(int, payloads(listener))) == list(range(1, int(count) + 1))
+
+
+@pytest.mark.bug("B1480")
+def test_an_unsubscribe_that_has_begun_is_not_undone_by_a_move(labs: Labs) -> None:
+    """Its confirmation waits behind the messages that the client has not read."""
+    lab = labs.start()
+    [tenant] = lab.tenants
+    listener, publisher = subscriber(lab, tenant.host), lab.connect(tenant)
+    assert publisher.many([("PUBLISH", "news", bytes(100_000))] * 240) == [1] * 240
+    listener.send(encode("UNSUBSCRIBE"))
+    eventually("it misses a message", lambda: publisher("PUBLISH", "news", "early") == 0)
+    lab.move(tenant, lab.others(tenant)[0])
+    publisher("PUBLISH", "news", "late")
+    with suppress(ConnectionError):
+        while (message := listener.value())[0] != b"unsubscribe":
+            assert message[-1] != b"late"
+
+
+@pytest.mark.bug("B1481")
+def test_a_subscription_that_is_added_just_after_a_move_has_no_hole(labs: Labs) -> None:
+    lab = labs.start(rtt="200ms")
+    [tenant], heard = lab.tenants, defaultdict(list)
+    heir, relay = lab.others(tenant)
+    listener, publisher = subscriber(lab, relay), lab.connect(via(tenant, heir))
+    with lab.paused(relay):
+        lab.move(tenant, heir)
+        publisher("PUBLISH", "other", "it has followed")
+    for sent in range(100):
+        publisher.send(encode("PUBLISH", "c", sent))
+        listener.send(encode("PSUBSCRIBE", f"[c{sent}]"))
+        time.sleep(0.01)
+    assert all(isinstance(publisher.value(), int) for _ in range(100))
+    listener.send(encode("PING"))
+    with suppress(ConnectionError):
+        while (message := listener.value())[0] != b"pong":
+            if message[0] == b"pmessage":
+                heard[message[1]].append(int(message[3]))
+    assert [it for it in heard.values() if it != list(range(it[0], it[-1] + 1))] == []

@@ -4,6 +4,7 @@ mod calls;
 mod running;
 
 use bytes::Bytes;
+use keelbox_enclave::Blob;
 use keelbox_script::{End, Sha};
 
 use self::running::{Text, run};
@@ -41,8 +42,8 @@ fn eval(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
 fn evaluate(call: &mut Call, sha: Sha, text: &Bytes, keys: usize, words: &[Bytes]) -> Result<Reply> {
     let ran = run(call, sha, Text::Given(text), Some((keys, words)));
     let (end, reply) = ran.inspect_err(|_| call.has_unstored_script = true)?;
-    if end != End::Uncompiled && call.keys.script(sha)?.is_none() {
-        keep(call, Script { origin: Origin::Evaluated, sha, text: text.clone() })?;
+    if end != End::Uncompiled && find_for_use(call, sha)?.is_none() {
+        keep(call, Origin::Evaluated, sha, text)?;
     }
     Ok(reply)
 }
@@ -53,7 +54,7 @@ fn evalsha(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
     if let Some(text) = unstored(call, &words[1]) {
         return evaluate(call, sha, &text, keys, words);
     }
-    let (_, text) = call.keys.script(sha)?.ok_or_else(no_script)?;
+    let text = find_for_use(call, sha)?.ok_or_else(no_script)?;
     Ok(run(call, sha, Text::Stored(&text), Some((keys, words)))?.1)
 }
 
@@ -99,7 +100,7 @@ fn load(call: &mut Call, text: &Bytes) -> Result<Reply> {
         return Err(error.into());
     }
     if origin != Some(Origin::Loaded) {
-        keep(call, Script { origin: Origin::Loaded, sha, text: text.clone() })?;
+        keep(call, Origin::Loaded, sha, text)?;
     }
     call.string(sha.to_string())
 }
@@ -109,10 +110,10 @@ fn load(call: &mut Call, text: &Bytes) -> Result<Reply> {
 pub fn keep_unrun(call: &mut Call, commands: &[Command]) -> Result<()> {
     for text in commands.iter().filter_map(Command::script_text) {
         let sha = hash(call, text)?;
-        if call.keys.script(sha)?.is_none() {
+        if find_for_use(call, sha)?.is_none() {
             match run(call, sha, Text::Given(text), None) {
                 Ok((End::Uncompiled, _)) => {}
-                Ok(_) => keep(call, Script { origin: Origin::Evaluated, sha, text: text.clone() })?,
+                Ok(_) => keep(call, Origin::Evaluated, sha, text)?,
                 Err(Stop::Reply(_)) => call.has_unstored_script = true,
                 Err(stop) => return Err(stop),
             }
@@ -121,13 +122,28 @@ pub fn keep_unrun(call: &mut Call, commands: &[Command]) -> Result<()> {
     Ok(())
 }
 
-fn keep(call: &mut Call, script: Script) -> Result<()> {
-    let unstored = match script.origin {
+/// A stored script, which is then the last to be forgotten.
+fn find_for_use(call: &mut Call, sha: Sha) -> Result<Option<Blob>> {
+    let Some((origin, text)) = call.keys.script(sha)? else { return Ok(None) };
+    if origin == Origin::Evaluated {
+        call.stay.scripts_in_use.note(sha);
+    }
+    Ok(Some(text))
+}
+
+fn keep(call: &mut Call, origin: Origin, sha: Sha, text: &Bytes) -> Result<()> {
+    let unstored = match origin {
         _ if call.is_read_only => &call.stay.scripts,
-        Origin::Evaluated if must_put_off(call, &script.text) => &call.stay.put_off_scripts,
-        _ => return call.keys.keep_script(script),
+        Origin::Evaluated if must_put_off(call, text) => &call.stay.put_off_scripts,
+        _ => {
+            let in_use = call.stay.scripts_in_use.clone();
+            if origin == Origin::Evaluated {
+                in_use.note(sha);
+            }
+            return call.keys.keep_script(Script { origin, sha, text: text.clone(), in_use });
+        }
     };
-    unstored.keep(script.sha, &script.text, call.room.share());
+    unstored.keep(sha, text, call.room.share());
     call.has_unstored_script = true;
     Ok(())
 }

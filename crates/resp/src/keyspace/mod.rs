@@ -50,7 +50,7 @@ pub use self::{
     groups::{Consumer, Delivery, Group},
     hash::Hash,
     list::List,
-    scripts::{Origin, SCRIPT_BYTES, Script},
+    scripts::{Origin, SCRIPT_BYTES, Script, ScriptsInUse},
     set::Set,
     sorted::SortedSet,
     stream::{Id, Stream, Walk, pack_fields, packed_bytes, unpack_fields},

@@ -4,12 +4,15 @@
 //! ```text
 //! an origin, a SHA-1  the text
 //! an origin, a slot   the SHA-1 of the script that has it
-//! an origin           the next slot, whose script gives way
+//! an origin           the next slot, whose script gives way unless it is in use
 //! ```
+
+use std::{collections::VecDeque, sync::Arc};
 
 use bytes::Bytes;
 use keelbox_enclave::{Blob, Space::Scripts};
 use keelbox_script::Sha;
+use parking_lot::Mutex;
 
 use super::{Keyspace, Result};
 
@@ -28,6 +31,27 @@ pub struct Script {
     pub origin: Origin,
     pub sha: Sha,
     pub text: Bytes,
+    /// It takes the place of none of these.
+    pub in_use: ScriptsInUse,
+}
+
+/// The stored scripts from `EVAL` that were last used at this owner, newest first. Cheap to clone.
+#[derive(Clone, Default)]
+pub struct ScriptsInUse(Arc<Mutex<VecDeque<Sha>>>);
+
+impl ScriptsInUse {
+    pub fn note(&self, sha: Sha) {
+        let shas = &mut *self.0.lock();
+        if let Some(place) = shas.iter().position(|it| *it == sha) {
+            shas.remove(place);
+        }
+        shas.push_front(sha);
+        shas.truncate(Origin::Evaluated.slots() as usize);
+    }
+
+    fn has(&self, sha: &[u8]) -> bool {
+        self.0.lock().iter().any(|it| it.0 == sha)
+    }
 }
 
 impl Origin {
@@ -52,17 +76,22 @@ impl Keyspace<'_, '_> {
 
     /// It must not be stored with this origin yet. A [rollback](Self::rollback) leaves it there, as clients expect of a script that failed.
     pub fn keep_script(&mut self, script: Script) -> Result<()> {
-        let Script { origin, sha, text } = script.clone();
-        let slot = self
+        let Script { origin, sha, text, in_use } = script.clone();
+        let mut slot = self
             .txn
             .get(Scripts, &origin.key(b""))?
             .and_then(|slot| slot.first_chunk().copied())
             .unwrap_or_default();
-        if let Some(oldest) = self.txn.get(Scripts, &origin.key(&slot))? {
-            self.txn.delete(Scripts, &origin.key(&oldest))?;
+        let after = |slot| (u32::from_be_bytes(slot).wrapping_add(1) % origin.slots()).to_be_bytes();
+        let mut passed = 0;
+        while let Some(holder) = self.txn.get(Scripts, &origin.key(&slot))? {
+            if origin == Origin::Loaded || passed == origin.slots() || !in_use.has(&holder) {
+                self.txn.delete(Scripts, &origin.key(&holder))?;
+                break;
+            }
+            (slot, passed) = (after(slot), passed + 1);
         }
-        let next = (u32::from_be_bytes(slot).wrapping_add(1) % origin.slots()).to_be_bytes();
-        self.txn.put(Scripts, &origin.key(b""), Bytes::copy_from_slice(&next))?;
+        self.txn.put(Scripts, &origin.key(b""), Bytes::copy_from_slice(&after(slot)))?;
         self.txn.put(Scripts, &origin.key(&slot), Bytes::copy_from_slice(&sha.0))?;
         self.txn.put(Scripts, &origin.key(&sha.0), text)?;
         self.kept_scripts.push(script);

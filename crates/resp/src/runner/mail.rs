@@ -146,6 +146,13 @@ impl Runner {
     /// What its client will have been sent once the mailbox is empty. `None` while more is to come.
     fn bookmark(&mut self, clock: &mut Clock) -> Option<Bookmark> {
         let is_late = clock.now >= *self.mail.as_mut()?.leaving_since.get_or_insert(clock.now) + LAST_POST;
+        // An `UNSUBSCRIBE` that has begun must end here.
+        if self.head.withdrawal.is_some() {
+            let is_stuck = is_late && matches!(self.head.withdrawal, Some(Withdrawal::Posts(_)));
+            // The next runner would subscribe it again, after a gap.
+            self.mail.iter().filter(|_| is_stuck).for_each(|mail| mail.subscriber.mailbox.refuse_messages());
+            return None;
+        }
         match self.session().tenure().tide() {
             Tide::Ended(generation) if self.job.stay.hub.is_settled() => Some(Bookmark::Through(generation)),
             tide => (tide == Tide::Serving || is_late).then_some(Bookmark::Midway),
@@ -175,6 +182,13 @@ impl Runner {
         let (now, is_leaving) = (means.clock.now, self.state == State::Leaving);
         if self.mail.is_some() && (is_leaving || self.gate.is_fenced()) {
             means.clock.is_past(now + ROOM_POLL);
+        }
+        if is_leaving
+            && self.mail.is_some()
+            && self.head.withdrawal.is_some()
+            && self.unsubscribe(means.clock)
+        {
+            return true;
         }
         let bookmark = is_leaving.then(|| self.bookmark(means.clock)).flatten();
         let Some(mail) = &mut self.mail else { return false };

@@ -265,6 +265,7 @@ impl Subscriber {
         let Some(opening) = state.opening.as_ref().filter(|_| follows && is_new) else {
             return self.mailbox.refuse_messages();
         };
+        self.mailbox.note_brought();
         opening.delivered.iter().for_each(|(message, _)| self.mailbox.offer(message));
         state.latecomers.push(Arc::downgrade(&self.mailbox));
     }

@@ -33,6 +33,8 @@ pub type Presence = Arc<()>;
 #[derive(Default)]
 struct State {
     subscriptions: Subscriptions,
+    /// Those that a latecomer has not brought along. They have missed nothing, so they take no [offer](Mailbox::offer).
+    added: Option<Box<Subscriptions>>,
     messages: VecDeque<Arc<Message>>,
     bytes: usize,
     /// How many messages have been taken.
@@ -59,6 +61,10 @@ pub struct Contents {
 }
 
 impl State {
+    fn has_added(&self, scope: Scope, name: &Bytes) -> bool {
+        self.added.as_ref().is_some_and(|added| added.of(scope).contains(name))
+    }
+
     fn put(&mut self, message: Arc<Message>) {
         // A session that has ended with the stay is still owed the last messages.
         let [session, stay] = &self.endings;
@@ -110,7 +116,17 @@ impl Mailbox {
     }
 
     pub(super) fn set(&self, scope: Scope, name: &Bytes, is_on: bool) {
-        self.0.lock().subscriptions.set(scope, name, is_on);
+        let state = &mut *self.0.lock();
+        if state.subscriptions.set(scope, name, is_on)
+            && let Some(added) = &mut state.added
+        {
+            added.set(scope, name, is_on);
+        }
+    }
+
+    /// Its subscriptions so far are from an earlier owner.
+    pub(super) fn note_brought(&self) {
+        self.0.lock().added = Some(Box::default());
     }
 
     pub(super) fn put(&self, message: &Arc<Message>) {
@@ -120,7 +136,9 @@ impl Mailbox {
     /// Takes a message that was not addressed to it, once for each subscription that fits.
     pub(super) fn offer(&self, message: &Arc<Message>) {
         let state = &mut *self.0.lock();
-        if state.subscriptions.of(message.scope).contains(&message.channel) {
+        if state.subscriptions.of(message.scope).contains(&message.channel)
+            && !state.has_added(message.scope, &message.channel)
+        {
             state.put(message.clone());
         }
         let mut fitting = Vec::new();
@@ -132,7 +150,7 @@ impl Mailbox {
             }
             let (fits, steps) = glob::matches(pattern, &message.channel);
             state.matching_steps += 1 + steps;
-            fitting.extend(fits.then(|| pattern.clone()));
+            fitting.extend((fits && !state.has_added(Scope::Pattern, pattern)).then(|| pattern.clone()));
         }
         for pattern in fitting {
             let charge = state.share.as_ref().and_then(|it| it.try_charge(MESSAGE_BYTES).ok());
@@ -161,7 +179,9 @@ impl Mailbox {
             has_subscriptions: !state.subscriptions.is_empty(),
             is_shut_out: state.is_shut_out,
             first_bytes: state.messages.front().map_or(0, |first| first.bytes()),
-            own_bytes: state.subscriptions.bytes + state.messages.capacity() * size_of::<Arc<Message>>(),
+            own_bytes: state.subscriptions.bytes
+                + state.added.as_ref().map_or(0, |added| added.bytes)
+                + state.messages.capacity() * size_of::<Arc<Message>>(),
         })
     }
 

@@ -49,6 +49,7 @@ pub struct Stay {
     pub scripts: scripts::Unstored,
     /// Those that other clients have run while they could not be stored.
     pub put_off_scripts: scripts::Unstored,
+    pub scripts_in_use: crate::keyspace::ScriptsInUse,
     pub absentees: Lockers<Absentee>,
     pub watches: Lockers<Watching>,
     lookout: Mutex<Weak<AbortOnDropHandle<()>>>,
@@ -73,6 +74,7 @@ impl Stay {
             hub: Arc::new(Hub::new(budgets.openings.clone(), first_generation)),
             scripts: scripts::Unstored::new(budgets.scripts.clone()),
             put_off_scripts: scripts::Unstored::new(budgets.scripts.clone()),
+            scripts_in_use: Default::default(),
             absentees: Lockers::default(),
             watches: Lockers::default(),
             lookout: Mutex::default(),
