@@ -14,28 +14,29 @@ Unreadable and absent bytes counted as no commits, and nothing looked again.
 
 ## Fix
 
-A folder in which reads fail and no commit is found stays unexamined. A process's first boot of a tenant examines it once the version has opened, and does so afresh if an earlier try has failed.
+A process keeps an account of each segment: how far it has written or examined it (`store/src/folder/examined.rs`). Any other bytes are unexamined, however they came: at the start, by a late replay of the log, or from an operator.
+So is a segment whose end cannot be read. A host looks for those every 8 s, and before it removes anything.
 
-A mirror whose folder is put back while it runs still examines that only at its next start.
+The checks before a fence had the same fault, and took a bad block for the end of the commits. A holder now counts as silent if a bad block is in its log, or follows a segment's last readable commit. After a forcing, `reinstate` then needs `--without` for that host.
 
 ## Test
 
 `pytest tests/clients -k B1201`.
 
-## What the first fix missed
-
-The model that tried to break that fix found it. With three copies, a holder that had missed the writes took over. The other two returned with read errors for 2 s. The old version was served for good, and `reinstate` saw nothing.
-
-The fix learned of read errors only by reading each segment's last byte. Just after a start, that byte is in a buffer, where the replay of the log has put it. So that read succeeded, while the longer read that looks for commits reached the file, failed, and gave zeros. The folder passed for one without commits.
-
-Now the read that looks for commits reports its own failure. A commit that is found in a buffer no longer excuses such a failure either: the disk itself must give a byte of some segment. That second rule has no test of its own.
-
-The handover back to a returning holder was suspected first, but the folder had passed by then. The test showed nothing until it also held up the writes that empty the buffer.
-
 ## Cost
 
-A healthy disk gets one read less for each segment. After a failed read, it gets up to two more for each. A folder of which no file can be read stays unexamined, and keeps its leftovers meanwhile.
+A listing of each folder and its files' sizes every 8 s, and less often on a crowded host.
 
-## Still open
+A segment whose end stays unreadable is kept, with the strays of its generation and earlier ones, until the operator discards them.
 
-By reading: if only the segment with the cut-off commits fails, and another gives a commit from the disk, the folder still counts as examined. That has not been shown, and has no test.
+## What failed
+
+Two earlier fixes judged a whole folder.
+
+The first learned of read errors by reading each segment's last byte. Just after a start that byte is in a buffer, so the read succeeded while the file gave only zeros.
+
+The second let a folder pass if some commit was found and the disk gave any byte. So errors in only the segment with the lost commits still hid them, and the segment was then removed as a stray. That rule is gone.
+
+## What it does not cover
+
+A disk that gives wrong bytes with no error looks like one with a torn tail. If the right bytes come back at the same length, they are examined only at the next start, if the segment is still there.

@@ -38,11 +38,16 @@ static int is_lost_file(int file) {
     return has(flag);
 }
 
-// Reads fail, and writes wait. This fault's file has no PID in its name, so it can be there before the node starts.
+// Reads fail and writes wait, in all the tenants' files, or in those whose path has the text of the fault's file.
+// This fault's file has no PID in its name, so it can be there before the node starts.
 static int is_in_unreadable_folder(int file) {
-    char path[4096];
+    char path[4096], part[256] = "/tenants/";
     snprintf(path, sizeof path, "%s/fails-reads-of-tenants", getenv("BAD_DISKS"));
-    return access(path, F_OK) == 0 && has_in_its_path(file, "/tenants/");
+    FILE *fault = fopen(path, "re");
+    if (!fault) return 0;
+    int is_hit = fscanf(fault, "%255s", part) != 0 && has_in_its_path(file, part);
+    fclose(fault);
+    return is_hit;
 }
 
 int fdatasync(int file) {

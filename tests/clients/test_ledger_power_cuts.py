@@ -276,6 +276,104 @@ def test_holders_that_return_with_read_errors_show_a_rewind_too(labs: Labs) -> N
     )
 
 
+def start_with_read_errors(lab: Lab, host: str, part: str) -> Path:
+    """In the files with `part` in their paths, until the file that it returns is removed."""
+    shim, fault = lab.folder / "bad_disk.so", lab.folder / "fails-reads-of-tenants"
+    run("cc", "-shared", "-fPIC", "-o", shim, Path(__file__).with_name("bad_disk.c"))
+    fault.write_text(part)
+    lab.start(host, env={"LD_PRELOAD": str(shim), "BAD_DISKS": str(lab.folder)})
+    return fault
+
+
+def count_in_a_new_segment(lab: Lab, tenant: Tenant) -> str:
+    """Returns its file's name. The hosts are stopped, and none of them remembers the writes."""
+    lab.stop(*lab.hosts)
+    heads = {it: it.read_bytes() for host in lab.hosts for it in lab.disk(host).glob("heads*")}
+    before = set(lab.region(tenant.host, tenant).glob("*.seg"))
+    lab.start(*lab.hosts)
+    lab.insist(tenant, "GET", "n")
+    count(lab, tenant, 3)
+    lab.stop(*lab.hosts)
+    for file, old in heads.items():
+        file.write_bytes(old)
+    (segment,) = set(lab.region(tenant.host, tenant).glob("*.seg")) - before
+    return segment.name
+
+
+@pytest.mark.bug("B1201")
+def test_the_one_segment_that_could_not_be_read_is_kept_and_shows_a_rewind_later(labs: Labs) -> None:
+    lab = labs.start("--copies=1", hosts=1)
+    tenant = lab.tenants[0]
+    lab.insist(tenant, "SET", "n", 100)
+    save_ledger(lab)
+    segment = count_in_a_new_segment(lab, tenant)
+    with ledger_going_back(lab):
+        for file in lab.disk(tenant.host).glob("heads*"):
+            file.unlink()
+    fault = start_with_read_errors(lab, tenant.host, segment)
+    # Nothing that can be read tells this from a plain power cut.
+    assert lab.insist(tenant, "GET", "n") == b"100"
+    # The segment is a stray from now on.
+    lab.admin("tenant", "set-quota", tenant.name, "2GiB")
+    time.sleep(2)
+    fault.unlink()
+    eventually("the lost writes are noticed", lambda: WENT_BACK in str(lab.ask(tenant, "GET", "n")))
+    (row,) = (it for it in lab.operate("reinstate").stdout.splitlines() if "(no anchor" in it)
+    reinstate(lab, tenant.name, "--keep", row.split()[2])
+    assert lab.insist(tenant, "GET", "n") == b"103"
+
+
+@pytest.mark.bug("B1201")
+@pytest.mark.parametrize("is_for_good", [False, True])
+def test_a_forced_ledger_waits_for_a_holder_that_cannot_read(labs: Labs, is_for_good: bool) -> None:
+    lab = labs.start("--copies=1", hosts=1)
+    tenant = lab.tenants[0]
+    lab.insist(tenant, "SET", "n", 100)
+    segment = count_in_a_new_segment(lab, tenant)
+    lab.stop(*lab.replicas)
+    empty(lab, *lab.replicas)
+    lab.start(*lab.replicas)
+    fault = start_with_read_errors(lab, tenant.host, segment)
+    force(lab)
+    eventually("it says why", lambda: "cannot read" in lab.operate("reinstate", "--yes").stdout)
+    if is_for_good:
+        reinstate(lab, "--without", tenant.host)
+    else:
+        fault.unlink()
+        (row,) = (it for it in lab.operate("reinstate").stdout.splitlines() if "(no anchor" in it)
+        reinstate(lab, tenant.name, "--keep", row.split()[2])
+    assert lab.insist(tenant, "GET", "n") == (b"100" if is_for_good else b"103")
+
+
+@pytest.mark.bug("B1201")
+def test_a_folder_that_is_put_back_under_a_mirror_shows_a_rewind(labs: Labs) -> None:
+    lab = labs.start()
+    tenant = via(lab.tenants[0], lab.owner(lab.tenants[0]))
+    lab.insist(tenant, "SET", "n", 100)
+    lab.settle()
+    lab.kill(*lab.hosts)
+    save_ledger(lab)
+    for host in lab.hosts:
+        shutil.copytree(lab.disk(host), lab.folder / "old" / host, ignore=shutil.ignore_patterns("ballast*"))
+    lab.start(*lab.hosts)
+    lab.insist(tenant, "SET", "n", 101)
+    lab.insist(tenant, "SET", "n", 102)
+    writer = lab.owner(tenant)
+    lab.stop(*lab.hosts)
+    lab.region(writer, tenant).rename(lab.folder / "away")
+    with ledger_going_back(lab):
+        empty(lab, *lab.hosts)
+        for host in lab.hosts:
+            shutil.copytree(lab.folder / "old" / host, lab.disk(host), dirs_exist_ok=True)
+    lab.start(*lab.hosts)
+    assert lab.insist(tenant, "GET", "n") == b"100"
+    lab.settle()
+    folder = lab.region(lab.others(tenant)[0], tenant)
+    for file in (it for it in (lab.folder / "away").glob("*.seg") if not (folder / it.name).exists()):
+        file.rename(folder / file.name)
+    eventually("the lost writes are noticed", lambda: WENT_BACK in str(lab.ask(tenant, "GET", "n")))
+
+
 @pytest.mark.bug("B802")
 def test_damage_to_the_last_witnessed_frames_does_not_pass_for_a_power_cut(labs: Labs) -> None:
     lab, tenant = start(labs)

@@ -125,7 +125,7 @@ impl Fleet {
                         Err(Obstacle::Unheld) => {
                             dispute.options().last().expect("there is an earlier version")
                         }
-                        Err(Obstacle::Silent(_)) => continue,
+                        Err(Obstacle::Silent(_) | Obstacle::Unread(_)) => continue,
                         Err(obstacle) => panic!("{}: {obstacle:?}", disputed.name),
                     };
                     let outcome = admin.reinstate(dispute, kept).await;

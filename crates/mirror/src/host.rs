@@ -7,7 +7,7 @@ use std::{
 };
 
 use futures::FutureExt;
-use keelbox_chain::{Head, HostName, Owner, TenantId, TenantName};
+use keelbox_chain::{Head, HostName, Owner, SegmentId, TenantId, TenantName};
 use keelbox_ledger_client::Client;
 use keelbox_machine::Machine;
 use keelbox_seal::FleetKey;
@@ -58,8 +58,9 @@ pub(crate) struct Host {
     pub keys: FleetKey,
     /// Tenants of which the disk may have something that is no longer needed.
     pub suspects: watch::Sender<BTreeSet<(TenantName, TenantId)>>,
-    /// The names whose folders may have commits that show a ledger which has gone back. None of those is removed.
+    /// The names whose folders may have commits that show a ledger which has gone back.
     pub unexamined: Mutex<BTreeSet<TenantName>>,
+    pub newly_unexamined: tokio::sync::Notify,
     stopped: CancellationToken,
 }
 
@@ -90,6 +91,7 @@ impl Host {
             written: Mutex::default(),
             zones: Mutex::default(),
             unexamined: Mutex::default(),
+            newly_unexamined: Default::default(),
             suspects: watch::Sender::default(),
             comparisons: Comparisons::default(),
             keys,
@@ -116,6 +118,15 @@ impl Host {
     /// Has the tenant's files looked at soon, for leftovers.
     pub fn suspect(&self, name: &TenantName, tenant: TenantId) {
         self.suspects.send_if_modified(|suspects| suspects.insert((name.clone(), tenant)));
+    }
+
+    /// Blocking. Returns a folder's unexamined segments, and has them examined.
+    pub fn find_unexamined(&self, folder: &Folder) -> std::io::Result<BTreeSet<SegmentId>> {
+        let segments = BTreeSet::from_iter(folder.unexamined()?.iter().map(|it| it.segment));
+        if !segments.is_empty() && self.unexamined.lock().insert(folder.name().clone()) {
+            self.newly_unexamined.notify_one();
+        }
+        Ok(segments)
     }
 
     pub fn note_change(&self, name: &TenantName, tenant: TenantId) {

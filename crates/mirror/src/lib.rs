@@ -121,9 +121,14 @@ impl Mirrors {
         &self.host.heads.seen
     }
 
-    /// The names whose last commits have yet to be set against the ledger. Their leftovers stay meanwhile.
+    /// The names whose last commits have yet to be set against the ledger.
     pub fn unexamined(&self) -> parking_lot::MutexGuard<'_, BTreeSet<TenantName>> {
         self.host.unexamined.lock()
+    }
+
+    /// Resolves when a folder has been found to have unexamined segments.
+    pub async fn newly_unexamined(&self) {
+        self.host.newly_unexamined.notified().await;
     }
 
     /// Reads a name's head, and finds which of the heads that were seen under that name the ledger has lost.

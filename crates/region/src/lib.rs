@@ -37,7 +37,7 @@ pub use format::{records, shelf::DATABASES, space::Space};
 pub use keelbox_store::{
     Chunk, Extent, Lag, MAX_CHUNK_BYTES, Mismatch, MismatchKind, Promised, Room, ScrubCursor, Scrubbed, Want,
 };
-pub use open::{Beyond, Copying, Line, Opened};
+pub use open::{Beyond, Copying, Endings, Line, Opened};
 pub use region::{Hold, Region, Sealed, Stats, uploads::Upload};
 pub use store::{Store, StoreStats};
 pub use tree::Pins;

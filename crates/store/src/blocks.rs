@@ -4,6 +4,7 @@
 //! healed or refused, and never an error to retry for good.
 
 use std::{
+    cell::Cell,
     io,
     sync::atomic::{AtomicU64, Ordering::Relaxed},
 };
@@ -16,6 +17,16 @@ const BLOCK_BYTES: u64 = 4096;
 const MAX_PAGE_BYTES: u64 = 64 << 10;
 
 static BAD_READS: AtomicU64 = AtomicU64::new(0);
+
+thread_local! {
+    static BAD_READS_HERE: Cell<u64> = const { Cell::new(0) };
+}
+
+/// Blocking. Says whether `read` has met a bad block, for a caller that draws a conclusion from what it does not find.
+pub fn noting_bad_blocks<T>(read: impl FnOnce() -> T) -> (T, bool) {
+    let before = BAD_READS_HERE.get();
+    (read(), BAD_READS_HERE.get() != before)
+}
 
 /// How many of this process's reads have met a bad block.
 pub fn bad_block_reads() -> u64 {
@@ -31,6 +42,7 @@ pub fn read_exact(file: &dyn File, offset: u64, len: usize) -> io::Result<Option
         if !is_bad_block(&error) {
             return Err(error);
         }
+        BAD_READS_HERE.set(BAD_READS_HERE.get() + 1);
         // A disk that is failing could fill the log.
         if (BAD_READS.fetch_add(1, Relaxed) + 1).is_power_of_two() {
             tracing::warn!(%error, reads = bad_block_reads(), "the disk has bad blocks");

@@ -24,12 +24,12 @@ mod quota;
 mod scrub;
 mod store;
 
-pub use blocks::{bad_block_reads, read_exact};
+pub use blocks::{bad_block_reads, noting_bad_blocks, read_exact};
 pub use cargo::{pack_cargo, unpack_cargo};
 pub use checkup::Ailments;
 pub use config::{Config, MAX_BODY_BYTES, MAX_CHUNK_BYTES};
 pub use error::{Error, Mismatch, MismatchKind, Want};
-pub use folder::{Buffered, Chunk, Faults, Folder, ScrubCursor, Scrubbed, SetAside};
+pub use folder::{Buffered, Chunk, Faults, Folder, ScrubCursor, Scrubbed, SetAside, Unexamined};
 pub use headroom::{Booking, Bookings, Headroom, Promised, Room};
 pub use keelbox_chain::Extent;
 pub use log::{Lag, Log, LogStats};

@@ -44,6 +44,9 @@ pub(crate) struct Shared {
     pub kept_bytes: Arc<AtomicU64>,
     pub serials: AtomicUsize,
     pub folders: Mutex<BTreeMap<(TenantName, TenantId), Weak<folder::Shared>>>,
+    /// Of the folders that nobody has open.
+    pub closed_accounts: Mutex<BTreeMap<TenantId, folder::examined::Accounts>>,
+    pub examination_round: AtomicU64,
     /// Folders whose entries are durable. `None` until the folders above them have been synced.
     rooted: Mutex<Option<BTreeSet<String>>>,
 }
@@ -65,6 +68,8 @@ impl Store {
             kept_bytes: Arc::default(),
             serials: AtomicUsize::new(0),
             folders: Mutex::default(),
+            closed_accounts: Mutex::default(),
+            examination_round: AtomicU64::new(0),
             rooted: Mutex::default(),
             machine,
             config,
@@ -159,6 +164,7 @@ impl Store {
         for file in self.0.list(&dir)?.iter().filter(|file| names::owner(file) == Some(id)) {
             self.0.remove(&dir.join(file))?;
         }
+        self.0.closed_accounts.lock().remove(&id);
         // This fails, rightly, if a new tenant of the same name has written here.
         let _ = self.0.disk().remove_dir(&dir);
         Ok(())

@@ -42,6 +42,8 @@ pub struct Dispute {
     unexplained: Vec<Head>,
     /// The hosts that some head names, and that have not answered. If the head is unchecked, any host that has not.
     pub(super) silent: BTreeSet<HostName>,
+    /// The holders that cannot read all that they may have.
+    pub(super) unread: BTreeSet<HostName>,
     /// The hosts that have seen the tenant.
     pub(super) places: BTreeSet<Place>,
     /// An era and a generation above all that were reported.
@@ -111,6 +113,8 @@ pub enum Obstacle {
     /// The lost heads are of earlier eras, so the tenant is not refused.
     Settled,
     Silent(Vec<HostName>),
+    /// These holders have blocks that cannot be read, where later commits may be.
+    Unread(Vec<HostName>),
     /// No head is proved to have all the others' writes, and their secret, grants and quota.
     Forked,
     /// The holders have commits beyond the heads, which are not one unbroken line of the newest proved generation.
@@ -183,6 +187,7 @@ impl Dispute {
             is_ahead: false,
             unexplained: Vec::new(),
             silent,
+            unread: BTreeSet::new(),
             places,
             next_rank,
         })
@@ -210,6 +215,7 @@ impl Dispute {
         let mut unheard = self.holders();
         unheard.retain(|host| answers.iter().all(|(answered, _)| answered != host));
         self.silent.extend(unheard);
+        self.unread.extend(answers.iter().filter(|(_, it)| it.is_unread()).map(|(host, _)| host.clone()));
         for newest in answers.iter().filter_map(|(_, beyond)| beyond.newest) {
             self.is_ahead = true;
             self.next_rank.1 = self.next_rank.1.max(newest.segment.generation + 1);
@@ -249,6 +255,7 @@ impl Dispute {
         let is_left_out = |tail: &Tail| tail.kind != TailKind::Unbroken || Some(tail) != kept.tail;
         !self.unexplained.is_empty()
             || !self.silent.is_empty()
+            || !self.unread.is_empty()
             || self.heads().any(has_more)
             || self.tails.iter().any(is_left_out)
     }
@@ -309,6 +316,10 @@ impl Dispute {
         let silent: Vec<_> = self.silent.iter().filter(|host| !gone.contains(host)).cloned().collect();
         if !silent.is_empty() {
             return Err(Obstacle::Silent(silent));
+        }
+        let unread: Vec<_> = self.unread.iter().filter(|host| !gone.contains(host)).cloned().collect();
+        if !unread.is_empty() {
+            return Err(Obstacle::Unread(unread));
         }
         // Of heads with the same writes, a descendant knows better where they are kept.
         let unrelated = |lineage: &&Lineage| {

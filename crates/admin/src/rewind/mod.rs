@@ -249,7 +249,11 @@ impl Admin {
     async fn doubt_since(&self, name: &TenantName, dispute: &Dispute) -> Result<Option<ForceId>> {
         let fresh = self.rewind(Some(std::slice::from_ref(name))).await?;
         let offers = |it: &Dispute| BTreeSet::from_iter(it.options().map(|kept| kept.hash()));
-        let is_same = |it: &&Dispute| it.silent.is_subset(&dispute.silent) && offers(it) == offers(dispute);
+        let is_same = |it: &&Dispute| {
+            it.silent.is_subset(&dispute.silent)
+                && it.unread.is_subset(&dispute.unread)
+                && offers(it) == offers(dispute)
+        };
         Ok(fresh.names.iter().flat_map(|it| &it.tenants).find(is_same).and_then(|it| it.force))
     }
 

@@ -63,7 +63,7 @@ impl Tail {
         others: impl Iterator<Item = &'a Lineage> + Clone,
     ) -> bool {
         let lines = || answered.iter().flat_map(|(_, beyond)| &beyond.lines);
-        answered.iter().filter_map(|(_, beyond)| beyond.newest).any(|newest| {
+        answered.iter().filter_map(|(_, it)| it.newest.filter(|_| !it.is_unread())).any(|newest| {
             !lines().any(|line| line.passes(&newest)) && !others.clone().any(|it| is_of(it, head, &newest))
         })
     }

@@ -331,7 +331,7 @@ impl Lifecycle {
             _ => Some(boot.verify(head, fully).await?),
         };
         if opened.is_some() && self.served.is_none() {
-            Box::pin(self.env.examine_opened(head, !self.backoff.is_fresh())).await?;
+            Box::pin(self.env.examine_opened(head)).await?;
         }
         // Relays have given up on what they sent to these sessions, and their clients have written since at the other owner.
         if head.descriptor().owner.run != self.env.me.run {

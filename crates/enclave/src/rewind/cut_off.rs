@@ -1,8 +1,9 @@
 //! A holder sets its own last commits against the ledger, though fences have been made without it.
 //!
 //! A fence waits for no silent holder, so on a ledger that has gone back it can cut acknowledged commits off. Each host
-//! therefore examines its folders when it starts, and when it finds that a group has gone back. It removes nothing from a folder
-//! before that. A stamp that names what the ledger lacks makes it [presume a lost head](Head::presumed).
+//! therefore examines every segment that it has not written itself, and all of them when it finds that a group has gone back. One that
+//! cannot be read stays unexamined, and so stays on the disk. A stamp that names what the ledger lacks makes the host
+//! [presume a lost head](Head::presumed).
 
 use std::{sync::Arc, time::Duration};
 
@@ -10,15 +11,16 @@ use futures::{StreamExt, future::join_all, stream};
 use keelbox_chain::{Digest, FenceKind, Head, Lineage, Record, Span, Stamp, TenantName, Version};
 use keelbox_machine::{Backoff, Machine};
 use keelbox_mirror::Mirrors;
-use keelbox_region::Store;
+use keelbox_region::{Endings, Store};
+use keelbox_store::Unexamined;
 use tokio::time::{sleep, timeout};
 
 use crate::{Env, Error, chores::contained, ledger_out_of_reach};
 
 const FOLDERS_AT_ONCE: usize = 8;
 const RETRY: Backoff = Backoff::new(Duration::from_millis(500), Duration::from_secs(10));
-/// A copy that no head gives this host is never healed. If it cannot be read for so many rounds, it is damaged.
-const READING_ROUNDS: usize = 8;
+/// How often the bad blocks of the host's log are tried again.
+const REPLAY_EVERY: Duration = Duration::from_secs(8);
 /// An owner that outlives a rewind may repair its chain. Its commits that are on their way would look cut off meanwhile.
 const REPAIRS_END_WITHIN: Duration = Duration::from_secs(3);
 
@@ -92,6 +94,7 @@ pub(crate) async fn list_folders(machine: &Machine, store: &Store, mirrors: &Mir
 pub(super) async fn keep_examining(env: Arc<Env>) {
     // A power cut can leave a young tenant's commits only in the log.
     env.log.first_replay().await;
+    tokio::spawn(keep_replaying(env.clone()));
     list_folders(&env.machine, &env.store, &env.mirrors).await;
     let watch = |group| {
         let rewinds = stream::unfold(
@@ -112,74 +115,74 @@ pub(super) async fn keep_examining(env: Arc<Env>) {
     loop {
         let work = async {
             sleep(pause).await;
-            env.examine_all().await;
-            std::future::pending().await
+            loop {
+                env.examine_all().await;
+                env.mirrors.newly_unexamined().await;
+            }
         };
         tokio::select! {
             biased;
-            Some(()) = rewinds.next() => list_folders(&env.machine, &env.store, &env.mirrors).await,
+            Some(()) = rewinds.next() => {
+                env.store.files().examine_afresh();
+                list_folders(&env.machine, &env.store, &env.mirrors).await;
+            }
             () = work => {}
         }
         pause = REPAIRS_END_WITHIN;
     }
 }
 
+async fn keep_replaying(env: Arc<Env>) {
+    loop {
+        sleep(REPLAY_EVERY).await;
+        if env.log.has_unread() {
+            env.log.replay().await;
+        }
+    }
+}
+
 impl Env {
     async fn examine_all(&self) {
         let mut retry = RETRY;
-        for round in 1.. {
+        loop {
             let names = self.mirrors.unexamined().clone();
-            if names.is_empty() {
-                return;
-            }
             let examine = |name: TenantName| async move {
-                let is_over = match self.head(&name).await {
-                    Ok(head) => {
-                        matches!(self.examine(&head, Occasion::Background).await, Ok(false))
-                            && round >= READING_ROUNDS
-                            && head.descriptor().holders().all(|it| *it != self.me.host)
-                    }
-                    Err(error) => matches!(error, Error::NoSuchTenant),
-                };
-                if is_over {
-                    self.mirrors.unexamined().remove(&name);
+                match self.head(&name).await {
+                    Ok(head) => drop(self.examine(&head, Occasion::Background).await),
+                    Err(Error::NoSuchTenant) => drop(self.mirrors.unexamined().remove(&name)),
+                    Err(_) => {}
                 }
             };
             stream::iter(names).for_each_concurrent(FOLDERS_AT_ONCE, examine).await;
-            sleep(retry.pause()).await;
+            if self.mirrors.unexamined().is_empty() {
+                return;
+            }
+            let _ = timeout(retry.pause(), self.mirrors.newly_unexamined()).await;
         }
     }
 
-    /// For a boot whose version has opened. If an earlier try has failed, the files may have come only since.
-    pub(crate) async fn examine_opened(&self, head: &Head, is_retry: bool) -> Result<(), Error> {
-        let name = &head.descriptor().name;
-        let was_examined = is_retry && self.mirrors.unexamined().insert(name.clone());
-        let outcome = self.examine(head, Occasion::Fence).await;
-        if was_examined {
-            self.mirrors.unexamined().remove(name);
-        }
-        outcome.map(drop)
+    /// For a boot whose version has opened, since the files may have come only now.
+    pub(crate) async fn examine_opened(&self, head: &Head) -> Result<(), Error> {
+        self.examine(head, Occasion::Fence).await.map(drop)
     }
 
-    /// Examines the folder of `head`'s tenant, unless that has been done. False if it cannot be read. Refused if it has
+    /// Examines what can be read of the tenant's unexamined segments. False if they must be judged again. Refused if they have
     /// commits that the ledger has lost, and a fence has cut off.
     pub(super) async fn examine(&self, head: &Head, occasion: Occasion) -> Result<bool, Error> {
-        let name = &head.descriptor().name;
-        if !self.mirrors.unexamined().contains(name) {
-            return Ok(true);
-        }
-        let Some(ends) = self.ends(head, Vec::new()).await? else { return Ok(false) };
+        let (ends, mut read) = self.ends(head, Vec::new()).await?;
         let chain = self.known_lineage(Lineage::of(head));
         if ends.iter().any(|end| {
             end.lacks_milestone || end.is_lost_to(&chain, &[]) || end.stamp.is_past(end.generation(), head)
         }) {
-            let Some(ends) = self.ends(head, self.mirrors.voids(head).await).await? else { return Ok(false) };
+            let ends;
+            (ends, read) = self.ends(head, self.mirrors.voids(head).await).await?;
             let is_clear = timeout(self.limits.boot_wait, self.judge(head, ends, occasion)).await;
             if !is_clear.map_err(|_| ledger_out_of_reach())?? {
-                return Ok(true);
+                return Ok(false);
             }
         }
-        self.mirrors.unexamined().remove(name);
+        self.folder_of(head)?.note_examined(&read);
+        self.mirrors.unexamined().remove(&head.descriptor().name);
         Ok(true)
     }
 
@@ -236,13 +239,11 @@ impl Env {
         lineage
     }
 
-    /// Oldest first, without those that `head` evidently has or has settled. `None` if the folder cannot be read.
-    async fn ends(&self, head: &Head, voids: Vec<Digest>) -> Result<Option<Vec<End>>, Error> {
+    /// Oldest first, without those that `head` evidently has or has settled. With them come the segments that could be read.
+    async fn ends(&self, head: &Head, voids: Vec<Digest>) -> Result<(Vec<End>, Vec<Unexamined>), Error> {
         let (folder, base) = (self.folder_of(head)?, head.version());
-        let Ok(mut commits) = self.machine.blocking(|| contained(move || folder.last_commits(&voids))).await
-        else {
-            return Ok(None);
-        };
+        let endings = self.machine.blocking(|| contained(move || folder.unexamined_endings(&voids))).await;
+        let Endings { mut commits, read } = endings.unwrap_or_default();
         commits.retain(|(it, stamp)| {
             stamp.era >= head.era() && (it.segment != base.segment || it.number > base.number)
         });
@@ -252,6 +253,6 @@ impl Env {
             End { version, stamp, lacks_milestone: self.lacks_milestone(group, &stamp).await }
         };
         let ends = timeout(self.limits.boot_wait, join_all(Vec::from_iter(commits.into_iter().map(end))));
-        ends.await.map(Some).map_err(|_| ledger_out_of_reach())
+        ends.await.map(|ends| (ends, read)).map_err(|_| ledger_out_of_reach())
     }
 }

@@ -129,6 +129,9 @@ impl Env {
         if !self.mirrors.seen().beyond(head).is_empty() {
             self.read_head(&head.descriptor().name).await?;
         }
+        let unless_unread = |it: Beyond| if it.is_unread() { Err(stamps::unread()) } else { Ok(it) };
+        let answers =
+            Vec::from_iter(answers.into_iter().map(|(host, it)| (host, it.and_then(unless_unread))));
         let ahead = answers.iter().filter_map(|(host, beyond)| Some((beyond.as_ref().ok()?.newest?, host)));
         if let Some((newest, host)) = ahead.max_by_key(|(it, _)| (it.segment.generation, it.number)) {
             return Err(Error::Refused(format!(
@@ -209,9 +212,14 @@ impl Env {
     }
 
     async fn read_beyond(&self, folder: Folder, head: Head, voids: Vec<Digest>) -> Result<Beyond, Error> {
-        let name = head.descriptor().name.clone();
+        let (name, generation) = (head.descriptor().name.clone(), head.generation().number);
+        let is_log_unread = self.log.has_unread();
         let _turn = self.checks.looks.acquire().await;
         let beyond = self.machine.blocking(|| contained(move || folder.beyond(&head, &voids))).await;
-        beyond.map_err(|error| self.disk_error(&name, error))
+        let mut beyond = beyond.map_err(|error| self.disk_error(&name, error))?;
+        if is_log_unread {
+            beyond.mark_unread(generation);
+        }
+        Ok(beyond)
     }
 }

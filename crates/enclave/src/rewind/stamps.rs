@@ -29,6 +29,11 @@ const OWNER_CHECKS_WITHIN: Duration = Duration::from_secs(2);
 /// Each with its commit's generation.
 pub(super) type Stamps = Vec<(u64, Stamp)>;
 
+/// From a holder that may have more than it can show. It counts as silence.
+pub(super) fn unread() -> Error {
+    Error::try_again("its disk has blocks that cannot be read")
+}
+
 pub(super) fn register(env: &Arc<Env>, services: &mut Services) {
     let env = env.clone();
     services.add(SERVICE, &[Role::Enclave], move |_, link| {
@@ -124,7 +129,8 @@ impl Env {
     }
 
     /// The stamps here and on `others`, and whether those that answered have each acknowledged write between them. A holder
-    /// that is silent is left out, since a power cut that leaves a host dead must stop nobody. This host's own disk is not.
+    /// that is silent is left out, since a power cut that leaves a host dead must stop nobody. This host's own disk is
+    /// awaited, unless it has bad blocks, which may last for ever.
     async fn stamps_of(
         &self,
         head: &Head,
@@ -133,7 +139,10 @@ impl Env {
     ) -> Result<(Stamps, bool), Error> {
         let ask = async |host: &HostName| {
             if *host == self.me.host {
-                return self.own_stamps(head.clone()).await.map(Some);
+                return match self.own_stamps(head.clone()).await {
+                    Err(error) if error == unread() => Ok(None),
+                    answer => answer.map(Some),
+                };
             }
             let call = async {
                 let address = self.mirrors.address_of(host).await?;
@@ -184,10 +193,19 @@ impl Env {
         let folder = self.folder_of(&head)?;
         self.log.first_replay().await;
         Box::pin(self.examine(&head, super::cut_off::Occasion::Fence)).await?;
+        let (base, is_log_unread) = (head.clone(), self.log.has_unread());
         let look = move || {
-            let has_copy = head.version() == Version::EMPTY || !folder.segments()?.is_empty();
-            has_copy.then(|| folder.stamps_beyond(&head)).transpose()
+            let has_copy = base.version() == Version::EMPTY || !folder.segments()?.is_empty();
+            has_copy.then(|| folder.stamps_beyond(&base)).transpose()
         };
-        self.machine.blocking(|| contained(look)).await.map_err(Error::disk)
+        let (stamps, is_unread) =
+            self.machine.blocking(|| contained(look)).await.map_err(Error::disk)?.unzip();
+        if !is_log_unread && is_unread != Some(true) {
+            return Ok(stamps);
+        }
+        // What can be read may tell enough.
+        let doubt = self.doubt_if_behind(&head, stamps.unwrap_or_default(), true);
+        timeout(self.limits.boot_wait, doubt).await.map_err(|_| ledger_out_of_reach())??;
+        Err(unread())
     }
 }

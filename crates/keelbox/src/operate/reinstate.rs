@@ -234,6 +234,12 @@ fn advice(name: &TenantName, dispute: &Dispute, obstacle: &Obstacle) -> String {
         Obstacle::Silent(hosts) => {
             format!("start {}, which may have seen more, or give --without", list(hosts))
         }
+        Obstacle::Unread(hosts) => {
+            format!(
+                "{} cannot read blocks that may have later commits. Try again, or give --without",
+                list(hosts)
+            )
+        }
         Obstacle::Forked => {
             format!("no head is proved to have all that the others have, so choose with {choose}")
         }

@@ -207,6 +207,7 @@ impl Leftovers {
         self: &Arc<Self>,
         copy: &Arc<Copy>,
         head: &Head,
+        unexamined: Option<u64>,
         case: &Case,
     ) -> Result<bool, Reason> {
         let earlier = case.restoring.lock().clone();
@@ -214,7 +215,7 @@ impl Leftovers {
             && head.generation() == then.generation()
             && head.slot() > then.slot()
         {
-            if self.last_spared(head).await > head.generation().number {
+            if self.last_spared(head).await.max(unexamined.unwrap_or(0)) > head.generation().number {
                 return Err(Reason::LostHead);
             }
             copy.remove_in_turn(segments).await?;
@@ -252,14 +253,15 @@ impl Leftovers {
             },
         };
         let copy = self.holder.learn_quietly(&head).ok_or(Reason::LostHead)?;
-        if !head.is_deleted() && self.host.unexamined.lock().contains(name) {
-            return Err(Reason::LostHead);
-        }
-        let is_restoring = !head.is_deleted() && self.clear_restores(&copy, &head, case).await?;
+        let unexamined = if head.is_deleted() { None } else { self.last_unexamined(&copy, case).await? };
+        let is_restoring = !head.is_deleted() && self.clear_restores(&copy, &head, unexamined, case).await?;
         if !self.host.keeps(&head) {
-            return self.remove_copy(&copy, &head, case).await;
+            return match unexamined {
+                Some(_) => Err(Reason::LostHead),
+                None => self.remove_copy(&copy, &head, case).await,
+            };
         }
-        let spared = self.last_spared(&head).await;
+        let spared = self.last_spared(&head).await.max(unexamined.unwrap_or(0));
         copy.remove_strays(head.generation(), spared).await?;
         let is_clear = copy.is_wanted() && copy.strays().iter().all(|stray| stray.generation > spared);
         match (is_clear, is_restoring) {
@@ -267,6 +269,14 @@ impl Leftovers {
             (true, true) => Err(Reason::Restoring),
             (true, false) => Ok(()),
         }
+    }
+
+    /// The newest generation with a segment that is unexamined, and not given up. Its commits may need any earlier segment.
+    async fn last_unexamined(&self, copy: &Copy, case: &Case) -> Result<Option<u64>, Error> {
+        let (host, folder) = (self.host.clone(), copy.folder.clone());
+        let segments = self.host.machine.blocking(move || host.find_unexamined(&folder)).await?;
+        let given_up = case.discarded.lock().clone().unwrap_or_default().1;
+        Ok(segments.difference(&given_up).map(|it| it.generation).max())
     }
 
     async fn remove_copy(self: &Arc<Self>, copy: &Arc<Copy>, head: &Head, case: &Case) -> Result<(), Reason> {

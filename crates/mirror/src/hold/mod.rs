@@ -45,6 +45,7 @@ impl Holder {
             Arc::new(Self { host: host.clone(), copies: Mutex::default(), tickets: Mutex::default() });
         host.spawn(holder.clone().scrub(healer.clone()));
         host.spawn(holder.clone().check_presence());
+        host.spawn(holder.clone().watch_for_unexamined());
         host.spawn(holder.clone().follow_disk());
         holder
     }

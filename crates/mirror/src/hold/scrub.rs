@@ -18,6 +18,7 @@ use crate::heal::Healer;
 pub(super) const FAILING: &str = "the disk is failing";
 
 const PRESENCE_EVERY: Duration = Duration::from_secs(4);
+const UNEXAMINED_EVERY: Duration = Duration::from_secs(8);
 /// The scrub waits this long after a start, and starts no more often than this.
 const SCRUB_REST: Duration = Duration::from_secs(20);
 /// A pass is paced to take this long if the scrub's share of the disk allows, and may take less at the lowest rate.
@@ -60,6 +61,22 @@ impl Holder {
             tokio::select! {
                 biased;
                 () = check => {}
+                _ = ailments.changed() => {}
+            }
+        }
+    }
+
+    /// Files may be put back, or become readable, at any time.
+    pub(super) async fn watch_for_unexamined(self: Arc<Self>) {
+        let store = self.host.log.store();
+        loop {
+            sleep(UNEXAMINED_EVERY * store.quiet_rounds()).await;
+            let (host, mut copies, mut ailments) = (self.host.clone(), self.kept(), store.ailments());
+            copies.retain(|copy| !self.is_ailing(copy));
+            let look = move || copies.iter().for_each(|copy| drop(host.find_unexamined(&copy.folder)));
+            tokio::select! {
+                biased;
+                () = self.host.machine.blocking(look) => {}
                 _ = ailments.changed() => {}
             }
         }

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 
 use keelbox_chain::{Digest, Head, SegmentId, Stamp, Version};
-use keelbox_store::read_exact;
+use keelbox_store::{noting_bad_blocks, read_exact};
 use serde::{Deserialize, Serialize};
 
 use super::{Opened, log::LogReader};
@@ -20,13 +20,27 @@ pub(super) const MAX_FALSE_HEADERS: usize = 2048;
 /// What one folder has, set against one head. A generation before the head's has been fenced, so its commits do not count.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Beyond {
-    /// The last commit of the newest generation, whether or not its version opens.
+    /// The last commit of the newest generation, whether or not its version opens. It also marks [an unread disk](Self::is_unread).
     pub newest: Option<Version>,
     pub lines: Vec<Line>,
     /// The folder has the head's own commit.
     pub has_head: bool,
     /// If it has not, and the head is a fence: the newest version before that commit which is whole here.
     pub earlier: Option<Version>,
+}
+
+impl Beyond {
+    /// Whether the holder may have more, in blocks that it cannot read.
+    pub fn is_unread(&self) -> bool {
+        self.newest.is_some_and(|it| it.len == 0)
+    }
+
+    /// An earlier release takes this for a commit that no line has, and so makes no fence and has no default either.
+    pub fn mark_unread(&mut self, generation: u64) {
+        let generation = self.newest.map_or(generation, |it| it.segment.generation.max(generation));
+        let segment = SegmentId { generation, ..Version::EMPTY.segment };
+        self.newest = Some(Version { number: u64::MAX, segment, ..Version::EMPTY });
+    }
 }
 
 /// A line of commits.
@@ -56,7 +70,7 @@ struct Run {
 impl Folder {
     /// Blocking. It removes nothing, and what it offers as a version it has synced. It leaves out the `voids`.
     pub fn beyond(&self, head: &Head, voids: &[Digest]) -> Result<Beyond, Error> {
-        let (base, mut runs) = (head.version(), self.runs_beyond(head)?);
+        let (base, (mut runs, unread)) = (head.version(), self.runs_and_unread(head)?);
         runs.values_mut().for_each(|run| run.commits.retain(|it| !voids.contains(&it.digest)));
         runs.retain(|_, run| !run.commits.is_empty());
         let ends = || runs.values().filter_map(|run| run.commits.last().copied());
@@ -76,22 +90,22 @@ impl Folder {
         let has_head =
             base == Version::EMPTY || unless_lacking(LogReader::new(self).commit(&base))?.is_some();
         let earlier = if has_head || head.last != head.fence { None } else { self.whole_before(&base)? };
-        Ok(Beyond {
-            newest: ends().max_by_key(|it| (it.segment.generation, it.number)),
-            lines,
-            has_head,
-            earlier,
-        })
+        let newest = ends().max_by_key(|it| (it.segment.generation, it.number));
+        let mut beyond = Beyond { newest, lines, has_head, earlier };
+        unread.into_iter().for_each(|it| beyond.mark_unread(it.generation));
+        Ok(beyond)
     }
 
-    /// Blocking. The generation and stamp of the last commit beyond `head` in each segment.
-    pub fn stamps_beyond(&self, head: &Head) -> Result<Vec<(u64, Stamp)>, Error> {
-        let mut stamps = Vec::new();
-        for last in self.runs_beyond(head)?.values().filter_map(|run| run.commits.last()) {
+    /// Blocking. The generation and stamp of the last commit beyond `head` in each segment, and whether bad blocks may hide others.
+    pub fn stamps_beyond(&self, head: &Head) -> Result<(Vec<(u64, Stamp)>, bool), Error> {
+        let ((runs, unread), mut stamps) = (self.runs_and_unread(head)?, Vec::new());
+        let mut is_unread = !unread.is_empty();
+        for last in runs.values().filter_map(|run| run.commits.last()) {
             let commit = unless_lacking(LogReader::new(self).commit(last))?;
+            is_unread |= commit.is_none();
             stamps.extend(commit.and_then(|it| it.stamp).map(|stamp| (last.segment.generation, stamp)));
         }
-        Ok(stamps)
+        Ok((stamps, is_unread))
     }
 
     /// Blocking. The bytes to heal, so that all that lies beyond `head` can be read and its versions are whole.
@@ -166,6 +180,21 @@ impl Folder {
         Ok(None)
     }
 
+    /// The runs beyond `head`, and the segments in which bad blocks may have hidden later commits.
+    fn runs_and_unread(&self, head: &Head) -> Result<(BTreeMap<SegmentId, Run>, Vec<SegmentId>), Error> {
+        let (runs, has_failed) = noting_bad_blocks(|| self.runs_beyond(head));
+        let (runs, mut unread) = (runs?, Vec::new());
+        for (segment, start) in if has_failed { self.places_beyond(head)? } else { Vec::new() } {
+            let reached = runs.get(&segment).and_then(|run| run.commits.last()).map_or(start, end_of);
+            if reached < self.view(segment)?.map_or(Ok(0), |file| file.size())? {
+                let ending = self.ending(segment, &[])?;
+                let hides = ending.is_unread || ending.last.is_some_and(|(it, _)| it.offset >= reached);
+                unread.extend(hides.then_some(segment));
+            }
+        }
+        Ok((runs, unread))
+    }
+
     fn runs_beyond(&self, head: &Head) -> Result<BTreeMap<SegmentId, Run>, Error> {
         let (base, mut runs) = (head.version(), BTreeMap::new());
         for (segment, offset) in self.places_beyond(head)? {
@@ -214,7 +243,7 @@ impl Folder {
     }
 }
 
-fn end_of(commit: &Version) -> u64 {
+pub(super) fn end_of(commit: &Version) -> u64 {
     commit.offset + u64::from(commit.len)
 }
 

@@ -1,10 +1,11 @@
 //! The last commit of each segment, found from the file's end, so that a whole folder takes only a few small reads for each.
 
 use keelbox_chain::{Digest, SegmentId, Stamp, Version};
-use keelbox_store::read_exact;
+use keelbox_machine::File;
+use keelbox_store::{Unexamined, noting_bad_blocks, read_exact};
 
 use super::{
-    beyond::{MAX_FALSE_HEADERS, unless_lacking},
+    beyond::{MAX_FALSE_HEADERS, end_of, unless_lacking},
     log::LogReader,
 };
 use crate::{
@@ -14,69 +15,97 @@ use crate::{
 
 const FIRST_WINDOW_BYTES: u64 = 4096;
 
+/// How a segment ends.
+#[derive(Default)]
+pub(super) struct Ending {
+    pub last: Option<(Version, Option<Stamp>)>,
+    /// A bad block may hide later commits.
+    pub is_unread: bool,
+}
+
+/// How a folder's unexamined segments end.
+#[derive(Default)]
+pub struct Endings {
+    /// Each one's last commit that can be read, if that has a stamp.
+    pub commits: Vec<(Version, Stamp)>,
+    /// Those that are known to have no later one.
+    pub read: Vec<Unexamined>,
+}
+
 impl Folder {
-    /// Blocking. Each segment's last commit but for the `voids`, if that has a stamp. It goes round bad blocks, but fails if
-    /// they leave no commit or no readable file, since the whole disk may then be out of order for a while.
-    pub fn last_commits(&self, voids: &[Digest]) -> Result<Vec<(Version, Stamp)>, Error> {
-        let (mut commits, mut disk_answers) = (Vec::new(), false);
-        // Such a spell may end in the middle of the first pass.
-        for is_second in [false, true] {
-            // A commit that is still in a buffer says nothing of the disk.
-            disk_answers = is_second && self.segments()?.into_iter().any(|it| self.is_readable_on_disk(it));
-            let mut has_failed = false;
-            commits.clear();
-            for segment in self.segments()?.into_iter().filter(|it| !it.is_of_restore()) {
-                let last = self.last_commit(segment, voids, &mut has_failed);
-                has_failed |= last.is_err();
-                commits.extend(last.ok().flatten());
-            }
-            if !has_failed {
-                return Ok(commits);
-            }
+    /// Blocking. It leaves out the `voids`.
+    pub fn unexamined_endings(&self, voids: &[Digest]) -> Result<Endings, Error> {
+        let mut endings = Endings::default();
+        for unexamined in self.unexamined()? {
+            let Ok(Ending { last, is_unread }) = self.ending(unexamined.segment, voids) else { continue };
+            endings.commits.extend(last.and_then(|(version, stamp)| Some((version, stamp?))));
+            endings.read.extend((!is_unread).then_some(unexamined));
         }
-        if commits.is_empty() || !disk_answers {
-            Err(std::io::Error::other("no commit can be read").into())
-        } else {
-            Ok(commits)
-        }
+        Ok(endings)
     }
 
-    fn last_commit(
+    pub(super) fn ending(&self, segment: SegmentId, voids: &[Digest]) -> Result<Ending, Error> {
+        let Some(file) = self.view(segment)? else { return Ok(Ending::default()) };
+        let size = file.size()?;
+        let (last, has_failed) = noting_bad_blocks(|| self.last_frame(segment, &*file, size, voids));
+        Ok(match last? {
+            Some(Frame::Data) => Ending::default(),
+            Some(Frame::Commit(version, stamp)) => {
+                Ending { last: Some((version, stamp)), is_unread: has_failed && end_of(&version) < size }
+            }
+            None => Ending { last: None, is_unread: has_failed },
+        })
+    }
+
+    fn last_frame(
         &self,
         segment: SegmentId,
+        file: &dyn File,
+        size: u64,
         voids: &[Digest],
-        has_failed: &mut bool,
-    ) -> Result<Option<(Version, Stamp)>, Error> {
-        let Some(file) = self.view(segment)? else { return Ok(None) };
-        let size = file.size()?;
-        let first = read_exact(&*file, 0, HEADER_BYTES)?.unwrap_or_default();
-        if matches!(frame::header(&first), Some((Kind::Value | Kind::Node, _)))
-            && unless_lacking(self.read(segment, 0, 0).map_err(Error::from))?.is_some()
-        {
-            return Ok(None);
+    ) -> Result<Option<Frame>, Error> {
+        let is_authentic =
+            |at| unless_lacking(self.read(segment, at, 0).map_err(Error::from)).map(|it| it.is_some());
+        let (is_data, may_be_data) = noting_bad_blocks(|| {
+            let first = read_exact(file, 0, HEADER_BYTES)?.unwrap_or_default();
+            Ok::<_, Error>(
+                matches!(frame::header(&first), Some((Kind::Value | Kind::Node, _))) && is_authentic(0)?,
+            )
+        });
+        if is_data? {
+            return Ok(Some(Frame::Data));
         }
         let (mut end, mut window, mut tries) =
             (size.min(u32::MAX.into()), FIRST_WINDOW_BYTES, 0..MAX_FALSE_HEADERS);
         while end > 0 && !tries.is_empty() {
             let start = end.saturating_sub(window);
             let len = size.min(end + HEADER_BYTES as u64 - 1) - start;
-            let mut bytes = vec![0; len as usize];
-            if file.read_at(&mut bytes, start).is_err() {
-                *has_failed = true;
-                // This takes a bad block for zeros.
-                bytes = read_exact(&*file, start, len as usize)?.unwrap_or_default();
-            }
-            let begins_a_commit = |at: &usize| matches!(frame::header(&bytes[*at..]), Some((Kind::Commit, len)) if start + (at + len) as u64 <= size);
-            for (at, _) in (0..bytes.len()).rev().filter(begins_a_commit).zip(&mut tries) {
-                if let Some(version) = self.commits(segment, start + at as u64).next().transpose()?
+            let bytes = read_exact(file, start, len as usize)?.unwrap_or_default();
+            let candidate = |at: usize| {
+                let (kind, len) = frame::header(&bytes[at..])?;
+                let tells = kind == Kind::Commit || may_be_data && matches!(kind, Kind::Value | Kind::Node);
+                (tells && start + (at + len) as u64 <= size).then_some((kind, start + at as u64))
+            };
+            for ((kind, at), _) in (0..bytes.len()).rev().filter_map(candidate).zip(&mut tries) {
+                if kind != Kind::Commit {
+                    if is_authentic(at)? {
+                        return Ok(Some(Frame::Data));
+                    }
+                } else if let Some(version) = self.commits(segment, at).next().transpose()?
                     && !voids.contains(&version.digest)
                     && let Some(commit) = unless_lacking(LogReader::new(self).commit(&version))?
                 {
-                    return Ok(commit.stamp.map(|stamp| (version, stamp)));
+                    return Ok(Some(Frame::Commit(version, commit.stamp)));
                 }
             }
             (end, window) = (start, (4 * window).min(MAX_FRAME_BYTES as u64));
         }
         Ok(None)
     }
+}
+
+enum Frame {
+    Commit(Version, Option<Stamp>),
+    /// A value or a node, whose segment has no commits.
+    Data,
 }

@@ -21,6 +21,7 @@ use self::log::LogReader;
 pub use self::{
     beyond::{Beyond, Line},
     copy::Copying,
+    ends::Endings,
 };
 use crate::{
     DATABASES, Error, Extent, Folder, Pins, Region, Space,

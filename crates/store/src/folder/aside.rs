@@ -34,6 +34,7 @@ impl Folder {
             let aside = dir.join(names::aside(self.0.id, segment, mark));
             unless_absent(self.store().disk().rename(&self.path(segment), &aside))?;
         }
+        self.0.accounts.lock().clear();
         Ok(Some(SetAside(self.files_aside()?.into_iter().map(|(_, file)| file).collect())))
     }
 

@@ -147,6 +147,9 @@ impl Folder {
         let kept_bytes = &self.store().kept_bytes;
         for chunk in &mut chunks {
             chunk.bytes = Kept::new(mem::take(&mut chunk.bytes), kept_bytes).share();
+            if origin == Origin::Mirrored {
+                self.account_for(chunk.segment, chunk.end());
+            }
         }
         let is_large =
             origin != Origin::Replayed && total_bytes(&chunks) > self.store().config.logged_bytes();
@@ -426,11 +429,8 @@ impl Folder {
         self.view_as(Open::ToRead, segment)
     }
 
-    /// Blocking. Whether the disk itself gives the first or the last byte of a segment's file.
-    pub fn is_readable_on_disk(&self, segment: SegmentId) -> bool {
-        let Ok(file) = self.store().disk().open(&self.path(segment), Open::ToRead) else { return false };
-        let last = file.size().unwrap_or(0).saturating_sub(1);
-        [0, last].into_iter().any(|at| file.read_at(&mut [0], at).is_ok())
+    pub(super) fn buffered_end(&self, segment: SegmentId) -> Option<u64> {
+        self.0.buffer.lock().runs(segment).map(|(start, run)| start + run.len() as u64).max()
     }
 
     pub(super) fn view_as(&self, how: Open, segment: SegmentId) -> io::Result<Option<Arc<dyn File>>> {

@@ -5,6 +5,7 @@
 
 mod aside;
 mod buffer;
+pub(crate) mod examined;
 mod holdings;
 pub mod names;
 mod scrub;
@@ -25,9 +26,10 @@ use serde::{Deserialize, Serialize};
 
 pub use self::{
     aside::SetAside,
+    examined::Unexamined,
     scrub::{ScrubCursor, Scrubbed},
 };
-use self::{buffer::Buffer, holdings::Holdings};
+use self::{buffer::Buffer, examined::Accounts, holdings::Holdings};
 pub use self::{
     buffer::{Buffered, Mark},
     holdings::Faults,
@@ -72,6 +74,7 @@ pub(crate) struct Shared {
     /// What async callers queue on for that, so that they take no thread each.
     turn: Arc<tokio::sync::Mutex<()>>,
     holdings: Mutex<Holdings>,
+    accounts: Mutex<Accounts>,
     /// Held while a segment's name is looked up or taken away, so that our own removal never looks like a loss.
     naming: Mutex<()>,
     /// Held through a whole sync, so that a second caller waits for the bytes that the first one took.
@@ -85,6 +88,10 @@ pub(crate) struct Shared {
 impl Drop for Shared {
     fn drop(&mut self) {
         self.release_buffer();
+        let accounts = std::mem::take(self.accounts.get_mut());
+        if !accounts.is_empty() {
+            self.store.closed_accounts.lock().insert(self.id, accounts);
+        }
         let (mut folders, key) = (self.store.folders.lock(), (self.name.clone(), self.id));
         if folders.get(&key).is_some_and(|folder| folder.strong_count() == 0) {
             folders.remove(&key);
@@ -94,9 +101,11 @@ impl Drop for Shared {
 
 impl Folder {
     pub(crate) fn new(store: Arc<store::Shared>, name: &TenantName, id: TenantId, key: &TenantKey) -> Self {
+        let accounts = store.closed_accounts.lock().remove(&id).unwrap_or_default();
         Self(Arc::new(Shared {
             dir: store.dir(name),
             serial: store.serials.fetch_add(1, Relaxed),
+            accounts: Mutex::new(accounts),
             store,
             name: name.clone(),
             id,
@@ -135,6 +144,7 @@ impl Folder {
     /// Authenticates the chunk, or fails with `Error::Forged`, and then writes it at its offset.
     pub fn put(&self, chunk: &Chunk) -> Result<(), Error> {
         self.authenticate(chunk)?;
+        self.account_for(chunk.segment, chunk.end());
         let len = chunk.bytes.len();
         let headroom = &self.store().headroom;
         headroom.claim(len as u64)?;
@@ -151,6 +161,7 @@ impl Folder {
             if chunk.offset <= size && self.authenticate(chunk).is_ok() {
                 let new_bytes = chunk.end().saturating_sub(size);
                 headroom.claim_with_ballast(new_bytes)?;
+                self.account_for(chunk.segment, chunk.end());
                 self.insist(chunk, || self.write(chunk, false, has_other_copies))
                     .map_err(|it| headroom.explain(it))?;
                 added += new_bytes;
@@ -222,6 +233,7 @@ impl Folder {
             let _naming = self.0.naming.lock();
             self.0.holdings.lock().forget(segment);
             self.store().remove(&self.path(segment))?;
+            self.0.accounts.lock().remove(&segment);
         }
         self.store().headroom.reclaim();
         Ok(())

@@ -61,6 +61,7 @@ pub(super) struct Replays {
     unread: Arc<Mutex<Unread>>,
     tried: SetOnce<()>,
     is_complete: AtomicBool,
+    has_unread: AtomicBool,
     lacked_at: parking_lot::Mutex<Option<Instant>>,
 }
 
@@ -110,6 +111,7 @@ impl Log {
                 unread.retry_at = Some(Instant::now() + RETRY);
             }
             unread.files.extend(files);
+            log.replays.has_unread.store(!is_complete || !unread.files.is_empty(), Relaxed);
             log.replays.is_complete.store(is_complete, Relaxed);
             let _ = log.replays.tried.set(());
             is_complete
@@ -156,6 +158,11 @@ impl Log {
     /// Whether the last replay read all that there was.
     pub fn is_replayed(&self) -> bool {
         self.0.replays.is_complete.load(Relaxed)
+    }
+
+    /// Whether the last replay has left anything unread, even a bad block. Any tenant may have commits there.
+    pub fn has_unread(&self) -> bool {
+        self.0.replays.has_unread.load(Relaxed)
     }
 
     /// Blocking. Leaves a disk as a process that started on it soon would: with its log in its folders.
