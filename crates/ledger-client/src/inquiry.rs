@@ -159,6 +159,18 @@ impl Client {
         all
     }
 
+    /// From level 8 on. Tells each member of `group` what the others know to be committed, as a leader would have.
+    pub(crate) async fn pass_commits_on(&self, group: usize) {
+        let (inquirer, members) = (&self.0.around.inquirer, self.0.layout.groups[group].len());
+        let pass_on = |from| async move {
+            let finding = inquirer.ask((group, from), Inquiry::Applied, STATUS_DEADLINE).await;
+            let Some(Finding::Applied(applied)) = finding else { return };
+            let tell = |to| inquirer.ask((group, to), Inquiry::Committed(from, applied), STATUS_DEADLINE);
+            join_all(Vec::from_iter((0..members).filter(|&to| to != from).map(tell))).await;
+        };
+        join_all(Vec::from_iter((0..members).map(pass_on))).await;
+    }
+
     async fn machines_in(&self, group: usize) -> Option<Vec<(String, Whereabouts)>> {
         let (inquirer, members) = (&self.0.around.inquirer, &self.0.layout.groups[group]);
         let ask = |member| {

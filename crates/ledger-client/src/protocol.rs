@@ -537,6 +537,17 @@ pub enum Inquiry {
     },
     /// From level 8 on. The members that each host has lately said it cannot reach.
     Misses,
+    /// From level 8 on. The last entry that this replica has applied. Only an enclave asks.
+    Applied,
+    /// From level 8 on. Another member's answer to that, which an enclave passes on.
+    Committed(usize, Applied),
+}
+
+/// An entry that a start of a replica has applied, and which is therefore committed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Applied {
+    pub by: StartId,
+    pub entry: Milestone,
 }
 
 /// Where a reading of history goes on.
@@ -574,6 +585,7 @@ pub enum Finding {
     /// `Status`, from level 8 on.
     StatusAndHearing(ReplicaStatus, Hearing),
     Misses(Vec<(String, Members)>),
+    Applied(Applied),
 }
 
 impl Finding {

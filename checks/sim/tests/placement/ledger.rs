@@ -161,3 +161,50 @@ fn a_move_or_a_change_that_meets_a_lost_leader_is_taken_back_and_made_later() {
         });
     }
 }
+
+/// Cuts the replicas apart so long after a move was ordered. Returns whether the leader has committed its fence, whether a
+/// follower knows that, and whether the tenant is then served.
+fn cut_a_move(after: Millis) -> (bool, bool, bool) {
+    let fleet = &mut Fleet::start(1, zoned(3, 3, 1));
+    let (replicas, hosts, name) = (fleet.replicas.clone(), fleet.hosts.clone(), fleet.names[0].clone());
+    crate::write(fleet, 0);
+    fleet.run_for(3 * SECOND);
+    let (leader, to) = (leader(fleet), fleet.host_name(hosts[1]));
+    let _order = fleet.administer(async move |admin| drop(admin.move_tenant(&name, &to).await));
+    let draining = fleet.in_enclave(hosts[0], async |enclave| {
+        while enclave.report()[0].state == keelbox_enclave::State::Serving {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+    });
+    while !draining.has_ended() {
+        fleet.tick();
+    }
+    fleet.run_for(after);
+    replicas.iter().for_each(|&replica| crate::cut_both_ways(fleet, replica, &replicas));
+    fleet.run_for(200);
+    let applied = fleet.status(leader).applied;
+    let is_known = replicas.iter().any(|&it| it != leader && fleet.status(it).applied == applied);
+    let has_verdict = fleet.in_enclave(hosts[1], async |enclave| {
+        enclave.report().iter().any(|it| it.state == keelbox_enclave::State::Serving)
+    });
+    let has_verdict = fleet.wait(has_verdict).flatten().unwrap();
+    let owner = hosts[usize::from(has_verdict)];
+    let is_served = [Request::Get(0), Request::Put(0)].into_iter().all(|it| fleet.ask(owner, 0, it).is_ok());
+    (has_verdict, is_known, is_served)
+}
+
+/// B308.
+#[test]
+fn a_fence_that_only_the_lost_leader_knows_to_be_committed_stops_no_tenant() {
+    let mut untold = 0;
+    for after in (0..400).step_by(2) {
+        let (has_verdict, is_known, is_served) = cut_a_move(after);
+        println!("{after} ms: verdict {has_verdict}, known {is_known}, served {is_served}");
+        assert!(is_served || !has_verdict);
+        untold += usize::from(has_verdict && !is_known);
+        if has_verdict && is_known {
+            break;
+        }
+    }
+    assert!(untold > 0, "no cut came between the commit and the news of it");
+}

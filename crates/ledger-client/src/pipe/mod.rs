@@ -3,6 +3,7 @@
 //! Each goes to its group's witnesses, on links that the pipe itself reads and writes. It goes to the leader too only if
 //! they decline it, are late or are too few. Whichever answers first decides it.
 
+mod leaderless;
 mod riding;
 
 use std::{
@@ -77,6 +78,8 @@ struct Route {
     overtaken: Vec<u64>,
     /// Riders that the witnesses have handed back, and get again at the next review.
     handed_back: Vec<CallId>,
+    /// The other calls that they have declined.
+    declined: leaderless::Declined,
     /// The tenants whose last riders have become durable. Each waits for a review, in case its next rider carries the word,
     /// and is then due to go with the next question.
     unsaid: Vec<TenantId>,
@@ -310,6 +313,8 @@ impl<Tag> Pipe<Tag> {
     fn review(&mut self, now: Instant) {
         for (group, route) in self.routes.iter_mut().enumerate() {
             route.review_riding();
+            route.declined.calls.retain(|&call| self.open.get(call).is_some());
+            route.unasked.extend(route.declined.review(&self.client, group));
             let Route { links, unasked, overtaken, words_due, .. } = route;
             if !overtaken.is_empty() {
                 overtaken.sort_unstable();
@@ -368,6 +373,7 @@ impl<Tag> Pipe<Tag> {
                 match (open.has_ridden, open.rides) {
                     (true, true) => self.routes[group].handed_back.push(call),
                     (true, false) if ruling == Ruling::Declined => self.routes[group].unasked.push(call),
+                    _ if ruling == Ruling::Declined => self.routes[group].declined.calls.push(call),
                     _ => {}
                 }
                 self.turn_to_leader(call);

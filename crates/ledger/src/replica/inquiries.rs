@@ -57,6 +57,8 @@ pub(super) async fn serve(group: Arc<Group>, peer: Peer, link: Link) -> io::Resu
         | Inquiry::InheritedTime { .. }
         | Inquiry::Order(_)
         | Inquiry::Misses
+        | Inquiry::Applied
+        | Inquiry::Committed(..)
         | Inquiry::Decrees { .. } => 0,
     };
     rpc::serve_large(link, reply_bytes, |inquiry| {
@@ -114,9 +116,17 @@ async fn answer(
             group.incarnation()?.give_up(&order, absent).await.then_some(Finding::Obeyed)
         }
         Inquiry::Order(order) => group.incarnation()?.obey(order).then_some(Finding::Obeyed),
-        Inquiry::InheritedTime { .. } if peer.role != Role::Enclave => Some(Finding::Forbidden),
+        Inquiry::InheritedTime { .. } | Inquiry::Applied | Inquiry::Committed(..)
+            if peer.role != Role::Enclave =>
+        {
+            Some(Finding::Forbidden)
+        }
         // The host's revocation may be in a part of the log that this start has yet to apply.
         _ if peer.role == Role::Enclave && !group.incarnation()?.has_applied_all() => None,
+        Inquiry::Applied => group.incarnation()?.last_applied().map(Finding::Applied),
+        Inquiry::Committed(member, applied) => {
+            group.incarnation()?.hear_of_commit(member, applied).await.map(|()| Finding::Obeyed)
+        }
         Inquiry::InheritedTime { tenant, generation } => {
             let incarnation = judged(group)?;
             let mut time = incarnation.inherited_time(tenant, generation)?;

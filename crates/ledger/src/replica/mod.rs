@@ -12,6 +12,7 @@ mod election;
 mod excusing;
 mod forcing;
 mod group;
+mod hearsay;
 mod incarnation;
 mod inquiries;
 mod leader;
