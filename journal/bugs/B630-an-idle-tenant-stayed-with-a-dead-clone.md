@@ -16,8 +16,11 @@ No log names that tenant, so the clone seems to have died before it told a holde
 
 A host that finds any tenant lost to a clone reads its heads again 8 s later.
 
-If the clone told nobody of any fence, and none of those tenants gets a request, it still takes up to 3 minutes. Only more frequent reads by every host would shorten that, and no client is waiting.
+The clone may have told nobody of any fence. But the ledger's list of hosts says when two runs of one were heard together, so a host also reads its heads 8 s after that mark has gone from its own entry.
+The mark now lasts 3 s, where it lasted 1 s, since a host reads the list every 2 s.
+
+A clone that reaches a tenant's group and never the first group leaves no mark. Then it still takes up to 3 minutes, or a request.
 
 ## Test
 
-`a_host_that_has_lost_one_tenant_to_a_dead_clone_soon_finds_the_idle_ones_too`, which fails without the fix.
+`a_host_soon_finds_the_idle_tenants_that_it_has_lost_to_a_dead_clone`.

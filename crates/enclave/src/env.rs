@@ -57,7 +57,7 @@ pub struct Env {
     pub stopping: CancellationToken,
     /// Cancelled no later than that, when the host takes no new clients and no more tenants.
     pub leaving: CancellationToken,
-    /// Changes whenever a clone is found to have one of this host's tenants.
+    /// Changes whenever a clone is found to have one of this host's tenants, or has gone and may have had any.
     pub(crate) lost_to_clone: watch::Sender<()>,
     pub(crate) readers: crate::files::Readers,
     pub(crate) pulse: OnceLock<Pulse>,
@@ -122,7 +122,11 @@ impl Env {
     }
 
     pub fn set_conditions(&self, conditions: Vec<Condition>) {
-        *self.conditions.lock() = conditions;
+        let is_cloned = conditions.contains(&Condition::Cloned);
+        let before = std::mem::replace(&mut *self.conditions.lock(), conditions);
+        if before.contains(&Condition::Cloned) && !is_cloned {
+            self.lost_to_clone.send_replace(());
+        }
     }
 
     pub(crate) fn report(&self, event: Event) {

@@ -459,8 +459,8 @@ fn a_fenced_clone_takes_the_tenant_back_only_once_its_successor_is_silent() {
 }
 
 #[test]
-fn a_host_that_has_lost_one_tenant_to_a_dead_clone_soon_finds_the_idle_ones_too() {
-    for hosts in [1, 3] {
+fn a_host_soon_finds_the_idle_tenants_that_it_has_lost_to_a_dead_clone() {
+    for (hosts, has_a_request) in [(1, true), (3, true), (1, false), (3, false)] {
         // The first host owns the first tenant and the last. There is no load.
         let fleet = &mut Fleet::start(1, zoned(hosts, hosts, hosts + 1));
         let (sites, idle) = (fleet.hosts.clone(), hosts);
@@ -471,7 +471,9 @@ fn a_host_that_has_lost_one_tenant_to_a_dead_clone_soon_finds_the_idle_ones_too(
         until(fleet, |fleet| [0, idle].iter().all(|&it| generations(fleet)[it] > before[it]));
         fleet.world.kill(clone);
         let clones = generations(fleet)[idle];
-        write(fleet, 0);
+        if has_a_request {
+            write(fleet, 0);
+        }
         assert!(until(fleet, |fleet| generations(fleet)[idle] > clones) < 20 * SECOND);
     }
 }

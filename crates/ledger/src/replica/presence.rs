@@ -18,8 +18,8 @@ use crate::protocol::{HEARTBEAT, QUIET_HOST};
 const LONGEST_QUIET: Duration = HEARTBEAT.saturating_mul(3);
 /// By this long after an outage, every host has given up its stalled link or has been heard on it.
 pub(super) const MAX_GRACE: Duration = Duration::from_secs(3);
-/// A host counts as cloned for this long after two of its runs were heard together.
-const CLONED_FOR: Duration = Duration::from_secs(1);
+/// A host counts as cloned for this long after two of its runs were heard together. It reads the list more often than that.
+const CLONED_FOR: Duration = Duration::from_secs(3);
 /// A run that has been silent for this long is forgotten, and then counts as silent for the whole tenure.
 const FORGET_AFTER: Duration = Duration::from_secs(3600);
 
