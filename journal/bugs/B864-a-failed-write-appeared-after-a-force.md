@@ -34,3 +34,8 @@ At first only the owner kept the record, and the error was certain even if the s
 Never counting the ledger would close the rest. It was not built, since every loss of both mirrors would then leave writes in doubt, and job queues die of that.
 
 A void by generation and version number was dropped on paper. Another branch uses the same numbers, so it could have hidden acknowledged writes.
+
+## Why only `UNKNOWN` can close the rest
+
+Let a mirror sync the commit, and then be cut off. In one run its answer arrives, and the write is acknowledged. In another it does not, and the writer gets `TRYAGAIN`. Only the owner and the ledger know which.
+If both then lose their disks, the two runs leave the same bytes, and `reinstate` must keep the commit for the sake of the first. So no record helps unless it reaches a further host, and a fleet of three has none.

@@ -1,8 +1,16 @@
-"""A ledger that goes back while those that remember are down."""
+"""States that a ledger which has lost records leaves, and that a harmless fault leaves too."""
+
+import shutil
+from pathlib import Path
 
 import pytest
+from disks import run
+from fleet import KEELBOX
 from lab import Labs
+from operating import await_refusal, create, ledger_going_back, save_ledger
+from test_ledger_power_cuts import empty, reinstate
 from test_ledger_silent_holders import command_on_the_old_ledger
+from waiting import eventually
 
 UNASKED = "it changed the old ledger while the only holder was silent"
 
@@ -11,3 +19,68 @@ UNASKED = "it changed the old ledger while the only holder was silent"
 def test_no_name_is_given_away_on_an_old_ledger_while_its_holder_is_silent(labs: Labs) -> None:
     _, status = command_on_the_old_ledger(labs.start("--copies=1", hosts=2), "create")
     assert status != 0, UNASKED
+
+
+@pytest.mark.bug("B1400", open="it needs --without")
+def test_a_deletion_needs_no_waiver_after_a_plain_election(labs: Labs) -> None:
+    lab = labs.start("--copies=1", hosts=2)
+    tenant = create(lab, "late", "--host", "host-0")
+    lab.stop("host-0")
+    for replica in lab.replicas:
+        lab.admin("can-stop", replica, "--wait")
+        lab.stop(replica)
+        lab.start(replica)
+    ran = lab.operate("tenant", "delete", tenant.name, "--yes")
+    assert "--without" not in ran.stderr, "it needs --without"
+    assert ran.returncode == 0, ran
+
+
+@pytest.mark.bug("B1401", open="the suspended tenant was served")
+def test_an_owner_asks_the_host_that_stood_in_for_it_before_it_serves(labs: Labs) -> None:
+    lab = labs.start("--copies=1", hosts=2)
+    tenant = create(lab, "late", "--host", "host-0")
+    lab.insist(tenant, "SET", "k", "v")
+    lab.stop("host-0")
+    save_ledger(lab)
+    lab.admin("tenant", "suspend", tenant.name)
+    lab.stop("host-1")
+    with ledger_going_back(lab):
+        pass
+    lab.start("host-0")
+    answer = lab.insist(tenant, "GET", "k")
+    lab.start("host-1")
+    await_refusal(lab, tenant)
+    reinstate(lab)
+    eventually("the suspension holds", lambda: "SUSPENDED" in str(lab.ask(tenant, "GET", "k")))
+    assert answer != b"v", "the suspended tenant was served"
+
+
+@pytest.mark.bug("B741", open="it waits for the operator")
+def test_a_new_group_outlasts_a_lost_disk_though_a_replica_has_stored_nothing_yet(labs: Labs) -> None:
+    lab = labs.start("--ledger-groups=1", tenants=0)
+    lab.kill(*lab.nodes)
+    empty(lab, *lab.nodes)
+    for replica in lab.replicas:
+        argv = lab.nodes[replica]["argv"]
+        flags = [it for flag in ("--bundle", "--platform-key") for it in argv[argv.index(flag) :][:2]]
+        run(KEELBOX, "format-ledger", *flags, "--disk", lab.disk(replica))
+    shim = lab.folder / "bad_disk.so"
+    run("cc", "-shared", "-fPIC", "-o", shim, Path(__file__).with_name("bad_disk.c"))
+    shutil.copytree(lab.disk("ledger-2"), lab.folder / "formatted")
+    before = len(lab.log("ledger-2"))
+    lab.start("ledger-2", env={"LD_PRELOAD": str(shim), "BAD_DISKS": str(lab.folder)})
+    eventually("it has read its disk", lambda: "waiting" in lab.log("ledger-2")[before:])
+    (lab.folder / f"{lab.nodes['ledger-2']['pid']}.hangs").touch()
+    lab.start("ledger-0", "ledger-1", *lab.hosts)
+    tenant = lab.new_tenant()
+    lab.kill("ledger-0", "ledger-2")
+    empty(lab, "ledger-0", "ledger-2")
+    # It has synced nothing, so a power cut leaves this.
+    shutil.copytree(lab.folder / "formatted", lab.disk("ledger-2"), dirs_exist_ok=True)
+    lab.start("ledger-0", "ledger-2")
+
+    def is_served() -> bool:
+        assert "has lost most of its disks" not in lab.log("ledger-0"), "it waits for the operator"
+        return bool(lab.ask(tenant, "SET", "k", 1) == "OK")
+
+    eventually("it is served", is_served)

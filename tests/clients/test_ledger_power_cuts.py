@@ -460,6 +460,18 @@ def test_audit_says_who_ordered_a_change_that_the_ledger_has_lost(labs: Labs) ->
     assert changes[2] == {"slot": 0, "by": changes[3]["by"], "change": "set-quota", "bytes": 1 << 30}
 
 
+@pytest.mark.bug("B631", open="the first order is not named")
+def test_audit_says_who_ordered_each_of_nine_lost_changes(labs: Labs) -> None:
+    lab = labs.start()
+    lab.admin("tenant", "suspend", lab.tenants[0].name)
+    for size in range(1, 9):
+        lab.admin("tenant", "set-quota", lab.tenants[0].name, f"{size}GiB")
+    lab.stop(*NODES)
+    lose_the_ledger(lab)
+    changes = json.loads(lab.admin("audit", lab.tenants[0].name, "--json"))["changes"]
+    assert "suspend" in [it["change"] for it in changes], "the first order is not named"
+
+
 @pytest.mark.bug("B1004", open="anchors are gone")
 def test_replicas_that_are_emptied_in_turn_keep_every_anchor(labs: Labs) -> None:
     lab = labs.start()
