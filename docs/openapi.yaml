@@ -179,7 +179,7 @@ paths:
     post:
       operationId: addCredential
       summary: Give a tenant one more secret
-      description: If the reply is lost, revoke the label and add it again.
+      description: If the reply is lost, send it again. If that gets 409, revoke the label and add it anew.
       x-role: operator
       requestBody:
         required: true
@@ -261,7 +261,7 @@ paths:
     post:
       operationId: issueAdmin
       summary: Issue a token for a viewer or a provisioner
-      description: No label is given out twice. If the reply is lost, revoke the label and take another.
+      description: No label is given out twice. If the reply is lost, send it again. If that gets 409, revoke the label and take another.
       x-role: operator
       requestBody:
         required: true
