@@ -18,6 +18,7 @@ from fleet import Fleet, Tenant, running
 from raw import Raw
 from retrying import LikeGoRedis, Restarts, balancer, ioredis, paused, redis_py, word_of
 from s3 import BUCKET, NO_RETRIES, Store
+from waiting import within
 
 
 def test_a_paused_ledger_makes_no_write_apply_twice(tmp_path: Path) -> None:
@@ -173,3 +174,30 @@ def test_a_move_a_drain_and_sigterm_give_no_error(tmp_path: Path) -> None:
                 is_over.set()
         assert min(it.result() for it in counts) > 5
         assert min(int(node.communicate("\n")[0]) for node in nodes) > 5
+
+
+@pytest.mark.needs("npm")
+@pytest.mark.bug("B1420")
+@pytest.mark.parametrize("is_balanced", [False, True])
+def test_a_stop_repeats_no_write_of_an_event_loop_that_is_busy(tmp_path: Path, is_balanced: bool) -> None:
+    """Node.js drops the replies that it has not read if a write fails, and ioredis then sends their requests again."""
+    script = """
+        const count = client.incr('n');
+        require('fs').readSync(0, Buffer.alloc(1));
+        client.get('draws a reset from a closed socket');
+        await new Promise(setImmediate);
+        Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 100);
+        client.get('meets that reset');
+        return await count;"""
+    with running(tmp_path, "--hosts", "1", "--tenants", "1") as fleet, balancer(fleet) as balanced:
+        [tenant], [host] = fleet.tenants, fleet.hosts
+        port = balanced if is_balanced else fleet.port(tenant)
+        with Restarts(fleet) as hosts, ThreadPoolExecutor(1) as threads:
+            node = hosts.enter_context(ioredis(fleet, tenant, port, script))
+            hosts.callback(node.kill)
+            with fleet.redis(tenant) as reader:
+                assert within(60, lambda: reader.get("n") == b"1")
+            restart = threads.submit(hosts.restart, host, signal.SIGTERM)
+            within(4, restart.done)
+            assert node.communicate("\n", timeout=60)[0] == "1\n"
+            restart.result()

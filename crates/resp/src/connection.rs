@@ -17,7 +17,7 @@ use keelbox_machine::{Rare, Stream};
 use tokio::{
     io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf},
     task::coop::has_budget_remaining,
-    time::{Instant, timeout},
+    time::{Instant, timeout, timeout_at},
 };
 use tokio_util::{sync::WaitForCancellationFutureOwned, task::task_tracker::TaskTrackerToken};
 
@@ -289,6 +289,11 @@ impl Connection {
         self.route.iter_mut().for_each(|(route, _)| route.bill(&mut self.conversation));
         let env = self.server.enclave.env();
         let (stopping, claim) = (env.stopping.clone(), env.relayed_clients.token());
+        let awaited = self.conversation.awaits_close().filter(|_| outcome == Some(Outcome::Close));
+        let _claim = awaited.map(|_| {
+            self.client.leave_closing();
+            claim.clone()
+        });
         let (mut stream, conversation, route) = self.into_parts();
         let claim = (outcome == Some(Outcome::Volumes) && matches!(route, Some((Route::Away(_), _))))
             .then_some(claim);
@@ -316,9 +321,11 @@ impl Connection {
             stream.shutdown().await?;
             tokio::io::copy(&mut stream, &mut tokio::io::sink()).await
         };
-        let (client, owner) = (outcome.map(|_| linger), link.map(|link| link.close()));
+        let until = awaited.into_iter().fold(Instant::now() + LINGER, Instant::max);
+        let client = OptionFuture::from(outcome.map(|_| timeout_at(until, linger)));
+        let owner = OptionFuture::from(link.map(|link| timeout(LINGER, link.close())));
         // The connection is over either way.
-        let _ = timeout(LINGER, Box::pin(join(OptionFuture::from(client), OptionFuture::from(owner)))).await;
+        let _ = Box::pin(join(client, owner)).await;
     }
 
     /// Drops the rest.

@@ -61,6 +61,7 @@ struct Connection {
     close: AbortHandle,
     received_bytes: AtomicU64,
     may_be_shed: AtomicBool,
+    closes_first: AtomicBool,
     payer: Mutex<Payer>,
     /// How long its next refusal waits.
     refusal_delay: Mutex<Duration>,
@@ -136,6 +137,16 @@ impl Client {
 
     pub(crate) fn may_be_shed(&self) -> bool {
         self.0.may_be_shed.load(Relaxed)
+    }
+
+    /// Has a shutdown of the stream end only its TLS, and leave the socket for the client to close. A balancer that saw the
+    /// socket end might close both ways, and so reset a client that had replies left to read.
+    pub fn leave_closing(&self) {
+        self.0.closes_first.store(!self.0.is_relayed, Relaxed);
+    }
+
+    pub(crate) fn closes_first(&self) -> bool {
+        self.0.closes_first.load(Relaxed)
     }
 
     pub(crate) fn tenant(&self) -> Option<Share> {
@@ -308,6 +319,7 @@ impl Shares {
             close,
             received_bytes: AtomicU64::new(0),
             may_be_shed: AtomicBool::new(false),
+            closes_first: AtomicBool::new(false),
             payer: Mutex::new(payer),
             refusal_delay: Mutex::default(),
         }));

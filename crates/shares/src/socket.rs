@@ -130,6 +130,9 @@ impl AsyncWrite for Socket {
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        if self.client.closes_first() {
+            return self.poll_flush(context);
+        }
         Pin::new(&mut self.stream).poll_shutdown(context)
     }
 }

@@ -6,6 +6,9 @@
 //! But the client of a long flight may only have paused. So for as long as there is time, the host waits for a short one.
 //!
 //! A library that sends again only what has had no reply needs none of that, and is closed between any two of its writes.
+//!
+//! A reply that has been sent has not yet been read. An event loop may write first, and drops what it has not read if that
+//! write fails. So the host [waits for such a client to close](Conversation::awaits_close).
 
 use std::time::Duration;
 
@@ -15,7 +18,7 @@ use tokio::time::Instant;
 use super::{
     Conversation, Stage,
     first::{FirstReply, SHORT_BYTES},
-    library::MIGRATING,
+    library::{MIGRATING, TimeOut},
     lull::Lull,
     outage::Owner,
 };
@@ -37,6 +40,8 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(8);
 const BRIEF_LULL: Duration = Duration::from_millis(50);
 /// A client that never rests is served for this long. The host waits a little longer, for its last replies.
 const LIMIT: Duration = Duration::from_secs(15);
+/// How long an event loop is given to read its last reply. It closes as soon as it has, so only a stalled one takes this long.
+const LONGEST_STALL: Duration = Duration::from_secs(15);
 
 const STOPPING: &[u8] = b"-FENCED this host is stopping: connect to another\r\n";
 
@@ -72,6 +77,18 @@ impl Conversation {
             Dialect::Resp3 if self.multi.is_unfinished() => MIGRATING,
             _ => b"",
         }
+    }
+
+    /// Until when the socket must go on taking input after the last reply, unless the client closes it.
+    pub fn awaits_close(&self) -> Option<Instant> {
+        let patience = match self.habits.time_out {
+            _ if self.habits.keeps_its_replies => LONGEST_STALL,
+            TimeOut::Unknown => IDLE,
+            // These read every reply before they write again.
+            TimeOut::EachReply | TimeOut::WholeFlight => return None,
+        };
+        let until = self.flight.active + patience;
+        (self.parting.is_some() && self.flight.has_written && self.clock.now < until).then_some(until)
     }
 
     fn is_reading(&self) -> bool {
