@@ -30,6 +30,7 @@ The conversation alone applies this, and gives its owner up after 4.4 s. No mess
 An unknown client's long pipeline gets errors if it stalls for over 3 s of its first 4. Some are `UNKNOWN` or `FENCED`, as when an owner is lost.
 
 A pipeline that has run for 1.5 s and then stalls can still outlast an unknown client's one time-out. The host cannot tell that client from `redis-cli --pipe`.
+Both send the same bytes. One needs every reply by 5 s, and so errors for the rest, and the other needs the rest to run. `a_pipeline_that_flows_and_then_stalls_is_answered_within_one_time_out` is expected to fail.
 
 ## What failed
 

@@ -45,12 +45,13 @@ So a stop with such a client takes up to 8 s longer. `test_a_stop_waits_for_a_pi
 The first version of that also let replies go while there was no owner. On two busy cores, 11 of 40 restarts of a whole fleet then repeated a pipeline, whose write had timed out. Without that, 1 of 40 still did.
 So a stopping host that has looked for an owner in vain now refuses at once the requests that keep it from reading on.
 
+The model that tested the fixes found that a lone large write was still taken for a whole flight. It is now outwaited as any other. So a client whose last request wrote over 4 KiB holds up a stop until 8 s after that.
+
 ## What is left, and why
 
 A pipeline is still sent again if it is arriving 15 s into the stop, if it pauses for 1.6 s after the first 8, or if it pauses within its first 4 KiB.
 
-The model that tested the fixes found one more: all that comes before the pause is one large write. `may_be_cut_in_two` takes a lone request for a whole flight. Without that rule, any client that had just written
-a large value would hold up a stop for 8 s. That has not been tried. `test_a_stop_waits_for_a_pipeline_that_pauses_behind_one_large_write` is expected to fail.
+`test_a_stop_waits_for_a_pipeline_that_pauses_behind_one_write` shows the last of these, and is expected to fail for a small write.
 
 Some such case must remain. A host must exit in bounded time, and a pipeline can last longer than any bound. redis-py reads nothing while it writes, and sends everything again when a write fails.
 So either a part runs twice, or no part may run before the pipeline has ended. But a client that pauses has sent the same bytes as one that waits for its replies, and that one must be served.

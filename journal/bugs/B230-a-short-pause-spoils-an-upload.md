@@ -19,21 +19,15 @@ The owner asks at each piece of a body, as a host does about its own pauses (`s3
 ## Test
 
 `test_an_upload_that_a_relays_pause_has_spoilt_is_refused_before_its_end`, in `tests/clients/test_relays_oddities.py`.
-`test_an_upload_outlasts_a_short_pause_of_its_relay`, beside it, shows what is left and is expected to fail.
 
-## Cost
+## A long upload now goes on
 
-The upload still fails, which it did not in 0.4.0. A client that reads no answer while it sends still sends all of the body.
+The owner distrusts a relay that has been away only because that may have held a write's last bytes, after judging their age. But no more can lie between the two front ends than a tunnel's window of 256 KiB, and some buffers of 32 KiB.
+So while over 768 KiB of the declared length are unread, the relay has yet to judge the end, and its absence is excused (`Relayer::excuse`). A body that is shorter than it declares is refused anyway.
 
-## What failed
+The case `pause` of `test_a_relayed_upload_outlasts_a_move_or_its_relays_pause` failed before. The first test's upload went from 1 MiB to 512 KiB, since the larger one is no longer spoilt.
 
-Letting the upload go on was weighed. The owner cannot tell which bytes the relay had in hand when it was paused, except by a guess at the sizes of all the buffers between them.
+## What is left
 
-## Settled in 0.6.0
-
-What is left is a limit, and will not be fixed: the answer is a true `TRYAGAIN`, which the fourth promise allows. See [settled limits](../settled-limits.md) for where it is stated, and what its test now asserts.
-
-## Open again
-
-A pause of 3 s in its relay still fails an upload with 503.
-`test_a_relayed_upload_outlasts_a_move_or_its_relays_pause` shows it, and is expected to fail.
+An upload still gets `TRYAGAIN` if its relay stands still for 2.5 s within its last 768 KiB, or anywhere in a browser's form, which declares no exact length.
+A relay that has paused for 4 s refuses the upload itself, as [B190](B190-woken-host-runs-old-s3-writes.md) demands.

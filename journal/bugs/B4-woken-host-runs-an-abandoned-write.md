@@ -42,13 +42,18 @@ Two more routes have their own pages: [B157](B157-a-write-that-came-with-a-hands
 ## A machine that is frozen with its clock
 
 Its pulse has no gap. But the ledger's next answer tells a time that is further on than the host's clock allows. If it is a second further, the pulse takes that for the end of a long pause (`ledger-client/src/time.rs`).
-That news comes a round trip after the host wakes, and two rules cover the time between:
+That news comes a round trip after the host wakes, or much later if the ledger is out of reach. Two rules cover the time between:
 
-- A Redis write that has run by then is answered `UNKNOWN`. An abandoned write may have run after it, but then over nothing that was acknowledged.
-- A connection that loses its owner, other than by a planned move, hears from the ledger before it sends a write to the next. It waits for that for 1 s at most.
+- A write that has run at this host by then is answered `UNKNOWN`, by either port. An abandoned write may have run after it, but then over nothing that was acknowledged.
+- No write goes to another host before this one knows. On an old tunnel the owner has noticed the absence. A new tunnel is accepted with the time that the owner has heard (`enclave/src/trunk/mod.rs`).
+  An owner that has acknowledged a newer write has heard a time from after it. This needs no round trip and no way to the ledger, and holds from level 8 on.
 
-`a_write_that_waited_in_a_frozen_machine_lands_over_no_acknowledged_one` in `checks/sim/tests/stock.rs` passes on 20 seeds. Without the second rule, 5 seeds of 6 lost the write, since an owner hears of its successor
-sooner than it hears the time. That rule first looked only at writes that had been parsed, and 7 seeds of 20 still failed.
+`tests/clients/test_frozen_hosts.py` wakes an owner, a Redis relay and an S3 relay while the ledger is paused. All three lost the newer write before, in 9 runs of 9.
+The simulator has `a_write_that_waited_in_a_frozen_machine_lands_over_no_acknowledged_one`.
+
+The second rule was at first a question to the ledger, which a Redis connection asked when it had lost its owner. The model that tested the fixes found three ways past it: S3 never asked, the question was given up
+after 1 s, and a planned move skipped it. Mending each would have added a round trip to every move and every new S3 connection, and refused the writes of a relay that is cut off from the ledger.
+The new test then showed that a host which only relayed noticed no freeze at all, which is [B1422](B1422-a-relay-noticed-no-freeze.md).
 
 A step of a second in most replicas' clocks looks the same, and costs the writes of that moment `UNKNOWN` or `TRYAGAIN`.
 
@@ -57,10 +62,5 @@ A step of a second in most replicas' clocks looks the same, and costs the writes
 The abandoned write itself can still run, in that first round trip. To stop it, an enclave would have to ask the ledger before every write, since it has no clock that the host does not set.
 `test_an_owner_that_was_frozen_with_its_clock_runs_no_write_that_has_waited` shows that, and is expected to fail.
 
-It can land over an acknowledged write if both are S3's, if it was sent together with its login, or if the woken host can hear no leader.
-
-The model that tested the fixes showed three ways in which an old write is acknowledged over a newer one. All are open, and have no test yet:
-
-- An S3 `PUT` waits in a frozen relay. S3 never asks for the time first.
-- The woken owner hears the ledger 2 s after it hears the hosts. `find` in `resp/src/connection.rs` goes on once `TIME_PATIENCE` has passed. Refusing the write then would close this, at a cost to hosts that are far from the ledger.
-- The tenant is moved while a relay is frozen. This is a race, probably because `was_moved` skips the question. Asking then too would add a round trip to the ledger to each planned move.
+A woken relay also learns nothing from an owner that has heard no ledger for most of the freeze. If the ledger then returns, a newer write that was waiting there can be acknowledged just ahead of the old one.
+That takes two faults at once, and is known only from the code. The owner could close it by comparing each tunnel's idea of the time with what it hears later. That was not built, since a tunnel that was slow to open would look frozen.

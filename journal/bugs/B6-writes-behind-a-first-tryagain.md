@@ -48,3 +48,11 @@ rustls does not tell of the answer, so it was known by its record's length. The 
 Knowing a padded answer would mend the first. But a library that answers late or never still looks like a pipeline that has paused, and would be refused writes in plain use. That is worse than the bug, in which each reply is true by itself.
 
 Not tried: asking for new keys at every login, and relying only on clients that have answered. That would not help an event loop either.
+
+## Why the rest cannot be fixed
+
+Take two clients. One sends a write, reads `TRYAGAIN`, and a second later sends another. The other sends the same bytes at the same times as one pipeline, and its program reads only afterwards.
+If both run on an event loop, their sockets and their TLS are read at the same moments too. So no host can tell them apart, and it must treat both alike.
+
+It can run the second write, which is this bug. It can refuse it, and then no client could ever try again. Or it can never begin a flight's replies with `TRYAGAIN`, and then no client would learn that its write had no effect.
+go-redis, which is the only known client to send a pipeline again on that word, writes its first KiB at one go.

@@ -62,4 +62,10 @@ The cost is that a pipelined write gets a 503 if its connection has stood still 
 
 `test_a_write_that_waits_is_given_up_though_a_request_follows_it` failed before.
 
-Still open: a write with a body that is never read, such as a copy in chunked encoding, is not known to be whole. That case of the test is expected to fail. A client that has shut its sending side, and still takes its answers, counts as present.
+Outputs count as two if they are 50 ms apart. A reset from further away takes longer, so the client then seems present for up to a round trip more. The end of its input would have been late too, so this adds no new kind of case.
+A client that has shut its sending side, and still takes its answers, counts as present.
+
+## A body that is not needed
+
+A copy or a delete may come with a body, such as an empty one in chunked encoding. That was never read, so the request was not known to be whole, and a close behind it went unseen.
+Every write now reads its body to the end first (`s3/src/ops/mod.rs`). The second case of the same test shows it. Such a request that declares a body and sends none now fails, where it used to run.

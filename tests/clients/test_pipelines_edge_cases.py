@@ -1,13 +1,11 @@
 """Pipelines that pause half-way, and writes that wait for a host whose clock stands still."""
 
 import signal
-import subprocess
-import sys
 import time
 from contextlib import suppress
 
 import pytest
-from fleet import ROOT, Tenant
+from fleet import Tenant
 from lab import Lab, Labs, via
 from raw import Resp, encode
 from waiting import eventually, within
@@ -22,38 +20,24 @@ def logged_in(lab: Lab, tenant: Tenant) -> Resp:
     return eventually("a client logs in", attempt)
 
 
-@pytest.mark.bug("B4", open="a write ran after a stock client")
-def test_an_owner_that_was_frozen_with_its_clock_runs_no_write_that_has_waited(labs: Labs) -> None:
-    library, offset = labs.folder / "frozen.so", labs.folder / "offset"
-    source = (ROOT / "checks/hostile/src/host/clock.c").read_bytes().replace(b"REALTIME", b"MONOTONIC")
-    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, "-xc", "-", "-ldl"], input=source, check=True)
-    offset.write_bytes(bytes(8))
-    lab = labs.start(hosts=1)
-    [tenant] = lab.tenants
-    lab.stop(tenant.host)
-    lab.start(tenant.host, env={"LD_PRELOAD": str(library), "KEELBOX_CLOCK_OFFSET": str(offset)})
-    lab.insist(tenant, "SET", "key", "first")
-    client = logged_in(lab, tenant)
-    with lab.paused(tenant.host), offset.open("r+b") as file:
-        began = time.monotonic()
-        client.send(encode("SET", "key", "old"))
-        time.sleep(5)
-        file.write(int(began - time.monotonic()).to_bytes(8, sys.byteorder, signed=True))
-    has_run = within(3, lambda: lab.ask(tenant, "GET", "key") == b"old")
-    assert not has_run, "a write ran after a stock client would have given it up"
-
-
-@pytest.mark.bug("B2", open="the pipeline was cut")
-def test_a_stop_waits_for_a_pipeline_that_pauses_behind_one_large_write(labs: Labs) -> None:
+@pytest.mark.parametrize(
+    "size",
+    [
+        pytest.param(10_000, marks=pytest.mark.bug("B2")),
+        pytest.param(10, marks=pytest.mark.bug("B2", open="the pipeline was cut")),
+    ],
+)
+def test_a_stop_waits_for_a_pipeline_that_pauses_behind_one_write(labs: Labs, size: int) -> None:
     lab = labs.start("--copies=1", hosts=2)
     [tenant], replies = lab.tenants, []
     [relay] = lab.others(tenant)
     lab.insist(via(tenant, relay), "SET", "probe", 1)
     client = logged_in(lab, via(tenant, relay))
-    client.send(encode("RPUSH", "list", bytes(10_000)))
+    client.send(encode("RPUSH", "list", bytes(size)))
     within(5, lambda: lab.ask(tenant, "LLEN", "list") == 1)
     lab.signal(signal.SIGTERM, relay)
-    time.sleep(4)
+    # The open case must fail however late a busy machine runs the host.
+    within(4 if size > 4096 else 30, lambda: not lab.is_running(relay))
     with suppress(OSError):
         client.send(encode("INCR", "last"))
         replies = [client.value() for _ in range(2)]

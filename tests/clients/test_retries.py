@@ -180,7 +180,7 @@ def test_a_move_a_drain_and_sigterm_give_no_error(tmp_path: Path) -> None:
 @pytest.mark.bug("B1420")
 @pytest.mark.parametrize("is_balanced", [False, True])
 def test_a_stop_repeats_no_write_of_an_event_loop_that_is_busy(tmp_path: Path, is_balanced: bool) -> None:
-    """Node.js drops the replies that it has not read if a write fails, and ioredis then sends their requests again."""
+    """Node.js drops its unread replies if a write fails, and ioredis then sends their requests again."""
     script = """
         const count = client.incr('n');
         require('fs').readSync(0, Buffer.alloc(1));

@@ -4,7 +4,6 @@ import re
 import signal
 import socket
 import time
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -174,18 +173,26 @@ print(sum(map(bool, left.values()))), input()
         assert (resident_kib() - before) / 1500 < 160
 
 
-@pytest.mark.bug("B919", open="a move has failed a request")
-def test_a_move_behind_a_long_transaction_only_pauses_a_program(labs: Labs) -> None:
-    lab, runner = start_lab(labs)
-    outside, target = lab.connect(runner.tenant), lab.others(runner.tenant)[0]
-    for part in range(20):
-        lab.insist(runner.tenant, "SADD", "set", *(f"{part}.{member}" for member in range(20_000)))
-    source = f"{CLIENT}import select\nprint(r.incr('n'))\n"
-    source += "while not select.select([0], [], [], 0.002)[0]: r.incr('n')"
-    with runner.start(python(source), *RECORDS) as run, ThreadPoolExecutor() as pool:
-        assert read_line(run.stdout) == "1\n"
-        pool.submit(outside, "SINTERCARD", 4, *["set"] * 4)
-        time.sleep(0.2)
-        lab.move(runner.tenant, target)
-        errors = run.communicate(timeout=PATIENCE)[1]
-        assert run.returncode == 0, f"a move has failed a request: {errors[-200:]!r}"
+@pytest.mark.bug("B1421")
+@pytest.mark.parametrize("connection", ["kept", "connect()"])
+def test_a_run_that_wakes_makes_no_write_that_its_program_has_given_up(
+    runner: Runner, connection: str
+) -> None:
+    source = f"""{CLIENT}
+connect = lambda: socket.create_connection(("127.0.0.1", 6379))
+kept, probe = connect(), connect()
+r.set("key", "first"); print("ready")
+probe.settimeout(3)
+try:
+    while True: probe.sendall(b"PING\\r\\n"); probe.recv(99); time.sleep(0.01)
+except TimeoutError:
+    old = {connection}
+    old.sendall(b"SET key old\\r\\n")
+print(old.recv(9), r.get("key"))
+"""
+    with runner.start(python(source), "--no-volume", *RECORDS) as run:
+        assert read_line(run.stdout) == "ready\n"
+        run.send_signal(signal.SIGSTOP)
+        time.sleep(8)
+        run.send_signal(signal.SIGCONT)
+        assert read_line(run.stdout) == "b'-TRYAGAIN' b'first'\n"

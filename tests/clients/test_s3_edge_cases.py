@@ -86,13 +86,8 @@ def test_a_url_that_boto3_presigns_by_default_keeps_its_limit(
     assert body != b"original" and store.get("key") == b"original", "the URL grants more than was asked for"
 
 
-@pytest.mark.parametrize(
-    "is_copy",
-    [
-        pytest.param(False, marks=pytest.mark.bug("B661")),
-        pytest.param(True, marks=pytest.mark.bug("B661", open="an abandoned write was stored")),
-    ],
-)
+@pytest.mark.bug("B661")
+@pytest.mark.parametrize("is_copy", [False, True])
 def test_a_write_that_waits_is_given_up_though_a_request_follows_it(labs: Labs, is_copy: bool) -> None:
     lab = labs.start(hosts=1)
     store = Store.with_bucket(lab, lab.tenants[0])
@@ -170,7 +165,7 @@ def test_a_stopping_host_relays_each_read_that_it_answers(labs: Labs) -> None:
     "event",
     [
         pytest.param("move", marks=pytest.mark.bug("B71", open="the upload failed")),
-        pytest.param("pause", marks=pytest.mark.bug("B230", open="the upload failed")),
+        pytest.param("pause", marks=pytest.mark.bug("B230")),
     ],
 )
 def test_a_relayed_upload_outlasts_a_move_or_its_relays_pause(labs: Labs, event: str) -> None:

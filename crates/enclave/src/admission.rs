@@ -40,6 +40,7 @@ pub(crate) struct Admission {
     is_sealing: bool,
     /// A long transaction is running or about to. No other is counted in, as it would block its thread.
     has_long: bool,
+    ended_longs: u64,
     /// The long transaction, while it waits for the others to end.
     long_waker: Option<Waker>,
     /// The commits that have been written to and are not yet anchored, oldest first.
@@ -69,6 +70,11 @@ impl Admission {
 
     pub fn is_shut(&self) -> bool {
         self.is_draining || self.pause != Pause::None
+    }
+
+    /// The number of the long transaction that is running or about to.
+    pub fn long(&self) -> Option<u64> {
+        self.has_long.then_some(self.ended_longs)
     }
 
     fn is_still(&self) -> bool {
@@ -250,7 +256,9 @@ impl Drop for Running<'_> {
 
 impl Drop for Alone {
     fn drop(&mut self) {
-        self.replies.lock().admission.has_long = false;
+        let admission = &mut self.replies.lock().admission;
+        admission.has_long = false;
+        admission.ended_longs += 1;
     }
 }
 

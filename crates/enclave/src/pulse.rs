@@ -73,6 +73,11 @@ pub struct Pulse {
 }
 
 impl Pulse {
+    /// For a process that hears no ledger, and so notices only the pauses that its clock shows.
+    pub fn by_the_clock() -> Self {
+        Self::start(Thaw::default())
+    }
+
     /// It beats for good, since relays go on while the host is stopping.
     pub(crate) fn start(thaw: Thaw) -> Self {
         let now = Instant::now();

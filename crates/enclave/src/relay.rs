@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
 use futures::{FutureExt, future::OptionFuture};
 use keelbox_chain::{Descriptor, Generation, Head, Owner, TenantName};
-use keelbox_machine::Stream;
+use keelbox_machine::{Stream, level::Level};
 use keelbox_seal::Role;
 use keelbox_wire::Services;
 use parking_lot::Mutex;
@@ -136,7 +136,8 @@ impl Enclave {
                 () = self.owner_replaced(&head, began, &mut alarm) => Err(io::ErrorKind::Interrupted.into()),
             };
             match dialled {
-                Ok((stream, (run, clock))) => {
+                Ok((stream, (run, clock, times))) => {
+                    self.env.ledger.note_hearsay(&times);
                     let tunnel = self.relays.tunnels.open(stream, name, run, owner.run);
                     return Ok(Route::Relay(tunnel, Owner { run, ..owner }, clock, confirmed));
                 }
@@ -247,11 +248,14 @@ pub(crate) fn register(enclave: &Enclave, services: &mut Services) {
             // The rest of a download is not in memory, and has no bound.
             let stopping =
                 if protocol == Protocol::Records { env.stopping.clone() } else { Default::default() };
+            let (ledger, levels) = (env.ledger.clone(), env.machine.levels.clone());
+            let times = move || if levels.allow(Level::EIGHT) { ledger.hearsay() } else { Vec::new() };
             keelbox_machine::in_crew(trunk::serve(
                 link.into_stream(),
                 env.me.run,
                 env.shares.clone(),
                 stopping.cancelled_owned(),
+                times,
                 arrive,
             ))
             .map(drop)

@@ -1,10 +1,7 @@
 //! The generations that this process serves in a row, from when a tenant comes until it leaves.
 
 use std::{
-    sync::{
-        Arc, Weak,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    sync::{Arc, Weak},
     time::Duration,
 };
 
@@ -22,7 +19,6 @@ pub struct Tenure {
     pub first: u64,
     newest: Mutex<(u64, Weak<Serving>)>,
     expected: TaskTracker,
-    pub(crate) was_handed_over: AtomicBool,
 }
 
 /// How the newest generation of a tenure stands.
@@ -39,17 +35,12 @@ impl Tenure {
     pub(crate) fn new(first: u64) -> Self {
         let expected = TaskTracker::new();
         expected.close();
-        Self { first, newest: Mutex::new((first, Weak::new())), expected, was_handed_over: false.into() }
+        Self { first, newest: Mutex::new((first, Weak::new())), expected }
     }
 
     /// Call it before the generation takes a request.
     pub(crate) fn begin(&self, serving: &Arc<Serving>) {
         *self.newest.lock() = (serving.generation.number, Arc::downgrade(serving));
-    }
-
-    /// Whether it has ended in a planned move.
-    pub fn was_handed_over(&self) -> bool {
-        self.was_handed_over.load(Relaxed)
     }
 
     pub fn tide(&self) -> Tide {

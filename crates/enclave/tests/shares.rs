@@ -64,9 +64,9 @@ async fn a_drain_waits_for_a_long_transaction_and_no_neighbour_does() {
     has_begun.recv().await;
     let (enclave, name) = (fleet.enclave.clone(), fleet.session.name().clone());
     let amended = tokio::spawn(async move { enclave.amend(&name, FenceKind::Boot, |_, _| Ok(())).await });
-    while fleet.enclave.report_of(fleet.session.name()).unwrap().served.is_some() {
-        tokio::task::yield_now().await;
-    }
+    // B919: its clients keep their owner meanwhile.
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    assert!(fleet.enclave.report_of(fleet.session.name()).unwrap().served.is_some());
     put(&neighbour, "served").await.unwrap();
     assert!(!amended.is_finished());
     finish.send(()).unwrap();

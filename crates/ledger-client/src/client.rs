@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::{
-    Forbidden, HeardTime, Thaw, Verdict,
+    Forbidden, HeardTime, LedgerTime, Thaw, Verdict,
     directory::Directory,
     exchange::TICKS_TO_LEAVE,
     group::{Group, Request, Surroundings},
@@ -257,6 +257,16 @@ impl Client {
     /// The newest time heard from `group`. Every answer brings one, which is noted before the answer is given out.
     pub fn heard_time(&self, group: usize) -> &HeardTime {
         &self.0.groups[group].shared.time
+    }
+
+    /// A time that has passed in each group, for another host's [`note_hearsay`](Self::note_hearsay).
+    pub fn hearsay(&self) -> Vec<LedgerTime> {
+        self.0.groups.iter().map(|group| group.shared.time.hearsay()).collect()
+    }
+
+    /// Lets a machine learn of its [`Thaw`] before it hears the ledger.
+    pub fn note_hearsay(&self, times: &[LedgerTime]) {
+        self.0.groups.iter().zip(times).for_each(|(group, time)| group.shared.time.compare(*time));
     }
 
     /// When a leader of `group` with a quorum last answered this client, or else when the client began to attend

@@ -20,6 +20,8 @@ use crate::Reading;
 const FREEZE: Duration = Duration::from_secs(1);
 /// A clock that runs may lose one part in so many.
 const DRIFT_DIVISOR: u32 = 1000;
+/// The allowance for drift since an older reading could hide a freeze.
+const READING_LIFETIME: Duration = Duration::from_secs(60);
 
 /// Milliseconds since 1970 on one group's clock, which is what a majority of its replicas say.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -75,7 +77,19 @@ struct Heard {
     doubt_millis: AtomicU64,
     /// When a majority was last asked, and its `latest`.
     latest: Mutex<Option<(Instant, LedgerTime)>>,
+    reckoning: Mutex<Reckoning>,
     thaw: Thaw,
+}
+
+/// The time by lower bounds alone. A host that only relays asks no majority, but it hears the leader several times a second.
+#[derive(Debug, Default)]
+struct Reckoning {
+    /// The newest that the group has said has passed.
+    newest: LedgerTime,
+    /// The greatest of all bounds, carried forward to the last one's arrival.
+    best: Option<(Instant, LedgerTime)>,
+    /// The group's time has been seen to move. Until then it may be one that a new leader has found on its disk.
+    is_live: bool,
 }
 
 impl HeardTime {
@@ -110,18 +124,44 @@ impl HeardTime {
         Duration::from_millis(self.0.doubt_millis.load(SeqCst))
     }
 
+    /// What another host is told has passed. Unlike [`get`](Self::get), it follows a ledger whose clocks are set back.
+    pub(crate) fn hearsay(&self) -> LedgerTime {
+        self.0.reckoning.lock().newest
+    }
+
+    /// Looks for a freeze, given a moment that has `passed`. It may be hearsay, so it does not count as heard.
+    pub(crate) fn compare(&self, passed: LedgerTime) {
+        let latest = *self.0.latest.lock();
+        let (Reckoning { best, is_live, .. }, now) = (&mut *self.0.reckoning.lock(), Instant::now());
+        let known = [latest.filter(|(then, _)| now - *then < READING_LIFETIME), best.filter(|_| *is_live)];
+        if let Some((then, time)) =
+            known.into_iter().flatten().find(|(then, _)| self.0.thaw.last() <= Some(*then))
+            && time + (now - then) + (now - then) / DRIFT_DIVISOR + FREEZE < passed
+        {
+            self.0.thaw.0.store(Some(now));
+            tracing::info!("the ledger's time has leapt, so this machine may have been frozen");
+        }
+        let carried = best.map(|(then, time)| time + (now - then - (now - then) / DRIFT_DIVISOR));
+        // Each step drops a part of a millisecond, so a bound that is no better makes one only now and then.
+        if carried < Some(passed)
+            || best.is_some_and(|(then, _)| now - then > FREEZE)
+            || self.0.thaw.last() == Some(now)
+        {
+            *best = Some((now, passed.max(carried.unwrap_or_default())));
+        }
+    }
+
     /// Takes the answer to a question that left at `asked`, if that is known.
     pub(crate) fn note(&self, time: Reading, asked: Option<Instant>) {
         self.0.millis.fetch_max(time.earliest.0, SeqCst);
-        let last = &mut *self.0.latest.lock();
-        if let Some((then, latest)) = *last
-            && latest + then.elapsed() + then.elapsed() / DRIFT_DIVISOR + FREEZE < time.earliest
-            && self.0.thaw.last() <= Some(then)
-        {
-            self.0.thaw.0.store(Some(Instant::now()));
-            tracing::info!("the ledger's time has leapt, so this machine may have been frozen");
+        self.compare(time.earliest);
+        if time.earliest > LedgerTime::ZERO {
+            let Reckoning { newest, is_live, .. } = &mut *self.0.reckoning.lock();
+            *is_live |= LedgerTime::ZERO < *newest && *newest < time.earliest;
+            *newest = time.earliest;
         }
         let Some(asked) = asked else { return };
+        let last = &mut *self.0.latest.lock();
         if time.latest < LedgerTime::MAX {
             self.0.doubt_millis.store(time.doubt().as_millis() as u64, SeqCst);
             *last = (*last).max(Some((asked, time.latest)));
@@ -131,5 +171,43 @@ impl HeardTime {
             // A leader that has asked nobody can show that this host's clock is slow, but not that the time stands still.
             *last = Some((asked, time.earliest));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// B4
+    #[tokio::test(start_paused = true)]
+    async fn hearsay_shows_each_freeze_once_to_a_host_that_hears_no_ledger() {
+        let (thaw, second) = (Thaw::default(), |count: u64| LedgerTime::from_millis(1000 * count));
+        let time = HeardTime::new(thaw.clone());
+        // The first is a stale one, and a stall of the group's follows the second.
+        for passed in [5, 97, 97, 97, 100] {
+            tokio::time::advance(Duration::from_secs(1)).await;
+            time.note(Reading { earliest: second(passed), ..Reading::UNKNOWN }, Some(Instant::now()));
+        }
+        assert_eq!(thaw.last(), None);
+        for (told, is_news) in [(90, false), (102, false), (110, true), (111, false), (120, true)] {
+            tokio::time::advance(Duration::from_secs(1)).await;
+            time.compare(second(told));
+            assert_eq!(thaw.last() == Some(Instant::now()), is_news, "{told}");
+        }
+        assert_eq!((time.get(), time.hearsay()), (second(100), second(100)));
+    }
+
+    /// B1422
+    #[tokio::test(start_paused = true)]
+    async fn a_freeze_is_noticed_hours_after_a_majority_was_last_asked() {
+        let (thaw, second) = (Thaw::default(), |count: u64| LedgerTime::from_millis(1000 * count));
+        let time = HeardTime::new(thaw.clone());
+        time.note(Reading { earliest: second(1), latest: second(1) }, Some(Instant::now()));
+        for passed in (2..20_000).chain([20_005]) {
+            assert_eq!(thaw.last(), None);
+            tokio::time::advance(Duration::from_secs(1)).await;
+            time.note(Reading { earliest: second(passed), ..Reading::UNKNOWN }, Some(Instant::now()));
+        }
+        assert!(thaw.last().is_some());
     }
 }

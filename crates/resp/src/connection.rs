@@ -38,8 +38,6 @@ const TUNNEL_BYTES: usize = 8 << 10;
 const SPARE_BYTES: usize = 4 << 20;
 /// How long a closing connection goes on reading, since unread input would reset it and destroy the last replies.
 pub const LINGER: Duration = Duration::from_secs(2);
-/// How long a write that has lost its owner waits for the ledger's time.
-const TIME_PATIENCE: Duration = Duration::from_secs(1);
 
 struct Connection {
     server: Arc<Server>,
@@ -56,8 +54,6 @@ struct Connection {
     lost: Option<Owner>,
     /// Whom that has named to take its place.
     heir: Option<keelbox_chain::Head>,
-    /// It has done so in a planned move.
-    was_moved: bool,
     bound: Option<Bound>,
 }
 
@@ -86,7 +82,6 @@ pub async fn serve(server: Arc<Server>, stream: Stream, client: Client) {
         search: None,
         lost: None,
         heir: None,
-        was_moved: false,
         bound: None,
     });
     let outcome = loop {
@@ -182,13 +177,9 @@ impl Connection {
         let (server, client, stale) = (self.server.clone(), self.client.clone(), self.lost.clone());
         let heir = self.heir.take().filter(|_| self.conversation.is_search_unseen());
         let (is_stranger, number) = (self.bound.is_none(), self.route.is_none().then(|| client.number()));
-        let may_be_stale = self.route.is_none() && !self.was_moved && self.conversation.may_hold_write();
         Box::pin(async move {
             let name = tenant_name(&credentials.0);
-            // This host may have lost the owner by being frozen with its clock, which any answer of the ledger's shows.
-            let ask = |name| timeout(TIME_PATIENCE, server.enclave.env().ledger.confirmable(name));
-            let timing = OptionFuture::from(name.as_ref().ok().filter(|_| may_be_stale).map(ask));
-            let (route, _) = join(search(&server, number, credentials, stale, heir), timing).await;
+            let route = search(&server, number, credentials, stale, heir).await;
             if is_stranger
                 && matches!(route, Err(Error::WrongSecret | Error::NoSuchTenant | Error::Suspended))
             {
@@ -218,11 +209,6 @@ impl Connection {
             Means { clock, charge, unsent_bytes: conversation.unread_bytes(), is_out_of_touch: false };
         route.exchange(context, conversation, || server.enclave.env().pulse().woke(), means).unwrap_or_else(
             |ending| {
-                self.was_moved = match &self.route {
-                    Some((Route::Away(link), _)) => link.heir.is_some(),
-                    Some((Route::Here(runner), _)) => runner.session().tenure().was_handed_over(),
-                    None => false,
-                };
                 (self.lost, self.heir) = match self.route.take() {
                     Some((Route::Away(link), _)) => {
                         *self.conversation.bill() += link.unbilled();

@@ -7,12 +7,13 @@ use std::{
     io,
     mem::MaybeUninit,
     pin::Pin,
+    sync::Arc,
     task::{Context, Poll},
 };
 
 use futures::{FutureExt, future::BoxFuture};
 use keelbox_chain::TenantName;
-use keelbox_enclave::{Charge, Error, Exhausted, Share, Traffic};
+use keelbox_enclave::{Charge, Error, Exhausted, Pulse, Share, Traffic, Vigil};
 use keelbox_machine::{Machine, Stream, level::Levels};
 use keelbox_shares::Shares;
 use keelbox_volume::lane::{Inlet, Lane, Piece};
@@ -53,6 +54,8 @@ pub enum Served {
 pub struct Port {
     tenant: TenantName,
     share: Share,
+    /// The run can be paused while its program is not, and gives a write up.
+    pulse: Arc<Pulse>,
     levels: Levels,
 }
 
@@ -67,7 +70,7 @@ struct Client<Dial> {
     last: Option<Piece>,
     charge: Charge,
     alarm: Alarm,
-    began: Instant,
+    vigil: Vigil,
     received_bytes: u64,
     /// That, and the count of failed writes, when the client was last silent and owed nothing.
     at_last_rest: (u64, u64),
@@ -86,6 +89,7 @@ impl Port {
             tenant: tenant_name(tenant.as_bytes())?,
             levels: machine.levels.clone(),
             share: Shares::new(machine, MEMORY_BYTES).of(tenant),
+            pulse: Arc::new(Pulse::by_the_clock()),
         })
     }
 
@@ -94,18 +98,20 @@ impl Port {
     where
         F: Future<Output = Lane> + Send + 'static,
     {
-        let began = Instant::now();
+        let now = Instant::now();
+        // With no handshake, a client can connect and write during a pause.
+        let began = self.pulse.recent_pause().unwrap_or(now);
         let mut client = Client {
             stream,
             dial: || dial().boxed(),
-            conversation: Conversation::bound_to(self.tenant.clone(), number, began),
+            conversation: Conversation::bound_to(self.tenant.clone(), number, began, now),
             levels: self.levels.clone(),
             route: None,
             search: None,
             last: None,
             charge: self.share.empty_charge(),
             alarm: Alarm::default(),
-            began,
+            vigil: self.pulse.vigil(began),
             received_bytes: 0,
             at_last_rest: (0, 0),
             answered_bytes: 0,
@@ -154,8 +160,7 @@ impl<Dial: Fn() -> BoxFuture<'static, Lane>> Client<Dial> {
         let mut clock = Clock::at(Instant::now());
         let around = Surroundings { now: clock.now, has_room: true, has_room_to_spare: true };
         let mut has_moved = self.conversation.begin_turn(around);
-        has_moved |=
-            self.receive(context, clock.now) | self.seek(context) | self.exchange(context, &mut clock);
+        has_moved |= self.receive(context) | self.seek(context) | self.exchange(context, &mut clock);
         has_moved |= self.conversation.judge(self.received_bytes) | self.send(context)?;
         let is_over = self.conversation.outcome().is_some();
         if has_moved || is_over {
@@ -165,7 +170,7 @@ impl<Dial: Fn() -> BoxFuture<'static, Lane>> Client<Dial> {
         Poll::Pending
     }
 
-    fn receive(&mut self, context: &mut Context, now: Instant) -> bool {
+    fn receive(&mut self, context: &mut Context) -> bool {
         let is_backed_up = self.route.as_ref().is_some_and(|(route, _)| route.is_backed_up());
         let count @ 1.. = self.conversation.readable_bytes(is_backed_up) else { return false };
         let mut buffer = [MaybeUninit::uninit(); CHUNK_BYTES];
@@ -173,8 +178,11 @@ impl<Dial: Fn() -> BoxFuture<'static, Lane>> Client<Dial> {
         match Pin::new(&mut self.stream).poll_read(context, &mut buffer) {
             Poll::Ready(Ok(())) if !buffer.filled().is_empty() => {
                 self.received_bytes += buffer.filled().len() as u64;
-                // The client has no other way to the records, so a pause cannot make a request pass a later one.
-                self.conversation.note_input(buffer.filled(), now, self.began);
+                self.conversation.note_input(
+                    buffer.filled(),
+                    self.vigil.earliest_arrival(),
+                    self.vigil.woke(),
+                );
             }
             Poll::Ready(end) => {
                 end.unwrap_or_else(|error| self.note_failure(&error));
@@ -183,6 +191,7 @@ impl<Dial: Fn() -> BoxFuture<'static, Lane>> Client<Dial> {
             Poll::Pending => {
                 if has_budget_remaining() {
                     self.conversation.note_silence();
+                    self.vigil.note_silence(context);
                     if !self.conversation.is_owed() {
                         self.at_last_rest = (self.received_bytes, self.conversation.failed_writes);
                     }
@@ -221,14 +230,14 @@ impl<Dial: Fn() -> BoxFuture<'static, Lane>> Client<Dial> {
     }
 
     fn exchange(&mut self, context: &mut Context, clock: &mut Clock) -> bool {
-        let Self { conversation, route: Some((route, inlet)), charge, began, .. } = self else {
+        let Self { conversation, route: Some((route, inlet)), charge, vigil, .. } = self else {
             return false;
         };
         // The owner counts a lane's traffic itself.
         *conversation.bill() = Traffic::default();
         charge.force(0);
         let means = Means { clock, charge, unsent_bytes: 0, is_out_of_touch: false };
-        match route.exchange(context, conversation, || *began, means) {
+        match route.exchange(context, conversation, || vigil.woke(), means) {
             Ok(has_moved) => has_moved,
             Err(ending) => {
                 self.last = inlet.last();

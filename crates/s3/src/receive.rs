@@ -7,6 +7,7 @@ use futures::{
     FutureExt, Stream, StreamExt, TryStreamExt,
     future::{Either, select},
 };
+use hyper::body::Body as _;
 use keelbox_enclave::{
     Error, Exhausted, Share, Shed,
     files::{Content, EXTENT_BYTES, FileError, FileTxn, MAX_FILE_BYTES, RANGED_EXTENT_BYTES, View, Writer},
@@ -47,7 +48,8 @@ pub struct Payload {
 }
 
 impl Payload {
-    pub fn new(body: RequestBody, decoder: Decoder) -> Self {
+    pub fn new(mut body: RequestBody, decoder: Decoder) -> Self {
+        body.least_bytes = decoder.exact_len().unwrap_or(0);
         Self { body, decoder, input: Bytes::new(), shed: Shed::default() }
     }
 
@@ -62,15 +64,26 @@ impl Payload {
             if let Some(data) = self.decoder.next(&mut self.input)? {
                 return Ok(Some(data));
             }
-            let data = pin!(self.body.data());
-            let shed = poll_fn(|context| self.shed.poll(context, call.session.share()));
-            let Either::Left((data, _)) = call.while_valid(select(data, shed)).await? else {
-                return Err(Exhausted.into());
-            };
-            let Some(data) = data? else { return Ok(None) };
-            self.input = data;
-            self.shed.note_progress(self.input.len());
+            let Some(input) = self.read(call).await? else { return Ok(None) };
+            self.input = input;
         }
+    }
+
+    /// Reads the body to its end, whatever it holds.
+    pub async fn skip(&mut self, call: &Call) -> Result<()> {
+        while !self.body.is_end_stream() && self.read(call).await?.is_some() {
+            pause().await;
+        }
+        Ok(())
+    }
+
+    async fn read(&mut self, call: &Call) -> Result<Option<Bytes>> {
+        let data = pin!(self.body.data());
+        let shed = poll_fn(|context| self.shed.poll(context, call.session.share()));
+        let Either::Left((data, _)) = call.while_valid(select(data, shed)).await? else {
+            return Err(Exhausted.into());
+        };
+        Ok(data?.inspect(|data| self.shed.note_progress(data.len())))
     }
 
     pub fn finish(self) -> Result<Trailers> {

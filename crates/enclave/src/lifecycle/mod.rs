@@ -42,6 +42,9 @@ const LAST_VERDICTS: Duration = Duration::from_millis(100);
 const SETTLING: Duration = Duration::from_millis(500);
 /// Longer than any boot waits for its turn.
 const IN_LINE: Duration = Duration::from_secs(3600);
+/// A long transaction runs again if it has been allowed too little. A drain waits for so many attempts that begin in this time.
+const LONG_ATTEMPTS: (usize, Duration) = (4, crate::PATIENCE);
+const ATTEMPT_GAP: Duration = Duration::from_millis(50);
 const WRITE_POLL: Duration = Duration::from_millis(5);
 
 enum Next {
@@ -185,9 +188,21 @@ impl Lifecycle {
             serving.replies.lock().admission.oldest_pending().is_some_and(|at| at <= ordered)
         })
         .await;
+        self.outlast_long_transaction(serving).await;
         serving.end_early_answers().await;
         serving.is_ending.store(true, Relaxed);
         self.serve_while(|| serving.replies.lock().awaits_holders()).await;
+    }
+
+    /// No generation can follow before it has ended, and requests wait longer for it than they would for an owner.
+    async fn outlast_long_transaction(&self, serving: &Serving) {
+        let (began, long) = (Instant::now(), || serving.replies.lock().admission.long());
+        for _ in 0..LONG_ATTEMPTS.0 {
+            let Some(attempt) = long().filter(|_| began.elapsed() < LONG_ATTEMPTS.1) else { return };
+            self.serve_while(|| long() == Some(attempt)).await;
+            let ended = Instant::now();
+            self.serve_while(|| long().is_none() && ended.elapsed() < ATTEMPT_GAP).await;
+        }
     }
 
     async fn serve_while(&self, is_waiting: impl Fn() -> bool) {

@@ -1,7 +1,5 @@
 //! Orders that end a generation, or start one where none would have begun.
 
-use std::sync::atomic::Ordering::Relaxed;
-
 use keelbox_chain::{Descriptor, FenceKind, Head, Label, Record, TenantId};
 use tokio::sync::oneshot;
 
@@ -81,7 +79,6 @@ impl Lifecycle {
 
     /// If no other host is known to have `taken` the tenant, a fence of this one's voids the offer.
     async fn follow_handover(&mut self, offered: Option<Head>, taken: Option<Head>) -> Next {
-        self.access.iter().for_each(|it| it.tenure.was_handed_over.store(taken.is_some(), Relaxed));
         if taken.is_some() || self.paused.is_none() || self.env.stopping.is_cancelled() {
             self.end_pause().await;
             return Next::Boot(taken);

@@ -4,6 +4,9 @@
 //! relaying host probes each trunk, and one that has gone silent ends with all its tunnels.
 //!
 //! A trunk's first stream names no tenant. It carries the owner's [clock].
+//!
+//! An owner knows whether a relay has been away [since a tunnel was opened](presence), but not before. So it accepts each
+//! tunnel with the ledger's time, from which a relay that was frozen with its clock learns that its clients' writes are old.
 
 mod clock;
 mod end;
@@ -26,6 +29,7 @@ use h2::{
 };
 use http::{Request, Response};
 use keelbox_chain::{HostName, Owner, RunId, TenantName};
+use keelbox_ledger_client::LedgerTime;
 use keelbox_machine::{Stream, in_crew};
 use keelbox_seal::{Peer, Role};
 use keelbox_shares::{Charge, FREE_BYTES, Shares};
@@ -62,6 +66,8 @@ const PROBE_EVERY: Duration = Duration::from_secs(1);
 const SILENT_PAUSES: u32 = 3;
 const IDLE_PAUSES: u32 = 60;
 const TENANT_HEADER: &str = "tenant";
+/// One for each of the ledger's groups, in milliseconds.
+const TIME_HEADER: &str = "time";
 
 /// Both ends take the same settings. The other end is an enclave, so the library's guards against floods would only
 /// end every tenant's tunnels for one's churn. Remembering reset streams would read the real clock.
@@ -105,13 +111,13 @@ impl Trunks {
         Arc::new(Self { node, shares, slots: Mutex::default() })
     }
 
-    /// A tunnel that the process at the owner's address has accepted, and the run and clock of that process.
+    /// A tunnel that the process at the owner's address has accepted, and that process's run, clock and times of the ledger.
     pub async fn open(
         self: &Arc<Self>,
         owner: &Owner,
         service: &'static str,
         name: &TenantName,
-    ) -> io::Result<(Stream, (RunId, OwnersClock))> {
+    ) -> io::Result<(Stream, (RunId, OwnersClock, Vec<LedgerTime>))> {
         let to = (owner.host.clone(), owner.address.clone(), service);
         loop {
             let slot = self.least_busy(&to);
@@ -129,9 +135,12 @@ impl Trunks {
                 let mut opener = trunk.opener.clone().ready().await.map_err(broken)?;
                 let request = request.body(()).map_err(io::Error::other)?;
                 let (response, sender) = opener.send_request(request, false).map_err(broken)?;
-                let receiver = response.await.map_err(broken)?.into_body();
+                let (head, receiver) = response.await.map_err(broken)?.into_parts();
+                let millis =
+                    head.headers.get_all(TIME_HEADER).iter().map_while(|it| it.to_str().ok()?.parse().ok());
+                let times = millis.map(LedgerTime::from_millis).collect();
                 let end = End::near(sender, receiver, &self.shares.of(name.as_str()), slot.clone());
-                io::Result::Ok((Box::new(end) as Stream, (trunk.run, trunk.clock.clone())))
+                io::Result::Ok((Box::new(end) as Stream, (trunk.run, trunk.clock.clone(), times)))
             };
             match opened.await {
                 Ok(opened) => return Ok(opened),
@@ -250,6 +259,7 @@ pub(crate) async fn serve(
     run: RunId,
     shares: Shares,
     exiting: impl Future<Output = ()>,
+    times: impl Fn() -> Vec<LedgerTime>,
     arrive: impl Fn() -> Option<mpsc::UnboundedSender<(Stream, Relayer)>>,
 ) -> io::Result<()> {
     let (_charge, presence) = (charge_for_trunk(&shares), Arc::new(Presence::new()));
@@ -271,8 +281,12 @@ pub(crate) async fn serve(
         while let Some((request, mut respond)) = connection.accept().await.transpose().map_err(broken)? {
             let name = request.headers().get(TENANT_HEADER).and_then(|name| name.to_str().ok());
             let share = shares.of(name.ok_or(io::ErrorKind::InvalidData)?);
+            let mut response = Response::new(());
+            for time in times() {
+                response.headers_mut().append(TIME_HEADER, time.as_millis().into());
+            }
             // It fails if the relay has given up already.
-            let Ok(sender) = respond.send_response(Response::new(()), false) else { continue };
+            let Ok(sender) = respond.send_response(response, false) else { continue };
             let end = End::far(sender, request.into_body(), &share, presence.clone());
             arrive().map(|arrive| arrive.send(end));
         }

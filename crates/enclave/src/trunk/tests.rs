@@ -69,9 +69,14 @@ impl Pair {
         let (mut services, far_shares) = (Services::new(), shares.clone());
         services.add("relay", &[Role::Enclave], move |_, link| {
             let pass = pass.clone();
-            serve(link.into_stream(), RunId([1; 16]), far_shares.clone(), std::future::pending(), move || {
-                Some(pass.clone())
-            })
+            serve(
+                link.into_stream(),
+                RunId([1; 16]),
+                far_shares.clone(),
+                std::future::pending(),
+                Vec::new,
+                move || Some(pass.clone()),
+            )
             .map(drop)
         });
         tokio::spawn(node("owner").serve(Box::new(Port(port.into())), services));

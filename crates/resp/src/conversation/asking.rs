@@ -179,11 +179,6 @@ impl Conversation {
         self.flight.has_written || self.inbox.has_requests()
     }
 
-    /// Whether a write awaits its answer, or may be among what has yet to be read.
-    pub fn may_hold_write(&self) -> bool {
-        self.awaits_write() || !self.is_listening_between_requests()
-    }
-
     pub(super) fn awaits_write(&self) -> bool {
         self.asked.iter().flat_map(Asked::writers).any(|may_write| may_write)
     }

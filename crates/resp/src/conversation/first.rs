@@ -124,7 +124,7 @@ impl FirstReply {
 
     /// Whether a silence may be only a pause between two pieces of a pipeline that has had an effect.
     pub fn may_be_cut_in_two(&self) -> bool {
-        self.bytes >= SHORT_BYTES && (self.may_have_effect && !self.is_alone() || self.may_be_a_rest)
+        self.bytes >= SHORT_BYTES && (self.may_have_effect || self.may_be_a_rest)
     }
 
     /// How long the flight has taken to arrive.

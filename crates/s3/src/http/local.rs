@@ -3,7 +3,6 @@
 use std::{
     future::poll_fn,
     pin::{Pin, pin},
-    task::Poll,
     time::Duration,
 };
 
@@ -66,9 +65,20 @@ pub(super) async fn answer(
     let call = Call::new(session.clone(), verified.validity)
         .until(kept.cutoff.clone())
         .unless_there_is(rival_bucket);
-    let relayer = connection.relayer.as_ref().filter(|_| !request.method.is_safe());
-    let is_given_up = || progress.has_ended() && !relayer.is_none_or(Relayer::has_stayed);
-    let outcome = unless(is_given_up, pin!(run(&call, &request, verified, body))).await;
+    let thaw = connection.enclave.env().ledger.thaw();
+    let mut thawed = thaw.last();
+    let doubt = || match () {
+        () if request.method.is_safe() => None,
+        // Until its end, a body checks its own age.
+        () if !progress.has_ended() => {
+            thawed = thaw.last();
+            None
+        }
+        () if thaw.last() != thawed => Some("the write ran just as this host woke from a pause"),
+        () if connection.relayer.as_ref().is_none_or(Relayer::has_stayed) => None,
+        () => Some("the host that relays the request has gone silent"),
+    };
+    let outcome = unless(doubt, pin!(run(&call, &request, verified, body))).await;
     let (reply, operation) = match outcome {
         Ok((reply, operation)) => (reply, Some(operation)),
         Err(failure) => (Reply::of_failure(session.clone(), failure).await, None),
@@ -104,18 +114,20 @@ fn date_of_read(began: LedgerTime, headers: &HeaderMap) -> Duration {
     began.since_epoch().max(Duration::from_secs(seconds.unwrap_or(0)))
 }
 
-/// A write must not go on once its relay may have told the client to try again, or it could land over a later one.
+/// A write must not go on once its client may have tried again, or it could land over a later one. Nor may it be
+/// acknowledged if this host has just woken, since an older one may have run after it.
 async fn unless<T>(
-    is_given_up: impl Fn() -> bool,
+    mut doubt: impl FnMut() -> Option<&'static str>,
     mut work: Pin<&mut impl Future<Output = Result<T>>>,
 ) -> Result<T> {
-    poll_fn(|context| match is_given_up() {
-        true => {
-            Poll::Ready(Err(Error::Unknown("the host that relays the request has gone silent".into()).into()))
-        }
-        false => work.as_mut().poll(context),
+    let mut check = || doubt().map_or(Ok(()), |why| Err(Error::Unknown(why.into())));
+    let done = poll_fn(|context| {
+        check()?;
+        work.as_mut().poll(context)
     })
-    .await
+    .await?;
+    check()?;
+    Ok(done)
 }
 
 async fn run(
@@ -125,6 +137,7 @@ async fn run(
     mut body: RequestBody,
 ) -> Result<(Reply, Operation)> {
     body.drain_however_slow();
+    body.require_awaited()?;
     let (session, operation) = (&call.session, Operation::of(request)?);
     if session.is_read_only() && !request.method.is_safe() {
         return Err(Error::ReadOnly.into());

@@ -21,7 +21,20 @@ use crate::{
     request::Request,
 };
 
-pub async fn run(operation: Operation, call: &Call, request: &Request, body: Payload) -> Result<Reply> {
+pub async fn run(operation: Operation, call: &Call, request: &Request, mut body: Payload) -> Result<Reply> {
+    if matches!(
+        operation,
+        Operation::DeleteBucket
+            | Operation::DeleteBucketCors
+            | Operation::CopyObject
+            | Operation::DeleteObject
+            | Operation::CreateMultipartUpload
+            | Operation::UploadPartCopy
+            | Operation::AbortMultipartUpload
+    ) {
+        // These writes have no use for a body, but one that lay unread would hide that their client has left.
+        body.skip(call).await?;
+    }
     match operation {
         Operation::ListBuckets => listing::list_buckets(call, request).await,
         Operation::CreateBucket => buckets::create_bucket(call, request, body).await,

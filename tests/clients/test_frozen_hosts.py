@@ -1,0 +1,92 @@
+"""A host that has been frozen with its clock wakes with an abandoned write in its socket."""
+
+import subprocess
+import sys
+import time
+from collections.abc import Iterator
+from contextlib import closing, contextmanager
+
+import pytest
+from fleet import ROOT
+from lab import Lab, Labs, via
+from raw import encode
+from s3 import Store
+from test_pipelines_edge_cases import logged_in
+from test_s3_half_close import TARGET
+from waiting import eventually, within
+
+
+class Freezer:
+    """Starts a host again, with a clock that can be stopped."""
+
+    def __init__(self, lab: Lab, host: str) -> None:
+        self.lab, self.host, self.offset = lab, host, lab.folder / "offset"
+        library = lab.folder / "frozen.so"
+        source = (ROOT / "checks/hostile/src/host/clock.c").read_bytes().replace(b"REALTIME", b"MONOTONIC")
+        subprocess.run(
+            ["cc", "-shared", "-fPIC", "-o", library, "-xc", "-", "-ldl"], input=source, check=True
+        )
+        self.offset.write_bytes(bytes(8))
+        lab.stop(host)
+        lab.start(host, env={"LD_PRELOAD": str(library), "KEELBOX_CLOCK_OFFSET": str(self.offset)})
+        lab.settle()
+
+    @contextmanager
+    def frozen(self) -> Iterator[None]:
+        with self.lab.paused(self.host), self.offset.open("r+b") as file:
+            began = time.monotonic()
+            yield
+            file.write(int(began - time.monotonic()).to_bytes(8, sys.byteorder, signed=True))
+
+
+@pytest.mark.bug("B4", open="a write ran after a stock client")
+def test_an_owner_that_was_frozen_with_its_clock_runs_no_write_that_has_waited(labs: Labs) -> None:
+    lab = labs.start(hosts=1)
+    [tenant] = lab.tenants
+    freezer = Freezer(lab, tenant.host)
+    lab.insist(tenant, "SET", "key", "first")
+    client = logged_in(lab, tenant)
+    with freezer.frozen():
+        client.send(encode("SET", "key", "old"))
+        time.sleep(5)
+    has_run = within(3, lambda: lab.ask(tenant, "GET", "key") == b"old")
+    assert not has_run, "a write ran after a stock client would have given it up"
+
+
+@pytest.mark.bug("B4")
+@pytest.mark.parametrize("role", ["owner", "relay", "relay of files"])
+def test_a_host_that_hears_the_ledger_late_relays_no_old_write_over_a_newer_one(
+    labs: Labs, role: str
+) -> None:
+    lab = labs.start()
+    [tenant] = lab.tenants
+    sleeper, third = lab.others(tenant)
+    freezer = Freezer(lab, sleeper)
+    if role == "owner":
+        eventually(
+            "it moves", lambda: lab.operate("tenant", "move", tenant.name, "--to", sleeper).returncode == 0
+        )
+    store, relayed = Store.with_bucket(lab, via(tenant, third)), Store(lab, via(tenant, sleeper))
+    client, upload = logged_in(lab, via(tenant, sleeper)), labs.enter_context(closing(relayed.connect()))
+    upload.connect()
+    headers = relayed.signed("PUT", TARGET)
+    # The host must have ended the handshake, and found the socket empty.
+    time.sleep(0.5)
+    with freezer.frozen():
+        if role == "relay of files":
+            upload.request("PUT", TARGET, b"old", headers)
+        else:
+            client.send(encode("SET", "key", "old"))
+        if role == "relay":
+            lab.operate("--timeout=5s", "tenant", "move", tenant.name, "--to", third)
+        time.sleep(5)
+        lab.insist(via(tenant, third), "SET", "key", "new")
+        store.put("key", b"new")
+        lab.pause(*lab.replicas)
+    time.sleep(2)
+    lab.resume(*lab.replicas)
+
+    def values() -> set[bytes]:
+        return {lab.insist(via(tenant, third), "GET", "key"), store.get("key")}
+
+    assert not within(3, lambda: values() != {b"new"}), f"an old write has landed: {values()}"
