@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 from fleet import KEELBOX
-from programs import Runner, python, read_line, shell
+from programs import PATIENCE, Runner, python, read_line, shell
 from test_run_sandbox import both_ways, every_way
 
 COUNT = "n=$(($(cat ~/nonce 2>/dev/null || echo 0) + 1)); echo $n > ~/nonce; echo $n; ls -A"
@@ -85,3 +85,27 @@ def test_what_is_installed_in_the_users_own_home_is_still_found(runner: Runner, 
         shell("echo $RUSTUP_HOME $PYENV_ROOT ${NVM_DIR-none} $XDG_STATE_HOME"), env=environment
     )
     assert said.split() == [f"{tmp_path}/.rustup", "/opt/pyenv", "none", "/keelbox-home/state"]
+
+
+def run_without_root(runner: Runner, script: str) -> tuple[int, str]:
+    with runner.as_user(1234, shell(script)) as (wrapper, argv):
+        done = subprocess.run(
+            wrapper + argv, env=runner.environment, input="", capture_output=True, text=True, timeout=PATIENCE
+        )
+    return done.returncode, done.stderr
+
+
+@pytest.mark.bug("B1442")
+@pytest.mark.root
+def test_a_user_can_change_own_files_of_another_group(runner: Runner) -> None:
+    runner.output(shell("echo 1 >a; touch b c; chown -R 1234 ."))
+    assert run_without_root(runner, "echo 2 >>a && truncate -s 1 b && mv b d && rm c")[0] == 0
+    assert runner.output(shell("cat a; stat -c '%n %g' *")) == "1\n2\na 0\nd 0\n"
+
+
+@pytest.mark.bug("B1442", open="Value too large")
+@pytest.mark.root
+def test_a_user_can_remove_anothers_file_from_an_own_folder(runner: Runner) -> None:
+    runner.output(shell("chown 1234:1234 .; touch stray"))
+    status, errors = run_without_root(runner, "LC_ALL=C rm -f stray")
+    assert status == 0, errors

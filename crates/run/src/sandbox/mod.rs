@@ -47,6 +47,7 @@ pub use children::killed_by;
 pub use connections::{Connections, Flow, Tables};
 pub use errands::Errand;
 pub use names::Names;
+pub use privileges::ONLY_IDS;
 pub use streams::{Streams, Wiring};
 pub use write_back::copies_pages;
 

@@ -10,6 +10,7 @@ use seccompiler::{
 };
 use std::collections::BTreeMap;
 use std::fs;
+use std::sync::LazyLock;
 
 /// What root needs to manage its own files, users and processes. None reaches past a namespace.
 const KEPT: CapabilitySet = CapabilitySet::CHOWN
@@ -33,10 +34,16 @@ const MISSING_CALLS: [i64; 4] =
 /// On x86-64, each call has a second number with this bit set.
 const X32: i64 = 0x4000_0000;
 
+/// The one user and group that the sandbox knows, if it needs a user namespace.
+pub static ONLY_IDS: LazyLock<Option<(u32, u32)>> = LazyLock::new(|| {
+    let needed = CapabilitySet::SYS_ADMIN | CapabilitySet::NET_ADMIN;
+    let is_privileged = thread::capabilities(None).is_ok_and(|it| it.effective.contains(needed));
+    (!is_privileged).then(|| (geteuid().as_raw(), getegid().as_raw()))
+});
+
 /// Moves into new namespaces. The one for process ids starts with the next child.
 pub fn enter_namespaces() -> Result<()> {
-    if !thread::capabilities(None)?.effective.contains(CapabilitySet::SYS_ADMIN | CapabilitySet::NET_ADMIN) {
-        let (user, group) = (geteuid().as_raw(), getegid().as_raw());
+    if let Some((user, group)) = *ONLY_IDS {
         let entered = sys::unshare(UnshareFlags::NEWUSER).and_then(|()| {
             fs::write("/proc/self/setgroups", "deny")?;
             fs::write("/proc/self/uid_map", format!("{user} {user} 1"))?;

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use fuser::{FileAttr, FileType, INodeNo, Mode, Owner, SetAttr, TimeOrNow};
 use rustix::fs;
 
+use crate::sandbox::ONLY_IDS;
 use crate::volume::tree::{
     BLOCK_BYTES, NewInode, SetInode, data_blocks,
     format::{Entry, Inode, Time},
@@ -73,7 +74,8 @@ pub fn attributes(number: u64, inode: &Inode) -> FileAttr {
         perm: (inode.mode & 0o7777) as u16,
         nlink: inode.links,
         uid: inode.uid,
-        gid: inode.gid,
+        // Linux lets nobody change a file whose group the sandbox does not know.
+        gid: ONLY_IDS.filter(|&(user, _)| user == inode.uid).map_or(inode.gid, |(_, group)| group),
         rdev: inode.device,
         blksize: BLOCK_BYTES as u32,
         flags: 0,
