@@ -19,3 +19,9 @@ A write that has met a bad block is made again one block at a time.
 ## Test
 
 `test_a_flipped_bit_is_healed_on_a_host_and_on_a_replica`, which meets such a layout only now and then. By hand, a write of 60,000 bytes over a bad block failed twice, and then worked block by block.
+
+## Still open
+
+With the fix, that test has once failed in the same way, in about 50 runs on a very busy machine. The tenant was handed over, and every value was read back. The cause was not found. A copy of the write's steps healed all of 350 damaged files with other layouts, and an old log over the same bytes did not bring it back.
+
+The test had a fault of its own too. Its first flip could also hit the replica's log, which btrfs then refused to read for the second. It now reads both files first.

@@ -19,3 +19,9 @@ The rename gets ballast, as a write does.
 ## Test
 
 `test_a_host_that_was_killed_starts_on_a_disk_with_no_free_block`.
+
+## Still open
+
+With the fix, that test has once failed in the same way, in about 50 runs on a very busy machine. The renames failed too quickly to have given up any ballast, so the host seems to have had none. Why is not known. A failure now prints what the disk holds.
+
+By reading, there is one way to lose it: `Ballast::renew_once` empties the file at each start before it allocates it anew, and a kill can come in between. The test's kill comes later than that.

@@ -34,15 +34,27 @@ def eventually(what: str, holds: Callable[[], object]) -> None:
     assert within(PATIENCE_SECONDS, holds), f"it never happened that {what}"
 
 
-def flip_a_bit(disk: Disk, file: Path) -> None:
-    """Damages the middle of a file beneath the filesystem, which on btrfs makes it unreadable."""
+def middle_of(file: Path) -> bytes:
     content = file.read_bytes().rstrip(b"\0")
     middle = len(content) // 2 // 4096 * 4096
+    return content[middle : middle + 512]
+
+
+def flip_bits(disk: Disk, *files: Path) -> None:
+    """Damages the middle of each file beneath the filesystem, which on btrfs makes it unreadable.
+
+    Every copy of those bytes is damaged, and one may lie in another of the files.
+    """
+    middles = [middle_of(file) for file in files]
     disk.unmount()
     assert disk.image
-    image, sought = disk.image.read_bytes(), content[middle : middle + 512]
-    assert sought in image
-    disk.image.write_bytes(image.replace(sought, bytes([sought[0] ^ 1]) + sought[1:]))
+    image = disk.image.read_bytes()
+    with disk.image.open("r+b", buffering=0) as device:
+        for sought in middles:
+            at = image.index(sought)
+            while at >= 0:
+                os.pwrite(device.fileno(), bytes([sought[0] ^ 1]), at)
+                at = image.find(sought, at + len(sought))
     disk.mount()
 
 
@@ -174,8 +186,7 @@ def test_a_flipped_bit_is_healed_on_a_host_and_on_a_replica(disk: Disk, is_cache
             records.set(key, value)
     segment = max(disk.path.glob("host-0/tenants/t00000/*.seg"), key=lambda path: path.stat().st_size)
     intact = segment.read_bytes()
-    flip_a_bit(disk, segment)
-    flip_a_bit(disk, min(disk.path.glob("ledger-0/group-0/log-*")))
+    flip_bits(disk, segment, min(disk.path.glob("ledger-0/group-0/log-*")))
     if is_cached:
         read_ahead(segment)
     with fleet_on(disk, nodes, "--verify", "full") as fleet:
