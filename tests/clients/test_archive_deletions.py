@@ -1,5 +1,6 @@
 """A deletion waits until a running archiver has the tenant's last writes."""
 
+import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -92,3 +93,44 @@ def test_a_deletion_lets_the_archiver_find_a_host_that_has_just_started(labs: La
     lab.insist(tenant, "PING")
     lab.admin("tenant", "delete", tenant.name, "--yes")
     assert lab.insist(archive.recover(tenant.name, "back"), "GET", "key") == b"last"
+
+
+def test_an_archiver_that_is_slow_to_find_a_restarted_host_is_waited_for(labs: Labs) -> None:
+    archiver = (archive := Archive.beside(lab := labs.start(hosts=1))).start()
+    await_first_point(archive)
+    lab.insist(tenant := lab.tenants[0], "SET", "key", "last")
+    archiver.send_signal(signal.SIGSTOP)
+    try:
+        lab.kill(*lab.nodes)
+        lab.start(*lab.nodes)
+        lab.insist(tenant, "GET", "key")
+        assert lab.operate("tenant", "delete", tenant.name, "--yes", "--timeout=4s").returncode == 1
+    finally:
+        archiver.send_signal(signal.SIGCONT)
+    lab.admin("tenant", "delete", tenant.name, "--yes")
+    assert lab.insist(archive.recover(tenant.name, "back"), "GET", "key") == b"last"
+
+
+def test_a_tenant_whose_host_is_down_stays_until_its_last_writes_are_stored(labs: Labs) -> None:
+    (archive := Archive.beside(lab := labs.start("--copies=1", hosts=2))).start()
+    await_first_point(archive)
+    lab.insist(tenant := lab.tenants[0], "SET", "key", "last")
+    lab.kill(tenant.host)
+    assert "no host serves it" in lab.operate("tenant", "delete", tenant.name, "--yes", "--timeout=12s").stderr
+    lab.start(tenant.host)
+    lab.admin("tenant", "delete", tenant.name, "--yes")
+    assert lab.insist(archive.recover(tenant.name, "back"), "GET", "key") == b"last"
+
+
+@pytest.mark.parametrize("why", ["stored", "revoked"])
+def test_one_that_can_give_the_archive_nothing_more_is_deleted_without_its_host(labs: Labs, why: str) -> None:
+    lab = labs.start("--copies=1", hosts=2)
+    lab.insist(tenant := lab.tenants[0], "SET", "key", "first")
+    (archive := Archive.beside(lab)).start()
+    await_first_point(archive)
+    if why == "revoked":
+        lab.insist(tenant, "SET", "key", "last")
+    lab.kill(tenant.host)
+    if why == "revoked":
+        lab.admin("host", "revoke", tenant.host, "--yes")
+    lab.admin("tenant", "delete", tenant.name, "--yes")

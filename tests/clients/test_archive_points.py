@@ -155,13 +155,8 @@ def test_one_run_fails_if_the_ledger_has_lost_a_tenant(labs: Labs) -> None:
     assert f"{tenant.name} has no new point" in archive.failure("archive", "run", "--once", "--timeout=10s")
 
 
-@pytest.mark.parametrize(
-    "rounds",
-    [
-        pytest.param(1, marks=pytest.mark.bug("B894")),
-        pytest.param(3, marks=pytest.mark.bug("B894", open="it passes for current")),
-    ],
-)
+@pytest.mark.bug("B894")
+@pytest.mark.parametrize("rounds", [1, 3])
 def test_a_put_back_archive_is_not_current_while_a_tenant_is_not_copied_again(
     labs: Labs, rounds: int
 ) -> None:
@@ -181,7 +176,40 @@ def test_a_put_back_archive_is_not_current_while_a_tenant_is_not_copied_again(
     assert "put back" in ran.stderr, "it passes for current"
 
 
-@pytest.mark.bug("B1260", open="it is left out")
+@pytest.mark.bug("B894")
+@pytest.mark.parametrize("then", ["restart", "delete", "forget"])
+def test_nothing_hides_that_an_archive_was_put_back(labs: Labs, then: str) -> None:
+    archive = Archive.beside(lab := labs.start(hosts=1, tenants=2))
+    archive.once("--shards=1")
+    shutil.copytree(archive.folder, earlier := labs.folder / "earlier")
+    lost, other = lab.tenants
+    lab.insist(lost, "SET", "key", "archived")
+    archive.once()
+    shutil.rmtree(archive.folder)
+    earlier.rename(archive.folder)
+    if then == "restart":
+        lab.kill(*lab.nodes)
+        lab.start(*lab.nodes)
+    elif then == "delete":
+        lab.admin("tenant", "delete", lost.name, "--yes")
+        archive.once()
+        archive.recover(other.name, "unharmed")
+    else:
+        archive.command("archive", "forget", other.name, "--yes")
+    assert "put back" in archive.failure("tenant", "recover", lost.name, "--as=back")
+    archive.recover(lost.name, "older", "--at=now")
+
+
+@pytest.mark.bug("B894")
+def test_status_does_not_speak_for_an_archive_that_nobody_reads(labs: Labs) -> None:
+    (archive := Archive.beside(lab := labs.start(hosts=1))).once("--every=1s")
+    eventually("it is overdue", lambda: "no archiver has read it" in lab.operate("status").stdout, 40)
+    assert lab.status()["archive_unread_seconds"] >= 10
+    archive.once()
+    assert "has every write" in lab.admin("status")
+
+
+@pytest.mark.bug("B1260")
 def test_a_tenant_is_not_dated_after_its_point_once_the_clocks_step_back(labs: Labs) -> None:
     archive = Archive.beside(lab := labs.start(hosts=1))
     lab.stop(*lab.nodes)

@@ -123,3 +123,18 @@ def test_no_total_falls_though_a_host_and_all_that_keep_its_counts_are_down(labs
     lab.start("host-2")
     eventually("a keeper answers", lambda: lab.operate("usage", other).returncode == 3)
     assert billed(lab, other)["requests"] == before
+
+
+@pytest.mark.bug("B892")
+def test_no_total_falls_when_a_host_loses_its_counts_while_their_keepers_are_down(labs: Labs) -> None:
+    lab = labs.start()
+    lab.insist(tenant := lab.tenants[0], "SET", "key", "value")
+    before, other = billed(lab)["requests"], f"--seen={lab.folder}/other"
+    lab.kill(*lab.hosts)
+    (lab.disk(tenant.host) / "usage").unlink()
+    lab.start(tenant.host)
+    eventually("it answers", lambda: tenant.host not in json.loads(lab.operate("usage", "--json").stdout)["missing_hosts"])
+    assert "the totals would fall" in lab.operate("usage", other).stderr
+    lab.start(next(host for host in lab.hosts if host != tenant.host))
+    eventually("a keeper answers", lambda: lab.operate("usage", other).returncode == 3)
+    assert billed(lab, other)["requests"] == before > 0

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use keelbox_chain::{Head, TenantName};
 use keelbox_enclave::admin::{Change, Order, Outcome};
 
-use crate::{Admin, Code, Coded, ORDER, Place, caller};
+use crate::{Admin, Code, Coded, ORDER, Place, caller, last_point::Vigil};
 
 /// The tenant on either side of one fence.
 pub(crate) struct Step {
@@ -52,11 +52,22 @@ pub(crate) fn overtaken(name: &TenantName) -> Coded {
 
 impl Admin {
     /// Has `change` fenced, by the owner if it will and else from outside. Returns the first step after `head` that settles it.
-    pub(crate) async fn amend(&self, mut head: Head, change: Change) -> Result<Step> {
+    pub(crate) async fn amend(&self, head: Head, change: Change) -> Result<Step> {
+        self.amend_after(None, head, change).await
+    }
+
+    /// Each try first waits for the `vigil`.
+    pub(crate) async fn amend_after(
+        &self,
+        mut vigil: Option<Vigil<'_>>,
+        mut head: Head,
+        change: Change,
+    ) -> Result<Step> {
         let (deadline, name, mut from_outside) = (self.deadline(), head.descriptor().name.clone(), false);
-        let mut needs_a_point = matches!(change, Change::Delete);
         loop {
-            needs_a_point = needs_a_point && self.await_last_point(&mut head).await?;
+            if let Some(vigil) = &mut vigil {
+                vigil.await_last_point(&mut head).await?;
+            }
             caller::require_present()?;
             let outcome = self.try_amending(&head, &change, from_outside).await?;
             let next = self.head_after(&head).await?;

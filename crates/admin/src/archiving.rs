@@ -3,16 +3,22 @@
 use std::time::Duration;
 
 use anyhow::Result;
+use futures::future::join_all;
 use keelbox_chain::{Head, TenantId, TenantName};
 use keelbox_enclave::{
     Error,
     admin::{ARCHIVE_SERVICE, ArchiveReply, ArchiveRequest},
 };
+use keelbox_ledger_client::{ArchiveBook, ArchiveId, ArchiveNote, protocol::FIRST_GROUP};
 use keelbox_machine::level::Level;
 use keelbox_seal::Revocation;
 use keelbox_wire::rpc;
+use tokio::time::{sleep, timeout};
 
-use crate::{Admin, Place, QUESTION};
+use crate::{Admin, Place, QUESTION, RETRY};
+
+/// How often a running archiver tells the ledger so.
+const ATTENDANCE: Duration = Duration::from_secs(2);
 
 pub type ArchiveLink = rpc::Client<ArchiveRequest, Result<ArchiveReply, Error>>;
 
@@ -26,6 +32,60 @@ impl Admin {
 
     pub fn archive_link(&self, place: &Place) -> ArchiveLink {
         rpc::Client::new(&self.node, &place.address, &place.peer(), ARCHIVE_SERVICE)
+    }
+
+    /// It is empty before level 8.
+    pub async fn archive_book(&self) -> Result<ArchiveBook> {
+        if self.heard_level() < Level::EIGHT {
+            // The ledger says the level before its first answer.
+            self.of_ledger(self.ledger.hosts()).await?;
+        }
+        match self.heard_level() >= Level::EIGHT {
+            true => self.of_ledger(self.ledger.archive_book(FIRST_GROUP)).await,
+            false => Ok(ArchiveBook::default()),
+        }
+    }
+
+    /// It does nothing before level 8.
+    pub async fn note_archive(&self, archive: ArchiveId, note: ArchiveNote) -> Result<()> {
+        if self.heard_level() >= Level::EIGHT {
+            self.of_ledger_within(2 * QUESTION, self.ledger.note_archive(FIRST_GROUP, archive, note))
+                .await??;
+        }
+        Ok(())
+    }
+
+    /// Keeps telling every group that this archive has a running archiver, and never returns.
+    pub async fn attend(&self, archive: ArchiveId) {
+        let tell = async |group| {
+            while self.heard_level() < Level::EIGHT {
+                sleep(RETRY).await;
+            }
+            loop {
+                let _ = self.ledger.note_archive(group, archive, ArchiveNote::Attended).await;
+                sleep(ATTENDANCE).await;
+            }
+        };
+        join_all((0..self.ledger.groups()).map(tell)).await;
+    }
+
+    /// Gives the archivers of a fleet that has just reached level 8 a moment to enter the book, which deletions now go by.
+    pub(crate) async fn await_archivers(&self) {
+        let entered = async {
+            let is_archived = self.survey().await.hosts.iter().any(|it| it.archive_lag_seconds.is_some());
+            while is_archived && self.archive_book().await.is_ok_and(|book| book.attended().is_empty()) {
+                sleep(RETRY).await;
+            }
+        };
+        let _ = timeout(2 * ATTENDANCE, entered).await;
+    }
+
+    /// For how long no archiver has read an archive, once that is overdue.
+    pub(crate) async fn archive_unread(&self) -> Option<Duration> {
+        let book = timeout(QUESTION, self.archive_book()).await.ok()?.ok()?;
+        let checked = book.archives.into_values().filter_map(|it| it.checked).max_by_key(|it| *it.start())?;
+        let now = self.heard_time();
+        (now > *checked.end()).then(|| Duration::from_millis(now.saturating_sub(*checked.start())))
     }
 
     /// For how long an operation may make no headway.

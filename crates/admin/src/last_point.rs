@@ -1,91 +1,170 @@
 //! Before a deletion, a running archiver gets the tenant's last writes.
+//!
+//! The ledger says which archives have had one. It counts as ended only once a deletion has itself watched it stay silent, so
+//! no restart or pause of a node can hide it.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::Result;
 use futures::future::join_all;
 use keelbox_chain::Head;
-use keelbox_enclave::admin::{ArchiveReply, ArchiveRequest, LastPoint};
+use keelbox_enclave::admin::{ArchiveReply, ArchiveRequest, LastPoint, Mark, Order, Outcome};
+use keelbox_ledger_client::{ArchiveId, ArchiveNote};
 use keelbox_machine::level::Level;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 
-use crate::{Admin, ArchiveLink, Place, QUESTION, RETRY};
+use crate::{Admin, ArchiveLink, Place, QUESTION};
 
-/// How long a tenant that no host serves is given to fail over. After that it can get no point.
-const FAILOVER: Duration = Duration::from_secs(10);
-/// So many are asked if the owner is silent.
+/// An archiver that says nothing for this long has ended. It covers a restart.
+const SILENCE: Duration = Duration::from_secs(10);
+/// So many are asked if the owner cannot say.
 const OTHER_HOSTS: usize = 3;
 
-impl Admin {
-    /// With this, a deletion waits for no archiver.
-    pub fn skipping_last_points(self, skips_last_points: bool) -> Self {
-        Self { skips_last_points, ..self }
+/// What a deletion does about writes that a running archiver has not stored.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Unarchived {
+    Await,
+    GiveUp,
+}
+
+/// One deletion's wait, over all its tries.
+pub(crate) struct Vigil<'a> {
+    admin: &'a Admin,
+    /// Each archive's last note, and since when that has been its last.
+    notes: BTreeMap<ArchiveId, (u64, Instant)>,
+    links: BTreeMap<Place, ArchiveLink>,
+}
+
+const NOT_STORED: &str = "a running archiver has not stored its last writes: see that one's log";
+const NOT_SERVED: &str = "no host serves it, and the archive may lack its last writes: start its hosts";
+const NO_ROUND: &str = "the archive may lack its last writes: finish the upgrade, or stop its writers and run `keelbox archive run --once`";
+
+impl<'a> Vigil<'a> {
+    pub fn new(admin: &'a Admin) -> Self {
+        Self { admin, notes: BTreeMap::new(), links: BTreeMap::new() }
     }
 
-    /// Returns once the archives have all the writes of the generation of `head`, whose owner takes no more for some seconds,
-    /// or no point is to be had. It follows the tenant to a new owner. Says whether the deletion's next try must ask again.
-    pub(crate) async fn await_last_point(&self, head: &mut Head) -> Result<bool> {
-        if self.skips_last_points || self.heard_level() < Level::EIGHT {
-            return Ok(false);
-        }
-        let (name, deadline, mut served_at) =
-            (head.descriptor().name.clone(), self.deadline(), Instant::now());
-        let link_to_owner = |head: &Head| self.archive_link(&Place::from(&head.descriptor().owner));
-        let (mut owner, mut has_archiver) = (link_to_owner(head), false);
+    /// Returns once each running archiver has all the writes of the generation of `head`, which takes no more for some
+    /// seconds. It follows the tenant to a new owner.
+    pub async fn await_last_point(&mut self, head: &mut Head) -> Result<()> {
+        let (admin, name, deadline) = (self.admin, head.descriptor().name.clone(), self.admin.deadline());
         loop {
-            let answer = match ask(&owner, head).await {
-                None if has_archiver => Some(LastPoint::Unserved),
-                None => self.ask_other_hosts(head).await,
-                answer => answer,
+            // Writes that only revoked hosts have are gone already.
+            if head.descriptor().holders().all(|host| admin.is_revoked(host)) {
+                return Ok(());
+            }
+            let obstacle = match admin.heard_level() >= Level::EIGHT {
+                true => self.obstacle(head).await?,
+                false => self.awaits_a_round(head).await.then_some(NO_ROUND),
             };
-            match answer {
-                // With no host to answer, the try is likely to fail too.
-                None | Some(LastPoint::Stored) => return Ok(true),
-                Some(LastPoint::NoArchiver) => return Ok(false),
-                Some(LastPoint::Awaited) => (has_archiver, served_at) = (true, Instant::now()),
-                Some(LastPoint::Unserved) => has_archiver = true,
-                Some(LastPoint::TooSoonToTell) => {}
-            }
-            if served_at.elapsed() > FAILOVER {
-                return Ok(false);
-            } else if has_archiver {
-                let setback = format!(
-                    "{name} is not deleted, since a running archiver has not stored its last writes: see that one's log, or \
-                     give them up with `keelbox tenant delete --skip-archive`"
-                );
-                deadline.retry_after(setback).await?;
-            } else {
-                sleep(RETRY).await;
-            }
-            match self.any_head(&name).await?.filter(|it| it.tenant() == head.tenant() && !it.is_deleted()) {
-                None => return Ok(false),
-                Some(next) if next.generation() > head.generation() => {
-                    self.require_descent(head, &next).await?;
-                    (owner, *head) = (link_to_owner(&next), next);
+            let Some(obstacle) = obstacle else { return Ok(()) };
+            let setback = format!(
+                "{name} is not deleted, since {obstacle}. To give them up, add --skip-archive, or `skip_archive` in the API"
+            );
+            deadline.retry_after(setback).await?;
+            match admin.any_head(&name).await?.filter(|it| it.tenant() == head.tenant() && !it.is_deleted()) {
+                None => return Ok(()),
+                Some(next) if next.generation() >= head.generation() => {
+                    admin.require_descent(head, &next).await?;
+                    *head = next;
                 }
                 Some(_) => {}
             }
         }
     }
 
-    /// What a few of them know of archivers.
-    async fn ask_other_hosts(&self, head: &Head) -> Option<LastPoint> {
-        let hosts = timeout(QUESTION, self.heard_hosts()).await.ok()?.ok()?;
-        let others = hosts.iter().filter(|it| it.host != head.descriptor().owner.host).take(OTHER_HOSTS);
-        let links = Vec::from_iter(others.map(|place| self.archive_link(place)));
-        let answers =
-            Vec::from_iter(join_all(links.iter().map(|it| ask(it, head))).await.into_iter().flatten());
-        if answers.iter().any(|it| !matches!(it, LastPoint::NoArchiver | LastPoint::TooSoonToTell)) {
-            return Some(LastPoint::Unserved);
+    async fn obstacle(&mut self, head: &Head) -> Result<Option<&'static str>> {
+        let (admin, name) = (self.admin, &head.descriptor().name);
+        let group = admin.ledger.group_of(name);
+        let archives = self.running(group).await?;
+        if archives.is_empty() {
+            return Ok(None);
         }
-        answers.into_iter().max_by_key(|it| *it == LastPoint::NoArchiver)
+        let mark = Mark::new(head, head.version(), admin.heard_level());
+        let request = ArchiveRequest::LastPoint { name: name.clone(), tenant: head.tenant(), mark, archives };
+        let mut replies = self.ask(&[Place::from(&head.descriptor().owner)], &request).await;
+        if replies.is_empty() {
+            let others = self.other_hosts(head).await;
+            replies = self.ask(&others, &request).await;
+        }
+        let any = |answer| {
+            replies.iter().any(|reply| matches!(reply, ArchiveReply::LastPoint(it) if *it == answer))
+        };
+        if any(LastPoint::Stored) {
+            return Ok(None);
+        } else if any(LastPoint::Awaited) {
+            return Ok(Some(NOT_STORED));
+        } else if !any(LastPoint::Unserved { is_stored: true }) {
+            return Ok(Some(NOT_SERVED));
+        }
+        // An owner that is only out of our reach could take more writes.
+        admin.require_holders_heard(head).await?;
+        admin.require_undisputed(head).await?;
+        let frozen = admin.of_ledger(admin.ledger.bar(group, head.tenant(), head.generation())).await??;
+        Ok(frozen.is_some_and(|it| it.version() != head.version()).then_some(NOT_SERVED))
     }
-}
 
-async fn ask(host: &ArchiveLink, head: &Head) -> Option<LastPoint> {
-    match host.call(ArchiveRequest::LastPoint(head.descriptor().name.clone(), head.tenant()), QUESTION).await
-    {
-        Ok(Ok(ArchiveReply::LastPoint(answer))) => Some(answer),
-        _ => None,
+    /// The archives whose archivers have not been seen to be silent. The ledger is told of the others, for later deletions.
+    async fn running(&mut self, group: usize) -> Result<Vec<ArchiveId>> {
+        let (admin, asked_at, mut running) = (self.admin, Instant::now(), Vec::new());
+        let book = admin.of_ledger(admin.ledger.archive_book(group)).await?;
+        if asked_at.elapsed() > QUESTION {
+            // A ledger that did not answer us has not heard them either.
+            self.notes.clear();
+        }
+        for (archive, note) in book.attended() {
+            let since =
+                self.notes.get(&archive).filter(|it| it.0 == note).map_or_else(Instant::now, |it| it.1);
+            self.notes.insert(archive, (note, since));
+            if asked_at < since + SILENCE {
+                running.push(archive);
+            } else {
+                let _ = timeout(
+                    QUESTION,
+                    admin.ledger.note_archive(group, archive, ArchiveNote::Unattended(note)),
+                )
+                .await;
+            }
+        }
+        Ok(running)
+    }
+
+    /// Below level 8 no archiver can be hurried, and no writes can be held. But hosts know whether an archiver has ever
+    /// called, and an owner keeps naming a tenant until it hears that its head is stored.
+    async fn awaits_a_round(&mut self, head: &Head) -> bool {
+        let (admin, owner) = (self.admin, [Place::from(&head.descriptor().owner)]);
+        let hosts = [&owner[..], &self.other_hosts(head).await].concat();
+        let reports =
+            join_all(Vec::from_iter(hosts.iter().map(|it| admin.order(it, Order::Report, QUESTION)))).await;
+        if !reports.iter().any(|it| matches!(it, Ok(Outcome::Report(report)) if report.archive_lag.is_some()))
+        {
+            return false;
+        }
+        let mut since = None;
+        for should_be_named in [true, false] {
+            match self.ask(&owner, &ArchiveRequest::Changes(since)).await.pop() {
+                Some(ArchiveReply::Changes { cursor, tenants, .. })
+                    if tenants.iter().any(|it| it.tenant == head.tenant()) == should_be_named =>
+                {
+                    since = Some(cursor)
+                }
+                _ => return true,
+            }
+        }
+        false
+    }
+
+    async fn other_hosts(&self, head: &Head) -> Vec<Place> {
+        let hosts = timeout(QUESTION, self.admin.heard_hosts()).await.into_iter().flatten().flatten();
+        hosts.filter(|it| it.host != head.descriptor().owner.host).take(OTHER_HOSTS).collect()
+    }
+
+    /// The replies of those that answer.
+    async fn ask(&mut self, hosts: &[Place], request: &ArchiveRequest) -> Vec<ArchiveReply> {
+        for place in hosts {
+            self.links.entry(place.clone()).or_insert_with(|| self.admin.archive_link(place));
+        }
+        let calls = Vec::from_iter(hosts.iter().map(|it| self.links[it].call(request.clone(), QUESTION)));
+        join_all(calls).await.into_iter().flatten().flatten().collect()
     }
 }

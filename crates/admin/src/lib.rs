@@ -59,6 +59,7 @@ use keelbox_ledger_client::{ClientConfig, HistoryError, HostInfo};
 use keelbox_machine::Machine;
 use keelbox_seal::{Edition, Identity, LedgerLayout, Peer, Role};
 use keelbox_wire::{Node, rpc};
+pub use last_point::Unarchived;
 use parking_lot::Mutex;
 pub use recover::{Contents, Supply};
 pub use restore::Restored;
@@ -118,7 +119,6 @@ pub struct Admin {
     takes_lost_names: bool,
     /// Silent holders that a restore or a deletion need not hear.
     waived: Vec<HostName>,
-    skips_last_points: bool,
     patience: Duration,
     links: Mutex<BTreeMap<Place, OrderLink>>,
     changes_sent: Arc<AtomicU64>,
@@ -199,7 +199,6 @@ impl Admin {
             absent: Mutex::default(),
             takes_lost_names: false,
             waived: Vec::new(),
-            skips_last_points: false,
             patience,
             links: Mutex::default(),
             changes_sent: Arc::default(),

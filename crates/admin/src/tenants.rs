@@ -7,7 +7,11 @@ use keelbox_enclave::admin::{Change, Order, Outcome};
 use keelbox_seal::{Power, Secret};
 use serde::Serialize;
 
-use crate::{Admin, Code, Failure, PAGE_HEADS, Place, QUESTION, amend::overtaken};
+use crate::{
+    Admin, Code, Failure, PAGE_HEADS, Place, QUESTION,
+    amend::overtaken,
+    last_point::{Unarchived, Vigil},
+};
 
 /// What a tenant's clients need.
 #[derive(Clone, Debug, Serialize)]
@@ -60,6 +64,10 @@ impl Admin {
     /// Publishes the tombstone, and tells each holder to remove its copy. Returns the holders that could not
     /// be told, which remove theirs when they are back.
     pub async fn delete(&self, name: &TenantName) -> Result<Vec<HostName>> {
+        self.delete_with(name, Unarchived::Await).await
+    }
+
+    pub async fn delete_with(&self, name: &TenantName, unarchived: Unarchived) -> Result<Vec<HostName>> {
         self.require(Power::Operate)?;
         let head = self.last_head(name).await?;
         if head.is_deleted() {
@@ -72,7 +80,9 @@ impl Admin {
             );
             self.make_lasting(&head).await?;
         }
-        let tombstone = if head.is_deleted() { head } else { self.amend(head, Change::Delete).await?.after };
+        let vigil = (unarchived == Unarchived::Await).then(|| Vigil::new(self));
+        let tombstone =
+            if head.is_deleted() { head } else { self.amend_after(vigil, head, Change::Delete).await?.after };
         Ok(self.notify_all(tombstone.descriptor().holders(), name).await)
     }
 

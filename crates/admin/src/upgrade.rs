@@ -189,6 +189,9 @@ impl Admin {
             let behind = Vec::from_iter(behind.map(|node| node.name.as_str()));
             if behind.is_empty() && self.machine.levels.allow(level) {
                 self.end_revoked_spares().await?;
+                if before.level < Some(Level::EIGHT) {
+                    self.await_archivers().await;
+                }
                 return Ok(before.level < Some(level));
             }
             let setback =

@@ -2,8 +2,8 @@
 //!
 //! Each host counts what it has served, so a tenant's traffic is the sum over all hosts that have ever owned it. A host
 //! can hide its counts and show them again, so the sum is of the highest counts that have been [`Seen`]. A reading also
-//! leaves each host's counts with other hosts, for readers that have seen less, and their sum with the ledger, so that a reader
-//! which finds none of those hosts knows that it is behind.
+//! leaves each host's counts with other hosts, for readers that have seen less, and each host tells the ledger what it
+//! holds, so that a reader which misses those hosts knows that it is behind.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -13,7 +13,7 @@ use keelbox_chain::{Head, HostName, RunId, TenantId, TenantName};
 use keelbox_enclave::{
     Condition, Counts, State, Totals, Traffic, Voucher,
     admin::{HostReport, Order, Outcome},
-    keep_highest,
+    keep_highest, sum_of,
 };
 use keelbox_ledger_client::Billed;
 use keelbox_machine::{Backoff, level::Level};
@@ -78,25 +78,23 @@ pub struct Reading {
     billed: BTreeMap<HostName, Billed>,
 }
 
-fn sum(totals: &Totals) -> u128 {
-    totals.values().flat_map(|it| [it.requests, it.received_bytes, it.sent_bytes]).map(u128::from).sum()
-}
-
 impl Reading {
     /// Adds the counts to `seen`, and gives every tenant, in the order of their names. A deleted one is there if it had any
     /// traffic. It fails rather than give less than another reader has been given.
     pub fn add_to(self, seen: &mut Seen) -> Result<Usage> {
         let Self { heads, missing_hosts, stored, counts, billed } = self;
         counts.into_iter().for_each(|counts| seen.hear(counts));
-        for (host, billed) in billed {
-            ensure!(
-                seen.counters.get(&billed.counter).map_or(0, sum) >= billed.sum,
-                Code::Unavailable.saying(format!(
-                    "the totals would fall, since neither {host} nor the hosts that keep its counts answer; start one of \
-                     them, or revoke {host} if it is gone for good"
-                ))
-            );
-        }
+        let is_unseen = |(counter, sum): (&RunId, &u128)| seen.counters.get(counter).map_or(0, sum_of) < *sum;
+        let needed = billed.iter().filter(|(_, held)| held.iter().any(is_unseen));
+        let needed = Vec::from_iter(needed.map(|(host, _)| host.as_str()));
+        ensure!(
+            needed.is_empty(),
+            Code::Unavailable.saying(format!(
+                "the totals would fall, since only silent hosts have some of the counts: {}; start one of them, or revoke \
+                 those that are gone for good",
+                needed.join(", ")
+            ))
+        );
         let sums = seen.sums();
         let usage = |head: &Head| TenantUsage {
             name: head.descriptor().name.clone(),
@@ -131,14 +129,7 @@ impl Admin {
         let places = self.places(live(), &heard);
         let answers = join_all(places.iter().map(|place| self.settled_usage_at(place))).await;
         let answers = Vec::from_iter(answers.into_iter().flatten());
-        self.spread_vouchers(&answers).await;
-        let own = answers.iter().filter_map(|it| it.vouchers.first().filter(|own| own.host == it.place.host));
-        let sums = own
-            .map(|it| (it.host.clone(), Billed { counter: it.counts.counter, sum: sum(&it.counts.totals) }));
-        let news = BTreeMap::from_iter(sums.filter(|(host, it)| book.lacks(host, *it)));
-        if !news.is_empty() {
-            self.of_ledger(self.ledger.note_billed(Vec::from_iter(news))).await??;
-        }
+        self.spread_vouchers(&answers, &book.billed).await;
 
         let mut missing = self.expected_hosts(live(), &heard, &book);
         // A ledger that has gone back may have forgotten a host.
@@ -181,7 +172,7 @@ impl Admin {
     }
 
     /// Has each counter kept by the hosts whose names follow its own host's. Those with trouble on their disks come last.
-    async fn spread_vouchers(&self, answers: &[Answer<'_>]) {
+    async fn spread_vouchers(&self, answers: &[Answer<'_>], billed: &BTreeMap<HostName, Billed>) {
         let mut due = vec![Vec::new(); answers.len()];
         for voucher in answers.iter().flat_map(|it| &it.vouchers) {
             let mut keepers = Vec::from_iter(answers.iter().zip(&mut due));
@@ -196,7 +187,10 @@ impl Admin {
                 }
             }
         }
-        let orders = answers.iter().zip(due).filter(|(_, due)| !due.is_empty());
+        let is_noted = |it: &Answer| {
+            billed.get(&it.place.host).unwrap_or(&Billed::new()) == &Voucher::billed(&it.vouchers)
+        };
+        let orders = answers.iter().zip(due).filter(|(it, due)| !due.is_empty() || !is_noted(it));
         join_all(Vec::from_iter(
             orders.map(|(it, due)| self.order(it.place, Order::KeepVouchers(due), ORDER)),
         ))

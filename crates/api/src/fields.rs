@@ -29,6 +29,7 @@ fields! {
     Node { node: HostName };
     Filter { host: Option<HostName> };
     New { name: TenantName, quota_bytes: Option<Size>, host: Option<HostName> } takes_key = true;
+    Deletion { skip_archive: Option<bool> };
     Quota { quota_bytes: Size };
     Audit { receipt: Option<Record> };
     NewCredential { label: Label, read_only: Option<bool> };

@@ -9,8 +9,9 @@ use std::{
 use anyhow::{Context, Result, anyhow};
 use futures::{StreamExt, TryStreamExt, stream};
 use keelbox_admin::Admin;
-use keelbox_chain::{Head, HostName, TenantName};
+use keelbox_chain::{Head, HostName};
 use keelbox_enclave::admin::Mark;
+use keelbox_ledger_client::ArchiveNote;
 use keelbox_machine::level::Level;
 use tokio::{
     sync::{OnceCell, Semaphore, watch},
@@ -18,7 +19,7 @@ use tokio::{
 };
 
 use crate::{
-    Archive, Fault, REQUESTS_AT_ONCE, Retention, Shard,
+    Archive, Fault, REQUESTS_AT_ONCE, Reported, Retention, Shard,
     copy::{CALLS_AT_ONCE, Copier},
     deletions,
     fate::{Fate, fates},
@@ -32,6 +33,8 @@ const SHARDS_AT_ONCE: usize = 8;
 /// The least and the most time that a shard has for large copies, and again for pruning, before it commits.
 const SLICE: (Duration, Duration) = (Duration::from_millis(250), Duration::from_secs(30));
 const RETRY: Duration = Duration::from_millis(250);
+/// After so many missed rounds, and at least that long, `status` no longer speaks for the archive.
+const OVERDUE: (u32, Duration) = (3, Duration::from_secs(10));
 
 pub struct Settings {
     /// The time between two points of a tenant that keeps changing.
@@ -75,8 +78,8 @@ pub struct Round {
     pub failures: Vec<anyhow::Error>,
     /// The store is going to erase what it holds. That stops no point from being made.
     pub expiry: Option<anyhow::Error>,
-    /// Each shard that it has tended, and the number of its manifest.
-    manifests: Vec<(u32, u64)>,
+    /// How many shards it could read.
+    shards_read: usize,
     /// A large copy or a pruning has made headway, and is not done.
     has_more: bool,
     /// Points that earlier rounds made or saw may be gone.
@@ -87,7 +90,7 @@ impl Round {
     fn add(&mut self, other: Self) {
         self.points.extend(other.points);
         self.failures.extend(other.failures);
-        self.manifests.extend(other.manifests);
+        self.shards_read += other.shards_read;
         (self.bytes, self.has_more) = (self.bytes + other.bytes, self.has_more || other.has_more);
         self.expiry = other.expiry.or(self.expiry.take());
         self.has_gone_back |= other.has_gone_back;
@@ -109,7 +112,7 @@ pub struct Archiver<'a> {
     /// When it last read the stored decrees and revocations, to mend them.
     mended_at: Option<u64>,
     /// The tenants whose hosts wait to hear of their points.
-    awaited: BTreeSet<TenantName>,
+    awaited: BTreeSet<Key>,
 }
 
 struct Tended {
@@ -121,6 +124,13 @@ struct Tended {
     bytes: Option<u64>,
     /// It has met damage. New points may rest on it, so the hosts are not told of them, and their alert fires.
     is_damaged: bool,
+    /// When it was found to be put back, until the ledger has heard of that.
+    put_back_at: Option<u64>,
+    /// The last round told the ledger that it was put back.
+    was_put_back: bool,
+    is_read: bool,
+    /// In the last round, it had or got the present state of each of its living tenants.
+    is_current: bool,
     /// Tenants that no host serves and the ledger does not know. They are asked about again a while after this time.
     unknown: (BTreeSet<Key>, u64),
     /// Living tenants that no host serves. Each has its owner, and whether the archive was last seen to have it as suspended.
@@ -132,6 +142,7 @@ struct Shared<'a> {
     admin: &'a Admin,
     fleet: &'a Fleet,
     served: &'a BTreeMap<Key, (Mark, &'a Host)>,
+    reported: &'a Reported,
     calls: Semaphore,
     retention: Retention,
     slice: Duration,
@@ -146,6 +157,10 @@ impl<'a> Archiver<'a> {
             lacks_room: false,
             bytes: None,
             is_damaged: false,
+            put_back_at: None,
+            was_put_back: false,
+            is_read: false,
+            is_current: false,
             unknown: Default::default(),
             unserved: BTreeMap::new(),
         };
@@ -166,8 +181,8 @@ impl<'a> Archiver<'a> {
     pub async fn run(&mut self, report: impl Fn(&Round)) -> Result<()> {
         let (archive, share) = (self.archive.clone(), self.settings.share);
         let (tell, awaited) = watch::channel(BTreeSet::new());
-        let hear = |mut names: BTreeSet<TenantName>| {
-            names.retain(|name| share.has(archive.shard_of(name)));
+        let hear = |mut names: BTreeSet<Key>| {
+            names.retain(|(name, _)| share.has(archive.shard_of(name)));
             tell.send_if_modified(|awaited| {
                 *awaited = names;
                 !awaited.is_empty()
@@ -175,7 +190,8 @@ impl<'a> Archiver<'a> {
         };
         tokio::select! {
             biased;
-            never = deletions::attend(self.admin, archive.location, hear) => match never {},
+            () = self.admin.attend(archive.location) => Ok(()),
+            never = deletions::listen(self.admin, hear) => match never {},
             replaced = self.make_rounds(awaited, report) => replaced,
         }
     }
@@ -183,7 +199,7 @@ impl<'a> Archiver<'a> {
     /// The `awaited` tenants are about to be deleted, and get their points at once.
     async fn make_rounds(
         &mut self,
-        mut awaited: watch::Receiver<BTreeSet<TenantName>>,
+        mut awaited: watch::Receiver<BTreeSet<Key>>,
         report: impl Fn(&Round),
     ) -> Result<()> {
         let mut due = Instant::now();
@@ -196,9 +212,9 @@ impl<'a> Archiver<'a> {
                 due = Instant::now() + self.settings.every;
             }
             let round = self
-                .round(|(name, _), mark, entry| {
+                .round(|key, mark, entry| {
                     entry.is_some_and(|it| it.is_partial)
-                        || (is_due || urgent.contains(name)) && !has(entry, mark)
+                        || (is_due || urgent.contains(key)) && !has(entry, mark)
                 })
                 .await
                 .unless_replaced()?;
@@ -312,7 +328,7 @@ impl<'a> Archiver<'a> {
         let room = self.archive.release_reserve().await?;
         for (number, tended) in self.shards.iter_mut().filter(|(_, it)| it.lacks_room) {
             (tended.lacks_room, tended.pruning, tended.bytes) = (false, None, None);
-            tended.catch_up(round).await?;
+            tended.catch_up(thinning.1, round).await?;
             let pruned = Pruning::in_passes(&mut tended.shard, thinning, room).await;
             let mut failures = Vec::from_iter(pruned.with_context(|| format!("shard {number}")).err());
             tended.shard.retract_stale_damage(&mut failures).await;
@@ -324,8 +340,12 @@ impl<'a> Archiver<'a> {
     async fn tend_shards(&mut self, is_wanted: impl Fn(&Key, Mark, Option<&Entry>) -> bool) -> Round {
         let (archive, Settings { every, share }) = (&self.archive, &self.settings);
         let survey = self.fleet.survey(self.admin, |name| share.has(archive.shard_of(name)));
-        let (mut round, retention) = match async { Ok((survey.await?, archive.retention().await?)) }.await {
-            Ok((failures, retention)) => (Round { failures, ..Round::default() }, retention),
+        let asked =
+            async { Ok((survey.await?, archive.retention().await?, archive.reported_to(self.admin).await?)) };
+        let (mut round, retention, reported) = match asked.await {
+            Ok((failures, retention, reported)) => {
+                (Round { failures, ..Round::default() }, retention, reported)
+            }
             Err(error) => return Round { failures: vec![error], ..Round::default() },
         };
         let (now, began, served) = (self.admin.heard_time(), Instant::now(), self.fleet.served());
@@ -340,8 +360,16 @@ impl<'a> Archiver<'a> {
         }
         let turns = 4 * self.shards.len().div_ceil(SHARDS_AT_ONCE).max(1) as u32;
         let (calls, slice) = (Semaphore::new(CALLS_AT_ONCE), (*every / turns).clamp(SLICE.0, SLICE.1));
-        let shared =
-            &Shared { admin: self.admin, fleet: &self.fleet, served: &served, calls, retention, slice, now };
+        let shared = &Shared {
+            admin: self.admin,
+            fleet: &self.fleet,
+            served: &served,
+            reported: &reported,
+            calls,
+            retention,
+            slice,
+            now,
+        };
         let mut by_shard = BTreeMap::<_, Vec<_>>::new();
         served.keys().for_each(|key| by_shard.entry(archive.shard_of(&key.0)).or_default().push(key));
         let tend = async |(number, tended): (&u32, &mut Tended)| {
@@ -350,12 +378,13 @@ impl<'a> Archiver<'a> {
             let outcome = tended.tend(shared, keys, &is_wanted, &mut round).await;
             if outcome.as_ref().is_err_and(|error| matches!(error.downcast_ref(), Some(Fault::Overtaken))) {
                 // If the store was put back, readers must not have to wait a round for a whole manifest.
-                let caught_up = tended.catch_up(&mut round).await;
+                let caught_up = tended.catch_up(now, &mut round).await;
                 round.failures.extend(caught_up.err());
             }
-            // If the archive was put back, the hosts must not forget that while a tenant has yet to be copied again.
-            let is_current = outcome.is_ok() && round.failures.is_empty() && tended.unserved.is_empty();
-            round.manifests.extend(is_current.then_some((*number, tended.shard.manifest.number)));
+            let is_stored = |key: &&Key| {
+                round.points.binary_search(key).is_ok() || has(tended.shard.entries.get(*key), served[*key].0)
+            };
+            tended.is_current = outcome.is_ok() && tended.unserved.is_empty() && keys.iter().all(is_stored);
             round.failures.extend(outcome.with_context(|| format!("shard {number}")).err());
             if tended.shard.retract_stale_damage(&mut round.failures).await {
                 tended.is_damaged = was_damaged;
@@ -372,15 +401,17 @@ impl<'a> Archiver<'a> {
                 (Duration::from_millis(now) + began.elapsed()).saturating_sub(Duration::from_millis(time)),
             ))
         };
-        if self.admin.heard_level() >= Level::EIGHT {
-            self.fleet.report_manifests(archive.location, std::mem::take(&mut round.manifests)).await;
-        }
+        let noted = self.report_to_the_ledger(&reported, now, round.shards_read).await;
+        round.failures.extend(noted.err());
         let mut more = BTreeMap::<_, Vec<_>>::new();
-        for (key, (_, owner)) in served.iter().filter(|(key, _)| self.awaited.contains(&key.0)) {
-            more.entry(&owner.place.host).or_default().push(key);
+        for key in &self.awaited {
+            // Hosts know their tenants by name, and this one may be another's by now.
+            if served.contains_key(key) || served.keys().all(|other| other.0 != key.0) {
+                more.entry(served.get(key).map(|(_, owner)| &owner.place.host)).or_default().push(key);
+            }
         }
         for (key, (owner, _)) in self.shards.values().flat_map(|it| &it.unserved) {
-            more.entry(owner).or_default().push(key);
+            more.entry(Some(owner)).or_default().push(key);
         }
         let location = (self.admin.heard_level() >= Level::EIGHT).then_some(archive.location);
         // The hosts are not told of points that will be erased, so their alert fires.
@@ -390,6 +421,30 @@ impl<'a> Archiver<'a> {
         }
         round
     }
+
+    async fn report_to_the_ledger(
+        &self,
+        Reported(known): &Reported,
+        at: u64,
+        shards_read: usize,
+    ) -> Result<()> {
+        // Until the ledger knows that a shard was put back, only its old number shows that.
+        let told = || self.shards.iter().filter(|(_, it)| it.put_back_at.is_none() && it.is_read);
+        let manifests = told().map(|(shard, it)| (*shard, it.shard.manifest.number));
+        let manifests =
+            manifests.filter(|(shard, number)| known.manifests.get(shard) != Some(number)).collect();
+        let mended =
+            told().filter(|(shard, it)| it.is_current && (it.was_put_back || known.awaits_mending(**shard)));
+        let overdue = self
+            .admin
+            .heard_time()
+            .saturating_add((OVERDUE.0 * self.settings.every).max(OVERDUE.1).as_millis() as u64);
+        let (mended, overdue_at) =
+            (mended.map(|it| *it.0).collect(), (shards_read == self.shards.len()).then_some(overdue));
+        self.admin
+            .note_archive(self.archive.location, ArchiveNote::Round { at, overdue_at, manifests, mended })
+            .await
+    }
 }
 
 fn has(entry: Option<&Entry>, mark: Mark) -> bool {
@@ -397,11 +452,12 @@ fn has(entry: Option<&Entry>, mark: Mark) -> bool {
 }
 
 impl Tended {
-    async fn catch_up(&mut self, round: &mut Round) -> Result<()> {
+    async fn catch_up(&mut self, now: u64, round: &mut Round) -> Result<()> {
         let has_gone_back = self.shard.catch_up().await;
         self.is_damaged |= matches!(has_gone_back, Err(Fault::Damage(..)));
         if has_gone_back? {
             (self.pruning, round.has_gone_back, round.points) = (None, true, Vec::new());
+            self.put_back_at.get_or_insert(now);
             let shard = self.shard.packs.shard;
             round
                 .failures
@@ -417,7 +473,20 @@ impl Tended {
         is_wanted: impl Fn(&Key, Mark, Option<&Entry>) -> bool,
         round: &mut Round,
     ) -> Result<()> {
-        self.catch_up(round).await?;
+        self.was_put_back = false;
+        self.catch_up(shared.now, round).await?;
+        round.shards_read += 1;
+        self.is_read = true;
+        if shared.reported.is_ahead_of(&self.shard) {
+            self.put_back_at.get_or_insert(shared.now);
+        }
+        if let Some(at) = self.put_back_at {
+            // Points are made even if the ledger takes no writes.
+            match self.shard.report_put_back(shared.admin, at).await {
+                Ok(()) => (self.put_back_at, self.was_put_back) = (None, true),
+                Err(failure) => round.failures.push(failure),
+            }
+        }
         match self.add_points(shared, keys, is_wanted, round).await {
             Err(full) if may_be_for_room(&full) => {
                 round.failures.push(full.context(format!("shard {}", self.shard.packs.shard)))
@@ -467,7 +536,7 @@ impl Tended {
                 // An archiver that loses this race in every round must still do the rest.
                 Err(fault @ Fault::Overtaken) => {
                     round.failures.push(anyhow!(fault).context(format!("shard {}", self.shard.packs.shard)));
-                    self.catch_up(round).await?;
+                    self.catch_up(shared.now, round).await?;
                 }
                 bytes => (round.bytes, round.points, round.has_more) = (bytes?, points, has_more),
             }

@@ -8,21 +8,16 @@ use std::{
 
 use futures::future::join_all;
 use keelbox_admin::{Admin, ArchiveLink};
-use keelbox_chain::TenantName;
 use keelbox_enclave::admin::{ArchiveReply, ArchiveRequest};
 use keelbox_machine::level::Level;
 use tokio::time::{sleep, timeout};
 
-use crate::fleet::QUESTION;
+use crate::{fleet::QUESTION, format::Key};
 
 const PAUSE: Duration = Duration::from_millis(500);
 
 /// Keeps asking every host, and passes their answers on.
-pub(crate) async fn attend(
-    admin: &Admin,
-    archive: [u8; 16],
-    hear: impl Fn(BTreeSet<TenantName>),
-) -> Infallible {
+pub(crate) async fn listen(admin: &Admin, hear: impl Fn(BTreeSet<Key>)) -> Infallible {
     let mut links = BTreeMap::new();
     loop {
         if let Ok(Ok(heard)) = timeout(QUESTION, admin.heard_hosts()).await {
@@ -32,8 +27,7 @@ pub(crate) async fn attend(
                 links.insert(place, link);
             }
         }
-        let ask = async |link: &ArchiveLink| match link.call(ArchiveRequest::Awaited(archive), QUESTION).await
-        {
+        let ask = async |link: &ArchiveLink| match link.call(ArchiveRequest::Awaited, QUESTION).await {
             Ok(Ok(ArchiveReply::Awaited(names))) => names,
             _ => Vec::new(),
         };

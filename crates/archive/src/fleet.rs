@@ -15,7 +15,7 @@ use keelbox_region::Chunk;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::{format::Key, reported::KEEPERS};
+use crate::format::Key;
 
 pub(crate) const QUESTION: Duration = Duration::from_secs(3);
 const COPY: Duration = Duration::from_secs(30);
@@ -73,17 +73,18 @@ impl Fleet {
         Ok(try_join_all(have_answered.map(ask)).await?.into_iter().flatten().collect())
     }
 
-    /// Tells each host the mark and age of its tenants' newest points, and of `more` than it has named. From level 8 on, it
-    /// says in which `archive`.
+    /// Tells each host the mark and age of its tenants' newest points, and of `more` than it has named. Those under no
+    /// host are for all. From level 8 on, it says in which `archive`.
     pub async fn report(
         &self,
         archive: Option<[u8; 16]>,
-        more: &BTreeMap<&HostName, Vec<&Key>>,
+        more: &BTreeMap<Option<&HostName>, Vec<&Key>>,
         newest: impl Fn(&Key) -> Option<(Mark, Duration)>,
     ) {
         let tell = async |host: &Host| {
             let point = |key: &Key| newest(key).map(|(mark, age)| (key.0.clone(), mark, age));
-            let more = more.get(&host.place.host).into_iter().flatten().copied();
+            let more =
+                [Some(&host.place.host), None].into_iter().filter_map(|it| more.get(&it)).flatten().copied();
             let points = Vec::from_iter(host.named.iter().chain(more).filter_map(point));
             if !points.is_empty() {
                 let request = match archive {
@@ -95,13 +96,6 @@ impl Fleet {
             }
         };
         join_all(self.0.values().map(tell)).await;
-    }
-
-    /// Has some hosts [remember](crate::reported) how far these shards of an archive have come.
-    pub async fn report_manifests(&self, archive: [u8; 16], numbers: Vec<(u32, u64)>) {
-        let keepers = self.0.values().take(KEEPERS).filter(|host| host.cursor.is_some());
-        join_all(keepers.map(|it| it.call(ArchiveRequest::Manifests(archive, numbers.clone()), QUESTION)))
-            .await;
     }
 }
 

@@ -1,55 +1,58 @@
-//! Telling that an archive has been put back. It is then whole in itself, so some hosts remember how far it had come.
-
-use std::{cmp::Reverse, collections::BTreeMap};
+//! Telling that an archive has been put back. It is then whole in itself, so the ledger remembers how far it had come.
 
 use anyhow::{Result, ensure};
-use futures::future::join_all;
-use keelbox_admin::{Admin, Code, Place};
-use keelbox_enclave::admin::{ArchiveReply, ArchiveRequest};
-use keelbox_machine::level::Level;
-use tokio::time::timeout;
+use keelbox_admin::{Admin, Code};
+use keelbox_chain::TenantName;
+use keelbox_ledger_client::{ArchiveNote, ArchivePage};
 
-use crate::{Archive, Shard, fleet::QUESTION};
+use crate::{Archive, Shard};
 
-/// So many hosts remember it: the first by name.
-pub(crate) const KEEPERS: usize = 8;
-
-/// For each shard, the number of the manifest that an archiver last reported.
+/// What archivers have told the ledger of one archive.
 #[derive(Default)]
-pub struct Reported(BTreeMap<u32, u64>);
+pub struct Reported(pub(crate) ArchivePage);
 
 impl Archive {
-    /// To be asked before the shards are read. A fleet that does not answer knows nothing.
-    pub async fn reported_to(&self, admin: &Admin) -> Reported {
-        let mut hosts = match timeout(QUESTION, admin.heard_hosts()).await {
-            Ok(Ok(hosts)) if admin.heard_level() >= Level::EIGHT => hosts,
-            _ => return Reported::default(),
-        };
-        hosts.sort();
-        let ask = async |place: &Place| {
-            let question = ArchiveRequest::Manifests(self.location, Vec::new());
-            match admin.archive_link(place).call(question, QUESTION).await {
-                Ok(Ok(ArchiveReply::Manifests(known))) => known,
-                _ => Vec::new(),
-            }
-        };
-        let mut known = join_all(hosts.iter().take(KEEPERS).map(ask)).await.concat();
-        // The last word counts, since an archiver goes on from an archive that was put back.
-        known.sort_by_key(|(.., age)| Reverse(*age));
-        let mut reported = Reported::default();
-        reported.0.extend(known.into_iter().map(|(shard, number, _)| (shard, number)));
-        reported
+    /// To be asked before the shards are read.
+    pub async fn reported_to(&self, admin: &Admin) -> Result<Reported> {
+        Ok(Reported(admin.archive_book().await?.archives.remove(&self.location).unwrap_or_default()))
+    }
+}
+
+impl Shard {
+    /// To be called before it is written to, since new manifests would hide that it is behind.
+    pub async fn report_put_back(&self, admin: &Admin, at: u64) -> Result<()> {
+        admin
+            .note_archive(self.packs.archive.location, ArchiveNote::PutBack { shard: self.packs.shard, at })
+            .await
     }
 }
 
 impl Reported {
+    pub fn is_ahead_of(&self, shard: &Shard) -> bool {
+        self.0.is_ahead_of(shard.packs.shard, shard.manifest.number)
+    }
+
     pub fn require_reached_by(&self, shard: &Shard) -> Result<()> {
         ensure!(
-            self.0.get(&shard.packs.shard) <= Some(&shard.manifest.number),
+            !self.is_ahead_of(shard) && !self.0.awaits_mending(shard.packs.shard),
             Code::Damaged.saying(
                 "the archive has been put back to an earlier state, and may lack the newest points; run an archiver, or \
                  recover what is left with --at now"
             )
+        );
+        Ok(())
+    }
+
+    /// Also fails for a tenant that was gone before it could be copied again.
+    pub fn require_newest_of(&self, shard: &Shard, name: &TenantName) -> Result<()> {
+        self.require_reached_by(shard)?;
+        let deleted_at = shard.tenants_named(name).max_by_key(|it| it.newest).and_then(|it| it.deleted_at);
+        ensure!(
+            !self.0.put_back.get(&shard.packs.shard).zip(deleted_at).is_some_and(|(span, at)| span.contains(&at)),
+            Code::Damaged.saying(format!(
+                "the archive was put back to an earlier state, and {name} was deleted before it could be copied again; \
+                 recover what is left with --at now"
+            ))
         );
         Ok(())
     }

@@ -12,7 +12,7 @@ use crate::{
     format::{self, Manifest, Root},
 };
 
-pub const MAX_SHARDS: u32 = 4096;
+pub const MAX_SHARDS: u32 = keelbox_ledger_client::MAX_SHARDS;
 pub(crate) const ROOT: &str = "keelbox-archive";
 
 /// What a new archive is made with.

@@ -82,5 +82,5 @@ pub use session::{Arrived, SLICE_WORK, Session};
 pub use tenant::Tenant;
 pub use tenure::{Tenure, Tide};
 pub use trunk::{OwnersClock, Relayer};
-pub use usage::{Counts, Meter, Totals, Traffic, Usage, keep_highest};
+pub use usage::{Counts, Meter, Totals, Traffic, Usage, keep_highest, sum_of};
 pub use vouchers::Voucher;

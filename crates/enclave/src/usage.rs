@@ -65,6 +65,11 @@ impl Sub for Traffic {
 
 pub type Totals = BTreeMap<TenantId, Traffic>;
 
+/// It rises with any of the counts.
+pub fn sum_of(totals: &Totals) -> u128 {
+    totals.values().flat_map(|it| [it.requests, it.received_bytes, it.sent_bytes]).map(u128::from).sum()
+}
+
 /// Merges two readings of one counter.
 pub fn keep_highest(highest: &mut Totals, other: Totals) {
     for (tenant, traffic) in other {

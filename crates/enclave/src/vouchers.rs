@@ -6,12 +6,13 @@
 use std::{collections::BTreeMap, io, path::Path, sync::Arc};
 
 use keelbox_chain::{HostName, RunId};
+use keelbox_ledger_client::{Billed, MAX_COUNTERS};
 use keelbox_machine::Machine;
 use keelbox_seal::{FleetKey, HostKey, TaggedFile};
 use serde::{Deserialize, Serialize};
 use tokio::{sync::Mutex, time::timeout};
 
-use crate::usage::{Counts, SAVE_DEADLINE, Totals, keep_highest};
+use crate::usage::{Counts, SAVE_DEADLINE, Totals, keep_highest, sum_of};
 
 const FILE: &str = "usage-kept";
 /// The file is this, a tag on the rest, and a [`Kept`] in postcard.
@@ -30,11 +31,21 @@ pub struct Voucher {
     tag: [u8; 32],
 }
 
+impl Voucher {
+    /// What the ledger should have of a host that holds these.
+    pub fn billed(held: &[Self]) -> Billed {
+        let sums = held.iter().map(|it| (it.counts.counter, sum_of(&it.counts.totals)));
+        sums.filter(|(_, sum)| *sum > 0).take(MAX_COUNTERS).collect()
+    }
+}
+
 pub struct Vouchers {
     machine: Machine,
     me: HostName,
     fleet_key: FleetKey,
     file: Arc<Mutex<TaggedFile>>,
+    /// Its own counts, as a reader was last given them.
+    shown: parking_lot::Mutex<Option<Counts>>,
 }
 
 impl Vouchers {
@@ -46,11 +57,23 @@ impl Vouchers {
             me: me.clone(),
             fleet_key: fleet_key.clone(),
             file: Arc::new(file.into()),
+            shown: None.into(),
         }
     }
 
     /// One for this host's `own` counts, and then those that it keeps, if its disk gives them.
     pub async fn all(&self, own: Counts) -> Vec<Voucher> {
+        *self.shown.lock() = Some(own.clone());
+        self.with_kept(own).await
+    }
+
+    /// Of its own counts it has only those that were shown, since no other host can have later ones. `None` until some are.
+    pub async fn billed(&self) -> Option<Billed> {
+        let shown = self.shown.lock().clone()?;
+        Some(Voucher::billed(&self.with_kept(shown).await))
+    }
+
+    async fn with_kept(&self, own: Counts) -> Vec<Voucher> {
         let kept = self.with_file(read).await.unwrap_or_default().into_iter();
         let kept = kept.map(|((host, counter), totals)| (host, Counts { counter, totals }));
         let vouch =

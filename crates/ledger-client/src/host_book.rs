@@ -13,24 +13,16 @@ pub struct HostBook {
     pub billed: BTreeMap<HostName, Billed>,
 }
 
-/// How far a host's counts of usage had come when they were last read.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Billed {
-    pub counter: RunId,
-    /// Of all its counts.
-    pub sum: u128,
-}
+/// The counters of usage that a host has shown to a reader, its own and those that it keeps. Each has the sum of its counts.
+pub type Billed = BTreeMap<RunId, u128>;
+/// In one host's [`Billed`].
+pub const MAX_COUNTERS: usize = 1024;
 
 /// Counts a host's drains and resumptions, so that one which was held up can be told from a new one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DrainTurn(u64);
 
 impl HostBook {
-    pub fn lacks(&self, host: &HostName, billed: Billed) -> bool {
-        self.enrolled.contains(host)
-            && self.billed.get(host).is_none_or(|it| it.counter != billed.counter || it.sum < billed.sum)
-    }
-
     pub fn drain_turn(&self, host: &HostName) -> DrainTurn {
         self.drain_turns.get(host).copied().unwrap_or_default()
     }

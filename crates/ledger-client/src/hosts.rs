@@ -182,8 +182,8 @@ impl Client {
     }
 
     /// From level 8 on.
-    pub async fn note_billed(&self, hosts: Vec<(HostName, Billed)>) -> Result<(), Forbidden> {
-        self.mark(FIRST_GROUP, Write::NoteBilled(hosts)).await.map(drop)
+    pub async fn note_billed(&self, me: HostName, billed: Billed) -> Result<(), Forbidden> {
+        self.mark(FIRST_GROUP, Write::NoteBilled(me, billed)).await.map(drop)
     }
 
     /// Raises the fleet's level in every group. A leader that does not speak it forbids that.

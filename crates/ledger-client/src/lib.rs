@@ -4,6 +4,7 @@
 //! [`Client`] is one process's way in. Nothing of the replica is in this crate, so an enclave does not link it.
 
 mod absence;
+mod archive_book;
 mod cargo;
 mod claims;
 mod client;
@@ -34,10 +35,11 @@ pub mod witness_protocol;
 mod witnesses;
 
 pub use absence::give_up_advice;
+pub use archive_book::{ArchiveBook, ArchiveId, ArchiveNote, ArchivePage, MAX_ARCHIVES, MAX_SHARDS};
 pub use cargo::{Cargo, Load, MAX_HOST_CARGO, MAX_RIDING_SLOTS, MAX_TENANT_CARGO, Parcels};
 pub use claims::{Claim, Claims};
 pub use client::{Client, ClientConfig};
-pub use host_book::{Billed, DrainTurn, HostBook};
+pub use host_book::{Billed, DrainTurn, HostBook, MAX_COUNTERS};
 pub use inquiry::HistoryError;
 pub use majority::is_majority;
 pub use orders::{ForceId, Forcing, Order, Waiver};

@@ -18,8 +18,8 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::members::Members;
 use crate::{
-    Billed, Cargo, DrainTurn, ForceId, Forcing, HostBook, LedgerTime, Order, Reading, StartId, Starts,
-    directory::Whereabouts,
+    ArchiveBook, ArchiveId, ArchiveNote, Billed, Cargo, DrainTurn, ForceId, Forcing, HostBook, LedgerTime,
+    Order, Reading, StartId, Starts, directory::Whereabouts,
 };
 
 /// The service that carries batches.
@@ -366,8 +366,10 @@ pub enum Write {
     SetDrainingIn(HostName, bool, DrainTurn),
     /// From level 8 on, and a leader's own. Hosts that it has heard.
     Enrol(Vec<HostName>),
-    /// From level 8 on. Whoever reads usage sends this.
-    NoteBilled(Vec<(HostName, Billed)>),
+    /// From level 8 on, and only from that host. The counts of usage that it now holds.
+    NoteBilled(HostName, Billed),
+    /// From level 8 on.
+    NoteArchive(ArchiveId, Box<ArchiveNote>),
 }
 
 /// A generation's newest anchor, with all its cargo.
@@ -453,6 +455,8 @@ pub enum Read {
     HasChain(TenantId),
     /// From level 8 on.
     HostBook,
+    /// From level 8 on.
+    ArchiveBook,
     /// From level 8 on. Whether the request with this mark has made any of the group's tenants, living or not.
     HasOrigin(Digest),
 }
@@ -478,6 +482,7 @@ pub enum Answer {
     Unchecked(Option<(ForceId, Vec<Head>)>),
     Generation(Option<Generation>),
     HostBook(Box<HostBook>),
+    ArchiveBook(Box<ArchiveBook>),
 }
 
 /// The two kinds of locked history, each with its own retention.

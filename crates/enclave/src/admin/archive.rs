@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use keelbox_chain::{Digest, Extent, Head, Point, RunId, TenantId, TenantName, Version};
+use keelbox_ledger_client::ArchiveId;
 use keelbox_machine::level::Level;
 use keelbox_region::Chunk;
 use serde::{Deserialize, Serialize};
@@ -22,15 +23,13 @@ pub enum ArchiveRequest {
     Unserved,
     /// Level 8. `Copy`, with what the archiver's wall clock says.
     CopyAt { name: TenantName, tenant: TenantId, have: Vec<Extent>, clock: Duration },
-    /// Level 8. The tenants whose deletion waits for a point. An archiver counts as running while it keeps asking.
-    /// Here and below, an archive is named by the digest of its location.
-    Awaited([u8; 16]),
-    /// Level 8, for operators. If an archiver runs, this holds the tenant's writes for a moment, and has it make a point.
-    LastPoint(TenantName, TenantId),
-    /// Level 8. In this archive, these shards have reached manifests of these numbers.
-    Manifests([u8; 16], Vec<(u32, u64)>),
+    /// Level 8. The tenants whose deletion waits for a point.
+    Awaited,
+    /// Level 8, for operators. Holds the tenant's writes for a moment, and has the archivers make a point. A host that does
+    /// not serve it goes by `mark`, which is that of the ledger's head.
+    LastPoint { name: TenantName, tenant: TenantId, mark: Mark, archives: Vec<ArchiveId> },
     /// Level 8. `Stored`, in this archive.
-    StoredIn([u8; 16], Vec<(TenantName, Mark, Duration)>),
+    StoredIn(ArchiveId, Vec<(TenantName, Mark, Duration)>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -44,20 +43,17 @@ pub enum ArchiveReply {
     Copy(Vec<Chunk>, Reached),
     Done,
     Unserved(Vec<(TenantName, TenantId)>),
-    Awaited(Vec<TenantName>),
+    Awaited(Vec<(TenantName, TenantId)>),
     LastPoint(LastPoint),
-    /// What the host had last been told of each shard, and how long ago.
-    Manifests(Vec<(u32, u64, Duration)>),
 }
 
 /// How far a tenant that is to be deleted is from being in the archive, with all its writes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LastPoint {
-    NoArchiver,
-    /// The host has just started, and an archiver may have yet to find it.
-    TooSoonToTell,
-    /// An archiver runs, but this host does not serve the tenant.
-    Unserved,
+    /// This host does not serve the tenant.
+    Unserved {
+        is_stored: bool,
+    },
     Awaited,
     Stored,
 }

@@ -88,7 +88,7 @@ pub enum Order {
     KnownHosts,
     /// Level 8. `Usage`, with the counts that the host keeps for others.
     Vouchers,
-    /// Level 8.
+    /// Level 8. The host then tells the ledger which counts it holds.
     KeepVouchers(Vec<Voucher>),
     /// Level 8. How many copies its bundle names, and how new that is.
     Copies,

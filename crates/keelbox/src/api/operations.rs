@@ -3,7 +3,7 @@
 use anyhow::Result;
 use axum::{http::Method, response::Response};
 use futures::FutureExt;
-use keelbox_admin::{Code, NewTenant};
+use keelbox_admin::{Code, NewTenant, Unarchived};
 use keelbox_api::{BadRequest, fields::*, token};
 use keelbox_chain::Head;
 use keelbox_seal::{Peer, Role};
@@ -78,8 +78,9 @@ async fn show(call: Call, Tenant { tenant }: Tenant, _: Nothing) -> Result<Respo
     ok(call.admin.diagnose(&tenant).await?)
 }
 
-async fn delete(call: Call, Tenant { tenant }: Tenant, _: Nothing) -> Result<Response> {
-    ok(json!({"silent_hosts": call.admin.delete(&tenant).await?}))
+async fn delete(call: Call, Tenant { tenant }: Tenant, how: Deletion) -> Result<Response> {
+    let unarchived = if how.skip_archive == Some(true) { Unarchived::GiveUp } else { Unarchived::Await };
+    ok(json!({"silent_hosts": call.admin.delete_with(&tenant, unarchived).await?}))
 }
 
 async fn rotate_secret(call: Call, Tenant { tenant }: Tenant, _: Nothing) -> Result<Response> {

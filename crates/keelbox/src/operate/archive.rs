@@ -23,6 +23,7 @@ use crate::output::{self, Progress, complain, counted, progress, say};
 /// A new archive has a shard for this many hosts, and at least that many, since fleets grow.
 const SHARDS: (usize, u32) = (4, 16);
 const SHARDS_AT_ONCE: usize = 8;
+const OPTIONAL_ANSWER: Duration = Duration::from_secs(5);
 const USUAL_KEEP: Duration = Duration::from_secs(30 * 86_400);
 
 #[derive(clap::Subcommand)]
@@ -133,6 +134,12 @@ pub async fn run(fleet: &Fleet, command: Command) -> Result<()> {
         Command::Forget { name, archive, yes } => {
             let archive = archive.open(fleet).await?;
             ensure!(yes, "this erases every point of {name} for good; add --yes to do it");
+            if let Some((admin, reported)) = ask_if_named(fleet, &archive).await {
+                let shard = archive.shard(archive.shard_of(&name)).await?;
+                if reported.is_ahead_of(&shard) {
+                    shard.report_put_back(&admin, admin.heard_time()).await?;
+                }
+            }
             let forgotten = waiting(format!("erasing {name}"), archive.forget(&name)).await?;
             ensure!(
                 !forgotten.has_versions,
@@ -219,7 +226,7 @@ pub async fn uphold_revocations(admin: &Admin, archive: &Archive) -> Result<Vec<
 
 /// With a time, the operator has said which point will do, and is only told of a shard that has been put back.
 pub fn require_current(reported: &Reported, shard: &Shard, name: &TenantName, at: Option<u64>) -> Result<()> {
-    match reported.require_reached_by(shard) {
+    match reported.require_newest_of(shard, name) {
         Err(_) if at.is_some() => {
             eprintln!(
                 "The archive has been put back to an earlier state, so {name} may have had later points."
@@ -305,13 +312,16 @@ fn print_tenants(mut tenants: Vec<Summary>, format: &Format) -> Result<()> {
     Ok(())
 }
 
+/// For commands that need no fleet. One that does not answer knows nothing.
+async fn ask_if_named(fleet: &Fleet, archive: &Archive) -> Option<(Admin, Reported)> {
+    let admin = connect(&fleet.access().ok()?, fleet.timeout.min(OPTIONAL_ANSWER)).ok()?;
+    let reported = archive.reported_to(&admin).await.ok()?;
+    Some((admin, reported))
+}
+
 async fn verify(fleet: &Fleet, source: &Source, name: Option<&TenantName>) -> Result<()> {
     let (archive, location) = (source.open(fleet).await?, &source.from);
-    // It needs no fleet, but asks one that is named.
-    let reported = match fleet.access().and_then(|access| connect(&access, fleet.timeout)) {
-        Ok(admin) => archive.reported_to(&admin).await,
-        Err(_) => Reported::default(),
-    };
+    let reported = ask_if_named(fleet, &archive).await.map(|(_, reported)| reported).unwrap_or_default();
     let shards = name.map(|name| archive.shard_of(name)).map_or(0..archive.shards(), |it| it..it + 1);
     let (bar, mut verified, mut unread) =
         (progress("verifying", Progress::Items(shards.len())), Verified::default(), 0);

@@ -92,7 +92,7 @@ pub async fn recover(admin: &Admin, Recover { name, from, at, new }: &Recover) -
             .await;
     }
     let archive = Archive::open(from, admin.patience()).await?;
-    let reported = archive.reported_to(admin).await;
+    let reported = archive.reported_to(admin).await?;
     let shard = archive.shard(archive.shard_of(name)).await?;
     archive::require_current(&reported, &shard, name, *at)?;
     let found = archive::find(&shard, from, name).await?;

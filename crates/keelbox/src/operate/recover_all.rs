@@ -8,7 +8,7 @@ use std::{
 use anyhow::{Context, Result, anyhow, ensure};
 use futures::{FutureExt, StreamExt, stream};
 use keelbox_admin::{Admin, Credentials, Place};
-use keelbox_archive::{Archive, Fault, Found, Reported, Shard};
+use keelbox_archive::{Archive, Fault, Found, Reported, Shard, Summary};
 use keelbox_chain::{Head, HostName, Point, TenantId, TenantName};
 use keelbox_fleet::Access;
 use keelbox_machine::level::Level;
@@ -81,7 +81,7 @@ enum Successor {
 pub async fn run(admin: &Admin, access: &Access, args: &Args) -> Result<()> {
     let archive = Archive::open(&args.archive.from, admin.patience()).await?;
     let mut failures = archive::uphold_revocations(admin, &archive).await?;
-    let reported = archive.reported_to(admin).await;
+    let reported = archive.reported_to(admin).await?;
     let shards = archive::read_shards(&archive).await;
     let heads = BTreeMap::from_iter(
         admin.heads().await?.into_iter().map(|head| (head.descriptor().name.clone(), head)),
@@ -89,7 +89,8 @@ pub async fn run(admin: &Admin, access: &Access, args: &Args) -> Result<()> {
     if args.of_hosts.is_empty() {
         failures.extend(archive::unread(&shards));
     }
-    let (wanted, secrets) = (wanted(admin, args, &shards, &heads)?, RecoveryFile::begin_run(&args.out)?);
+    let (wanted, secrets) =
+        (wanted(admin, args, &shards, &heads).await?, RecoveryFile::begin_run(&args.out)?);
     let recovery = Recovery { admin, args, archive, reported, shards, heads, secrets };
     let (missing, mut jobs) = recovery.sort_out(wanted, &mut failures).await?;
 
@@ -263,6 +264,14 @@ fn created_after(admin: &Admin, id: TenantId) -> Option<u64> {
     id.created_after(admin.heard_time() + SKEW_MILLIS)
 }
 
+/// Whether the tenant was created after `at`. Its id has the ledger's time, which is ahead for a while if the clocks step back,
+/// so any of its points can show that it was not.
+async fn is_later(admin: &Admin, shard: &Shard, tenant: &Summary, at: Option<u64>) -> bool {
+    let Some(at) = at.filter(|at| created_after(admin, tenant.id) > Some(*at)) else { return false };
+    let found = shard.find(&tenant.name).await;
+    found.is_ok_and(|found| found.only(&[tenant.id]).points().iter().all(|point| point.time > at))
+}
+
 /// Whether `other`, which may have existed `at` some time, may have taken the name from the `chosen` tenant by then. A deletion
 /// is dated only by the round that found it, so only their points can show that it had not.
 fn may_have_replaced(admin: &Admin, found: &Found, [other, chosen]: [TenantId; 2], at: u64) -> bool {
@@ -282,22 +291,24 @@ fn may_have_replaced(admin: &Admin, found: &Found, [other, chosen]: [TenantId; 2
 }
 
 /// The names that should have a successor, each with the tenants that may have had it at the time.
-fn wanted(
+async fn wanted(
     admin: &Admin,
     args: &Args,
     shards: &[Result<Shard, Fault>],
     heads: &BTreeMap<TenantName, Head>,
 ) -> Result<BTreeMap<TenantName, Vec<TenantId>>> {
     if args.of_hosts.is_empty() {
-        let is_later = |id| args.at.is_some_and(|at| created_after(admin, id) > Some(at));
         let mut wanted = BTreeMap::<_, Vec<_>>::new();
-        let (later, tenants): (Vec<_>, Vec<_>) =
-            shards.iter().flatten().flat_map(Shard::tenants).partition(|tenant| is_later(tenant.id));
-        for tenant in tenants {
+        let all =
+            shards.iter().flatten().flat_map(|shard| shard.tenants().map(move |tenant| (shard, tenant)));
+        let judge = async |(shard, tenant)| (is_later(admin, shard, &tenant, args.at).await, tenant);
+        let judged: Vec<_> = stream::iter(all).map(judge).buffered(AT_ONCE.1).collect().await;
+        let (later, tenants): (Vec<_>, Vec<_>) = judged.into_iter().partition(|(is_later, _)| *is_later);
+        for (_, tenant) in tenants {
             let is_wanted = tenant.deleted_at.is_none_or(|deleted| args.at.is_some_and(|at| at < deleted));
             wanted.entry(tenant.name).or_default().extend(is_wanted.then_some(tenant.id));
         }
-        let later = later.iter().map(|tenant| &tenant.name).filter(|name| !wanted.contains_key(*name));
+        let later = later.iter().map(|(_, tenant)| &tenant.name).filter(|name| !wanted.contains_key(*name));
         for name in BTreeSet::from_iter(later) {
             eprintln!(
                 "{name} is left out, since it was created after that time. `keelbox tenant recover` brings it back."

@@ -208,18 +208,21 @@ fn summary(survey: &Survey) -> String {
     format!(
         "Tenants  {tenants}\nHosts    {hosts}{cells}\nLedger   {ledger}{}{}",
         forced_line(&survey.ledger),
-        archive_line(&survey.hosts)
+        archive_line(survey)
     )
 }
 
 /// Nothing in a fleet that no archiver calls.
-fn archive_line(hosts: &[HostStatus]) -> String {
-    let lag = match hosts.iter().filter_map(|host| host.archive_lag_seconds).max() {
-        None => return String::new(),
-        Some(0) => "has every write".to_owned(),
-        Some(seconds) => {
-            format!("at most {} behind", humantime::format_duration(std::time::Duration::from_secs(seconds)))
+fn archive_line(Survey { hosts, archive_unread_seconds, .. }: &Survey) -> String {
+    let span = |seconds| humantime::format_duration(std::time::Duration::from_secs(seconds));
+    let lag = match (hosts.iter().filter_map(|host| host.archive_lag_seconds).max(), *archive_unread_seconds)
+    {
+        (_, Some(seconds)) => {
+            return format!("\nArchive  not known, since no archiver has read it for {}", span(seconds));
         }
+        (None, _) => return String::new(),
+        (Some(0), _) => "has every write".to_owned(),
+        (Some(seconds), _) => format!("at most {} behind", span(seconds)),
     };
     let unknown = hosts.iter().filter(|host| host.tenants > 0 && host.archive_lag_seconds.is_none());
     format!("\nArchive  {lag}{}", names("not known of", unknown.map(|host| host.name.as_str()).collect()))

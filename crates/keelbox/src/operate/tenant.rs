@@ -4,7 +4,7 @@ use std::{path::PathBuf, process::ExitCode};
 
 use anyhow::{Context, Result, ensure};
 use keelbox_admin::{
-    Admin, Code, Created, DEFAULT_QUOTA_BYTES, IdempotencyKey, NewTenant,
+    Admin, Code, Created, DEFAULT_QUOTA_BYTES, IdempotencyKey, NewTenant, Unarchived,
     diagnosis::{Diagnosis, Holder},
 };
 use keelbox_chain::{HostName, TenantName};
@@ -228,8 +228,8 @@ pub async fn run(fleet: &Fleet, command: Command) -> Result<ExitCode> {
                 Code::Usage
                     .saying(format!("this deletes {name} and all its data for good; add --yes to do it"))
             );
-            let admin = admin.skipping_last_points(skip_archive);
-            let untold = waiting(format!("deleting {name}"), admin.delete(&name)).await?;
+            let unarchived = if skip_archive { Unarchived::GiveUp } else { Unarchived::Await };
+            let untold = waiting(format!("deleting {name}"), admin.delete_with(&name, unarchived)).await?;
             say!("Deleted {name}.");
             untold
                 .iter()

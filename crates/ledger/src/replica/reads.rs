@@ -18,6 +18,7 @@ pub(super) fn answer(state: &State, leader: &Leader, read: Read) -> Answer {
         Read::Lacks(milestone) => Answer::Flag(state.stored.timeline.lacks(milestone)),
         Read::HasChain(tenant) => Answer::Flag(state.chain(tenant).is_some()),
         Read::HasOrigin(mark) => Answer::Flag(state.has_origin(mark)),
+        Read::ArchiveBook => Answer::ArchiveBook(Box::new(state.stored.archives.clone())),
         Read::HostBook => Answer::HostBook(Box::new(state.stored.hosts.clone())),
         Read::Head(name) => Answer::Head(state.head(&name).cloned()),
         Read::HeadWithCargo(name) => {

@@ -27,7 +27,7 @@ pub use closure::Closure;
 use foldhash::fast::FixedState;
 use forcing::Forced;
 use keelbox_chain::{Digest, FenceKind, Generation, Head, HostName, Record, Rejection, TenantId, TenantName};
-use keelbox_ledger_client::{Forcing, HostBook, Reading};
+use keelbox_ledger_client::{ArchiveBook, Forcing, HostBook, Reading};
 use keelbox_machine::{
     level::Level,
     planted::{self, Bug},
@@ -129,6 +129,8 @@ pub(crate) struct Stored {
     /// Likewise before level 8.
     #[serde(deserialize_with = "absent_in_old_formats")]
     pub hosts: HostBook,
+    #[serde(deserialize_with = "absent_in_old_formats")]
+    pub archives: ArchiveBook,
 }
 
 impl Stored {
@@ -354,12 +356,12 @@ impl State {
                 }
                 Answer::Flag(stands)
             }
-            Write::NoteBilled(hosts) => {
-                for (host, billed) in hosts {
-                    if self.stored.hosts.lacks(host, *billed) {
-                        self.stored.hosts.billed.insert(host.clone(), *billed);
-                    }
-                }
+            Write::NoteBilled(host, billed) => {
+                self.stored.hosts.billed.insert(host.clone(), billed.clone());
+                Answer::Flag(true)
+            }
+            Write::NoteArchive(archive, note) => {
+                self.stored.archives.note(*archive, note);
                 Answer::Flag(true)
             }
             Write::Enrol(hosts) => {

@@ -24,7 +24,6 @@ use super::{
     changes::Changes,
     holds::{Held, Holds, Vouched},
     last_points::LastPoints,
-    manifests::Manifests,
     unsealable,
 };
 
@@ -41,21 +40,12 @@ pub(super) struct Supplier {
     readers: Semaphore,
     held: Held,
     last_points: LastPoints,
-    manifests: Manifests,
 }
 
 impl Supplier {
     pub fn new(enclave: Enclave, changes: Changes) -> Self {
-        let (last_points, manifests) =
-            (LastPoints::new(enclave.clone(), changes.clone()), Manifests::default());
-        Self {
-            enclave,
-            changes,
-            readers: Semaphore::new(READERS),
-            held: Held::default(),
-            last_points,
-            manifests,
-        }
+        let last_points = LastPoints::new(enclave.clone(), changes.clone());
+        Self { enclave, changes, readers: Semaphore::new(READERS), held: Held::default(), last_points }
     }
 
     pub async fn serve(self: Arc<Self>, caller: Caller, link: Link) {
@@ -86,18 +76,18 @@ impl Supplier {
             ArchiveRequest::CopyAt { name, tenant, have, clock } => {
                 self.copy(&caller, &holds, &name, tenant, &have, clock).await
             }
-            ArchiveRequest::Awaited(archive) => Ok(ArchiveReply::Awaited(self.last_points.awaited(archive))),
-            ArchiveRequest::LastPoint(name, tenant) => {
-                self.last_points.ask_for(caller, name, tenant).await.map(ArchiveReply::LastPoint)
-            }
-            ArchiveRequest::Manifests(archive, news) => {
-                Ok(ArchiveReply::Manifests(self.manifests.exchange(archive, news)))
-            }
+            ArchiveRequest::Awaited => Ok(ArchiveReply::Awaited(self.last_points.awaited())),
+            ArchiveRequest::LastPoint { name, tenant, mark, archives } => self
+                .last_points
+                .ask_for(caller, (name, tenant), mark, &archives)
+                .await
+                .map(ArchiveReply::LastPoint),
             ArchiveRequest::Stored(points) => {
                 self.changes.note_stored(None, points);
                 Ok(ArchiveReply::Done)
             }
             ArchiveRequest::StoredIn(archive, points) => {
+                self.last_points.note_stored(archive, &points);
                 self.changes.note_stored(Some(archive), points);
                 Ok(ArchiveReply::Done)
             }

@@ -9,6 +9,7 @@ use keelbox_enclave::{
     Enclave, State,
     admin::{ArchiveReply, Cursor, Listed, Mark},
 };
+use keelbox_ledger_client::{ArchiveId, MAX_ARCHIVES};
 use parking_lot::{Mutex, MutexGuard};
 use prometheus_client::{
     collector::Collector,
@@ -16,9 +17,6 @@ use prometheus_client::{
     metrics::{MetricType, gauge::ConstGauge},
 };
 use tokio::time::Instant;
-
-/// The most archives that a host tells apart.
-pub(super) const MAX_ARCHIVES: usize = 16;
 
 /// Cheap to clone.
 #[derive(Clone)]
@@ -47,7 +45,7 @@ struct Row {
     is_served: bool,
     stored: Option<Mark>,
     /// The same for each archive that has named itself.
-    stored_in: Vec<([u8; 16], Mark)>,
+    stored_in: Vec<(ArchiveId, Mark)>,
     /// The archive has all that was acknowledged before then.
     safe_at: Instant,
 }
@@ -82,7 +80,7 @@ impl Changes {
         }
     }
 
-    pub fn note_stored(&self, archive: Option<[u8; 16]>, points: Vec<(TenantName, Mark, Duration)>) {
+    pub fn note_stored(&self, archive: Option<ArchiveId>, points: Vec<(TenantName, Mark, Duration)>) {
         let mut table = self.table.lock();
         for (name, mark, age) in points {
             if let Some(row) = table.rows.get_mut(&name) {
@@ -100,7 +98,7 @@ impl Changes {
     }
 
     /// Whether each of the `archives` has this tenant's head. `None` unless it is served here.
-    pub fn is_stored(&self, name: &TenantName, id: TenantId, archives: &[[u8; 16]]) -> Option<bool> {
+    pub fn is_stored(&self, name: &TenantName, id: TenantId, archives: &[ArchiveId]) -> Option<bool> {
         let table = self.look();
         let row = table.rows.get(name).filter(|row| row.is_served && row.listed.tenant == id)?;
         Some(archives.iter().all(|archive| row.stored_in.contains(&(*archive, row.listed.mark))))

@@ -6,20 +6,17 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use keelbox_chain::{TenantId, TenantName};
-use keelbox_enclave::{Enclave, Error, admin::LastPoint};
+use keelbox_enclave::{
+    Enclave, Error,
+    admin::{LastPoint, Mark},
+};
+use keelbox_ledger_client::{ArchiveId, MAX_ARCHIVES};
 use keelbox_seal::Power;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tokio::time::{Instant, timeout};
 
-use super::{
-    Caller,
-    changes::{Changes, MAX_ARCHIVES},
-};
+use super::{Caller, changes::Changes};
 
-/// An archiver counts as running for this long after it has asked, which covers its restart.
-const RUNNING: Duration = Duration::from_secs(10);
-/// By when an archiver has found a host that has started.
-const FOUND: Duration = Duration::from_secs(3);
 /// For how long one request holds the tenant's writes.
 const HOLD: Duration = Duration::from_secs(10);
 /// An operator waits only so long for an answer.
@@ -28,54 +25,64 @@ const ANSWER: Duration = Duration::from_millis(500);
 pub(super) struct LastPoints {
     enclave: Enclave,
     changes: Changes,
-    began: Instant,
-    /// For each archive.
-    asked_at: Mutex<BTreeMap<[u8; 16], Instant>>,
-    /// When each was last asked for.
-    awaited: Mutex<BTreeMap<TenantName, Instant>>,
+    awaited: Mutex<BTreeMap<TenantName, Awaited>>,
+}
+
+struct Awaited {
+    tenant: TenantId,
+    asked_at: Instant,
+    /// What each archive has since been said to have.
+    stored: BTreeMap<ArchiveId, Mark>,
 }
 
 impl LastPoints {
     pub fn new(enclave: Enclave, changes: Changes) -> Self {
-        Self {
-            enclave,
-            changes,
-            began: Instant::now(),
-            asked_at: Mutex::default(),
-            awaited: Mutex::default(),
-        }
-    }
-
-    /// The archives whose archivers run.
-    fn running(&self) -> Vec<[u8; 16]> {
-        let mut asked_at = self.asked_at.lock();
-        asked_at.retain(|_, at| at.elapsed() < RUNNING);
-        asked_at.keys().copied().collect()
+        Self { enclave, changes, awaited: Mutex::default() }
     }
 
     /// For an archiver.
-    pub fn awaited(&self, archive: [u8; 16]) -> Vec<TenantName> {
-        if self.running().iter().filter(|other| **other != archive).count() < MAX_ARCHIVES {
-            self.asked_at.lock().insert(archive, Instant::now());
-        }
-        let mut awaited = self.awaited.lock();
-        awaited.retain(|_, since| since.elapsed() < HOLD);
-        awaited.keys().cloned().collect()
+    pub fn awaited(&self) -> Vec<(TenantName, TenantId)> {
+        self.current().iter().map(|(name, it)| (name.clone(), it.tenant)).collect()
     }
 
-    pub async fn ask_for(&self, caller: Caller, name: TenantName, id: TenantId) -> Result<LastPoint, Error> {
-        caller.peer.require(Power::Operate).map_err(Error::Refused)?;
-        let archives = self.running();
-        if archives.is_empty() {
-            // A tenant in its first generation is no older than this process.
-            let is_new = self.enclave.known(&name).and_then(|tenant| tenant.generation()) == Some(1);
-            let is_sure = is_new || self.began.elapsed() >= FOUND;
-            return Ok(if is_sure { LastPoint::NoArchiver } else { LastPoint::TooSoonToTell });
+    fn current(&self) -> MutexGuard<'_, BTreeMap<TenantName, Awaited>> {
+        let mut awaited = self.awaited.lock();
+        awaited.retain(|_, it| it.asked_at.elapsed() < HOLD);
+        awaited
+    }
+
+    pub fn note_stored(&self, archive: ArchiveId, points: &[(TenantName, Mark, Duration)]) {
+        let mut awaited = self.current();
+        for (name, mark, _) in points {
+            if let Some(it) = awaited.get_mut(name).filter(|it| it.stored.len() <= MAX_ARCHIVES) {
+                it.stored.insert(archive, *mark);
+            }
         }
+    }
+
+    /// Has the archivers tell this host of the tenant, and gives what they have told.
+    fn ask_archivers(&self, name: TenantName, tenant: TenantId) -> BTreeMap<ArchiveId, Mark> {
+        let mut awaited = self.current();
+        let stored = awaited.remove(&name).map(|it| it.stored).unwrap_or_default();
+        awaited.insert(name, Awaited { tenant, asked_at: Instant::now(), stored: stored.clone() });
+        stored
+    }
+
+    pub async fn ask_for(
+        &self,
+        caller: Caller,
+        (name, id): (TenantName, TenantId),
+        mark: Mark,
+        archives: &[ArchiveId],
+    ) -> Result<LastPoint, Error> {
+        caller.peer.require(Power::Operate).map_err(Error::Refused)?;
         let Some(tenant) =
-            self.enclave.known(&name).filter(|_| self.changes.is_stored(&name, id, &archives).is_some())
+            self.enclave.known(&name).filter(|_| self.changes.is_stored(&name, id, archives).is_some())
         else {
-            return Ok(LastPoint::Unserved);
+            let stored = self.ask_archivers(name, id);
+            return Ok(LastPoint::Unserved {
+                is_stored: archives.iter().all(|it| stored.get(it) == Some(&mark)),
+            });
         };
         let env = self.enclave.env().clone();
         // It outlasts this answer, so a slow tenant is further on at the next.
@@ -85,11 +92,11 @@ impl LastPoints {
         }));
         let _ = timeout(ANSWER, hold).await;
         let is_still = self.enclave.known(&name).is_some_and(|tenant| tenant.rests_for_deletion(HOLD / 2));
-        if is_still && self.changes.is_stored(&name, id, &archives) == Some(true) {
+        if is_still && self.changes.is_stored(&name, id, archives) == Some(true) {
             self.awaited.lock().remove(&name);
             return Ok(LastPoint::Stored);
         }
-        self.awaited.lock().insert(name, Instant::now());
+        self.ask_archivers(name, id);
         Ok(LastPoint::Awaited)
     }
 }

@@ -10,7 +10,6 @@ mod create;
 mod holds;
 mod inspect;
 mod last_points;
-mod manifests;
 mod orders;
 mod permit;
 mod recover;

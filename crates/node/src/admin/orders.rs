@@ -21,7 +21,7 @@ use super::{
 use keelbox_enclave::{
     Env, Error,
     admin::{Change, HostReport, Order, Outcome},
-    checked,
+    checked, ledger_out_of_reach,
 };
 use keelbox_placement::Placer;
 
@@ -55,7 +55,12 @@ pub(super) async fn obey(
         }
         Order::KeepVouchers(vouchers) => {
             let kept = env.usage.vouchers.keep(vouchers).await;
-            return kept.map(|()| Outcome::Done).map_err(|error| Error::TryAgain(error.to_string()));
+            if let Some(billed) = env.usage.vouchers.billed().await {
+                let noted =
+                    timeout(env.limits.boot_wait, env.ledger.note_billed(enclave.me().host.clone(), billed));
+                noted.await.map_err(|_| ledger_out_of_reach())?.map_err(Error::try_again)?;
+            }
+            kept.map_err(Error::try_again)?
         }
         Order::Secrets(heads) => {
             let unseal = |head: &Head| env.keys.secret_of(head);

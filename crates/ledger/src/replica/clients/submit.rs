@@ -105,9 +105,13 @@ impl Connection<'_> {
                 role.may(Power::Operate)
                     && *level <= self.incarnation.group.process.machine.levels.standing().newest
             }
-            (role, Op::Write(Write::NoteBilled(hosts))) => {
-                let enrolled = self.incarnation.store.state.lock().stored.hosts.enrolled.len();
-                role.may(Power::Look) && (1..=enrolled).contains(&hosts.len())
+            (role, Op::Write(Write::NoteBilled(host, billed))) => {
+                role == Role::Enclave
+                    && self.peer.name == host.as_str()
+                    && billed.len() <= keelbox_ledger_client::MAX_COUNTERS
+            }
+            (role, Op::Write(Write::NoteArchive(_, note))) => {
+                (role == Role::Archiver || role.may(Power::Operate)) && note.is_well_formed()
             }
             (Role::Enclave, _) => true,
             (_, Op::Read(Read::HeadWithCargo(_)) | Op::Write(Write::Doubt(..))) => false,
@@ -116,7 +120,11 @@ impl Connection<'_> {
             (
                 Role::Archiver,
                 Op::Read(
-                    Read::Head(_) | Read::HasChain(_) | Read::Heads { .. } | Read::Hosts { mine: None, .. },
+                    Read::Head(_)
+                    | Read::HasChain(_)
+                    | Read::ArchiveBook
+                    | Read::Heads { .. }
+                    | Read::Hosts { mine: None, .. },
                 ),
             ) => true,
             _ => false,

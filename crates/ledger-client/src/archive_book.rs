@@ -1,0 +1,153 @@
+//! What the ledger keeps of each archive from level 8 on, since no node can reach an archive or call its archiver.
+//!
+//! Every group knows which archives have a running archiver. Only the first is told how far they have come.
+
+use std::{collections::BTreeMap, ops::RangeInclusive};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Client, Forbidden,
+    protocol::{Answer, Read, Write},
+};
+
+/// One more takes the place of the one that has been silent for longest.
+pub const MAX_ARCHIVES: usize = 16;
+pub const MAX_SHARDS: u32 = 4096;
+
+/// The digest of an archive's location.
+pub type ArchiveId = [u8; 16];
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ArchiveBook {
+    notes: u64,
+    pub archives: BTreeMap<ArchiveId, ArchivePage>,
+}
+
+/// Its times are the ledger's, in milliseconds.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ArchivePage {
+    last_note: u64,
+    is_attended: bool,
+    /// From when an archiver last read all its shards, to when it is overdue.
+    pub checked: Option<RangeInclusive<u64>>,
+    /// The number of each shard's newest manifest.
+    pub manifests: BTreeMap<u32, u64>,
+    /// From when a shard was first found to be put back, to when its living tenants had last been copied again.
+    pub put_back: BTreeMap<u32, RangeInclusive<u64>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ArchiveNote {
+    /// A running archiver keeps saying this.
+    Attended,
+    /// A deletion has waited in vain for a note after this one.
+    Unattended(u64),
+    PutBack {
+        shard: u32,
+        at: u64,
+    },
+    Round {
+        at: u64,
+        /// `None` if it could not read every shard.
+        overdue_at: Option<u64>,
+        manifests: Vec<(u32, u64)>,
+        /// Shards that were put back, and have all their living tenants again.
+        mended: Vec<u32>,
+    },
+}
+
+impl ArchiveNote {
+    pub fn is_well_formed(&self) -> bool {
+        let fit =
+            |shards: &[u32]| shards.len() <= MAX_SHARDS as usize && shards.iter().all(|it| *it < MAX_SHARDS);
+        match self {
+            Self::Attended | Self::Unattended(_) => true,
+            Self::PutBack { shard, .. } => fit(&[*shard]),
+            Self::Round { manifests, mended, .. } => {
+                fit(mended) && fit(&Vec::from_iter(manifests.iter().map(|it| it.0)))
+            }
+        }
+    }
+}
+
+impl ArchiveBook {
+    /// The archives that may have a running archiver, each with a number that keeps rising while it does.
+    pub fn attended(&self) -> BTreeMap<ArchiveId, u64> {
+        self.archives
+            .iter()
+            .filter(|(_, page)| page.is_attended)
+            .map(|(id, page)| (*id, page.last_note))
+            .collect()
+    }
+
+    pub fn note(&mut self, archive: ArchiveId, note: &ArchiveNote) {
+        self.notes += 1;
+        let page = self.archives.entry(archive).or_default();
+        if !matches!(note, ArchiveNote::Unattended(_)) {
+            page.last_note = self.notes;
+        }
+        match note {
+            ArchiveNote::Attended => page.is_attended = true,
+            ArchiveNote::Unattended(since) => page.is_attended &= page.last_note != *since,
+            ArchiveNote::PutBack { shard, at } => {
+                let since = page.put_back.get(shard).map_or(*at, |span| *span.start());
+                page.put_back.insert(*shard, since..=u64::MAX);
+            }
+            ArchiveNote::Round { at, overdue_at, manifests, mended } => {
+                page.checked = overdue_at.map(|end| *at..=end).or(page.checked.take());
+                page.manifests.extend(manifests.iter().copied());
+                for shard in mended {
+                    page.put_back.entry(*shard).and_modify(|span| *span = *span.start()..=*at);
+                }
+            }
+        }
+        if self.archives.len() > MAX_ARCHIVES {
+            let oldest = self.archives.values().map(|page| page.last_note).min();
+            self.archives.retain(|_, page| Some(page.last_note) != oldest);
+        }
+    }
+}
+
+impl ArchivePage {
+    pub fn is_ahead_of(&self, shard: u32, manifest: u64) -> bool {
+        self.manifests.get(&shard) > Some(&manifest)
+    }
+
+    pub fn awaits_mending(&self, shard: u32) -> bool {
+        self.put_back.get(&shard).is_some_and(|span| *span.end() == u64::MAX)
+    }
+}
+
+impl Client {
+    pub fn archive_book(&self, group: usize) -> impl Future<Output = ArchiveBook> + Send + use<> {
+        self.read(group, Read::ArchiveBook, |answer| match answer {
+            Answer::ArchiveBook(book) => Ok(*book),
+            other => Err(other),
+        })
+    }
+
+    pub async fn note_archive(
+        &self,
+        group: usize,
+        archive: ArchiveId,
+        note: ArchiveNote,
+    ) -> Result<(), Forbidden> {
+        self.mark(group, Write::NoteArchive(archive, Box::new(note))).await.map(drop)
+    }
+}
+
+#[test]
+fn an_archiver_that_has_spoken_since_is_not_struck_off_or_crowded_out() {
+    let (mut book, running) = (ArchiveBook::default(), [0; 16]);
+    book.note(running, &ArchiveNote::Attended);
+    let first = book.attended()[&running];
+    for other in 1..40 {
+        book.note([other; 16], &ArchiveNote::PutBack { shard: 0, at: 0 });
+        book.note(running, &ArchiveNote::Attended);
+    }
+    book.note(running, &ArchiveNote::Unattended(first));
+    assert_eq!(book.archives.len(), MAX_ARCHIVES);
+    book.note(running, &ArchiveNote::Unattended(book.attended()[&running]));
+    assert!(book.attended().is_empty());
+}
