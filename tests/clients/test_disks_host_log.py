@@ -70,13 +70,8 @@ def test_another_fleets_files_that_are_copied_over_a_running_hosts_keep_their_lo
     assert contents(place / "log").items() >= log.items()
 
 
-@pytest.mark.parametrize(
-    "has_saved",
-    [
-        pytest.param(True, marks=pytest.mark.bug("B35")),
-        pytest.param(False, marks=pytest.mark.bug("B35", open="the other fleet's heads are replaced")),
-    ],
-)
+@pytest.mark.bug("B35")
+@pytest.mark.parametrize("has_saved", [True, False])
 def test_a_busy_host_exits_when_another_fleets_files_are_moved_into_its_folder(
     labs: Labs, has_saved: bool
 ) -> None:

@@ -439,6 +439,5 @@ def test_a_scratch_file_does_not_make_a_roomy_btrfs_seem_full(tmp_path: Path) ->
         with subprocess.Popen(shell(script), cwd=disk.path) as neighbour:
             while neighbour.poll() is None:
                 refusals += not is_taken(lambda: records.set("key", os.urandom(20_000)))
-        if refusals:
-            pytest.xfail("B1085 is open")
+        assert refusals == 0
         assert len(records.get("key")) == 20_000

@@ -38,14 +38,20 @@ impl Admin {
         Ok(Err(format!("{} {cause}{others}", first.descriptor().name)))
     }
 
-    /// The same for a replica in `groups`. Each must keep a majority, and let the replica start again.
+    /// The same for a replica. Each group that it `runs`, going by the address of that group's member, must keep a majority,
+    /// and let the replica start again.
     pub async fn may_stop_replica(
         &self,
         name: &str,
-        runs: impl Fn(usize) -> bool,
+        runs: impl Fn(usize, &str) -> bool,
     ) -> Result<Result<(), String>> {
         let mut groups = self.ledger.status().await;
-        groups.retain(|it| runs(it.group) && it.replicas.iter().any(|(member, _)| member == name));
+        groups.retain(|it| {
+            it.replicas
+                .iter()
+                .zip(&it.addresses)
+                .any(|((member, _), address)| member == name && runs(it.group, address))
+        });
         if groups.is_empty() {
             bail!(Code::NoSuchHost.saying(format!("{name} runs no group of the ledger")));
         }

@@ -14,7 +14,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use futures::StreamExt;
 use keelbox_chain::TenantName;
-use tokio::time::{Duration, Instant};
+use tokio::time::{Duration, Instant, sleep};
 
 use crate::{
     Archive, Fault, Retention, Shard,
@@ -30,6 +30,8 @@ const JOINED_PIECE_BYTES: usize = 1 << 20;
 const SHORT_STEP: Duration = Duration::from_millis(500);
 /// The most passes that a shard gets in one round, while the store is short of room.
 const MAX_PASSES: usize = 32;
+/// How often `forget` waits for room that is not there, and for how long each time.
+const ROOM_WAITS: (usize, Duration) = (20, Duration::from_millis(500));
 
 pub(crate) struct Pruning {
     /// The rule and the time. Without them every point stays.
@@ -296,7 +298,7 @@ impl Archive {
             !shard.named(name).is_empty() || !shard.manifest.tainted.is_empty(),
             "the archive has no tenant named {name}"
         );
-        let (mut pruning, mut budget) = (None, u64::MAX);
+        let (mut pruning, mut budget, mut waits) = (None, u64::MAX, 0);
         let (replaced, size) = (shard.manifest.path(), shard.packs.size().await?);
         while !shard.named(name).is_empty() || !shard.manifest.tainted.is_empty() {
             let step = async {
@@ -318,6 +320,12 @@ impl Archive {
                     let room = if fault.may_be_for_room() { self.release_reserve().await.ok() } else { None };
                     // An archiver may have set the room aside again.
                     let room = room.filter(|room| *room > 0 || budget == u64::MAX);
+                    if room.is_none() && fault.may_be_for_room() && waits < ROOM_WAITS.0 {
+                        // Or it may be using the room, for this very pruning.
+                        waits += 1;
+                        sleep(ROOM_WAITS.1).await;
+                        continue;
+                    }
                     (budget, pruning) = (room.ok_or(fault).with_context(remain)? / 2, None);
                 }
             }

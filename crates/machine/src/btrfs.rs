@@ -19,7 +19,9 @@ const MAGIC: u32 = 0x9123_683e;
 const EXTENT_BYTES: u64 = 128 << 10;
 /// With more free space than this, or than a quarter of the disk, nobody waits for what has been removed.
 const ROOMY_BYTES: u64 = 4 << 30;
-/// Between two commits that we ask for, at least. It is also four times as long as the last one took.
+/// With less written since the last commit, or under a quarter of the free space, an estimate will do.
+const DOUBT_BYTES: u64 = 16 << 20;
+/// Between two commits that we ask for where an estimate would do. It is also four times as long as the last one took.
 const COMMIT_REST: Duration = Duration::from_millis(200);
 
 static NEXT_COMMIT: Mutex<Option<Instant>> = Mutex::new(None);
@@ -33,21 +35,26 @@ pub(crate) fn free_bytes(folder: BorrowedFd) -> io::Result<u64> {
     let count = |name| fs::read_to_string(counts.as_ref()?.join(name)).ok()?.trim().parse::<u64>().ok();
     let written =
         || ["bytes_may_use", "bytes_reserved"].into_iter().filter_map(count).fold(0, u64::saturating_add);
-    let look = || -> io::Result<u64> {
-        // What a commit counts in between must not be taken off twice.
-        let (before, stat, after) = (written(), fstatvfs(folder)?, written());
-        Ok((stat.f_bavail * stat.f_frsize).saturating_sub(before.min(after)))
-    };
-    let free_bytes = look()?;
+    let shown = || fstatvfs(folder).map(|it| it.f_bavail * it.f_frsize);
+    // What a commit counts in between must not be taken off twice.
+    let (before, shown_bytes, after) = (written(), shown()?, written());
+    let written_bytes = before.min(after);
+    let free_bytes = shown_bytes.saturating_sub(written_bytes);
     let is_short = free_bytes < ROOMY_BYTES.min(stat.f_blocks * stat.f_frsize / 4);
-    let Some(mut next) = NEXT_COMMIT.try_lock().filter(|next| is_short && **next < Some(Instant::now()))
-    else {
-        return Ok(free_bytes);
+    // What was written may only have taken the place of what was removed, and only a commit can tell.
+    let is_in_doubt = written_bytes > DOUBT_BYTES.max(shown_bytes / 4);
+    let turn = match (is_short, is_in_doubt) {
+        (false, _) => None,
+        (true, true) => Some(NEXT_COMMIT.lock()),
+        (true, false) => NEXT_COMMIT.try_lock().filter(|next| **next < Some(Instant::now())),
     };
+    let Some(mut next) = turn else { return Ok(free_bytes) };
     let began = Instant::now();
-    let _ = fs::File::open(format!("/proc/self/fd/{}", folder.as_raw_fd())).map(rustix::fs::syncfs);
+    let path = format!("/proc/self/fd/{}", folder.as_raw_fd());
+    let is_committed = fs::File::open(path).is_ok_and(|folder| rustix::fs::syncfs(folder).is_ok());
     *next = Some(Instant::now() + COMMIT_REST.max(4 * began.elapsed()));
-    look()
+    // This was exact at the commit. Later writes are left for the next look, like later removals.
+    Ok(if is_committed { shown()? } else { free_bytes })
 }
 
 /// The folder of `/sys` with the counts of the filesystem's data.

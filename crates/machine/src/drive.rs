@@ -3,13 +3,14 @@
 //! A drive that is mounted late gives a node's paths other files, which the node has never read and would write over.
 //! So a [`Drive`] opens its folder once, and finds every path inside it from there. That costs no further calls.
 //! A folder that is put in its place on the same filesystem is taken up only if the node could have started on it.
+//! And no file is replaced or removed once the folder is seen to have another node's files.
 #![allow(clippy::disallowed_methods)]
 
 use std::{
     fs, io,
     os::fd::{AsFd, BorrowedFd, OwnedFd},
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, OnceLock},
     time::Duration,
 };
 
@@ -32,10 +33,12 @@ pub struct Drive {
     mount: u64,
     folder: RwLock<Arc<OwnedFd>>,
     check: Box<Check>,
+    glance: OnceLock<Box<Glance>>,
 }
 
 /// Blocking. Fails if the files that this machine's disk shows are another node's.
 type Check = dyn Fn(Machine) -> io::Result<()> + Send + Sync;
+type Glance = dyn Fn(&dyn Disk) -> io::Result<()> + Send + Sync;
 
 impl Drive {
     /// Blocking. Creates the folder if need be. `check` must fail on another node's files, and change none.
@@ -46,7 +49,13 @@ impl Drive {
         fs::create_dir_all(path)?;
         let folder = open_folder(CWD, path, OFlags::PATH)?;
         let (path, mount) = (path.into(), identify(&folder)?.0);
-        Ok(Arc::new(Self { path, mount, folder: Arc::new(folder).into(), check: Box::new(check) }))
+        Ok(Arc::new(Self {
+            path,
+            mount,
+            folder: Arc::new(folder).into(),
+            check: Box::new(check),
+            glance: OnceLock::new(),
+        }))
     }
 
     /// The real machine, with this drive as its disk.
@@ -59,14 +68,15 @@ impl Drive {
     /// Files can be replaced while their folder stays, so `glance` is asked at each look. It is a cheaper `check`.
     pub async fn displaced(
         self: Arc<Self>,
-        glance: impl Fn(&dyn Disk) -> io::Result<()> + Clone + Send + 'static,
+        glance: impl Fn(&dyn Disk) -> io::Result<()> + Send + Sync + 'static,
     ) -> io::Error {
         let machine = self.machine();
+        self.glance.get_or_init(|| Box::new(glance));
         loop {
             tokio::time::sleep(LOOK_EVERY).await;
-            let (drive, glance) = (self.clone(), glance.clone());
+            let drive = self.clone();
             let look = move || match drive.follow() {
-                Ok(Found::Same) => glance(&*drive).err(),
+                Ok(Found::Same) => drive.require_own().err(),
                 Ok(Found::Foreign(refusal)) => Some(refusal),
                 Ok(Found::OtherMount) => Some(io::Error::other(format!(
                     "a drive has been mounted or unmounted at {} since this node started. It has left the files \
@@ -146,6 +156,11 @@ trait Base: Send + Sync + 'static {
     /// Makes `call` with a folder and the way from there to `path`.
     fn at<T>(&self, path: &Path, call: impl Fn(BorrowedFd, &Path) -> io::Result<T>) -> io::Result<T>;
 
+    /// Called before a file that may exist is changed.
+    fn require_own(&self) -> io::Result<()> {
+        Ok(())
+    }
+
     /// Called before a folder is made.
     fn restore(&self) -> io::Result<()> {
         Ok(())
@@ -173,6 +188,11 @@ impl Base for Drive {
         outcome
     }
 
+    fn require_own(&self) -> io::Result<()> {
+        let folder = Pinned { path: self.path.clone(), folder: self.folder.read().clone() };
+        self.glance.get().map_or(Ok(()), |glance| glance(&folder))
+    }
+
     fn restore(&self) -> io::Result<()> {
         if let Found::Nothing = self.follow()? {
             fs::create_dir_all(&self.path)?;
@@ -184,6 +204,9 @@ impl Base for Drive {
 
 impl<T: Base> Disk for T {
     fn open(&self, path: &Path, how: Open) -> io::Result<Arc<dyn File>> {
+        if how == Open::OrCreate {
+            self.require_own()?;
+        }
         let access = match how {
             // Or else a pipe that was put in the file's place would block the open forever.
             Open::ToRead | Open::PastCache => OFlags::RDONLY | OFlags::NONBLOCK,
@@ -227,10 +250,12 @@ impl<T: Base> Disk for T {
     }
 
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
+        self.require_own()?;
         self.at(from, |old, from| self.at(to, |new, to| Ok(rustix::fs::renameat(old, from, new, to)?)))
     }
 
     fn remove(&self, path: &Path) -> io::Result<()> {
+        self.require_own()?;
         self.at(path, crate::reaper::remove)
     }
 
@@ -290,6 +315,22 @@ mod tests {
         }
         drive.create_dir(&path).unwrap();
         assert!(path.is_dir());
+    }
+
+    #[tokio::test]
+    async fn files_that_are_moved_in_are_spared_before_the_next_look() {
+        let scratch = tempfile::tempdir().unwrap();
+        let [label, own, other] = ["label", "own", "other"].map(|name| scratch.path().join(name));
+        let (drive, looked_for) = (Drive::open(scratch.path(), |_| Ok(())).unwrap(), label.clone());
+        let glance = move |disk: &dyn Disk| {
+            disk.size(&looked_for).map_or(Ok(()), |_| Err(io::Error::other("foreign")))
+        };
+        tokio::time::timeout(Duration::ZERO, drive.clone().displaced(glance)).await.unwrap_err();
+        Disk::open(&*drive, &own, Open::OrCreate).unwrap();
+        fs::write(&other, "theirs").and(fs::write(label, "")).unwrap();
+        assert!(drive.rename(&own, &other).is_err() && drive.remove(&other).is_err());
+        assert!(Disk::open(&*drive, &other, Open::OrCreate).is_err());
+        assert_eq!(fs::read(other).unwrap(), b"theirs");
     }
 
     /// A link that is pointed at another filesystem does to a path what a mount does, and needs no privilege.

@@ -38,6 +38,11 @@ pub fn parse(text: &str) -> Result<u64> {
     millis.try_into().map_err(|_| anyhow!("that is before 1970"))
 }
 
+/// By this machine's clock.
+pub fn now() -> u64 {
+    Timestamp::now().as_millisecond().try_into().unwrap_or_default()
+}
+
 pub fn show(millis: u64) -> String {
     let time = millis.try_into().ok().and_then(|millis| Timestamp::from_millisecond(millis).ok());
     format!("{:.3}", time.unwrap_or(Timestamp::MAX))

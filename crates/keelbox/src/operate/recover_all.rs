@@ -109,15 +109,18 @@ pub async fn run(admin: &Admin, access: &Access, args: &Args) -> Result<()> {
     let bar = progress("recovering", Progress::Items(jobs.len()));
     let noted = stream::iter(jobs.chunks(NOTED_AT_ONCE)).then(|jobs| recovery.find_and_note(jobs));
     let recover = async |(found, (lost, successor)): (Result<Found>, &(Lost, Successor))| {
-        let recovered = async { recovery.recover(lost, successor, &found?).await };
-        recovered.inspect(|_| bar.inc(1)).await.with_context(|| format!("cannot recover {}", lost.name))
+        let mut made = None;
+        let recovered = async { recovery.recover(lost, successor, &found?, &mut made).await };
+        let outcome = recovered.inspect(|_| bar.inc(1)).await;
+        (made, outcome.with_context(|| format!("cannot recover {}", lost.name)).err())
     };
     let recoveries = noted.flat_map(stream::iter).zip(stream::iter(&jobs)).map(recover);
     let outcomes: Vec<_> =
         recoveries.buffer_unordered((AT_ONCE.0 * heard.len()).clamp(1, AT_ONCE.1)).collect().await;
     drop(bar);
-    let made =
-        Vec::from_iter(outcomes.into_iter().filter_map(|it| it.map_err(|error| failures.push(error)).ok()?));
+    let (made, failed): (Vec<_>, Vec<_>) = outcomes.into_iter().unzip();
+    let made = Vec::from_iter(made.into_iter().flatten());
+    failures.extend(failed.into_iter().flatten());
     let recovered = counted(made.len(), "tenant");
     let secrets = RecoveryFile::hand_over(&args.out, &outdated, made)?;
     say!("Recovered {recovered}. {} has the secrets of {}.", args.out.display(), secrets.listed().len());
@@ -219,25 +222,27 @@ impl Recovery<'_> {
         }
     }
 
-    /// Gives the successor's line for the file, unless that has it.
+    /// Puts the successor's `line` for the file, unless that has it. One that was made from another point needs it too.
     async fn recover(
         &self,
         lost: &Lost,
         successor: &Successor,
         found: &Found,
-    ) -> Result<Option<(Made, TenantId)>> {
+        line: &mut Option<(Made, TenantId)>,
+    ) -> Result<()> {
         let (point, new) = (choose(found, &lost.name, self.args.at)?, &lost.new);
         let asked = moment::show(point.time);
+        let require_asked = |time: &Option<String>| {
+            let time = time.as_ref().unwrap_or(&asked);
+            ensure!(
+                *time == asked,
+                "an earlier run made {new} as of {time}, and not of {asked}; `keelbox tenant recover` gives that point \
+                 another name"
+            );
+            Ok(())
+        };
         let Credentials { name, secret, host } = match successor {
-            Successor::Listed(made) => {
-                let time = made.time.as_ref().unwrap_or(&asked);
-                ensure!(
-                    *time == asked,
-                    "an earlier run made {new} as of {time}, and not of {asked}; `keelbox tenant recover` gives that \
-                     point another name"
-                );
-                return Ok(None);
-            }
+            Successor::Listed(made) => return require_asked(&made.time),
             Successor::Made(credentials) => credentials.clone(),
             Successor::ToMake(place) => {
                 let supply = || std::future::ready(found.contents(point)).boxed();
@@ -255,13 +260,15 @@ impl Recovery<'_> {
             self.admin.suspend_tenant(new).await?;
             eprintln!("{new} is suspended, as it was before. `keelbox tenant resume` ends that.");
         }
-        let (time, id) = (self.secrets.time_of(new, &secret, asked), self.admin.head(new).await?.tenant());
-        Ok(Some((Made { name, secret, host, time }, id)))
+        let (time, id) =
+            (self.secrets.time_of(new, &secret, asked.clone()), self.admin.head(new).await?.tenant());
+        require_asked(&line.insert((Made { name, secret, host, time }, id)).0.time)
     }
 }
 
 fn created_after(admin: &Admin, id: TenantId) -> Option<u64> {
-    id.created_after(admin.heard_time() + SKEW_MILLIS)
+    // A new ledger does not have the date at once.
+    id.created_after(admin.heard_time().max(moment::now()) + SKEW_MILLIS)
 }
 
 /// Whether the tenant was created after `at`. Its id has the ledger's time, which is ahead for a while if the clocks step back,

@@ -76,9 +76,10 @@ pub async fn may_stop(admin: &Admin, access: &Access, name: &str) -> Result<Resu
         return admin.may_stop_host(&name.parse().ok().with_context(unknown)?).await;
     };
     let member = node.identity().as_str();
-    let runs = |group| match &node.takes {
+    let runs = |group, address: &str| match &node.takes {
         Some(takes) => takes.group == group,
-        None => access.ledger.apart(group, member).is_none(),
+        // The file names the machine that takes a group before that has happened.
+        None => access.ledger.apart(group, member) != Some(address),
     };
     admin.may_stop_replica(member, runs).await
 }

@@ -25,6 +25,9 @@ use super::{
 pub const DRAFT_PREFIX: &str = "keelbox-partial-copy:";
 /// A key is left out once the target has lost so many of its drafts.
 const MAX_LOST_DRAFTS: usize = 3;
+/// The target is asked for its time again, if its answer took longer than this.
+const CLOCK_DOUBT: Duration = Duration::from_secs(1);
+const CLOCK_TRIES: usize = 3;
 
 #[derive(Debug, thiserror::Error)]
 #[error("the target dropped a part of it meanwhile, as a cache does when it is full")]
@@ -70,6 +73,8 @@ struct Key<'a> {
     kind: String,
     /// See [`Print::ends`].
     ends: Option<[Instant; 2]>,
+    /// The same in milliseconds by the target's clock, so that a write which is held up there lives no longer.
+    ends_there: Option<u64>,
     database: i64,
 }
 
@@ -89,7 +94,9 @@ impl Key<'_> {
     /// Adds the commands of `write`, and the lifetime, as one transaction.
     fn at_once(&self, commands: &mut Pipeline, write: impl FnOnce(&mut Pipeline)) {
         write(commands.cmd("MULTI"));
-        if let Some(millis) = self.millis_left() {
+        if let Some(millis) = self.ends_there {
+            commands.cmd("PEXPIREAT").arg((self.name, millis));
+        } else if let Some(millis) = self.millis_left() {
             commands.cmd("PEXPIRE").arg((self.name, millis));
         }
         commands.cmd("EXEC");
@@ -108,9 +115,8 @@ struct Writes<'a> {
 impl<'a> Writes<'a> {
     fn add(&mut self, key: &Key<'a>, kind: Kind, words: &[Word]) {
         let before = self.commands.len();
-        if kind == Kind::String {
+        if kind == Kind::String && key.ends.is_none() {
             kind.write(key.name, words, &mut self.commands);
-            self.commands.arg(key.millis_left().map(|millis| ("PX", millis)));
         } else {
             key.at_once(&mut self.commands, |it| kind.write(key.name, words, it.cmd("DEL").arg(key.name)));
         }
@@ -179,9 +185,44 @@ impl<'a> Copier<'a> {
             let left = u64::try_from(millis).ok().map(Duration::from_millis);
             let (ends, database) =
                 (left.map(|left| [asked + left, Instant::now() + left]), self.database.number);
-            keys.extend((kind != "none" && millis >= -1).then_some(Key { name, kind, ends, database }));
+            keys.extend((kind != "none" && millis >= -1).then_some(Key {
+                name,
+                kind,
+                ends,
+                ends_there: None,
+                database,
+            }));
+        }
+        if keys.iter().any(|key| key.ends.is_some())
+            && let Some((asked, time)) = self.targets_time()
+        {
+            for key in &mut keys {
+                let there = |end: Instant| {
+                    (time + end.saturating_duration_since(asked))
+                        .saturating_sub(asked.saturating_duration_since(end))
+                };
+                key.ends_there = key.ends.map(|[_, end]| there(end).as_millis() as u64 + 1);
+            }
         }
         Ok(keys)
+    }
+
+    /// When the target was asked, and what its clock said. `None` if it will not tell, or is slow each time.
+    fn targets_time(&mut self) -> Option<(Instant, Duration)> {
+        for _ in 0..CLOCK_TRIES {
+            let asked = Instant::now();
+            match self.target.ask::<(u32, u32)>(&cmd("TIME")) {
+                Ok(_) if asked.elapsed() > CLOCK_DOUBT => {}
+                Ok((seconds, micros)) => {
+                    return Some((
+                        asked,
+                        Duration::from_secs(seconds.into()) + Duration::from_micros(micros.into()),
+                    ));
+                }
+                Err(_) => {}
+            }
+        }
+        None
     }
 
     /// Takes the keys that fit in one page, and returns the others.

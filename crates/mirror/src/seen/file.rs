@@ -62,7 +62,7 @@ pub struct HeadsFile {
     saves: (AtomicU64, Arc<tokio::sync::Mutex<u64>>),
     /// Told of a fresh file, which is synced at once.
     begun: Notify,
-    /// This process has given a file its name.
+    /// The named file has been this fleet's, or missing, in this process's time.
     was_ours: AtomicBool,
 }
 
@@ -100,7 +100,10 @@ impl HeadsFile {
 
     /// Blocking. Reads what an earlier process saved.
     pub fn load(&self) -> io::Result<()> {
-        let Contents { heads, memos } = contents(&self.store)?;
+        let Contents { heads, memos } = contents(&self.store).inspect_err(|error| {
+            self.was_ours.fetch_or(error.kind() == io::ErrorKind::NotFound, SeqCst);
+        })?;
+        self.was_ours.fetch_or(!self.are_of_another_fleet(heads.iter().map(|it| &it.0)), SeqCst);
         if let Some((ledger, key)) = self.memos.get() {
             let signed = memos.iter().rev().filter_map(|entry| entry.split_first_chunk());
             let authentic = signed.filter(|(mac, bytes)| key.has_tagged(bytes, mac));
@@ -313,10 +316,15 @@ impl HeadsFile {
         disk.sync_dir(dir).map(|()| true).inspect_err(|_| *self.open.lock() = None)
     }
 
-    /// Blocking. Whether the named file has well signed heads, of which this fleet's key opens none.
+    /// Blocking.
     fn is_of_another_fleet(&self) -> bool {
         let found = contents_of(&self.store, &self.store.disk_dir().join(NAME)).unwrap_or_default().heads;
-        let mut heads = found.iter().map(|(lineage, _)| lineage.head());
+        self.are_of_another_fleet(found.iter().map(|it| &it.0))
+    }
+
+    /// Whether some are well signed, and this fleet's key opens none.
+    fn are_of_another_fleet<'a>(&self, found: impl Iterator<Item = &'a Lineage> + Clone) -> bool {
+        let mut heads = found.map(Lineage::head);
         heads.clone().all(|head| self.keys.key_of(head).is_err()) && heads.any(|head| head.verify().is_ok())
     }
 

@@ -83,12 +83,12 @@ impl Supplier {
                 .await
                 .map(ArchiveReply::LastPoint),
             ArchiveRequest::Stored(points) => {
-                self.changes.note_stored(None, points);
+                self.changes.note_stored(points);
                 Ok(ArchiveReply::Done)
             }
             ArchiveRequest::StoredIn(archive, points) => {
                 self.last_points.note_stored(archive, &points);
-                self.changes.note_stored(Some(archive), points);
+                self.changes.note_stored(points);
                 Ok(ArchiveReply::Done)
             }
             ArchiveRequest::Unserved => {

@@ -9,7 +9,6 @@ use keelbox_enclave::{
     Enclave, State,
     admin::{ArchiveReply, Cursor, Listed, Mark},
 };
-use keelbox_ledger_client::{ArchiveId, MAX_ARCHIVES};
 use parking_lot::{Mutex, MutexGuard};
 use prometheus_client::{
     collector::Collector,
@@ -44,8 +43,6 @@ struct Row {
     changed: u64,
     is_served: bool,
     stored: Option<Mark>,
-    /// The same for each archive that has named itself.
-    stored_in: Vec<(ArchiveId, Mark)>,
     /// The archive has all that was acknowledged before then.
     safe_at: Instant,
 }
@@ -80,13 +77,10 @@ impl Changes {
         }
     }
 
-    pub fn note_stored(&self, archive: Option<ArchiveId>, points: Vec<(TenantName, Mark, Duration)>) {
+    pub fn note_stored(&self, points: Vec<(TenantName, Mark, Duration)>) {
         let mut table = self.table.lock();
         for (name, mark, age) in points {
             if let Some(row) = table.rows.get_mut(&name) {
-                row.stored_in.retain(|(other, _)| Some(*other) != archive);
-                row.stored_in.splice(..0, archive.map(|archive| (archive, mark)));
-                row.stored_in.truncate(MAX_ARCHIVES);
                 let made = Instant::now().checked_sub(age).unwrap_or(row.safe_at);
                 // Until the first word of a tenant's points, its time was only a guess.
                 row.safe_at = if row.stored.replace(mark).is_some() { row.safe_at.max(made) } else { made };
@@ -97,11 +91,11 @@ impl Changes {
         }
     }
 
-    /// Whether each of the `archives` has this tenant's head. `None` unless it is served here.
-    pub fn is_stored(&self, name: &TenantName, id: TenantId, archives: &[ArchiveId]) -> Option<bool> {
+    /// That of this tenant's head. `None` unless it is served here.
+    pub fn mark_of(&self, name: &TenantName, id: TenantId) -> Option<Mark> {
         let table = self.look();
         let row = table.rows.get(name).filter(|row| row.is_served && row.listed.tenant == id)?;
-        Some(archives.iter().all(|archive| row.stored_in.contains(&(*archive, row.listed.mark))))
+        Some(row.listed.mark)
     }
 
     /// No write that the archive lacks is older. `None` until an archiver has called.
@@ -138,7 +132,6 @@ impl Changes {
                     changed: look,
                     is_served: true,
                     stored: None,
-                    stored_in: Vec::new(),
                     safe_at: table.asked_at.unwrap_or(now),
                 });
                 if !row.is_served || (row.listed.generation, row.listed.mark) != (generation, mark) {

@@ -19,6 +19,8 @@ use super::{Caller, changes::Changes};
 
 /// For how long one request holds the tenant's writes.
 const HOLD: Duration = Duration::from_secs(10);
+/// For how long one request hurries the archivers.
+const URGENT: Duration = Duration::from_secs(5);
 /// An operator waits only so long for an answer.
 const ANSWER: Duration = Duration::from_millis(500);
 
@@ -42,7 +44,11 @@ impl LastPoints {
 
     /// For an archiver.
     pub fn awaited(&self) -> Vec<(TenantName, TenantId)> {
-        self.current().iter().map(|(name, it)| (name.clone(), it.tenant)).collect()
+        self.current()
+            .iter()
+            .filter(|(_, it)| it.asked_at.elapsed() < URGENT)
+            .map(|(name, it)| (name.clone(), it.tenant))
+            .collect()
     }
 
     fn current(&self) -> MutexGuard<'_, BTreeMap<TenantName, Awaited>> {
@@ -76,13 +82,12 @@ impl LastPoints {
         archives: &[ArchiveId],
     ) -> Result<LastPoint, Error> {
         caller.peer.require(Power::Operate).map_err(Error::Refused)?;
-        let Some(tenant) =
-            self.enclave.known(&name).filter(|_| self.changes.is_stored(&name, id, archives).is_some())
+        // What an archiver said before the deletion began does not count, since its archive may have been put back.
+        let stored = self.ask_archivers(name.clone(), id);
+        let is_stored = |mark| archives.iter().all(|it| stored.get(it) == Some(&mark));
+        let Some(tenant) = self.enclave.known(&name).filter(|_| self.changes.mark_of(&name, id).is_some())
         else {
-            let stored = self.ask_archivers(name, id);
-            return Ok(LastPoint::Unserved {
-                is_stored: archives.iter().all(|it| stored.get(it) == Some(&mark)),
-            });
+            return Ok(LastPoint::Unserved { is_stored: is_stored(mark) });
         };
         let env = self.enclave.env().clone();
         // It outlasts this answer, so a slow tenant is further on at the next.
@@ -92,11 +97,7 @@ impl LastPoints {
         }));
         let _ = timeout(ANSWER, hold).await;
         let is_still = self.enclave.known(&name).is_some_and(|tenant| tenant.rests_for_deletion(HOLD / 2));
-        if is_still && self.changes.is_stored(&name, id, archives) == Some(true) {
-            self.awaited.lock().remove(&name);
-            return Ok(LastPoint::Stored);
-        }
-        self.ask_archivers(name, id);
-        Ok(LastPoint::Awaited)
+        let is_done = is_still && self.changes.mark_of(&name, id).is_some_and(is_stored);
+        Ok(if is_done { LastPoint::Stored } else { LastPoint::Awaited })
     }
 }
