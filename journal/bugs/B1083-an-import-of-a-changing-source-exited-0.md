@@ -31,3 +31,7 @@ A lifetime that is moved by under 2 s is taken for drift between the clocks.
 The first fix had only the count. Redis has one for all databases, a save sets it to zero, and a tenant has none. A tenant's version is no substitute, since upkeep and files move it too.
 
 The message at first advised a repeat with `--replace`, which keeps the keys that the source has since deleted. It now advises an empty target, and `--replace` says how many such keys there are.
+
+## Why `--replace` deletes nothing
+
+Since 0.7.0 it copies into databases that have keys of their own, and overwrites only those of the same names. A key that an earlier copy brought, and the source has since deleted, is byte for byte a key that the target's own client could have written. Deleting it would lose acknowledged data for whoever merges two servers, and failing would break their scripts. So that is no fault.

@@ -32,7 +32,7 @@ There were three, and each left accepted writes with no room.
 
 A btrfs with under a quarter free, and under 4 GiB, commits up to five times a second. Each opening of a volume takes a `statfs`.
 
-**This cost is open, and the fix brought it.** A host on a short btrfs can refuse writes as full while it has room. With 690 MiB free, and another program writing and deleting a file of 300 MiB, the model that reviewed the fixes saw 8 to 10% of writes get `TRYAGAIN`. The likely cause is that written bytes are taken off at once, and deleted ones come back only with a commit. The fix was kept, since a refusal can be retried and the stall did not end. `tests/filesystems` has an expected-failure test.
+At first it also called a disk full too soon, which is [B1304](B1304-btrfs-with-room-is-called-full.md).
 
 ## What failed
 

@@ -29,4 +29,4 @@ None beyond B1075's. A later tenant that 0.7.0 created still fails the command, 
 
 Taking a tenant's first point for its creation lost by reasoning: a large first copy can take hours, and thinning removes early points.
 
-After a step back of the clocks, an id is dated after its own first point. Taking its host's time, if earlier, cured that. It was undone, since an enclave must read no wall clock, as `enclave/tests/hung.rs` demands. That case is open, and its test is expected to fail.
+After a step back of the clocks, an id is dated after its own first point. Taking its host's time, if earlier, cured that. It was undone, since an enclave must read no wall clock, as `enclave/tests/hung.rs` demands. The recovery now reads such a tenant's points, and one at or before the time shows that it existed.

@@ -1,4 +1,4 @@
-# B1304: a btrfs with room is called full beside a scratch file (open)
+# B1304: a btrfs with room is called full beside a scratch file
 
 ## Found by
 
@@ -10,16 +10,16 @@ A btrfs of 3,000 MiB had 690 free. A neighbour kept writing and deleting a file 
 
 ## Cause
 
-Probably `btrfs::free_bytes`, which takes pending writes off at once, and counts deletions only after a commit.
+`btrfs::free_bytes` took pending writes off at once, and saw removals only after a commit. So the scratch file counted twice. Even after a commit of its own, it took off what had been written during that commit.
 
 ## Fix
 
-None yet. B1085's fix stays, since without it a program's stores stall for minutes.
+On a short disk, a look that finds over 16 MiB and over a quarter of the free space pending asks for a commit, however recent the last one. After a commit it gives the filesystem's own figure, which was exact at that moment.
 
 ## Test
 
-In `tests/filesystems`, under B1085. It is expected to fail.
+`test_a_scratch_file_does_not_make_a_roomy_btrfs_seem_full` in `tests/filesystems`.
 
 ## Cost
 
-None.
+Beside such a neighbour a short btrfs commits more often, and a look waits for that.

@@ -40,5 +40,8 @@ Only 16 hex digits count now.
 That model also moved another fleet's files into the folder of a running host, which replaced `heads` in the quarter of a second before it exited.
 A host now reads that file just before it would replace it, and leaves another fleet's alone. Its own heads stay in `heads.new`, which a start reads too.
 
-That narrows the gap to the moment between the look and the rename, but for a process's first rename. Other small files can still be replaced in that quarter of a second, and a replica can write into a file of the same name.
-Names that have the fleet's mark would close it, and need a new layout of both kinds of disk. That was not built.
+That left a process's first rename, which now counts too if the file was this fleet's, or missing, at its start. A drive also reads the label before each rename, removal, and opening that may replace a file. That is a few more calls for each, and was not measured.
+
+## Still open
+
+A file that arrives before its label, other than `heads` and the log, can be replaced until the label follows. So can one that arrives between a look and the call after it. Names that have the fleet's mark would close that, and need a new layout of both kinds of disk. That was not built. The test with `usage` is expected to fail.

@@ -38,4 +38,4 @@ A twin is a clone, which any replica's host can start.
 
 ## A second opinion
 
-A reviewing model refuted the limit in part. The real machine could keep a fresh key from `EndSpares` on, and peers could refuse a twin with none while it answers. So the rest is open, and has no test.
+A reviewing model refuted the limit in part. The real machine could keep a fresh key from `EndSpares` on, and peers could refuse a twin with none while it answers. So the rest is open, and its test is expected to fail. That design was not built. It needs a new decree and a key on each replica's disk, and a twin would still get in whenever the real machine is silent.

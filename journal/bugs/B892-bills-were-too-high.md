@@ -16,7 +16,7 @@ The batch that brings subscriptions to a new owner counted as the client's. A do
 
 That batch is not billed. An S3 answer is billed as it is written, by the host that has the client's connection. Each reading leaves every host's counts with two other hosts, as vouchers that only an enclave can make.
 
-It also leaves their sum with the ledger. While a host and both of its keepers are silent, a reader that has seen less than that sum fails, and reports no lower total.
+Each host then tells the ledger the sums of the counters that it holds. A reader that has seen less than a silent host holds fails, and reports no lower total.
 
 ## Test
 
@@ -24,12 +24,12 @@ It also leaves their sum with the ledger. While a host and both of its keepers a
 
 ## Cost
 
-Two orders, a header between hosts and the file `usage-kept`, all at level 8. Before that, an owner bills what it has given a relay. A reading moves each count about five times in place of once, syncs one file on each host, and makes one entry of the log. A viewer may make that entry, so a false one could fail readings while a host is down. The time was not measured.
+Two orders, a header between hosts and the file `usage-kept`, all at level 8. Before that, an owner bills what it has given a relay. A reading moves each count about five times in place of once, syncs one file on each host, and makes one entry of the log for each host. The time was not measured.
 
 ## What failed
 
 Keeping the counts in the ledger was rejected: every reading would put megabytes through Raft.
 
-## Still open
+At first the reader wrote one mark for each host, of its own counter. The model that tried to break that emptied a host's disk while both keepers were down, and 201 requests fell to 0. A viewer could also write a false mark. Now the ledger takes a host's mark only from that host.
 
-The model that tried to break this fix emptied a host's disk while both keepers of its counts were down. 201 requests fell to 0, with status 3. The ledger's mark is checked only for hosts that are missing. This has no test yet.
+Counts that are gone from all three disks are gone, and a reader that has not seen them reports less.

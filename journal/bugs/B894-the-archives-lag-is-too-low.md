@@ -16,10 +16,10 @@ A host counted a tenant's lag from when it first saw that tenant. It knows the a
 
 It counts from the archiver's last round, until an archiver tells it the age of that tenant's newest point. If that last round failed for the tenant, the lag is too low until the next.
 
-From level 8 on, each round also tells eight hosts the number of each shard's manifest, with a digest of the archive's location. `verify` and the recoveries ask those hosts before they read a shard, and fail if its number is lower.
+From level 8 on, each round also tells [the ledger](../archives-in-the-ledger.md) the number of each shard's manifest. `verify` and the recoveries fail if a shard's number is lower. An archiver or a `forget` that finds it lower marks the shard before it writes to it. The mark stays until all its living tenants are copied again, and for good for those that were deleted by then.
 A recovery with `--at` says so and goes on.
 
-`status` cannot tell. Neither it nor any host can reach the archive, so while no archiver runs, nothing that they see differs when the archive is put back.
+`status` cannot reach the archive. After three missed rounds it says that it does not know.
 
 ## Test
 
@@ -27,12 +27,14 @@ A recovery with `--at` says so and goes on.
 
 ## Cost
 
-The lag of a tenant that was created since the last round is too high. The numbers are only in memory, so they are gone once all eight hosts have restarted with no round since. An archiver that goes on from the earlier state replaces them once it has copied all of a shard's tenants. If one stays unserved, the others' points can still lift the shard's number past the remembered one, which hides the loss.
+The lag of a tenant that was created since the last round is too high. Each round makes one entry of the ledger's log. A ledger that loses its records loses these too, and a `forget` with no `--config` cannot set the mark.
 
 ## What failed
 
 Going by what each owner knows of its tenants' points lost by reasoning. That is gone after a move or a deletion, and it would condemn a copy of the archive at another URL.
 
+The first fix kept the numbers in eight hosts' memory. Restarts lost them, and other tenants' points could lift a shard past its number.
+
 ## A second opinion
 
-A reviewing model refuted the limit. With no archiver, `status` cannot see a put-back, but after a few missed rounds it could say that it does not know. That part is open, and has no test.
+A reviewing model refuted the limit. With no archiver, `status` cannot see a put-back, but after a few missed rounds it could say that it does not know. It now does.

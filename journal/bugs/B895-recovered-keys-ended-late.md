@@ -17,7 +17,7 @@ A lifetime's start is at first only in its owner's memory, and a copy did not ha
 The owner stores the starts before it pins a version. From then until the pin, a write asks for the time before it sets a lifetime, and so stores its end at once.
 It waits for the starts as long as for any commit, which is 5 s.
 
-A tenant that can commit nothing is copied as it is after a second, since a copy matters most then. Its newest lifetimes end late, as they would after a crash. By reading, so does one whose thread stalls, between its write and telling the background of it, until that write is sealed and pinned.
+A tenant that can commit nothing is copied as it is after a second, since a copy matters most then. Its newest lifetimes end late, as they would after a crash. That is open, and its test is expected to fail. The starts would have to travel beside the version, in new formats of point and backup. By reading, so does one whose thread stalls, between its write and telling the background of it, until that write is sealed and pinned.
 
 ## Test
 

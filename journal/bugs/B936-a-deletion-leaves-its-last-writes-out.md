@@ -14,9 +14,11 @@ A tenant was written to and deleted between two rounds. It was recovered without
 
 ## Fix
 
-A running archiver asks every host twice a second whether a deletion waits for it. If the owner has been asked in the last 10 s, `tenant delete` has it hold the tenant's writes, and the archiver makes a point at once.
+A running archiver tells each group of the ledger so every 2 s, and asks every host twice a second whether a deletion waits for it. If the ledger knows of one, `tenant delete` has the owner hold the tenant's writes, and the archiver makes a point at once. [The design](../archives-in-the-ledger.md) has its own page.
 The tombstone is sent only when the archive has the head, and it names that generation, so a failover in between starts the wait again. The hold lapses 10 s after the command last asked, so a deletion that is killed leaves nothing to undo.
-If the archiver runs and cannot store the point, the deletion fails, unless it has `--skip-archive`.
+If the archiver runs and cannot store the point, the deletion fails, unless it has `--skip-archive`. So does that of a tenant which no host serves, unless the archive has the ledger's head. That head is barred first, since its owner may only be out of the operator's reach.
+
+Below level 8 it uses the old messages. It fails while a host remembers any archiver, and the owner has not heard that its head is stored.
 
 ## Test
 
@@ -24,8 +26,8 @@ If the archiver runs and cannot store the point, the deletion fails, unless it h
 
 ## Cost
 
-Deleting a tenant with new writes waits for a round. One that no host serves is given 10 s to fail over, if a holder answers. A deletion that fails has held the tenant's writes meanwhile. A hung owner costs each deletion 2 s more.
-With no running archiver, or for a tenant that cannot be served, a deletion still gives up the writes since the last point. So does one below level 8. Even with no archiver, a deletion waits until a restarted owner is 3 s old.
+Beside a running archiver each deletion waits for a round, and the first after an archiver's end waits 10 s. A deletion that fails has held the tenant's writes meanwhile. A lost cell's tenants need `--skip-archive`.
+With no running archiver, a deletion still gives up the writes since the last point.
 By reading, a write can also slip through if its thread stalls between its look at the hold and its taking effect, for as long as the deletion needs to find the tenant stored. No test shows that.
 
 ## What failed
@@ -34,6 +36,8 @@ Two designs lost by reasoning. Suspending the tenant first would leave it suspen
 
 The model that tried to break the first fix found two holes in it. It took any archive's word for the running one's, so a host now keeps a mark for each. And it took a host that was silent, or had just started, for one with no archiver.
 
+The model that tried to break the second fix restarted an only copy's host just before the deletion, and an archiver that asked over 3 s late was not waited for. The model that tested the operator's tools cut the operator off from a healthy owner, and the deletion went ahead after 10 s. Both came of keeping the archivers in hosts' memory.
+
 ## Still open
 
-The model that tried to break the last fix restarted an only copy's host just before the deletion. An archiver that then asked over 3 s late, or the slower of two, was not waited for. This has no test yet.
+Below level 8 no writes can be held, so one that comes between the last look and the tombstone is left out. And hosts that have all restarted since the last round know of no archiver. The second has a test that is expected to fail.

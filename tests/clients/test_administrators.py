@@ -182,6 +182,20 @@ def test_revoking_with_issued_spares_none_of_the_callers_issuers(labs: Labs) -> 
 
 
 @pytest.mark.bug("B937")
+def test_a_revocation_with_no_choice_ends_nothing_that_is_issued_while_it_runs(labs: Labs) -> None:
+    leaver = (first := first_of(lab := labs.start(hosts=1, tenants=0))).issue("leaver", "operator")
+    with lab.paused("ledger-2"), ThreadPoolExecutor() as pool:
+        issuing = pool.submit(leaver.run, "admin issue billing --role viewer --out billing.toml")
+        time.sleep(0.5)
+        revocation, is_issued = first.run("admin revoke leaver"), issuing.result().returncode == 0
+    revoked = {it["label"]: it["revoked"] for it in first.json("admin list")}
+    if revocation.returncode == 0:
+        assert revoked["leaver"] and "billing" not in revoked and not is_issued
+    else:
+        assert "billing" in revocation.stderr and not revoked["leaver"] and not revoked["billing"]
+
+
+@pytest.mark.bug("B937")
 def test_a_plain_revocation_spares_what_is_issued_while_it_runs(labs: Labs) -> None:
     lab = labs.start(hosts=1, tenants=0)
     first = first_of(lab)

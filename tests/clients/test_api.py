@@ -61,7 +61,8 @@ def test_every_operation_works_as_the_document_says(labs: Labs) -> None:
     copy = Tenant(**do("POST", "/v1/tenants/acme/clone", {"name": "copy"}))
     assert lab.insist(copy, "GET", "key") == b"value"
     assert do("GET", "/v1/tenants/copy")["quota_bytes"] == 1 << 20
-    assert do("DELETE", "/v1/tenants/copy") == do("DELETE", "/v1/tenants/copy") == {"silent_hosts": []}
+    assert checked(api, "DELETE", "/v1/tenants/copy").body == {"silent_hosts": []}
+    assert do("DELETE", "/v1/tenants/copy", {"skip_archive": True}) == {"silent_hosts": []}
     old, acme = acme, Tenant(**do("POST", "/v1/tenants/acme/rotate-secret"))
     assert lab.insist(acme, "GET", "key") == b"value" and "WRONGPASS" in lab.ask(old, "PING")
 

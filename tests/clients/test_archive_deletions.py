@@ -1,15 +1,19 @@
 """A deletion waits until a running archiver has the tenant's last writes."""
 
+import shutil
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from pathlib import Path
 
 import pytest
 import redis
 from archives import Archive
 from lab import Labs
+from test_api import checked, serve
 from test_archive_outages import FullBucket
+from test_upgrade import HOUR, MADE_AT, keelbox, settled, started, succeeds
 from waiting import within
 
 pytestmark = pytest.mark.bug("B936")
@@ -54,7 +58,10 @@ def test_a_tenant_that_is_deleted_while_it_writes_comes_back_with_every_write(la
     assert int(lab.insist(archive.recover(tenant.name, "back"), "GET", "n") or 0) >= counts[-1]
 
 
-def test_a_tenant_that_the_archiver_cannot_store_stays_unless_that_is_waived(labs: Labs) -> None:
+@pytest.mark.parametrize("by_api", [False, pytest.param(True, marks=pytest.mark.bug("B1465"))])
+def test_a_tenant_that_the_archiver_cannot_store_stays_unless_that_is_waived(
+    labs: Labs, by_api: bool
+) -> None:
     bucket = FullBucket(labs, lab := labs.start(hosts=1))
     (archive := bucket.client()).start()
     await_first_point(archive)
@@ -64,7 +71,12 @@ def test_a_tenant_that_the_archiver_cannot_store_stays_unless_that_is_waived(lab
     assert ran.returncode == 1 and "--skip-archive" in ran.stderr
     time.sleep(5)
     assert lab.insist(tenant, "SET", "key", "later") == "OK"
-    lab.admin("tenant", "delete", tenant.name, "--yes", "--skip-archive")
+    if by_api:
+        assert (
+            checked(serve(lab), "DELETE", f"/v1/tenants/{tenant.name}", {"skip_archive": True}).status == 200
+        )
+    else:
+        lab.admin("tenant", "delete", tenant.name, "--yes", "--skip-archive")
 
 
 def test_an_archiver_that_has_ended_stops_no_deletion(labs: Labs) -> None:
@@ -116,7 +128,9 @@ def test_a_tenant_whose_host_is_down_stays_until_its_last_writes_are_stored(labs
     await_first_point(archive)
     lab.insist(tenant := lab.tenants[0], "SET", "key", "last")
     lab.kill(tenant.host)
-    assert "no host serves it" in lab.operate("tenant", "delete", tenant.name, "--yes", "--timeout=12s").stderr
+    assert (
+        "no host serves it" in lab.operate("tenant", "delete", tenant.name, "--yes", "--timeout=12s").stderr
+    )
     lab.start(tenant.host)
     lab.admin("tenant", "delete", tenant.name, "--yes")
     assert lab.insist(archive.recover(tenant.name, "back"), "GET", "key") == b"last"
@@ -132,5 +146,42 @@ def test_one_that_can_give_the_archive_nothing_more_is_deleted_without_its_host(
         lab.insist(tenant, "SET", "key", "last")
     lab.kill(tenant.host)
     if why == "revoked":
-        lab.admin("host", "revoke", tenant.host, "--yes")
+        lab.admin("host", "revoke", tenant.host, "--yes", "--force")
     lab.admin("tenant", "delete", tenant.name, "--yes")
+
+
+def test_a_deletion_does_not_go_by_a_point_that_the_archive_has_since_lost(labs: Labs) -> None:
+    (archive := Archive.beside(lab := labs.start(hosts=1))).once()
+    shutil.copytree(archive.folder, earlier := labs.folder / "earlier")
+    lab.insist(tenant := lab.tenants[0], "SET", "key", "last")
+    archive.start()
+    assert within(60, lambda: "has every write" in lab.admin("status"))
+    archive.folder.rename(labs.folder / "later")
+    earlier.rename(archive.folder)
+    lab.admin("tenant", "delete", tenant.name, "--yes")
+    assert lab.insist(archive.recover(tenant.name, "back"), "GET", "key") == b"last"
+
+
+@pytest.mark.bug("B936", open="the archiver is forgotten")
+def test_before_an_upgrade_is_finished_restarted_hosts_remember_an_archiver(tmp_path: Path) -> None:
+    shutil.unpack_archive(Path(__file__).parent / "upgrades/0.7.0.tar.xz", tmp_path)
+    with started(tmp_path, MADE_AT + HOUR):
+        tenant = (fleet := settled(tmp_path, tenants=2)).tenants[1]
+        succeeds(tmp_path, "archive", "run", "--once", f"--to={tmp_path}/archive")
+        fleet.redis(tenant).set("key", "last")
+    with started(tmp_path, MADE_AT + 2 * HOUR):
+        settled(tmp_path, tenants=2)
+        ran = keelbox(tmp_path, "tenant", "delete", tenant.name, "--yes", "--timeout=3s")
+        assert "--once" in ran.stderr, "the archiver is forgotten"
+
+
+def test_before_an_upgrade_is_finished_a_deletion_needs_a_round(tmp_path: Path) -> None:
+    shutil.unpack_archive(Path(__file__).parent / "upgrades/0.7.0.tar.xz", tmp_path)
+    once = ["archive", "run", "--once", f"--to={tmp_path}/archive"]
+    with started(tmp_path, MADE_AT + HOUR):
+        tenant = (fleet := settled(tmp_path, tenants=2)).tenants[1]
+        succeeds(tmp_path, *once)
+        fleet.redis(tenant).set("key", "last")
+        assert "--once" in keelbox(tmp_path, "tenant", "delete", tenant.name, "--yes", "--timeout=3s").stderr
+        succeeds(tmp_path, *once)
+        succeeds(tmp_path, "tenant", "delete", tenant.name, "--yes")

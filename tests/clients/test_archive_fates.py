@@ -8,7 +8,7 @@ import redis
 from archives import Archive
 from lab import Labs
 from test_archive import names, now
-from test_archive_drill import recover_all
+from test_archive_drill import recover_all, successor
 from test_archive_recoveries import lose
 from waiting import eventually, within
 
@@ -133,6 +133,17 @@ def test_a_tenants_own_successor_does_not_stop_its_recovery_at_an_earlier_time(l
     recover_all(first := lose(labs, archive))
     first.once()
     assert len(recover_all(lose(labs, first), "--at", at)) == 1
+
+
+@pytest.mark.bug("B1464")
+def test_a_ledger_that_lacks_the_date_does_not_void_the_dates_of_ids(labs: Labs) -> None:
+    archive, at = Archive.beside(lab := labs.start(hosts=1, tenants=0)), now()
+    time.sleep(3)
+    lab.admin("tenant", "create", "later")
+    archive.once()
+    lab.kill(*lab.nodes)
+    new = Archive(successor(labs, lab.folder, now=int(time.time()) - 3 * 86400), archive.url)
+    assert "Recovered 0 tenants" in new.command("archive", "recover", "--at", at, f"--out={labs.folder}/out")
 
 
 @pytest.mark.bug("B1260")

@@ -159,3 +159,21 @@ def test_each_new_folder_of_an_archive_is_synced_into_its_parent(labs: Labs) -> 
     Archive(lab, f"{top}/new/archive", {"LD_PRELOAD": str(library), "SYNCS": str(log)}).once()
     parents = {str(it.parent) for it in top.rglob("*")}
     assert str(top) in parents and parents <= set(log.read_text().splitlines())
+
+
+@pytest.mark.bug("B1463")
+def test_forgetting_waits_for_room_that_an_archiver_is_using(labs: Labs) -> None:
+    class Crowded(FullBucket):
+        refusals = 0
+
+        def answer(
+            self, method: str, path: str, headers: Message, body: bytes
+        ) -> tuple[int, bytes, dict[str, str]]:
+            self.refusals += self.is_full and method == "PUT"
+            self.is_full &= self.refusals <= 5
+            return super().answer(method, path, headers, body)
+
+    bucket = Crowded(labs, lab := labs.start(hosts=1))
+    (archive := bucket.client()).once()
+    bucket.is_full = True
+    assert "Erased 1 point" in archive.command("archive", "forget", lab.tenants[0].name, "--yes")

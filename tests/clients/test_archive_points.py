@@ -310,3 +310,17 @@ def test_a_recovery_keeps_to_its_timeout_if_its_host_hangs(labs: Labs) -> None:
         with lab.paused(tenant.host):
             # A host that has got it all would be given over 40 s.
             assert ran.result(35).returncode != 0
+
+
+@pytest.mark.bug("B895", open="it ends later in the copy")
+def test_a_lifetime_ends_as_in_a_source_that_could_commit_nothing(labs: Labs) -> None:
+    archive = Archive.beside(lab := labs.start())
+    mirrors = lab.others(tenant := lab.tenants[0])
+    lab.insist(tenant, "SET", "lock", "held", "EX", 600)
+    latest = time.time() + 600
+    lab.kill(*mirrors)
+    archive.once()
+    lab.start(*mirrors)
+    lab.settle()
+    ends = lab.insist(archive.recover(tenant.name, "back"), "PEXPIRETIME", "lock")
+    assert ends / 1000 < latest + 0.5, "it ends later in the copy"

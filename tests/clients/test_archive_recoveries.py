@@ -171,3 +171,19 @@ def test_no_tenant_is_recovered_onto_a_drained_host(labs: Labs) -> None:
     (archive := Archive.beside(labs.start(hosts=1, tenants=6))).once()
     (new := lose(labs, archive)).lab.admin("host", "drain", "new-0")
     assert {it.host for it in recover_all(new)} == {"new-1", "new-2"}
+
+
+@pytest.mark.bug("B1460")
+def test_a_repeat_of_an_interrupted_recovery_does_not_mix_two_times(labs: Labs) -> None:
+    archive, out = Archive.beside(lab := labs.start("--copies=1", hosts=2)), labs.folder / "out"
+    [tenant] = lab.tenants
+    command = ["archive", "recover", "--of-hosts", tenant.host, "--suffix=-new", f"--out={out}"]
+    archive.once()
+    archive.command(*command)
+    # As a run leaves it that is killed before it hands its tenants over.
+    whole = json.loads(out.read_text())
+    out.write_text(json.dumps(whole | {"tenants": [], "ids": {}}))
+    lab.insist(tenant, "SET", "key", "later")
+    archive.once()
+    assert f"an earlier run made {tenant.name}-new" in archive.failure(*command)
+    assert json.loads(out.read_text())["tenants"] == whole["tenants"]

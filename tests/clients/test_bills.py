@@ -2,14 +2,19 @@
 
 import json
 import re
+import shutil
+import subprocess
 import time
-from contextlib import closing
+from contextlib import ExitStack, closing
+from pathlib import Path
 from typing import Any
 
 import pytest
+from fleet import KEELBOX
 from lab import Lab, Labs, via
 from s3 import Store
 from test_administrators import Administrator, first_of
+from test_upgrade import keelbox, settled, started, succeeds
 from waiting import eventually, within
 
 MIB = 1 << 20
@@ -110,6 +115,40 @@ def test_so_is_one_that_holds_nothing_and_that_the_leader_has_never_heard(labs: 
     assert older.run("upgrade finish").returncode == 0
 
 
+@pytest.mark.parametrize(
+    "restarted",
+    [
+        pytest.param(3, marks=pytest.mark.bug("B891"), id="replicas"),
+        pytest.param(5, marks=pytest.mark.bug("B891", open="the host is missed"), id="all"),
+    ],
+)
+def test_so_is_one_that_stops_amid_the_upgrade_that_starts_the_list(tmp_path: Path, restarted: int) -> None:
+    shutil.unpack_archive(Path(__file__).parent / "upgrades/0.7.0.tar.xz", tmp_path)
+    cluster, config = json.loads((tmp_path / "cluster.json").read_text()), tmp_path / "admin.toml"
+    with started(tmp_path, None) as nodes, ExitStack() as stack:
+        for tenant in settled(tmp_path, tenants=2).tenants:
+            succeeds(tmp_path, "tenant", "delete", tenant.name, "--yes")
+        # Each host asks the ledger for the others now and then.
+        time.sleep(5)
+        config.write_text("".join(re.split(r"(?=\[\[host\]\])", config.read_text())[:-1]))
+        for node in nodes[-1], *nodes[:restarted]:
+            node.kill()
+            node.wait()
+        for entry in (cluster["ledger"] + cluster["hosts"])[:restarted]:
+            stack.callback(
+                stack.enter_context(subprocess.Popen([KEELBOX, *entry["arguments"]], cwd=tmp_path)).kill
+            )
+
+        def answering() -> int:
+            return sum(
+                bool(it["release"])
+                for it in json.loads(keelbox(tmp_path, "status", "--json").stdout)["nodes"]
+            )
+
+        eventually("they are back", lambda: answering() == 5)
+        assert "not heard: host-2" in keelbox(tmp_path, "upgrade", "finish").stderr, "the host is missed"
+
+
 @pytest.mark.bug("B892")
 def test_no_total_falls_though_a_host_and_all_that_keep_its_counts_are_down(labs: Labs) -> None:
     lab = labs.start()
@@ -133,7 +172,10 @@ def test_no_total_falls_when_a_host_loses_its_counts_while_their_keepers_are_dow
     lab.kill(*lab.hosts)
     (lab.disk(tenant.host) / "usage").unlink()
     lab.start(tenant.host)
-    eventually("it answers", lambda: tenant.host not in json.loads(lab.operate("usage", "--json").stdout)["missing_hosts"])
+    eventually(
+        "it answers",
+        lambda: tenant.host not in json.loads(lab.operate("usage", "--json").stdout)["missing_hosts"],
+    )
     assert "the totals would fall" in lab.operate("usage", other).stderr
     lab.start(next(host for host in lab.hosts if host != tenant.host))
     eventually("a keeper answers", lambda: lab.operate("usage", other).returncode == 3)

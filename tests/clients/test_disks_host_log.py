@@ -90,6 +90,18 @@ def test_a_busy_host_exits_when_another_fleets_files_are_moved_into_its_folder(
     assert (place / "heads").read_bytes() == heads, "the other fleet's heads are replaced"
 
 
+@pytest.mark.bug("B35", open="the other fleet's counts are replaced")
+def test_a_small_file_that_is_moved_in_ahead_of_its_label_is_spared(labs: Labs) -> None:
+    running, other = labs.start(hosts=1), labs.start(hosts=1)
+    other.insist(other.tenants[0], "SET", "key", 1)
+    other.admin("usage")
+    moved = (other.disk(HOST) / "usage").rename(running.disk(HOST) / "usage")
+    counts = moved.read_bytes()
+    running.insist(running.tenants[0], "SET", "key", 1)
+    running.admin("usage")
+    assert moved.read_bytes() == counts, "the other fleet's counts are replaced"
+
+
 @pytest.mark.bug("B36")
 def test_a_zeroed_header_hides_no_record(labs: Labs) -> None:
     lab = labs.start(hosts=1)

@@ -150,3 +150,22 @@ def test_a_host_whose_clock_runs_at_half_speed_serves(labs: Labs) -> None:
     lab.insist(lab.tenants[0], "SET", "count", 0)
     with closing(lab.connect(lab.tenants[0])) as client:
         assert [client.many([("INCR", "count")]) for _ in range(200)][-1] == [200]
+
+
+@pytest.mark.bug("B1462")
+@pytest.mark.root
+def test_a_replica_is_needed_for_a_group_that_has_yet_to_be_taken_from_it(labs: Labs) -> None:
+    lab = install(labs, hosts=1, tenants=0, top="copies = 1\nledger_groups = 2")
+    with (lab.folder / "fleet.toml").open("a") as plan:
+        for number in 0, 1:
+            plan.write(f'[[replica]]\nname = "new-{number}"\naddress = "127.0.3.{number + 1}"\n')
+            plan.write(f'takes = {{ group = 1, from = "ledger-{number}" }}\n')
+    subprocess.run(
+        [lab.program, "init", lab.folder / "fleet.toml", "--out", lab.folder / "fleet"], check=True
+    )
+    lab.admin("can-stop", "ledger-1", "--wait")
+    lab.stop("ledger-0")
+    lab.start("ledger-0")
+    eventually("it has its other group", lambda: lab.monitor("ledger-0", "/health")[0] == 200)
+    assert not within(3, lambda: not objection(lab, "ledger-1"))
+    eventually("that group is the cause", lambda: "group 1" in objection(lab, "ledger-1"))

@@ -324,3 +324,26 @@ def test_a_repeat_tells_of_the_keys_that_the_source_no_longer_has(labs: Labs) ->
     assert "does not delete" not in copy(lab, "import", valkey.url, "--replace")
     source.delete("deleted")
     assert "also has 1 keys" in copy(lab, "import", valkey.url, "--replace")
+
+
+@pytest.mark.bug("B1461")
+def test_lifetimes_do_not_grow_while_the_target_holds_its_writes(labs: Labs) -> None:
+    target = (valkey := Valkey(lab := labs.start(hosts=1))).database(0)
+    source = lab.redis(lab.tenants[0])
+    source.set("short", 1, ex=3)
+    source.set("long", 1, ex=600)
+    source.rpush("large", *range(5000))
+    source.expire("large", 600)
+    target.client_pause(6000, all=False)
+    copy(lab, "export", valkey.url)
+    assert not target.exists("short")
+    assert all(abs(target.pexpiretime(key) - source.pexpiretime(key)) < 2000 for key in ("long", "large"))
+
+
+@pytest.mark.bug("B1461")
+def test_a_target_that_does_not_tell_the_time_still_gets_lifetimes(labs: Labs) -> None:
+    target = (valkey := Valkey(lab := labs.start(hosts=1))).database(0)
+    target.execute_command("ACL", "SETUSER", "default", "-time")
+    lab.insist(lab.tenants[0], "SET", "key", 1, "EX", 600)
+    copy(lab, "export", valkey.url)
+    assert 500 < target.ttl("key") <= 602

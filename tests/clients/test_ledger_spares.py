@@ -37,14 +37,20 @@ def replace(lab: Lab, who: Administrator, replica: str) -> None:
     wait_for_replicas(lab)
 
 
-def assert_turned_away(lab: Lab, labs: Labs, bundle: Path, is_foreign: bool = False) -> None:
-    """The machine is left running. A foreign bundle has the addresses of an earlier fleet."""
+def start_machine(lab: Lab, labs: Labs, bundle: Path, is_foreign: bool = False) -> Path:
+    """Gives its log. A foreign bundle has the addresses of an earlier fleet."""
     disk, key = labs.new_folder(), bundle.with_name("platform.key")
     address, log = f"127.0.3.{labs.count}:7400", disk.with_suffix(".log")
     flags = [f"--bundle={bundle}", f"--platform-key={key}", f"--peers={address}", f"--advertise={address}"]
     flags += [f"--via={it}=127.0.0.1:{lab.address(it, 'peers')[1]}" for it in lab.replicas if is_foreign]
     with log.open("w") as out:
         lab.spawn(lab.program, "ledger", *flags, "--disk", disk, stderr=out)
+    return log
+
+
+def assert_turned_away(lab: Lab, labs: Labs, bundle: Path, is_foreign: bool = False) -> None:
+    """The machine is left running."""
+    log = start_machine(lab, labs, bundle, is_foreign)
     eventually("it is heard", lambda: "no standing operator" in log.read_text() or has_lost_a_replica(lab))
     assert not within(2, lambda: has_lost_a_replica(lab)), "a spare has shut the replica out"
 
@@ -88,6 +94,21 @@ def test_a_machine_outlasts_its_operator_and_a_copy_of_its_spare_is_no_twin(labs
     wait_for_replicas(lab)
     lab.kill("ledger-2")
     assert lab.insist(lab.tenants[0], "SET", "k", "v") == "OK"
+
+
+@pytest.mark.bug("B839", open="the twin is let in")
+def test_a_copy_of_a_spare_that_runs_with_no_warrant_is_no_twin(labs: Labs) -> None:
+    lab = install(labs, hosts=1, tenants=0, top="copies = 1\nledger_groups = 1")
+    spare, files = lab.folder / "fleet/spares/ledger-0/1.bundle", lab.folder / "fleet/nodes/ledger-0"
+    lab.kill("ledger-0")
+    shutil.copy(spare, files / "bundle")
+    shutil.copy(spare.with_name("platform.key"), files)
+    lab.start("ledger-0")
+    wait_for_replicas(lab)
+    first_of(lab).issue("leaver", "operator")
+    first_of(lab).json("admin revoke leaver")
+    log = start_machine(lab, labs, spare)
+    assert within(5, lambda: "no standing operator" in log.read_text()), "the twin is let in"
 
 
 @pytest.mark.bug("B1023")

@@ -1,12 +1,14 @@
 //! Which release each node runs, and finishing an upgrade.
 //!
-//! It asks nodes only for their greetings, which every release can read. A node that goes back between the check and the
-//! order finds the fleet at a level that it does not speak, and exits.
+//! Until all are known to run this release, it asks them only for their greetings, which every release can read. A node that
+//! goes back between the check and the order finds the fleet at a level that it does not speak, and exits.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail};
 use futures::future::join_all;
+use keelbox_chain::HostName;
+use keelbox_enclave::admin::{Order, Outcome};
 use keelbox_ledger_client::GroupStatus;
 use keelbox_machine::level::{Level, Standing};
 use keelbox_seal::{Peer, Power, Role};
@@ -14,7 +16,7 @@ use keelbox_wire::Greeting;
 use serde::Serialize;
 use tokio::time::timeout;
 
-use crate::{Admin, Code, QUESTION};
+use crate::{Admin, Code, Place, QUESTION};
 
 const NAMED_NODES: usize = 8;
 
@@ -154,6 +156,17 @@ impl Admin {
         self.machine.levels.require(level).map_err(|unmet| Code::Refused.saying(unmet).into())
     }
 
+    /// Those that any of these has heard of, unless they are retired.
+    async fn remembered_hosts(&self, places: BTreeSet<Place>) -> Vec<HostName> {
+        let places = Vec::from_iter(places);
+        let answers = self.ask_all(&places, Order::KnownHosts, QUESTION).await;
+        let lists = answers
+            .into_iter()
+            .filter_map(|(_, it)| if let Outcome::Hosts(hosts) = it { Some(hosts) } else { None });
+        let hosts = lists.flatten().map(|(host, _)| host);
+        hosts.filter(|host| !self.is_revoked(host) && !self.ledger.is_draining(host)).collect()
+    }
+
     /// Raises the fleet to this program's level, and returns once every node has marked its disk. It says whether the
     /// level has risen.
     pub async fn finish_upgrade(&self) -> Result<bool> {
@@ -162,7 +175,15 @@ impl Admin {
         // Without a leader, the list of hosts could be short.
         let (heads, (heard, book)) = tokio::try_join!(self.heads(), self.of_ledger(self.hosts_and_book()))?;
         let mut before = self.releases().await;
-        for host in self.expected_hosts(heads.iter(), &heard, &book) {
+        // Until now the ledger has kept no list. Only hosts of this release can be asked for theirs.
+        let remembered = match before.level < Some(Level::EIGHT)
+            && level >= Level::EIGHT
+            && before.obstacles_to(level).is_none()
+        {
+            true => self.remembered_hosts(self.places(heads.iter(), &heard)).await,
+            false => Vec::new(),
+        };
+        for host in self.expected_hosts(heads.iter(), &heard, &book).into_iter().chain(&remembered) {
             if before.nodes.iter().all(|node| node.name != host.as_str()) {
                 before.nodes.push(NodeRelease::new(&Peer::new(Role::Enclave, host.as_str()), "", None));
             }

@@ -153,7 +153,9 @@ impl Found {
     /// The last point that has no write from after `at`. A point's own `time` names it too, unless that is another's `until`.
     pub fn choose(&self, at: Option<u64>) -> Option<&Point> {
         let time = at.filter(|&at| self.points().iter().all(|point| point.until != at));
-        let fits = |point: &&Point| at.is_none_or(|at| point.until <= at) || Some(point.time) == time;
+        // False clocks can give a later point the time of an earlier one.
+        let named = self.points().into_iter().find(|point| Some(point.time) == time);
+        let fits = |point: &&Point| at.is_none_or(|at| point.until <= at) || Some(*point) == named;
         // `until` is only a bound, so an earlier point of a tenant can have a later one.
         let lasts = self.histories.iter().filter_map(|history| history.whole.points.iter().rfind(fits));
         lasts.max_by_key(|point| point.until)

@@ -405,7 +405,7 @@ impl Admin {
         answers.into_iter().filter_map(lost).collect()
     }
 
-    async fn ask_all<'a>(
+    pub(crate) async fn ask_all<'a>(
         &self,
         places: impl IntoIterator<Item = &'a Place>,
         order: Order,

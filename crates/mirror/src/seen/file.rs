@@ -100,10 +100,9 @@ impl HeadsFile {
 
     /// Blocking. Reads what an earlier process saved.
     pub fn load(&self) -> io::Result<()> {
-        let Contents { heads, memos } = contents(&self.store).inspect_err(|error| {
-            self.was_ours.fetch_or(error.kind() == io::ErrorKind::NotFound, SeqCst);
-        })?;
-        self.was_ours.fetch_or(!self.are_of_another_fleet(heads.iter().map(|it| &it.0)), SeqCst);
+        let Contents { heads, memos } = contents(&self.store)?;
+        // The named file's come first.
+        self.was_ours.fetch_or(!self.are_of_another_fleet(heads.iter().take(1).map(|it| &it.0)), SeqCst);
         if let Some((ledger, key)) = self.memos.get() {
             let signed = memos.iter().rev().filter_map(|entry| entry.split_first_chunk());
             let authentic = signed.filter(|(mac, bytes)| key.has_tagged(bytes, mac));

@@ -135,7 +135,7 @@ impl Supplier {
         // The ledger's time never goes back, so it is ahead for a while if the clocks do. An earlier date claims less, and
         // so is always true. It takes both of these clocks, so that one that is wrong changes nothing.
         #[expect(clippy::disallowed_methods, reason = "it can only make a point claim less")]
-        let time = session.time().min(LedgerTime::ZERO + clock.max(env.machine.wall_time()));
+        let time = no_later_than(clock.max(env.machine.wall_time()), session.time());
         let (pinned, needs) = tenant.pin_newest().await?;
         if pinned.head.tenant() != id {
             return Err(Error::NoSuchTenant);
@@ -180,4 +180,19 @@ impl Supplier {
         }
         Ok((chunks, reached))
     }
+}
+
+/// A point's exact time names it in `--at`. So clocks that nobody vouches for cannot give it a whole second, which an operator
+/// might type to get the data from before then.
+fn no_later_than(clock: Duration, time: LedgerTime) -> LedgerTime {
+    let lead = Duration::from_millis((clock.subsec_millis() == 0).into());
+    time.min(LedgerTime::ZERO + clock.saturating_sub(lead))
+}
+
+#[test]
+fn false_clocks_cannot_give_a_point_a_round_time() {
+    let dated = |clock| {
+        no_later_than(Duration::from_millis(clock), LedgerTime::ZERO + Duration::from_secs(9)).as_millis()
+    };
+    assert_eq!([5000, 5001, 20_000].map(dated), [4999, 5001, 9000]);
 }
