@@ -70,7 +70,7 @@ impl Fleet {
         let (name, is_host) = (self.host_name(site), self.hosts.contains(&site));
         let asked = self.administer(async move |admin| match is_host {
             true => admin.may_stop_host(&name).await,
-            false => admin.may_stop_replica(name.as_str(), |_| true).await,
+            false => admin.may_stop_replica(name.as_str(), |_, _| true).await,
         });
         self.wait(asked).expect("the administrator lives").expect("the ledger answers")
     }
