@@ -177,3 +177,14 @@ def test_forgetting_waits_for_room_that_an_archiver_is_using(labs: Labs) -> None
     (archive := bucket.client()).once()
     bucket.is_full = True
     assert "Erased 1 point" in archive.command("archive", "forget", lab.tenants[0].name, "--yes")
+
+
+@pytest.mark.bug("B1467")
+def test_the_first_groups_outage_costs_no_other_groups_tenant_its_point(labs: Labs) -> None:
+    archive = Archive.beside(
+        lab := labs.start("--ledger-replicas=6", "--ledger-groups=2", hosts=1, tenants=8)
+    )
+    first, second = ({name for name, _ in group["replicas"]} for group in lab.status()["ledger"])
+    lab.kill(*sorted(first - second)[:2])
+    archive.start("--every=1s")
+    assert within(60, lambda: '"newest"' in archive.attempt("archive", "list", "--json").stdout)

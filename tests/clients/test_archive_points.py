@@ -324,3 +324,15 @@ def test_a_lifetime_ends_as_in_a_source_that_could_commit_nothing(labs: Labs) ->
     lab.settle()
     ends = lab.insist(archive.recover(tenant.name, "back"), "PEXPIRETIME", "lock")
     assert ends / 1000 < latest + 0.5, "it ends later in the copy"
+
+
+@pytest.mark.bug("B1468")
+def test_two_archives_with_one_url_do_not_pass_for_one(labs: Labs) -> None:
+    (archive := Archive.beside(lab := labs.start(hosts=1))).once()
+    first = archive.folder.rename(labs.folder / "first")
+    for _ in range(3):
+        lab.insist(lab.tenants[0], "INCR", "n")
+        archive.once()
+    shutil.rmtree(archive.folder)
+    first.rename(archive.folder)
+    archive.command("archive", "verify")

@@ -6,6 +6,7 @@ import subprocess
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
+from socketserver import BaseRequestHandler, TCPServer
 from typing import Any
 
 import pytest
@@ -347,3 +348,25 @@ def test_a_target_that_does_not_tell_the_time_still_gets_lifetimes(labs: Labs) -
     lab.insist(lab.tenants[0], "SET", "key", 1, "EX", 600)
     copy(lab, "export", valkey.url)
     assert 500 < target.ttl("key") <= 602
+
+
+@pytest.mark.bug("B1470")
+def test_an_import_waits_for_a_new_replicas_first_transfer(labs: Labs) -> None:
+    primary, replica = Valkey(lab := labs.start(hosts=1)), Valkey(lab)
+    primary.database(0).set("key", "value")
+    replica.database(0).config_set("masterauth", "p@ss")
+    replica.database(0).replicaof("127.0.0.1", primary.port)
+    assert "Copied 1 keys" in copy(lab, "import", replica.url)
+
+
+@pytest.mark.bug("B1471")
+def test_a_copy_passes_over_a_host_that_only_takes_connections(labs: Labs) -> None:
+    (valkey := Valkey(lab := labs.start(hosts=1))).database(0).set("key", "value")
+    with TCPServer(("127.0.0.1", 0), BaseRequestHandler) as deaf, ThreadPoolExecutor() as pool:
+        pool.submit(deaf.serve_forever)
+        try:
+            assert "Copied 1" in copy(
+                lab, "import", valkey.url, f"--address=127.0.0.1:{deaf.server_address[1]}"
+            )
+        finally:
+            deaf.shutdown()

@@ -1,6 +1,6 @@
 //! What an archiver asks of a fleet. An archiver's credential allows all of it.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::Result;
 use futures::future::join_all;
@@ -23,11 +23,38 @@ const ATTENDANCE: Duration = Duration::from_secs(2);
 pub type ArchiveLink = rpc::Client<ArchiveRequest, Result<ArchiveReply, Error>>;
 
 impl Admin {
-    /// The hosts that the ledger has just heard from, and so the only ones that can vouch for a point.
+    /// The hosts that the first group has just heard from.
     pub async fn heard_hosts(&self) -> Result<Vec<Place>> {
         let hosts = self.of_ledger(self.ledger.hosts()).await?;
         let heard = hosts.iter().filter(|info| info.silence < QUESTION && !info.revoked);
         Ok(heard.map(|info| Place::from(&info.owner)).collect())
+    }
+
+    /// The hosts that some group has just heard from, and so the only ones that can vouch for a point.
+    ///
+    /// Only the first group lists hosts. The others are asked about those that it misses, of its list, the file and `earlier`.
+    pub async fn hosts_heard_anywhere(&self, earlier: Vec<Place>) -> Result<Vec<Place>> {
+        let groups = self.ledger.groups();
+        let listed = self
+            .of_ledger_within(if groups > 1 { QUESTION } else { self.patience }, self.ledger.hosts())
+            .await;
+        let by_name = |place: Place| (place.host.clone(), place);
+        let mut places = BTreeMap::from_iter(self.known.iter().cloned().chain(earlier).map(by_name));
+        places.extend(listed.iter().flatten().map(|info| by_name(Place::from(&info.owner))));
+        places.retain(|host, _| !self.is_revoked(host));
+        let fresh = listed.iter().flatten().filter(|info| info.silence < QUESTION);
+        let mut heard = Vec::from_iter(fresh.filter_map(|info| places.remove(&info.owner.host)));
+        let missed = Vec::from_iter(places.keys().cloned());
+        if !missed.is_empty() && self.heard_level() >= Level::EIGHT {
+            let asked = Vec::from_iter(
+                (1..groups).map(|group| timeout(QUESTION, self.ledger.host_silence(group, &missed))),
+            );
+            for silences in join_all(asked).await.into_iter().flatten() {
+                let fresh = missed.iter().zip(silences).filter(|(_, silence)| *silence < QUESTION);
+                heard.extend(fresh.filter_map(|(host, _)| places.remove(host)));
+            }
+        }
+        if heard.is_empty() { listed.map(|_| heard) } else { Ok(heard) }
     }
 
     pub fn archive_link(&self, place: &Place) -> ArchiveLink {

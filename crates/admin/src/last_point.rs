@@ -155,7 +155,11 @@ impl<'a> Vigil<'a> {
     }
 
     async fn other_hosts(&self, head: &Head) -> Vec<Place> {
-        let hosts = timeout(QUESTION, self.admin.heard_hosts()).await.into_iter().flatten().flatten();
+        let hosts = timeout(3 * QUESTION, self.admin.hosts_heard_anywhere(Vec::new()))
+            .await
+            .into_iter()
+            .flatten()
+            .flatten();
         hosts.filter(|it| it.host != head.descriptor().owner.host).take(OTHER_HOSTS).collect()
     }
 

@@ -15,7 +15,7 @@ use keelbox_ledger_client::ArchiveNote;
 use keelbox_machine::level::Level;
 use tokio::{
     sync::{OnceCell, Semaphore, watch},
-    time::{Instant, sleep, timeout_at},
+    time::{Instant, sleep, timeout, timeout_at},
 };
 
 use crate::{
@@ -23,7 +23,7 @@ use crate::{
     copy::{CALLS_AT_ONCE, Copier},
     deletions,
     fate::{Fate, fates},
-    fleet::{Fleet, Host, InGroup},
+    fleet::{Fleet, Host, InGroup, QUESTION},
     format::{Entry, Key},
     is_damage, may_be_for_room,
     prune::Pruning,
@@ -129,6 +129,8 @@ struct Tended {
     /// The last round told the ledger that it was put back.
     was_put_back: bool,
     is_read: bool,
+    /// Its manifest's number, from before the rounds in which the ledger did not say what that should be.
+    unjudged: Option<u64>,
     /// In the last round, it had or got the present state of each of its living tenants.
     is_current: bool,
     /// Tenants that no host serves and the ledger does not know. They are asked about again a while after this time.
@@ -142,7 +144,7 @@ struct Shared<'a> {
     admin: &'a Admin,
     fleet: &'a Fleet,
     served: &'a BTreeMap<Key, (Mark, &'a Host)>,
-    reported: &'a Reported,
+    reported: Option<&'a Reported>,
     calls: Semaphore,
     retention: Retention,
     slice: Duration,
@@ -160,6 +162,7 @@ impl<'a> Archiver<'a> {
             put_back_at: None,
             was_put_back: false,
             is_read: false,
+            unjudged: None,
             is_current: false,
             unknown: Default::default(),
             unserved: BTreeMap::new(),
@@ -340,12 +343,12 @@ impl<'a> Archiver<'a> {
     async fn tend_shards(&mut self, is_wanted: impl Fn(&Key, Mark, Option<&Entry>) -> bool) -> Round {
         let (archive, Settings { every, share }) = (&self.archive, &self.settings);
         let survey = self.fleet.survey(self.admin, |name| share.has(archive.shard_of(name)));
-        let asked =
-            async { Ok((survey.await?, archive.retention().await?, archive.reported_to(self.admin).await?)) };
-        let (mut round, retention, reported) = match asked.await {
-            Ok((failures, retention, reported)) => {
-                (Round { failures, ..Round::default() }, retention, reported)
-            }
+        let asked = async { Ok((survey.await?, archive.retention().await?)) };
+        // Other groups' tenants get their points while the first is down.
+        let (asked, reported) = tokio::join!(asked, timeout(QUESTION, archive.reported_to(self.admin)));
+        let reported = reported.ok().and_then(Result::ok);
+        let (mut round, retention) = match asked {
+            Ok((failures, retention)) => (Round { failures, ..Round::default() }, retention),
             Err(error) => return Round { failures: vec![error], ..Round::default() },
         };
         let (now, began, served) = (self.admin.heard_time(), Instant::now(), self.fleet.served());
@@ -364,7 +367,7 @@ impl<'a> Archiver<'a> {
             admin: self.admin,
             fleet: &self.fleet,
             served: &served,
-            reported: &reported,
+            reported: reported.as_ref(),
             calls,
             retention,
             slice,
@@ -401,8 +404,9 @@ impl<'a> Archiver<'a> {
                 (Duration::from_millis(now) + began.elapsed()).saturating_sub(Duration::from_millis(time)),
             ))
         };
-        let noted = self.report_to_the_ledger(&reported, now, round.shards_read).await;
-        round.failures.extend(noted.err());
+        if let Some(reported) = &reported {
+            round.failures.extend(self.report_to_the_ledger(reported, now, round.shards_read).await.err());
+        }
         let mut more = BTreeMap::<_, Vec<_>>::new();
         for key in &self.awaited {
             // Hosts know their tenants by name, and this one may be another's by now.
@@ -477,7 +481,9 @@ impl Tended {
         self.catch_up(shared.now, round).await?;
         round.shards_read += 1;
         self.is_read = true;
-        if shared.reported.is_ahead_of(&self.shard) {
+        let found = self.unjudged.take().unwrap_or(self.shard.manifest.number);
+        self.unjudged = shared.reported.is_none().then_some(found);
+        if shared.reported.is_some_and(|it| it.0.is_ahead_of(self.shard.packs.shard, found)) {
             self.put_back_at.get_or_insert(shared.now);
         }
         if let Some(at) = self.put_back_at {

@@ -20,7 +20,9 @@ const PAUSE: Duration = Duration::from_millis(500);
 pub(crate) async fn listen(admin: &Admin, hear: impl Fn(BTreeSet<Key>)) -> Infallible {
     let mut links = BTreeMap::new();
     loop {
-        if let Ok(Ok(heard)) = timeout(QUESTION, admin.heard_hosts()).await {
+        if let Ok(Ok(heard)) =
+            timeout(2 * QUESTION, admin.hosts_heard_anywhere(links.keys().cloned().collect())).await
+        {
             let mut before = std::mem::take(&mut links);
             for place in heard {
                 let link = before.remove(&place).unwrap_or_else(|| admin.archive_link(&place));

@@ -43,7 +43,7 @@ impl Fleet {
         admin: &Admin,
         ours: impl Fn(&TenantName) -> bool,
     ) -> Result<Vec<anyhow::Error>> {
-        let heard = admin.heard_hosts().await?;
+        let heard = admin.hosts_heard_anywhere(self.0.keys().cloned().collect()).await?;
         let mut before = std::mem::take(&mut self.0);
         for place in heard {
             let host = before.remove(&place).unwrap_or_else(|| Host::new(admin, &place));

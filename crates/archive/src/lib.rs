@@ -119,7 +119,7 @@ pub struct Archive {
     folder: Option<Arc<std::path::Path>>,
     /// Or else, what is known of its server.
     bucket: Option<Bucket>,
-    /// The digest of its location, by which the hosts know it.
+    /// The digest of its location and its salt, by which the fleet knows it.
     location: [u8; 16],
     root: Root,
 }

@@ -14,6 +14,8 @@ use crate::{
 
 pub const MAX_SHARDS: u32 = keelbox_ledger_client::MAX_SHARDS;
 pub(crate) const ROOT: &str = "keelbox-archive";
+/// Random bytes, which tell an archive from another at the same URL, as on two machines. Up to 0.7.0 there were none.
+const SALT: &str = "salt";
 
 /// What a new archive is made with.
 pub struct Terms<'a> {
@@ -27,7 +29,8 @@ impl Archive {
     /// A request fails once a bucket has made no headway for `patience`.
     pub async fn open(location: &Location, patience: Duration) -> Result<Self> {
         let opened = async {
-            Self::at(location, patience)?.with_root().await?.context("there is no Keelbox archive there")
+            let archive = Self::at(location, patience)?.with_root().await?;
+            anyhow::Ok(archive.context("there is no Keelbox archive there")?.salted().await?)
         };
         opened.await.with_context(|| format!("cannot read {location}"))
     }
@@ -44,9 +47,21 @@ impl Archive {
             if let Location::Folder(folder) = location {
                 crate::folder::create(folder)?;
             }
-            Self::at(location, patience)?.create(terms).await
+            let archive = Self::at(location, patience)?.create(terms).await?;
+            if archive.get(&SALT.into()).await?.is_none() {
+                let salt: [u8; 16] = keelbox_machine::Machine::os().random();
+                archive
+                    .making_room(async || archive.put_new(&SALT.into(), salt.to_vec().into()).await)
+                    .await?;
+            }
+            anyhow::Ok(archive.salted().await?)
         };
         opened.await.with_context(|| format!("cannot archive to {location}"))
+    }
+
+    async fn salted(self) -> Result<Self, Fault> {
+        let salt = self.get(&SALT.into()).await?.unwrap_or_default();
+        Ok(Self { location: format::digest(&[&self.location[..], &salt].concat()), ..self })
     }
 
     fn at(location: &Location, patience: Duration) -> Result<Self> {

@@ -16,6 +16,12 @@ pub fn parse(text: &str) -> Result<u64> {
             let upper = text.to_ascii_uppercase().replace("UTC", "Z").replace("GMT", "Z");
             let joined = upper.replace(" Z", "Z").replace(" +", "+").replace(" -", "-");
             match (joined.parse::<Timestamp>(), text.parse::<DateTime>()) {
+                // Nobody writes an offset after a bare hour, and `14-20` is a way to write 14:20.
+                (Ok(_), _)
+                    if joined.rsplit_once(['T', ' ']).is_some_and(|(_, time)| time.find('-') == Some(2)) =>
+                {
+                    bail!("write a time such as 2027-01-05T14:20:00Z, with colons and a zone")
+                }
                 (Ok(time), _) => time.as_millisecond(),
                 _ if text.contains('[') => {
                     // When the clocks change, an hour comes twice or not at all.
@@ -70,6 +76,8 @@ fn a_moment_means_what_was_typed_or_is_refused() {
         ("2026-01-05T15:00[Europe/Nowhere]", "in place of the zone"),
         ("05/01/2026", "such as"),
         ("14:00", "such as"),
+        ("2026-01-05T02-20", "colons"),
+        ("2026-01-05 02-20", "colons"),
         ("2026-01-05 14:00 UTC+1", "such as"),
         ("10M ago", "minutes or months"),
         ("2926-01-05T14:00:00Z", "future"),

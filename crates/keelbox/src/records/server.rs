@@ -139,7 +139,7 @@ impl Server {
 
     /// It connects when it is first used, and again after a failure.
     pub fn link(&self, database: i64) -> Link<'_> {
-        Link { server: self, database, connection: None, owed: 0, has_lost_one: false }
+        Link { server: self, database, connection: None, owed: 0, has_lost_one: false, next_client: 0 }
     }
 
     /// A server that is loading its keys answers too, with only those that it has reached. This waits for the rest.
@@ -147,11 +147,18 @@ impl Server {
         const LOADING: [&str; 3] = ["loading:1", "async_loading:1", "master_sync_in_progress:1"];
         let mut link = self.link(0);
         // One that cannot be reached at all is not waited for.
-        let mut first = Some(link.ask::<String>(&cmd("INFO"))?);
+        let mut ask = || link.ask::<String>(&cmd("INFO"));
+        let mut first = Some((1..self.clients.len()).fold(ask(), |info, _| info.or_else(|_| ask()))?);
         patiently(|| {
             let info = first.take().map_or_else(|| link.ask(&cmd("INFO")), Ok)?;
             let is_loading = info.lines().any(|line| LOADING.contains(&line));
             ensure!(!is_loading, Trouble::TryAgain(format!("{self} is still loading its keys")));
+            ensure!(
+                !info.lines().any(|line| line == "master_link_down_since_seconds:-1"),
+                Trouble::TryAgain(format!(
+                    "{self} is a replica that has not had its primary's keys; to copy what it has, send it REPLICAOF NO ONE"
+                ))
+            );
             Ok(info)
         })
     }
@@ -219,6 +226,8 @@ pub struct Link<'a> {
     owed: usize,
     /// An earlier connection has broken.
     has_lost_one: bool,
+    /// A host that is cut off still takes connections, so each new one begins with the address after the last.
+    next_client: usize,
 }
 
 impl Link<'_> {
@@ -276,7 +285,8 @@ impl Link<'_> {
         let dial = |it: &Client| {
             it.get_connection_with_timeout(DIALLING).map_err(|error| why = error.to_string()).ok()
         };
-        let connection = server.clients.iter().find_map(dial);
+        let turns = server.clients.iter().cycle().skip(self.next_client).take(server.clients.len());
+        let connection = turns.inspect(|_| self.next_client += 1).find_map(dial);
         let connection =
             connection.ok_or_else(|| Trouble::TryAgain(format!("cannot reach {server}: {why}")))?;
         connection.set_read_timeout(Some(PATIENCE))?;

@@ -123,6 +123,7 @@ impl Connection<'_> {
                     Read::Head(_)
                     | Read::HasChain(_)
                     | Read::ArchiveBook
+                    | Read::HostSilence(_)
                     | Read::Heads { .. }
                     | Read::Hosts { mine: None, .. },
                 ),

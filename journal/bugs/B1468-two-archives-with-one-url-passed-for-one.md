@@ -1,0 +1,25 @@
+# B1468: two archives with one URL passed for one
+
+## Found by
+
+The model that tested the operator's tools.
+
+## How it showed
+
+Two machines each archived to their own folder of the same path. An intact archive was called put back, and a deletion waited for only one of them.
+
+## Cause
+
+The fleet knew an archive by its URL alone.
+
+## Fix
+
+An archiver gives an archive 16 random bytes, in the object `salt`. The fleet knows it by those and its URL.
+
+## Test
+
+`pytest tests/clients -k B1468`.
+
+## Cost
+
+One more request at each opening. An archive that is put back to before it had a salt counts as another.
