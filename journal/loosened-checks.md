@@ -51,7 +51,7 @@ One check was loosened since, and a model that had not written it found the reas
 | `forget` in the archive's tests | It may leave packs of one byte, where it left none (B1060) | Fair |
 | A full archive | Its bucket has a limit of bytes, where it refused every write (B1073) | Fair |
 | A failed write beside a lost ledger | It may get `UNKNOWN` if the mirrors are down too (B864) | Fair |
-| Sign-ups through kills | It failed once because no request had needed a retry, for a reason that was not traced. The first killed API now stays down until one has. Its assertions are the same | None |
+| Sign-ups through kills | It failed once because no request had needed a retry, since its customers bunch up outside the API: in 3 of 30 samples, one API had none of them. The first killed API now stays down until one has. Its assertions are the same | None |
 | Blocked clients beside Valkey | It makes sure that the client is waiting (B1327) | Fair |
 
 These are strict again. The leaderless fault no longer cuts twice, a stopping host may fail no S3 read, and a forced ledger excuses no `TRYAGAIN` or lost order. The held anchor has its power cut, and the early answers their 50 seeds.

@@ -31,3 +31,4 @@ The case `pause` of `test_a_relayed_upload_outlasts_a_move_or_its_relays_pause` 
 
 An upload still gets `TRYAGAIN` if its relay stands still for 2.5 s within its last 768 KiB, or anywhere in a browser's form, which declares no exact length.
 A relay that has paused for 4 s refuses the upload itself, as [B190](B190-woken-host-runs-old-s3-writes.md) demands.
+The case `late pause` is expected to fail.

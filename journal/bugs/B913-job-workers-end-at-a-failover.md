@@ -27,3 +27,10 @@ RQ can still lose the job that its worker had taken.
 ## What failed
 
 Nothing in the product was changed. Closing the connection, or saying `LOADING`, makes these clients send a write again that may have run. To learn a write's fate from the next owner, each commit would have to store its clients' request numbers. That would not be enough: the workers end on `TRYAGAIN` too, and a failover can outlast the 5 s after which clients send again.
+
+## More of the same kind
+
+The model that tested clients found two more, which are open. The guide names both.
+
+- A busy Celery worker exits in a ledger outage of 8 s even with the guide's setting. An acknowledgement gets `UNKNOWN`, and an error then escapes from the clean-up.
+- Dramatiq does not run a job whose fetch took effect and was answered `UNKNOWN`. It takes jobs back only from workers that have died.

@@ -37,3 +37,4 @@ A planned change can come 4 s later, and one long transaction more, if such tran
 
 A long transaction that begins in a drain's last moments, or that meets a host's stop, still leaves the other clients with no owner until it ends. A program's request then fails after 2.5 s in place of 4.
 Holding new long transactions back was considered. A lane that had one would then not end, and would stall every move for 2.5 s.
+`a_host_that_is_leaving_serves_a_tenant_until_its_long_transaction_has_ended` is expected to fail.

@@ -321,6 +321,28 @@ pub fn delay_an_exec(seed: u64, stalled_for: u64) -> Vec<String> {
     told
 }
 
+/// A tenant has been moved, and its old owner hears of that `late_by` so long. Returns the reply to a write that is relayed
+/// to it meanwhile.
+pub fn write_behind_a_move(seed: u64, late_by: u64) -> String {
+    let (mut fleet, site, dialler, _) = stage(seed);
+    let [old, heir, mirror] = [0, 1, 2].map(|host| fleet.hosts[host]);
+    let connected = fleet.world.spawn(site, async move { dialler.connect(3).await });
+    let mut link = fleet.wait(connected).and_then(Result::ok).expect("it connects").0;
+    // So the ledger shows the heir's fence well before the heir can tell anybody.
+    fleet.world.net.steady();
+    fleet.world.net.set_distance(heir, 60);
+    let (name, to) = (fleet.names[0].clone(), fleet.host_name(heir));
+    fleet.administer(async move |admin| admin.move_tenant(&name, &to).await);
+    assert!(fleet.run_until(|fleet| owner(fleet) == heir), "the tenant never moves");
+    [heir, mirror].into_iter().for_each(|host| fleet.world.net.cut(host, old));
+    let told = fleet
+        .world
+        .spawn(site, async move { exchange(&mut link, &["INCR key".to_owned()], usize::MAX).await });
+    fleet.run_for(late_by);
+    fleet.world.net.mend_all();
+    fleet.wait(told).and_then(Result::ok).expect("it is answered").remove(0)
+}
+
 /// The owner is frozen with its clock, and so many hosts in all. A client gives a write up, and writes again on another
 /// connection: to a host that runs, or else to the owner. Returns the reply to that, and what the key then holds.
 pub fn write_through_a_freeze(seed: u64, frozen: usize) -> [String; 2] {

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use keelbox_sim::stock::{Weather, delay_an_exec, messages, run, write_through_a_freeze};
+use keelbox_sim::stock::{
+    Weather, delay_an_exec, messages, run, write_behind_a_move, write_through_a_freeze,
+};
 
 fn seeds(default: u64) -> std::ops::Range<u64> {
     let asked = std::env::var("STOCK_SEEDS").unwrap_or(format!("0..{default}"));
@@ -43,6 +45,15 @@ fn a_write_that_a_relay_has_called_unknown_never_passes_a_later_one() {
         let told = delay_an_exec(seed, stalled_for);
         assert!(told[0].starts_with("-UNKNOWN "), "{told:?}");
         assert_eq!(told[1..], ["+OK", "$5 later"]);
+    }
+}
+
+/// B1423
+#[test]
+fn a_relay_waits_a_while_for_the_last_word_of_an_owner_that_has_handed_over() {
+    for seed in seeds(3) {
+        assert_eq!(write_behind_a_move(seed, 1000), ":1");
+        assert_eq!(write_behind_a_move(seed, 3000), ":1");
     }
 }
 

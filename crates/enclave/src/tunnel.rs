@@ -8,7 +8,7 @@ use std::{
     io,
     pin::Pin,
     sync::{
-        Arc, Weak,
+        Arc, OnceLock, Weak,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     task::{Context, Poll, ready},
@@ -33,6 +33,9 @@ const TICKS_PER_SURVEY: u32 = 4;
 const DOUBT: Duration = Duration::from_millis(300);
 /// An owner that nobody has replaced is given up after this long a silence.
 const SILENT_OWNER: Duration = Duration::from_secs(2);
+/// A former owner that the ledger still hears has this long to learn of its heir, and to say which requests it has not run.
+/// It waits no longer for the heir's answer before it asks the ledger.
+const LAST_WORD: Duration = Duration::from_secs(2);
 
 /// All the tunnels of one tenant to one process.
 struct Bundle {
@@ -41,6 +44,8 @@ struct Bundle {
     /// The owner by the head that led here. It is an earlier run of the same host until this one has fenced.
     named: RunId,
     cut: CancellationToken,
+    /// When a head was first seen to name another owner.
+    replaced: OnceLock<Instant>,
     /// Bytes have gone out on a tunnel that is being read, and none have come back on any.
     is_waiting: AtomicBool,
     /// Bytes have come back since the last tick.
@@ -70,6 +75,7 @@ impl Tunnels {
                 run,
                 named,
                 cut: CancellationToken::new(),
+                replaced: OnceLock::new(),
                 is_waiting: false.into(),
                 has_answered: false.into(),
                 is_silent: false.into(),
@@ -129,9 +135,13 @@ async fn check(env: Arc<Env>, bundle: Arc<Bundle>, doubt: Duration) {
     {
         bundle.alarm.lock().raise(&env, head);
     }
-    if head.is_some_and(|head| ![bundle.run, bundle.named].contains(&head.descriptor().owner.run))
-        || silence.iter().any(|it| *it > SILENT_OWNER)
-    {
+    let is_replaced =
+        head.is_some_and(|head| ![bundle.run, bundle.named].contains(&head.descriptor().owner.run));
+    let may_yet_answer = || {
+        silence.iter().any(|it| *it < DOUBT)
+            && bundle.replaced.get_or_init(Instant::now).elapsed() < LAST_WORD
+    };
+    if is_replaced && !may_yet_answer() || silence.iter().any(|it| *it > SILENT_OWNER) {
         bundle.cut.cancel();
     }
     sleep((doubt / 16).min(SILENT_OWNER)).await;

@@ -48,6 +48,17 @@ async fn a_long_transaction_holds_up_its_own_tenant_and_no_other() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn a_drain_waits_for_a_long_transaction_and_no_neighbour_does() {
+    drain_behind_a_long_transaction(false).await;
+}
+
+/// What is open of B919.
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+#[should_panic(expected = "its clients have lost their owner")]
+async fn a_host_that_is_leaving_serves_a_tenant_until_its_long_transaction_has_ended() {
+    drain_behind_a_long_transaction(true).await;
+}
+
+async fn drain_behind_a_long_transaction(is_leaving: bool) {
     let folder = tempfile::tempdir().unwrap();
     let fleet = support::start(folder.path()).await.unwrap();
     let neighbour = neighbour(&fleet).await;
@@ -63,10 +74,15 @@ async fn a_drain_waits_for_a_long_transaction_and_no_neighbour_does() {
     let long = tokio::spawn(async move { session.transact(body).await });
     has_begun.recv().await;
     let (enclave, name) = (fleet.enclave.clone(), fleet.session.name().clone());
+    if is_leaving {
+        enclave.env().leaving.cancel();
+    }
     let amended = tokio::spawn(async move { enclave.amend(&name, FenceKind::Boot, |_, _| Ok(())).await });
-    // B919: its clients keep their owner meanwhile.
     tokio::time::sleep(Duration::from_secs(2)).await;
-    assert!(fleet.enclave.report_of(fleet.session.name()).unwrap().served.is_some());
+    assert!(
+        fleet.enclave.report_of(fleet.session.name()).unwrap().served.is_some(),
+        "its clients have lost their owner"
+    );
     put(&neighbour, "served").await.unwrap();
     assert!(!amended.is_finished());
     finish.send(()).unwrap();
