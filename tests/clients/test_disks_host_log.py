@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 from lab import Lab, Labs
 from operating import create
-from waiting import eventually
+from waiting import eventually, within
 
 HOST = "host-0"
 KEYS = [f"k{number}" for number in range(20)]
@@ -88,6 +88,16 @@ def test_a_busy_host_exits_when_another_fleets_files_are_moved_into_its_folder(
     eventually("the host exits", lambda: not running.is_running(HOST), 30)
     assert "of another fleet" in running.log(HOST) and (place / "label").read_bytes() == label
     assert (place / "heads").read_bytes() == heads, "the other fleet's heads are replaced"
+
+
+@pytest.mark.bug("B35")
+def test_a_hosts_first_heads_do_not_replace_another_fleets(labs: Labs) -> None:
+    running, other = labs.start(hosts=1, tenants=0), labs.start(hosts=1)
+    kill_with_writes_in_the_log(other)
+    moved = (other.disk(HOST) / "heads").rename(running.disk(HOST) / "heads")
+    heads = moved.read_bytes()
+    running.insist(running.new_tenant(), "SET", "key", 1)
+    assert not within(2, lambda: moved.read_bytes() != heads)
 
 
 @pytest.mark.bug("B35", open="the other fleet's counts are replaced")

@@ -6,13 +6,13 @@ import subprocess
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
-from socketserver import BaseRequestHandler, TCPServer
 from typing import Any
 
 import pytest
 import redis
 from lab import Lab, Labs
 from programs import free_port
+from test_health import cut, link_by_proxies
 from waiting import eventually, within
 
 pytestmark = pytest.mark.needs("valkey-server")
@@ -361,12 +361,7 @@ def test_an_import_waits_for_a_new_replicas_first_transfer(labs: Labs) -> None:
 
 @pytest.mark.bug("B1471")
 def test_a_copy_passes_over_a_host_that_only_takes_connections(labs: Labs) -> None:
-    (valkey := Valkey(lab := labs.start(hosts=1))).database(0).set("key", "value")
-    with TCPServer(("127.0.0.1", 0), BaseRequestHandler) as deaf, ThreadPoolExecutor() as pool:
-        pool.submit(deaf.serve_forever)
-        try:
-            assert "Copied 1" in copy(
-                lab, "import", valkey.url, f"--address=127.0.0.1:{deaf.server_address[1]}"
-            )
-        finally:
-            deaf.shutdown()
+    (valkey := Valkey(lab := labs.start("--copies=1", hosts=2))).database(0).set("key", "value")
+    lab.move(lab.tenants[0], "host-1")
+    cut(link_by_proxies(lab, *(("host-0", node) for node in lab.nodes if node != "host-0")))
+    assert "Copied 1" in copy(lab, "import", valkey.url)
