@@ -176,6 +176,31 @@ def test_a_run_that_starts_just_after_the_disk_was_filled_is_promised_no_room(la
         filler.unlink()
 
 
+@pytest.mark.bug("B1085", open="the stores waited for room")
+def test_stores_through_a_mapping_go_on_though_another_program_has_filled_the_disk(labs: Labs) -> None:
+    source = """
+import mmap, os
+with open('file', 'w+b', buffering=0) as file:
+    for _ in range(30):
+        file.write(os.urandom(1 << 20))
+    pages = mmap.mmap(file.fileno(), 0)
+    print('up')
+    input()
+    for number in range(2560):
+        pages[number * 1009 % 7680 * 4096] ^= 1
+        number % 100 or print(end='.')
+"""
+    lab = labs.start(hosts=1, disks={"host-0": Disk("tmpfs", 300)})
+    with proxied(lab).start(python(source)) as run:
+        assert read_line(run.stdout) == "up\n" and run.stdin is not None
+        lab.disks["host-0"].fill()
+        run.stdin.write(b"\n")
+        has_ended = within(10, lambda: run.poll() is not None)
+        (lab.disk("host-0") / "filler").unlink()
+        assert run.wait(60) == 0
+        assert has_ended, "the stores waited for room"
+
+
 @pytest.mark.bug("B188")
 def test_a_full_disk_remembers_the_deletes_that_it_acknowledges(labs: Labs) -> None:
     lab = labs.start(hosts=1, disks={"host-0": Disk("tmpfs", 200)})

@@ -66,7 +66,9 @@ def disk(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[Disk]:
     made.install(tmp_path / "mount")
     yield made
     # This shows only if the test fails.
-    subprocess.run(shell("df -k .; btrfs filesystem df . 2>&-; du -ak . | grep -v /spares/"), cwd=made.path)
+    subprocess.run(
+        shell("df -k .; btrfs filesystem df . 2>&- || true; du -ak . | grep -v /spares/"), cwd=made.path
+    )
     made.unmount()
     (tmp_path / "image").unlink()
 

@@ -361,6 +361,28 @@ fn overwrites_that_cannot_fail_go_on_at_the_pace_of_the_cleaner() {
     assert!(stalls.is_empty(), "they stopped at these sizes of segment: {stalls:?}");
 }
 
+/// A known bug, and so expected to fail: see `journal/bugs/B1443-a-large-store-waits-beside-dead-bytes.md`.
+#[test]
+#[should_panic(expected = "it waits beside dead bytes")]
+fn a_large_overwrite_that_waits_starts_the_cleaner_before_the_disk_is_about_full() {
+    let mut cell = Cell::on(&[16 << 20], &large_disk_config(), SmallRng::seed_from_u64(0));
+    let room = |cell: &Cell| cell.hosts[0].store.headroom().room();
+    cell.tenants[0].value_bytes = 4000;
+    while room(&cell).free_bytes > 6 << 20 {
+        assert!(cell.add(0));
+    }
+    cell.wait_until("the room is not used", |cell| {
+        cell.churn(0, Churn::Overwrite);
+        room(cell).free_bytes < room(cell).reserve_bytes * 3 / 2
+    });
+    let keys = cell.tenants[0].keys[..room(&cell).bytes_above_floor() as usize / 4000 + 30].to_vec();
+    let overwrite = |txn: &mut Txn<'_>| {
+        txn.waive_quota();
+        keys.iter().try_for_each(|key| txn.put(Space::Records, key, vec![3; 4000].into()))
+    };
+    assert!((0..1000).any(|_| cell.write(0, overwrite)), "it waits beside dead bytes: {:?}", room(&cell));
+}
+
 #[test]
 fn whatever_was_admitted_a_delete_and_its_cleaning_still_fit() {
     let fails = |&seed: &u64| std::panic::catch_unwind(|| run(seed)).is_err();
