@@ -28,5 +28,7 @@ The witnesses' rules stay as they are: their model already lets a table take any
 A leader can be lost after a majority has heard its close, and before the owner has its verdict. That tenant stops until there is a leader. No fix exists: the fence may have been committed, and a successor
 may have acknowledged writes, so the old generation must not answer. If it has not been committed, no new generation may answer. Only a leader can say which holds.
 
+In the simulator, cuts 2 ms apart stop the tenant at two moments of a move. At the eight after those, only the leader knows of the commit, and the tenant is served.
+
 Before the owner brought that news, and with a log of the witnesses' refusals, the cut was made 35 times among 8 moves and 37 times among 24. It stopped a tenant in 1 and 15 of those runs. Each time a majority held that tenant's close: 8 times
 with no verdict, and 8 times after it. A witness held a close for 14 ms at the median in those runs, on an overloaded machine. A lost wake-up (B1328) was suspected, but these runs had its fix.

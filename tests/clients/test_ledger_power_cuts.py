@@ -346,6 +346,29 @@ def test_a_forced_ledger_waits_for_a_holder_that_cannot_read(labs: Labs, is_for_
 
 
 @pytest.mark.bug("B1201")
+def test_a_log_that_can_be_read_only_later_shows_a_rewind(labs: Labs) -> None:
+    lab = labs.start("--copies=1", hosts=1)
+    tenant = lab.tenants[0]
+    lab.insist(tenant, "SET", "n", 100)
+    lab.stop(tenant.host)
+    save_ledger(lab)
+    folder = lab.region(tenant.host, tenant)
+    before = set(folder.iterdir())
+    lab.start(tenant.host)
+    lab.insist(tenant, "GET", "n")
+    count(lab, tenant, 3)
+    lab.kill(tenant.host)
+    with ledger_going_back(lab):
+        # As after a power cut, only the log has the writes.
+        for file in [*lab.disk(tenant.host).glob("heads*"), *set(folder.iterdir()) - before]:
+            file.unlink()
+    fault = start_with_read_errors(lab, tenant.host, "/log/")
+    assert lab.insist(tenant, "GET", "n") == b"100"
+    fault.unlink()
+    eventually("the lost writes are noticed", lambda: WENT_BACK in str(lab.ask(tenant, "GET", "n")))
+
+
+@pytest.mark.bug("B1201")
 def test_a_folder_that_is_put_back_under_a_mirror_shows_a_rewind(labs: Labs) -> None:
     lab = labs.start()
     tenant = via(lab.tenants[0], lab.owner(lab.tenants[0]))
