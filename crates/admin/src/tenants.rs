@@ -74,16 +74,28 @@ impl Admin {
             // No fence follows a tombstone, so a bar voids any creation that is still on its way.
             self.of_ledger(self.ledger.bar(self.ledger.group_of(name), head.tenant(), head.generation()))
                 .await??;
-            ensure!(
-                self.any_head(name).await?.as_ref() == Some(&head),
-                Code::Refused.saying(format!("a new tenant has just been given the name {name}"))
-            );
+            self.require_still_last(&head).await?;
             self.make_lasting(&head).await?;
         }
+        let era = head.era();
         let vigil = (unarchived == Unarchived::Await).then(|| Vigil::new(self));
         let tombstone =
             if head.is_deleted() { head } else { self.amend_after(vigil, head, Change::Delete).await?.after };
+        // A reinstatement deletes a tenant again before it brings back the one that had the name next.
+        if tombstone.era() != era {
+            self.require_not_lost(std::slice::from_ref(name)).await?;
+            self.require_still_last(&tombstone).await?;
+        }
         Ok(self.notify_all(tombstone.descriptor().holders(), name).await)
+    }
+
+    async fn require_still_last(&self, tombstone: &Head) -> Result<()> {
+        let name = &tombstone.descriptor().name;
+        ensure!(
+            self.any_head(name).await?.as_ref() == Some(tombstone),
+            Code::Refused.saying(format!("a new tenant has just been given the name {name}"))
+        );
+        Ok(())
     }
 
     /// Has each host read the tenant's head and act on it. Returns those that could not be told.
