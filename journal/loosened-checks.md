@@ -32,6 +32,17 @@ One check was loosened since, and a model that had not written it found the reas
 | `test_only_the_right_secret_opens_a_connection` | It failed whenever it came first on a new fleet. Denying a name then takes 2.4 s, so its write waited over 4 s and was rightly refused. It now waits for a first denial. `Lab.pause` had a like fault: it returned before the node had stopped |
 | `test_past_its_share_such_a_pipeline_is_refused_and_not_left_to_time_out` | It took a true `EXECABORT` for a wrong error, once, under load. It now allows that only straight after a refused `INCR` of the same transaction |
 
+These were repeated on `ce5f4f0f`, at a load average of 200 to 300 on 32 cores:
+
+| Tests | Runs | Failures |
+|---|---|---|
+| The two that were put down to B671 | 600 in three cases | None |
+| B560's write that has begun | 400 | None |
+| B560's write that waits | 400 | 6. Each time all sixteen writes got a true `TRYAGAIN the ledger is out of reach`, where the test expects `UNKNOWN`. The likely cause is that pausing the replicas took seconds on the busy disk. That was not traced, and the test is unchanged |
+| B660's restore that runs out of room | 200 | None |
+
+B500's test is arithmetic, and was not repeated. `four_groups_spread_from_three_machines_to_twelve…` failed once at a load of 200, in its `status` with an old file. It then passed 32 of 32, and now prints what `status` said.
+
 ## Changed with the fixes of 0.8.0
 
 | Test | Change | Second reader |

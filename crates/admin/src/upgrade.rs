@@ -47,6 +47,8 @@ pub struct NodeRelease {
     pub level_in_force: Option<Level>,
     #[serde(skip)]
     greeting: Option<Greeting>,
+    #[serde(skip)]
+    role: Role,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -66,6 +68,7 @@ impl NodeRelease {
             level: standing.map(|it| it.newest),
             level_in_force: standing.as_ref().map(Standing::in_force),
             greeting,
+            role: peer.role,
         }
     }
 }
@@ -76,7 +79,11 @@ impl Releases {
         let mut causes = BTreeMap::<String, BTreeSet<(&str, String)>>::new();
         for NodeRelease { name, address, greeting, .. } in &self.nodes {
             // The machines that have taken groups from a replica have its name.
-            let shown = match self.nodes.iter().any(|it| it.name == *name && it.address != *address) {
+            let shown = match self
+                .nodes
+                .iter()
+                .any(|it| it.role == Role::Ledger && it.name == *name && it.address != *address)
+            {
                 true => format!("{name}'s machine at {address}"),
                 false => name.clone(),
             };

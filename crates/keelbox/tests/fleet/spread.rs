@@ -91,7 +91,8 @@ fn four_groups_spread_from_three_machines_to_twelve_and_no_write_fails() {
     cluster.tenants.iter().for_each(|tenant| drop(run(&format!("audit {}", tenant.name)).ok()));
 
     // With a file from before the moves, the machines are found all the same.
-    assert!(run("--config old.toml status").ok().contains("4 groups have a leader\n"));
+    let said = run("--config old.toml status").ok();
+    assert!(said.contains("4 groups have a leader\n"), "{said}");
     drop(nodes.remove(3));
     assert!(run("status").ok().contains("; down: a2\n"));
     assert!(run("--config old.toml status").ok().contains("; down: a (at 127.0.0.1:"));
