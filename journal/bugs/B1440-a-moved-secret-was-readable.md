@@ -27,3 +27,7 @@ Up to eight descriptors. The folders on the way to a moved version are shown ent
 ## What failed
 
 A secret that moves into a folder which is shown already is readable there until the next look, half a second at most on an idle machine. That is B843's limit.
+
+## Still open
+
+The model that tried to break this fix read the secret in four more ways. Three last for good: a new hard link, a version whose folder is renamed before the run has seen it, and a fresh start by `--restart` after the move. The fourth lasts milliseconds: a folder that is renamed a second time shows the secret at the place that it has left, likely since `admit` runs before `prune`. The hard link has an expected-failure test.

@@ -40,3 +40,5 @@ A mark that processes inherit, such as an unused resource limit, needs no proces
 ## Still open
 
 A worker can be killed before the run has seen it with the output, while the program goes on. The same holds for the command itself, if it dies before the job does and the job ends before the run. Linux says neither who closed a pipe nor whose queue a descriptor waits in, so only tracing every process would tell. `test_a_job_fails_if_a_worker_is_killed_before_it_takes_the_output` is expected to fail.
+
+The run also follows only four holders for each job, so it misses the kill of a fifth. And the fix caused [B1444](B1444-a-whole-job-exits-137.md).

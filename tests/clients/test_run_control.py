@@ -769,6 +769,37 @@ def test_a_job_fails_if_a_worker_is_killed_before_it_takes_the_output(
             assert job.wait(PATIENCE) == 137, "no output has passed for the whole"
 
 
+@pytest.mark.bug("B1444", open="whole output was called cut")
+def test_a_restart_spares_a_job_whose_lent_output_only_waits_to_be_read(
+    runner: Runner, control: Control
+) -> None:
+    server = "listen(); out = begin(); input(); os.write(out, bytes(2_000_000)); os.close(out)\n"
+    with runner.start(python(f"{PRELOADER}{server}print('closed'); input()"), control.flag) as run:
+        assert read_line(run.stdout) == "ready\n" and run.stdin is not None
+        with job_that_has_lent_its_output(control) as job:
+            run.stdin.write(b"\n")
+            assert read_line(run.stdout) == "closed\n"
+            control.restart()
+            assert job.communicate(timeout=PATIENCE)[0].count(0) == 2_000_000
+            assert job.returncode == 0, "whole output was called cut"
+
+
+@pytest.mark.bug("B1444", open="whole output was called cut")
+def test_a_pipelines_sigpipe_fails_no_job(runner: Runner, control: Control) -> None:
+    server = "import subprocess; listen(); out = begin()\n"
+    server += "subprocess.run('yes | (read _ <&3)', shell=True, stderr=out, close_fds=False, "
+    server += "preexec_fn=lambda: os.dup2(0, 3)); os.close(out); input()"
+    with runner.start(python(PRELOADER + server), control.flag) as run:
+        assert read_line(run.stdout) == "ready\n" and run.stdin is not None
+        before = watched_processes(run)
+        with job_that_has_lent_its_output(control) as job:
+            # The server, the shell, and both sides of the pipe.
+            eventually(lambda: watched_processes(run) == before + 4)
+            time.sleep(0.5)
+            run.stdin.write(b"\n")
+            assert job.wait(PATIENCE) == 0, "whole output was called cut"
+
+
 @pytest.mark.bug("B1241")
 def test_a_restart_runs_what_was_deployed_just_before(runner: Runner, control: Control) -> None:
     with tempfile.TemporaryDirectory(dir="/tmp") as folder:

@@ -257,6 +257,17 @@ def test_a_secret_stays_hidden_when_it_is_moved(runner: Runner, base: str, move:
             assert read_line(run.stdout) == "end\n"
 
 
+@pytest.mark.bug("B1440", open="the backup was read")
+def test_a_secret_stays_hidden_under_a_new_hard_link(runner: Runner) -> None:
+    with tempfile.TemporaryDirectory(dir="/var/tmp") as folder:
+        Path(folder, "secret").write_text(runner.tenant.secret)
+        command = shell(f"cd {folder}; echo ready; until test -e backup; do sleep 0.1; done; cat backup")
+        with runner.start(["timeout", "20", *command], f"--secret-file={folder}/secret") as run:
+            assert read_line(run.stdout) == "ready\n"
+            os.link(f"{folder}/secret", f"{folder}/backup")
+            assert not run.communicate(timeout=PATIENCE)[0], "the backup was read"
+
+
 @pytest.mark.bug("B1441")
 @pytest.mark.parametrize("base", ["/tmp", "/var/tmp"])
 def test_a_listing_follows_a_link_that_becomes_a_file_and_the_reverse(runner: Runner, base: str) -> None:
