@@ -14,12 +14,19 @@ The records port dated input from when it read it, on the ground that a pause ca
 
 ## Fix
 
-The port keeps a pulse, as a host does since [B4](B4-woken-host-runs-an-abandoned-write.md), and refuses a write that may have waited through a pause of 4 s. It has no handshake, so a connection that is accepted just after a pause is dated from the pause's start.
+The port keeps a pulse, as a host does since [B4](B4-woken-host-runs-an-abandoned-write.md). If input may have waited through a pause of 4 s, and its client has closed, that connection's writes are refused.
+The client is on the same machine, so the kernel shows its close behind unread input. With 16 KiB unread, it counts as closed. A connection that is accepted just after a pause is dated from the pause's start.
 
 ## Test
 
-`test_a_run_that_wakes_makes_no_write_that_its_program_has_given_up`, on an old connection and on a new one.
+`test_a_run_that_wakes_makes_no_write_that_its_program_has_given_up`, on an old connection and on a new one. A write on a connection that stays open must succeed beside it.
 
 ## Cost
 
-For 0.3 s after such a pause, fresh writes get `TRYAGAIN` too. That includes a program that was paused together with its run.
+Just after such a pause, a long pipeline gets `TRYAGAIN`, and so does a client that shuts its sending side.
+
+A write on a connection that is still open counts as awaited, and runs. It has no order with writes on other connections.
+
+## What failed
+
+The first fix refused every write that might have waited, as a host does. The model that tested the fixes showed that Ctrl-Z and `fg` then failed a program's next write.

@@ -20,15 +20,17 @@ The owner asks at each piece of a body, as a host does about its own pauses (`s3
 
 `test_an_upload_that_a_relays_pause_has_spoilt_is_refused_before_its_end`, in `tests/clients/test_relays_oddities.py`.
 
-## A long upload now goes on
+## Cost
 
-The owner distrusts a relay that has been away only because that may have held a write's last bytes, after judging their age. But no more can lie between the two front ends than a tunnel's window of 256 KiB, and some buffers of 32 KiB.
-So while over 768 KiB of the declared length are unread, the relay has yet to judge the end, and its absence is excused (`Relayer::excuse`). A body that is shorter than it declares is refused anyway.
-
-The case `pause` of `test_a_relayed_upload_outlasts_a_move_or_its_relays_pause` failed before. The first test's upload went from 1 MiB to 512 KiB, since the larger one is no longer spoilt.
+The upload still fails, which it did not in 0.4.0. A client that reads no answer while it sends still sends all of the body.
 
 ## What is left
 
-An upload still gets `TRYAGAIN` if its relay stands still for 2.5 s within its last 768 KiB, or anywhere in a browser's form, which declares no exact length.
-A relay that has paused for 4 s refuses the upload itself, as [B190](B190-woken-host-runs-old-s3-writes.md) demands.
-The case `late pause` is expected to fail.
+A pause of 3 s in its relay still fails an upload with a true `TRYAGAIN`. `test_a_relayed_upload_outlasts_a_move_or_its_relays_pause` shows it, and is expected to fail.
+
+## A fix that was undone
+
+Less than 768 KiB can lie between a relay's front end and the owner's. So while more than that was unread, the owner excused its relay's absence, and left it to the relay to judge the age of the body's end.
+
+The model that tested the fixes froze such a relay with its clock, before any release. That relay did not know of its pause, since only a new tunnel tells it the time. It passed on the rest of an abandoned upload,
+which replaced a newer one. To try again, the owner must tell the relay of each absence, and hear that it has been understood.

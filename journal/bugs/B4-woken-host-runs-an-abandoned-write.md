@@ -46,7 +46,8 @@ That news comes a round trip after the host wakes, or much later if the ledger i
 
 - A write that has run at this host by then is answered `UNKNOWN`, by either port. An abandoned write may have run after it, but then over nothing that was acknowledged.
 - No write goes to another host before this one knows. On an old tunnel the owner has noticed the absence. A new tunnel is accepted with the time that the owner has heard (`enclave/src/trunk/mod.rs`).
-  An owner that has acknowledged a newer write has heard a time from after it. This needs no round trip and no way to the ledger, and holds from level 8 on.
+  An owner that has acknowledged a newer write has heard a time from after it. This needs no round trip and no way to the ledger.
+  It is sent at every level, since 0.7.0 ignores it. Behind level 8, it left a fleet unprotected until its upgrade was finished, as the model that tested the fixes showed. An owner that still runs 0.7.0 tells nothing.
 
 `tests/clients/test_frozen_hosts.py` wakes an owner, a Redis relay and an S3 relay while the ledger is paused. All three lost the newer write before, in 9 runs of 9.
 The simulator has `a_write_that_waited_in_a_frozen_machine_lands_over_no_acknowledged_one`.

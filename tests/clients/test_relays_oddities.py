@@ -126,7 +126,7 @@ def test_an_upload_that_a_relays_pause_has_spoilt_is_refused_before_its_end(
     lab = labs.start("--copies=1", hosts=2)
     direct, relayed = stores(lab)
     with closing(relayed.connect()) as upload:
-        headers = {"Content-Length": str(1 << 19), "Expect": "100-continue"}
+        headers = {"Content-Length": str(1 << 20), "Expect": "100-continue"}
         upload.request("PUT", f"/{BUCKET}/key", headers=relayed.signed("PUT", f"/{BUCKET}/key", headers))
         upload.sock.settimeout(30)
         assert upload.sock.recv(1024).split()[1] == b"100"

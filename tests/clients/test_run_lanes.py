@@ -188,11 +188,14 @@ try:
 except TimeoutError:
     old = {connection}
     old.sendall(b"SET key old\\r\\n")
-print(old.recv(9), r.get("key"))
+    old.shutdown(socket.SHUT_WR)
+    probe.sendall(b"SET awaited 1\\r\\n")
+probe.settimeout(None); replies = probe.makefile("rb"); replies.readline()
+print(old.recv(9), r.get("key"), replies.read(3))
 """
     with runner.start(python(source), "--no-volume", *RECORDS) as run:
         assert read_line(run.stdout) == "ready\n"
         run.send_signal(signal.SIGSTOP)
         time.sleep(8)
         run.send_signal(signal.SIGCONT)
-        assert read_line(run.stdout) == "b'-TRYAGAIN' b'first'\n"
+        assert read_line(run.stdout) == "b'-TRYAGAIN' b'first' b'+OK'\n"

@@ -165,8 +165,7 @@ def test_a_stopping_host_relays_each_read_that_it_answers(labs: Labs) -> None:
     "event",
     [
         pytest.param("move", marks=pytest.mark.bug("B71", open="the upload failed")),
-        pytest.param("pause", marks=pytest.mark.bug("B230")),
-        pytest.param("late pause", marks=pytest.mark.bug("B230", open="the upload failed")),
+        pytest.param("pause", marks=pytest.mark.bug("B230", open="the upload failed")),
     ],
 )
 def test_a_relayed_upload_outlasts_a_move_or_its_relays_pause(labs: Labs, event: str) -> None:
@@ -176,14 +175,13 @@ def test_a_relayed_upload_outlasts_a_move_or_its_relays_pause(labs: Labs, event:
     store = Store.with_bucket(lab, via(tenant, relay))
     with suppress(OSError, http.client.HTTPException), closing(store.connect()) as upload:
         upload.request("PUT", TARGET, headers=store.signed("PUT", TARGET, {"Content-Length": "2000000"}))
-        rest = 1000 if event == "late pause" else 1_000_000
-        upload.send(bytes(2_000_000 - rest))
+        upload.send(bytes(1_000_000))
         time.sleep(1)
         if event == "move":
             lab.operate("tenant", "move", tenant.name, "--to", third)
         else:
             with lab.paused(relay):
                 time.sleep(3)
-        upload.send(bytes(rest))
+        upload.send(bytes(1_000_000))
         status = upload.getresponse().status
     assert status == 200, "the upload failed"

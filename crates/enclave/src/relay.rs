@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
 use futures::{FutureExt, future::OptionFuture};
 use keelbox_chain::{Descriptor, Generation, Head, Owner, TenantName};
-use keelbox_machine::{Stream, level::Level};
+use keelbox_machine::Stream;
 use keelbox_seal::Role;
 use keelbox_wire::Services;
 use parking_lot::Mutex;
@@ -248,8 +248,9 @@ pub(crate) fn register(enclave: &Enclave, services: &mut Services) {
             // The rest of a download is not in memory, and has no bound.
             let stopping =
                 if protocol == Protocol::Records { env.stopping.clone() } else { Default::default() };
-            let (ledger, levels) = (env.ledger.clone(), env.machine.levels.clone());
-            let times = move || if levels.allow(Level::EIGHT) { ledger.hearsay() } else { Vec::new() };
+            // It needs no level: a relay of level 7 ignores it, and a newer one needs it at once.
+            let ledger = env.ledger.clone();
+            let times = move || ledger.hearsay();
             keelbox_machine::in_crew(trunk::serve(
                 link.into_stream(),
                 env.me.run,

@@ -13,7 +13,7 @@ use std::{
 
 use futures::{FutureExt, future::BoxFuture};
 use keelbox_chain::TenantName;
-use keelbox_enclave::{Charge, Error, Exhausted, Pulse, Share, Traffic, Vigil};
+use keelbox_enclave::{Charge, Error, Exhausted, PATIENCE, Pulse, Share, Traffic, Vigil};
 use keelbox_machine::{Machine, Stream, level::Levels};
 use keelbox_shares::Shares;
 use keelbox_volume::lane::{Inlet, Lane, Piece};
@@ -59,7 +59,7 @@ pub struct Port {
     levels: Levels,
 }
 
-struct Client<Dial> {
+struct Client<'a, Dial> {
     stream: Stream,
     dial: Dial,
     levels: Levels,
@@ -70,7 +70,11 @@ struct Client<Dial> {
     last: Option<Piece>,
     charge: Charge,
     alarm: Alarm,
+    began: Instant,
     vigil: Vigil,
+    may_have_closed: &'a (dyn Fn() -> bool + Sync),
+    /// It has closed behind input that may have waited through a long pause, and may have written again since.
+    has_given_up: bool,
     received_bytes: u64,
     /// That, and the count of failed writes, when the client was last silent and owed nothing.
     at_last_rest: (u64, u64),
@@ -94,24 +98,33 @@ impl Port {
     }
 
     /// Serves the client with this `number` for as long as it stays. `dial` opens a lane to the owner, once there is one.
-    pub async fn serve<F>(&self, stream: Stream, number: u64, dial: impl Fn() -> F) -> Served
+    /// `may_have_closed` looks past the client's unread input.
+    pub async fn serve<F>(
+        &self,
+        stream: Stream,
+        number: u64,
+        dial: impl Fn() -> F,
+        may_have_closed: impl Fn() -> bool + Sync,
+    ) -> Served
     where
         F: Future<Output = Lane> + Send + 'static,
     {
-        let now = Instant::now();
-        // With no handshake, a client can connect and write during a pause.
-        let began = self.pulse.recent_pause().unwrap_or(now);
+        let began = Instant::now();
         let mut client = Client {
             stream,
             dial: || dial().boxed(),
-            conversation: Conversation::bound_to(self.tenant.clone(), number, began, now),
+            conversation: Conversation::bound_to(self.tenant.clone(), number, began),
             levels: self.levels.clone(),
             route: None,
             search: None,
             last: None,
             charge: self.share.empty_charge(),
             alarm: Alarm::default(),
-            vigil: self.pulse.vigil(began),
+            began,
+            // With no handshake, a client can connect and write during a pause.
+            vigil: self.pulse.vigil(self.pulse.recent_pause().unwrap_or(began)),
+            may_have_closed: &may_have_closed,
+            has_given_up: false,
             received_bytes: 0,
             at_last_rest: (0, 0),
             answered_bytes: 0,
@@ -133,7 +146,7 @@ impl Port {
     }
 }
 
-impl<Dial: Fn() -> BoxFuture<'static, Lane>> Client<Dial> {
+impl<Dial: Fn() -> BoxFuture<'static, Lane>> Client<'_, Dial> {
     /// Fails if the client takes no replies for too long.
     async fn converse(&mut self) -> io::Result<()> {
         while !poll_fn(|context| self.turn(context)).await? {
@@ -160,7 +173,8 @@ impl<Dial: Fn() -> BoxFuture<'static, Lane>> Client<Dial> {
         let mut clock = Clock::at(Instant::now());
         let around = Surroundings { now: clock.now, has_room: true, has_room_to_spare: true };
         let mut has_moved = self.conversation.begin_turn(around);
-        has_moved |= self.receive(context) | self.seek(context) | self.exchange(context, &mut clock);
+        has_moved |=
+            self.receive(context, clock.now) | self.seek(context) | self.exchange(context, &mut clock);
         has_moved |= self.conversation.judge(self.received_bytes) | self.send(context)?;
         let is_over = self.conversation.outcome().is_some();
         if has_moved || is_over {
@@ -170,7 +184,7 @@ impl<Dial: Fn() -> BoxFuture<'static, Lane>> Client<Dial> {
         Poll::Pending
     }
 
-    fn receive(&mut self, context: &mut Context) -> bool {
+    fn receive(&mut self, context: &mut Context, now: Instant) -> bool {
         let is_backed_up = self.route.as_ref().is_some_and(|(route, _)| route.is_backed_up());
         let count @ 1.. = self.conversation.readable_bytes(is_backed_up) else { return false };
         let mut buffer = [MaybeUninit::uninit(); CHUNK_BYTES];
@@ -178,11 +192,10 @@ impl<Dial: Fn() -> BoxFuture<'static, Lane>> Client<Dial> {
         match Pin::new(&mut self.stream).poll_read(context, &mut buffer) {
             Poll::Ready(Ok(())) if !buffer.filled().is_empty() => {
                 self.received_bytes += buffer.filled().len() as u64;
-                self.conversation.note_input(
-                    buffer.filled(),
-                    self.vigil.earliest_arrival(),
-                    self.vigil.woke(),
-                );
+                // One that is still there may have been paused too, and have sent this only now.
+                self.has_given_up |=
+                    self.vigil.woke() > self.vigil.earliest_arrival() && (self.may_have_closed)();
+                self.conversation.note_input(buffer.filled(), now, self.began);
             }
             Poll::Ready(end) => {
                 end.unwrap_or_else(|error| self.note_failure(&error));
@@ -230,14 +243,16 @@ impl<Dial: Fn() -> BoxFuture<'static, Lane>> Client<Dial> {
     }
 
     fn exchange(&mut self, context: &mut Context, clock: &mut Clock) -> bool {
-        let Self { conversation, route: Some((route, inlet)), charge, vigil, .. } = self else {
+        let Self { conversation, route: Some((route, inlet)), charge, began, has_given_up, .. } = self else {
             return false;
         };
         // The owner counts a lane's traffic itself.
         *conversation.bill() = Traffic::default();
         charge.force(0);
         let means = Means { clock, charge, unsent_bytes: 0, is_out_of_touch: false };
-        match route.exchange(context, conversation, || vigil.woke(), means) {
+        // A write runs only if it came after this.
+        let woke = || if *has_given_up { Instant::now() + PATIENCE } else { *began };
+        match route.exchange(context, conversation, woke, means) {
             Ok(has_moved) => has_moved,
             Err(ending) => {
                 self.last = inlet.last();

@@ -91,15 +91,10 @@ impl Decoder {
         Ok(data)
     }
 
-    /// The length, unless it is only an upper bound.
-    pub fn exact_len(&self) -> Option<u64> {
-        let is_exact = !matches!(self.framing, Framing::Form(_));
-        self.len.filter(|_| is_exact)
-    }
-
     /// Succeeds only if the body was whole, and all of it was as signed.
     pub fn finish(self) -> Result<Trailers> {
-        if let Some(len) = self.exact_len().filter(|len| self.received_bytes < *len) {
+        let is_exact = !matches!(self.framing, Framing::Form(_));
+        if let Some(len) = self.len.filter(|len| is_exact && self.received_bytes < *len) {
             refuse!(IncompleteBody, "the body ended after {} of {len} bytes", self.received_bytes);
         }
         match self.framing {

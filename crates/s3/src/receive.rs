@@ -48,8 +48,7 @@ pub struct Payload {
 }
 
 impl Payload {
-    pub fn new(mut body: RequestBody, decoder: Decoder) -> Self {
-        body.least_bytes = decoder.exact_len().unwrap_or(0);
+    pub fn new(body: RequestBody, decoder: Decoder) -> Self {
         Self { body, decoder, input: Bytes::new(), shed: Shed::default() }
     }
 

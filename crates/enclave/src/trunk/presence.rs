@@ -8,10 +8,7 @@
 
 use std::{
     io,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
+    sync::Arc,
     task::{Poll, Waker},
     time::Duration,
 };
@@ -20,13 +17,11 @@ use h2::{Ping, PingPong};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
-use super::{PROBE_EVERY, SILENT_PAUSES, WINDOW_BYTES, end::Inbox};
+use super::{PROBE_EVERY, SILENT_PAUSES, end::Inbox};
 
 const PAUSE: Duration = Duration::from_millis(500);
 /// From the sending of a probe. It is over before the relay would give a silent trunk up.
 pub(crate) const VALIDITY: Duration = PROBE_EVERY.saturating_mul(SILENT_PAUSES).saturating_sub(PAUSE);
-/// More than can lie between a relay's front end and the owner's: a tunnel's window, and far smaller buffers at each end.
-const BETWEEN_BYTES: u64 = 3 * WINDOW_BYTES as u64;
 
 pub(super) struct Presence {
     pub began: Instant,
@@ -96,13 +91,13 @@ impl Presence {
 pub struct Relayer {
     presence: Arc<Presence>,
     inbox: Arc<Mutex<Inbox>>,
-    /// Those before the tunnel was opened, and those that have been [excused](Self::excuse).
-    absences: Arc<AtomicU64>,
+    /// Those before the tunnel was opened.
+    absences: u64,
 }
 
 impl Relayer {
     pub(super) fn new(presence: Arc<Presence>, inbox: Arc<Mutex<Inbox>>) -> Self {
-        let absences = Arc::new(presence.state.lock().absences.into());
+        let absences = presence.state.lock().absences;
         Self { presence, inbox, absences }
     }
 
@@ -113,17 +108,7 @@ impl Relayer {
 
     /// Whether it has been heard throughout the tunnel's life, and has not given it up. Otherwise a request on it may be of any age.
     pub fn has_stayed(&self) -> bool {
-        self.absences_if_waiting() == Some(self.absences.load(Relaxed))
-    }
-
-    /// Forgets its absences so far, if the tunnel's only request has so much unread that the relay cannot have passed
-    /// its end on. The relay will then judge its age. Says whether it has.
-    pub fn excuse(&self, unread_bytes: u64) -> bool {
-        let is_excused = unread_bytes > BETWEEN_BYTES;
-        if is_excused {
-            self.absences.store(self.presence.state.lock().absences, Relaxed);
-        }
-        is_excused
+        self.absences_if_waiting() == Some(self.absences)
     }
 
     /// Whether it has lately been heard, and has not given the tunnel up.

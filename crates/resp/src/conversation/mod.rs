@@ -192,12 +192,12 @@ impl Conversation {
     }
 
     /// For a client that needs no login.
-    pub fn bound_to(tenant: TenantName, number: u64, began: Instant, now: Instant) -> Self {
+    pub fn bound_to(tenant: TenantName, number: u64, now: Instant) -> Self {
         Self {
             tenant: Some((tenant, bytes::Bytes::new())),
             parser: Parser::logged_in(),
             owner: Owner::Lost { since: now, searched: None },
-            ..Self::new(number, began, now)
+            ..Self::new(number, now, now)
         }
     }
 

@@ -73,8 +73,6 @@ pub struct RequestBody {
     deadline: Option<Pin<Box<Sleep>>>,
     is_waiting: bool,
     drain: Duration,
-    /// It is refused if it has less than this.
-    pub least_bytes: u64,
 }
 
 impl RequestBody {
@@ -96,7 +94,6 @@ impl RequestBody {
             deadline: None,
             is_waiting: false,
             drain: DRAIN,
-            least_bytes: 0,
         }
     }
 
@@ -130,11 +127,6 @@ impl RequestBody {
     }
 
     fn refuse_if_old(&self) -> io::Result<()> {
-        if let Some(Age::Relayed(relayer)) = &self.age
-            && relayer.excuse(self.least_bytes.saturating_sub(self.progress.received_bytes()))
-        {
-            return Ok(());
-        }
         self.check_age().inspect_err(|_| self.progress.was_refused.store(true, Ordering::Relaxed))
     }
 

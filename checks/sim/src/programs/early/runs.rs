@@ -40,7 +40,8 @@ impl Records {
     pub fn open(machine: &Machine, volume: &Volume) -> Self {
         let ((ours, theirs), volume) = (tokio::io::duplex(4096), volume.clone());
         let port = Port::new(machine.clone(), "any").expect("it is a name");
-        let served = async move { port.serve(Box::new(theirs), 1, || volume.clone().open_records(1)).await };
+        let served =
+            async move { port.serve(Box::new(theirs), 1, || volume.clone().open_records(1), || false).await };
         Self(BufReader::new(ours), AbortOnDropHandle::new(tokio::spawn(served)))
     }
 
