@@ -105,17 +105,3 @@ def test_a_host_that_knows_of_the_rewind_makes_no_fence_without_the_holder(labs:
     lab.start("host-0")
     eventually("it is reinstated", lambda: lab.operate("reinstate", "--yes").returncode == 0)
     assert lab.insist(tenant, "GET", "k") == b"acknowledged"
-
-
-@pytest.mark.bug("B52")
-def test_a_host_that_knows_of_the_rewind_keeps_every_name_for_a_silent_holder(labs: Labs) -> None:
-    lab = labs.start("--copies=1", hosts=2)
-    tenant, status = command_on_the_old_ledger(lab, "create", is_noticed=True)
-    assert status != 0
-    assert lab.ask(via(tenant, "host-1"), "GET", "k").startswith("TRYAGAIN")
-    lab.admin("tenant", "create", "urgent", "--force")
-    lab.start("host-0")
-    eventually("status says so", lambda: "the ledger has gone back" in lab.operate("status").stdout)
-    eventually("it is reinstated", lambda: lab.operate("reinstate", "--yes").returncode == 0)
-    assert lab.insist(tenant, "GET", "k") == b"acknowledged"
-    lab.admin("tenant", "create", "next")

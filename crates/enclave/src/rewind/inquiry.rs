@@ -3,11 +3,7 @@
 //! That is not so just after it has linked to the ledger, or the ledger has got a leader, as either follows a rewind. Then
 //! it asks every running host about the name. Names share rounds, so strangers can cause few, and only in those seconds.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use keelbox_chain::{RunId, TenantName};
@@ -113,30 +109,6 @@ impl Env {
         join_all(groups.map(|group| self.settled_for(group))).await.iter().any(|it| *it < ALARM_IS_DUE)
     }
 
-    /// Fails if the ledger is known to have gone back, and enough hosts to hold a tenant have not been heard since. Any name
-    /// that the ledger lacks may be one of theirs.
-    pub(super) async fn require_keepers_heard(&self, name: &TenantName) -> Result<(), Error> {
-        let group = self.layout.group_of(name);
-        if !self.ledger.has_gone_back(group).await && !self.ledger.has_gone_back(FIRST_GROUP).await {
-            return Ok(());
-        }
-        let mut heard = BTreeSet::from([self.me.host.clone()]);
-        heard.extend(self.ledger.heard_by(group).await.into_iter().map(|it| it.host));
-        heard.extend(self.reports.all().into_iter().map(|it| it.keeper));
-        // A host with no tenant in that group attends only the first.
-        let (settled, listed) = (self.settled_for(group).await.max(ALARM_IS_DUE), self.ledger.hosts().await);
-        heard.extend(listed.into_iter().filter(|it| it.silence <= settled).map(|it| it.owner.host));
-        let mut unheard = Vec::from_iter(self.ledger.known_hosts().borrow().keys().cloned());
-        unheard.retain(|host| !heard.contains(host) && !self.ledger.revoked().borrow().contains(host));
-        if unheard.len() < self.copies.min(2) {
-            return Ok(());
-        }
-        let hosts = Vec::from_iter(unheard.iter().map(|it| it.as_str())).join(", ");
-        Err(Error::TryAgain(format!(
-            "the ledger has lost records, and has not since heard from {hosts}, which may keep a tenant of this name"
-        )))
-    }
-
     /// What a client is told of a name that has no living tenant in the ledger.
     pub(crate) async fn deny(&self, name: &TenantName) -> Error {
         let confirm = async {
@@ -150,7 +122,7 @@ impl Env {
             // A reinstatement ends the reports, and may have landed since the caller's read.
             match self.read_head(name).await? {
                 Some(head) if !head.is_deleted() => Err(Error::try_again("the tenant has only just come")),
-                _ => self.require_keepers_heard(name).await,
+                _ => Ok(()),
             }
         };
         match timeout(PATIENCE, confirm).await {

@@ -121,15 +121,12 @@ impl Env {
         saved.ok().and_then(Result::ok).ok_or_else(unsaved)
     }
 
-    /// Fails if a name that is about to be given to a new tenant may be a lost tenant's.
+    /// Fails if a name that is about to be given to a new tenant is known to be a lost tenant's.
     pub async fn require_not_lost(&self, name: &TenantName) -> Result<(), Error> {
         if self.mirrors.seen().knows(name) {
             self.read_head(name).await?;
         }
-        self.require_not_missing(name).await?;
-        timeout(self.limits.boot_wait, self.require_keepers_heard(name))
-            .await
-            .map_err(|_| ledger_out_of_reach())?
+        self.require_not_missing(name).await
     }
 
     /// The heads of these names, or of all, that this host has seen published and that the ledger lacks now.
