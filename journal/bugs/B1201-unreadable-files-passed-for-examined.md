@@ -17,7 +17,7 @@ Unreadable and absent bytes counted as no commits, and nothing looked again.
 A process keeps an account of each segment: how far it has written or examined it (`store/src/folder/examined.rs`). Any other bytes are unexamined, however they came: at the start, by a late replay of the log, or from an operator.
 So is a segment whose end cannot be read. A host looks for those every 8 s, and before it removes anything.
 
-The checks before a fence had the same fault, and took a bad block for the end of the commits. A holder now counts as silent if a bad block is in its log, or follows a segment's last readable commit. After a forcing, `reinstate` then needs `--without` for that host.
+The checks before a fence had the same fault, and took a bad block for the end of the commits. A holder now counts as silent if a bad block follows a segment's last readable commit. After a forcing one in its log counts too, and `reinstate` then needs `--without` for that host.
 
 ## Test
 
@@ -37,6 +37,13 @@ The first learned of read errors by reading each segment's last byte. Just after
 
 The second let a folder pass if some commit was found and the disk gave any byte. So errors in only the segment with the lost commits still hid them, and the segment was then removed as a stray. That rule is gone.
 
-## What it does not cover
+A bad block in the log first counted as silence before every boot. It outlasts a reinstatement, so for a day after a rewind the host's tenants could not be served at all.
+
+## Still open
+
+The model that tried to break this fix found two ways in which the commits are destroyed before they can be read.
+
+- Healing replaces a whole bad block, even if it has unexamined commits behind the bytes that are wanted.
+- Commits in an unreadable log do not keep the segments that they rest on.
 
 A disk that gives wrong bytes with no error looks like one with a torn tail. If the right bytes come back at the same length, they are examined only at the next start, if the segment is still there.

@@ -19,7 +19,7 @@ A host that finds any tenant lost to a clone reads its heads again 8 s later.
 The clone may have told nobody of any fence. But the ledger's list of hosts says when two runs of one were heard together, so a host also reads its heads 8 s after that mark has gone from its own entry.
 The mark now lasts 3 s, where it lasted 1 s, since a host reads the list every 2 s.
 
-A clone that reaches a tenant's group and never the first group leaves no mark. Then it still takes up to 3 minutes, or a request.
+**A part is open.** A clone leaves no mark if the original is paused for all its life, or if it never reaches the first group. Then it still takes up to 3 minutes, or a request.
 
 ## Test
 

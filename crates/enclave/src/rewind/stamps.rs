@@ -193,14 +193,15 @@ impl Env {
         let folder = self.folder_of(&head)?;
         self.log.first_replay().await;
         Box::pin(self.examine(&head, super::cut_off::Occasion::Fence)).await?;
-        let (base, is_log_unread) = (head.clone(), self.log.has_unread());
+        let base = head.clone();
         let look = move || {
             let has_copy = base.version() == Version::EMPTY || !folder.segments()?.is_empty();
             has_copy.then(|| folder.stamps_beyond(&base)).transpose()
         };
         let (stamps, is_unread) =
             self.machine.blocking(|| contained(look)).await.map_err(Error::disk)?.unzip();
-        if !is_log_unread && is_unread != Some(true) {
+        // A bad block in the log does not count, since it outlasts a reinstatement and would have that doubted too.
+        if is_unread != Some(true) {
             return Ok(stamps);
         }
         // What can be read may tell enough.
