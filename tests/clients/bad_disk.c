@@ -58,6 +58,9 @@ int fdatasync(int file) {
 }
 
 ssize_t pwrite64(int file, const void *from, size_t count, off64_t offset) {
+    // As in Linux, where changing a part of a block must read it.
+    if (getenv("WRITES_WHOLE_BLOCKS") && is_in_unreadable_folder(file))
+        return (offset | count) % 4096 ? failure() : REAL(pwrite64)(file, from, count, offset);
     while (is_in_hung_folder(file) || is_in_unreadable_folder(file)) usleep(10000);
     return is_lost_file(file) ? failure() : REAL(pwrite64)(file, from, count, offset);
 }

@@ -1,6 +1,7 @@
 """States that a ledger which has lost records leaves, and that a harmless fault leaves too."""
 
 import shutil
+import time
 from pathlib import Path
 
 import pytest
@@ -10,7 +11,7 @@ from lab import Labs
 from operating import await_refusal, create, ledger_going_back, save_ledger
 from test_ledger_power_cuts import empty, reinstate
 from test_ledger_silent_holders import command_on_the_old_ledger
-from waiting import eventually
+from waiting import eventually, within
 
 UNASKED = "it changed the old ledger while the only holder was silent"
 
@@ -84,3 +85,24 @@ def test_a_new_group_outlasts_a_lost_disk_though_a_replica_has_stored_nothing_ye
         return bool(lab.ask(tenant, "SET", "k", 1) == "OK")
 
     eventually("it is served", is_served)
+
+
+@pytest.mark.bug("B630", open="it stays with the dead clone")
+def test_a_host_takes_an_idle_tenant_back_from_a_clone_that_ran_in_its_pause(labs: Labs) -> None:
+    lab = labs.start(hosts=1)
+    node = lab.nodes["host-0"]
+
+    def generation() -> int:
+        return int(lab.status()["tenants"][0]["generation"])
+
+    # A host reads its heads once more soon after its start.
+    time.sleep(14)
+    moved = {it: it.replace("127.0.0.1", "127.0.0.2") for it in node["listen"].values()}
+    lab.nodes["clone"] = {**node, "argv": [moved.get(it, it) for it in node["argv"]]}
+    first = generation()
+    with lab.paused("host-0"):
+        lab.start("clone")
+        eventually("the clone has it", lambda: generation() > first)
+        lab.kill("clone")
+        time.sleep(1)
+    assert within(10, lambda: generation() > first + 1), "it stays with the dead clone"

@@ -276,12 +276,12 @@ def test_holders_that_return_with_read_errors_show_a_rewind_too(labs: Labs) -> N
     )
 
 
-def start_with_read_errors(lab: Lab, host: str, part: str) -> Path:
+def start_with_read_errors(lab: Lab, host: str, part: str, **env: str) -> Path:
     """In the files with `part` in their paths, until the file that it returns is removed."""
     shim, fault = lab.folder / "bad_disk.so", lab.folder / "fails-reads-of-tenants"
     run("cc", "-shared", "-fPIC", "-o", shim, Path(__file__).with_name("bad_disk.c"))
     fault.write_text(part)
-    lab.start(host, env={"LD_PRELOAD": str(shim), "BAD_DISKS": str(lab.folder)})
+    lab.start(host, env={"LD_PRELOAD": str(shim), "BAD_DISKS": str(lab.folder), **env})
     return fault
 
 
@@ -343,6 +343,68 @@ def test_a_forced_ledger_waits_for_a_holder_that_cannot_read(labs: Labs, is_for_
         (row,) = (it for it in lab.operate("reinstate").stdout.splitlines() if "(no anchor" in it)
         reinstate(lab, tenant.name, "--keep", row.split()[2])
     assert lab.insist(tenant, "GET", "n") == (b"100" if is_for_good else b"103")
+
+
+@pytest.mark.bug("B1201")
+def test_a_log_that_stays_unreadable_stops_no_tenant_after_a_settled_rewind(labs: Labs) -> None:
+    lab = labs.start("--copies=1", hosts=1)
+    tenant = lab.tenants[0]
+    save_ledger(lab)
+    lab.insist(tenant, "SET", "n", 100)
+    with lab.paused(tenant.host):
+        shutil.copytree(lab.disk(tenant.host) / "log", lab.folder / "old-log")
+    # The host hears how far the ledger has got.
+    time.sleep(3)
+    with ledger_going_back(lab):
+        pass
+    await_refusal(lab, tenant)
+    reinstate(lab)
+    lab.stop(tenant.host)
+    shutil.copytree(lab.folder / "old-log", lab.disk(tenant.host) / "log", dirs_exist_ok=True)
+    fault = start_with_read_errors(lab, tenant.host, "/log/")
+    assert lab.insist(tenant, "GET", "n") == b"100"
+    fault.unlink()
+
+
+@pytest.mark.bug("B1201", open="the segments have gone")
+def test_a_host_whose_log_cannot_be_read_keeps_the_segments_that_it_may_continue(labs: Labs) -> None:
+    lab = labs.start("--copies=1", hosts=2)
+    tenant = via(lab.tenants[0], lab.owner(lab.tenants[0]))
+    (other,), log = lab.others(tenant), lab.disk(tenant.host) / "log"
+    lab.insist(tenant, "SET", "n", 100)
+    with lab.paused(tenant.host):
+        shutil.copytree(log, lab.folder / "old-log")
+    lab.stop(tenant.host)
+    shutil.copytree(lab.folder / "old-log", log, dirs_exist_ok=True)
+    segments = list(lab.region(tenant.host, tenant).glob("*.seg"))
+    fault = start_with_read_errors(lab, tenant.host, "/log/")
+    lab.insist(tenant, "GET", "n")
+    lab.move(tenant, other)
+    have_gone = within(15, lambda: not all(it.exists() for it in segments))
+    fault.unlink()
+    assert not have_gone, "the segments have gone"
+
+
+@pytest.mark.bug("B1201", open="the commits are written over")
+def test_healing_keeps_unread_commits_that_share_a_block_with_the_head(labs: Labs) -> None:
+    lab = labs.start()
+    tenant = via(lab.tenants[0], lab.owner(lab.tenants[0]))
+    lab.insist(tenant, "SET", "n", 100)
+    lab.settle()
+    behind, mirror = lab.others(tenant)
+    lose_writes_with_the_ledger(lab, tenant, [behind])
+    for file in lab.disk(behind).glob("heads*"):
+        file.unlink()
+    with lab.paused(*lab.replicas):
+        lab.start(mirror)
+        eventually("it has emptied its log", lambda: not any((lab.disk(mirror) / "log").iterdir()))
+        lab.kill(mirror)
+    files = {it: it.read_bytes() for it in lab.region(mirror, tenant).glob("*.seg")}
+    lab.start(behind)
+    assert lab.insist(via(tenant, behind), "GET", "n") == b"100"
+    start_with_read_errors(lab, mirror, ".seg", WRITES_WHOLE_BLOCKS="1")
+    has_changed = within(30, lambda: any(it.read_bytes() != old for it, old in files.items()))
+    assert not has_changed, "the commits are written over"
 
 
 @pytest.mark.bug("B1201")
