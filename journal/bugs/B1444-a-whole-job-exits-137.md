@@ -14,10 +14,20 @@ The run asks whether the command still runs once the output has been delivered, 
 
 ## Fix
 
-It is open. The question should be asked when the pipe ends, and SIGPIPE should not count. A close and a kill between two looks cannot be told from a kill alone.
+The sandbox looks at lent output ten times a second, and once more before a restart. Once it finds the output closed while the same command goes on, the output is whole for good: `Loan`, in `crates/run/src/sandbox/borrowers.rs`.
 
-B495's fix was kept, since cut output that passes for whole is worse.
+A close and a kill between two looks cannot be told from a kill alone. So B495's fix was undone for SIGTERM and SIGPIPE, by which pools and pipelines end workers that are done.
+
+## Cost
+
+If one of those two signals kills a worker in the middle of its output, and the command goes on, the job keeps its own status, as in 0.7.0.
+
+A look at a pipe waits while a writer is inside `splice`. A restart waits two seconds for that at most.
 
 ## Test
 
-`pytest tests/clients -k B1444`, which are expected to fail.
+`pytest tests/clients -k B1444`.
+
+## Still open
+
+Any other signal that kills a worker between its close and the next look still gives 137.

@@ -22,11 +22,11 @@ A process of the program's own is not the job's, even if the job hands it a desc
 That look was not enough. The model that tried to break it got status 0 with cut output in four ways: the restart came while the descriptor was in flight, the server took it during its grace, a SIGHUP ended the run, or the server was killed. Two things were added, in `crates/run/src/sandbox/borrowers.rs`:
 
 - When the job's last process has ended, the sandbox asks the pipe itself whether it still has a writer, which counts a descriptor in flight. If so, the output is whole only if the same command still runs after its end, and has not been told to stop.
-- While a job is followed, the run notes which of the program's processes hold its output. If a signal kills one, the status is 137.
+- While a job is followed, the run notes which of the program's processes hold its output. If a signal other than SIGTERM or SIGPIPE kills one, the status is 137.
 
 ## Cost
 
-A program that closes a job's output and ends at once can give that job 137, though the output was whole. While any job runs, the run reads the program's descriptors ten times a second, for at most a twentieth of one core.
+A program that closes a job's output and ends at once can give that job 137, though the output was whole. While any job runs, the run reads the program's descriptors ten times a second, for at most a twentieth of one core. Each holder of a job's output beyond the fourth takes the place of one connection.
 
 ## Test
 
@@ -37,8 +37,10 @@ The tests marked B495 in `tests/clients/test_run_beside.py` and `tests/clients/t
 The first fix knew a job's processes by its session and group, which a daemon leaves. Looking for whoever holds the output open was weighed next. It misses a daemon that writes into a pipe to `cat`.
 A mark that processes inherit, such as an unused resource limit, needs no process, but a program can reset it.
 
+The second fix followed only four holders for each job, to save descriptors, and so missed the kill of a fifth. It also caused [B1444](B1444-a-whole-job-exits-137.md).
+
 ## Still open
 
 A worker can be killed before the run has seen it with the output, while the program goes on. The same holds for the command itself, if it dies before the job does and the job ends before the run. Linux says neither who closed a pipe nor whose queue a descriptor waits in, so only tracing every process would tell. `test_a_job_fails_if_a_worker_is_killed_before_it_takes_the_output` is expected to fail.
 
-The run also follows only four holders for each job, so it misses the kill of a fifth. And the fix caused [B1444](B1444-a-whole-job-exits-137.md).
+A worker that dies of SIGTERM or SIGPIPE while it has the output goes unnoticed too: B1444 says why. So does a fifth holder, while connections use all of the run's descriptors.

@@ -735,8 +735,9 @@ def test_a_job_fails_if_the_command_ends_with_its_output(runner: Runner, control
 
 
 def watched_processes(run: Process) -> int:
-    listing = subprocess.run(["ls", "-l", f"/proc/{run.pid}/fd"], capture_output=True, text=True)
-    return listing.stdout.count("pidfd")
+    """During a look, the run has two descriptors for each."""
+    listing = subprocess.run(["grep", "-rh", "^Pid:", f"/proc/{run.pid}/fdinfo"], capture_output=True)
+    return len(set(listing.stdout.splitlines()))
 
 
 @pytest.mark.bug("B495")
@@ -769,12 +770,14 @@ def test_a_job_fails_if_a_worker_is_killed_before_it_takes_the_output(
             assert job.wait(PATIENCE) == 137, "no output has passed for the whole"
 
 
-@pytest.mark.bug("B1444", open="whole output was called cut")
+@pytest.mark.bug("B1444")
 def test_a_restart_spares_a_job_whose_lent_output_only_waits_to_be_read(
     runner: Runner, control: Control
 ) -> None:
     server = "listen(); out = begin(); input(); os.write(out, bytes(2_000_000)); os.close(out)\n"
-    with runner.start(python(f"{PRELOADER}{server}print('closed'); input()"), control.flag) as run:
+    with runner.start(
+        python(f"{PRELOADER}{server}print('closed'); signal.sigwait([15])"), control.flag
+    ) as run:
         assert read_line(run.stdout) == "ready\n" and run.stdin is not None
         with job_that_has_lent_its_output(control) as job:
             run.stdin.write(b"\n")
@@ -784,7 +787,7 @@ def test_a_restart_spares_a_job_whose_lent_output_only_waits_to_be_read(
             assert job.returncode == 0, "whole output was called cut"
 
 
-@pytest.mark.bug("B1444", open="whole output was called cut")
+@pytest.mark.bug("B1444")
 def test_a_pipelines_sigpipe_fails_no_job(runner: Runner, control: Control) -> None:
     server = "import subprocess; listen(); out = begin()\n"
     server += "subprocess.run('yes | (read _ <&3)', shell=True, stderr=out, close_fds=False, "
@@ -798,6 +801,57 @@ def test_a_pipelines_sigpipe_fails_no_job(runner: Runner, control: Control) -> N
             time.sleep(0.5)
             run.stdin.write(b"\n")
             assert job.wait(PATIENCE) == 0, "whole output was called cut"
+
+
+@pytest.mark.parametrize(
+    ("last_step", "status"),
+    [
+        pytest.param("os.close(out)", 0, marks=pytest.mark.bug("B1444")),
+        pytest.param("pass", 137, marks=pytest.mark.bug("B495", open="the status is wrong")),
+    ],
+)
+def test_a_workers_sigterm_fails_a_job_only_if_it_still_has_the_output(
+    runner: Runner, control: Control, last_step: str, status: int
+) -> None:
+    server = "listen()\nif os.fork(): time.sleep(600)\n"
+    server += "signal.pthread_sigmask(signal.SIG_SETMASK, []); out = begin(); input()\n"
+    server += f"{last_step}; signal.raise_signal(signal.SIGTERM)"
+    with runner.start(python(PRELOADER + server), control.flag) as run:
+        assert read_line(run.stdout) == "ready\n" and run.stdin is not None
+        before = watched_processes(run)
+        with job_that_has_lent_its_output(control) as job:
+            eventually(lambda: watched_processes(run) > before)
+            run.stdin.write(b"\n")
+            assert job.wait(PATIENCE) == status, "the status is wrong"
+
+
+@pytest.mark.bug("B495")
+@pytest.mark.parametrize("victim", [0, 19])
+def test_a_job_fails_if_any_of_many_workers_is_killed(runner: Runner, control: Control, victim: int) -> None:
+    server = "listen(); out = begin()\n"
+    server += "workers = [os.fork() or os._exit(not signal.sigwait([15])) for _ in range(20)]\n"
+    server += f"input(); os.close(out); os.kill(workers.pop({victim}), 9)\n"
+    server += "[os.kill(worker, 15) for worker in workers]; input()"
+    with runner.start(python(PRELOADER + server), control.flag) as run:
+        assert read_line(run.stdout) == "ready\n" and run.stdin is not None
+        before = watched_processes(run)
+        with job_that_has_lent_its_output(control) as job:
+            eventually(lambda: watched_processes(run) == before + 21)
+            run.stdin.write(b"\n")
+            assert job.wait(PATIENCE) == 137
+
+
+@pytest.mark.bug("B1444")
+def test_a_restart_does_not_wait_for_a_splice_into_lent_output(runner: Runner, control: Control) -> None:
+    server = "listen(); signal.pthread_sigmask(signal.SIG_SETMASK, []); out = begin(); input()\n"
+    server += "idle = socket.socketpair(); print('splicing'); os.splice(idle[0].fileno(), out, 1)"
+    with runner.start(python(PRELOADER + server), control.flag) as run:
+        assert read_line(run.stdout) == "ready\n" and run.stdin is not None
+        with job_that_has_lent_its_output(control) as job:
+            run.stdin.write(b"\n")
+            assert read_line(run.stdout) == "splicing\n"
+            control.restart()
+            assert job.wait(PATIENCE) == 137
 
 
 @pytest.mark.bug("B1241")

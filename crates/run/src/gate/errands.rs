@@ -188,9 +188,7 @@ impl Desk {
         };
         let done = async {
             let ((status, has_left_any), _) = tokio::try_join!(status, written)?;
-            // The command's end kills what the job has left, which may have been writing its output.
-            let is_killed =
-                has_left_any && (!is_whole(job).await || self.ports.command.ending.is_cancelled());
+            let is_killed = has_left_any && !self.is_whole(job).await;
             let followed = followed.clone();
             if !is_killed && !spawn_blocking(move || followed.is_cut()).await? {
                 return Ok(status);
@@ -205,7 +203,19 @@ impl Desk {
                 Err(stopped.into())
             }
             failure = stalled => failure,
-            never = watch_borrowers(self.ports.command.clone()) => match never {},
+            never = watch_borrowers(self.ports.command.clone(), self.ports.pool.clone()) => match never {},
+        }
+    }
+
+    /// Asks whether the output of a job that has ended was closed by its writer's own will.
+    async fn is_whole(&self, job: &Watched) -> bool {
+        // A sandbox that has gone may have answered beforehand.
+        let _ = job.send(&Order::Proceed, None);
+        match job.receive().await {
+            Ok(Some((Event::Whole, _))) => true,
+            // The command's end kills what the job has left, which may have been writing its output.
+            Ok(Some((Event::StillRuns, _))) => !self.ports.command.ending.is_cancelled(),
+            _ => false,
         }
     }
 
@@ -362,11 +372,6 @@ fn keep_open(
             () = kill_readers => {}
         }
     })
-}
-
-/// Asks whether the output of a job that has ended was closed by its writer's own will.
-async fn is_whole(job: &Watched) -> bool {
-    job.send(&Order::Proceed, None).is_ok() && matches!(job.receive().await, Ok(Some((Event::StillRuns, _))))
 }
 
 fn source(stream: OwnedFd) -> io::Result<Arc<Source>> {

@@ -1,6 +1,7 @@
 //! The jobs that are being followed. A job can hand its output to a process of the command's, and stopping that process
 //! closes the output as if it were whole.
 
+use super::places::Pool;
 use super::relay::Command;
 use super::source::{CHUNK_BYTES, Source};
 use crate::sandbox::{Borrower, Sandbox, processes};
@@ -15,6 +16,7 @@ use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
@@ -22,8 +24,8 @@ use tokio_util::sync::CancellationToken;
 const LOOK_PERIOD: Duration = Duration::from_millis(100);
 /// A look at a command with many files takes long, so a rest this many times as long follows it.
 const RESTS_PER_LOOK: u32 = 20;
-/// For each job. Each takes a descriptor.
-const MAX_BORROWERS: usize = 4;
+/// A job's own places have room to follow this many. Each further one takes the place of a connection.
+const OWN_BORROWERS: usize = 4;
 
 #[derive(Default)]
 pub struct Jobs {
@@ -39,6 +41,7 @@ pub struct Job {
     outputs: Vec<PathBuf>,
     /// The command's processes that had one of those at the last look.
     borrowers: Mutex<Vec<Borrower>>,
+    places: Mutex<Vec<OwnedSemaphorePermit>>,
     is_cut: AtomicBool,
 }
 
@@ -50,6 +53,7 @@ impl Jobs {
             shepherd: OnceLock::new(),
             outputs,
             borrowers: Mutex::default(),
+            places: Mutex::default(),
             is_cut: false.into(),
         });
         let mut all = self.all.lock();
@@ -65,9 +69,10 @@ impl Jobs {
         }
     }
 
-    fn note_borrowers(&self, sandbox: &Sandbox) {
+    fn note_borrowers(&self, sandbox: &Sandbox, pool: &Pool) {
         for (job, holders) in self.loans(sandbox) {
-            let found = holders.into_iter().take(MAX_BORROWERS).filter_map(Borrower::new).collect();
+            let room = job.make_room(holders.len(), pool);
+            let found = holders.into_iter().take(room).filter_map(Borrower::new).collect();
             // Only one that still lives after the look can have closed the output itself.
             job.is_cut.fetch_or(job.is_cut(), SeqCst);
             *job.borrowers.lock() = found;
@@ -99,6 +104,15 @@ impl Jobs {
 }
 
 impl Job {
+    /// Returns how many borrowers it may follow.
+    fn make_room(&self, borrowers: usize, pool: &Pool) -> usize {
+        let (mut places, wanted) = (self.places.lock(), borrowers.saturating_sub(OWN_BORROWERS));
+        places.truncate(wanted);
+        let missing = places.len()..wanted;
+        places.extend(missing.map_while(|_| pool.spare_place()));
+        OWN_BORROWERS + places.len()
+    }
+
     /// It blocks.
     pub fn is_cut(&self) -> bool {
         self.borrowers.lock().iter().any(Borrower::is_killed) || self.is_cut.load(SeqCst)
@@ -106,12 +120,12 @@ impl Job {
 }
 
 /// Keeps track of who has the jobs' outputs, since nothing warns us of a crash.
-pub async fn watch_borrowers(command: Arc<Command>) -> Infallible {
+pub async fn watch_borrowers(command: Arc<Command>, pool: Pool) -> Infallible {
     let (_turn, mut rest) = (command.jobs.watch.lock().await, Duration::ZERO);
     loop {
         sleep(rest.max(LOOK_PERIOD)).await;
-        let (command, began) = (command.clone(), Instant::now());
-        let _ = spawn_blocking(move || command.jobs.note_borrowers(&command.sandbox)).await;
+        let (command, pool, began) = (command.clone(), pool.clone(), Instant::now());
+        let _ = spawn_blocking(move || command.jobs.note_borrowers(&command.sandbox, &pool)).await;
         rest = RESTS_PER_LOOK * began.elapsed();
     }
 }

@@ -48,6 +48,8 @@ pub enum Event {
         /// [`Order::Proceed`] gets [`Event::StillRuns`], unless a stop of the command may have cut it.
         has_left_any: bool,
     },
+    /// The command has closed a job's output and gone on, so nothing can cut it any more. This comes unasked.
+    Whole,
     /// An old command has had SIGTERM. It is looked at after the next [`Order::Proceed`].
     Stopping,
     /// It had not begun to end by then.

@@ -3,7 +3,7 @@
 //! These threads descend from the one that started the command, so every restriction on it binds them too. They have a
 //! table of descriptors of their own, since a fork would otherwise copy, and then flush, the files that the syncer holds.
 
-use super::borrowers::Output;
+use super::borrowers::{Loans, Output};
 use super::channel::{CannotRun, Channel, Event, Order};
 use super::children::{self, Children, Job, Succession, killed_by};
 use super::last_look::{Exit, Tracer};
@@ -15,7 +15,7 @@ use super::streams::{self, Inner, Wiring};
 use crate::sys;
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
-use rustix::event::{PollFd, PollFlags, poll};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::retry_on_intr;
 use rustix::process::{self, Resource, Rlimit, Signal};
 use serde::{Deserialize, Serialize};
@@ -31,6 +31,7 @@ use std::{io, thread};
 const GRACE: Duration = Duration::from_secs(30);
 /// If SIGTERM kills one that cannot be traced, the connections that it closed since the last look are reset too.
 const LOOK_PERIOD: Duration = Duration::from_millis(5);
+const LOAN_PERIOD: Timespec = Timespec { tv_sec: 0, tv_nsec: 100_000_000 };
 
 /// Each comes with a channel of its own, and may end with [`Event::CannotRun`] or [`Event::Complaint`].
 #[derive(Serialize, Deserialize)]
@@ -56,6 +57,7 @@ struct Runner {
     errands: Errands,
     streams: Inner,
     open_files: Rlimit,
+    loans: Loans,
 }
 
 impl Errands {
@@ -65,7 +67,12 @@ impl Errands {
         sys::spawn_with_only([requests.0, input, output, errors], move |[requests, streams @ ..]| {
             // No other descriptor may get the number of a standard stream.
             let _standard = [(); 3].map(|()| File::open("/dev/null"));
-            let runner = Arc::new(Runner { errands: self, streams: Inner(streams), open_files });
+            let runner = Arc::new(Runner {
+                errands: self,
+                streams: Inner(streams),
+                open_files,
+                loans: Loans::default(),
+            });
             let requests = Channel(requests);
             while let Ok(Some((_, channel))) = requests.receive::<bool>() {
                 let (runner, Some(channel)) = (runner.clone(), channel.map(Channel)) else { continue };
@@ -131,7 +138,7 @@ impl Runner {
                 let _ = channel.send(&Event::Forked(job.shepherd.pid.as_raw_pid()), None);
                 let outcome = follow(channel, &job.shepherd)?;
                 drop(terminal);
-                self.see_out(channel, job, outcome, &outputs)?;
+                self.see_out(channel, job, outcome, outputs)?;
             }
             Err(error) => {
                 channel.send(&Event::CannotRun(self.errands.launch.cannot_run(words, &error)), None)?
@@ -147,21 +154,31 @@ impl Runner {
         channel: &Channel,
         mut job: Job,
         outcome: (u8, bool),
-        outputs: &[Output],
+        mut outputs: Vec<Output>,
     ) -> Result<()> {
         let (children, (status, mut has_processes)) = (&self.errands.children, outcome);
-        let find_borrower =
-            || Some(children.steady_command()).filter(|_| outputs.iter().any(Output::is_open));
-        let mut lent_to = if has_processes { None } else { find_borrower() };
-        channel.send(&Event::Exited { status, has_left_any: has_processes || lent_to.is_some() }, None)?;
+        let mut find_loan = || self.loans.find(std::mem::take(&mut outputs), children);
+        let mut loan = if has_processes { None } else { find_loan() };
+        channel.send(&Event::Exited { status, has_left_any: has_processes || loan.is_some() }, None)?;
         job.followed = None;
         loop {
             if has_processes && has_news(&job.shepherd, channel)? {
-                (has_processes, lent_to) = (false, find_borrower());
+                (has_processes, loan) = (false, find_loan());
+            }
+            while let Some(lent) = &loan {
+                // Only a reader could wait for a pipe's end, and that would keep SIGPIPE from its writers.
+                let mut watched = [PollFd::new(&channel.0, PollFlags::IN)];
+                let has_order = retry_on_intr(|| poll(&mut watched, Some(&LOAN_PERIOD)))? > 0;
+                if lent.settle(children) {
+                    channel.send(&Event::Whole, None)?;
+                    loan = None;
+                } else if has_order {
+                    break;
+                }
             }
             let Ok(Some((order, _))) = channel.receive() else { return Ok(()) };
             if let Order::Proceed = order {
-                let is_whole = lent_to.is_none_or(|it| it.is_some() && it == children.steady_command());
+                let is_whole = loan.as_ref().is_none_or(|it| it.has_its_command(children));
                 channel.send(if is_whole { &Event::StillRuns } else { &Event::Stopped }, None)?;
             }
         }
@@ -170,6 +187,7 @@ impl Runner {
     fn restart(&self, channel: &Channel, replacement: Vec<OsString>) -> Result<Event> {
         let Errands { launch, children, command, wiring, tracer, .. } = &self.errands;
         let mut command = command.lock();
+        self.loans.settle(children);
         let (succession, exits) = children.begin_restart(tracer)?;
         let has_died = await_end(channel, &succession, exits)? == Some(killed_by(Signal::TERM.as_raw()));
         if has_died || leftovers::are_there(children)? {
