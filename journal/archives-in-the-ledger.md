@@ -6,7 +6,7 @@ No node can reach an archive, or call its archiver. Yet a deletion must know whe
 
 ## What was chosen
 
-The ledger has a page for each of up to 16 archives. A running archiver raises a number on it every 2 s, in every group, so a deletion needs only its tenant's group. The deletion itself watches that number, and strikes the archiver off only after 10 s without a change. No clock is compared, and nothing lapses while nobody looks.
+The ledger has a page for each of up to 16 archives. A running archiver raises a number on it every 2 s, in every group, so a deletion needs only its tenant's group. The deletion itself watches that number, and strikes the archiver off only after 10 s without a change. No clock is compared, and nothing lapses while nobody looks. An archiver that the tenant's owner has heard in the last 10 s counts too, since it may only be cut off from the ledger.
 
 Each round also tells the first group how far each shard has come.
 

@@ -14,7 +14,7 @@ The fleet knew an archive by its URL alone.
 
 ## Fix
 
-An archiver gives an archive 16 random bytes, in the object `salt`. The fleet knows it by those and its URL.
+An archiver gives a new archive 16 random bytes, in the object `salt`. The fleet knows it by those and its URL.
 
 ## Test
 
@@ -22,4 +22,8 @@ An archiver gives an archive 16 random bytes, in the object `salt`. The fleet kn
 
 ## Cost
 
-One more request at each opening. An archive that is put back to before it had a salt counts as another.
+One more request at each opening. An archive whose salt is lost or damaged counts as another, so a put-back that comes with that is not seen. Two archives from 0.7.0 with one URL still pass for one.
+
+## What failed
+
+At first old archives got a salt too. The model that tried to break the fix put one back to before its salt, and it passed for current.

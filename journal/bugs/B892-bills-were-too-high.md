@@ -33,3 +33,5 @@ Keeping the counts in the ledger was rejected: every reading would put megabytes
 At first the reader wrote one mark for each host, of its own counter. The model that tried to break that emptied a host's disk while both keepers were down, and 201 requests fell to 0. A viewer could also write a false mark. Now the ledger takes a host's mark only from that host.
 
 Counts that are gone from all three disks are gone, and a reader that has not seen them reports less.
+
+That fix at first ignored a host that could not write its mark. A reading now fails unless the ledger has each answering host's counts from some host.

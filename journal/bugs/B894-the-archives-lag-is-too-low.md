@@ -35,6 +35,8 @@ Going by what each owner knows of its tenants' points lost by reasoning. That is
 
 The first fix kept the numbers in eight hosts' memory. Restarts lost them, and other tenants' points could lift a shard past its number.
 
+A first number that had waited for the ledger was set against another archiver's later one, which condemned an intact archive. And hosts went on believing an archive that had been emptied, until archivers also told them of tenants with no point.
+
 ## A second opinion
 
 A reviewing model refuted the limit. With no archiver, `status` cannot see a put-back, but after a few missed rounds it could say that it does not know. It now does.

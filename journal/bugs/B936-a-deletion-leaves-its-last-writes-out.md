@@ -38,6 +38,8 @@ The model that tried to break the first fix found two holes in it. It took any a
 
 The model that tried to break the second fix restarted an only copy's host just before the deletion, and an archiver that asked over 3 s late was not waited for. The model that tested the operator's tools cut the operator off from a healthy owner, and the deletion went ahead after 10 s. Both came of keeping the archivers in hosts' memory.
 
+The third fix at first went by the ledger alone, and so dropped an archiver that could not reach one leader. The hosts' word now counts too.
+
 ## Still open
 
 Below level 8 no writes can be held, so one that comes between the last look and the tombstone is left out. And hosts that have all restarted since the last round know of no archiver. The second has a test that is expected to fail.

@@ -188,3 +188,14 @@ def test_the_first_groups_outage_costs_no_other_groups_tenant_its_point(labs: La
     lab.kill(*sorted(first - second)[:2])
     archive.start("--every=1s")
     assert within(60, lambda: '"newest"' in archive.attempt("archive", "list", "--json").stdout)
+
+
+@pytest.mark.bug("B894")
+def test_an_emptied_archive_is_behind_until_it_has_its_tenants_again(labs: Labs) -> None:
+    bucket = LimitedBucket(labs, lab := labs.start(hosts=1))
+    lab.insist(lab.tenants[0], "SET", "key", os.urandom(500_000))
+    (archive := bucket.client()).once()
+    bucket.objects.clear()
+    bucket.limit = 100_000
+    archive.failure("archive", "run", "--once", "--timeout=3s")
+    assert "behind" in lab.admin("status")

@@ -336,3 +336,15 @@ def test_two_archives_with_one_url_do_not_pass_for_one(labs: Labs) -> None:
     shutil.rmtree(archive.folder)
     first.rename(archive.folder)
     archive.command("archive", "verify")
+
+
+@pytest.mark.bug("B1468")
+def test_an_archive_from_before_salts_is_still_known_when_it_is_put_back(labs: Labs) -> None:
+    (archive := Archive.beside(lab := labs.start(hosts=1))).once()
+    (archive.folder / "salt").unlink()
+    shutil.copytree(archive.folder, earlier := labs.folder / "earlier")
+    lab.insist(lab.tenants[0], "SET", "key", "archived")
+    archive.once()
+    shutil.rmtree(archive.folder)
+    earlier.rename(archive.folder)
+    assert "put back" in archive.failure("archive", "verify")

@@ -14,6 +14,7 @@ from fleet import KEELBOX
 from lab import Lab, Labs, via
 from s3 import Store
 from test_administrators import Administrator, first_of
+from test_health import cut, link_by_proxies
 from test_upgrade import keelbox, settled, started, succeeds
 from waiting import eventually, within
 
@@ -180,3 +181,12 @@ def test_no_total_falls_when_a_host_loses_its_counts_while_their_keepers_are_dow
     lab.start(next(host for host in lab.hosts if host != tenant.host))
     eventually("a keeper answers", lambda: lab.operate("usage", other).returncode == 3)
     assert billed(lab, other)["requests"] == before > 0
+
+
+@pytest.mark.bug("B892")
+def test_no_total_is_given_that_the_ledger_could_not_be_told_of(labs: Labs) -> None:
+    lab = labs.start(hosts=1)
+    proxies = link_by_proxies(lab, *(("host-0", replica) for replica in lab.replicas))
+    lab.insist(lab.tenants[0], "SET", "key", "value")
+    cut(proxies)
+    assert "later totals could fall" in lab.operate("usage").stderr

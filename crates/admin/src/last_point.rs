@@ -1,7 +1,7 @@
 //! Before a deletion, a running archiver gets the tenant's last writes.
 //!
 //! The ledger says which archives have had one. It counts as ended only once a deletion has itself watched it stay silent, so
-//! no restart or pause of a node can hide it.
+//! no restart or pause of a node can hide it. One that cannot reach the ledger counts while the hosts hear it.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -76,17 +76,24 @@ impl<'a> Vigil<'a> {
     async fn obstacle(&mut self, head: &Head) -> Result<Option<&'static str>> {
         let (admin, name) = (self.admin, &head.descriptor().name);
         let group = admin.ledger.group_of(name);
-        let archives = self.running(group).await?;
+        let mut archives = self.running(group).await?;
+        let mut hosts = vec![Place::from(&head.descriptor().owner)];
+        let mut heard = self.ask(&hosts, &ArchiveRequest::Archivers).await;
+        if heard.is_empty() && !self.notes.is_empty() {
+            hosts = self.other_hosts(head).await;
+            heard = self.ask(&hosts, &ArchiveRequest::Archivers).await;
+        }
+        for reply in heard {
+            if let ArchiveReply::Archivers(more) = reply {
+                archives.extend(more);
+            }
+        }
         if archives.is_empty() {
             return Ok(None);
         }
         let mark = Mark::new(head, head.version(), admin.heard_level());
         let request = ArchiveRequest::LastPoint { name: name.clone(), tenant: head.tenant(), mark, archives };
-        let mut replies = self.ask(&[Place::from(&head.descriptor().owner)], &request).await;
-        if replies.is_empty() {
-            let others = self.other_hosts(head).await;
-            replies = self.ask(&others, &request).await;
-        }
+        let replies = self.ask(&hosts, &request).await;
         let any = |answer| {
             replies.iter().any(|reply| matches!(reply, ArchiveReply::LastPoint(it) if *it == answer))
         };

@@ -129,7 +129,9 @@ impl Admin {
         let places = self.places(live(), &heard);
         let answers = join_all(places.iter().map(|place| self.settled_usage_at(place))).await;
         let answers = Vec::from_iter(answers.into_iter().flatten());
-        self.spread_vouchers(&answers, &book.billed).await;
+        if !self.spread_vouchers(&answers, &book.billed).await {
+            self.require_noted(&answers).await?;
+        }
 
         let mut missing = self.expected_hosts(live(), &heard, &book);
         // A ledger that has gone back may have forgotten a host.
@@ -172,7 +174,8 @@ impl Admin {
     }
 
     /// Has each counter kept by the hosts whose names follow its own host's. Those with trouble on their disks come last.
-    async fn spread_vouchers(&self, answers: &[Answer<'_>], billed: &BTreeMap<HostName, Billed>) {
+    /// Says whether all have done so, and told the ledger.
+    async fn spread_vouchers(&self, answers: &[Answer<'_>], billed: &BTreeMap<HostName, Billed>) -> bool {
         let mut due = vec![Vec::new(); answers.len()];
         for voucher in answers.iter().flat_map(|it| &it.vouchers) {
             let mut keepers = Vec::from_iter(answers.iter().zip(&mut due));
@@ -194,6 +197,23 @@ impl Admin {
         join_all(Vec::from_iter(
             orders.map(|(it, due)| self.order(it.place, Order::KeepVouchers(due), ORDER)),
         ))
-        .await;
+        .await
+        .iter()
+        .all(Result::is_ok)
+    }
+
+    /// Fails if a later reader might be given less, and not know it.
+    async fn require_noted(&self, answers: &[Answer<'_>]) -> Result<()> {
+        let billed = self.of_ledger(self.ledger.host_book()).await?.billed;
+        for Voucher { host, counts, .. } in answers.iter().filter_map(|it| it.vouchers.first()) {
+            let noted = billed.values().filter_map(|held| held.get(&counts.counter).copied()).max();
+            ensure!(
+                noted.unwrap_or(0) >= sum_of(&counts.totals),
+                Code::Unavailable.saying(format!(
+                    "later totals could fall, since neither {host} nor a host that keeps its counts can tell the ledger of them"
+                ))
+            );
+        }
+        Ok(())
     }
 }

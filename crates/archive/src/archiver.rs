@@ -129,8 +129,8 @@ struct Tended {
     /// The last round told the ledger that it was put back.
     was_put_back: bool,
     is_read: bool,
-    /// Its manifest's number, from before the rounds in which the ledger did not say what that should be.
-    unjudged: Option<u64>,
+    /// The number of the first manifest that it read, and when, until the ledger says what that should have been.
+    unjudged: Option<(u64, u64)>,
     /// In the last round, it had or got the present state of each of its living tenants.
     is_current: bool,
     /// Tenants that no host serves and the ledger does not know. They are asked about again a while after this time.
@@ -194,7 +194,7 @@ impl<'a> Archiver<'a> {
         tokio::select! {
             biased;
             () = self.admin.attend(archive.location) => Ok(()),
-            never = deletions::listen(self.admin, hear) => match never {},
+            never = deletions::listen(self.admin, archive.location, hear) => match never {},
             replaced = self.make_rounds(awaited, report) => replaced,
         }
     }
@@ -396,9 +396,13 @@ impl<'a> Archiver<'a> {
         };
         let rounds = stream::iter(&mut self.shards).map(tend).buffer_unordered(SHARDS_AT_ONCE);
         rounds.collect::<Vec<_>>().await.into_iter().for_each(|of_shard| round.add(of_shard));
+        let tells_of_none = self.admin.heard_level() >= Level::EIGHT;
         let newest = |key: &Key| {
             let tended = self.shards.get(&archive.shard_of(&key.0)).filter(|tended| !tended.is_damaged)?;
-            let (mark, time) = tended.shard.entries.get(key)?.newest?;
+            let Some((mark, time)) = tended.shard.entries.get(key).and_then(|it| it.newest) else {
+                // Its host may still go by an archive that has been emptied, or by another.
+                return (tended.is_read && tells_of_none).then_some((Mark::NONE, Duration::MAX));
+            };
             Some((
                 mark,
                 (Duration::from_millis(now) + began.elapsed()).saturating_sub(Duration::from_millis(time)),
@@ -480,9 +484,14 @@ impl Tended {
         self.was_put_back = false;
         self.catch_up(shared.now, round).await?;
         round.shards_read += 1;
-        self.is_read = true;
-        let found = self.unjudged.take().unwrap_or(self.shard.manifest.number);
-        self.unjudged = shared.reported.is_none().then_some(found);
+        if !std::mem::replace(&mut self.is_read, true) {
+            self.unjudged = Some((self.shard.manifest.number, shared.now));
+        }
+        // Another archiver may since have reported a later one.
+        let checked_at = shared.reported.and_then(|it| Some(*it.0.checked.as_ref()?.start()));
+        let first =
+            self.unjudged.take_if(|_| shared.reported.is_some()).filter(|(_, at)| checked_at < Some(*at));
+        let found = first.map_or(self.shard.manifest.number, |(number, _)| number);
         if shared.reported.is_some_and(|it| it.0.is_ahead_of(self.shard.packs.shard, found)) {
             self.put_back_at.get_or_insert(shared.now);
         }

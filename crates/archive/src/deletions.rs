@@ -17,7 +17,7 @@ use crate::{fleet::QUESTION, format::Key};
 const PAUSE: Duration = Duration::from_millis(500);
 
 /// Keeps asking every host, and passes their answers on.
-pub(crate) async fn listen(admin: &Admin, hear: impl Fn(BTreeSet<Key>)) -> Infallible {
+pub(crate) async fn listen(admin: &Admin, archive: [u8; 16], hear: impl Fn(BTreeSet<Key>)) -> Infallible {
     let mut links = BTreeMap::new();
     loop {
         if let Ok(Ok(heard)) =
@@ -29,7 +29,8 @@ pub(crate) async fn listen(admin: &Admin, hear: impl Fn(BTreeSet<Key>)) -> Infal
                 links.insert(place, link);
             }
         }
-        let ask = async |link: &ArchiveLink| match link.call(ArchiveRequest::Awaited, QUESTION).await {
+        let ask = async |link: &ArchiveLink| match link.call(ArchiveRequest::Awaited(archive), QUESTION).await
+        {
             Ok(Ok(ArchiveReply::Awaited(names))) => names,
             _ => Vec::new(),
         };

@@ -14,7 +14,7 @@ use crate::{
 
 pub const MAX_SHARDS: u32 = keelbox_ledger_client::MAX_SHARDS;
 pub(crate) const ROOT: &str = "keelbox-archive";
-/// Random bytes, which tell an archive from another at the same URL, as on two machines. Up to 0.7.0 there were none.
+/// Random bytes, which tell an archive from another at the same URL, as on two machines. One from 0.7.0 has none.
 const SALT: &str = "salt";
 
 /// What a new archive is made with.
@@ -47,14 +47,13 @@ impl Archive {
             if let Location::Folder(folder) = location {
                 crate::folder::create(folder)?;
             }
-            let archive = Self::at(location, patience)?.create(terms).await?;
-            if archive.get(&SALT.into()).await?.is_none() {
+            let archive = Self::at(location, patience)?;
+            // One that got its salt later would pass for another, once it was put back to before then.
+            if archive.with_root().await?.is_none() && !archive.has_a_pack().await? {
                 let salt: [u8; 16] = keelbox_machine::Machine::os().random();
-                archive
-                    .making_room(async || archive.put_new(&SALT.into(), salt.to_vec().into()).await)
-                    .await?;
+                archive.put_new(&SALT.into(), salt.to_vec().into()).await?;
             }
-            anyhow::Ok(archive.salted().await?)
+            anyhow::Ok(archive.create(terms).await?.salted().await?)
         };
         opened.await.with_context(|| format!("cannot archive to {location}"))
     }

@@ -23,8 +23,10 @@ pub enum ArchiveRequest {
     Unserved,
     /// Level 8. `Copy`, with what the archiver's wall clock says.
     CopyAt { name: TenantName, tenant: TenantId, have: Vec<Extent>, clock: Duration },
-    /// Level 8. The tenants whose deletion waits for a point.
-    Awaited,
+    /// Level 8. The tenants whose deletion waits for a point in this archive.
+    Awaited(ArchiveId),
+    /// Level 8. The archives whose archivers have lately asked that.
+    Archivers,
     /// Level 8, for operators. Holds the tenant's writes for a moment, and has the archivers make a point. A host that does
     /// not serve it goes by `mark`, which is that of the ledger's head.
     LastPoint { name: TenantName, tenant: TenantId, mark: Mark, archives: Vec<ArchiveId> },
@@ -45,6 +47,7 @@ pub enum ArchiveReply {
     Unserved(Vec<(TenantName, TenantId)>),
     Awaited(Vec<(TenantName, TenantId)>),
     LastPoint(LastPoint),
+    Archivers(Vec<ArchiveId>),
 }
 
 /// How far a tenant that is to be deleted is from being in the archive, with all its writes.

@@ -76,7 +76,8 @@ impl Supplier {
             ArchiveRequest::CopyAt { name, tenant, have, clock } => {
                 self.copy(&caller, &holds, &name, tenant, &have, clock).await
             }
-            ArchiveRequest::Awaited => Ok(ArchiveReply::Awaited(self.last_points.awaited())),
+            ArchiveRequest::Awaited(archive) => Ok(ArchiveReply::Awaited(self.last_points.awaited(archive))),
+            ArchiveRequest::Archivers => Ok(ArchiveReply::Archivers(self.last_points.archivers())),
             ArchiveRequest::LastPoint { name, tenant, mark, archives } => self
                 .last_points
                 .ask_for(caller, (name, tenant), mark, &archives)

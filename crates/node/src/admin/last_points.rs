@@ -17,6 +17,8 @@ use tokio::time::{Instant, timeout};
 
 use super::{Caller, changes::Changes};
 
+/// An archiver counts as running for this long after it has asked.
+const RUNNING: Duration = Duration::from_secs(10);
 /// For how long one request holds the tenant's writes.
 const HOLD: Duration = Duration::from_secs(10);
 /// For how long one request hurries the archivers.
@@ -28,6 +30,8 @@ pub(super) struct LastPoints {
     enclave: Enclave,
     changes: Changes,
     awaited: Mutex<BTreeMap<TenantName, Awaited>>,
+    /// When each last asked.
+    archivers: Mutex<BTreeMap<ArchiveId, Instant>>,
 }
 
 struct Awaited {
@@ -39,11 +43,20 @@ struct Awaited {
 
 impl LastPoints {
     pub fn new(enclave: Enclave, changes: Changes) -> Self {
-        Self { enclave, changes, awaited: Mutex::default() }
+        Self { enclave, changes, awaited: Mutex::default(), archivers: Mutex::default() }
+    }
+
+    pub fn archivers(&self) -> Vec<ArchiveId> {
+        let mut archivers = self.archivers.lock();
+        archivers.retain(|_, at| at.elapsed() < RUNNING);
+        archivers.keys().copied().collect()
     }
 
     /// For an archiver.
-    pub fn awaited(&self) -> Vec<(TenantName, TenantId)> {
+    pub fn awaited(&self, archive: ArchiveId) -> Vec<(TenantName, TenantId)> {
+        if self.archivers().iter().filter(|other| **other != archive).count() < MAX_ARCHIVES {
+            self.archivers.lock().insert(archive, Instant::now());
+        }
         self.current()
             .iter()
             .filter(|(_, it)| it.asked_at.elapsed() < URGENT)
