@@ -27,3 +27,6 @@ One more request at each opening. An archive whose salt is lost or damaged count
 ## What failed
 
 At first old archives got a salt too. The model that tried to break the fix put one back to before its salt, and it passed for current.
+An archiver also kept its salt when another archive was mounted over its own. It now exits, unless that one has no salt.
+
+An archive that is seeded with a copy of another has the same salt, and so passes for it at the same URL.

@@ -27,7 +27,7 @@ A recovery with `--at` says so and goes on.
 
 ## Cost
 
-The lag of a tenant that was created since the last round is too high. Each round makes one entry of the ledger's log. A ledger that loses its records loses these too, and a `forget` with no `--config` cannot set the mark.
+The lag of a tenant that was created since the last round is too high. Each round makes one entry of the ledger's log. A ledger that loses its records loses these too, and a `forget` with no `--config` cannot set the mark. After a second put-back, each tenant that was deleted since the first needs `--at`.
 
 ## What failed
 

@@ -38,7 +38,7 @@ The model that tried to break the first fix found two holes in it. It took any a
 
 The model that tried to break the second fix restarted an only copy's host just before the deletion, and an archiver that asked over 3 s late was not waited for. The model that tested the operator's tools cut the operator off from a healthy owner, and the deletion went ahead after 10 s. Both came of keeping the archivers in hosts' memory.
 
-The third fix at first went by the ledger alone, and so dropped an archiver that could not reach one leader. The hosts' word now counts too.
+The third fix at first went by the ledger alone, and so dropped an archiver that could not reach one leader. The hosts' word now counts too. It also counted an outage of the ledger as an archiver's silence, and let one group's outage hold up the rounds that other groups' deletions wait for.
 
 ## Still open
 

@@ -348,3 +348,13 @@ def test_an_archive_from_before_salts_is_still_known_when_it_is_put_back(labs: L
     shutil.rmtree(archive.folder)
     earlier.rename(archive.folder)
     assert "put back" in archive.failure("archive", "verify")
+
+
+@pytest.mark.bug("B1468")
+def test_an_archiver_exits_when_an_archive_of_the_same_shape_takes_its_place(labs: Labs) -> None:
+    (archive := Archive.beside(labs.start(hosts=1))).once()
+    archive.lab.insist(tenant := archive.lab.tenants[0], "SET", "key", 1)
+    archiver = archive.start("--every=1s")
+    eventually("it runs", lambda: len(archive.listed(tenant.name)) > 1)
+    (archive.folder / "salt").write_bytes(os.urandom(16))
+    assert archiver.wait(60) == 1

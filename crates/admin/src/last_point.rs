@@ -62,7 +62,11 @@ impl<'a> Vigil<'a> {
                 "{name} is not deleted, since {obstacle}. To give them up, add --skip-archive, or `skip_archive` in the API"
             );
             deadline.retry_after(setback).await?;
-            match admin.any_head(&name).await?.filter(|it| it.tenant() == head.tenant() && !it.is_deleted()) {
+            match self
+                .of_ledger(admin.any_head(&name))
+                .await?
+                .filter(|it| it.tenant() == head.tenant() && !it.is_deleted())
+            {
                 None => return Ok(()),
                 Some(next) if next.generation() >= head.generation() => {
                     admin.require_descent(head, &next).await?;
@@ -111,14 +115,19 @@ impl<'a> Vigil<'a> {
         Ok(frozen.is_some_and(|it| it.version() != head.version()).then_some(NOT_SERVED))
     }
 
+    /// A ledger that was slow to answer us may not have heard the archivers either, so their silence then counts afresh.
+    async fn of_ledger<T>(&mut self, question: impl Future<Output = T>) -> T {
+        let (asked_at, answer) = (Instant::now(), question.await);
+        if asked_at.elapsed() > QUESTION {
+            self.notes.values_mut().for_each(|(_, since)| *since = Instant::now());
+        }
+        answer
+    }
+
     /// The archives whose archivers have not been seen to be silent. The ledger is told of the others, for later deletions.
     async fn running(&mut self, group: usize) -> Result<Vec<ArchiveId>> {
         let (admin, asked_at, mut running) = (self.admin, Instant::now(), Vec::new());
-        let book = admin.of_ledger(admin.ledger.archive_book(group)).await?;
-        if asked_at.elapsed() > QUESTION {
-            // A ledger that did not answer us has not heard them either.
-            self.notes.clear();
-        }
+        let book = self.of_ledger(admin.of_ledger(admin.ledger.archive_book(group))).await?;
         for (archive, note) in book.attended() {
             let since =
                 self.notes.get(&archive).filter(|it| it.0 == note).map_or_else(Instant::now, |it| it.1);

@@ -22,7 +22,7 @@ use crate::{
     Archive, Fault, REQUESTS_AT_ONCE, Reported, Retention, Shard,
     copy::{CALLS_AT_ONCE, Copier},
     deletions,
-    fate::{Fate, fates},
+    fate::{Fate, fates, fates_within},
     fleet::{Fleet, Host, InGroup, QUESTION},
     format::{Entry, Key},
     is_damage, may_be_for_room,
@@ -113,6 +113,8 @@ pub struct Archiver<'a> {
     mended_at: Option<u64>,
     /// The tenants whose hosts wait to hear of their points.
     awaited: BTreeSet<Key>,
+    /// It is short if deletions may wait for the round, so that one group's outage holds up no other's.
+    fate_patience: Duration,
 }
 
 struct Tended {
@@ -148,6 +150,7 @@ struct Shared<'a> {
     calls: Semaphore,
     retention: Retention,
     slice: Duration,
+    fate_patience: Duration,
     now: u64,
 }
 
@@ -177,12 +180,14 @@ impl<'a> Archiver<'a> {
             shards,
             mended_at: None,
             awaited: BTreeSet::new(),
+            fate_patience: Duration::MAX,
         }
     }
 
     /// Returns only if the archive is replaced. Dropping it at any moment harms nothing.
     pub async fn run(&mut self, report: impl Fn(&Round)) -> Result<()> {
         let (archive, share) = (self.archive.clone(), self.settings.share);
+        self.fate_patience = QUESTION;
         let (tell, awaited) = watch::channel(BTreeSet::new());
         let hear = |mut names: BTreeSet<Key>| {
             names.retain(|(name, _)| share.has(archive.shard_of(name)));
@@ -343,7 +348,10 @@ impl<'a> Archiver<'a> {
     async fn tend_shards(&mut self, is_wanted: impl Fn(&Key, Mark, Option<&Entry>) -> bool) -> Round {
         let (archive, Settings { every, share }) = (&self.archive, &self.settings);
         let survey = self.fleet.survey(self.admin, |name| share.has(archive.shard_of(name)));
-        let asked = async { Ok((survey.await?, archive.retention().await?)) };
+        let asked = async {
+            archive.require_same_salt().await?;
+            Ok((survey.await?, archive.retention().await?))
+        };
         // Other groups' tenants get their points while the first is down.
         let (asked, reported) = tokio::join!(asked, timeout(QUESTION, archive.reported_to(self.admin)));
         let reported = reported.ok().and_then(Result::ok);
@@ -368,6 +376,7 @@ impl<'a> Archiver<'a> {
             fleet: &self.fleet,
             served: &served,
             reported: reported.as_ref(),
+            fate_patience: self.fate_patience,
             calls,
             retention,
             slice,
@@ -447,6 +456,8 @@ impl<'a> Archiver<'a> {
             .admin
             .heard_time()
             .saturating_add((OVERDUE.0 * self.settings.every).max(OVERDUE.1).as_millis() as u64);
+        // One run must not make a slower archiver look overdue.
+        let overdue = known.checked.as_ref().map_or(overdue, |span| overdue.max(*span.end()));
         let (mended, overdue_at) =
             (mended.map(|it| *it.0).collect(), (shards_read == self.shards.len()).then_some(overdue));
         self.admin
@@ -581,7 +592,13 @@ impl Tended {
             !is_served(key) && (by.is_deleted() || newest(by.tenant()) > newest(key.1))
         };
         let (mut unserved, refused) = (Vec::new(), OnceCell::new());
-        for (key, fate) in fates(shared.admin, entries.keys().filter(is_in_doubt).cloned().collect()).await? {
+        for (key, fate) in fates_within(
+            shared.fate_patience,
+            shared.admin,
+            entries.keys().filter(is_in_doubt).cloned().collect(),
+        )
+        .await?
+        {
             let is_deleted = match &fate {
                 Fate::Unknown(Some(head)) if is_replaced(&key, head) => {
                     !refused.get_or_try_init(|| shared.fleet.unserved()).await?.contains(&key)

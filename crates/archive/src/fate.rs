@@ -1,10 +1,13 @@
 //! What the ledger says of a tenant. Its name's head is not enough, since that may be an earlier or a later tenant's.
 
-use anyhow::Result;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use keelbox_admin::Admin;
 use keelbox_chain::Head;
 use keelbox_machine::level::Level;
+use tokio::time::timeout;
 
 use crate::{copy::CALLS_AT_ONCE, format::Key};
 
@@ -16,7 +19,20 @@ pub(crate) enum Fate {
 }
 
 pub(crate) async fn fates(admin: &Admin, keys: Vec<Key>) -> Result<Vec<(Key, Fate)>> {
-    let ask = async |key: Key| fate(admin, &key).await.map(|fate| (key, fate));
+    fates_within(Duration::MAX, admin, keys).await
+}
+
+/// Gives the ledger at most `patience` for each.
+pub(crate) async fn fates_within(
+    patience: Duration,
+    admin: &Admin,
+    keys: Vec<Key>,
+) -> Result<Vec<(Key, Fate)>> {
+    let ask = async |key: Key| {
+        let fate = timeout(patience, fate(admin, &key)).await;
+        let fate = fate.ok().with_context(|| format!("the ledger does not answer about {}", key.0))?;
+        fate.map(|fate| (key, fate))
+    };
     stream::iter(keys).map(ask).buffer_unordered(CALLS_AT_ONCE).try_collect().await
 }
 

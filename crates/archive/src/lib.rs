@@ -121,13 +121,14 @@ pub struct Archive {
     bucket: Option<Bucket>,
     /// The digest of its location and its salt, by which the fleet knows it.
     location: [u8; 16],
+    salt: Option<[u8; 16]>,
     root: Root,
 }
 
 impl Archive {
     /// Its root has yet to be read.
     fn unread(store: Arc<dyn ObjectStore>) -> Self {
-        Self { store, folder: None, bucket: None, location: [0; 16], root: Root::default() }
+        Self { store, folder: None, bucket: None, location: [0; 16], salt: None, root: Root::default() }
     }
 
     pub fn shards(&self) -> u32 {

@@ -60,7 +60,17 @@ impl Archive {
 
     async fn salted(self) -> Result<Self, Fault> {
         let salt = self.get(&SALT.into()).await?.unwrap_or_default();
-        Ok(Self { location: format::digest(&[&self.location[..], &salt].concat()), ..self })
+        Ok(Self {
+            location: format::digest(&[&self.location[..], &salt].concat()),
+            salt: salt[..].try_into().ok(),
+            ..self
+        })
+    }
+
+    /// One that is missing proves nothing, since the archive may be in the middle of being put back.
+    pub(crate) async fn require_same_salt(&self) -> Result<(), Fault> {
+        let salt: Option<[u8; 16]> = self.get(&SALT.into()).await?.and_then(|salt| salt[..].try_into().ok());
+        if salt.is_none() || salt == self.salt { Ok(()) } else { Err(Fault::Replaced) }
     }
 
     fn at(location: &Location, patience: Duration) -> Result<Self> {
