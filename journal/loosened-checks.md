@@ -73,9 +73,11 @@ These are strict again. The leaderless fault no longer cuts twice, a stopping ho
 | Counting trips | Disks stall again. The two tests that count whole trips passed on 20 of 20 seeds. Two others allow a write only 12 and 25 ms of slack, and a stall takes up to 150, so they keep steady disks. With stalls, the first failed on 4 of 20 seeds, and the second saw one write of 156 ms |
 | Receipts across a forced ledger | The simulator dropped them all. It now drops only those that nothing can prove: fences, those from before an earlier forcing, and those in a tail that was kept without proof. That found [B1502](bugs/B1502-audit-called-a-kept-receipt-given-up.md) |
 | The fence in the stories of a rewound ledger | It stays, since without it the owner repairs the chain and nothing is refused. The repair has its own story, and pages the operator since [B883](bugs/B883-a-repaired-rewind-paged-nobody.md) |
-| Rotations that overlap and share a secret | The excuse stays. Whoever may rotate may also have any head's secret unsealed, so a secret of its own would keep nothing from a rival. A rotation that is sent after a revocation has ended gives a secret that the revoked operator cannot read |
+| Rotations that overlap and share a secret | Only one administrator's may: see [B1512](bugs/B1512-overlapping-rotations-shared-a-secret.md) |
 | The hostile host's "every tenant is whole" | It passed on an empty `status`, which a starved ledger gives, and the demo then failed once. It now needs `complete` |
 | A killed replica in the ledger's tests | Its last turn can no longer be heard: see [B1500](bugs/B1500-a-killed-replica-answered-in-the-ledgers-tests.md) |
+
+A model that had not written these read them. It refuted the excuse for rotations, and found the rest right. It noted that a kill in the ledger's tests now always drops the bytes that were still queued.
 
 The first stored fleet of 0.7.0 was made on a busy machine, and 0.7.0 itself refused it, as the test's own text warns. It was made again, and 0.7.0 opens the new one.
 

@@ -192,3 +192,16 @@ def test_a_clone_does_not_land_on_a_host_that_was_drained_meanwhile(labs: Labs) 
     clone.wait()
     ran = lab.operate("tenant", "show", "copy", "--json")
     assert ran.returncode or json.loads(ran.stdout)["host"] != "host-1"
+
+
+@pytest.mark.bug("B1512")
+def test_rotations_that_overlap_each_give_a_secret_of_their_own(labs: Labs) -> None:
+    lab = labs.start(hosts=1, rtt="30ms")
+    tenant = lab.tenants[0]
+    with ThreadPoolExecutor(3) as pool:
+        said = list(
+            pool.map(lambda _: lab.admin("tenant", "rotate-secret", tenant.name, "--json"), range(18))
+        )
+    secrets = {json.loads(it)["secret"] for it in said}
+    changes = json.loads(lab.admin("audit", tenant.name, "--json"))["changes"]
+    assert len(secrets) == sum(it["change"] == "rotate-secret" for it in changes) == len(said)

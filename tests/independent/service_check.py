@@ -153,9 +153,10 @@ def check_credentials(orders: list[Event]) -> Findings:
 
 
 def check_rotations(orders: list[Event]) -> Findings:
-    """Rotations that overlap may share a secret, but nobody had it before either was sent."""
+    """Only one administrator's overlapping rotations may share a secret, as when a reply is lost."""
     for rotation in of(orders, kind="rotate", outcome="ok"):
         earlier = [it["reply"] for it in orders if it["answered"] < rotation["sent"]]
+        earlier += [it["reply"] for it in of(orders, kind="rotate") if it["by"] != rotation["by"]]
         if rotation["reply"]["secret"] in json.dumps(earlier):
             yield "a rotation gave a secret that was already out", rotation
 
@@ -263,12 +264,6 @@ def check_audit(lawful: list[Event], audit: Event) -> Findings:
         if order["outcome"] == "ok" and order["answered"] < audit["sent"] and not may_be_idle:
             result = order["reply"]["secret"] if kind == "rotate" else fields.get("quota_bytes")
             due[result or order["sent"]].append(change)
-            if kind == "rotate":
-                due[result] += [
-                    entry(it["by"], AUDITED[kind], None)
-                    for it in of(lawful, kind=kind, outcome="maybe")
-                    if it["sent"] < order["answered"] and order["sent"] < it["answered"]
-                ]
     wrong: list[object] = [*(named.keys() - possible)]
     wrong += {it["by"] for it in audit["reply"]["changes"]} - {it["by"] for it in lawful}
     for changes in sorted(due.values(), key=len):

@@ -2,13 +2,16 @@
 //!
 //! A try names the generation that it follows, so any other fence voids it. Before the next try, every fence since is read.
 //! The first that settles the change's matter ends the order, whether it is the order's own or a rival's. Other fences, such as
-//! a failover's, only cost a try.
+//! a failover's, only cost a try. So does a rival's rotation.
 
 use anyhow::{Context, Result, ensure};
 use keelbox_chain::{Head, TenantName};
-use keelbox_enclave::admin::{Change, Order, Outcome};
+use keelbox_enclave::{
+    Error,
+    admin::{Change, Order, Outcome},
+};
 
-use crate::{Admin, Code, Coded, ORDER, Place, caller, last_point::Vigil};
+use crate::{Admin, Code, Coded, Failure, ORDER, Place, caller, last_point::Vigil};
 
 /// The tenant on either side of one fence.
 pub(crate) struct Step {
@@ -72,7 +75,11 @@ impl Admin {
             let outcome = self.try_amending(&head, &change, from_outside).await?;
             let next = self.head_after(&head).await?;
             let steps = match change {
-                // No later order brings a secret or a tenant back, so the newest head tells all.
+                // Each rotation gives a secret of its own, and one more does no harm.
+                Change::NewSecret if !next.is_deleted() => {
+                    Vec::from_iter(self.own_step(&head, &next, &outcome).await)
+                }
+                // No later order brings a tenant back, so the newest head tells all.
                 Change::NewSecret | Change::Delete => {
                     vec![Step { before: head.clone(), after: next.clone() }]
                 }
@@ -122,6 +129,18 @@ impl Admin {
         // An idle owner would not learn of the fence until its next request.
         let _ = self.notify(&owner, name).await;
         Ok(outcome)
+    }
+
+    /// The fence after `head`, if the try that ended with `outcome` may have made it.
+    async fn own_step(&self, head: &Head, newest: &Head, outcome: &Result<Outcome>) -> Option<Step> {
+        if let Err(error) = outcome
+            && let Some(Failure::Declined(_, cause)) = error.downcast_ref()
+            && !matches!(cause, Error::Unknown(_))
+        {
+            return None;
+        }
+        let step = self.steps_between(head, newest).await.ok()?.into_iter().next()?;
+        step.after.fence.asked_by().is_none_or(|by| by.as_str() == self.identity.peer.name).then_some(step)
     }
 
     /// The newest head of the very same tenant.
