@@ -17,10 +17,10 @@ their requests again. Behind a balancer that closes both ways when one side ends
 
 ## Fix
 
-If the client has lately written, the host ends only TLS, and leaves the socket open. It drops what still comes, and does not exit, until the client closes (`awaits_close` in `resp/src/conversation/parting.rs`).
+If the client may be such a one, the host ends only TLS, and leaves the socket open. It drops what still comes, and does not exit, until the client closes (`awaits_close` in `resp/src/conversation/parting.rs`).
 The end of TLS lies behind the last reply, so a client that acts on it has read them all. A balancer sees only data.
 
-ioredis and node-redis get 15 s from their last reply, within the 19 s that a host waits for all its clients. A library that is not known gets 2 s. redis-py and go-redis read before they write, and are closed as before.
+ioredis and node-redis get 15 s from their last reply, within the 19 s that a host waits for all its clients. A library that is not known gets 2 s, if it has lately written. redis-py and go-redis read before they write, and are closed as before.
 
 ## Test
 
@@ -29,10 +29,12 @@ The run in CI left no trace of its hosts, so only those signs link it to this ca
 
 ## Cost
 
-A stalled Node.js client holds a stop up for 15 s. An unknown client that does not close on the end of TLS holds it up for 2 s, and learns of the close that much later.
+A stalled Node.js client holds a stop up for 15 s, as one that never stops sending does. Tenants with no other copy are not served meanwhile. An unknown client that does not close on the end of TLS holds it up for 2 s, and learns of the close that much later.
 
 A client that stalls for longer can still repeat a write, since a host must exit in the end. That is a case of [B2](B2-sigterm-closes-amid-a-pipeline.md).
 
 ## What failed
 
 The first suspects were four recent changes to how a host parts from its clients. None was at fault. The test's first version passed without the fix, because Node.js joined its two writes into one.
+
+ioredis was at first awaited only if it had lately written. The model that tested the fixes showed that a read 4 s later hid a write whose reply was still unread.

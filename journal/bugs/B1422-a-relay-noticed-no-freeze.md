@@ -29,3 +29,6 @@ If all of a host's answers since its start have been over a second late, the fir
 ## What failed
 
 A confirmation of nothing at fixed times was considered. It would make the ledger ask a majority for idle hosts, and take a host that is booting for one that serves.
+
+The greatest bound at first never fell, so a host stayed blind after the ledger's clocks had been set back. The model that tested the fixes found that.
+It now follows a time that has moved behind it for 30 s. A freeze in between, of no more than the step, still goes unnoticed.

@@ -22,6 +22,8 @@ const FREEZE: Duration = Duration::from_secs(1);
 const DRIFT_DIVISOR: u32 = 1000;
 /// The allowance for drift since an older reading could hide a freeze.
 const READING_LIFETIME: Duration = Duration::from_secs(60);
+/// A group whose time has moved for this long, all of it behind a host's reckoning, has had its clocks set back.
+const SET_BACK: Duration = Duration::from_secs(30);
 
 /// Milliseconds since 1970 on one group's clock, which is what a majority of its replicas say.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -90,6 +92,24 @@ struct Reckoning {
     best: Option<(Instant, LedgerTime)>,
     /// The group's time has been seen to move. Until then it may be one that a new leader has found on its disk.
     is_live: bool,
+    /// Since when it has moved well behind the best.
+    lagging: Option<Instant>,
+}
+
+impl Reckoning {
+    fn hear(&mut self, passed: LedgerTime) {
+        if [LedgerTime::ZERO, self.newest].contains(&passed) {
+            return;
+        }
+        self.is_live |= LedgerTime::ZERO < self.newest && self.newest < passed;
+        self.newest = passed;
+        let now = Instant::now();
+        let lags = self.best.is_some_and(|(then, time)| passed + FREEZE < time + (now - then));
+        self.lagging = lags.then(|| self.lagging.unwrap_or(now));
+        if self.lagging.take_if(|since| now - *since >= SET_BACK).is_some() {
+            self.best = Some((now, passed));
+        }
+    }
 }
 
 impl HeardTime {
@@ -155,11 +175,7 @@ impl HeardTime {
     pub(crate) fn note(&self, time: Reading, asked: Option<Instant>) {
         self.0.millis.fetch_max(time.earliest.0, SeqCst);
         self.compare(time.earliest);
-        if time.earliest > LedgerTime::ZERO {
-            let Reckoning { newest, is_live, .. } = &mut *self.0.reckoning.lock();
-            *is_live |= LedgerTime::ZERO < *newest && *newest < time.earliest;
-            *newest = time.earliest;
-        }
+        self.0.reckoning.lock().hear(time.earliest);
         let Some(asked) = asked else { return };
         let last = &mut *self.0.latest.lock();
         if time.latest < LedgerTime::MAX {
@@ -203,7 +219,8 @@ mod tests {
         let (thaw, second) = (Thaw::default(), |count: u64| LedgerTime::from_millis(1000 * count));
         let time = HeardTime::new(thaw.clone());
         time.note(Reading { earliest: second(1), latest: second(1) }, Some(Instant::now()));
-        for passed in (2..20_000).chain([20_005]) {
+        // Near the end, the group's clocks are set back.
+        for passed in (2..20_000).chain(19_900..19_940).chain([19_945]) {
             assert_eq!(thaw.last(), None);
             tokio::time::advance(Duration::from_secs(1)).await;
             time.note(Reading { earliest: second(passed), ..Reading::UNKNOWN }, Some(Instant::now()));

@@ -83,12 +83,12 @@ impl Conversation {
     pub fn awaits_close(&self) -> Option<Instant> {
         let patience = match self.habits.time_out {
             _ if self.habits.keeps_its_replies => LONGEST_STALL,
-            TimeOut::Unknown => IDLE,
-            // These read every reply before they write again.
-            TimeOut::EachReply | TimeOut::WholeFlight => return None,
+            TimeOut::Unknown if self.flight.has_written => IDLE,
+            // The other known libraries read every reply before they write again.
+            _ => return None,
         };
         let until = self.flight.active + patience;
-        (self.parting.is_some() && self.flight.has_written && self.clock.now < until).then_some(until)
+        (self.parting.is_some() && self.clock.now < until).then_some(until)
     }
 
     fn is_reading(&self) -> bool {
