@@ -24,6 +24,13 @@ A pop that has passed over something waits for those ahead before it answers fro
 
 Such a pop waits for their turn, which is at most a second.
 
+## What is left
+
+A client ahead that waits for one key is still taken to remove its element. If its host hangs it never does, and `BLPOP high low` has answered from `low`. The element stays for the next pop. The model that tried to break the third fix found that.
+`test_a_late_client_passes_over_no_element_that_a_hung_one_leaves` is expected to fail.
+
+Waiting behind every client would mend it, but that is the first version below. A fix needs a wait that lasts for as long as the line moves.
+
 ## What failed
 
 B858's fix gave streams this rule. For lists it covered only the answer nil.

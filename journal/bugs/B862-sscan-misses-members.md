@@ -24,9 +24,16 @@ A member that one transaction removed and added again went to the last slot, whe
 
 ## Cost
 
-A `MULTI` or a script keeps two notes for each member that it removes. A scan amid such removals, in the same transaction, may start again by names. Nothing was timed.
+A `MULTI` or a script keeps two notes for each member that it removes. Nothing was timed.
+
+## What is left
+
+A transaction may remove a member, run part of an `SSCAN` of that set, and add the member again. The member then goes to the last slot, where another scan can miss it. Its old slot would cost another member its place in the transaction's own scan.
+One case of `test_a_scan_finds_members_that_one_transaction_removes_and_adds` is expected to fail.
 
 ## What failed
+
+Turning such a transaction's scan into one by names caused [B1490](B1490-draining-a-set-passed-the-limit.md), and was undone.
 
 Starting again by slots was rejected, since a set that is often replaced would never be scanned to its end.
 

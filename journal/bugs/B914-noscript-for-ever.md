@@ -27,8 +27,8 @@ A new message, at level 8. A read-only client's `EVALSHA` always carries the tex
 
 ## What is left
 
-A connection keeps up to 1 MiB of unstored scripts. Past that a client can still get `NOSCRIPT`, as it can if its host had no memory to read the request.
-`test_a_read_only_clients_long_scripts_outlast_a_move` is expected to fail with 1.2 MB of them.
+A connection keeps up to 32 KiB of unstored scripts, or 1 MiB if their requests failed. Past that a client can still get `NOSCRIPT`, as it can if its host had no memory to read the request.
+`test_a_read_only_clients_long_scripts_outlast_a_move` is expected to fail.
 
 ## What failed
 
@@ -36,4 +36,4 @@ Storing a read-only client's scripts was rejected: such a client could then fill
 
 The first fix guessed which scripts the owner lacked. It missed one that met a planned move, forgot one whose `EXEC` answered nil, and caused [B1322](B1322-move-brings-a-flushed-script-back.md).
 
-One limit of 1 MiB was rejected. A read-only program that builds a new text for each `EVAL` would then hold that much of its tenant's share on every connection. A plain limit of 32 KiB lost a single long script. So the low limit holds only past 32 scripts, on a connection that has never sent `EVALSHA` or `SCRIPT`.
+One limit of 1 MiB was rejected. A read-only program that builds a new text for each `EVAL` would then hold that much of its tenant's share on every connection. Giving 1 MiB only to connections that use hashes or have few scripts caused [B1491](B1491-idle-connections-filled-the-share.md), and was undone.

@@ -293,6 +293,19 @@ def test_a_late_client_passes_over_no_element_that_one_ahead_only_moves(
     assert ahead.value().startswith("WRONGTYPE" if target == "text" else b"a")
 
 
+@pytest.mark.bug("B1301", open="it passed over an element")
+def test_a_late_client_passes_over_no_element_that_a_hung_one_leaves(labs: Labs) -> None:
+    lab = labs.start("--copies=1", hosts=2)
+    [tenant] = lab.tenants
+    [relay], client = lab.others(tenant), lab.connect(tenant)
+    # Each loses its turn after half a second, so some are still in line however slow the owner is.
+    ahead = [waiter(lab, relay, "BLPOP", "high", 0) for _ in range(10)]
+    with lab.paused(relay):
+        popped = client.many(words("MULTI; RPUSH high a; RPUSH low b; EXEC; BLPOP high low 0"))[-1]
+        time.sleep(len(ahead) / 2 + 1)
+        assert popped[0] == b"high" or client("LLEN", "high") == 0, "it passed over an element"
+
+
 @pytest.mark.bug("B1048")
 def test_a_consumer_is_told_when_its_stream_expires(fleet: Fleet, tenant: Tenant) -> None:
     client = Resp.logged_in(fleet, tenant)

@@ -45,19 +45,27 @@ def test_a_script_whose_first_eval_was_refused_counts_as_loaded(labs: Labs) -> N
     assert client.many([("MULTI",), ("EVALSHA", sha1(script).hexdigest(), 0), ("EXEC",)])[-1] == [1]
 
 
-@pytest.mark.parametrize(
-    ("is_loaded", "count"),
-    [
-        pytest.param(True, 20, marks=pytest.mark.bug("B914")),
-        pytest.param(False, 20, marks=pytest.mark.bug("B914")),
-        pytest.param(True, 30, marks=pytest.mark.bug("B914", open="NOSCRIPT")),
-    ],
-)
-def test_a_read_only_clients_long_scripts_outlast_a_move(labs: Labs, is_loaded: bool, count: int) -> None:
+@pytest.mark.bug("B1491")
+def test_idle_read_only_connections_leave_room_for_writes(labs: Labs) -> None:
+    lab = labs.start("--copies=1", hosts=1, rtt="0ms")
+    [tenant] = lab.tenants
+    reader = lab.add_credential(tenant, "reader", "--read-only")
+    lab.kill("host-0")
+    lab.start("host-0", flags=["--cache=16MiB", "--memory=400MiB"])
+    eventually("the tenant is back", lambda: lab.ask(tenant, "SET", "k", 1) == "OK")
+    writer, pool = lab.connect(tenant), [lab.connect(reader) for _ in range(70)]
+    for client in pool:
+        assert (reply := client("EVAL_RO", b"return 7" + b" " * 1_000_000, 0)) == 7 or "limit of 1 s" in reply
+    assert writer("SET", "k", bytes(500_000)) == "OK"
+
+
+@pytest.mark.bug("B914", open="NOSCRIPT")
+@pytest.mark.parametrize("is_loaded", [True, False])
+def test_a_read_only_clients_long_scripts_outlast_a_move(labs: Labs, is_loaded: bool) -> None:
     lab = labs.start()
     [tenant] = lab.tenants
     reader = lab.connect(lab.add_credential(tenant, "reader", "--read-only"))
-    scripts = [b"return %d" % number + b" " * 40_000 for number in range(count)]
+    scripts = [b"return %d" % number + b" " * 40_000 for number in range(20)]
     reader.many([("SCRIPT", "LOAD", it) if is_loaded else ("EVAL_RO", it, 0) for it in scripts])
     lab.move(tenant, lab.others(tenant)[0])
     for number, script in enumerate(scripts):
@@ -72,7 +80,9 @@ def test_scripts_that_are_sent_during_moves_count_as_loaded(labs: Labs, rights: 
     client, scripts = lab.connect(lab.add_credential(tenant, "other", *rights)), list[bytes]()
     with ThreadPoolExecutor(1) as pool:
         moves = [pool.submit(lab.move, tenant, host) for host in lab.others(tenant)]
-        while not moves[-1].done() and len(scripts) < 5000:
+        while not moves[-1].done() and len(scripts) < (200 if rights else 5000):
+            # A read-only client's must fit what a connection keeps, and still meet the moves.
+            time.sleep(0.01 if rights else 0)
             scripts.append(b"return %d" % len(scripts))
             client("SCRIPT", "LOAD", scripts[-1])
     assert [move.exception() for move in moves] == [None, None]

@@ -384,3 +384,25 @@ def test_a_subscription_that_is_added_just_after_a_move_has_no_hole(labs: Labs) 
             if message[0] == b"pmessage":
                 heard[message[1]].append(int(message[3]))
     assert [it for it in heard.values() if it != list(range(it[0], it[-1] + 1))] == []
+
+
+@pytest.mark.bug("B1492")
+def test_a_subscription_that_is_renewed_amid_a_transaction_has_no_hole(fleet: Fleet, tenant: Tenant) -> None:
+    """The script spends nearly all its time between its two messages."""
+    script = (
+        "redis.call('publish', 'c', ARGV[1]) for i = 1, 1e6 do end redis.call('publish', 'c', ARGV[1] + 1)"
+    )
+    listener, publisher = (Resp.logged_in(fleet, tenant) for _ in range(2))
+    listener.many(words("SUBSCRIBE other; SUBSCRIBE c"))
+    sent, heard = list[int](), [list[int]()]
+    for first in range(0, 60, 3):
+        publisher.send(encode("EVAL", script, 0, first))
+        time.sleep(first / 10_000)
+        listener.send(encode("UNSUBSCRIBE", "c") + encode("SUBSCRIBE", "c"))
+        # A script that a busy machine holds up past its time limit publishes nothing.
+        sent += [first + 2] if publisher.value() else range(first, first + 3)
+        while (message := listener.value())[0] != b"subscribe":
+            heard[-1] += [int(message[2])] if message[0] == b"message" else []
+        publisher("PUBLISH", "c", first + 2)
+        heard.append([*iter(lambda: int(listener.value()[2]), first + 2), first + 2])
+    assert [it for it in heard if it and it != [n for n in sent if it[0] <= n <= it[-1]]] == []

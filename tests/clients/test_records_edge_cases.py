@@ -188,13 +188,40 @@ def test_a_scan_finds_every_member_that_others_never_saw_gone(ask: Resp, how: st
         assert always <= seen, "the scan missed members"
 
 
-@pytest.mark.bug("B862")
-def test_a_scan_finds_members_that_one_transaction_removes_and_adds(ask: Resp) -> None:
+@pytest.mark.bug("B1490")
+def test_a_transaction_can_scan_a_set_while_it_drains_it(ask: Resp) -> None:
+    members = [b"m%04d" % n for n in range(10_000)]
+    pages = [members[n : n + 10] for n in range(0, 10_000, 10)]
+    assert ask.many([("SADD", "s", *page) for page in pages]) == [10] * 1000
+    ask("MULTI")
+    for page in pages:
+        ask.many([("SSCAN", "s", 0), ("SREM", "s", *page)])
+    assert (replies := ask("EXEC"))[1::2] == [10] * 1000, replies
+
+
+@pytest.mark.bug("B1490")
+def test_a_removal_does_not_make_its_transactions_scan_start_again(ask: Resp) -> None:
+    assert ask("SADD", "s", *[b"m%d" % n for n in range(500)]) == 500
+    cursor, seen = ask("SSCAN", "s", 0, "COUNT", 400)
+    replies = ask.many([("MULTI",), ("SREM", "s", "m3"), ("SSCAN", "s", cursor, "COUNT", 400), ("EXEC",)])
+    cursor, page = replies[-1][1]
+    assert (cursor, len(seen + page)) == (b"0", 500)
+
+
+@pytest.mark.parametrize(
+    "between",
+    [
+        pytest.param(("PING",), marks=pytest.mark.bug("B862")),
+        pytest.param(("SSCAN", "s", "0"), marks=pytest.mark.bug("B862", open="the scan missed members")),
+    ],
+)
+def test_a_scan_finds_members_that_one_transaction_removes_and_adds(ask: Resp, between: tuple[str]) -> None:
     members = [b"user%d" % n for n in range(2000)]
     assert ask("SADD", "s", *members) == 2000
     cursor, seen = ask("SSCAN", "s", 0, "COUNT", 1000)
     again = list(set(members) - set(seen))[:100]
-    assert ask.many([("MULTI",), ("SREM", "s", *again), ("SADD", "s", *again), ("EXEC",)])[-1] == [100, 100]
+    replies = ask.many([("MULTI",), ("SREM", "s", *again), between, ("SADD", "s", *again), ("EXEC",)])[-1]
+    assert replies[::2] == [100, 100]
     while cursor != b"0":
         cursor, page = ask("SSCAN", "s", cursor, "COUNT", 1000)
         seen += page

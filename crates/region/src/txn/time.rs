@@ -75,6 +75,11 @@ impl Txn<'_> {
         self.access.peek(|_| ());
     }
 
+    /// Whether this run only finds what to read. It keeps nobody out, and nothing comes of it.
+    pub fn is_dry(&self) -> bool {
+        self.access.mode == super::access::Mode::Dry
+    }
+
     /// When the region was last restored from a backup, or [otherwise](crate::Region::note_undoing) went back. That gave up
     /// versions which had been written by then.
     pub fn restored_at(&mut self) -> Result<Option<u64>, Error> {

@@ -74,7 +74,8 @@ fn publish(call: &mut Call, words: &[Bytes], scope: Scope) -> Result<Reply> {
     let message = Message { scope, pattern: Bytes::new(), channel, payload };
     // Whoever subscribes too late for this message must find the writes of its transaction.
     call.keys.txn.exclude_others();
-    let (mut publication, patterns) = call.stay.hub.address(message);
+    let takes_place = call.keys.published.is_empty() && !call.keys.txn.is_dry();
+    let (mut publication, patterns) = call.stay.hub.address(message, takes_place);
     for (pattern, audience) in patterns.iter().take_while(|_| scope == Channel) {
         if matches(call, pattern, &words[1])? {
             let pattern = charged(call, pattern.clone(), pattern.len())?;

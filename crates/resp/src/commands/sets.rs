@@ -122,7 +122,6 @@ fn smove(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
 /// Its cursor is how many slots are left, and a mark of the set, so it outlasts the owner.
 ///
 /// A set that has taken that one's place has other slots. The scan then starts again, and goes by names, which no set can reorder.
-/// So it does if its own transaction could yet move a member up past it.
 fn sscan(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
     let (cursor, set) = (cursor(&words[2])?, Set::open(&mut call.keys, &words[1])?);
     if !set.0.exists() {
@@ -130,24 +129,19 @@ fn sscan(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
     }
     let (mut scan, mark) = (Scan::parse(&words[3..], Some(Kind::Set))?, set.0.number() % SET_MARKS + 1);
     let from = call.cursors.find(cursor).ok().filter(|_| cursor > 0);
-    let left = if cursor == 0 { u64::MAX } else { cursor % CURSOR_SLOTS };
-    let is_unsettled = call.keys.homes.as_ref().is_some_and(|homes| homes.has_any_below(&set, left));
     // The cursors of release 0.7.0 have no mark.
-    if from.is_some()
-        || is_unsettled
-        || ![0, mark].contains(&(cursor / CURSOR_SLOTS))
-        || set.0.len >= CURSOR_SLOTS
-    {
+    if from.is_some() || ![0, mark].contains(&(cursor / CURSOR_SLOTS)) || set.0.len >= CURSOR_SLOTS {
         let rows = set.by_name(call.keys.txn, &from.unwrap_or_default(), scan.keys + 1)?;
         let (count, items) =
             fill_page(call, rows.iter().take(scan.keys).map(|(_, member)| member), &mut scan)?;
         return Ok(page(rows.get(count).map(|(name, _)| name.clone()), items));
     }
-    let slots = set.0.len.min(left);
+    let slots = if cursor == 0 { set.0.len } else { set.0.len.min(cursor % CURSOR_SLOTS) };
     let members = set.range(call.keys.txn, End::High.of(slots, scan.keys as u64))?;
     let (count, items) = fill_page(call, members.iter().rev(), &mut scan)?;
-    let next =
-        Some(slots - count as u64).filter(|left| *left > 0).map_or(0, |left| mark * CURSOR_SLOTS + left);
+    let left = slots - count as u64;
+    call.keys.homes.iter_mut().for_each(|homes| homes.settle_below(&set, left));
+    let next = if left > 0 { mark * CURSOR_SLOTS + left } else { 0 };
     Ok(Reply::Array(vec![Reply::string(next.to_string()), Reply::Array(items)]))
 }
 

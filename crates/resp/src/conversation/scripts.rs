@@ -13,10 +13,9 @@ use crate::commands::{
     table::{self, Spec, is},
 };
 
-/// Some programs build a new text for every `EVAL`, and none of a read-only client's is stored. So until a client shows that
-/// it uses hashes, a script that has been answered is kept only within one of these.
+/// A script that has been answered is kept only within this. Some programs build a new text for every `EVAL`, and none of a
+/// read-only client's is stored.
 const ANSWERED_BYTES: usize = 32 << 10;
-const ANSWERED_SCRIPTS: usize = 32;
 const MAX_BYTES: usize = 1 << 20;
 /// What is kept for a script besides its text.
 const ENTRY_BYTES: usize = 128;
@@ -36,8 +35,6 @@ pub enum Fate {
 pub struct Scripts {
     unstored: BTreeMap<[u8; 20], Bytes>,
     pub bytes: usize,
-    /// It has sent `EVALSHA` or `SCRIPT`.
-    uses_hashes: bool,
 }
 
 impl Scripts {
@@ -53,7 +50,6 @@ impl Scripts {
 
     /// What the owner is to be asked for this request.
     pub fn command(&mut self, mut spec: &'static Spec, mut words: Vec<Bytes>) -> Command {
-        self.uses_hashes |= matches!(spec.name, "evalsha" | "evalsha_ro" | "script");
         if let Some(eval) = self.stand_in_for(spec)
             && let Some(text) = Sha::from_hex(&words[1]).and_then(|sha| self.unstored.get(&sha.0))
         {
@@ -68,10 +64,8 @@ impl Scripts {
         if fate == Fate::Stored && self.unstored.is_empty() {
             return;
         }
+        let limit_bytes = if fate == Fate::Failed { MAX_BYTES } else { ANSWERED_BYTES };
         for text in commands.iter().filter_map(Command::script_text).filter(|text| text.len() < MAX_BYTES) {
-            let is_wanted =
-                fate == Fate::Failed || self.uses_hashes || self.unstored.len() < ANSWERED_SCRIPTS;
-            let limit_bytes = if is_wanted { MAX_BYTES } else { ANSWERED_BYTES };
             let bytes = ENTRY_BYTES + text.len();
             match self.unstored.entry(Sha::of(text).0) {
                 Entry::Occupied(entry) if fate == Fate::Stored => {

@@ -26,28 +26,36 @@ pub struct Set(pub Header<0>);
 
 /// The slots that members had before a transaction removed or moved them, by their sets' numbers.
 #[derive(Default)]
-pub struct Homes {
-    by_entry: BTreeMap<(u64, Vec<u8>), u64>,
+pub struct Homes(BTreeMap<u64, SetHomes>);
+
+#[derive(Default)]
+struct SetHomes {
+    by_entry: BTreeMap<Vec<u8>, u64>,
     /// Each is the home of the first member that left it, and of no other.
-    slots: BTreeSet<(u64, u64)>,
+    slots: BTreeSet<u64>,
 }
 
 impl Homes {
     fn note(&mut self, set: &Set, entry: Vec<u8>, slot: u64) {
-        if let Entry::Vacant(home) = self.by_entry.entry((set.0.number(), entry))
-            && self.slots.insert((set.0.number(), slot))
+        let SetHomes { by_entry, slots } = self.0.entry(set.0.number()).or_default();
+        if let Entry::Vacant(home) = by_entry.entry(entry)
+            && slots.insert(slot)
         {
             home.insert(slot);
         }
     }
 
     fn of(&self, set: &Set, entry: &[u8]) -> Option<u64> {
-        self.by_entry.get(&(set.0.number(), entry.to_vec())).copied().filter(|slot| *slot < set.0.len)
+        self.0.get(&set.0.number())?.by_entry.get(entry).copied().filter(|slot| *slot < set.0.len)
     }
 
-    /// Whether a member may yet go back to a slot below this.
-    pub fn has_any_below(&self, set: &Set, slot: u64) -> bool {
-        self.slots.range((set.0.number(), 0)..(set.0.number(), slot)).next().is_some()
+    /// A scan has stopped at this slot. A member that went back to one below it would move another up past that scan.
+    pub fn settle_below(&mut self, set: &Set, slot: u64) {
+        if let Entry::Occupied(homes) = self.0.entry(set.0.number())
+            && homes.get().slots.first().is_some_and(|first| *first < slot)
+        {
+            homes.remove();
+        }
     }
 }
 

@@ -236,7 +236,7 @@ impl Step {
         if !call.keys.published.is_empty() {
             // A look takes the region's lock, so that posts are in the order of their transactions.
             call.keys.txn.count_bounds([]);
-            ran.post = Some(Box::new(call.stay.hub.post(std::mem::take(&mut call.keys.published))));
+            ran.post = Post::of(std::mem::take(&mut call.keys.published)).map(Box::new);
         }
         Ok(Progress::Ran {
             requests: ran.replies.len(),

@@ -67,7 +67,7 @@ struct State {
     audiences: [Audiences; 3],
     /// The last number given to a post or a subscriber.
     last_number: u64,
-    /// The posts that are at the gate, and what those behind them have published.
+    /// The posts that are being made or are at the gate, and what those behind them have published.
     posts: BTreeMap<u64, Option<Arc<[Publication]>>>,
     first_generation: u64,
     /// For as long as it has every message that it has delivered.
@@ -91,6 +91,8 @@ pub struct Publication {
     pub deliveries: Vec<(Arc<Message>, Audience)>,
     /// Those include so many of the latecomers.
     latecomers: usize,
+    /// A transaction's first holds its place until it is posted.
+    place: Option<Post>,
 }
 
 /// A transaction's place in the order of messages. If it is dropped, nobody gets them.
@@ -119,20 +121,20 @@ impl Hub {
     }
 
     /// Addresses a message to its channel's subscribers. The caller adds those of the patterns that are returned.
-    pub fn address(&self, message: Message) -> (Publication, Audiences) {
-        let (message, state) = (Arc::new(message), self.0.lock());
+    ///
+    /// A transaction takes its place with its first message, so that a [mark](Subscriber::withdraw) is behind all
+    /// that has been addressed. It must hold the region's lock from then on.
+    pub fn address(self: &Arc<Self>, message: Message, takes_place: bool) -> (Publication, Audiences) {
+        let (message, state) = (Arc::new(message), &mut *self.0.lock());
+        let place = takes_place.then(|| {
+            state.last_number += 1;
+            state.posts.insert(state.last_number, None);
+            Post { hub: self.clone(), number: state.last_number, publications: Some(Arc::default()) }
+        });
         let audience = state.audiences[message.scope as usize].get(&message.channel);
         let deliveries = Vec::from_iter(audience.map(|audience| (message.clone(), audience.clone())));
-        let latecomers = state.latecomers.len();
-        (Publication { message, deliveries, latecomers }, state.audiences[Scope::Pattern as usize].clone())
-    }
-
-    /// Call it at the end of the transaction's body, with the region's lock held.
-    pub fn post(self: &Arc<Self>, publications: Vec<Publication>) -> Post {
-        let state = &mut *self.0.lock();
-        state.last_number += 1;
-        state.posts.insert(state.last_number, None);
-        Post { hub: self.clone(), number: state.last_number, publications: Some(publications.into()) }
+        let publication = Publication { message, deliveries, latecomers: state.latecomers.len(), place };
+        (publication, state.audiences[Scope::Pattern as usize].clone())
     }
 
     /// Whether no message is at the gate.
@@ -164,6 +166,13 @@ impl Stake {
 }
 
 impl Post {
+    /// All that a transaction has published, if it has taken a place.
+    pub fn of(mut publications: Vec<Publication>) -> Option<Self> {
+        let mut post = publications.first_mut()?.place.take()?;
+        post.publications = Some(publications.into());
+        Some(post)
+    }
+
     pub fn stake(&self) -> Stake {
         Stake(self.hub.clone(), self.publications.clone().expect("it has not been released"))
     }
@@ -189,7 +198,7 @@ impl Drop for Post {
 impl State {
     fn deliver(&mut self) {
         while let Some(first) = self.posts.first_entry().filter(|first| first.get().is_some()) {
-            for Publication { message, deliveries, latecomers } in &*first.remove().unwrap_or_default() {
+            for Publication { message, deliveries, latecomers, .. } in &*first.remove().unwrap_or_default() {
                 for (message, audience) in deliveries {
                     audience.values().for_each(|mailbox| mailbox.put(message));
                 }
