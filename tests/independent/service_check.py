@@ -266,6 +266,8 @@ def check_audit(lawful: list[Event], audit: Event) -> Findings:
             due[result or order["sent"]].append(change)
     wrong: list[object] = [*(named.keys() - possible)]
     wrong += {it["by"] for it in audit["reply"]["changes"]} - {it["by"] for it in lawful}
+    if audit["tenant"].startswith(REWOUND):
+        wrong += {"reinstate"} - {it["change"] for it in audit["reply"]["changes"]}
     for changes in sorted(due.values(), key=len):
         change = max(changes, key=lambda it: named[it])
         named[change] -= 1

@@ -257,7 +257,9 @@ pub(super) fn admit<T>(
     if envelope.has_agreed {
         incarnation.recovery.lock().peer_has_agreed(peer, envelope.start);
     }
-    if let Some(address) = envelope.advertised.as_ref().filter(|_| incarnation.knows(peer, envelope.start)) {
+    // It may have to call a peer before the two can name each other.
+    let has_no_rival = incarnation.recovery.lock().starts().of(peer).is_none_or(|it| it == envelope.start);
+    if let Some(address) = envelope.advertised.as_ref().filter(|_| has_no_rival) {
         group.process.directory.learn(group.number, &from.name, address);
     }
     Ok((incarnation, peer))

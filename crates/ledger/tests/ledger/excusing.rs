@@ -147,6 +147,26 @@ async fn a_peer_that_has_just_restarted_helps_to_excuse_a_dead_one_before_a_stop
     }
 }
 
+/// B1513
+#[tokio::test(start_paused = true)]
+async fn members_that_were_once_excused_and_lose_their_disks_find_a_peer_that_has_moved() {
+    let mut cluster = Cluster::with(3, 1, |_| ()).await;
+    cluster.create("a").await;
+    for member in [0, 1] {
+        cluster.settled().await;
+        cluster.kill(member);
+        until(|| cluster.has_excused(&[member])).await;
+        cluster.start(member).await;
+    }
+    cluster.settled().await;
+    cluster.kill(2);
+    let config = &mut cluster.members[2].config;
+    (config.listen, config.advertise) = ("moved:1".into(), Some("moved:1".into()));
+    [0, 1].into_iter().for_each(|member| cluster.wipe(member));
+    cluster.start_all().await;
+    until(|| cluster.status(2, 0).lost_disks == cluster.names(&[0, 1])).await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_member_of_five_that_restarts_too_early_is_excused_as_well_and_returns() {
     let mut cluster = Cluster::with(5, 1, |_| ()).await;
