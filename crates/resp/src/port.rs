@@ -59,7 +59,7 @@ pub struct Port {
     levels: Levels,
 }
 
-struct Caller<'a, Dial> {
+struct Guest<'a, Dial> {
     stream: Stream,
     dial: Dial,
     levels: Levels,
@@ -110,7 +110,7 @@ impl Port {
         F: Future<Output = Lane> + Send + 'static,
     {
         let began = Instant::now();
-        let mut client = Caller {
+        let mut client = Guest {
             stream,
             dial: || dial().boxed(),
             conversation: Conversation::bound_to(self.tenant.clone(), number, began),
@@ -146,7 +146,7 @@ impl Port {
     }
 }
 
-impl<Dial: Fn() -> BoxFuture<'static, Lane>> Caller<'_, Dial> {
+impl<Dial: Fn() -> BoxFuture<'static, Lane>> Guest<'_, Dial> {
     /// Fails if the client takes no replies for too long.
     async fn converse(&mut self) -> io::Result<()> {
         while !poll_fn(|context| self.turn(context)).await? {
