@@ -24,7 +24,7 @@ There were three, and each left accepted writes with no room.
 
 **A stall is open.** If another program has filled the disk, [the cleaner has too little room](../full-disk-invariant.md#what-is-left) for evenly spread stores, and the run waits until there is more. That shows every time, and has an expected-failure test.
 
-The first test has also timed out since these fixes, with no other program on the disk: once each on ext4, btrfs and XFS, on a very busy machine. None was traced. On XFS only 120 KiB were free, and on btrfs the host could not save its usage file. So the host seems to use up its own reserve. [B1443](B1443-a-large-store-waits-beside-dead-bytes.md) is another way to stall.
+The first test has also timed out since these fixes, with no other program on the disk: once each on ext4, btrfs and XFS, on a very busy machine. None was traced. On XFS only 120 KiB were free, and on btrfs the host could not save its usage file. So the host seems to use up its own reserve. [B1443](B1443-a-large-store-waits-beside-dead-bytes.md) was another way to stall.
 
 ## Test
 

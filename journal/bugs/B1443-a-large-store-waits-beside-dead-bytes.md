@@ -14,8 +14,12 @@ The cleaner tries hard only once the disk is within a quarter of its reserve of 
 
 ## Fix
 
-It is open. The likely fix is for `admit_to_disk` to set `Upkeep::is_reclaiming` when it refuses a write that may use the reserve. The test passes with that, but it has yet to be run under the simulator.
+`admit_to_disk` sets `Upkeep::is_reclaiming` when it refuses a write that may use the reserve. The cleaner stops as before: when the disk is roomy, or nothing is left to clean.
+
+## Cost
+
+Such a disk is cleaned hard a little earlier. A batch of more than an eighth of the disk can still wait, since the disk then counts as roomy.
 
 ## Test
 
-`a_large_overwrite_that_waits_starts_the_cleaner_before_the_disk_is_about_full`, in `crates/region/tests/region/any_workload.rs`, is expected to fail.
+`a_large_overwrite_that_waits_starts_the_cleaner_before_the_disk_is_about_full`, in `crates/region/tests/region/any_workload.rs`.

@@ -125,6 +125,11 @@ impl Upkeep {
         (self.is_running, self.wants_review) = (false, true);
     }
 
+    /// A write that cannot be given up waits for room. It may be so large that the disk is not yet about full.
+    pub fn note_want_of_room(&mut self) {
+        self.is_reclaiming = true;
+    }
+
     pub fn condemn(&mut self, segment: u32) {
         if !self.condemned.contains(&segment) {
             self.condemned.push(segment);

@@ -109,6 +109,9 @@ impl Txn<'_> {
                 may_overdraw && state.keeps_floor(bytes) || deletes && bytes <= state.bytes_until_scarce()
             };
             if !is_admitted {
+                if uses_reserve {
+                    state.upkeep.note_want_of_room();
+                }
                 return Err(Error::DiskFull);
             }
             if !is_dry {

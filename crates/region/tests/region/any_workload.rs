@@ -361,9 +361,7 @@ fn overwrites_that_cannot_fail_go_on_at_the_pace_of_the_cleaner() {
     assert!(stalls.is_empty(), "they stopped at these sizes of segment: {stalls:?}");
 }
 
-/// A known bug, and so expected to fail: see `journal/bugs/B1443-a-large-store-waits-beside-dead-bytes.md`.
 #[test]
-#[should_panic(expected = "it waits beside dead bytes")]
 fn a_large_overwrite_that_waits_starts_the_cleaner_before_the_disk_is_about_full() {
     let mut cell = Cell::on(&[16 << 20], &large_disk_config(), SmallRng::seed_from_u64(0));
     let room = |cell: &Cell| cell.hosts[0].store.headroom().room();
