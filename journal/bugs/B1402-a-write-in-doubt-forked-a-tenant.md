@@ -14,8 +14,16 @@ An owner that had served the tenant booted again with no look at the stamps, and
 
 ## Fix
 
-None yet: this is open. Such an owner should read the stamps first, as a new process does.
+If its group is known to have gone back, such an owner reads the stamps first, as a new process does. The tenant is then refused before any fence, and `reinstate --yes` has a default.
 
 ## Test
 
-`pytest tests/clients -k B1402`, which is expected to fail.
+`pytest tests/clients -k B1402`.
+
+## Cost
+
+That tenant needs `reinstate`, though it has lost nothing. Release 0.7.0 served it at once. Voiding the commit would avoid that, but its anchor may have been published, so that was not tried.
+
+## What it does not cover
+
+A fence that was already on its way when the replicas stopped is sent again with no new look. That was found by reading, and has no test.

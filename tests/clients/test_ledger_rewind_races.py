@@ -13,7 +13,7 @@ from test_ledger_power_cuts import reinstate
 from waiting import eventually, within
 
 
-@pytest.mark.bug("B1402", open="it has forked")
+@pytest.mark.bug("B1402")
 def test_a_write_in_doubt_forks_no_tenant(labs: Labs) -> None:
     lab = labs.start()
     tenant = via(lab.tenants[0], lab.owner(lab.tenants[0]))

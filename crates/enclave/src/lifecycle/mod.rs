@@ -385,6 +385,8 @@ impl Lifecycle {
             let mirrors =
                 Vec::from_iter(head.descriptor().mirrors.iter().filter(|it| **it != self.env.me.host));
             self.env.require_no_later_stamp(head, &mirrors, patience).await?;
+        } else if head.descriptor().owner.run == self.env.me.run && self.drained.is_none() {
+            Box::pin(self.env.require_no_stamp_in_doubt(head)).await?;
         }
         Ok(())
     }

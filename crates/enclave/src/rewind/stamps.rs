@@ -80,11 +80,34 @@ impl Env {
         others: &[&HostName],
         patience: Duration,
     ) -> Result<(), Error> {
-        // Not the level in force, which an old ledger or an unmarked disk holds down.
-        if self.machine.levels.standing().needed() < Level::EIGHT || head.is_deleted() {
+        if !self.may_have_stamps(head) {
             return Ok(());
         }
         let (stamps, are_all) = self.stamps_of(head, others, patience).await?;
+        self.require_not_behind(head, stamps, are_all).await
+    }
+
+    /// The same, for an owner that boots again after its generation has failed. It knows all that it has acknowledged, so it
+    /// needs no mirror. But a commit that it cut off now would pass for a lost write later, when the chain has moved on.
+    pub(crate) async fn require_no_stamp_in_doubt(&self, head: &Head) -> Result<(), Error> {
+        if !self.may_have_stamps(head) {
+            return Ok(());
+        }
+        let rewound = self.ledger.has_gone_back(self.ledger.group_of(&head.descriptor().name));
+        if !timeout(self.limits.boot_wait, rewound).await.map_err(|_| ledger_out_of_reach())? {
+            return Ok(());
+        }
+        let mirrors = Vec::from_iter(&head.descriptor().mirrors);
+        let (stamps, _) = self.stamps_of(head, &mirrors, HOLDER_DEADLINE).await?;
+        self.require_not_behind(head, stamps, true).await
+    }
+
+    fn may_have_stamps(&self, head: &Head) -> bool {
+        // Not the level in force, which an old ledger or an unmarked disk holds down.
+        self.machine.levels.standing().needed() >= Level::EIGHT && !head.is_deleted()
+    }
+
+    async fn require_not_behind(&self, head: &Head, stamps: Stamps, are_all: bool) -> Result<(), Error> {
         let is_doubted = timeout(self.limits.boot_wait, self.doubt_if_behind(head, stamps, are_all)).await;
         match is_doubted.map_err(|_| ledger_out_of_reach())?? {
             Some(fresh) => self.require_nothing_beyond(&fresh).await,
