@@ -49,7 +49,8 @@ impl Incarnation {
         let mut silences = vec![Duration::ZERO; self.group.members().len()];
         loop {
             sleep(POLL_INTERVAL).await;
-            let silent = self.peers_that(PeerView::is_silent);
+            // One that returns gets all the patience again, even if it is gone by the next tick.
+            let silent = self.peers_that(PeerView::is_silent) - self.members_that_are(Standing::Excused);
             for (member, silence) in silences.iter_mut().enumerate() {
                 *silence = if silent.contains(member) { *silence + POLL_INTERVAL } else { Duration::ZERO };
             }

@@ -147,6 +147,23 @@ async fn a_peer_that_has_just_restarted_helps_to_excuse_a_dead_one_before_a_stop
     }
 }
 
+/// B1514
+#[tokio::test(start_paused = true)]
+async fn a_member_that_returns_for_a_moment_is_not_excused_again_at_once() {
+    for phase in (0..100).step_by(10) {
+        let mut cluster = Cluster::with(3, 1, |_| ()).await;
+        cluster.settled().await;
+        cluster.kill(2);
+        until(|| cluster.has_excused(&[2])).await;
+        sleep(millis(500 + phase)).await;
+        cluster.start(2).await;
+        until(|| cluster.has_excused(&[])).await;
+        cluster.kill(2);
+        sleep(seconds(5)).await;
+        assert!(cluster.has_excused(&[]), "{phase}");
+    }
+}
+
 /// B1513
 #[tokio::test(start_paused = true)]
 async fn members_that_were_once_excused_and_lose_their_disks_find_a_peer_that_has_moved() {
