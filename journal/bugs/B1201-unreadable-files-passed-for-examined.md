@@ -19,6 +19,8 @@ So is a segment whose end cannot be read. A host looks for those every 8 s, and 
 
 The checks before a fence had the same fault, and took a bad block for the end of the commits. A holder now counts as silent if a bad block follows a segment's last readable commit. After a forcing one in its log counts too, and `reinstate` then needs `--without` for that host.
 
+While a part of its log cannot be read, a host keeps every stray and every copy that it no longer holds, since commits in the log may rest on them.
+
 ## Test
 
 `pytest tests/clients -k B1201`.
@@ -27,7 +29,7 @@ The checks before a fence had the same fault, and took a bad block for the end o
 
 A listing of each folder and its files' sizes every 8 s, and less often on a crowded host.
 
-A segment whose end stays unreadable is kept, with the strays of its generation and earlier ones, until the operator discards them.
+A segment whose end stays unreadable is kept, with the strays of its generation and earlier ones, until the operator discards them. A lasting bad block in the log does that to all of the host's leftovers, so moving a tenant away frees no room there until `tenant discard`.
 
 ## What failed
 
@@ -43,7 +45,7 @@ A bad block in the log first counted as silence before every boot. It outlasts a
 
 The model that tried to break this fix found two ways in which the commits are destroyed before they can be read.
 
-- Healing replaces a whole bad block, even if it has unexamined commits behind the bytes that are wanted.
-- Commits in an unreadable log do not keep the segments that they rest on.
+- Healing replaces a whole bad block, even if it has unexamined commits behind the bytes that are wanted. Refusing to heal would leave the copy broken for good after an ordinary bad block. The old file would have to be kept beside a new one, and examined later. That has not been tried.
+- Commits in an unreadable log do not keep the segments that they rest on, if the tenant takes enough writes on that host to retire them. This has no test yet.
 
 A disk that gives wrong bytes with no error looks like one with a torn tail. If the right bytes come back at the same length, they are examined only at the next start, if the segment is still there.

@@ -366,7 +366,7 @@ def test_a_log_that_stays_unreadable_stops_no_tenant_after_a_settled_rewind(labs
     fault.unlink()
 
 
-@pytest.mark.bug("B1201", open="the segments have gone")
+@pytest.mark.bug("B1201")
 def test_a_host_whose_log_cannot_be_read_keeps_the_segments_that_it_may_continue(labs: Labs) -> None:
     lab = labs.start("--copies=1", hosts=2)
     tenant = via(lab.tenants[0], lab.owner(lab.tenants[0]))

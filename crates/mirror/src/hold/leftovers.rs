@@ -274,7 +274,14 @@ impl Leftovers {
     /// The newest generation with a segment that is unexamined, and not given up. Its commits may need any earlier segment.
     async fn last_unexamined(&self, copy: &Copy, case: &Case) -> Result<Option<u64>, Error> {
         let (host, folder) = (self.host.clone(), copy.folder.clone());
-        let segments = self.host.machine.blocking(move || host.find_unexamined(&folder)).await?;
+        let find = move || {
+            // What the log has yet to give may continue any segment.
+            let continued = if host.log.has_unread() { folder.segments()? } else { Vec::new() };
+            let mut segments = host.find_unexamined(&folder)?;
+            segments.extend(continued.into_iter().filter(|it| !it.is_of_restore()));
+            std::io::Result::Ok(segments)
+        };
+        let segments = self.host.machine.blocking(find).await?;
         let given_up = case.discarded.lock().clone().unwrap_or_default().1;
         Ok(segments.difference(&given_up).map(|it| it.generation).max())
     }
