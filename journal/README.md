@@ -86,6 +86,7 @@ what is true now, and [the architecture page](../docs/internals/architecture.md#
 | [starting-groups](starting-groups.md) | A starting host reads only the groups that its disk points to |
 | [ledger-links](ledger-links.md) | A host keeps links only to the groups that it needs, and paces them by the queue that it measures |
 | [stamps](stamps.md) | Each commit says how far the ledger had got, so holders can show what it has lost |
+| [archives-in-the-ledger](archives-in-the-ledger.md) | The ledger, and not the hosts, remembers which archivers run and how far each archive has come |
 | [taking a drain back](taking-a-drain-back.md) | A tenant whose fence is late goes on under its old generation |
 | [warrants](warrants.md) | Only a machine that an operator has appointed replaces a replica |
 

@@ -38,3 +38,28 @@ The same command, in turn with 0.7.0. All six runs were quiet, and none reported
 | Fixed, third | 33.5, 36.2 | 33.8, 37.0 | 37.3, 39.5 |
 
 By the medians, the disks wrote 18 to 24% more, and the machine used 8.5% more processor time.
+
+## Again, at `5bb7f492`
+
+The same command, in turn with 0.7.0. Nothing was tuned or run again.
+All six runs were quiet: in each, the cores waited under 0.5 s for their host. None reported a failed request or a wrong answer.
+
+| Run | `peak` | `mix` | `slow-disk` |
+|---|---|---|---|
+| 0.7.0, first | 33.1, 35.2 | 33.2, 36.1 | 34.9, 37.1 |
+| Fixed, first | 33.6, 36.0 | 33.7, 36.8 | 37.2, 39.5 |
+| 0.7.0, second | 33.1, 35.6 | 33.2, 36.1 | 34.9, 37.2 |
+| Fixed, second | 33.6, 36.0 | 33.9, 37.0 | 37.2, 39.4 |
+| 0.7.0, third | 33.0, 35.4 | 33.4, 36.5 | 34.9, 37.2 |
+| Fixed, third | 33.6, 36.0 | 33.7, 36.9 | 37.2, 39.3 |
+
+| Disk bytes for each byte stored | 0.7.0 | Fixed |
+|---|---|---|
+| `peak` | 23.1, 23.3, 23.4 | 28.6, 28.6, 28.9 |
+| `mix` | 20.5, 20.9, 20.8 | 24.8, 24.9, 24.6 |
+| `slow-disk` | 23.0, 23.4, 23.4 | 29.3, 29.6, 28.8 |
+
+The machine's processor time was 374, 372 and 378 s with 0.7.0, and 400, 407 and 402 s with the fixes.
+
+By the medians, a write took 0.5 ms longer, and 2.3 ms longer with syncs of 2 ms. The disks wrote 19 to 25% more, and the machine used 7.7% more processor time.
+The measured host's peak memory was 4 to 6 MiB higher, and its boot after a kill took 0.03 to 0.06 s longer.

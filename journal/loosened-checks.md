@@ -57,12 +57,18 @@ B500's test is arithmetic, and was not repeated. `four_groups_spread_from_three_
 | The archive's short `--keep` | Since B827 it thins nothing between kept points | Looser |
 | The comparison with Valkey | Valkey's lag is capped at its own `XLEN`, since it has B866 too | Fair |
 | The golden collections | A set's random number is taken off before the comparison (B862) | Fair |
-| A download that outlasts its files | Its wait for their removal is expected to fail at times (B1303) | None |
 | A move that meets a lost leader | It is expected to fail at times again, beside a test that must pass (B308) | None |
 | `forget` in the archive's tests | It may leave packs of one byte, where it left none (B1060) | Fair |
 | A full archive | Its bucket has a limit of bytes, where it refused every write (B1073) | Fair |
 | A failed write beside a lost ledger | It may get `UNKNOWN` if the mirrors are down too (B864) | Fair |
 | Sign-ups through kills | It failed once because no request had needed a retry, since its customers bunch up outside the API: in 3 of 30 samples, one API had none of them. The first killed API now stays down until one has. Its assertions are the same | None |
+| B71's download | It deletes before the new quota, and has no excuse any more (B1303) | Stricter, but no case has the new generation delete |
+| B1141's table | It has 10,000 keys with 30 lookups each, where it had 80,000 | Smaller, and it still catches the bug |
+| B916's consumer | Its case that passes is larger | The open case no longer has 300,000 beside 160,000, which still fails on a small host |
+| A move behind a long transaction (B919) | The expected failure with a real program is deleted, since its verdict went by speed. The enclave's test now demands that the tenant stays served | Looser. A sleep has replaced the proof that the drain began |
+| The API's tour | Its repeated deletion has `skip_archive` | As strict, but no plain repeat is left |
+| Flipped bits on real filesystems | It reads both files before it damages either | As strict |
+| B6's pipeline that pauses | It is expected to fail again, since its fix was undone | None |
 | Blocked clients beside Valkey | It makes sure that the client is waiting (B1327) | Fair |
 
 These are strict again. The leaderless fault no longer cuts twice, a stopping host may fail no S3 read, and a forced ledger excuses no `TRYAGAIN` or lost order. The held anchor has its power cut, and the early answers their 50 seeds.

@@ -90,3 +90,14 @@ The seeds count up from 1,000,000, and 13,000 of the first passed on `3a7ebf06`.
 
 To save time, the simulator was built for the machine's own processor and from a profile, and ran with mimalloc preloaded. On a busy machine, 25 seeds took 12.6 s of processor time as a plain release, 11.4 with that build, and 10.4 with mimalloc too.
 But mimalloc added 0.7 s in the kernel, so it gained little. All three gave the same counts.
+
+## Towards 0.8.0
+
+These ran with development builds, on a busy machine.
+
+| Check | Result |
+|---|---|
+| Seeds 3,100,000 to 3,102,999, at `5bb7f492` | None failed |
+| `runbook.py`, at `5bb7f492` | It stopped at [B1513](bugs/B1513-empty-replicas-never-found-a-moved-peer.md). With that fix there was no violation, and all 53 lies were caught |
+| `service.py`, at `5bb7f492` | No violation in 71,023 events, but one lie went unnoticed: an audit without its reinstatement. Only an excuse that has been removed had looked for that. With a rule for it and B1512's fix, there was no violation, and all 61 were caught |
+| `DISASTER_SEEDS=0..120`, before `20e727aa` | Seed 74 kept a write that had got `TRYAGAIN`, as in B864 |

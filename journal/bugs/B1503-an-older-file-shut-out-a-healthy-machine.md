@@ -23,3 +23,7 @@ The new bundle gets the file's layout, and its serial is the highest for the nam
 ## Cost
 
 One more question to the replicas. A taker that is down at that moment is not noticed: nothing tells it from an earlier replacement that reached only one group.
+
+## What is left
+
+The model that tested this fix showed that last case on a real fleet. It is open.

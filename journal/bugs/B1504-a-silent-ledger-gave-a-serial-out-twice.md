@@ -27,3 +27,7 @@ A script that replaces replicas while all are down needs the flag.
 ## What failed
 
 Taking the last spare in silence would win against two unknown replacements, but would leave no spare for the next. Letting the later of two appointments win needs an order, and the roster is a set.
+
+## What is left
+
+The model that tested this fix let only a replica with an empty disk answer. That one knows serial 0, so the machines are twins again. It is open.

@@ -78,7 +78,7 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B70](B70-a-takeover-fills-a-host-without-room.md) | A takeover filled a host without room | fixed |
 | [B71](B71-a-change-of-mirrors-voids-uploads.md) | A change of mirrors voids uploads | fixed in part; the rest is open |
 | [B72](B72-a-hung-only-mirror-is-replaced-late.md) | A hung only mirror is replaced late | fixed |
-| [B73](B73-reads-stall-when-the-last-mirror-dies.md) | Reads stall when the last mirror dies | fixed in part; the rest is open |
+| [B73](B73-reads-stall-when-the-last-mirror-dies.md) | Reads stall when the last mirror dies | fixed |
 | [B74](B74-a-lifetime-with-no-leader-stops-its-tenant.md) | A lifetime with no leader stops its tenant | fixed |
 | [B75](B75-expired-keys-fail-reads.md) | Expired keys fail reads | fixed in part; the rest is open |
 | [B76](B76-uploads-overrun-the-mirrors.md) | Uploads overran the mirrors | fixed |
@@ -304,7 +304,7 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B651](B651-the-highest-certificate-blocks-renewals.md) | A public certificate with the highest number blocks every renewal | fixed |
 | [B652](B652-keep-ledger-revives-a-secret.md) | `reinstate --keep ledger` revives a rotated secret | fixed |
 | [B660](B660-a-late-piece-outlived-a-failed-restore.md) | A failed restore left a part of its copy on a mirror | fixed |
-| [B661](B661-a-large-half-closed-write-begins-late.md) | A large S3 write began over a second after its client had closed | fixed in part; the rest is open |
+| [B661](B661-a-large-half-closed-write-begins-late.md) | A large S3 write began over a second after its client had closed | fixed |
 | [B662](B662-logins-timed-out-beside-a-flood.md) | A neighbour's logins timed out beside a flood | open |
 | [B670](B670-a-crowd-went-to-one-host.md) | A crowd of sign-ups went mostly to one host | fixed |
 | [B671](B671-tests-killed-reused-ids.md) | The tests killed strangers that had got their nodes' process ids | fixed |
@@ -413,7 +413,7 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B889](B889-show-called-damaged-copies-whole.md) | `tenant show` called damaged copies whole | fixed |
 | [B890](B890-status-called-a-finished-upgrade-unfinished.md) | `status` called a finished upgrade unfinished | fixed |
 | [B891](B891-usage-hid-a-silent-host.md) | `usage` and `status` hid a silent host that had joined later | fixed in part; the rest is open |
-| [B892](B892-bills-were-too-high.md) | Bills were too high | fixed in part; the rest is open |
+| [B892](B892-bills-were-too-high.md) | Bills were too high | fixed |
 | [B893](B893-once-passed-without-refused-tenants.md) | `archive run --once` exited 0 without refused tenants' writes | fixed |
 | [B894](B894-the-archives-lag-is-too-low.md) | The archive's lag was too low after a move | fixed in part; the rest is open |
 | [B895](B895-recovered-keys-ended-late.md) | Recovered keys ended up to 8 s late | fixed in part; the rest is open |
@@ -437,7 +437,7 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B913](B913-job-workers-end-at-a-failover.md) | Job workers take the errors of a failover for fatal | fixed in part; the rest is open |
 | [B914](B914-noscript-for-ever.md) | `NOSCRIPT` for a script that the connection had sent | fixed in part; the rest is open |
 | [B915](B915-quota-stays-used.md) | Quota stayed used after a client left, or a move met a batch delete | fixed |
-| [B916](B916-tryagain-for-ever.md) | Work that could never fit got `TRYAGAIN` for ever | fixed |
+| [B916](B916-tryagain-for-ever.md) | Work that could never fit got `TRYAGAIN` for ever | fixed in part; the rest is open |
 | [B917](B917-two-large-scripts-never-succeed.md) | Two large scripts in one transaction never succeeded | fixed |
 | [B918](B918-a-short-pause-killed-an-idle-program.md) | A short pause killed an idle program | fixed |
 | [B919](B919-planned-changes-failed-a-program.md) | Planned changes failed a program | fixed in part; the rest is open |
@@ -505,7 +505,7 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B1080](B1080-a-last-mirror-could-be-dropped.md) | A last mirror could be dropped while the owner was not whole | fixed |
 | [B1081](B1081-a-move-ignored-zones.md) | During a move, one zone could have every copy of a write | fixed |
 | [B1082](B1082-an-import-raised-a-streams-counter.md) | A copy raised a stream's `max-deleted-entry-id` | fixed |
-| [B1083](B1083-an-import-of-a-changing-source-exited-0.md) | An import exited 0 though its source was being written | fixed in part; the rest is open |
+| [B1083](B1083-an-import-of-a-changing-source-exited-0.md) | An import exited 0 though its source was being written | fixed; the rest is not a fault |
 | [B1084](B1084-an-unsyncable-only-copy-was-not-served.md) | An only copy on a read-only disk was neither read nor moved | fixed |
 | [B1085](B1085-mapped-stores-stall-on-a-full-btrfs.md) | Stores through a mapping stall on a full btrfs | fixed in part; the rest is open |
 | [B1086](B1086-an-only-copy-stays-on-a-disk-whose-syncs-hang.md) | An only copy stays on a disk whose syncs hang | fixed |
@@ -526,7 +526,7 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B1127](B1127-a-linked-secret-made-a-deploy-run-old-code.md) | A linked secret made a deploy run the old code | fixed |
 | [B1128](B1128-a-run-exited-125-though-every-reply-was-read.md) | A run exited 125 though its program had read every reply | fixed in part; the rest is open |
 | [B1140](B1140-a-resumed-coroutine-lost-its-locals.md) | A resumed coroutine lost its locals | fixed |
-| [B1141](B1141-similar-long-keys-make-a-table-slow.md) | Similar long keys make a Lua table slow | open |
+| [B1141](B1141-similar-long-keys-make-a-table-slow.md) | Similar long keys make a Lua table slow | fixed |
 | [B1142](B1142-a-flat-script-was-called-nested.md) | A flat script was called "nested too deeply" | fixed |
 | [B1160](B1160-virtual-hosted-request-reached-another-bucket.md) | A request with its bucket in the host's name reached another bucket | fixed |
 | [B1161](B1161-a-version-2-url-drops-its-limits.md) | A presigned URL of version 2 drops its limits | open |
@@ -544,9 +544,9 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B1242](B1242-a-long-paste-lost-lines.md) | A long paste lost lines | fixed |
 | [B1243](B1243-a-redirected-job-lost-what-it-left-running.md) | A redirected job lost what it had left running | fixed |
 | [B1244](B1244-ctrl-c-missed-the-foreground-job.md) | Ctrl-C missed the foreground job of a redirected run | fixed |
-| [B1245](B1245-btrfs-refused-healed-bytes.md) | Btrfs refused healed bytes | fixed |
-| [B1246](B1246-a-host-did-not-start-on-a-full-xfs.md) | A killed host served nothing on a full XFS | fixed |
-| [B1260](B1260-a-recovery-at-a-time-failed-for-later-tenants.md) | A recovery at a time failed for tenants that did not yet exist | fixed in part; the rest is open |
+| [B1245](B1245-btrfs-refused-healed-bytes.md) | Btrfs refused healed bytes | fixed in part; the rest is open |
+| [B1246](B1246-a-host-did-not-start-on-a-full-xfs.md) | A killed host served nothing on a full XFS | fixed in part; the rest is open |
+| [B1260](B1260-a-recovery-at-a-time-failed-for-later-tenants.md) | A recovery at a time failed for tenants that did not yet exist | fixed |
 | [B1261](B1261-a-buckets-rules-defeated-the-archive.md) | A bucket's expiry rule or versions defeated the archive, unnoticed | fixed |
 | [B1262](B1262-init-refused-a-new-fleet-with-more-groups.md) | `init` refused the new fleet that the manual advised for more ledger groups | fixed |
 | [B1263](B1263-the-lag-left-out-unserved-tenants.md) | `status` said that the archive had every write of a tenant that was not served | fixed |
@@ -568,8 +568,8 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B1300](B1300-backup-deadlocked-the-host.md) | A backup beside a program deadlocked the host | fixed |
 | [B1301](B1301-pop-passed-over-a-key-with-elements.md) | `BLPOP` passed over a key that had an element | fixed in part; the rest is open |
 | [B1302](B1302-date-of-a-read-was-not-noted.md) | A read's `Date` matched a later upload | fixed |
-| [B1303](B1303-deleted-objects-files-can-linger.md) | A deleted object's files can linger after a new generation | open |
-| [B1304](B1304-btrfs-with-room-is-called-full.md) | A btrfs with room is called full beside a scratch file | open |
+| [B1303](B1303-deleted-objects-files-can-linger.md) | A deleted object's files can linger after a new generation | not a fault |
+| [B1304](B1304-btrfs-with-room-is-called-full.md) | A btrfs with room is called full beside a scratch file | fixed |
 | [B1320](B1320-key-expires-before-the-time-told.md) | A key expired inside the script that dated it by `TIME` | fixed |
 | [B1321](B1321-refused-login-forgotten-at-a-resumption.md) | A refused login was forgotten after a resumption | fixed |
 | [B1322](B1322-move-brings-a-flushed-script-back.md) | A move brought a flushed script back | fixed in part; the rest is open |
@@ -579,3 +579,49 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B1326](B1326-length-of-an-unpacked-array-with-nil.md) | An unpacked array with a nil had another length than in Valkey | fixed |
 | [B1327](B1327-test-wrote-before-its-client-waited.md) | A test wrote before its client had begun to wait | fixed |
 | [B1328](B1328-move-stalls-behind-a-transaction.md) | A move stalled behind a transaction that had ended | fixed |
+| [B1400](B1400-a-plain-election-makes-a-deletion-need-a-waiver.md) | After a plain election, a deletion needs `--without` | open |
+| [B1401](B1401-an-owner-does-not-ask-its-stand-in.md) | An owner serves a tenant before its stand-in says that it was suspended | open |
+| [B1402](B1402-a-write-in-doubt-forked-a-tenant.md) | A write in doubt forked a tenant that had lost nothing | fixed |
+| [B1403](B1403-a-deletion-took-a-reinstated-tombstone.md) | A deletion took a reinstated tombstone for its own | fixed |
+| [B1420](B1420-a-stop-repeated-an-event-loops-write.md) | A stop made a busy ioredis repeat a write | fixed |
+| [B1421](B1421-a-paused-run-made-an-abandoned-write.md) | A paused run made a write that its program had given up | fixed |
+| [B1422](B1422-a-relay-noticed-no-freeze.md) | A host that only relayed noticed no freeze | fixed |
+| [B1423](B1423-a-slow-move-gave-unknown.md) | A slow move gave relayed writers `UNKNOWN` | fixed |
+| [B1440](B1440-a-moved-secret-was-readable.md) | A secret was readable once it had been moved | fixed in part; the rest is open |
+| [B1441](B1441-a-listing-kept-an-entrys-old-type.md) | A listing kept an entry's old type | fixed |
+| [B1442](B1442-own-files-of-another-group-were-frozen.md) | A run without root could not change its own files of another group | fixed in part; the rest is open |
+| [B1443](B1443-a-large-store-waits-beside-dead-bytes.md) | Stores through a mapping wait for room that cleaning could make | fixed |
+| [B1444](B1444-a-whole-job-exits-137.md) | A job exits 137 though its lent output is whole | fixed in part; the rest is open |
+| [B1460](B1460-a-repeated-recovery-mixed-two-times.md) | A repeat of an interrupted recovery mixed two times | fixed |
+| [B1461](B1461-a-paused-target-revived-expired-keys.md) | An export to a paused server revived expired keys | fixed |
+| [B1462](B1462-can-stop-ignored-a-group-that-was-about-to-be-taken.md) | `can-stop` ignored a group that was about to be taken | fixed |
+| [B1463](B1463-forget-failed-beside-a-busy-archiver.md) | `archive forget` failed in a full store beside a busy archiver | fixed |
+| [B1464](B1464-a-young-fleet-ignored-the-dates-of-ids.md) | A recovery in a fleet's first moments ignored the dates of ids | fixed |
+| [B1465](B1465-the-api-could-not-skip-the-archive.md) | The API could not delete a tenant that the archiver could not store | fixed |
+| [B1466](B1466-false-clocks-could-backdate-a-point.md) | False clocks could have a later point chosen for a time | fixed |
+| [B1467](B1467-the-archiver-needed-the-first-group.md) | The archiver needed the first group to hear every host | fixed |
+| [B1468](B1468-two-archives-with-one-url-passed-for-one.md) | Two archives with one URL passed for one | fixed in part; the rest is open |
+| [B1469](B1469-a-hyphen-was-taken-for-an-offset.md) | A time with a hyphen was taken for an offset | fixed |
+| [B1470](B1470-an-import-from-a-new-replica-copied-nothing.md) | An import from a new replica copied nothing | fixed |
+| [B1471](B1471-a-copy-did-not-ride-out-a-lost-host.md) | An import did not ride out a host that was cut off | fixed |
+| [B1480](B1480-hole-before-an-unsubscribe.md) | A planned change left a hole before an `UNSUBSCRIBE` was confirmed | fixed |
+| [B1481](B1481-hole-in-a-subscription-after-a-move.md) | A subscription made just after a move had a hole | fixed |
+| [B1482](B1482-script-in-use-is-forgotten.md) | A script in constant use was forgotten | fixed in part; the rest is open |
+| [B1490](B1490-draining-a-set-passed-the-limit.md) | A script that drained a set passed its limit of work | fixed |
+| [B1491](B1491-idle-connections-filled-the-share.md) | Idle read-only connections filled their tenant's share | fixed |
+| [B1492](B1492-renewed-subscription-had-a-hole.md) | A subscription that was renewed at once had a hole | fixed |
+| [B1500](B1500-a-killed-replica-answered-in-the-ledgers-tests.md) | A killed replica still answered, in the ledger's tests | fixed |
+| [B1501](B1501-a-stop-gave-up-on-excusing.md) | A replica that stopped just after a peer's restart left a dead peer unexcused | fixed |
+| [B1502](B1502-audit-called-a-kept-receipt-given-up.md) | `audit` called a kept receipt given up | fixed |
+| [B1503](B1503-an-older-file-shut-out-a-healthy-machine.md) | A replacement from an older file shut out a healthy machine | fixed in part; the rest is open |
+| [B1504](B1504-a-silent-ledger-gave-a-serial-out-twice.md) | A replacement beside a silent ledger shut nobody out | fixed in part; the rest is open |
+| [B1505](B1505-a-recovered-fleet-obeys-a-replaced-machine.md) | A recovered fleet obeys a replica's replaced machine | open |
+| [B1506](B1506-a-clone-forgot-its-key-when-its-source-was-reused.md) | A repeated clone was refused once its source's name was reused | fixed |
+| [B1507](B1507-finish-named-the-wrong-machine.md) | `upgrade finish` named the wrong machine of a spread ledger | fixed |
+| [B1508](B1508-host-revoke-took-an-administrators-label.md) | `host revoke` took an administrator's label | fixed |
+| [B1509](B1509-status-never-named-a-retired-revoked-host.md) | `status` never named a revoked host that had left the fleet file | fixed |
+| [B1510](B1510-a-clone-landed-on-a-drained-host.md) | A clone landed on a host that was drained meanwhile | fixed |
+| [B1511](B1511-the-guide-never-upgraded-the-api.md) | The guide's steps left the API and the archivers behind | fixed |
+| [B1512](B1512-overlapping-rotations-shared-a-secret.md) | Overlapping rotations gave two callers one secret | fixed in part; the rest is open |
+| [B1513](B1513-empty-replicas-never-found-a-moved-peer.md) | Replicas with empty disks never found a peer that had moved | fixed |
+| [B1514](B1514-a-returning-replica-was-excused-again-at-once.md) | A replica that returned for a moment was excused again at once | fixed |

@@ -151,17 +151,21 @@ def test_init_makes_new_spares_after_another_operator_has_used_its_copies_up(lab
 
 
 @pytest.mark.bug("B1503")
-def test_a_file_from_before_the_ledger_was_spread_replaces_no_giver(labs: Labs) -> None:
+@pytest.mark.parametrize(
+    "down", [[], pytest.param(["ledger-3"], marks=pytest.mark.bug("B1503", open="it was replaced"))]
+)
+def test_a_file_from_before_the_ledger_was_spread_replaces_no_giver(labs: Labs, down: list[str]) -> None:
     keys = {f"ledger-{n + 3}": f'takes = {{ group = 1, from = "ledger-{n}" }}' for n in range(3)}
     lab = install(labs, hosts=1, replicas=6, tenants=0, top="copies = 1\nledger_groups = 2", keys=keys)
     tables, earlier = (lab.folder / "fleet.toml").read_text().split("[["), labs.new_folder()
     (earlier / "fleet.toml").write_text("[[".join(it for it in tables if "takes" not in it))
     shutil.copy(lab.folder / "fleet/authority.toml", earlier)
     subprocess.run([lab.program, "init", earlier / "fleet.toml", "--out", earlier], check=True)
-    lab.kill("ledger-0")
+    lab.kill("ledger-0", *down)
     replacement = ["ledger", "replace", "ledger-0", "--address=127.0.3.9"]
     ran = subprocess.run([lab.program, "--config", earlier / "admin.toml", *replacement], capture_output=True)
-    assert ran.returncode and b"runs group 1 for ledger-0" in ran.stderr
+    assert ran.returncode, "it was replaced"
+    assert b"runs group 1 for ledger-0" in ran.stderr
     lab.admin(*replacement)
 
 
@@ -184,3 +188,16 @@ def test_a_replaced_machine_does_not_work_in_a_recovered_fleet(labs: Labs) -> No
     shutil.copy(lab.folder / "fleet/authority.toml", lab.folder)
     recover_all(new := lose(labs, archive))
     assert_turned_away(new.lab, labs, replaced / "bundle", is_foreign=True)
+
+
+@pytest.mark.bug("B1504", open="a serial was given out twice")
+def test_a_replica_with_an_empty_disk_is_not_believed_about_serials(labs: Labs) -> None:
+    lab = install(labs, hosts=1, tenants=0, top="copies = 1\nledger_groups = 1")
+    replace(lab, with_spares(lab, first_of(lab).issue("other", "operator")), "ledger-0")
+    lab.kill(*lab.nodes)
+    shutil.rmtree(lab.disk("ledger-1"))
+    lab.start("ledger-1")
+    eventually("it answers", lambda: dict(lab.status()["ledger"][0]["replicas"])["ledger-1"])
+    done = first_of(lab).run("ledger replace ledger-0 --address 127.0.0.1")
+    taken = lab.folder / "fleet/spares/ledger-0/taken"
+    assert done.returncode or int(taken.read_text()) > 1, "a serial was given out twice"
