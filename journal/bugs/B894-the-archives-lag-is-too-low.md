@@ -29,6 +29,10 @@ A recovery with `--at` says so and goes on.
 
 The lag of a tenant that was created since the last round is too high. Each round makes one entry of the ledger's log. A ledger that loses its records loses these too, and a `forget` with no `--config` cannot set the mark. After a second put-back, each tenant that was deleted since the first needs `--at`.
 
+## Still open
+
+That refusal after a second put-back is wrong for a tenant that was deleted with every write archived. The model that tried to break the fix found it, and a test that is expected to fail shows it. The ledger keeps one span of time for each shard, and the second put-back stretches it. Starting the span anew would pass the tenants that the first put-back did harm, so a fix needs a list of spans.
+
 ## What failed
 
 Going by what each owner knows of its tenants' points lost by reasoning. That is gone after a move or a deletion, and it would condemn a copy of the archive at another URL.

@@ -5,8 +5,9 @@ import json
 import os
 import shutil
 import time
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import closing, contextmanager
 from functools import partial
 
 import pytest
@@ -20,6 +21,14 @@ from test_archive_faults import seconds
 from test_archive_recoveries import lose
 from test_upgrade import wall_clock
 from waiting import eventually, within
+
+
+@contextmanager
+def put_back_afterwards(archive: Archive) -> Iterator[None]:
+    shutil.copytree(archive.folder, earlier := archive.folder.with_name("earlier"))
+    yield
+    shutil.rmtree(archive.folder)
+    earlier.rename(archive.folder)
 
 
 @pytest.mark.bug("B826")
@@ -358,3 +367,63 @@ def test_an_archiver_exits_when_an_archive_of_the_same_shape_takes_its_place(lab
     eventually("it runs", lambda: len(archive.listed(tenant.name)) > 1)
     (archive.folder / "salt").write_bytes(os.urandom(16))
     assert archiver.wait(60) == 1
+
+
+@pytest.mark.bug("B1468", open="it passes for current")
+@pytest.mark.parametrize("harm", ["lost", "damaged"])
+def test_a_put_back_is_seen_though_the_salt_is_harmed_too(labs: Labs, harm: str) -> None:
+    (archive := Archive.beside(lab := labs.start(hosts=1))).once()
+    with put_back_afterwards(archive):
+        lab.insist(tenant := lab.tenants[0], "SET", "key", "archived")
+        archive.once()
+    salt = archive.folder / "salt"
+    salt.unlink() if harm == "lost" else salt.write_bytes(bytes(16))
+    assert archive.attempt("tenant", "recover", tenant.name, "--as=back").returncode, "it passes for current"
+
+
+@pytest.mark.bug("B1468", open="it passes for current")
+def test_a_put_back_is_seen_after_an_archiver_went_on_in_an_archive_with_no_salt(labs: Labs) -> None:
+    """To the archiver, the salt's removal looks as if an archive from 0.7.0 were mounted over its own."""
+    (archive := Archive.beside(lab := labs.start(hosts=1))).once()
+    with put_back_afterwards(archive):
+        lab.insist(tenant := lab.tenants[0], "SET", "key", 1)
+        archiver = archive.start("--every=1s")
+        eventually("it runs", lambda: len(archive.listed(tenant.name)) > 1)
+        (archive.folder / "salt").unlink()
+        lab.insist(tenant, "SET", "key", 2)
+        eventually("it goes on", lambda: len(archive.listed(tenant.name)) > 2)
+        archiver.kill()
+        archiver.wait()
+    (archive.folder / "salt").unlink()
+    assert archive.attempt("tenant", "recover", tenant.name, "--as=back").returncode, "it passes for current"
+
+
+@pytest.mark.bug("B1468", open="has been put back")
+def test_an_archive_is_not_called_put_back_for_the_points_of_its_copy(labs: Labs) -> None:
+    (archive := Archive.beside(lab := labs.start(hosts=1))).once()
+    shutil.copytree(original := archive.folder.rename(labs.folder / "original"), archive.folder)
+    lab.insist(lab.tenants[0], "INCR", "n")
+    archive.once()
+    shutil.rmtree(archive.folder)
+    original.rename(archive.folder)
+    ran = archive.attempt("archive", "verify")
+    assert ran.returncode == 0, ran.stdout + ran.stderr
+
+
+@pytest.mark.bug("B894", open="deleted before it could be copied again")
+def test_a_second_put_back_spares_a_tenant_that_was_deleted_with_every_write_archived(labs: Labs) -> None:
+    (archive := Archive.beside(lab := labs.start(hosts=1, tenants=2))).once("--shards=1")
+    gone, other = lab.tenants
+
+    def put_back_and_mend() -> None:
+        with put_back_afterwards(archive):
+            lab.insist(other, "INCR", "n")
+            archive.once()
+        archive.once()
+
+    put_back_and_mend()
+    lab.admin("tenant", "delete", gone.name, "--yes")
+    archive.once()
+    put_back_and_mend()
+    ran = archive.attempt("tenant", "recover", gone.name, "--as=back")
+    assert ran.returncode == 0, ran.stderr

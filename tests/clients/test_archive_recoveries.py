@@ -6,7 +6,9 @@ import time
 import pytest
 import redis
 from archives import Archive
+from disks import Disk
 from fleet import KEELBOX
+from installed import install
 from lab import Labs
 from test_archive import names, now
 from test_archive_drill import recover_all, successor
@@ -187,3 +189,18 @@ def test_a_repeat_of_an_interrupted_recovery_does_not_mix_two_times(labs: Labs) 
     archive.once()
     assert f"an earlier run made {tenant.name}-new" in archive.failure(*command)
     assert json.loads(out.read_text())["tenants"] == whole["tenants"]
+
+
+@pytest.mark.bug("B1476", open="every run fails")
+@pytest.mark.root
+def test_a_recovery_ends_beside_a_full_host(labs: Labs) -> None:
+    disks = {"host-0": Disk("tmpfs", 512)}
+    archive = Archive.beside(lab := install(labs, replicas=1, tenants=0, top="copies = 1", disks=disks))
+    lab.admin("tenant", "create", "acme", "--host=host-2")
+    archive.once()
+    lab.kill("host-2")
+    disks["host-0"].fill(leave=0)
+    eventually("it is full", lambda: "disk full" in lab.operate("status").stdout)
+    command = ["archive", "recover", "--of-hosts=host-2", "--suffix=-new", f"--out={labs.folder}/out"]
+    runs = [archive.attempt(*command, "--timeout=3s") for _ in range(2)]
+    assert runs[-1].returncode == 0, f"every run fails: {runs[-1].stderr}"

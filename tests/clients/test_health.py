@@ -1,10 +1,12 @@
 """`status`, `/health`, `can-stop` and the metrics agree on which nodes do their work."""
 
+import json
 import struct
 import subprocess
 import threading
 import time
 from contextlib import closing
+from pathlib import Path
 
 import pytest
 from disks import Disk
@@ -13,6 +15,7 @@ from installed import install
 from lab import Lab, Labs
 from proxy import Proxy
 from test_ledger_disks import wait_for_replicas
+from test_upgrade import FIRST_PORT, HOUR, MADE_AT, keelbox, started
 from waiting import eventually, within
 
 MIB = 1 << 20
@@ -169,3 +172,21 @@ def test_a_replica_is_needed_for_a_group_that_has_yet_to_be_taken_from_it(labs: 
     eventually("it has its other group", lambda: lab.monitor("ledger-0", "/health")[0] == 200)
     assert not within(3, lambda: not objection(lab, "ledger-1"))
     eventually("that group is the cause", lambda: "group 1" in objection(lab, "ledger-1"))
+
+
+@pytest.mark.bug("B1475", open="it may stop")
+def test_a_replica_that_a_host_needs_cannot_stop_during_an_upgrade(tmp_path: Path) -> None:
+    released = Path(__file__).with_name("upgrades") / "0.7.0.tar.xz"
+    subprocess.run(["tar", "-xf", released, "--no-same-owner", "-C", tmp_path], check=True)
+    cluster = json.loads((tmp_path / "cluster.json").read_text())
+    # No node takes the last of the fleet's ports.
+    cluster["hosts"][0]["arguments"].append(f"--via=replica-2=127.0.0.1:{FIRST_PORT + 99}")
+    (tmp_path / "cluster.json").write_text(json.dumps(cluster))
+
+    def objects() -> bool:
+        ran = keelbox(tmp_path, "can-stop", "replica-0")
+        return "host-0 cannot reach replica-2" in ran.stdout + ran.stderr
+
+    with started(tmp_path, MADE_AT + HOUR):
+        eventually("the ledger is well", lambda: keelbox(tmp_path, "can-stop", "replica-2").returncode == 0)
+        assert within(10, objects), "it may stop"
