@@ -604,6 +604,8 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B1469](B1469-a-hyphen-was-taken-for-an-offset.md) | A time with a hyphen was taken for an offset | fixed |
 | [B1470](B1470-an-import-from-a-new-replica-copied-nothing.md) | An import from a new replica copied nothing | fixed |
 | [B1471](B1471-a-copy-did-not-ride-out-a-lost-host.md) | An import did not ride out a host that was cut off | fixed |
+| [B1475](B1475-can-stop-misses-a-broken-link-during-an-upgrade.md) | `can-stop` misses a host's broken link during an upgrade | open |
+| [B1476](B1476-a-recovery-keeps-choosing-a-full-host.md) | A recovery keeps choosing a full host | open |
 | [B1480](B1480-hole-before-an-unsubscribe.md) | A planned change left a hole before an `UNSUBSCRIBE` was confirmed | fixed |
 | [B1481](B1481-hole-in-a-subscription-after-a-move.md) | A subscription made just after a move had a hole | fixed |
 | [B1482](B1482-script-in-use-is-forgotten.md) | A script in constant use was forgotten | fixed in part; the rest is open |
