@@ -100,4 +100,5 @@ These ran with development builds, on a busy machine.
 | Seeds 3,100,000 to 3,102,999, at `5bb7f492` | None failed |
 | `runbook.py`, at `5bb7f492` | It stopped at [B1513](bugs/B1513-empty-replicas-never-found-a-moved-peer.md). With that fix there was no violation, and all 53 lies were caught |
 | `service.py`, at `5bb7f492` | No violation in 71,023 events, but one lie went unnoticed: an audit without its reinstatement. Only an excuse that has been removed had looked for that. With a rule for it and B1512's fix, there was no violation, and all 61 were caught |
+| `scripts/roll` from 0.7.0 with faults, at `b8d414f6` | None of 178,202 answers was wrong. The longest outage was 2.7 s |
 | `DISASTER_SEEDS=0..120`, before `20e727aa` | Seed 74 kept a write that had got `TRYAGAIN`, as in B864 |

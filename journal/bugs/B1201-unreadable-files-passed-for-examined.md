@@ -49,3 +49,8 @@ The model that tried to break this fix found two ways in which the commits are d
 - Commits in an unreadable log do not keep the segments that they rest on, if the tenant takes enough writes on that host to retire them. This has no test yet.
 
 A disk that gives wrong bytes with no error looks like one with a torn tail. If the right bytes come back at the same length, they are examined only at the next start, if the segment is still there.
+
+## An unread log with one copy
+
+The model that tested the last fixes showed one more trigger, which is open and has no test. A power cut leaves a tenant's last writes only in its one host's log, the ledger goes back, and that log has read errors. The host serves the old data, though it knows of the rewind.
+One fix refused such a boot. It was undone, since a lasting bad block then kept tenants unserved even after `reinstate`. Counting the log only until the first reinstatement has not been tried.

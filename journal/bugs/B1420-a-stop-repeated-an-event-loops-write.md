@@ -38,3 +38,7 @@ A client that stalls for longer can still repeat a write, since a host must exit
 The first suspects were four recent changes to how a host parts from its clients. None was at fault. The test's first version passed without the fix, because Node.js joined its two writes into one.
 
 ioredis was at first awaited only if it had lately written. The model that tested the fixes showed that a read 4 s later hid a write whose reply was still unread.
+
+## A reader's stall
+
+The model that tested the last fixes showed that a stalled Node.js client holds a stop for those 15 s even if it has never written.

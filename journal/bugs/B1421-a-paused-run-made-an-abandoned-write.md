@@ -30,3 +30,9 @@ A write on a connection that is still open counts as awaited, and runs. It has n
 ## What failed
 
 The first fix refused every write that might have waited, as a host does. The model that tested the fixes showed that Ctrl-Z and `fg` then failed a program's next write.
+
+The second took 16 KiB of unread input for a close, and never took that back. The model that tested it showed a live connection whose writes then failed for good. A connection now counts as open again once it is silent and answered.
+
+## Still open
+
+A client can give a write up and keep its connection, as ioredis does with `commandTimeout`. That write still runs after the pause, over a newer one. The test has this case as an expected failure.

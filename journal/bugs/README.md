@@ -581,10 +581,10 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B1328](B1328-move-stalls-behind-a-transaction.md) | A move stalled behind a transaction that had ended | fixed |
 | [B1400](B1400-a-plain-election-makes-a-deletion-need-a-waiver.md) | After a plain election, a deletion needs `--without` | open |
 | [B1401](B1401-an-owner-does-not-ask-its-stand-in.md) | An owner serves a tenant before its stand-in says that it was suspended | open |
-| [B1402](B1402-a-write-in-doubt-forked-a-tenant.md) | A write in doubt forked a tenant that had lost nothing | fixed |
+| [B1402](B1402-a-write-in-doubt-forked-a-tenant.md) | A write in doubt forked a tenant that had lost nothing | fixed in part; the rest is open |
 | [B1403](B1403-a-deletion-took-a-reinstated-tombstone.md) | A deletion took a reinstated tombstone for its own | fixed |
 | [B1420](B1420-a-stop-repeated-an-event-loops-write.md) | A stop made a busy ioredis repeat a write | fixed |
-| [B1421](B1421-a-paused-run-made-an-abandoned-write.md) | A paused run made a write that its program had given up | fixed |
+| [B1421](B1421-a-paused-run-made-an-abandoned-write.md) | A paused run made a write that its program had given up | fixed in part; the rest is open |
 | [B1422](B1422-a-relay-noticed-no-freeze.md) | A host that only relayed noticed no freeze | fixed |
 | [B1423](B1423-a-slow-move-gave-unknown.md) | A slow move gave relayed writers `UNKNOWN` | fixed |
 | [B1440](B1440-a-moved-secret-was-readable.md) | A secret was readable once it had been moved | fixed in part; the rest is open |
@@ -627,3 +627,4 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B1512](B1512-overlapping-rotations-shared-a-secret.md) | Overlapping rotations gave two callers one secret | fixed in part; the rest is open |
 | [B1513](B1513-empty-replicas-never-found-a-moved-peer.md) | Replicas with empty disks never found a peer that had moved | fixed |
 | [B1514](B1514-a-returning-replica-was-excused-again-at-once.md) | A replica that returned for a moment was excused again at once | fixed |
+| [B1515](B1515-an-interrupted-clones-files-outlast-deletion.md) | An interrupted clone's files outlast the deletion of both tenants | open |

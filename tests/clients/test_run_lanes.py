@@ -174,9 +174,37 @@ print(sum(map(bool, left.values()))), input()
 
 
 @pytest.mark.bug("B1421")
+def test_a_connection_that_outlasts_its_runs_pause_can_write_again(runner: Runner) -> None:
+    source = f"""{CLIENT}
+kept, probe = (socket.create_connection(("127.0.0.1", 6379)) for _ in range(2))
+r.ping(); print("ready")
+probe.settimeout(3)
+try:
+    while True: probe.sendall(b"PING\\r\\n"); probe.recv(99); time.sleep(0.01)
+except TimeoutError:
+    kept.sendall(b"SET large " + b"x" * 40_000 + b"\\r\\n")
+replies = kept.makefile("rb"); replies.readline(); time.sleep(1)
+kept.sendall(b"SET small 1\\r\\n"); print(replies.read(3))
+"""
+    with runner.start(python(source), "--no-volume", *RECORDS) as run:
+        assert read_line(run.stdout) == "ready\n"
+        run.send_signal(signal.SIGSTOP)
+        time.sleep(8)
+        run.send_signal(signal.SIGCONT)
+        assert read_line(run.stdout) == "b'+OK'\n"
+
+
+@pytest.mark.bug("B1421")
+@pytest.mark.parametrize(
+    "ending",
+    [
+        "old.shutdown(socket.SHUT_WR)",
+        pytest.param("pass", marks=pytest.mark.bug("B1421", open="the old write ran")),
+    ],
+)
 @pytest.mark.parametrize("connection", ["kept", "connect()"])
 def test_a_run_that_wakes_makes_no_write_that_its_program_has_given_up(
-    runner: Runner, connection: str
+    runner: Runner, connection: str, ending: str
 ) -> None:
     source = f"""{CLIENT}
 connect = lambda: socket.create_connection(("127.0.0.1", 6379))
@@ -188,7 +216,7 @@ try:
 except TimeoutError:
     old = {connection}
     old.sendall(b"SET key old\\r\\n")
-    old.shutdown(socket.SHUT_WR)
+    {ending}
     probe.sendall(b"SET awaited 1\\r\\n")
 probe.settimeout(None); replies = probe.makefile("rb"); replies.readline()
 print(old.recv(9), r.get("key"), replies.read(3))
@@ -198,4 +226,4 @@ print(old.recv(9), r.get("key"), replies.read(3))
         run.send_signal(signal.SIGSTOP)
         time.sleep(8)
         run.send_signal(signal.SIGCONT)
-        assert read_line(run.stdout) == "b'-TRYAGAIN' b'first' b'+OK'\n"
+        assert read_line(run.stdout) == "b'-TRYAGAIN' b'first' b'+OK'\n", "the old write ran"

@@ -207,6 +207,8 @@ impl<Dial: Fn() -> BoxFuture<'static, Lane>> Guest<'_, Dial> {
                     self.vigil.note_silence(context);
                     if !self.conversation.is_owed() {
                         self.at_last_rest = (self.received_bytes, self.conversation.failed_writes);
+                        // Its close would have shown by now.
+                        self.has_given_up &= self.received_bytes > self.answered_bytes;
                     }
                 }
                 return false;
