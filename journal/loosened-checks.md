@@ -68,6 +68,7 @@ B500's test is arithmetic, and was not repeated. `four_groups_spread_from_three_
 | A move behind a long transaction (B919) | The expected failure with a real program is deleted, since its verdict went by speed. The enclave's test now demands that the tenant stays served | Looser. A sleep has replaced the proof that the drain began |
 | The API's tour | Its repeated deletion has `skip_archive` | As strict, but no plain repeat is left |
 | Flipped bits on real filesystems | It reads both files before it damages either | As strict |
+| A read-only client's scripts through moves (B914) | Since its fix was undone, the long ones are expected to fail again, and the other case sends 200 scripts, not 5,000 | Weaker |
 | B6's pipeline that pauses | It is expected to fail again, since its fix was undone | None |
 | Blocked clients beside Valkey | It makes sure that the client is waiting (B1327) | Fair |
 

@@ -101,4 +101,5 @@ These ran with development builds, on a busy machine.
 | `runbook.py`, at `5bb7f492` | It stopped at [B1513](bugs/B1513-empty-replicas-never-found-a-moved-peer.md). With that fix there was no violation, and all 53 lies were caught |
 | `service.py`, at `5bb7f492` | No violation in 71,023 events, but one lie went unnoticed: an audit without its reinstatement. Only an excuse that has been removed had looked for that. With a rule for it and B1512's fix, there was no violation, and all 61 were caught |
 | `scripts/roll` from 0.7.0 with faults, at `b8d414f6` | None of 178,202 answers was wrong. The longest outage was 2.7 s |
+| An independent recorder's four stories, at `b8d414f6` | No write was lost. The rough one found [B1515](bugs/B1515-an-interrupted-clones-files-outlast-deletion.md) |
 | `DISASTER_SEEDS=0..120`, before `20e727aa` | Seed 74 kept a write that had got `TRYAGAIN`, as in B864 |

@@ -27,3 +27,7 @@ A rotation that loses a race takes another fence. Two rotations by one administr
 ## What failed
 
 The first verdict was "not a fault", since whoever may rotate may also read any secret. The tester refuted that: callers pass secrets on.
+
+## What is left
+
+The model that tested this fix killed and paused hosts amid one administrator's rotations. Some pair shared a secret in 7 of 10 runs, of about 240 rotations each. That is open, and has no test.
