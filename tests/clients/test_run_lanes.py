@@ -1,5 +1,6 @@
 """Links and the records port, when a program does not read or a run or host stands still."""
 
+import os
 import re
 import signal
 import socket
@@ -199,14 +200,17 @@ kept.sendall(b"SET small 1\\r\\n"); print(replies.read(3))
     "ending",
     [
         "old.shutdown(socket.SHUT_WR)",
-        pytest.param("pass", marks=pytest.mark.bug("B1421", open="the old write ran")),
+        "pass",
+        "while not select.select([old], [], [], 0.02)[0]: old.sendall(b'PING\\r\\n')",
     ],
+    ids=["closes", "stays", "goes on asking"],
 )
 @pytest.mark.parametrize("connection", ["kept", "connect()"])
 def test_a_run_that_wakes_makes_no_write_that_its_program_has_given_up(
     runner: Runner, connection: str, ending: str
 ) -> None:
     source = f"""{CLIENT}
+import select
 connect = lambda: socket.create_connection(("127.0.0.1", 6379))
 kept, probe = connect(), connect()
 r.set("key", "first"); print("ready")
@@ -217,8 +221,8 @@ except TimeoutError:
     old = {connection}
     old.sendall(b"SET key old\\r\\n")
     {ending}
-    probe.sendall(b"SET awaited 1\\r\\n")
 probe.settimeout(None); replies = probe.makefile("rb"); replies.readline()
+probe.sendall(b"SET awaited 1\\r\\n")
 print(old.recv(9), r.get("key"), replies.read(3))
 """
     with runner.start(python(source), "--no-volume", *RECORDS) as run:
@@ -227,3 +231,40 @@ print(old.recv(9), r.get("key"), replies.read(3))
         time.sleep(8)
         run.send_signal(signal.SIGCONT)
         assert read_line(run.stdout) == "b'-TRYAGAIN' b'first' b'+OK'\n", "the old write ran"
+
+
+@pytest.mark.bug("B1421")
+@pytest.mark.parametrize(("stop", "parts"), [("SIGTSTP", 50), ("SIGSTOP", 1)], ids=["Ctrl-Z", "frozen"])
+def test_a_program_that_was_paused_with_its_run_can_write_at_once(
+    runner: Runner, stop: str, parts: int
+) -> None:
+    source = f"""
+import signal, socket
+it = socket.create_connection(("127.0.0.1", 6379)); replies = it.makefile("rb")
+it.setsockopt(socket.SOL_TCP, socket.TCP_NODELAY, 1)
+it.sendall(b"SET key 1\\r\\n"); replies.readline(); print("ready"); input()
+signal.raise_signal(signal.{stop})
+for _ in range({parts}): it.sendall(b"SET key 2\\r\\n")
+print(*{{replies.readline().strip() for _ in range({parts})}})
+"""
+
+    def children(process: int) -> list[int]:
+        lists = Path(f"/proc/{process}/task").glob("*/children")
+        return [int(child) for it in lists for child in it.read_text().split()]
+
+    def is_stopped(process: int) -> bool:
+        return "(stopped)" in Path(f"/proc/{process}/status").read_text()
+
+    with runner.start(python(source), "--no-volume", *RECORDS) as run:
+        assert read_line(run.stdout) == "ready\n"
+        [program] = children(*children(run.pid))
+        tell(run)
+        eventually(lambda: is_stopped(program))
+        if stop == "SIGSTOP":
+            run.send_signal(signal.SIGSTOP)
+        eventually(lambda: is_stopped(run.pid))
+        time.sleep(5)
+        run.send_signal(signal.SIGCONT)
+        if stop == "SIGSTOP":
+            os.kill(program, signal.SIGCONT)
+        assert read_line(run.stdout) == "b'+OK'\n"

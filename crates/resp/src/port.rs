@@ -9,11 +9,12 @@ use std::{
     pin::Pin,
     sync::Arc,
     task::{Context, Poll},
+    time::Duration,
 };
 
 use futures::{FutureExt, future::BoxFuture};
 use keelbox_chain::TenantName;
-use keelbox_enclave::{Charge, Error, Exhausted, PATIENCE, Pulse, Share, Traffic, Vigil};
+use keelbox_enclave::{Charge, Error, Exhausted, Pulse, Share, Traffic, Vigil};
 use keelbox_machine::{Machine, Stream, level::Levels};
 use keelbox_shares::Shares;
 use keelbox_volume::lane::{Inlet, Lane, Piece};
@@ -39,6 +40,20 @@ const MEMORY_BYTES: usize = 1 << 40;
 /// A client that closes with replies unread resets its connection, and its kernel drops what it has yet to send. A burst
 /// of less than this has left at once.
 const SURE_BURST_BYTES: u64 = 16 << 10;
+
+/// A pause's aftermath, and the beat after it, with some slack.
+const CALMING: Duration = Duration::from_millis(600);
+/// No client gives a request up this soon.
+const NEW: Duration = Duration::from_millis(200);
+
+/// What the kernel has taken from a client, whether or not it has been read.
+pub struct Intake {
+    pub bytes: u64,
+    /// Those with data. The count wraps.
+    pub packets: u32,
+    /// Of the last one. The kernel keeps no other's.
+    pub age: Duration,
+}
 
 /// What a client that has gone knows of its writes.
 pub enum Served {
@@ -70,11 +85,12 @@ struct Guest<'a, Dial> {
     last: Option<Piece>,
     charge: Charge,
     alarm: Alarm,
-    began: Instant,
     vigil: Vigil,
-    may_have_closed: &'a (dyn Fn() -> bool + Sync),
-    /// It has closed behind input that may have waited through a long pause, and may have written again since.
-    has_given_up: bool,
+    intake: &'a (dyn Fn() -> Option<Intake> + Sync),
+    /// When all its input had last been read, and how many packets that was.
+    drained: (Instant, u32),
+    /// The end of the last long pause through which its input may have waited. It may have given that up.
+    woke: Instant,
     received_bytes: u64,
     /// That, and the count of failed writes, when the client was last silent and owed nothing.
     at_last_rest: (u64, u64),
@@ -97,19 +113,27 @@ impl Port {
         })
     }
 
+    /// After a pause, waits until each idle connection has been found empty, so that nothing sent later seems old.
+    pub async fn calm(&self) {
+        if self.pulse.recent_pause().is_some() {
+            sleep(CALMING).await;
+        }
+    }
+
     /// Serves the client with this `number` for as long as it stays. `dial` opens a lane to the owner, once there is one.
-    /// `may_have_closed` looks past the client's unread input.
     pub async fn serve<F>(
         &self,
         stream: Stream,
         number: u64,
         dial: impl Fn() -> F,
-        may_have_closed: impl Fn() -> bool + Sync,
+        intake: impl Fn() -> Option<Intake> + Sync,
     ) -> Served
     where
         F: Future<Output = Lane> + Send + 'static,
     {
         let began = Instant::now();
+        // With no handshake, a client can connect and write during a pause.
+        let empty = self.pulse.recent_pause().unwrap_or(began);
         let mut client = Guest {
             stream,
             dial: || dial().boxed(),
@@ -120,17 +144,17 @@ impl Port {
             last: None,
             charge: self.share.empty_charge(),
             alarm: Alarm::default(),
-            began,
-            // With no handshake, a client can connect and write during a pause.
-            vigil: self.pulse.vigil(self.pulse.recent_pause().unwrap_or(began)),
-            may_have_closed: &may_have_closed,
-            has_given_up: false,
+            vigil: self.pulse.vigil(empty),
+            intake: &intake,
+            drained: (empty, 0),
+            woke: empty,
             received_bytes: 0,
             at_last_rest: (0, 0),
             answered_bytes: 0,
             is_deaf: false,
             was_reset: false,
         };
+        client.conversation.note_silence();
         let is_whole = client.converse().await.is_ok();
         let ((rested_bytes, old_failures), failures) =
             (client.at_last_rest, client.conversation.failed_writes);
@@ -173,8 +197,7 @@ impl<Dial: Fn() -> BoxFuture<'static, Lane>> Guest<'_, Dial> {
         let mut clock = Clock::at(Instant::now());
         let around = Surroundings { now: clock.now, has_room: true, has_room_to_spare: true };
         let mut has_moved = self.conversation.begin_turn(around);
-        has_moved |=
-            self.receive(context, clock.now) | self.seek(context) | self.exchange(context, &mut clock);
+        has_moved |= self.receive(context) | self.seek(context) | self.exchange(context, &mut clock);
         has_moved |= self.conversation.judge(self.received_bytes) | self.send(context)?;
         let is_over = self.conversation.outcome().is_some();
         if has_moved || is_over {
@@ -184,7 +207,7 @@ impl<Dial: Fn() -> BoxFuture<'static, Lane>> Guest<'_, Dial> {
         Poll::Pending
     }
 
-    fn receive(&mut self, context: &mut Context, now: Instant) -> bool {
+    fn receive(&mut self, context: &mut Context) -> bool {
         let is_backed_up = self.route.as_ref().is_some_and(|(route, _)| route.is_backed_up());
         let count @ 1.. = self.conversation.readable_bytes(is_backed_up) else { return false };
         let mut buffer = [MaybeUninit::uninit(); CHUNK_BYTES];
@@ -192,10 +215,11 @@ impl<Dial: Fn() -> BoxFuture<'static, Lane>> Guest<'_, Dial> {
         match Pin::new(&mut self.stream).poll_read(context, &mut buffer) {
             Poll::Ready(Ok(())) if !buffer.filled().is_empty() => {
                 self.received_bytes += buffer.filled().len() as u64;
-                // One that is still there may have been paused too, and have sent this only now.
-                self.has_given_up |=
-                    self.vigil.woke() > self.vigil.earliest_arrival() && (self.may_have_closed)();
-                self.conversation.note_input(buffer.filled(), now, self.began);
+                let (woke, earliest) = (self.vigil.woke(), self.earliest_arrival());
+                if earliest < woke {
+                    self.woke = woke;
+                }
+                self.conversation.note_input(buffer.filled(), earliest, self.woke);
             }
             Poll::Ready(end) => {
                 end.unwrap_or_else(|error| self.note_failure(&error));
@@ -207,14 +231,26 @@ impl<Dial: Fn() -> BoxFuture<'static, Lane>> Guest<'_, Dial> {
                     self.vigil.note_silence(context);
                     if !self.conversation.is_owed() {
                         self.at_last_rest = (self.received_bytes, self.conversation.failed_writes);
-                        // Its close would have shown by now.
-                        self.has_given_up &= self.received_bytes > self.answered_bytes;
                     }
                 }
                 return false;
             }
         }
         true
+    }
+
+    /// Dates what has just been read. A program that was paused with its run may have sent that only now.
+    fn earliest_arrival(&mut self) -> Instant {
+        let (now, (mut empty, packets)) = (Instant::now(), self.drained);
+        if let Some(intake) = (self.intake)() {
+            if intake.packets == packets.wrapping_add(1) && intake.age < NEW {
+                empty = now;
+            }
+            if intake.bytes == self.received_bytes {
+                self.drained = (now, intake.packets);
+            }
+        }
+        self.vigil.earliest_arrival().max(empty)
     }
 
     fn seek(&mut self, context: &mut Context) -> bool {
@@ -245,16 +281,14 @@ impl<Dial: Fn() -> BoxFuture<'static, Lane>> Guest<'_, Dial> {
     }
 
     fn exchange(&mut self, context: &mut Context, clock: &mut Clock) -> bool {
-        let Self { conversation, route: Some((route, inlet)), charge, began, has_given_up, .. } = self else {
+        let Self { conversation, route: Some((route, inlet)), charge, woke, .. } = self else {
             return false;
         };
         // The owner counts a lane's traffic itself.
         *conversation.bill() = Traffic::default();
         charge.force(0);
         let means = Means { clock, charge, unsent_bytes: 0, is_out_of_touch: false };
-        // A write runs only if it came after this.
-        let woke = || if *has_given_up { Instant::now() + PATIENCE } else { *began };
-        match route.exchange(context, conversation, woke, means) {
+        match route.exchange(context, conversation, || *woke, means) {
             Ok(has_moved) => has_moved,
             Err(ending) => {
                 self.last = inlet.last();

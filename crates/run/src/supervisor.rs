@@ -160,8 +160,9 @@ pub fn run(args: &Args, prepared: Prepared) -> Result<u8> {
         for (link, listener) in args.link.iter().zip(&mut listeners) {
             ports.link(listener, volume.clone(), link.volume.clone(), link.served)?;
         }
+        let mut records = None;
         if let Some(listener) = listeners.next() {
-            ports.records(listener, volume.clone(), Port::new(machine, &tenant)?)?;
+            ports.records(listener, volume.clone(), records.insert(Port::new(machine, &tenant)?).clone())?;
         }
         if !args.serve.is_empty() {
             ports.serve(volume.clone());
@@ -199,7 +200,7 @@ pub fn run(args: &Args, prepared: Prepared) -> Result<u8> {
         });
         let outputs = futures::future::join_all(outputs);
         let written = async { outputs.await.into_iter().map(|passed| passed?).collect() };
-        let supervisor = Supervisor { sandbox, volume, terminal, ports, progress };
+        let supervisor = Supervisor { sandbox, volume, terminal, ports, records, progress };
         crate::notices::during(&supervisor.volume, &wants_stop, supervisor.supervise(signals, fed, written))
             .await
     });
@@ -232,6 +233,7 @@ struct Supervisor {
     volume: Volume,
     terminal: Terminal,
     ports: Ports,
+    records: Option<Port>,
     /// Notified whenever some standard output or error has been written.
     progress: Arc<Notify>,
 }
@@ -342,7 +344,11 @@ impl Supervisor {
                         self.ports.note_stop().await;
                     }
                     if !is_typed {
-                        self.sandbox.signal(signal, self.terminal.note(signal));
+                        let group = self.terminal.note(signal);
+                        if signal == Signal::CONT && let Some(records) = &self.records {
+                            records.calm().await;
+                        }
+                        self.sandbox.signal(signal, group);
                     }
                     if STOP_SIGNALS.contains(&signal) {
                         if !stops.contains(&signal) {

@@ -1,6 +1,7 @@
 //! The system calls that have no safe wrapper. All of the crate's unsafe code is here.
 #![allow(unsafe_code)]
 
+use keelbox_resp::Intake;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 use rustix::mm::{self, MapFlags, ProtFlags};
@@ -12,6 +13,7 @@ use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 use std::sync::mpsc;
+use std::time::Duration;
 use tokio::io::unix::AsyncFd;
 
 fn check(result: impl Into<i64>) -> io::Result<()> {
@@ -308,6 +310,27 @@ pub fn untaken_bytes(socket: BorrowedFd) -> io::Result<usize> {
     let mut bytes: libc::c_int = 0;
     // SAFETY: this request writes one `int`.
     check(unsafe { libc::ioctl(socket.as_raw_fd(), libc::TIOCOUTQ, &mut bytes) }).map(|()| bytes as usize)
+}
+
+/// What a TCP socket has received.
+pub fn intake(socket: BorrowedFd) -> io::Result<Intake> {
+    /// The start of Linux's `tcp_info`, which is longer than the C library's.
+    #[repr(C)]
+    #[derive(Default)]
+    struct Info {
+        _before: [u32; 13],
+        last_data_recv: u32,
+        _between: [u32; 18],
+        bytes_received: u64,
+        _after: [u32; 4],
+        data_segs_in: u32,
+    }
+    let (mut info, mut bytes) = (Info::default(), size_of::<Info>() as libc::socklen_t);
+    let (socket, place) = (socket.as_raw_fd(), (&raw mut info).cast());
+    // SAFETY: the kernel writes at most `bytes` of `info`, which holds only numbers.
+    check(unsafe { libc::getsockopt(socket, libc::SOL_TCP, libc::TCP_INFO, place, &mut bytes) })?;
+    let age = Duration::from_millis(info.last_data_recv.into());
+    Ok(Intake { bytes: info.bytes_received, packets: info.data_segs_in, age })
 }
 
 fn set_option(socket: BorrowedFd, level: i32, option: i32, value: i32) -> io::Result<()> {

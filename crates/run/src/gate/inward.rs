@@ -11,11 +11,10 @@ use crate::volume::{PeerLane, Volume};
 use anyhow::{Result, bail, ensure};
 use keelbox_resp::{Port, Served};
 use keelbox_volume::lane::{Inlet, Lane};
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::net::{self, Shutdown};
 use std::io;
 use std::net::Ipv4Addr;
-use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::fd::{AsFd, OwnedFd};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, ReadHalf, WriteHalf};
 use tokio::net::TcpStream;
@@ -39,7 +38,7 @@ impl Ports {
                         Box::new(stream),
                         number,
                         || volume.clone().open_records(number),
-                        || may_have_closed(inner.as_fd()),
+                        || sys::intake(inner.as_fd()).ok(),
                     )
                     .await
                 {
@@ -193,11 +192,4 @@ async fn receive(from_peer: ReadHalf<Lane>, inner: &Source) -> Result<()> {
         }
         from_peer.consume(count);
     }
-}
-
-/// Whether the other end has closed, or so much is unread that its close may be waiting behind that.
-fn may_have_closed(socket: BorrowedFd) -> bool {
-    const FULL_BYTES: u64 = 16 << 10;
-    let ended = poll(&mut [PollFd::new(&socket, PollFlags::RDHUP)], Some(&Timespec::default()));
-    ended != Ok(0) || !rustix::io::ioctl_fionread(socket).is_ok_and(|unread| unread < FULL_BYTES)
 }
