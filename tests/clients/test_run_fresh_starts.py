@@ -40,6 +40,24 @@ def lose_an_answer(lab: Lab, run: Process) -> None:
     lab.start(*lab.replicas)
 
 
+@pytest.mark.bug("B1440")
+def test_a_fresh_start_still_hides_a_secret_that_a_deploy_has_moved(labs: Labs, tmp_path: Path) -> None:
+    lab, runner = start_lab(labs)
+    for name in ["app", "next"]:
+        (tmp_path / name).mkdir()
+        (tmp_path / name / "release").write_text(name)
+        (tmp_path / name / "secret").write_text(runner.tenant.secret)
+    command = worker_after(f"echo $(cat {tmp_path}/old/* 2>&-) $(ls /proc/$$/fd/ -l | grep memfd)")
+    with runner.start(
+        command, *FLAGS, f"--secret-file={tmp_path}/app/secret", stdin=subprocess.DEVNULL
+    ) as run:
+        assert read_line(run.stdout) == "\n"
+        (tmp_path / "app").rename(tmp_path / "old")
+        (tmp_path / "next").rename(tmp_path / "app")
+        lose_an_answer(lab, run)
+        assert read_line(run.stdout) == "app\n"
+
+
 @pytest.mark.bug("B872", "B873", "B874", "B935")
 def test_a_fresh_start_has_the_same_path_streams_and_signals(labs: Labs, tmp_path: Path) -> None:
     lab, runner = start_lab(labs)

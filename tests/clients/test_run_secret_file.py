@@ -257,7 +257,7 @@ def test_a_secret_stays_hidden_when_it_is_moved(runner: Runner, base: str, move:
             assert read_line(run.stdout) == "end\n"
 
 
-@pytest.mark.bug("B1440", open="the backup was read")
+@pytest.mark.bug("B1440")
 def test_a_secret_stays_hidden_under_a_new_hard_link(runner: Runner) -> None:
     with tempfile.TemporaryDirectory(dir="/var/tmp") as folder:
         Path(folder, "secret").write_text(runner.tenant.secret)
@@ -266,6 +266,47 @@ def test_a_secret_stays_hidden_under_a_new_hard_link(runner: Runner) -> None:
             assert read_line(run.stdout) == "ready\n"
             os.link(f"{folder}/secret", f"{folder}/backup")
             assert not run.communicate(timeout=PATIENCE)[0], "the backup was read"
+
+
+@pytest.mark.bug("B1440")
+@pytest.mark.parametrize("base", ["/tmp", "/var/tmp"])
+@pytest.mark.parametrize(
+    ("before", "during"),
+    [
+        ("ln app/secret attic", ":"),
+        (":", "cp -al app attic"),
+        ("cp -al app attic", "mv attic cellar"),
+        (":", "ln app/secret attic; cp app/secret .new; mv .new app/secret"),
+    ],
+)
+def test_a_hard_link_in_another_folder_is_hidden(runner: Runner, base: str, before: str, during: str) -> None:
+    with tempfile.TemporaryDirectory(dir=base) as folder:
+        subprocess.run(shell("mkdir app attic; echo shown >attic/other"), cwd=folder, check=True)
+        Path(folder, "app/secret").write_text(runner.tenant.secret)
+        subprocess.run(shell(before), cwd=folder, check=True)
+        wait = "until test -e moved; do sleep 0.1; done; echo seen; until test -e later; do sleep 0.1; done"
+        command = shell(f"cd {folder}; echo ready; {wait}; echo $(cat */other */secret */*/secret)")
+        with runner.start(command, f"--secret-file={folder}/app/secret") as run:
+            assert read_line(run.stdout) == "ready\n"
+            subprocess.run(shell(f"{during}; touch moved"), cwd=folder, check=True)
+            assert read_line(run.stdout) == "seen\n"
+            Path(folder, "later").touch()
+            assert read_line(run.stdout) == "shown\n"
+
+
+@pytest.mark.bug("B1440")
+def test_a_folder_that_is_renamed_twice_does_not_show_its_secret(runner: Runner) -> None:
+    with tempfile.TemporaryDirectory(dir="/var/tmp") as folder:
+        Path(folder, "app").mkdir()
+        Path(folder, "app/secret").write_text(runner.tenant.secret)
+        enter = f"echo ready; until cd {folder}/old; do sleep 0.1; done 2>&-; echo in"
+        command = shell(f"{enter}; while test -e {folder}/old; do sleep 0.1; done; cat secret; echo end")
+        with runner.start(command, f"--secret-file={folder}/app/secret") as run:
+            assert read_line(run.stdout) == "ready\n"
+            os.rename(f"{folder}/app", f"{folder}/old")
+            assert read_line(run.stdout) == "in\n"
+            os.rename(f"{folder}/old", f"{folder}/older")
+            assert read_line(run.stdout) == "end\n"
 
 
 @pytest.mark.bug("B1441")

@@ -18,12 +18,14 @@ use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::{env, process::Command};
 
-/// The session that has ended, the descriptors of its listeners, and the starting folder. The command does not get it.
+/// The session that has ended, the descriptors of its notes and its listeners, and the starting folder. The command does not get it.
 pub const VARIABLE: &str = "KEELBOX_RESTARTED";
 
 /// What a run has from the one before it.
 pub struct Inheritance {
     pub session: SessionId,
+    /// Where the secret's file has been moved.
+    pub notes: Option<OwnedFd>,
     pub listeners: Vec<OwnedFd>,
     /// Where the first run started, or empty. A deploy may put another folder at this path.
     pub folder: PathBuf,
@@ -53,9 +55,10 @@ impl Inheritance {
         let (text, folder) = value.as_bytes().split_at(folder_at);
         let mut words = str::from_utf8(text).unwrap_or_default().split(' ');
         let session = words.next().and_then(|word| word.parse().ok()).map(u128::to_be_bytes).map(SessionId);
-        let listeners: Option<_> = words.map(|word| sys::inherit(word.parse().ok()?).ok()).collect();
+        let mut descriptors = words.map(|word| sys::inherit(word.parse().ok()?).ok());
+        let (notes, listeners) = (descriptors.next().flatten(), descriptors.collect::<Option<_>>());
         let (session, listeners) = session.zip(listeners).with_context(|| format!("unset {VARIABLE}"))?;
-        Ok(Some(Self { session, listeners, folder: OsStr::from_bytes(folder).into() }))
+        Ok(Some(Self { session, notes, listeners, folder: OsStr::from_bytes(folder).into() }))
     }
 
     /// Returns only if it fails. Our arguments end with the command as it was given, and `latest` takes its place.
@@ -72,9 +75,9 @@ impl Inheritance {
             }
         }
         let mut text = u128::from_be_bytes(self.session.0).to_string();
-        for listener in &self.listeners {
-            fcntl_setfd(listener, FdFlags::empty())?;
-            text += &format!(" {}", listener.as_raw_fd());
+        for descriptor in [self.notes.as_ref()].into_iter().chain(self.listeners.iter().map(Some)) {
+            descriptor.map(|it| fcntl_setfd(it, FdFlags::empty())).transpose()?;
+            text += &format!(" {}", descriptor.map_or(-1, AsRawFd::as_raw_fd));
         }
         let value = OsString::from_iter([text.as_ref(), self.folder.as_os_str()]);
         process::setrlimit(Resource::Nofile, settings.open_files)?;

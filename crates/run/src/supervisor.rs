@@ -14,6 +14,7 @@ use futures::{Stream, StreamExt, future::OptionFuture};
 use keelbox_machine::Machine;
 use keelbox_resp::Port;
 use parking_lot::Mutex;
+use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::process::{self, Signal};
 use std::fmt::Display;
 use std::io;
@@ -42,9 +43,13 @@ pub struct Prepared {
 }
 
 pub fn prepare(args: &Args) -> Result<Prepared> {
-    let (inheritance, settings) = (Inheritance::take()?, Settings::read());
+    let (mut inheritance, settings) = (Inheritance::take()?, Settings::read());
     let login = args.login.read()?;
     let (listen, names) = args.inner_addresses()?;
+    let notes = inheritance.as_mut().and_then(|it| it.notes.take());
+    let with_notes = |path| {
+        notes.map_or_else(|| memfd_create("notes", MemfdFlags::CLOEXEC), Ok).map(|notes| (path, notes))
+    };
     let plan = Plan {
         command: args.command.clone(),
         listen,
@@ -57,7 +62,7 @@ pub fn prepare(args: &Args) -> Result<Prepared> {
         callers_folder: inheritance
             .as_ref()
             .map_or_else(|| std::env::current_dir().unwrap_or_default(), |it| it.folder.clone()),
-        secret_file: login.secret_file.clone(),
+        secret_file: login.secret_file.clone().map(with_notes).transpose()?,
     };
     let (sandbox, ends) = match Sandbox::build(&plan, Preview::new(login.clone(), &args.volume)) {
         Err(error) if error.is::<CannotRun>() => return Err(error),
@@ -131,6 +136,7 @@ pub fn run(args: &Args, prepared: Prepared) -> Result<u8> {
             let listeners = published.iter().map(|(it, _)| it.try_clone()).collect::<io::Result<_>>()?;
             legacy = Some(Inheritance {
                 session: volume.session(),
+                notes: plan.secret_file.as_ref().map(|(_, notes)| notes.try_clone()).transpose()?,
                 listeners,
                 folder: plan.callers_folder.clone(),
             });

@@ -7,10 +7,11 @@
 use super::machine::copy_owner_and_mode;
 use super::mounts::{self, READ_ONLY, path_of};
 use super::scratch;
+use super::versions::{Inode, Places, Versions, inode_of};
 use crate::sys;
-use rustix::fs::{CWD, FileType, Mode, OFlags};
+use rustix::fs::{CWD, FileType, Mode};
 use rustix::thread::UnshareFlags;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -19,8 +20,6 @@ use std::{fs, io, thread};
 
 /// As many as Linux follows.
 const MAX_LINKS: usize = 40;
-/// An older one stays hidden only where it last was.
-const MAX_FOLLOWED_VERSIONS: usize = 8;
 
 /// The link to the present version of a volume of Kubernetes. The name of each version begins with two dots too.
 const KUBERNETES_LINK: &str = "..data";
@@ -36,8 +35,8 @@ pub struct Hidden {
 /// Where the secret's path leads. No path here has a link among its folders.
 #[derive(Clone, Default, PartialEq)]
 pub struct Trail {
-    /// The file, which may be missing, and its earlier versions that are still there. Each has its inode.
-    files: BTreeMap<PathBuf, Option<u64>>,
+    /// The file, which may be missing, and its earlier versions that are still there.
+    files: Places,
     /// With their targets.
     links: BTreeMap<PathBuf, PathBuf>,
     /// Those of the links that lead to nothing else.
@@ -48,33 +47,20 @@ pub struct Trail {
 
 struct Scout {
     path: PathBuf,
-    /// The latest files that it has led to, by inode. Linux tells where each is, whatever has been renamed since.
-    versions: VecDeque<(u64, fs::File)>,
+    versions: Versions,
 }
 
 impl Scout {
     fn follow(&mut self, trail: Trail) -> Trail {
         let (mut trail, file) = trail.follow(&self.path);
-        self.versions.retain(|(_, it)| it.metadata().is_ok_and(|it| it.nlink() > 0));
-        let how = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
-        if let Ok(version) = rustix::fs::open(file, how, Mode::empty()).map(fs::File::from)
-            && let Some(inode) = version.metadata().ok().filter(|it| it.is_file()).map(|it| it.ino())
-        {
-            self.versions.retain(|(known, _)| *known != inode);
-            self.versions.push_front((inode, version));
-            self.versions.truncate(MAX_FOLLOWED_VERSIONS);
-        }
-        for (inode, version) in &self.versions {
-            let place = fs::read_link(path_of(version)).ok().filter(|it| inode_of(it) == Some(*inode));
-            trail.files.extend(place.map(|it| (it, Some(*inode))));
-        }
+        self.versions.locate(&file, &mut trail.files);
         trail
     }
 }
 
 impl Hidden {
-    /// `None` if the file has no name, as one in memory. The masks are made at `masks`.
-    pub fn new(path: &Path, masks: &Path) -> io::Result<Option<Self>> {
+    /// `None` if the file has no name, as one in memory. The masks are made at `masks`. [`Versions`] has the `notes`.
+    pub fn new(path: &Path, notes: fs::File, masks: &Path) -> io::Result<Option<Self>> {
         match path.canonicalize() {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
             file => file?,
@@ -82,8 +68,10 @@ impl Hidden {
         let path = std::path::absolute(path)?;
         let ((orders, trails), (report, reports)) = (mpsc::channel::<Trail>(), mpsc::channel());
         thread::Builder::new().spawn(move || {
-            let mut scout = Scout { path, versions: VecDeque::new() };
-            report.send(sys::unshare(UnshareFlags::NEWNS).map(|()| scout.follow(Trail::default()))).ok()?;
+            let unshared = sys::unshare(UnshareFlags::NEWNS);
+            let (versions, files) = Versions::recall(notes);
+            let (mut scout, first) = (Scout { path, versions }, Trail { files, ..Trail::default() });
+            report.send(unshared.map(|()| scout.follow(first))).ok()?;
             trails.into_iter().try_for_each(|trail| report.send(Ok(scout.follow(trail))).ok())
         })?;
         let trail = reports.recv().map_err(io::Error::other)??;
@@ -133,6 +121,11 @@ impl Trail {
         self.names().any(|it| it == path)
     }
 
+    /// Whether it is a version, under whatever name.
+    pub fn has(&self, inode: Inode) -> bool {
+        self.files.values().any(|it| *it == Some(inode))
+    }
+
     pub fn passes(&self, path: &Path) -> bool {
         self.files.keys().chain(self.links.keys()).any(|it| it.starts_with(path))
     }
@@ -157,16 +150,14 @@ impl Trail {
     fn cover_files(&self) {
         for (file, inode) in self.files.iter().filter(|(file, _)| !super::lasts(file)) {
             for path in scratch::shown_at(file).iter().chain([file]) {
-                if fs::symlink_metadata(path).is_ok_and(|it| it.is_file() && Some(it.ino()) == *inode) {
+                if fs::symlink_metadata(path)
+                    .is_ok_and(|it| it.is_file() && Some(it.ino()) == inode.map(|it| it.number))
+                {
                     let _ = mounts::bind(Path::new("/dev/null"), READ_ONLY, path);
                 }
             }
         }
     }
-}
-
-fn inode_of(file: &Path) -> Option<u64> {
-    fs::symlink_metadata(file).ok().filter(|it| it.is_file()).map(|it| it.ino())
 }
 
 /// Where an absolute path leads, or will once its missing parts are there, and the links on the way.

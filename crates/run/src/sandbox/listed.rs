@@ -6,6 +6,7 @@ use super::hidden::{Hidden, Trail};
 use super::machine::copy_owner_and_mode;
 use super::mounts::{self, READ_ONLY, WRITABLE, path_of};
 use super::outlets::Guard;
+use super::versions::Inode;
 use crate::sys;
 use rustix::fs::{FileType, RenameFlags};
 use rustix::mount::{self, FsPickFlags, UnmountFlags};
@@ -355,8 +356,11 @@ impl Original {
     /// A mount of a file or link. A pipe may have taken its name since it was listed.
     fn file(&self, name: &OsStr, setting: Setting) -> io::Result<OwnedFd> {
         let (file, path) = (mounts::copy(&within(&self.folder, name), READ_ONLY)?, self.path.join(name));
-        let is_shown = match FileType::from_raw_mode(rustix::fs::fstat(&file)?.st_mode) {
-            _ if setting.has(|trail| trail.hides(&path)) => false,
+        let facts = rustix::fs::fstat(&file)?;
+        let inode = Inode { device: facts.st_dev, number: facts.st_ino };
+        let is_shown = match FileType::from_raw_mode(facts.st_mode) {
+            // This folder may have been renamed, so the path is not enough.
+            _ if setting.has(|trail| trail.hides(&path) || trail.has(inode)) => false,
             FileType::Symlink => {
                 let target = rustix::fs::readlinkat(&file, "", [])?;
                 !setting.has(|trail| !trail.allows_link(&path, OsStr::from_bytes(target.as_bytes()).as_ref()))

@@ -39,6 +39,7 @@ mod starved;
 mod streams;
 pub mod sync_calls;
 pub mod syncer;
+mod versions;
 mod write_back;
 
 pub use borrowers::Borrower;
@@ -91,8 +92,8 @@ pub struct Plan {
     pub is_controlled: bool,
     pub wiring: Wiring,
     pub callers_folder: std::path::PathBuf,
-    /// The command must not be able to read it.
-    pub secret_file: Option<std::path::PathBuf>,
+    /// The command must not be able to read it. The sandbox notes in the open file where it has been moved.
+    pub secret_file: Option<(std::path::PathBuf, OwnedFd)>,
 }
 
 /// The outer ends of everything that crosses the sandbox's wall.

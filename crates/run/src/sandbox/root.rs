@@ -50,7 +50,10 @@ pub fn build(plan: &Plan) -> Result<(OwnedFd, Machine, Guard)> {
     let workshop = mounts::create("tmpfs", &[], WRITABLE, &inside("/dev"))?.root;
     let guard = Guard::probe(&inside("/dev")).context("cannot try Landlock")?;
     fs::create_dir(inside("/dev/empty"))?;
-    let hidden = plan.secret_file.as_ref().map(|path| Hidden::new(path, &inside("/dev/mask")));
+    let hidden = plan
+        .secret_file
+        .as_ref()
+        .map(|(path, notes)| Hidden::new(path, notes.try_clone()?.into(), &inside("/dev/mask")));
     let hidden = hidden.transpose().context(NOT_HIDDEN)?.flatten();
     let mut machine = Machine::new(mount_points, &root, mounts::locate(&inside("/dev/empty"))?, hidden);
     for entry in fs::read_dir("/")? {
