@@ -63,6 +63,22 @@ def test_a_reset_after_a_long_requests_reply_is_no_failure(runner: Runner) -> No
     assert runner.finish(python(source), "--no-volume", *RECORDS)[0] == 0
 
 
+@pytest.mark.bug("B1128")
+@pytest.mark.parametrize(("flags", "status"), [("0", 0), ("socket.MSG_PEEK", 125)], ids=["read", "unread"])
+def test_a_pools_late_reset_is_a_failure_only_if_an_error_is_unread(
+    labs: Labs, flags: str, status: int
+) -> None:
+    lab = labs.start(hosts=1)
+    source = RESETTING.replace("return it.recv(999)", f"print(it.recv(999, {flags})[:1]); time.sleep(3)")
+    source += "import time; print('up'); input(); ask(b'INCR n')"
+    with Runner(lab, lab.tenants[0]).start(python(source), "--no-volume", *RECORDS) as run:
+        assert read_line(run.stdout) == "up\n"
+        lab.kill("host-0")
+        assert read_line(run.stderr)
+        tell(run)
+        assert (read_line(run.stdout), run.wait(PATIENCE)) == ("b'-'\n", status)
+
+
 @pytest.mark.bug("B1128", open="the error was taken for unread")
 def test_a_reset_after_an_error_that_was_read_is_no_failure(labs: Labs) -> None:
     lab = labs.start(hosts=1)

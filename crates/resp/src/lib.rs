@@ -41,7 +41,7 @@ use futures::FutureExt;
 use keelbox_enclave::{Client, Enclave, Protocol, Relayer, Session};
 use keelbox_machine::{Listener, Stream};
 use keelbox_volume::{Services, Switchboard};
-pub use port::{Intake, Port, Served};
+pub use port::{Intake, Port, Served, Witness};
 use rustls::ServerConfig;
 use tenants::Tenants;
 use tokio::time::Instant;

@@ -55,6 +55,13 @@ pub struct Intake {
     pub age: Duration,
 }
 
+/// What the kernel knows of a client, which is on this machine.
+pub trait Witness: Sync {
+    fn intake(&self) -> Option<Intake>;
+    /// Ends if the client is seen to have read all that has been written so far.
+    fn all_read(&self) -> BoxFuture<'_, ()>;
+}
+
 /// What a client that has gone knows of its writes.
 pub enum Served {
     /// Each was made, or the client has read why not.
@@ -86,7 +93,10 @@ struct Guest<'a, Dial> {
     charge: Charge,
     alarm: Alarm,
     vigil: Vigil,
-    intake: &'a (dyn Fn() -> Option<Intake> + Sync),
+    witness: &'a dyn Witness,
+    /// How many failed writes it has read of, and the wait for a later count.
+    known_failures: u64,
+    learning: Option<BoxFuture<'a, u64>>,
     /// When all its input had last been read, and how many packets that was.
     drained: (Instant, u32),
     /// The end of the last long pause through which its input may have waited. It may have given that up.
@@ -126,7 +136,7 @@ impl Port {
         stream: Stream,
         number: u64,
         dial: impl Fn() -> F,
-        intake: impl Fn() -> Option<Intake> + Sync,
+        witness: &dyn Witness,
     ) -> Served
     where
         F: Future<Output = Lane> + Send + 'static,
@@ -145,7 +155,9 @@ impl Port {
             charge: self.share.empty_charge(),
             alarm: Alarm::default(),
             vigil: self.pulse.vigil(empty),
-            intake: &intake,
+            witness,
+            known_failures: 0,
+            learning: None,
             drained: (empty, 0),
             woke: empty,
             received_bytes: 0,
@@ -161,7 +173,9 @@ impl Port {
         let is_long = client.received_bytes - rested_bytes >= SURE_BURST_BYTES;
         let may_be_cut = is_long && (!is_whole || client.received_bytes > client.answered_bytes);
         match () {
-            () if (client.was_reset || !is_whole) && (failures > 0 || may_be_cut) => Served::InDoubt,
+            () if (client.was_reset || !is_whole) && (failures > client.known_failures || may_be_cut) => {
+                Served::InDoubt
+            }
             () if !is_whole && client.conversation.is_urgent() => Served::InDoubt,
             () if failures == old_failures => Served::Whole,
             () if client.is_deaf => Served::InDoubt,
@@ -199,6 +213,7 @@ impl<Dial: Fn() -> BoxFuture<'static, Lane>> Guest<'_, Dial> {
         let mut has_moved = self.conversation.begin_turn(around);
         has_moved |= self.receive(context) | self.seek(context) | self.exchange(context, &mut clock);
         has_moved |= self.conversation.judge(self.received_bytes) | self.send(context)?;
+        self.follow_failures(context);
         let is_over = self.conversation.outcome().is_some();
         if has_moved || is_over {
             return Poll::Ready(Ok(is_over));
@@ -242,7 +257,7 @@ impl<Dial: Fn() -> BoxFuture<'static, Lane>> Guest<'_, Dial> {
     /// Dates what has just been read. A program that was paused with its run may have sent that only now.
     fn earliest_arrival(&mut self) -> Instant {
         let (now, (mut empty, packets)) = (Instant::now(), self.drained);
-        if let Some(intake) = (self.intake)() {
+        if let Some(intake) = self.witness.intake() {
             if intake.packets == packets.wrapping_add(1) && intake.age < NEW {
                 empty = now;
             }
@@ -251,6 +266,18 @@ impl<Dial: Fn() -> BoxFuture<'static, Lane>> Guest<'_, Dial> {
             }
         }
         self.vigil.earliest_arrival().max(empty)
+    }
+
+    /// A reset says nothing of what the client had read, so that must be seen while it is there.
+    fn follow_failures(&mut self, context: &mut Context) {
+        let (_, written) = self.at_last_rest;
+        while self.known_failures < written && !self.is_deaf {
+            let begin = || self.witness.all_read().map(move |()| written).boxed();
+            let Poll::Ready(known) = self.learning.get_or_insert_with(begin).poll_unpin(context) else {
+                return;
+            };
+            (self.known_failures, self.learning) = (known, None);
+        }
     }
 
     fn seek(&mut self, context: &mut Context) -> bool {

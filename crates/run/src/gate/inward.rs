@@ -6,6 +6,7 @@ use super::Ports;
 use super::ports::STARTUP_PATIENCE;
 use super::relay::{Relay, Undelivered, reset_on_close, taken};
 use super::source::Source;
+use super::witness::{Client, LastList};
 use crate::sys;
 use crate::volume::{PeerLane, Volume};
 use anyhow::{Result, bail, ensure};
@@ -15,6 +16,7 @@ use rustix::net::{self, Shutdown};
 use std::io;
 use std::net::Ipv4Addr;
 use std::os::fd::{AsFd, OwnedFd};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, ReadHalf, WriteHalf};
 use tokio::net::TcpStream;
@@ -28,8 +30,9 @@ const MAX_UNSENT_BYTES: i32 = 32 << 10;
 impl Ports {
     /// Serves the tenant's records to each connection that the command makes to this listener.
     pub fn records(&self, listener: OwnedFd, volume: Volume, port: Port) -> io::Result<()> {
-        let clients = AtomicU64::new(0);
-        self.accept(listener, move |_, inner, _| {
+        let (clients, list) = (AtomicU64::new(0), Arc::new(LastList::default()));
+        self.accept(listener, move |ports, inner, _| {
+            let list = list.clone();
             let (volume, port, number) = (volume.clone(), port.clone(), clients.fetch_add(1, Relaxed) + 1);
             async move {
                 let stream = TcpStream::from_std(inner.as_fd().try_clone_to_owned()?.into())?;
@@ -38,7 +41,7 @@ impl Ports {
                         Box::new(stream),
                         number,
                         || volume.clone().open_records(number),
-                        || sys::intake(inner.as_fd()).ok(),
+                        &Client { socket: &inner, command: &ports.command, list: &list },
                     )
                     .await
                 {

@@ -20,6 +20,7 @@ mod room;
 mod source;
 mod stdio;
 mod sweeps;
+mod witness;
 
 pub use errands::Desk;
 pub use hold::Gate;

@@ -42,6 +42,7 @@ struct End {
     is_closed: bool,
     has_had_close: bool,
     has_owner: bool,
+    has_read_all: bool,
 }
 
 /// They are opened beforehand, since clients may take every descriptor that we have.
@@ -90,20 +91,31 @@ impl Connections {
             .any(|it| it.gate.port() == 0 && it.command.port() == port && is_reached(it.command.ip()))
     }
 
+    /// Whether the command's end was open, and had nothing left to read.
+    pub fn has_read_all(&self, flow: Flow) -> bool {
+        self.0.get(&flow).is_some_and(|end| end.has_read_all && !end.is_closed)
+    }
+
     /// Whether a process still has the command's end, if only to read from it.
     pub fn has_owner(&self, flow: Flow) -> bool {
         self.0.get(&flow).is_some_and(|end| end.has_owner)
     }
 }
 
-/// The state follows the two addresses, and the inode is six fields on.
+/// The state and the two queues follow the two addresses, and the inode is five fields on.
 fn row(line: &str) -> Option<(Flow, End)> {
     let mut fields = line.split_whitespace().skip(1);
     let flow = Flow { command: address(fields.next()?)?, gate: address(fields.next()?)? };
-    let (state, has_owner) = (fields.next()?, fields.nth(5)? != "0");
+    let (state, has_read_all) = (fields.next()?, fields.next()?.ends_with(":00000000"));
+    let has_owner = fields.nth(4)? != "0";
     Some((
         flow,
-        End { is_closed: !OPEN_STATES.contains(&state), has_had_close: state == CLOSE_WAIT, has_owner },
+        End {
+            is_closed: !OPEN_STATES.contains(&state),
+            has_had_close: state == CLOSE_WAIT,
+            has_owner,
+            has_read_all,
+        },
     ))
 }
 
