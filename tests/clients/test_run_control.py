@@ -225,6 +225,39 @@ def test_a_job_has_a_terminal_and_job_control(runner: Runner, control: Control) 
         terminal.type('echo "status $?"; test $before = $(stty -g); echo "same $?"\n', "status 9\r\nsame 0")
 
 
+# It answers Ctrl-Z as `top` and `nano` do.
+SELF_STOPPING = python(
+    "from signal import *; signal(SIGTSTP, lambda *_: [raise_signal(SIGSTOP), print(6 * 8, 'on')]); "
+    "print(6 * 7, 'up'); print(input().upper())"
+)
+
+
+@pytest.mark.bug("B1660")
+@pytest.mark.usefixtures("idle")
+def test_a_job_that_stops_itself_at_ctrl_z_goes_on(runner: Runner, control: Control) -> None:
+    with login_shell(runner) as terminal:
+        terminal.type(shlex.join(control.argv("exec", SELF_STOPPING)) + "\n", "42 up")
+        terminal.type("\x1a", "48 on")
+        terminal.type("word\n", "WORD")
+
+
+@pytest.mark.bug("B1660")
+def test_a_program_that_stops_itself_at_ctrl_z_gives_the_terminal_back(runner: Runner) -> None:
+    with login_shell(runner) as terminal:
+        terminal.type(shlex.join(runner.argv(SELF_STOPPING)) + "\n", "42 up")
+        terminal.type("\x1a", "Stopped")
+        terminal.type("fg\n", "48 on")
+        terminal.type("word\n", "WORD")
+
+
+@pytest.mark.bug("B1660")
+@pytest.mark.usefixtures("idle")
+def test_a_job_that_another_has_stopped_stays_stopped(control: Control) -> None:
+    with control.start(shell("trap : TSTP; echo $$; read _")) as job:
+        it = int(read_line(job.stdout))
+        assert "(stopped)" in control.output(shell(f"kill -STOP {it}; sleep 1; cat /proc/{it}/status"))
+
+
 @pytest.mark.parametrize("ending", ["taken over", "killed", "stopped"])
 def test_a_job_ends_with_its_run(runner: Runner, control: Control, idle: Process, ending: str) -> None:
     with control.start(IDLE) as job:

@@ -145,7 +145,11 @@ impl Children {
                 }
             } else {
                 let goes_on = is_traced && sys::trace_event(status.as_raw()) == 0;
-                if !goes_on && status.stopping_signal() == Some(Signal::TSTP.as_raw()) {
+                let is_suspended = match status.stopping_signal() {
+                    Some(libc::SIGSTOP) => processes::has_suspended_itself(pid.as_raw_pid() as u32),
+                    signal => signal == Some(libc::SIGTSTP),
+                };
+                if !goes_on && is_suspended {
                     events.send(&Event::Suspended, None)?;
                 }
             }

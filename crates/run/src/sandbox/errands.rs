@@ -254,7 +254,8 @@ fn follow(channel: &Channel, shepherd: &Shepherd) -> Result<(u8, bool)> {
     let job = &shepherd.job;
     loop {
         if has_news(shepherd, channel)? {
-            return Ok(shepherd.outcome());
+            let Some(outcome) = shepherd.outcome() else { continue };
+            return Ok(outcome);
         }
         let Ok(Some((Order::Signal { number, group }, _))) = channel.receive() else {
             // As when a terminal hangs up.
