@@ -300,7 +300,7 @@ def test_a_folder_that_is_renamed_twice_does_not_show_its_secret(runner: Runner)
         Path(folder, "app").mkdir()
         Path(folder, "app/secret").write_text(runner.tenant.secret)
         enter = f"echo ready; until cd {folder}/old; do sleep 0.1; done 2>&-; echo in"
-        command = shell(f"{enter}; while test -e {folder}/old; do sleep 0.1; done; cat secret; echo end")
+        command = shell(f"{enter}; while test -e {folder}/old; do sleep 0.1; done; cat secret || echo end")
         with runner.start(command, f"--secret-file={folder}/app/secret") as run:
             assert read_line(run.stdout) == "ready\n"
             os.rename(f"{folder}/app", f"{folder}/old")
