@@ -65,7 +65,8 @@ B500's test is arithmetic, and was not repeated. `four_groups_spread_from_three_
 | B71's download | It deletes before the new quota, and has no excuse any more (B1303) | Stricter, but no case has the new generation delete |
 | B1141's table | It has 10,000 keys with 30 lookups each, where it had 80,000 | Smaller, and it still catches the bug |
 | B916's consumer | Its case that passes is larger | The open case no longer has 300,000 beside 160,000, which still fails on a small host |
-| A move behind a long transaction (B919) | The expected failure with a real program is deleted, since its verdict went by speed. The enclave's test now demands that the tenant stays served | Looser. A sleep has replaced the proof that the drain began |
+| A move behind a long transaction (B919) | The expected failure with a real program is deleted, since its verdict went by speed. The enclave's test now demands that the tenant stays served | Looser. A sleep has replaced the proof that the drain began. A test with a real program is back, for a host's stop. It counts only a request that fails before its usual 4 s |
+| A paused run's old write (B1421) | The write that must succeed is sent just after the pause, not during it. No port could tell it from the one that must fail | Looser there. Stricter for a client that keeps its connection |
 | The API's tour | Its repeated deletion has `skip_archive` | As strict, but no plain repeat is left |
 | Flipped bits on real filesystems | It reads both files before it damages either | As strict |
 | A read-only client's scripts through moves (B914) | Since its fix was undone, the long ones are expected to fail again, and the other case sends 200 scripts, not 5,000 | Weaker |

@@ -16,13 +16,15 @@ The fix of B876 took every reset after a long burst for a sign that requests had
 
 A reply makes the client's kernel send what it has kept back. So a burst is whole if a reply was written after its last byte came.
 
+After a failed write, the run looks in the kernel's table whether the client has read all its replies: after 20 ms, and then after waits that double. Once it has, a reset no longer counts for that failure: `crates/run/src/gate/witness.rs`.
+
 ## Test
 
-`pytest tests/clients -k B1128`. The test of a reset after a failed write is expected to fail.
+`pytest tests/clients -k B1128`. The test of a reset at once after a failed write is expected to fail.
 
 ## Cost
 
-A reset after a failed write still gives 125, even if the program read the error. So does a reset amid a pipeline of reads that is still arriving, since its lost end may have held a write.
+**A part is open.** A reset between the reading of an error and the next look still gives 125. So does a reset amid a pipeline of reads that is still arriving, since its lost end may have held a write.
 
 ## What failed
 

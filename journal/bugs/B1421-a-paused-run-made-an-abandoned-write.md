@@ -14,25 +14,27 @@ The records port dated input from when it read it, on the ground that a pause ca
 
 ## Fix
 
-The port keeps a pulse, as a host does since [B4](B4-woken-host-runs-an-abandoned-write.md). If input may have waited through a pause of 4 s, and its client has closed, that connection's writes are refused.
-The client is on the same machine, so the kernel shows its close behind unread input. With 16 KiB unread, it counts as closed. A connection that is accepted just after a pause is dated from the pause's start.
+The port keeps a pulse, as a host does since [B4](B4-woken-host-runs-an-abandoned-write.md), and refuses a write that may have waited through a pause of 4 s. Two things spare a program that was paused with its run:
+
+- The client is on the same machine, so the kernel says how many packets have come, and how old the last is. A single packet of under 0.2 s is new. So is all that comes after the socket has been emptied.
+- After Ctrl-Z, the run resumes the program 0.6 s late, when its idle connections have been found empty.
 
 ## Test
 
-`test_a_run_that_wakes_makes_no_write_that_its_program_has_given_up`, on an old connection and on a new one. A write on a connection that stays open must succeed beside it.
+`pytest tests/clients -k B1421`. The client closes, stays, or goes on asking, on an old connection and on a new one. A write just after the pause must succeed.
 
 ## Cost
 
-Just after such a pause, a long pipeline gets `TRYAGAIN`, and so does a client that shuts its sending side.
+A write that was sent during such a pause gets `TRYAGAIN`, even if its client still waits. If 16 KiB have waited, that connection's writes fail until it rests for a second, or for 4 s at most.
 
-A write on a connection that is still open counts as awaited, and runs. It has no order with writes on other connections.
+A program that thaws together with its run, as in a container, gets `TRYAGAIN` if it sends two packets before the run has read one. The kernel keeps only the last one's time.
+
+Each read of the port makes one more system call. Its time was not measured.
 
 ## What failed
 
 The first fix refused every write that might have waited, as a host does. The model that tested the fixes showed that Ctrl-Z and `fg` then failed a program's next write.
 
-The second took 16 KiB of unread input for a close, and never took that back. The model that tested it showed a live connection whose writes then failed for good. A connection now counts as open again once it is silent and answered.
+The second refused writes only if their client had closed. But ioredis gives a write up and keeps its connection. That fix also took 16 KiB of unread input for a close, so a live connection's writes could fail for good.
 
-## Still open
-
-A client can give a write up and keep its connection, as ioredis does with `commandTimeout`. That write still runs after the pause, over a newer one. The test has this case as an expected failure.
+Asking the sandbox's first process whether it had been paused too was weighed. A signal to every `keelbox` stops both, while the program runs.

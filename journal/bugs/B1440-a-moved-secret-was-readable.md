@@ -14,7 +14,15 @@ The fix of [B843](B843-a-program-read-its-secret-file.md) knew each version by i
 
 ## Fix
 
-The run keeps a handle on the last eight versions, and asks Linux where each is before it shows any new entry: `crates/run/src/sandbox/hidden.rs`.
+The run keeps a handle on the last eight versions, and asks Linux where each is before it shows any new entry: `crates/run/src/sandbox/versions.rs`.
+
+The model that tried to break that read the secret in four more ways. Three are mended:
+
+| Way | Now |
+|---|---|
+| A second rename of its folder, or a hard link beside it | A listed folder refuses a version by its inode, under any name |
+| A hard link in another folder, as `cp -al` makes | If a version has more links than known names, the run searches the 20,000 entries nearest to it |
+| A fresh start by `--restart` after a move | The places are noted in a file in memory, which the next sandbox inherits |
 
 ## Test
 
@@ -22,7 +30,7 @@ The run keeps a handle on the last eight versions, and asks Linux where each is 
 
 ## Cost
 
-Up to eight descriptors. The folders on the way to a moved version are shown entry by entry too.
+About a dozen descriptors. The folders on the way to a moved version or a hard link are shown entry by entry too, with B843's cost to `cp -x`. A search delays the start, or that look at the machine's files.
 
 ## What failed
 
@@ -30,4 +38,6 @@ A secret that moves into a folder which is shown already is readable there until
 
 ## Still open
 
-The model that tried to break this fix read the secret in four more ways. Three last for good: a new hard link, a version whose folder is renamed before the run has seen it, and a fresh start by `--restart` after the move. The fourth lasts milliseconds: a folder that is renamed a second time shows the secret at the place that it has left, likely since `admit` runs before `prune`. The hard link has an expected-failure test.
+A version that is installed and moved away between two looks is never known as one. It has an expected-failure test. Hiding files by their bytes would cover only a secret that the run has had.
+
+A hard link beyond the search is a file like any other. Linux keeps no list of a file's names, and a walk of the whole filesystem has no bound.

@@ -30,4 +30,12 @@ A look at a pipe waits while a writer is inside `splice`. A restart waits two se
 
 ## Still open
 
-Any other signal that kills a worker between its close and the next look still gives 137.
+Any other signal that kills a worker between its close and the next look still gives 137. So does the command's own end in that time. Both have an expected-failure test.
+
+B495's fix was kept, since cut output with status 0 is worse than whole output with 137. These were weighed, and not built:
+
+| Way out | Its price |
+|---|---|
+| Trust a command that exits 0 | So does one that ends with the descriptor still in its queue, or with a thread amid the answer. B495 returns |
+| Order the pipe's end and the holder's death | Linux closes the files before it reports the death, so the order is the same in both cases |
+| Hold each holder at its exit, as for B1125 | Every signal to a serving program then passes through a tracer, and can interrupt its waits |

@@ -18,7 +18,7 @@ Before it opens the volume, a run takes 16 descriptors and 32 threads, and gives
 
 ## Test
 
-The tests marked B210 in `tests/clients/test_run_starts_and_stops.py` raise each limit until a run starts.
+The tests marked B210 in `tests/clients/test_run_starts_and_stops.py` raise each limit until a run starts. The one that lowers the limit during the open is expected to fail.
 
 ## Cost
 
@@ -26,6 +26,4 @@ A run needs that much room, which is about twice what it uses to start.
 
 ## What failed
 
-Making everything before the open was weighed. The program's own process cannot be.
-
-What is left is a limit. The program's process must be made after the open, and `ulimit -u` is shared with all of the user's other processes, so no place can be kept for it.
+What is left was first called a limit, since no place can be kept under `ulimit -u`. But the program's process could be forked before the open, and wait. Every thread that a start needs would have to be made early too, which was not built. So it is open.

@@ -16,12 +16,14 @@ Such a kernel writes back copies, and `munmap` returns once they are queued. Onl
 
 On such a kernel, while any file could be mapped, each change first sends a mark through that queue and waits for it: `crates/run/src/volume/fuse/earlier_stores.rs`.
 
-**A part is open.** By reading, a sync or truncation of the same file at that moment holds the copies in a second queue, which the mark does not join.
+**A part is open.** A sync or truncation of the same file at that moment holds the copies in a second queue, which the mark does not join.
 
 ## Test
 
 `test_stores_come_before_a_call_that_follows_munmap`, in `tests/clients/test_volume_order.py`. It can fail only on such a kernel, with `scripts/test-kernel`.
-On 6.12 it failed before the fix and passes now. The finder's script showed the bug after 5 kills of 8 before, and none of 24 now. Nobody has made the open part show: that test passed on 6.12 beside a loop of syncs too. `test_stores_come_before_a_later_call_while_their_file_is_synced` aims at it, and has given no verdict on such a kernel.
+On 6.12 it failed before the fix and passes now. The finder's script showed the bug after 5 kills of 8 before, and none of 24 now.
+
+`test_stores_come_before_a_later_call_while_their_file_is_synced` shows the open part on 6.12. The syncing process is starved of processor time, so it keeps the copies back for long. That case exists only on such a kernel, and is expected to fail.
 
 ## Cost
 
@@ -29,10 +31,8 @@ On Linux 6.6 to 6.15, each write or other change makes a round trip through the 
 
 ## What failed
 
-A direct read waits for the second queue too, but takes the file's lock, which the waiting change may hold. A seek to the end takes only that lock, so each change could pass the locks of the files that no waiting change holds. That was not built, since nothing shows whether it works.
+A direct read waits for the second queue too, but takes the file's lock, which the waiting change may hold. A seek to the end takes only that lock, so each change could pass the locks of the files that no waiting change holds. That was not built. The run would have to know every lock that each waiting call holds, and one mistake hangs the volume. Each change would also visit every file that is open for writing.
 
 Two first tests passed without the fix. They used Python's `mmap`, which closes a descriptor after `munmap`, and a close waits for the pages.
 
-## Settled in 0.6.0
-
-What is left is a limit, and will not be fixed: it is how Linux behaves, and no acknowledged byte is lost. See [settled limits](../settled-limits.md) for where it is stated, and what its test now asserts.
+In 0.6.0 the rest was [called a limit](../settled-limits.md), since no acknowledged byte is lost. Nothing shows that it cannot be fixed, so it counts as open.

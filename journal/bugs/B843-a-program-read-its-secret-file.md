@@ -39,6 +39,14 @@ No way of showing the folder has neither fault. Those tools compare the device n
 | The secret's own, with a mount over the file | Linux takes that mount away when the file is replaced, so each new secret is readable for a moment. Landlock could refuse new files, but then all of them, for good. `fanotify` could refuse just the secret, but needs root, and its mark does not follow a program into a mount namespace of its own |
 | A stand-in that the run makes on that filesystem | It needs a place there that is writable, and a killed run leaves it behind. Whoever then tidies that place, as in `/var/tmp`, unmounts a running program's files. Below an overlay it does not help |
 
+A second model tried to refute this, and found three more ways. None is free of faults, and none was built:
+
+| Way | Its price |
+|---|---|
+| Make every folder below a stand-in too, since those tools compare only folders | A mount for each file of the tree, of which Linux allows 100,000. A lock on a folder excludes nobody outside |
+| Give the subfolders the stand-in's number through an overlay or FUSE | B1240 returns: their locks are no longer the machine's |
+| Change the device number in the answer to `stat` | Every `stat` is stopped, and can fail with `EINTR`, as in B879 |
+
 ## What failed
 
 A mount on the file is the obvious way, but Linux detaches it when the file is replaced. Mounting again on a timer leaves a gap. Neither was built.

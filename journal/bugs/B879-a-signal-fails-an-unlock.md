@@ -36,3 +36,4 @@ These were weighed, and not built:
 | Hold the lock on a file of the run's own, and let unlocks pass | The run never learns of an unlock, so a waiter outside hangs |
 | Stop the call with `ptrace`, which no signal ends | Every thread must be traced for ever, so no debugger works |
 | Overlays everywhere | B265 returns |
+| Let unlocks pass, and queue a waiter of the run's behind the program's lock | Linux gives a freed lock to whoever asks first, so a process outside can still get it |

@@ -1,5 +1,6 @@
 """`keelbox exec` works beside a run's command, and `keelbox restart` replaces it."""
 
+import errno
 import http.client
 import os
 import random
@@ -28,6 +29,7 @@ from programs import (
     Runner,
     dial,
     eventually,
+    faking,
     free_port,
     is_silent,
     ledger_paused,
@@ -248,6 +250,23 @@ def test_a_program_that_stops_itself_at_ctrl_z_gives_the_terminal_back(runner: R
         terminal.type("\x1a", "Stopped")
         terminal.type("fg\n", "48 on")
         terminal.type("word\n", "WORD")
+
+
+@pytest.mark.bug("B1660", open="it stays stopped")
+@pytest.mark.usefixtures("idle")
+@pytest.mark.parametrize(
+    "stop",
+    [
+        "threading.Thread(target=raise_signal, args=[SIGSTOP]).start()",
+        "SET_DUMPABLE = 4; ctypes.CDLL(None).prctl(SET_DUMPABLE, 0); raise_signal(SIGSTOP)",
+    ],
+    ids=["from a thread", "forbids tracing"],
+)
+def test_a_job_that_stops_itself_unseen_goes_on(control: Control, stop: str) -> None:
+    source = f"import ctypes, threading; from signal import *; signal(SIGTSTP, print); print('up'); {stop}"
+    with control.start(python(source)) as job:
+        assert read_line(job.stdout) == "up\n"
+        assert not is_silent(job.stdout, 3), "it stays stopped"
 
 
 @pytest.mark.bug("B1660")
@@ -577,6 +596,18 @@ while True:
 def test_a_restart_closes_in_order_what_the_program_closed_just_before_its_end(
     runner: Runner, control: Control, start: str, end: str
 ) -> None:
+    assert_last_close_is_orderly(runner, control, start, end)
+
+
+@pytest.mark.bug("B1125", open="a whole answer was reset")
+def test_a_restart_closes_in_order_where_nobody_may_trace(runner: Runner, control: Control) -> None:
+    no_ptrace = faking({"x86_64": 101, "aarch64": 117}, errno.EPERM)
+    assert_last_close_is_orderly(runner, control, "", "os._exit(143)", no_ptrace)
+
+
+def assert_last_close_is_orderly(
+    runner: Runner, control: Control, start: str, end: str, wrapper: Sequence[str] = ()
+) -> None:
     server = f"""
 import ctypes, os, signal, socket
 {start}
@@ -589,7 +620,7 @@ signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGTERM])
 client.sendall(b"rest"), client.close(), {end}
 """
     port = free_port()
-    with runner.start(python(server), control.flag, f"--publish=127.0.0.1:{port}=8000"):
+    with runner.start(python(server), control.flag, f"--publish=127.0.0.1:{port}=8000", wrapper=wrapper):
         for _ in range(8):
             with dial(port) as client:
                 assert client.recv(100) == b"half"
@@ -856,6 +887,25 @@ def test_a_workers_sigterm_fails_a_job_only_if_it_still_has_the_output(
             eventually(lambda: watched_processes(run) > before)
             run.stdin.write(b"\n")
             assert job.wait(PATIENCE) == status, "the status is wrong"
+
+
+@pytest.mark.bug("B1444", open="whole output was called cut")
+@pytest.mark.parametrize(
+    ("start", "end"),
+    [("if os.fork(): time.sleep(600)", "os.kill(os.getpid(), 9)"), ("", "os._exit(0)")],
+    ids=["a worker is killed", "the command exits"],
+)
+def test_an_end_just_after_closing_a_jobs_output_fails_no_job(
+    runner: Runner, control: Control, start: str, end: str
+) -> None:
+    server = f"listen()\n{start}\nout = begin(); input(); os.close(out); {end}"
+    with runner.start(python(PRELOADER + server), control.flag) as run:
+        assert read_line(run.stdout) == "ready\n" and run.stdin is not None
+        before = watched_processes(run)
+        with job_that_has_lent_its_output(control) as job:
+            eventually(lambda: watched_processes(run) > before)
+            run.stdin.write(b"\n")
+            assert job.wait(PATIENCE) == 0, "whole output was called cut"
 
 
 @pytest.mark.bug("B495")

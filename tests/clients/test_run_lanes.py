@@ -1,16 +1,17 @@
 """Links and the records port, when a program does not read or a run or host stands still."""
 
-import os
 import re
 import signal
 import socket
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
 from lab import Labs
 from programs import PATIENCE, Runner, eventually, python, read_line
+from run_lab import children
 from test_run_early import APPEND, CLIENT, LINKED, LOG_SERVER, RECORDS, SERVER, start_lab, tell
 
 
@@ -190,6 +191,31 @@ print(sum(map(bool, left.values()))), input()
         assert (resident_kib() - before) / 1500 < 160
 
 
+@pytest.mark.bug("B919", open="a planned stop has cut a request's wait short")
+def test_a_hosts_stop_behind_a_long_transaction_only_pauses_a_program(labs: Labs) -> None:
+    """With no stop, a request fails after 4 s behind it too. So only an earlier failure counts."""
+    lab, runner = start_lab(labs)
+    outside, owner = lab.connect(runner.tenant), lab.owner(runner.tenant)
+    for part in range(20):
+        lab.insist(runner.tenant, "SADD", "set", *(f"{part}.{member}" for member in range(20_000)))
+    source = f"""{CLIENT}
+import select
+print(r.incr("n"))
+while not select.select([0], [], [], 0.002)[0]:
+    began = time.monotonic()
+    try: r.incr("n")
+    except redis.RedisError as error:
+        if time.monotonic() - began < 3.9: print(time.monotonic() - began, error)
+"""
+    with runner.start(python(source), *RECORDS) as run, ThreadPoolExecutor() as pool:
+        assert read_line(run.stdout) == "1\n"
+        pool.submit(outside, "SINTERCARD", 4, *["set"] * 4)
+        time.sleep(0.2)
+        lab.stop(owner)
+        early_failures = run.communicate(timeout=PATIENCE)[0]
+        assert not early_failures, "a planned stop has cut a request's wait short"
+
+
 @pytest.mark.bug("B1421")
 def test_a_connection_that_outlasts_its_runs_pause_can_write_again(runner: Runner) -> None:
     source = f"""{CLIENT}
@@ -267,16 +293,12 @@ for _ in range({parts}): it.sendall(b"SET key 2\\r\\n")
 print(*{{replies.readline().strip() for _ in range({parts})}})
 """
 
-    def children(process: int) -> list[int]:
-        lists = Path(f"/proc/{process}/task").glob("*/children")
-        return [int(child) for it in lists for child in it.read_text().split()]
-
     def is_stopped(process: int) -> bool:
         return "(stopped)" in Path(f"/proc/{process}/status").read_text()
 
     with runner.start(python(source), "--no-volume", *RECORDS) as run:
         assert read_line(run.stdout) == "ready\n"
-        [program] = children(*children(run.pid))
+        [program] = children(children(run.pid)[0])
         tell(run)
         eventually(lambda: is_stopped(program))
         if stop == "SIGSTOP":
@@ -285,5 +307,5 @@ print(*{{replies.readline().strip() for _ in range({parts})}})
         time.sleep(5)
         run.send_signal(signal.SIGCONT)
         if stop == "SIGSTOP":
-            os.kill(program, signal.SIGCONT)
+            program.send_signal(signal.SIGCONT)
         assert read_line(run.stdout) == "b'+OK'\n"

@@ -309,6 +309,20 @@ def test_a_folder_that_is_renamed_twice_does_not_show_its_secret(runner: Runner)
             assert read_line(run.stdout) == "end\n"
 
 
+@pytest.mark.bug("B1440", open="the passing version was read")
+def test_a_version_that_is_moved_at_once_is_hidden(runner: Runner) -> None:
+    with tempfile.TemporaryDirectory(dir="/var/tmp") as folder:
+        (secret := Path(folder, "secret")).write_text(runner.tenant.secret)
+        command = shell(f"cd {folder}; echo ready; until test -e moved; do sleep 0.1; done; cat old*")
+        with runner.start(command, f"--secret-file={secret}") as run:
+            assert read_line(run.stdout) == "ready\n"
+            for name in ["old", "older"]:
+                secret.rename(secret.with_name(name))
+                secret.write_text(runner.tenant.secret)
+            Path(folder, "moved").touch()
+            assert not run.communicate(timeout=PATIENCE)[0], "the passing version was read"
+
+
 @pytest.mark.bug("B1441")
 @pytest.mark.parametrize("base", ["/tmp", "/var/tmp"])
 def test_a_listing_follows_a_link_that_becomes_a_file_and_the_reverse(runner: Runner, base: str) -> None:

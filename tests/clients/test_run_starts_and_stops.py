@@ -358,6 +358,29 @@ def test_a_run_that_is_short_of_processes_takes_nothing_over(runner: Runner) -> 
         assert_no_failed_start_evicts(runner, start, range(2, 150))
 
 
+@pytest.mark.bug("B210", open="neither program runs")
+@pytest.mark.root
+def test_a_run_whose_processes_are_used_up_during_its_open_takes_nothing_over(labs: Labs) -> None:
+    lab = labs.start(hosts=1, rtt="200ms")
+    runner, user = Runner(lab, lab.tenants[0]), 2000 + os.getpid() % 50_000
+    with runner.start(shell("echo ready; cat")) as holder, runner.as_user(user, ["true"]) as (wrapper, argv):
+        assert read_line(holder.stdout) == "ready\n"
+        second = lab.spawn(*wrapper, *argv, env=runner.environment, stdin=subprocess.DEVNULL)
+
+        def limit_its_sandbox() -> bool:
+            """Once that is built. A lower limit has the effect of the user's other processes."""
+            with suppress(OSError):
+                for it in children(second.pid):
+                    if "NoNewPrivs:\t1" in Path(f"/proc/{it}/status").read_text():
+                        subprocess.call(["prlimit", f"--pid={it}", "--nproc=1"], user=user, group=user)
+                        return True
+            return second.poll() is not None
+
+        assert within(PATIENCE, limit_its_sandbox, 0.001)
+        has_started = second.wait(PATIENCE) == 0
+        assert has_started or holder.communicate(b"alive\n", PATIENCE)[0], "neither program runs"
+
+
 @pytest.mark.bug("B260")
 @pytest.mark.root
 @pytest.mark.parametrize("seconds", [2, PATIENCE], ids=["for a while", "for good"])

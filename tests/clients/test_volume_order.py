@@ -2,6 +2,7 @@
 
 import os
 import random
+import re
 import signal
 import socket
 import time
@@ -382,10 +383,16 @@ print(min(os.listdir()), min(memoryview(open('data', 'rb').read()).cast('q')[::1
         assert oldest_page >= renamed >= 2
 
 
+COPIES_PAGES = [int(it) for it in re.findall(r"\d+", os.uname().release)[:2]] < [6, 16]
+# A sync that gets no processor keeps the copies back for long.
+STARVED = [pytest.param(True, marks=pytest.mark.bug("B262", open="a store was passed"))] * COPIES_PAGES
+
+
 @pytest.mark.bug("B262")
-def test_stores_come_before_a_later_call_while_their_file_is_synced(runner: Runner) -> None:
+@pytest.mark.parametrize("is_starved", [False, *STARVED])
+def test_stores_come_before_a_later_call_while_their_file_is_synced(runner: Runner, is_starved: bool) -> None:
     """Only a kernel before 6.16 can show the bug."""
-    source = """
+    source = f"""
 import ctypes, mmap, os
 libc, file = ctypes.CDLL(None), os.open('data', os.O_CREAT | os.O_RDWR)
 libc.mmap.restype = ctypes.POINTER(ctypes.c_int8)
@@ -393,6 +400,13 @@ os.ftruncate(file, 1 << 30)
 os.mkdir('1200')
 if not os.fork():
     others = mmap.mmap(file, 1200 * 4096)
+    if {is_starved}:
+        others[::8192] = bytes(600)
+        os.sched_setaffinity(0, [max(os.sched_getaffinity(0))])
+        if not os.fork():
+            while True: pass
+        os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
+        while True: others[0] = 0; os.fdatasync(file)
     while True:
         others[::8192] = bytes(600)
         os.fdatasync(file)
@@ -409,7 +423,7 @@ for page in range(1201, 1 << 18):
         with runner.start(python(source), f"--volume=v{kill}") as run:
             assert read_line(run.stdout) == "going\n"
             time.sleep(1)
-        assert runner.output(python(check), f"--volume=v{kill}") == "1\n"
+        assert runner.output(python(check), f"--volume=v{kill}") == "1\n", "a store was passed"
 
 
 @pytest.mark.bug("B266")
