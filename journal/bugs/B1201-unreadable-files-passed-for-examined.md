@@ -19,7 +19,12 @@ So is a segment whose end cannot be read. A host looks for those every 8 s, and 
 
 The checks before a fence had the same fault, and took a bad block for the end of the commits. A holder now counts as silent if a bad block follows a segment's last readable commit. After a forcing one in its log counts too, and `reinstate` then needs `--without` for that host.
 
-While a part of its log cannot be read, a host keeps every stray and every copy that it no longer holds, since commits in the log may rest on them.
+While a part of its log cannot be read, a host keeps every stray and every copy that it no longer holds, since commits in the log may rest on them. That includes the segments that a restore or a clone made.
+
+Healing replaced a whole bad block, with any unexamined commits behind the bytes that were wanted. Such a file is now set aside, and a copy of it is healed (`store/src/folder/unread.rs`). The segment stays unexamined until it has all of the old file's bytes, from there or from another holder.
+
+With one copy and an unread log, a host served the old data though it knew of the rewind. It now counts as silent before a boot if its log, or the end of any segment, cannot be read.
+A bad block outlasts a reinstatement, so the host saves for each tenant which rewinds are settled: those that it knew of when it last served the tenant, or saw it reinstated.
 
 ## Test
 
@@ -31,6 +36,10 @@ A listing of each folder and its files' sizes every 8 s, and less often on a cro
 
 A segment whose end stays unreadable is kept, with the strays of its generation and earlier ones, until the operator discards them. A lasting bad block in the log does that to all of the host's leftovers, so moving a tenant away frees no room there until `tenant discard`.
 
+Healing such a block needs room for a copy of its segment, up to 64 MiB. If a crash had left a commit there that no other holder has, the old file stays as a leftover.
+
+After a known rewind, a bad block in an only holder's log stops its tenants until `reinstate --without`. The memo in `heads` has a new field, at level 8.
+
 ## What failed
 
 Two earlier fixes judged a whole folder.
@@ -41,16 +50,14 @@ The second let a folder pass if some commit was found and the disk gave any byte
 
 A bad block in the log first counted as silence before every boot. It outlasts a reinstatement, so for a day after a rewind the host's tenants could not be served at all.
 
+Refusing to heal was dropped on paper: an ordinary bad block would leave the copy broken for good.
+
+Cleaning was thought to remove segments under an unread log. A test showed that it does not, since inherited segments become strays. Only a restore's were left out, and went when the tenant moved away.
+
 ## Still open
 
-The model that tried to break this fix found two ways in which the commits are destroyed before they can be read.
-
-- Healing replaces a whole bad block, even if it has unexamined commits behind the bytes that are wanted. Refusing to heal would leave the copy broken for good after an ordinary bad block. The old file would have to be kept beside a new one, and examined later. That has not been tried.
-- Commits in an unreadable log do not keep the segments that they rest on, if the tenant takes enough writes on that host to retire them. This has no test yet.
+If no holder that answers can read the lost writes or knows of the rewind, the old data is served until one can. The tenant is then refused, and both sides' writes are kept. Until then every readable byte is as after a plain crash with a bad block.
 
 A disk that gives wrong bytes with no error looks like one with a torn tail. If the right bytes come back at the same length, they are examined only at the next start, if the segment is still there.
 
-## An unread log with one copy
-
-The model that tested the last fixes showed one more trigger, which is open and has no test. A power cut leaves a tenant's last writes only in its one host's log, the ledger goes back, and that log has read errors. The host serves the old data, though it knows of the rewind.
-One fix refused such a boot. It was undone, since a lasting bad block then kept tenants unserved even after `reinstate`. Counting the log only until the first reinstatement has not been tried.
+A second rewind to the very moment between a reinstatement and its boot passes for settled.

@@ -33,22 +33,17 @@ A mistyped name costs one more round trip to the ledger, and can wait up to 4 s 
 Having every host save the lost heads would put every tenant's head on every host once a ledger was formatted again, and holders would hand a discarded head back to one another.
 So only names are saved, and only their keeper ends them.
 
-## What is left is a limit
+## A holder that was down before the rewind
 
-A name is still denied, and can be given away, if all its holders were down before the ledger went back.
+A host that has found a group to lack a milestone now calls every other host until each has answered (`mirror/src/seen/roll_call.rs`). Until then it gives `TRYAGAIN` for that group's unknown names, and creates no tenant there without `--force`.
+It saves that all have answered, so a later election or restart stops nothing. An earlier fix counted only the present leader's hearing, and was undone for that.
 
-Take two runs. In the first, a tenant is created, the power fails, the ledger's old disks are put back, and the tenant's holders stay down. In the second, nobody creates it, the power fails, and the same hosts stay down.
-Unless a creation waits for every host, some hosts have the same disks after both, and they may be the ones that run. The second run is a plain power cut, after which a sign-up must work with no operator. So it works in the first too.
+The cost: after a rewind or a forcing, a dead host stops sign-ups until it is revoked, for up to a day. The memo in `heads` has a new field, at level 8. The test is `pytest tests/clients -k B52`.
+
+## Still open
+
+A host that has not noticed the rewind still denies the name, and can give it away. It has lost its `heads`, or was down or cut off from before the ledger's copy was made. Borrowing the other hosts' milestones would narrow that, and was not built.
+
+If no running host has noticed, the disks are as after a plain power cut with the same hosts down. Refusing then would let one dead host stop all sign-ups.
 
 No data is lost. When a holder returns, both tenants are kept until the operator chooses: see `test_a_lost_tenant_whose_name_was_given_away_loses_nothing`.
-
-## A second opinion
-
-A reviewing model refuted the limit: it is a trade against availability. Under B46's rule, `create` could need `--without`, and an unknown name could get `TRYAGAIN`. So the bug is open.
-
-## A fix that was undone
-
-That rule was built for a host that has found the ledger to lack a milestone. After any election, it would stop all sign-ups whenever a zone is lost with two hosts and a leader in it.
-
-The model that tried to break it showed two faults. Only the present leader's hearing counted, so an election after a settled rewind stopped all creations for a day if a host was down. And a host that had not noticed the rewind still gave the name away.
-A next try must save who has been heard since the rewind, and borrow the other hosts' milestones.

@@ -5,6 +5,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #define REAL(name) ((__typeof__(&name))dlsym(RTLD_NEXT, #name))
@@ -50,6 +51,16 @@ static int is_in_unreadable_folder(int file) {
     return is_hit;
 }
 
+// The file with that inode is one bad block, under any name, until that is written whole.
+static int is_bad_block(int file, int is_replaced) {
+    struct stat about;
+    char path[4096];
+    if (fstat(file, &about) != 0) return 0;
+    snprintf(path, sizeof path, "%s/bad-block-%lu", getenv("BAD_DISKS"), (unsigned long)about.st_ino);
+    if (is_replaced) unlink(path);
+    return access(path, F_OK) == 0;
+}
+
 int fdatasync(int file) {
     while (has("hangs") || (has("hangs-on-heads") && has_in_its_path(file, "/heads"))) usleep(10000);
     if (has("is-very-slow")) sleep(6);
@@ -58,6 +69,7 @@ int fdatasync(int file) {
 }
 
 ssize_t pwrite64(int file, const void *from, size_t count, off64_t offset) {
+    if (is_bad_block(file, (offset | count) % 4096 == 0)) return failure();
     // As in Linux, where changing a part of a block must read it.
     if (getenv("WRITES_WHOLE_BLOCKS") && is_in_unreadable_folder(file))
         return (offset | count) % 4096 ? failure() : REAL(pwrite64)(file, from, count, offset);
@@ -70,6 +82,6 @@ ssize_t pread64(int file, void *into, size_t count, off64_t offset) {
     while (has("hangs-on-long-reads") && count >= 128 << 10) usleep(10000);
     if (has("reads-slowly")) usleep(1000000);
     if (has("reads-2-mb-a-second")) usleep(count / 2);
-    if (is_in_unreadable_folder(file)) return failure();
+    if (is_in_unreadable_folder(file) || is_bad_block(file, 0)) return failure();
     return has("fails-reads") || is_lost_file(file) ? failure() : REAL(pread64)(file, into, count, offset);
 }

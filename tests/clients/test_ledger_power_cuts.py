@@ -385,7 +385,7 @@ def test_a_host_whose_log_cannot_be_read_keeps_the_segments_that_it_may_continue
     assert not have_gone, "the segments have gone"
 
 
-@pytest.mark.bug("B1201", open="the commits are written over")
+@pytest.mark.bug("B1201")
 def test_healing_keeps_unread_commits_that_share_a_block_with_the_head(labs: Labs) -> None:
     lab = labs.start()
     tenant = via(lab.tenants[0], lab.owner(lab.tenants[0]))

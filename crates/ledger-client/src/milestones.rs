@@ -125,6 +125,11 @@ impl Client {
         are_lacking.contains(&true)
     }
 
+    /// The milestones that `group` has been found to lack.
+    pub fn lost_milestones(&self, group: usize) -> Vec<Milestone> {
+        self.milestones_of(group).lost.keys().copied().collect()
+    }
+
     /// Notes that `group` has gone back while this process ran.
     pub fn note_rewind(&self, group: usize) {
         self.milestones_of(group).rewound_at = Some(Instant::now());

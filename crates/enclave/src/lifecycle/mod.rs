@@ -401,6 +401,7 @@ impl Lifecycle {
         if let Some(earlier) = self.access.replace(serving.access.clone()) {
             earlier.give_way_to(Some(&serving.access));
         }
+        self.env.mirrors.settle_rewinds(&head);
         self.served = Some(head);
         self.entry.is_unproven.store(false, Relaxed);
         let ended = self.committer.run(serving.clone(), key);

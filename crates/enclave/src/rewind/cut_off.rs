@@ -12,7 +12,6 @@ use keelbox_chain::{Digest, FenceKind, Head, Lineage, Record, Span, Stamp, Tenan
 use keelbox_machine::{Backoff, Machine};
 use keelbox_mirror::Mirrors;
 use keelbox_region::{Endings, Store};
-use keelbox_store::Unexamined;
 use tokio::time::{sleep, timeout};
 
 use crate::{Env, Error, chores::contained, ledger_out_of_reach};
@@ -166,24 +165,24 @@ impl Env {
         self.examine(head, Occasion::Fence).await.map(drop)
     }
 
-    /// Examines what can be read of the tenant's unexamined segments. False if they must be judged again. Refused if they have
+    /// Examines what can be read of the tenant's unexamined segments. False if some cannot be read. Refused if they have
     /// commits that the ledger has lost, and a fence has cut off.
     pub(super) async fn examine(&self, head: &Head, occasion: Occasion) -> Result<bool, Error> {
-        let (ends, mut read) = self.ends(head, Vec::new()).await?;
+        let (ends, mut endings) = self.ends(head, Vec::new()).await?;
         let chain = self.known_lineage(Lineage::of(head));
         if ends.iter().any(|end| {
             end.lacks_milestone || end.is_lost_to(&chain, &[]) || end.stamp.is_past(end.generation(), head)
         }) {
             let ends;
-            (ends, read) = self.ends(head, self.mirrors.voids(head).await).await?;
+            (ends, endings) = self.ends(head, self.mirrors.voids(head).await).await?;
             let is_clear = timeout(self.limits.boot_wait, self.judge(head, ends, occasion)).await;
             if !is_clear.map_err(|_| ledger_out_of_reach())?? {
-                return Ok(false);
+                return Ok(endings.are_all_read);
             }
         }
-        self.folder_of(head)?.note_examined(&read);
+        self.folder_of(head)?.note_examined(&endings.read);
         self.mirrors.unexamined().remove(&head.descriptor().name);
-        Ok(true)
+        Ok(endings.are_all_read)
     }
 
     /// False while the chain is unchecked, since the fence that ends that may not ask this host for its commits.
@@ -240,10 +239,11 @@ impl Env {
     }
 
     /// Oldest first, without those that `head` evidently has or has settled. With them come the segments that could be read.
-    async fn ends(&self, head: &Head, voids: Vec<Digest>) -> Result<(Vec<End>, Vec<Unexamined>), Error> {
+    async fn ends(&self, head: &Head, voids: Vec<Digest>) -> Result<(Vec<End>, Endings), Error> {
         let (folder, base) = (self.folder_of(head)?, head.version());
         let endings = self.machine.blocking(|| contained(move || folder.unexamined_endings(&voids))).await;
-        let Endings { mut commits, read } = endings.unwrap_or_default();
+        let mut endings = endings.unwrap_or_default();
+        let mut commits = std::mem::take(&mut endings.commits);
         commits.retain(|(it, stamp)| {
             stamp.era >= head.era() && (it.segment != base.segment || it.number > base.number)
         });
@@ -253,6 +253,6 @@ impl Env {
             End { version, stamp, lacks_milestone: self.lacks_milestone(group, &stamp).await }
         };
         let ends = timeout(self.limits.boot_wait, join_all(Vec::from_iter(commits.into_iter().map(end))));
-        ends.await.map(|ends| (ends, read)).map_err(|_| ledger_out_of_reach())
+        ends.await.map(|ends| (ends, endings)).map_err(|_| ledger_out_of_reach())
     }
 }

@@ -121,12 +121,23 @@ impl Env {
         saved.ok().and_then(Result::ok).ok_or_else(unsaved)
     }
 
-    /// Fails if a name that is about to be given to a new tenant is known to be a lost tenant's.
+    /// Fails if a name that is about to be given to a new tenant may be a lost tenant's.
     pub async fn require_not_lost(&self, name: &TenantName) -> Result<(), Error> {
         if self.mirrors.seen().knows(name) {
             self.read_head(name).await?;
         }
-        self.require_not_missing(name).await
+        self.require_not_missing(name).await?;
+        self.require_all_heard(name).await
+    }
+
+    /// Fails if the name's group is known to have gone back, and a host that may keep such a tenant has been silent since.
+    async fn require_all_heard(&self, name: &TenantName) -> Result<(), Error> {
+        let unheard = Box::pin(self.mirrors.unheard_since_rewind(self.ledger.group_of(name)));
+        let unheard = timeout(self.limits.boot_wait, unheard).await.map_err(|_| ledger_out_of_reach())?;
+        let Some(host) = unheard.first() else { return Ok(()) };
+        Err(Error::TryAgain(format!(
+            "{AWAITS_HOLDERS}, and {host} may keep a tenant of that name: start it, or revoke it"
+        )))
     }
 
     /// The heads of these names, or of all, that this host has seen published and that the ledger lacks now.

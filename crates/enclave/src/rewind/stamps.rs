@@ -7,7 +7,7 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
-use keelbox_chain::{Head, HostName, Released, Stamp, Version};
+use keelbox_chain::{FenceKind, Head, HostName, Released, Stamp, Version};
 use keelbox_machine::level::Level;
 use keelbox_seal::{Peer, Role};
 use keelbox_wire::{Services, rpc};
@@ -215,7 +215,8 @@ impl Env {
     async fn own_stamps(&self, head: Head) -> Result<Option<Stamps>, Error> {
         let folder = self.folder_of(&head)?;
         self.log.first_replay().await;
-        Box::pin(self.examine(&head, super::cut_off::Occasion::Fence)).await?;
+        let is_log_read = !self.log.has_unread();
+        let are_ends_read = Box::pin(self.examine(&head, super::cut_off::Occasion::Fence)).await?;
         let base = head.clone();
         let look = move || {
             let has_copy = base.version() == Version::EMPTY || !folder.segments()?.is_empty();
@@ -223,13 +224,28 @@ impl Env {
         };
         let (stamps, is_unread) =
             self.machine.blocking(|| contained(look)).await.map_err(Error::disk)?.unzip();
-        // A bad block in the log does not count, since it outlasts a reinstatement and would have that doubted too.
-        if is_unread != Some(true) {
+        if is_log_read && are_ends_read && is_unread != Some(true) {
+            return Ok(stamps);
+        }
+        if self.may_leave_unread(&head).await? {
             return Ok(stamps);
         }
         // What can be read may tell enough.
         let doubt = self.doubt_if_behind(&head, stamps.unwrap_or_default(), true);
         timeout(self.limits.boot_wait, doubt).await.map_err(|_| ledger_out_of_reach())??;
         Err(unread())
+    }
+
+    /// Whether no rewind that this host knows of has left anything of `head`'s tenant in doubt. A bad block outlasts a
+    /// reinstatement, and must not have that doubted too.
+    async fn may_leave_unread(&self, head: &Head) -> Result<bool, Error> {
+        let rewound = self.ledger.has_gone_back(self.ledger.group_of(&head.descriptor().name));
+        timeout(self.limits.boot_wait, rewound).await.map_err(|_| ledger_out_of_reach())?;
+        let kind = head.last.fence().map(|it| it.kind);
+        let is_new = kind == Some(FenceKind::Create) && head.descriptor().owner.run == self.me.run;
+        if is_new || matches!(kind, Some(FenceKind::Reinstate { .. })) {
+            self.mirrors.settle_rewinds(head);
+        }
+        Ok(self.mirrors.has_settled_rewinds(head))
     }
 }

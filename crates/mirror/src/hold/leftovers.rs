@@ -275,13 +275,13 @@ impl Leftovers {
     async fn last_unexamined(&self, copy: &Copy, case: &Case) -> Result<Option<u64>, Error> {
         let (host, folder) = (self.host.clone(), copy.folder.clone());
         let find = move || {
-            // What the log has yet to give may continue any segment.
+            // What the log has yet to give may continue any segment, or rest on a restore's.
             let continued = if host.log.has_unread() { folder.segments()? } else { Vec::new() };
-            let mut segments = host.find_unexamined(&folder)?;
-            segments.extend(continued.into_iter().filter(|it| !it.is_of_restore()));
-            std::io::Result::Ok(segments)
+            std::io::Result::Ok((host.find_unexamined(&folder)?, continued))
         };
-        let segments = self.host.machine.blocking(find).await?;
+        let (mut segments, continued) = self.host.machine.blocking(find).await?;
+        let unfenced = copy.unfenced(continued.iter().copied());
+        segments.extend(continued.into_iter().filter(|it| !unfenced.contains(it)));
         let given_up = case.discarded.lock().clone().unwrap_or_default().1;
         Ok(segments.difference(&given_up).map(|it| it.generation).max())
     }

@@ -1,9 +1,14 @@
 //! What a host has heard of the fleet, and a ledger that has gone back would not say again.
 
-use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    sync::Arc,
+    time::Duration,
+};
 
 use futures::future::join_all;
-use keelbox_chain::{Digest, Head, HostName, Milestone, TenantName};
+use keelbox_chain::{Digest, Head, HostName, Milestone, TenantId, TenantName};
 use keelbox_ledger_client::Client;
 use keelbox_machine::level::Level;
 use keelbox_seal::{Peer, Role};
@@ -19,6 +24,9 @@ const MAX_VOIDS: usize = 32;
 /// The commits that each tenant's owner has given up, oldest first.
 pub(crate) type Voids = BTreeMap<TenantName, Vec<Digest>>;
 
+/// For each tenant, the lost milestones of the rewinds that nothing on this host's disk can dispute any more.
+pub(crate) type Settled = BTreeMap<TenantId, Vec<Milestone>>;
+
 /// From level 8 on, hosts save this with their heads, and lend it to each other.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Memo {
@@ -28,11 +36,20 @@ pub(crate) struct Memo {
     pub milestones: Vec<(usize, Milestone)>,
     /// Only this host's own.
     pub voids: Voids,
+    /// Never lent.
+    pub settled: Settled,
+    /// The lost milestones since whose loss every host has been heard.
+    pub answered: BTreeSet<Milestone>,
 }
 
 impl Memo {
     pub fn of(ledger: &Client, voids: Voids) -> Self {
-        Self { hosts: ledger.known_hosts().borrow().clone(), milestones: ledger.milestones(), voids }
+        Self {
+            hosts: ledger.known_hosts().borrow().clone(),
+            milestones: ledger.milestones(),
+            voids,
+            ..Self::default()
+        }
     }
 
     pub fn teach(self, ledger: &Client) {
@@ -51,11 +68,15 @@ impl Host {
 
     /// Takes in the memos of those hosts that are `chosen`, and answer.
     pub async fn borrow_memos(&self, chosen: impl Fn(&HostName) -> bool) {
-        self.memos(chosen, None).await.into_iter().for_each(|memo| memo.teach(&self.ledger));
+        self.memos(chosen, None).await.into_iter().for_each(|(_, memo)| memo.teach(&self.ledger));
     }
 
     /// They have only the voids of the tenant that they are `about`.
-    async fn memos(&self, chosen: impl Fn(&HostName) -> bool, about: Option<&TenantName>) -> Vec<Memo> {
+    pub(super) async fn memos(
+        &self,
+        chosen: impl Fn(&HostName) -> bool,
+        about: Option<&TenantName>,
+    ) -> Vec<(HostName, Memo)> {
         let mut hosts = self.other_hosts();
         hosts.retain(|host, _| chosen(host) && self.machine.levels.allow(Level::EIGHT));
         let calls = Vec::from_iter(hosts.iter().map(|(host, address)| {
@@ -63,12 +84,14 @@ impl Host {
                 .at(address, &Peer::new(Role::Enclave, host.as_str()))
                 .call(about.cloned(), DEADLINE)
         }));
-        join_all(calls).await.into_iter().flatten().collect()
+        let memos = join_all(calls).await;
+        hosts.into_keys().zip(memos).filter_map(|(host, memo)| Some((host, memo.ok()?))).collect()
     }
 
     pub fn memo(&self, about: Option<TenantName>) -> Memo {
         let voids = about.and_then(|name| self.heads.voids.lock().get(&name).map(|it| (name, it.clone())));
-        Memo::of(&self.ledger, Voids::from_iter(voids))
+        let answered = self.heads.roll_call.lock().answered.clone();
+        Memo { answered, ..Memo::of(&self.ledger, Voids::from_iter(voids)) }
     }
 
     pub async fn keep_hosts_saved(self: Arc<Self>) {
@@ -83,6 +106,26 @@ impl Mirrors {
     /// Learns the hosts and milestones that `hosts` know of.
     pub async fn borrow_memos(&self, hosts: &[&HostName]) {
         self.host.borrow_memos(|it| hosts.contains(&it)).await;
+    }
+
+    /// Notes that the rewinds which are known now need no further look at this host's commits of `head`'s tenant.
+    pub fn settle_rewinds(&self, head: &Head) {
+        let (lost, heads) = (self.lost_milestones(head), &self.host.heads);
+        if !lost.is_empty() && !self.has_settled_rewinds(head) {
+            heads.settled.lock().insert(head.tenant(), lost);
+            heads.unsynced.notify_one();
+        }
+    }
+
+    /// Whether that has been noted, and no other rewind has been found since.
+    pub fn has_settled_rewinds(&self, head: &Head) -> bool {
+        let lost = self.lost_milestones(head);
+        let settled = self.host.heads.settled.lock();
+        settled.get(&head.tenant()).is_some_and(|settled| lost.iter().all(|it| settled.contains(it)))
+    }
+
+    fn lost_milestones(&self, head: &Head) -> Vec<Milestone> {
+        self.host.ledger.lost_milestones(self.host.ledger.group_of(&head.descriptor().name))
     }
 
     /// Durably records that these commits were never acknowledged, and never will be.
@@ -100,8 +143,10 @@ impl Mirrors {
     pub async fn voids(&self, head: &Head) -> Vec<Digest> {
         let (name, is_holder) =
             (&head.descriptor().name, |host: &_| head.descriptor().holders().any(|it| it == host));
-        let mut memos = self.host.memos(is_holder, Some(name)).await;
-        memos.push(self.host.memo(Some(name.clone())));
-        memos.into_iter().flat_map(|memo| memo.voids.into_values().flatten()).collect()
+        let memos = self.host.memos(is_holder, Some(name)).await.into_iter().map(|(_, memo)| memo);
+        memos
+            .chain([self.host.memo(Some(name.clone()))])
+            .flat_map(|memo| memo.voids.into_values().flatten())
+            .collect()
     }
 }

@@ -13,6 +13,7 @@ mod file;
 mod memo;
 mod others;
 mod rests;
+mod roll_call;
 
 use std::{
     collections::{BTreeMap, BTreeSet},

@@ -138,8 +138,7 @@ impl Folder {
     /// Each segment that may have commits beyond `head`, and where those would begin.
     fn places_beyond(&self, head: &Head) -> Result<Vec<(SegmentId, u64)>, Error> {
         let (base, mut segments) = (head.version(), self.segments()?);
-        // A restore writes its segments ahead of a fence that may never land.
-        segments.retain(|it| it.generation >= head.generation().number && !it.is_of_restore());
+        segments.retain(|it| may_be_beyond(it, head));
         Ok(segments.into_iter().map(|it| (it, if it == base.segment { end_of(&base) } else { 0 })).collect())
     }
 
@@ -182,8 +181,9 @@ impl Folder {
 
     /// The runs beyond `head`, and the segments in which bad blocks may have hidden later commits.
     fn runs_and_unread(&self, head: &Head) -> Result<(BTreeMap<SegmentId, Run>, Vec<SegmentId>), Error> {
+        let mut unread = Vec::from_iter(self.take_unread()?.into_iter().filter(|it| may_be_beyond(it, head)));
         let (runs, has_failed) = noting_bad_blocks(|| self.runs_beyond(head));
-        let (runs, mut unread) = (runs?, Vec::new());
+        let runs = runs?;
         for (segment, start) in if has_failed { self.places_beyond(head)? } else { Vec::new() } {
             let reached = runs.get(&segment).and_then(|run| run.commits.last()).map_or(start, end_of);
             if reached < self.view(segment)?.map_or(Ok(0), |file| file.size())? {
@@ -241,6 +241,11 @@ impl Folder {
         }
         Ok(None)
     }
+}
+
+/// A restore writes its segments ahead of a fence that may never land.
+fn may_be_beyond(segment: &SegmentId, head: &Head) -> bool {
+    segment.generation >= head.generation().number && !segment.is_of_restore()
 }
 
 pub(super) fn end_of(commit: &Version) -> u64 {

@@ -30,17 +30,24 @@ pub struct Endings {
     pub commits: Vec<(Version, Stamp)>,
     /// Those that are known to have no later one.
     pub read: Vec<Unexamined>,
+    pub are_all_read: bool,
 }
 
 impl Folder {
     /// Blocking. It leaves out the `voids`.
     pub fn unexamined_endings(&self, voids: &[Digest]) -> Result<Endings, Error> {
         let mut endings = Endings::default();
-        for unexamined in self.unexamined()? {
+        let mut all = self.unexamined()?;
+        if all.iter().any(|it| it.has_unread_file) {
+            self.take_unread()?;
+            all = self.unexamined()?;
+        }
+        for &unexamined in &all {
             let Ok(Ending { last, is_unread }) = self.ending(unexamined.segment, voids) else { continue };
             endings.commits.extend(last.and_then(|(version, stamp)| Some((version, stamp?))));
-            endings.read.extend((!is_unread).then_some(unexamined));
+            endings.read.extend((!is_unread && !unexamined.has_unread_file).then_some(unexamined));
         }
+        endings.are_all_read = endings.read.len() == all.len();
         Ok(endings)
     }
 

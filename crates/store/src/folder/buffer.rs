@@ -173,7 +173,11 @@ impl Folder {
 
     /// [`Folder::accept`] for a chunk that a log has made durable.
     pub(crate) fn accept_replayed(&self, chunk: Chunk) -> Result<Buffered, Error> {
-        self.authenticate(&chunk).map(|()| self.take(vec![chunk], Origin::Replayed))
+        self.authenticate(&chunk)?;
+        let (segment, offset) = (chunk.segment, chunk.offset);
+        let buffered = self.take(vec![chunk], Origin::Replayed);
+        self.doubt_from(segment, offset);
+        Ok(buffered)
     }
 
     /// Says whether another host is known to have a whole copy. Only then may a bad block be replaced to make way for the buffer.

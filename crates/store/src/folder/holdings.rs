@@ -12,7 +12,7 @@ use std::{
 };
 
 use keelbox_chain::SegmentId;
-use keelbox_machine::{File, Open};
+use keelbox_machine::{File, Open, is_bad_block};
 use tokio::time::Instant;
 
 use super::{Chunk, Extent, Folder, names};
@@ -71,7 +71,7 @@ struct Unsynced {
 }
 
 impl Holdings {
-    fn len(&self, segment: SegmentId) -> u64 {
+    pub fn len(&self, segment: SegmentId) -> u64 {
         self.prefixes.get(&segment).map_or(0, |prefix| prefix.len)
     }
 
@@ -117,6 +117,12 @@ impl Holdings {
         self.flushed.remove(&segment);
         self.prefixes.remove(&segment);
         self.unsynced.remove(&segment);
+    }
+
+    /// Another file has taken the segment's name.
+    pub fn note_replacement(&mut self, segment: SegmentId) {
+        self.forget(segment);
+        self.note_fault();
     }
 
     /// A sync has failed, and taken with it whatever had been put, even while it ran: the next would find nothing dirty.
@@ -328,9 +334,14 @@ impl Folder {
         let (size, incarnation) = self.distrust_if_shorter(chunk.segment, || file.size())?;
         drop(naming);
         self.0.holdings.lock().faults.0 += u64::from(is_append && size < chunk.offset);
-        if !has_other_copies {
-            file.write_at(&chunk.bytes, chunk.offset)?;
-        } else if write_over(&*file, &chunk.bytes, chunk.offset)? {
+        let has_met_bad_block = match file.write_at(&chunk.bytes, chunk.offset) {
+            Err(error) if has_other_copies && is_bad_block(&error) => true,
+            written => written.map(|()| false)?,
+        };
+        if has_met_bad_block && self.spare_unread(&*file, chunk)? {
+            return self.write(chunk, is_append, false);
+        }
+        if has_met_bad_block && write_over(&*file, &chunk.bytes, chunk.offset)? {
             self.0.holdings.lock().note_fault();
             let good = self.authentic_until(chunk.segment, 0, chunk.offset).unwrap_or(0);
             self.distrust(chunk.segment, good)?;

@@ -1,6 +1,6 @@
 //! One tenant's files, as bytes: what mirroring and healing work with.
 //!
-//! Only authentic frames are written, each at its own offset, and no file is ever truncated or replaced. So
+//! Only authentic frames are written, each at its own offset, and no file is ever truncated or written over by another. So
 //! any number of processes can share a folder without harming each other.
 
 mod aside;
@@ -9,6 +9,7 @@ pub(crate) mod examined;
 mod holdings;
 pub mod names;
 mod scrub;
+mod unread;
 
 use std::{
     collections::BTreeSet,

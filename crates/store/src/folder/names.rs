@@ -2,6 +2,8 @@
 
 use keelbox_chain::{SegmentId, TenantId};
 
+const UNREAD: &str = "-unread";
+
 pub fn segment(tenant: TenantId, segment: SegmentId) -> String {
     format!("{}-{}-{}.seg", hex::encode(tenant.0), segment.generation, hex::encode(segment.random))
 }
@@ -12,6 +14,15 @@ pub fn aside(tenant: TenantId, id: SegmentId, mark: [u8; 8]) -> String {
 
 pub fn parse_aside(tenant: TenantId, file: &str) -> Option<SegmentId> {
     parse_segment(tenant, file.split_once(".aside-")?.0)
+}
+
+/// A file that is set aside because a part of it could not be read.
+pub fn unread(tenant: TenantId, id: SegmentId, mark: [u8; 8]) -> String {
+    aside(tenant, id, mark) + UNREAD
+}
+
+pub fn parse_unread(tenant: TenantId, file: &str) -> Option<SegmentId> {
+    parse_aside(tenant, file.strip_suffix(UNREAD)?)
 }
 
 pub fn note(tenant: TenantId) -> String {
