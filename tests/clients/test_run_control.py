@@ -505,6 +505,38 @@ def test_a_job_never_takes_half_its_input_for_the_whole(control: Control, cut: s
     assert control.output(["ls"]) == "part\n"
 
 
+@pytest.mark.bug("B1661")
+@pytest.mark.parametrize("cut", ["reset", "kill"])
+def test_a_job_that_is_killed_for_its_input_resets_its_connections(
+    runner: Runner, control: Control, cut: str
+) -> None:
+    source = "import os, socket; it = socket.create_connection(('127.0.0.1', 9000))\n"
+    source += "while part := os.read(0, 99): it.sendall(part)"
+    with (
+        socket.create_server(("127.0.0.1", 0)) as server,
+        dial(port := server.getsockname()[1]) as sender,
+        server.accept()[0] as given,
+        runner.start(IDLE, control.flag, f"--connect=9000=127.0.0.1:{port}") as run,
+    ):
+        assert read_line(run.stdout) == "ready\n"
+        server.settimeout(PATIENCE)
+        argv = control.argv("exec", ["nohup", *python(source)])
+        with (
+            subprocess.Popen(argv, stdin=given.fileno(), stdout=subprocess.DEVNULL) as job,
+            server.accept()[0] as store,
+        ):
+            store.settimeout(PATIENCE)
+            sender.sendall(b"half")
+            assert store.recv(99) == b"half"
+            if cut == "kill":
+                job.kill()
+                job.wait()
+            sender.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+            sender.close()
+            with pytest.raises(ConnectionResetError):
+                store.recv(99)
+
+
 @pytest.mark.bug("B602")
 def test_a_restart_fails_if_a_command_with_no_port_ends_at_once(control: Control, idle: Process) -> None:
     status, _, errors = control.finish(["sleep", "0.15"], "restart")

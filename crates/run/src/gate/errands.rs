@@ -2,7 +2,7 @@
 
 use super::Ports;
 use super::hold::Output;
-use super::jobs::{copy_terminal, watch_borrowers};
+use super::jobs::{Job, copy_terminal, watch_borrowers};
 use super::ports::STARTUP_PATIENCE;
 use super::source::Source;
 use super::sweeps::Stop;
@@ -198,7 +198,7 @@ impl Desk {
         };
         tokio::select! {
             done = done => done,
-            stopped = self.forward(client, job, &has_ended, &input_ended) => {
+            stopped = self.forward(client, job, &followed, &has_ended, &input_ended) => {
                 is_deserted.cancel();
                 Err(stopped.into())
             }
@@ -235,6 +235,7 @@ impl Desk {
         &self,
         client: &Watched,
         job: &Watched,
+        followed: &Job,
         has_ended: &CancellationToken,
         input_ended: &CancellationToken,
     ) -> Stopped {
@@ -260,6 +261,12 @@ impl Desk {
                         }
                         _ => return Stopped,
                     };
+                    if matches!(order, Order::Signal { number: libc::SIGKILL, .. })
+                        && let Some(&shepherd) = followed.shepherd.get().filter(|_| !has_ended.is_cancelled())
+                    {
+                        let sandbox = self.ports.command.sandbox.clone();
+                        let _ = spawn_blocking(move || sandbox.doom_connections(shepherd)).await;
+                    }
                     // It fails if the job has ended.
                     let _ = job.send(&order, None);
                 }

@@ -237,6 +237,14 @@ impl Sandbox {
         starved::kill_readers(self.pid, pipe);
     }
 
+    /// Call it before the job is killed whose shepherd has this id inside. It blocks for some milliseconds.
+    pub fn doom_connections(&self, shepherd: i32) {
+        let shepherd =
+            self.eldest_processes().into_iter().find(|&it| processes::inner_id(it) == Some(shepherd));
+        let job = shepherd.and_then(|it| Pid::from_raw(*processes::children(it).first()? as i32));
+        starved::doom_connections(self.pid, job.as_slice());
+    }
+
     /// The children of the first process.
     pub fn eldest_processes(&self) -> Vec<u32> {
         processes::children(self.pid.as_raw_pid() as u32)

@@ -2,12 +2,17 @@
 //!
 //! A job that never reads its input, as under `nohup`, must live on. So this looks at the call in which each thread sleeps.
 
+use super::caller::Caller;
 use super::processes;
+use rustix::fs::FileType;
+use rustix::net::sockopt;
 use rustix::process::{self, Pid, Signal};
+use std::collections::HashSet;
 use std::fs::{self, File};
 use std::os::fd::RawFd;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
+use std::time::Duration;
 
 #[cfg(target_arch = "x86_64")]
 const POLLS_AND_SELECTS: [&[i64]; 2] =
@@ -26,7 +31,26 @@ pub(super) fn kill_readers(init: Pid, pipe: u64) {
         if let (Ok(session), Ok(group)) = (process::getsid(pid), process::getpgid(pid))
             && session != init
         {
+            doom_connections(init, &[session, group]);
             [session, group].into_iter().for_each(|it| super::children::send(it, Signal::KILL, true));
+        }
+    }
+}
+
+/// Call it before these groups are killed. Linux would close their connections in order, as if all had been sent.
+pub(super) fn doom_connections(init: Pid, groups: &[Pid]) {
+    let is_doomed =
+        |it: &u32| process::getpgid(Pid::from_raw(*it as i32)).is_ok_and(|it| groups.contains(&it));
+    let (doomed, others): (Vec<_>, Vec<_>) = processes::below(init.as_raw_pid() as u32).partition(is_doomed);
+    let sockets = |it| processes::open_files(it).filter(|it| it.1.to_string_lossy().starts_with("socket:"));
+    let outlasting: HashSet<_> = others.into_iter().flat_map(sockets).map(|(_, name)| name).collect();
+    for thread in doomed {
+        for (descriptor, _) in sockets(thread).filter(|(_, name)| !outlasting.contains(name)) {
+            // No socket is on the volume, and no device has this number.
+            let copy = Caller { thread, volume: Some(0) }.outside_file(descriptor, &[FileType::Socket]);
+            if let Ok(Some(socket)) = copy {
+                let _ = sockopt::set_socket_linger(socket, Some(Duration::ZERO));
+            }
         }
     }
 }
