@@ -1,15 +1,20 @@
 """With `--restart`, a fresh start is like the first, or the run fails."""
 
+import os
 import shutil
 import signal
 import subprocess
 import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 from lab import Lab, Labs
-from programs import PATIENCE, Process, eventually, python, read_line, shell
+from programs import PATIENCE, Process, eventually, is_silent, python, read_line, shell
+from run_lab import children
 from test_run_early import CLIENT, RECORDS, start_lab, tell
+from waiting import within
 
 FLAGS = ["--no-volume", "--restart", *RECORDS]
 WORKER = f"""{CLIENT}
@@ -28,8 +33,9 @@ def worker_after(script: str) -> list[str]:
     return [*shell(f'{script}; exec "$@"'), "sh", *python(WORKER)]
 
 
-def lose_an_answer(lab: Lab, run: Process) -> None:
+def lose_an_answer(lab: Lab, run: Process, prepare: Callable[[], None] = lambda: None) -> None:
     assert read_line(run.stderr) == "ready\n"
+    prepare()
     sandbox = int(subprocess.check_output(["ps", "-o", "pid=", "--ppid", str(run.pid)]))
     scratch, owner = Path(f"/proc/{sandbox}/root/tmp"), lab.owner(lab.tenants[0])
     with lab.paused(*lab.replicas):
@@ -104,3 +110,40 @@ def test_a_run_whose_input_cannot_be_read_again_fails(labs: Labs) -> None:
         tell(run)
         lose_an_answer(lab, run)
         assert run.wait(PATIENCE) == 75 and b"cannot be read twice" in run.communicate()[1]
+
+
+@pytest.mark.bug("B1662")
+def test_a_sigterm_just_before_a_fresh_start_ends_the_run(labs: Labs) -> None:
+    lab, runner = start_lab(labs)
+    with runner.start(worker_after(":"), *FLAGS, stdin=subprocess.DEVNULL) as run:
+        assert not is_silent(run.stderr, PATIENCE)
+        [sandbox] = children(run.pid)
+
+        def fill_its_errors() -> None:
+            """It then waits a second to say that it starts again."""
+            with open(f"/proc/{run.pid}/fd/2", "wb", 0) as errors:
+                os.set_blocking(errors.fileno(), False)
+                errors.write(bytes(1 << 20))
+
+        def stop_it() -> None:
+            assert within(3 * PATIENCE, lambda: not Path(f"/proc/{sandbox}").exists(), 0.01)
+            run.terminate()
+
+        with ThreadPoolExecutor() as pool:
+            stopped = pool.submit(stop_it)
+            lose_an_answer(lab, run, fill_its_errors)
+            stopped.result()
+        assert run.wait(PATIENCE) in (75, -signal.SIGTERM)
+
+
+@pytest.mark.bug("B1663", open="it did not start again")
+def test_a_fresh_start_needs_no_file_that_has_been_removed(labs: Labs, tmp_path: Path) -> None:
+    lab, runner = start_lab(labs)
+    (secret := tmp_path / "secret").write_text(runner.tenant.secret)
+    with runner.start(
+        worker_after("echo up"), *FLAGS, f"--secret-file={secret}", stdin=subprocess.DEVNULL
+    ) as run:
+        assert read_line(run.stdout) == "up\n"
+        secret.unlink()
+        lose_an_answer(lab, run)
+        assert read_line(run.stdout) == "up\n", "it did not start again"

@@ -2,7 +2,10 @@
 
 use futures::{Stream, StreamExt, channel::mpsc, stream};
 use rustix::process::Signal;
+use signal_hook::flag;
 use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -20,6 +23,28 @@ pub struct Arrival {
     pub signal: Signal,
     /// It is a key, which the command's own terminal turns into the signal.
     pub is_typed: bool,
+}
+
+/// Notes a signal that asks for a stop, even once nobody takes the arrivals.
+#[derive(Default)]
+pub struct StopWatch {
+    pub is_asked: Arc<AtomicBool>,
+    is_finished: Arc<AtomicBool>,
+}
+
+impl StopWatch {
+    pub fn start(&self) -> io::Result<()> {
+        STOP_SIGNALS.into_iter().try_for_each(|signal| {
+            flag::register(signal.as_raw(), self.is_asked.clone())?;
+            flag::register_conditional_default(signal.as_raw(), self.is_finished.clone()).map(drop)
+        })
+    }
+
+    /// Says whether one has come. A later one ends this process.
+    pub fn finish(&self) -> bool {
+        self.is_finished.store(true, SeqCst);
+        self.is_asked.load(SeqCst)
+    }
 }
 
 /// Call it before this process executes itself, which takes its handlers away.

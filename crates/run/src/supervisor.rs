@@ -6,7 +6,7 @@ use crate::gate::{self, Delivery, Desk, Gate, Ports};
 use crate::restart::{Inheritance, Settings};
 use crate::sandbox::sync_calls::SyncCall;
 use crate::sandbox::{CannotRun, Ends, Event, Plan, Sandbox, Wiring, killed_by};
-use crate::signals::{self, Arrival, GROUP_SIGNALS, OTHER_SIGNALS, STOP_PATIENCE, STOP_SIGNALS};
+use crate::signals::{self, Arrival, GROUP_SIGNALS, OTHER_SIGNALS, STOP_PATIENCE, STOP_SIGNALS, StopWatch};
 use crate::terminal::Terminal;
 use crate::volume::{Device, Login, Lost, Preview, Volume, store::Limits};
 use anyhow::{Context, Result, anyhow};
@@ -75,7 +75,7 @@ pub fn prepare(args: &Args) -> Result<Prepared> {
 /// Gives the command's status, or fails with [`Lost`] if the volume was opened and then lost.
 pub fn run(args: &Args, prepared: Prepared) -> Result<u8> {
     let Prepared { login, plan, sandbox, ends, inheritance, settings } = prepared;
-    let (mut legacy, is_stopping) = (None, AtomicBool::new(false));
+    let (mut legacy, stop_watch) = (None, StopWatch::default());
     let command = Arc::new(Mutex::new(args.command.clone()));
     let threads = std::thread::available_parallelism().map_or(1, usize::from).min(MAX_THREADS);
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
@@ -154,6 +154,7 @@ pub fn run(args: &Args, prepared: Prepared) -> Result<u8> {
         );
         tokio::spawn(gate::hold_locks(gate.clone(), lock_calls));
         let (note_key, signals) = signals::listen(GROUP_SIGNALS.into_iter().chain(OTHER_SIGNALS))?;
+        stop_watch.start()?;
         let terminal = Terminal::take(&plan.wiring, streams.windows()?)?;
         let streams = gate::insulate(streams)?;
         sandbox.proceed()?;
@@ -190,7 +191,7 @@ pub fn run(args: &Args, prepared: Prepared) -> Result<u8> {
         let wants_stop = AtomicBool::new(false);
         let signals = signals.inspect(|arrival| {
             if STOP_SIGNALS.contains(&arrival.signal) {
-                [&is_stopping, &wants_stop].iter().for_each(|flag| flag.store(true, Relaxed));
+                [&*stop_watch.is_asked, &wants_stop].iter().for_each(|flag| flag.store(true, Relaxed));
             }
         });
         let progress = Arc::new(Notify::new());
@@ -212,8 +213,10 @@ pub fn run(args: &Args, prepared: Prepared) -> Result<u8> {
     });
     // Our input may never end.
     runtime.shutdown_background();
-    match (status, legacy.filter(|_| !is_stopping.into_inner())) {
-        (Err(error), Some(legacy)) if error.downcast_ref().is_some_and(Lost::is_of_answers) => {
+    match (status, legacy) {
+        (Err(error), Some(legacy))
+            if error.downcast_ref().is_some_and(Lost::is_of_answers) && !stop_watch.finish() =>
+        {
             if !gate::rewind_input() {
                 return Err(
                     error.context("cannot start the command again, since its input cannot be read twice")
