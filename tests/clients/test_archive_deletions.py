@@ -1,15 +1,19 @@
 """A deletion waits until a running archiver has the tenant's last writes."""
 
+import json
 import shutil
 import signal
+import subprocess
 import time
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 import pytest
 import redis
 from archives import Archive
+from fleet import KEELBOX
 from lab import Labs
 from test_api import checked, serve
 from test_archive_outages import FullBucket
@@ -185,3 +189,38 @@ def test_before_an_upgrade_is_finished_a_deletion_needs_a_round(tmp_path: Path) 
         assert "--once" in keelbox(tmp_path, "tenant", "delete", tenant.name, "--yes", "--timeout=3s").stderr
         succeeds(tmp_path, *once)
         succeeds(tmp_path, "tenant", "delete", tenant.name, "--yes")
+
+
+@contextmanager
+def archiver_of(folder: Path, every: str) -> Iterator[None]:
+    command = [KEELBOX, "--config=admin.toml", "archive", "run", "--to=archive", f"--every={every}"]
+    with subprocess.Popen(command, cwd=folder) as archiver:
+        try:
+            assert within(
+                60,
+                lambda: all(
+                    it["archive_lag_seconds"] is not None
+                    for it in json.loads(succeeds(folder, "status", "--json"))["hosts"]
+                ),
+            )
+            yield
+        finally:
+            archiver.kill()
+
+
+def test_before_an_upgrade_is_finished_restarted_hosts_hear_of_a_running_archiver(tmp_path: Path) -> None:
+    shutil.unpack_archive(Path(__file__).parent / "upgrades/0.7.0.tar.xz", tmp_path)
+    hosts = json.loads((tmp_path / "cluster.json").read_text())["hosts"]
+    with started(tmp_path, None) as nodes, ExitStack() as stack:
+        tenant = (fleet := settled(tmp_path, tenants=2)).tenants[1]
+        stack.enter_context(archiver_of(tmp_path, "1h"))
+        fleet.redis(tenant).set("key", "last")
+        for node in nodes[-len(hosts) :]:
+            node.kill()
+            node.wait()
+        for host in hosts:
+            stack.callback(
+                stack.enter_context(subprocess.Popen([KEELBOX, *host["arguments"]], cwd=tmp_path)).kill
+            )
+        settled(tmp_path, tenants=2)
+        assert "--once" in keelbox(tmp_path, "tenant", "delete", tenant.name, "--yes", "--timeout=3s").stderr

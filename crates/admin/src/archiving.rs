@@ -9,7 +9,7 @@ use keelbox_enclave::{
     Error,
     admin::{ARCHIVE_SERVICE, ArchiveReply, ArchiveRequest},
 };
-use keelbox_ledger_client::{ArchiveBook, ArchiveId, ArchiveNote, protocol::FIRST_GROUP};
+use keelbox_ledger_client::{ArchiveBook, ArchiveId, ArchiveNote, HostInfo, protocol::FIRST_GROUP};
 use keelbox_machine::level::Level;
 use keelbox_seal::Revocation;
 use keelbox_wire::rpc;
@@ -18,7 +18,7 @@ use tokio::time::{sleep, timeout};
 use crate::{Admin, Place, QUESTION, RETRY};
 
 /// How often a running archiver tells the ledger so.
-const ATTENDANCE: Duration = Duration::from_secs(2);
+pub(crate) const ATTENDANCE: Duration = Duration::from_secs(2);
 
 pub type ArchiveLink = rpc::Client<ArchiveRequest, Result<ArchiveReply, Error>>;
 
@@ -61,13 +61,17 @@ impl Admin {
         rpc::Client::new(&self.node, &place.address, &place.peer(), ARCHIVE_SERVICE)
     }
 
-    /// It is empty before level 8.
-    pub async fn archive_book(&self) -> Result<ArchiveBook> {
+    pub async fn level(&self) -> Result<Level> {
         if self.heard_level() < Level::EIGHT {
             // The ledger says the level before its first answer.
             self.of_ledger(self.ledger.hosts()).await?;
         }
-        match self.heard_level() >= Level::EIGHT {
+        Ok(self.heard_level())
+    }
+
+    /// It is empty before level 8.
+    pub async fn archive_book(&self) -> Result<ArchiveBook> {
+        match self.level().await? >= Level::EIGHT {
             true => self.of_ledger(self.ledger.archive_book(FIRST_GROUP)).await,
             false => Ok(ArchiveBook::default()),
         }
@@ -84,16 +88,41 @@ impl Admin {
 
     /// Keeps telling every group that this archive has a running archiver, and never returns.
     pub async fn attend(&self, archive: ArchiveId) {
-        let tell = async |group| {
+        let risen = async {
             while self.heard_level() < Level::EIGHT {
                 sleep(RETRY).await;
             }
+        };
+        tokio::select! {
+            biased;
+            () = risen => {}
+            () = self.call_on_starting_hosts() => {}
+        }
+        let tell = async |group| {
             loop {
                 let _ = self.ledger.note_archive(group, archive, ArchiveNote::Attended).await;
                 sleep(ATTENDANCE).await;
             }
         };
         join_all((0..self.ledger.groups()).map(tell)).await;
+    }
+
+    /// Below level 8 a host knows of an archiver only once that has asked for its changes, and the next round may be far off.
+    async fn call_on_starting_hosts(&self) {
+        let mut called = BTreeMap::new();
+        loop {
+            let mut hosts = self.ledger.hosts().await;
+            hosts.retain(|it| it.silence < QUESTION && called.get(&it.owner.host) != Some(&it.owner.run));
+            let call = async |HostInfo { owner, .. }| {
+                let link = self.archive_link(&Place::from(&owner));
+                link.call(ArchiveRequest::Changes(None), QUESTION)
+                    .await
+                    .is_ok()
+                    .then_some((owner.host, owner.run))
+            };
+            called.extend(join_all(hosts.into_iter().map(call)).await.into_iter().flatten());
+            sleep(ATTENDANCE / 4).await;
+        }
     }
 
     /// Gives the archivers of a fleet that has just reached level 8 a moment to enter the book, which deletions now go by.

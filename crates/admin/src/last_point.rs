@@ -11,9 +11,9 @@ use keelbox_chain::Head;
 use keelbox_enclave::admin::{ArchiveReply, ArchiveRequest, LastPoint, Mark, Order, Outcome};
 use keelbox_ledger_client::{ArchiveId, ArchiveNote};
 use keelbox_machine::level::Level;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
-use crate::{Admin, ArchiveLink, Place, QUESTION};
+use crate::{Admin, ArchiveLink, Place, QUESTION, archiving::ATTENDANCE};
 
 /// An archiver that says nothing for this long has ended. It covers a restart.
 const SILENCE: Duration = Duration::from_secs(10);
@@ -145,17 +145,46 @@ impl<'a> Vigil<'a> {
         Ok(running)
     }
 
-    /// Below level 8 no archiver can be hurried, and no writes can be held. But hosts know whether an archiver has ever
-    /// called, and an owner keeps naming a tenant until it hears that its head is stored.
+    /// Below level 8 no archiver can be hurried, and only an owner of this release can hold the writes.
     async fn awaits_a_round(&mut self, head: &Head) -> bool {
-        let (admin, owner) = (self.admin, [Place::from(&head.descriptor().owner)]);
-        let hosts = [&owner[..], &self.other_hosts(head).await].concat();
-        let reports =
-            join_all(Vec::from_iter(hosts.iter().map(|it| admin.order(it, Order::Report, QUESTION)))).await;
-        if !reports.iter().any(|it| matches!(it, Ok(Outcome::Report(report)) if report.archive_lag.is_some()))
-        {
-            return false;
+        if !self.is_archived(head).await {
+            // Hosts that have just started have yet to hear of a running archiver.
+            sleep(ATTENDANCE).await;
+            if !self.is_archived(head).await {
+                return false;
+            }
         }
+        let (name, owner) = (head.descriptor().name.clone(), Place::from(&head.descriptor().owner));
+        if self.admin.speaks(Level::EIGHT, &owner.peer(), &owner.address).await {
+            // A deletion that is sure to fail holds no writes.
+            if self.is_unstored(head).await {
+                return true;
+            }
+            let hold = ArchiveRequest::LastPoint {
+                name,
+                tenant: head.tenant(),
+                mark: Mark::NONE,
+                archives: Vec::new(),
+            };
+            if !matches!(self.ask(&[owner], &hold).await[..], [ArchiveReply::LastPoint(LastPoint::Stored)]) {
+                return true;
+            }
+        }
+        self.is_unstored(head).await
+    }
+
+    /// Whether an archiver has called the owner, or one of a few other hosts, since that started.
+    async fn is_archived(&self, head: &Head) -> bool {
+        let hosts = [vec![Place::from(&head.descriptor().owner)], self.other_hosts(head).await].concat();
+        let reports =
+            join_all(Vec::from_iter(hosts.iter().map(|it| self.admin.order(it, Order::Report, QUESTION))))
+                .await;
+        reports.iter().any(|it| matches!(it, Ok(Outcome::Report(report)) if report.archive_lag.is_some()))
+    }
+
+    /// An owner keeps naming a tenant until it hears that its head is stored.
+    async fn is_unstored(&mut self, head: &Head) -> bool {
+        let owner = [Place::from(&head.descriptor().owner)];
         let mut since = None;
         for should_be_named in [true, false] {
             match self.ask(&owner, &ArchiveRequest::Changes(since)).await.pop() {
