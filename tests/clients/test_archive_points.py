@@ -9,6 +9,7 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
 from functools import partial
+from pathlib import Path
 
 import pytest
 from archives import Archive, objects
@@ -17,9 +18,10 @@ from mock_bucket import MockBucket
 from raw import encode
 from s3 import MIB
 from test_archive import names
+from test_archive_drill import RELEASES, successor, unpack
 from test_archive_faults import seconds
 from test_archive_recoveries import lose
-from test_upgrade import wall_clock
+from test_upgrade import HOUR, MADE_AT, started, succeeds, wall_clock
 from waiting import eventually, within
 
 
@@ -349,53 +351,69 @@ def test_two_archives_with_one_url_do_not_pass_for_one(labs: Labs) -> None:
 
 @pytest.mark.bug("B1468")
 def test_an_archive_from_before_salts_is_still_known_when_it_is_put_back(labs: Labs) -> None:
-    (archive := Archive.beside(lab := labs.start(hosts=1))).once()
-    (archive.folder / "salt").unlink()
-    shutil.copytree(archive.folder, earlier := labs.folder / "earlier")
-    lab.insist(lab.tenants[0], "SET", "key", "archived")
-    archive.once()
-    shutil.rmtree(archive.folder)
-    earlier.rename(archive.folder)
+    unpack(RELEASES / "0.7.0.tar.xz", labs.folder, "./authority.toml", "./archive")
+    archive = Archive(lab := successor(labs, labs.folder), f"{labs.folder}/archive")
+    with put_back_afterwards(archive):
+        lab.insist(lab.new_tenant(), "SET", "key", "archived")
+        archive.once()
     assert "put back" in archive.failure("archive", "verify")
 
 
 @pytest.mark.bug("B1468")
-def test_an_archiver_exits_when_an_archive_of_the_same_shape_takes_its_place(labs: Labs) -> None:
-    (archive := Archive.beside(labs.start(hosts=1))).once()
-    archive.lab.insist(tenant := archive.lab.tenants[0], "SET", "key", 1)
-    archiver = archive.start("--every=1s")
-    eventually("it runs", lambda: len(archive.listed(tenant.name)) > 1)
-    (archive.folder / "salt").write_bytes(os.urandom(16))
+@pytest.mark.parametrize("has_a_salt", [True, False])
+def test_an_archiver_exits_when_an_archive_of_the_same_shape_takes_its_place(
+    labs: Labs, has_a_salt: bool
+) -> None:
+    unpack(RELEASES / "0.7.0.tar.xz", labs.folder, "./authority.toml", "./archive")
+    other = Archive(lab := successor(labs, labs.folder), f"{labs.folder}/archive")
+    shards = f"--shards={len(list(other.folder.glob('shards/*')))}"
+    if has_a_salt:
+        shutil.rmtree(other.folder)
+        other.once(shards)
+    tenant = lab.new_tenant()
+    archiver = (archive := Archive.beside(lab)).start("--every=1s", shards)
+    eventually("it runs", lambda: archive.attempt("archive", "list", tenant.name).returncode == 0)
+    (other.folder / "keelbox-archive").rename(archive.folder / "keelbox-archive")
     assert archiver.wait(60) == 1
 
 
-@pytest.mark.bug("B1468", open="it passes for current")
+@pytest.mark.bug("B1468")
 @pytest.mark.parametrize("harm", ["lost", "damaged"])
 def test_a_put_back_is_seen_though_the_salt_is_harmed_too(labs: Labs, harm: str) -> None:
     (archive := Archive.beside(lab := labs.start(hosts=1))).once()
     with put_back_afterwards(archive):
         lab.insist(tenant := lab.tenants[0], "SET", "key", "archived")
-        archive.once()
-    salt = archive.folder / "salt"
-    salt.unlink() if harm == "lost" else salt.write_bytes(bytes(16))
-    assert archive.attempt("tenant", "recover", tenant.name, "--as=back").returncode, "it passes for current"
+        # This writes the root again.
+        archive.once("--keep=90d")
+    for path in filter(os.path.isfile, list(archive.folder.iterdir())):
+        whole = path.read_bytes()
+        path.unlink() if harm == "lost" else path.write_bytes(bytes(len(whole)))
+        assert archive.attempt("tenant", "recover", tenant.name, "--as=back").returncode, (
+            "it passes for current"
+        )
+        path.write_bytes(whole)
+    assert "put back" in archive.failure("tenant", "recover", tenant.name, "--as=back")
 
 
-@pytest.mark.bug("B1468", open="it passes for current")
-def test_a_put_back_is_seen_after_an_archiver_went_on_in_an_archive_with_no_salt(labs: Labs) -> None:
-    """To the archiver, the salt's removal looks as if an archive from 0.7.0 were mounted over its own."""
-    (archive := Archive.beside(lab := labs.start(hosts=1))).once()
-    with put_back_afterwards(archive):
-        lab.insist(tenant := lab.tenants[0], "SET", "key", 1)
-        archiver = archive.start("--every=1s")
-        eventually("it runs", lambda: len(archive.listed(tenant.name)) > 1)
-        (archive.folder / "salt").unlink()
-        lab.insist(tenant, "SET", "key", 2)
-        eventually("it goes on", lambda: len(archive.listed(tenant.name)) > 2)
-        archiver.kill()
-        archiver.wait()
-    (archive.folder / "salt").unlink()
-    assert archive.attempt("tenant", "recover", tenant.name, "--as=back").returncode, "it passes for current"
+@pytest.mark.bug("B1468")
+def test_an_archiver_that_starts_before_its_fleet_waits_to_give_its_archive_a_salt(labs: Labs) -> None:
+    archive = Archive.beside(lab := labs.start(hosts=1))
+    lab.kill(*lab.replicas)
+    stopped, archiver = (archive.start("--timeout=1s", "--every=1s") for _ in range(2))
+    assert not within(4, lambda: archiver.poll() is not None)
+    stopped.terminate()
+    assert stopped.wait(60) == 0
+    lab.start(*lab.replicas)
+    eventually("it runs", lambda: archive.attempt("archive", "list", lab.tenants[0].name).returncode == 0)
+    assert (archive.folder / "keelbox-archive").read_bytes().startswith(b"keelbox archive 2")
+
+
+@pytest.mark.bug("B1468")
+def test_an_archive_that_is_made_during_an_upgrade_has_the_earlier_format(tmp_path: Path) -> None:
+    shutil.unpack_archive(RELEASES / "0.7.0.tar.xz", tmp_path)
+    with started(tmp_path, MADE_AT + HOUR):
+        succeeds(tmp_path, "archive", "run", "--once", f"--to={tmp_path}/new")
+    assert (tmp_path / "new/keelbox-archive").read_bytes().startswith(b"keelbox archive 1")
 
 
 @pytest.mark.bug("B1468", open="has been put back")
@@ -410,7 +428,7 @@ def test_an_archive_is_not_called_put_back_for_the_points_of_its_copy(labs: Labs
     assert ran.returncode == 0, ran.stdout + ran.stderr
 
 
-@pytest.mark.bug("B894", open="deleted before it could be copied again")
+@pytest.mark.bug("B894")
 def test_a_second_put_back_spares_a_tenant_that_was_deleted_with_every_write_archived(labs: Labs) -> None:
     (archive := Archive.beside(lab := labs.start(hosts=1, tenants=2))).once("--shards=1")
     gone, other = lab.tenants

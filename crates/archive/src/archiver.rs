@@ -348,10 +348,7 @@ impl<'a> Archiver<'a> {
     async fn tend_shards(&mut self, is_wanted: impl Fn(&Key, Mark, Option<&Entry>) -> bool) -> Round {
         let (archive, Settings { every, share }) = (&self.archive, &self.settings);
         let survey = self.fleet.survey(self.admin, |name| share.has(archive.shard_of(name)));
-        let asked = async {
-            archive.require_same_salt().await?;
-            Ok((survey.await?, archive.retention().await?))
-        };
+        let asked = async { Ok((survey.await?, archive.retention().await?)) };
         // Other groups' tenants get their points while the first is down.
         let (asked, reported) = tokio::join!(asked, timeout(QUESTION, archive.reported_to(self.admin)));
         let reported = reported.ok().and_then(Result::ok);
@@ -502,9 +499,9 @@ impl Tended {
         let checked_at = shared.reported.and_then(|it| Some(*it.0.checked.as_ref()?.start()));
         let first =
             self.unjudged.take_if(|_| shared.reported.is_some()).filter(|(_, at)| checked_at < Some(*at));
-        let found = first.map_or(self.shard.manifest.number, |(number, _)| number);
+        let (found, found_at) = first.unwrap_or((self.shard.manifest.number, shared.now));
         if shared.reported.is_some_and(|it| it.0.is_ahead_of(self.shard.packs.shard, found)) {
-            self.put_back_at.get_or_insert(shared.now);
+            self.put_back_at.get_or_insert(found_at);
         }
         if let Some(at) = self.put_back_at {
             // Points are made even if the ledger takes no writes.

@@ -1,4 +1,4 @@
-//! Format 1 of an archive. Everything is postcard, and whatever points at bytes has their digest.
+//! The format of an archive. Everything is postcard, and whatever points at bytes has their digest.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -14,6 +14,8 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 const MAGIC: &[u8] = b"keelbox archive ";
 const VERSION: &[u8] = b"1\n";
+/// From level 8 on, that of a new archive's root, which is then followed by its [`Salt`].
+const SALTED: &[u8] = b"2\n";
 /// A page has about 70 bytes for each MiB of its tenant, so this allows for over 10 TB.
 pub const MAX_SPAN_BYTES: u32 = 1 << 30;
 pub const DAMAGED: &str = "is damaged";
@@ -26,6 +28,20 @@ pub struct Root {
     pub fleet: [u8; 16],
     /// It is kept here, so that an archiver which is started without its flags erases nothing.
     pub keep_millis: u64,
+}
+
+/// Random bytes, which tell an archive from another at the same URL, as on two machines.
+pub type Salt = [u8; 16];
+
+impl Root {
+    pub fn wrap(&self, salt: Option<Salt>) -> Bytes {
+        salt.map_or_else(|| wrap(self), |salt| wrap_as(SALTED, &(self, salt)))
+    }
+
+    pub fn unwrap(bytes: &[u8]) -> Result<(Self, Option<Salt>), &'static str> {
+        let salted = unwrap_as(SALTED, bytes).map(|(root, salt)| (root, Some(salt)));
+        salted.or_else(|_| Ok((unwrap(bytes)?, None)))
+    }
 }
 
 /// A shard's state. Only the one with the highest number counts. Times are the ledger's, in milliseconds.
@@ -170,13 +186,21 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
 
 /// For an object that nothing points at: a line that names the format, the value, and the digest of both.
 pub fn wrap(value: &impl Serialize) -> Bytes {
-    let bytes = [MAGIC, VERSION, &encode(value)].concat();
+    wrap_as(VERSION, value)
+}
+
+fn wrap_as(version: &[u8], value: &impl Serialize) -> Bytes {
+    let bytes = [MAGIC, version, &encode(value)].concat();
     [&bytes[..], &digest(&bytes)].concat().into()
 }
 
 pub fn unwrap<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, &'static str> {
+    unwrap_as(VERSION, bytes)
+}
+
+fn unwrap_as<T: DeserializeOwned>(version: &[u8], bytes: &[u8]) -> Result<T, &'static str> {
     let (bytes, _) =
         bytes.split_last_chunk().filter(|(bytes, found)| digest(bytes) == **found).ok_or(DAMAGED)?;
-    let body = bytes.strip_prefix(MAGIC).ok_or(DAMAGED)?.strip_prefix(VERSION);
+    let body = bytes.strip_prefix(MAGIC).ok_or(DAMAGED)?.strip_prefix(version);
     decode(body.ok_or("is of a later release's format")?).ok_or(DAMAGED)
 }

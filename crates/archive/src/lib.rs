@@ -121,7 +121,8 @@ pub struct Archive {
     bucket: Option<Bucket>,
     /// The digest of its location and its salt, by which the fleet knows it.
     location: [u8; 16],
-    salt: Option<[u8; 16]>,
+    /// One that was made before level 8 has none.
+    salt: Option<format::Salt>,
     root: Root,
 }
 

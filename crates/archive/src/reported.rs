@@ -48,7 +48,7 @@ impl Reported {
         self.require_reached_by(shard)?;
         let deleted_at = shard.tenants_named(name).max_by_key(|it| it.newest).and_then(|it| it.deleted_at);
         ensure!(
-            !self.0.put_back.get(&shard.packs.shard).zip(deleted_at).is_some_and(|(span, at)| span.contains(&at)),
+            !deleted_at.is_some_and(|at| self.0.was_put_back_at(shard.packs.shard, at)),
             Code::Damaged.saying(format!(
                 "the archive was put back to an earlier state, and {name} was deleted before it could be copied again; \
                  recover what is left with --at now"

@@ -4,18 +4,17 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
+use keelbox_machine::{Machine, level::Level};
 use object_store::ObjectStore;
 
 use crate::{
     Archive, Fault, Location, REQUESTS_AT_ONCE, Retention,
     bucket::Bucket,
-    format::{self, Manifest, Root},
+    format::{self, Manifest, Root, Salt},
 };
 
 pub const MAX_SHARDS: u32 = keelbox_ledger_client::MAX_SHARDS;
 pub(crate) const ROOT: &str = "keelbox-archive";
-/// Random bytes, which tell an archive from another at the same URL, as on two machines. One from 0.7.0 has none.
-const SALT: &str = "salt";
 
 /// What a new archive is made with.
 pub struct Terms<'a> {
@@ -30,7 +29,7 @@ impl Archive {
     pub async fn open(location: &Location, patience: Duration) -> Result<Self> {
         let opened = async {
             let archive = Self::at(location, patience)?.with_root().await?;
-            anyhow::Ok(archive.context("there is no Keelbox archive there")?.salted().await?)
+            archive.context("there is no Keelbox archive there").map(Self::salted)
         };
         opened.await.with_context(|| format!("cannot read {location}"))
     }
@@ -41,36 +40,31 @@ impl Archive {
         Self::unread(store).with_root().await
     }
 
-    /// For writing. It makes an archive unless there is one.
-    pub async fn open_or_create(location: &Location, terms: &Terms<'_>, patience: Duration) -> Result<Self> {
+    /// For writing. It makes an archive unless there is one, and only then awaits the fleet's `level`.
+    pub async fn open_or_create(
+        location: &Location,
+        terms: &Terms<'_>,
+        level: impl Future<Output = Result<Level>>,
+        patience: Duration,
+    ) -> Result<Self> {
         let opened = async {
             if let Location::Folder(folder) = location {
                 crate::folder::create(folder)?;
             }
             let archive = Self::at(location, patience)?;
-            // One that got its salt later would pass for another, once it was put back to before then.
-            if archive.with_root().await?.is_none() && !archive.has_a_pack().await? {
-                let salt: [u8; 16] = keelbox_machine::Machine::os().random();
-                archive.put_new(&SALT.into(), salt.to_vec().into()).await?;
-            }
-            anyhow::Ok(archive.create(terms).await?.salted().await?)
+            let is_salted = archive.is_blank().await? && level.await? >= Level::EIGHT;
+            archive.create(terms, is_salted.then(|| Machine::os().random())).await.map(Self::salted)
         };
         opened.await.with_context(|| format!("cannot archive to {location}"))
     }
 
-    async fn salted(self) -> Result<Self, Fault> {
-        let salt = self.get(&SALT.into()).await?.unwrap_or_default();
-        Ok(Self {
-            location: format::digest(&[&self.location[..], &salt].concat()),
-            salt: salt[..].try_into().ok(),
-            ..self
-        })
+    fn salted(self) -> Self {
+        let both = [&self.location[..], self.salt.as_slice().as_flattened()].concat();
+        Self { location: format::digest(&both), ..self }
     }
 
-    /// One that is missing proves nothing, since the archive may be in the middle of being put back.
-    pub(crate) async fn require_same_salt(&self) -> Result<(), Fault> {
-        let salt: Option<[u8; 16]> = self.get(&SALT.into()).await?.and_then(|salt| salt[..].try_into().ok());
-        if salt.is_none() || salt == self.salt { Ok(()) } else { Err(Fault::Replaced) }
+    async fn is_blank(&self) -> Result<bool, Fault> {
+        Ok(self.with_root().await?.is_none() && !self.has_a_pack().await?)
     }
 
     fn at(location: &Location, patience: Duration) -> Result<Self> {
@@ -84,8 +78,10 @@ impl Archive {
 
     async fn with_root(&self) -> Result<Option<Self>, Fault> {
         let Some(bytes) = self.get(&ROOT.into()).await? else { return Ok(None) };
-        match format::unwrap(&bytes) {
-            Ok(root @ Root { shards: 1..=MAX_SHARDS, .. }) => Ok(Some(Self { root, ..self.clone() })),
+        match Root::unwrap(&bytes) {
+            Ok((root @ Root { shards: 1..=MAX_SHARDS, .. }, salt)) => {
+                Ok(Some(Self { root, salt, ..self.clone() }))
+            }
             other => Err(Fault::Damage(ROOT.into(), other.err().unwrap_or(format::DAMAGED))),
         }
     }
@@ -95,24 +91,24 @@ impl Archive {
     }
 
     /// The root comes last, so an archive that has one must have a manifest in every shard.
-    pub(crate) async fn create(self, terms: &Terms<'_>) -> Result<Self> {
+    pub(crate) async fn create(self, terms: &Terms<'_>, salt: Option<Salt>) -> Result<Self> {
         let root = Root {
             shards: terms.shards,
             fleet: format::digest(terms.fleet),
             keep_millis: terms.retention.millis(),
         };
-        if self.with_root().await?.is_none() && !self.has_a_pack().await? {
+        if self.is_blank().await? {
             let begin = async |shard| {
                 let manifest = Manifest { shard, is_settled: true, ..Manifest::default() };
                 self.put_new(&manifest.path(), format::wrap(&manifest)).await.map(drop)
             };
             stream::iter(0..root.shards).map(Ok).try_for_each_concurrent(REQUESTS_AT_ONCE, begin).await?;
-            self.put_new(&ROOT.into(), format::wrap(&root)).await?;
+            self.put_new(&ROOT.into(), root.wrap(salt)).await?;
         }
         let archive = self.reopen().await?;
         ensure!(archive.root.fleet == root.fleet, "it is the archive of a fleet with another authority.toml");
         if archive
-            .making_room(async || archive.put_new(&ROOT.into(), format::wrap(&archive.root)).await)
+            .making_room(async || archive.put_new(&ROOT.into(), archive.root.wrap(archive.salt)).await)
             .await?
         {
             bail!(
@@ -122,10 +118,10 @@ impl Archive {
         Ok(archive)
     }
 
-    /// The root as it is now. It fails unless that still has the fleet and the shards with which this was opened.
+    /// The root as it is now. It fails unless that still has the fleet, shards and salt with which this was opened.
     pub(crate) async fn same_root(&self) -> Result<Root, Fault> {
-        let root = self.reopen().await?.root;
-        let is_same = (root.shards, root.fleet) == (self.root.shards, self.root.fleet);
+        let Self { root, salt, .. } = self.reopen().await?;
+        let is_same = (root.shards, root.fleet, salt) == (self.root.shards, self.root.fleet, self.salt);
         if is_same { Ok(root) } else { Err(Fault::Replaced) }
     }
 
@@ -137,6 +133,6 @@ impl Archive {
     /// Every archiver follows it from its next round.
     pub async fn set_retention(&self, retention: Retention) -> Result<(), Fault> {
         let root = Root { keep_millis: retention.millis(), ..self.root };
-        self.making_room(async || self.put(&ROOT.into(), format::wrap(&root).into()).await).await
+        self.making_room(async || self.put(&ROOT.into(), root.wrap(self.salt).into()).await).await
     }
 }

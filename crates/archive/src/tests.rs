@@ -121,7 +121,7 @@ impl Owner for &Tenant {
 }
 
 async fn new_archive() -> Archive {
-    Archive::unread(Arc::new(InMemory::new())).create(&TERMS).await.unwrap()
+    Archive::unread(Arc::new(InMemory::new())).create(&TERMS, None).await.unwrap()
 }
 
 fn slow(archive: &Archive, millis: u64) -> Archive {
@@ -341,9 +341,14 @@ async fn verifying_finds_any_object_that_is_damaged_cut_swapped_or_missing() {
 #[tokio::test]
 async fn a_pruning_removes_what_a_kill_left_in_a_folder_and_nothing_else() {
     let folder = tempfile::tempdir().unwrap();
-    let archive = Archive::open_or_create(&Location::Folder(folder.path().into()), &TERMS, Duration::MAX)
-        .await
-        .unwrap();
+    let archive = Archive::open_or_create(
+        &Location::Folder(folder.path().into()),
+        &TERMS,
+        async { Ok(Level::EIGHT) },
+        Duration::MAX,
+    )
+    .await
+    .unwrap();
     let mut shard = Shard::unread(&archive, 0);
     round(&mut shard, &[Tenant::new(0, 0)], 1000).await.unwrap();
     let file =

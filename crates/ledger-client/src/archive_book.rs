@@ -14,6 +14,8 @@ use crate::{
 /// One more takes the place of the one that has been silent for longest.
 pub const MAX_ARCHIVES: usize = 16;
 pub const MAX_SHARDS: u32 = 4096;
+/// Once an archive has so many, a shard's next put-back lengthens its last.
+const MAX_PUT_BACKS: usize = 2 * MAX_SHARDS as usize;
 
 /// The digest of an archive's location.
 pub type ArchiveId = [u8; 16];
@@ -33,8 +35,8 @@ pub struct ArchivePage {
     pub checked: Option<RangeInclusive<u64>>,
     /// The number of each shard's newest manifest.
     pub manifests: BTreeMap<u32, u64>,
-    /// From when a shard was first found to be put back, to when its living tenants had last been copied again.
-    pub put_back: BTreeMap<u32, RangeInclusive<u64>>,
+    /// By shard and by when it was found to be put back: when its living tenants had been copied again, or `u64::MAX`.
+    put_back: BTreeMap<(u32, u64), u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -91,14 +93,17 @@ impl ArchiveBook {
             ArchiveNote::Attended => page.is_attended = true,
             ArchiveNote::Unattended(since) => page.is_attended &= page.last_note != *since,
             ArchiveNote::PutBack { shard, at } => {
-                let since = page.put_back.get(shard).map_or(*at, |span| *span.start());
-                page.put_back.insert(*shard, since..=u64::MAX);
+                let is_full = page.put_back.len() >= MAX_PUT_BACKS;
+                let joined = page.put_backs(*shard).next_back().filter(|last| at <= last.end() || is_full);
+                let since = joined.map_or(*at, |last| *last.start());
+                page.put_back.insert((*shard, since), u64::MAX);
             }
             ArchiveNote::Round { at, overdue_at, manifests, mended } => {
                 page.checked = overdue_at.map(|end| *at..=end).or(page.checked.take());
                 page.manifests.extend(manifests.iter().copied());
                 for shard in mended {
-                    page.put_back.entry(*shard).and_modify(|span| *span = *span.start()..=*at);
+                    let last = page.put_backs(*shard).next_back();
+                    page.put_back.extend(last.map(|last| ((*shard, *last.start()), *at)));
                 }
             }
         }
@@ -115,7 +120,16 @@ impl ArchivePage {
     }
 
     pub fn awaits_mending(&self, shard: u32) -> bool {
-        self.put_back.get(&shard).is_some_and(|span| *span.end() == u64::MAX)
+        self.was_put_back_at(shard, u64::MAX)
+    }
+
+    pub fn was_put_back_at(&self, shard: u32, time: u64) -> bool {
+        self.put_backs(shard).any(|span| span.contains(&time))
+    }
+
+    /// Oldest first.
+    fn put_backs(&self, shard: u32) -> impl DoubleEndedIterator<Item = RangeInclusive<u64>> {
+        self.put_back.range((shard, 0)..=(shard, u64::MAX)).map(|(&(_, since), &until)| since..=until)
     }
 }
 
@@ -150,4 +164,20 @@ fn an_archiver_that_has_spoken_since_is_not_struck_off_or_crowded_out() {
     assert_eq!(book.archives.len(), MAX_ARCHIVES);
     book.note(running, &ArchiveNote::Unattended(book.attended()[&running]));
     assert!(book.attended().is_empty());
+}
+
+#[test]
+fn each_put_back_has_a_span_of_its_own_until_there_are_too_many() {
+    let (mut book, count) = (ArchiveBook::default(), MAX_PUT_BACKS as u64 + 2);
+    for at in (0..count).map(|it| 10 * it) {
+        book.note([0; 16], &ArchiveNote::PutBack { shard: 1, at });
+        book.note([0; 16], &ArchiveNote::PutBack { shard: 1, at: at + 2 });
+        let mended =
+            ArchiveNote::Round { at: at + 4, overdue_at: None, manifests: Vec::new(), mended: vec![1] };
+        book.note([0; 16], &mended);
+    }
+    let page = &book.archives[&[0; 16]];
+    assert_eq!(page.put_back.len(), MAX_PUT_BACKS);
+    assert!([1, 11, 10 * count - 19, 10 * count - 9].iter().all(|at| page.was_put_back_at(1, *at)));
+    assert!(!page.was_put_back_at(1, 5) && !page.was_put_back_at(0, 1) && !page.awaits_mending(1));
 }

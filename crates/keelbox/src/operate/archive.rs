@@ -115,7 +115,11 @@ fn parse_span(text: &str) -> Result<Duration> {
 
 pub async fn run(fleet: &Fleet, command: Command) -> Result<()> {
     match command {
-        Command::Run(args) => archive(fleet, &args).await,
+        Command::Run(args) if args.once => archive(fleet, &args).await,
+        Command::Run(args) => tokio::select! {
+            failure = archive(fleet, &args) => failure,
+            () = process::stop_requested()? => Ok(()),
+        },
         Command::List { name: Some(name), archive, format } => {
             let opened = archive.open(fleet).await?;
             list_points(
@@ -166,7 +170,17 @@ async fn archive(fleet: &Fleet, args: &Run) -> Result<()> {
     let usual = (access.hosts.len().div_ceil(SHARDS.0) as u32).clamp(SHARDS.1, MAX_SHARDS);
     let retention = Retention(args.keep.unwrap_or(USUAL_KEEP));
     let terms = Terms { shards: args.shards.unwrap_or(usual), fleet: &access.credential.ca, retention };
-    let archive = Archive::open_or_create(&args.to, &terms, fleet.timeout).await?;
+    // An archiver may start before its fleet.
+    let level = async {
+        loop {
+            match admin.level().await {
+                Err(failure) if !args.once => complain(&[failure]),
+                level => return level,
+            }
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+    };
+    let archive = Archive::open_or_create(&args.to, &terms, level, fleet.timeout).await?;
     let shards = archive.shards();
     ensure!(
         args.shards.is_none_or(|it| it == shards),
@@ -199,7 +213,6 @@ async fn archive(fleet: &Fleet, args: &Run) -> Result<()> {
         );
         return round.expiry.map_or(Ok(()), Err);
     }
-    let stop = process::stop_requested()?;
     say!("Archiving to {}, which keeps {}.", args.to, span_of(args.keep.unwrap_or(kept.0)));
     let report = |round: &Round| {
         if round.bytes > 0 {
@@ -208,10 +221,7 @@ async fn archive(fleet: &Fleet, args: &Run) -> Result<()> {
         complain(&round.failures);
         complain(round.expiry.as_slice());
     };
-    tokio::select! {
-        failure = archiver.run(report) => failure,
-        () = stop => Ok(()),
-    }
+    archiver.run(report).await
 }
 
 /// Has this fleet turn away whomever the archive's had revoked. Gives a failure for each order that cannot be read.
