@@ -191,7 +191,7 @@ def test_a_repeat_of_an_interrupted_recovery_does_not_mix_two_times(labs: Labs) 
     assert json.loads(out.read_text())["tenants"] == whole["tenants"]
 
 
-@pytest.mark.bug("B1476", open="every run fails")
+@pytest.mark.bug("B1476")
 @pytest.mark.root
 def test_a_recovery_ends_beside_a_full_host(labs: Labs) -> None:
     disks = {"host-0": Disk("tmpfs", 512)}
@@ -202,5 +202,4 @@ def test_a_recovery_ends_beside_a_full_host(labs: Labs) -> None:
     disks["host-0"].fill(leave=0)
     eventually("it is full", lambda: "disk full" in lab.operate("status").stdout)
     command = ["archive", "recover", "--of-hosts=host-2", "--suffix=-new", f"--out={labs.folder}/out"]
-    runs = [archive.attempt(*command, "--timeout=3s") for _ in range(2)]
-    assert runs[-1].returncode == 0, f"every run fails: {runs[-1].stderr}"
+    archive.command(*command)

@@ -148,6 +148,18 @@ impl Admin {
         if !is_due && !known.has_ended_spares() {
             return Ok(());
         }
+        self.end_spares().await
+    }
+
+    /// For a fleet that takes a lost one's place. Machines that 0.7.0 put in place there have left no trace in its decrees.
+    pub async fn end_earlier_spares(&self) -> Result<()> {
+        if self.roster().await?.has_ended_spares() || !self.machine.levels.allow(Level::EIGHT) {
+            return Ok(());
+        }
+        self.end_spares().await
+    }
+
+    async fn end_spares(&self) -> Result<()> {
         let (roster, deadline) = (self.roster().await?, self.deadline());
         while !self.try_to_end_spares(&roster).await? {
             deadline.retry_after("no replica of some group answers").await?;
@@ -200,6 +212,12 @@ impl Admin {
         // The authority has signed the earlier fleet's spares too.
         if !self.roster().await?.has_ended_spares() {
             self.end_spares_revoked_in(&earlier).await?;
+        }
+        // Its machines have higher serials than this fleet's, which begin again.
+        let appointments = self.roster().await?.foreign_appointments(&earlier);
+        if !appointments.is_empty() && self.machine.levels.allow(Level::EIGHT) {
+            self.end_earlier_spares().await?;
+            self.decree(false, |_| Ok(Some(Act::Disown { appointments: appointments.clone() }))).await?;
         }
         Ok(())
     }

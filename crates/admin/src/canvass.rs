@@ -57,6 +57,15 @@ impl Admin {
         Canvass { admin: self, name, answers }
     }
 
+    /// Leaves out those that say that they can take no tenant. If all do, none is left out, so that each can say why.
+    pub async fn without_the_full(&self, hosts: Vec<Place>) -> Vec<Place> {
+        let vacancies = join_all(Vec::from_iter(hosts.iter().map(|place| self.vacancy(place)))).await;
+        let others = hosts.iter().zip(vacancies).filter(|(_, it)| it.is_none_or(|it| it.has_capacity));
+        Some(Vec::from_iter(others.map(|(place, _)| place.clone())))
+            .filter(|it| !it.is_empty())
+            .unwrap_or(hosts)
+    }
+
     async fn vacancy(&self, place: &Place) -> Option<Vacancy> {
         let question = self.tallies.ask(&place.host);
         let Outcome::Vacancy(vacancy) = self.order(place, Order::Vacancy, QUESTION).await.ok()? else {

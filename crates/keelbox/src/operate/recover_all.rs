@@ -87,6 +87,7 @@ pub async fn run(admin: &Admin, access: &Access, args: &Args) -> Result<()> {
         admin.heads().await?.into_iter().map(|head| (head.descriptor().name.clone(), head)),
     );
     if args.of_hosts.is_empty() {
+        admin.end_earlier_spares().await?;
         failures.extend(archive::unread(&shards));
     }
     let (wanted, secrets) =
@@ -94,9 +95,14 @@ pub async fn run(admin: &Admin, access: &Access, args: &Args) -> Result<()> {
     let recovery = Recovery { admin, args, archive, reported, shards, heads, secrets };
     let (missing, mut jobs) = recovery.sort_out(wanted, &mut failures).await?;
 
-    let live = admin.live_hosts().await?.into_iter().map(|place| place.host);
-    let heard = BTreeSet::from_iter(live.filter(|host| !admin.is_revoked(host)));
-    let is_usable = |place: &Place| heard.contains(&place.host) && !args.of_hosts.contains(&place.host);
+    let mut live = admin.live_hosts().await?;
+    live.retain(|Place { host, .. }| {
+        !admin.is_revoked(host)
+            && !args.of_hosts.contains(host)
+            && access.hosts.iter().any(|it| it.name == *host)
+    });
+    let heard = BTreeSet::from_iter(admin.without_the_full(live).await.into_iter().map(|place| place.host));
+    let is_usable = |place: &Place| heard.contains(&place.host);
     let names = Vec::from_iter(missing.iter().map(|lost| lost.new.clone()));
     let places = bulk::deal(access, is_usable, names.iter().enumerate());
     let places = places.context("no host that could take the tenants is running")?;

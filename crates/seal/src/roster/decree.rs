@@ -31,6 +31,10 @@ pub enum Act {
     EndSpares {
         in_use: BTreeMap<String, Serial>,
     },
+    /// From level 8 on. These appointments are an earlier fleet's, which had the same authority, and never stand in this one.
+    Disown {
+        appointments: BTreeSet<Digest>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,7 +1,7 @@
 //! Which of a replica's later machines count.
 //!
 //! Until spares are ended, any does that the authority has signed. From then on it needs an appointment that **stands**: its
-//! signer is not revoked, or a revocation has spared it.
+//! signer is not revoked, or a revocation has spared it. One that is disowned never stands.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,6 +16,7 @@ pub(super) struct Machines {
     appointments: BTreeMap<Digest, Appointment>,
     /// What any revocation has spared.
     spared: BTreeSet<Digest>,
+    pub disowned: BTreeSet<Digest>,
     /// For each replica, the last serial that needs no appointment. `None` until spares are ended.
     unappointed: Option<BTreeMap<String, Serial>>,
     endings: usize,
@@ -38,6 +39,10 @@ impl Machines {
             }
             Act::Revoke { spared, .. } => {
                 self.spared.extend(spared);
+                self.endings += 1;
+            }
+            Act::Disown { appointments } => {
+                self.disowned.extend(appointments);
                 self.endings += 1;
             }
             Act::EndSpares { in_use } => {
@@ -67,12 +72,22 @@ impl Roster {
     }
 
     fn stands(&self, id: &Digest, Appointment { by, .. }: &Appointment) -> bool {
-        !self.has_revoked(by.0.as_str(), by.1) || self.machines.spared.contains(id)
+        self.upholds(id, self.has_revoked(by.0.as_str(), by.1))
+    }
+
+    fn upholds(&self, id: &Digest, is_signer_revoked: bool) -> bool {
+        (!is_signer_revoked || self.machines.spared.contains(id)) && !self.machines.disowned.contains(id)
     }
 
     /// Whether an appointment would stand. A revocation may spare one that only its signer had met.
     pub fn would_stand(&self, decree: &Decree) -> bool {
-        !self.has_revoked_signer_of(decree) || self.machines.spared.contains(&decree.id())
+        self.upholds(&decree.id(), self.has_revoked_signer_of(decree))
+    }
+
+    /// The appointments that `earlier` has or has disowned, and that this roster knows nothing of.
+    pub fn foreign_appointments(&self, earlier: &Self) -> BTreeSet<Digest> {
+        let all = earlier.machines.appointments.keys().chain(&earlier.machines.disowned).copied();
+        all.filter(|id| !self.has(*id) && !self.machines.disowned.contains(id)).collect()
     }
 
     /// The ids of those that stand. A revocation spares them all, since their machines have started.

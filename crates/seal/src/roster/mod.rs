@@ -186,7 +186,10 @@ impl Roster {
         if !after.iter().any(|it| it.role == Role::Administrator && !it.is_revoked) {
             return Err(Objection::LastOperator(decree.by.clone()));
         }
-        if after != self.administrators() || next.has_ended_spares() != self.has_ended_spares() {
+        if after != self.administrators()
+            || next.has_ended_spares() != self.has_ended_spares()
+            || next.machines.disowned != self.machines.disowned
+        {
             *self = next;
         }
         Ok(())
@@ -246,7 +249,7 @@ impl Roster {
                 let by_all = self.revoked.entry(label).or_insert_with(|| spared.clone());
                 by_all.retain(|certificate| spared.contains(certificate));
             }
-            Act::Appoint { .. } | Act::EndSpares { .. } => {}
+            Act::Appoint { .. } | Act::EndSpares { .. } | Act::Disown { .. } => {}
         }
         self.machines.insert(&decree);
         self.ids.insert(decree.id());
