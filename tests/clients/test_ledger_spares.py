@@ -32,7 +32,8 @@ def replace(lab: Lab, who: Administrator, replica: str) -> None:
     files = prepare(who, replica).parent
     lab.kill(replica)
     shutil.rmtree(lab.disk(replica))
-    shutil.copytree(files, lab.folder / "fleet/nodes" / replica, dirs_exist_ok=True)
+    if files != lab.folder / "fleet/nodes" / replica:
+        shutil.copytree(files, lab.folder / "fleet/nodes" / replica, dirs_exist_ok=True)
     lab.start(replica)
     wait_for_replicas(lab)
 
@@ -151,9 +152,7 @@ def test_init_makes_new_spares_after_another_operator_has_used_its_copies_up(lab
 
 
 @pytest.mark.bug("B1503")
-@pytest.mark.parametrize(
-    "down", [[], pytest.param(["ledger-3"], marks=pytest.mark.bug("B1503", open="it was replaced"))]
-)
+@pytest.mark.parametrize("down", [[], ["ledger-3"]])
 def test_a_file_from_before_the_ledger_was_spread_replaces_no_giver(labs: Labs, down: list[str]) -> None:
     keys = {f"ledger-{n + 3}": f'takes = {{ group = 1, from = "ledger-{n}" }}' for n in range(3)}
     lab = install(labs, hosts=1, replicas=6, tenants=0, top="copies = 1\nledger_groups = 2", keys=keys)
@@ -177,20 +176,40 @@ def test_a_silent_ledger_is_not_taken_to_have_replaced_nobody(labs: Labs) -> Non
         prepare(first_of(lab), "ledger-0", "127.0.0.1 --offline")
 
 
-@pytest.mark.bug("B1505", open="a spare has shut the replica out")
-def test_a_replaced_machine_does_not_work_in_a_recovered_fleet(labs: Labs) -> None:
+@pytest.mark.bug("B1505")
+@pytest.mark.parametrize("by", ["admin", "other"])
+def test_a_replaced_machine_does_not_work_in_a_recovered_fleet(labs: Labs, by: str) -> None:
     archive = Archive.beside(lab := install(labs, hosts=1, top="copies = 1\nledger_groups = 1"))
-    other = with_spares(lab, first_of(lab).issue("other", "operator"))
-    replace(lab, other, "ledger-0")
+    who = first_of(lab) if by == "admin" else with_spares(lab, first_of(lab).issue(by, "operator"))
+    replace(lab, who, "ledger-0")
     replaced = shutil.copytree(lab.folder / "fleet/nodes/ledger-0", labs.new_folder() / "files")
-    replace(lab, other, "ledger-0")
+    replace(lab, who, "ledger-0")
     archive.once()
     shutil.copy(lab.folder / "fleet/authority.toml", lab.folder)
     recover_all(new := lose(labs, archive))
     assert_turned_away(new.lab, labs, replaced / "bundle", is_foreign=True)
 
 
-@pytest.mark.bug("B1504", open="a serial was given out twice")
+@pytest.mark.bug("B1505")
+def test_nor_does_one_that_had_no_warrant(labs: Labs) -> None:
+    (archive := Archive.beside(lab := install(labs, hosts=1, top="copies = 1\nledger_groups = 1"))).once()
+    shutil.copy(lab.folder / "fleet/authority.toml", lab.folder)
+    recover_all(new := lose(labs, archive))
+    assert_turned_away(new.lab, labs, lab.folder / "fleet/spares/ledger-0/1.bundle", is_foreign=True)
+
+
+@pytest.mark.bug("B1505")
+def test_a_recovery_spares_the_fleets_own_machine_though_it_is_down(labs: Labs) -> None:
+    archive = Archive.beside(lab := install(labs, hosts=1, top="copies = 1\nledger_groups = 1"))
+    replace(lab, first_of(lab), "ledger-0")
+    archive.once()
+    lab.stop("ledger-0")
+    recover_all(archive)
+    lab.start("ledger-0")
+    wait_for_replicas(lab)
+
+
+@pytest.mark.bug("B1504")
 def test_a_replica_with_an_empty_disk_is_not_believed_about_serials(labs: Labs) -> None:
     lab = install(labs, hosts=1, tenants=0, top="copies = 1\nledger_groups = 1")
     replace(lab, with_spares(lab, first_of(lab).issue("other", "operator")), "ledger-0")

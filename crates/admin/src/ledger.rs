@@ -35,41 +35,58 @@ pub fn lost_disks(group: &GroupStatus) -> &[String] {
     statuses.map(|status| &status.lost_disks[..]).max_by_key(|lost| lost.len()).unwrap_or_default()
 }
 
-impl Admin {
-    /// The newest serial of a replica's machines that the ledger knows of, or `None` if no member answers in the groups that the
-    /// machine `runs`. It waits a second at most, and needs no quorum. It fails if this credential is known to be unable to
-    /// appoint the next.
-    pub async fn serial_to_replace(
-        &self,
-        replica: &str,
-        runs: impl Fn(usize) -> bool,
-    ) -> Result<Option<Serial>> {
-        self.require(Power::Operate)?;
-        let groups = self.ledger.machines_in_use().await.into_iter().enumerate();
-        let serials = Vec::from_iter(groups.filter_map(|(group, members)| {
-            Some((group, members?.into_iter().find(|(name, _)| name == replica)?.1.serial))
-        }));
-        ensure!(!self.is_revoked_credential(), crate::administrators::dismissed());
-        let is_heard = serials.iter().any(|&(group, _)| runs(group));
-        Ok(serials.into_iter().map(|(_, serial)| serial).max().filter(|_| is_heard))
-    }
+/// What must be known before a replica's machine is replaced.
+#[derive(Default)]
+pub struct Predecessor {
+    /// The newest of the replica's machines.
+    pub serial: Serial,
+    /// One of its groups in which no majority has caught up. The members that answer may have missed a machine.
+    pub unsure_group: Option<usize>,
+    /// Another machine, which has some of its groups and not all.
+    pub taker: Option<Seat>,
+}
 
-    /// A group that the machine at `address` is thought to run, and the other machine that has taken it.
-    pub async fn taken_group(
+/// The machine that runs a group under some replica's name.
+pub struct Seat {
+    pub group: usize,
+    pub address: String,
+    pub answers: bool,
+}
+
+impl Admin {
+    /// What the ledger knows of a replica whose machine is thought to be at `address`, with the groups that it `runs`. It waits
+    /// a few seconds at most, and needs no leader. It fails if this credential is known to be unable to appoint the next.
+    pub async fn predecessor(
         &self,
         replica: &str,
         address: &str,
         runs: impl Fn(usize) -> bool,
-    ) -> Option<(usize, String)> {
+    ) -> Result<Predecessor> {
+        self.require(Power::Operate)?;
         let groups = self.ledger.status().await;
-        let seats = Vec::from_iter(groups.iter().filter(|it| runs(it.group)).filter_map(|it| {
-            let member = it.replicas.iter().position(|(name, _)| name == replica)?;
-            Some((it.group, &it.addresses[member], it.replicas[member].1.is_some()))
-        }));
+        let machines = self.ledger.machines_in_use().await;
+        ensure!(!self.is_revoked_credential(), crate::administrators::dismissed());
+        let (mut found, mut seats) = (Predecessor::default(), Vec::new());
+        for (group, machines) in groups.iter().zip(machines) {
+            let Some(member) = group.replicas.iter().position(|(name, _)| name == replica) else { continue };
+            let known = machines.map(|mut all| all.swap_remove(member).1);
+            found.serial = found.serial.max(known.as_ref().map(|it| it.serial).unwrap_or_default());
+            if runs(group.group) {
+                if known.is_none() || !group.is_majority(group.working()) {
+                    found.unsure_group.get_or_insert(group.group);
+                }
+                seats.extend(known.map(|it| Seat {
+                    group: group.group,
+                    address: it.address.unwrap_or_else(|| group.addresses[member].clone()),
+                    answers: group.replicas[member].1.is_some(),
+                }));
+            }
+        }
         // One that has them all is the same replica, after a move or a replacement.
-        let is_taker = |other: &str| other != address && seats.iter().any(|(_, it, _)| *it != other);
-        let (group, taker, _) = seats.iter().find(|(_, other, answers)| *answers && is_taker(other))?;
-        Some((*group, taker.to_string()))
+        if seats.iter().any(|it| it.address != seats[0].address) {
+            found.taker = seats.into_iter().filter(|it| it.address != address).min_by_key(|it| !it.answers);
+        }
+        Ok(found)
     }
 
     /// All groups, or `only` one, once each has a leader or has counted its lost disks. That takes every replica's answer.

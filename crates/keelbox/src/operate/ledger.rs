@@ -2,9 +2,12 @@
 
 use std::{net::IpAddr, process::ExitCode};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use futures::future::try_join_all;
-use keelbox_admin::{Admin, Code, ledger::lost_disks};
+use keelbox_admin::{
+    Admin, Code,
+    ledger::{Predecessor, Seat, lost_disks},
+};
 use keelbox_chain::HostName;
 use keelbox_fleet::{Access, Replaced, port};
 use keelbox_ledger_client::{GroupStatus, protocol::Members};
@@ -82,8 +85,8 @@ The running fleet changes only once the new machine starts.")]
         /// The local IP address to bind [default: every interface, or --address if the old machine bound its own]
         #[arg(long, value_name = "IP")]
         listen: Option<IpAddr>,
-        /// Go on though no replica answers. Use the spares/ from which this replica was last replaced, or its old machine
-        /// may not be shut out
+        /// Go on though most of a group is down. Use the newest admin.toml, and the spares/ from which this replica was last
+        /// replaced. Otherwise the wrong machine may be shut out, or none
         #[arg(long)]
         offline: bool,
     },
@@ -200,17 +203,21 @@ async fn replace(
         Some(takes) => takes.group == group,
         None => access.ledger.apart(group, member).is_none(),
     };
-    let known = admin.serial_to_replace(member, runs).await?;
-    let known = known.or(is_offline.then(Default::default)).with_context(|| {
-        Code::Unavailable.saying(format!(
-            "no replica answers that could name the newest machine of {name}; try again, or add --offline if they are all lost"
-        ))
-    })?;
-    if let Some((group, taker)) = admin.taken_group(member, &old.advertised(port::PEERS), runs).await {
+    let Predecessor { serial: known, unsure_group, taker } =
+        admin.predecessor(member, &old.advertised(port::PEERS), runs).await?;
+    if let Some(Seat { group, address, answers }) = taker.filter(|it| it.answers || !is_offline) {
+        let otherwise =
+            if answers { "" } else { ". If that is an earlier machine, and is gone, add --offline" };
         bail!(Code::Refused.saying(format!(
-            "the machine at {taker} runs group {group} for {name}, and would be shut out. {} is from before that: use the \
-             one that `keelbox init` last wrote, or one issued from it",
+            "the machine at {address} runs group {group} for {name}, and would be shut out. {} is from before that: use the \
+             one that `keelbox init` last wrote, or one issued from it{otherwise}",
             access.path.display()
+        )));
+    }
+    if let Some(group) = unsure_group.filter(|_| !is_offline) {
+        bail!(Code::Unavailable.saying(format!(
+            "no replica answers that is sure to know the newest machine of {name}, since most of group {group} is down or \
+             has not caught up; try again, or add --offline if those machines are lost"
         )));
     }
     let _lock = keelbox_fleet::lock(access.folder(), "another keelbox command")?;
