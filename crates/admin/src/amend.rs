@@ -75,9 +75,10 @@ impl Admin {
             let outcome = self.try_amending(&head, &change, from_outside).await?;
             let next = self.head_after(&head).await?;
             let steps = match change {
-                // Each rotation gives a secret of its own, and one more does no harm.
+                // A fence names no request, so only a host's word makes it this rotation's. One more does no harm.
+                Change::NewSecret if !next.is_deleted() && outcome.is_err() => Vec::new(),
                 Change::NewSecret if !next.is_deleted() => {
-                    Vec::from_iter(self.own_step(&head, &next, &outcome).await)
+                    self.steps_between(&head, &next).await.into_iter().flatten().take(1).collect()
                 }
                 // No later order brings a tenant back, so the newest head tells all.
                 Change::NewSecret | Change::Delete => {
@@ -96,8 +97,10 @@ impl Admin {
                 }
                 return Ok(step);
             }
-            // A newer generation shows an owner at work, which gets the next try.
-            (from_outside, head) = (next.generation() == head.generation(), next);
+            // A newer generation shows an owner at work, which gets the next try. But a rotation needs its reply too.
+            let lacks_reply =
+                matches!(change, Change::NewSecret) && outcome.as_ref().is_err_and(leaves_doubt);
+            (from_outside, head) = (next.generation() == head.generation() || lacks_reply, next);
             deadline
                 .retry_after(outcome.err().map_or("the head has moved".into(), |e| e.to_string()))
                 .await?;
@@ -129,18 +132,6 @@ impl Admin {
         // An idle owner would not learn of the fence until its next request.
         let _ = self.notify(&owner, name).await;
         Ok(outcome)
-    }
-
-    /// The fence after `head`, if the try that ended with `outcome` may have made it.
-    async fn own_step(&self, head: &Head, newest: &Head, outcome: &Result<Outcome>) -> Option<Step> {
-        if let Err(error) = outcome
-            && let Some(Failure::Declined(_, cause)) = error.downcast_ref()
-            && !matches!(cause, Error::Unknown(_))
-        {
-            return None;
-        }
-        let step = self.steps_between(head, newest).await.ok()?.into_iter().next()?;
-        step.after.fence.asked_by().is_none_or(|by| by.as_str() == self.identity.peer.name).then_some(step)
     }
 
     /// The newest head of the very same tenant.
@@ -176,6 +167,11 @@ impl Admin {
         heads.push(last.clone());
         Ok(heads.windows(2).map(|pair| Step { before: pair[0].clone(), after: pair[1].clone() }).collect())
     }
+}
+
+/// Whether a try that failed so may have made its fence.
+fn leaves_doubt(error: &anyhow::Error) -> bool {
+    !matches!(error.downcast_ref(), Some(Failure::Declined(_, cause)) if !matches!(cause, Error::Unknown(_)))
 }
 
 pub(crate) fn name_reused(name: &TenantName) -> Coded {
