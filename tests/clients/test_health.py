@@ -174,7 +174,7 @@ def test_a_replica_is_needed_for_a_group_that_has_yet_to_be_taken_from_it(labs: 
     eventually("that group is the cause", lambda: "group 1" in objection(lab, "ledger-1"))
 
 
-@pytest.mark.bug("B1475", open="it may stop")
+@pytest.mark.bug("B1475")
 def test_a_replica_that_a_host_needs_cannot_stop_during_an_upgrade(tmp_path: Path) -> None:
     released = Path(__file__).with_name("upgrades") / "0.7.0.tar.xz"
     subprocess.run(["tar", "-xf", released, "--no-same-owner", "-C", tmp_path], check=True)

@@ -147,11 +147,11 @@ impl Client {
         Some(machines.into_keys().collect())
     }
 
-    /// From level 8 on. The hosts that say that they cannot reach some members of `group`, each with those.
-    pub async fn hosts_that_miss(&self, group: usize) -> BTreeMap<String, Members> {
+    /// The hosts that say that they cannot reach some members of `group`, each with those. The `asked` must speak level 8.
+    pub async fn hosts_that_miss(&self, group: usize, asked: Members) -> BTreeMap<String, Members> {
         let ask = |member| self.0.around.inquirer.ask((group, member), Inquiry::Misses, STATUS_DEADLINE);
         let mut all = BTreeMap::new();
-        for finding in join_all(Vec::from_iter((0..self.0.layout.groups[group].len()).map(ask))).await {
+        for finding in join_all(Vec::from_iter(asked.iter().map(ask))).await {
             if let Some(Finding::Misses(misses)) = finding {
                 all.extend(misses);
             }
