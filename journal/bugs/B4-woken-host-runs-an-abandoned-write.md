@@ -14,7 +14,7 @@ A request was dated from when it was read. And an owner took a relayed write's w
 
 ## Fix
 
-Each host keeps a pulse (`resp/src/flight/pulse.rs`). Input that may have come during a gap in it is dated from the gap's start, and a write that is
+Each host keeps a pulse (`enclave/src/pulse.rs`). Input that may have come during a gap in it is dated from the gap's start, and a write that is
 then 4 s old is refused, by an owner or a relay. Reads follow the tenant, for which a woken owner first asks the ledger.
 
 An owner runs no write from a tunnel whose relay it has at any time not heard for 2.5 s (`enclave/src/trunk/presence.rs`). It ends the tunnel in order, and the relay,
@@ -47,7 +47,7 @@ That news comes a round trip after the host wakes, or much later if the ledger i
 - A write that has run at this host by then is answered `UNKNOWN`, by either port. An abandoned write may have run after it, but then over nothing that was acknowledged.
 - No write goes to another host before this one knows. On an old tunnel the owner has noticed the absence. A new tunnel is accepted with the time that the owner has heard (`enclave/src/trunk/mod.rs`).
   An owner that has acknowledged a newer write has heard a time from after it. This needs no round trip and no way to the ledger.
-  It is sent at every level, since 0.7.0 ignores it. Behind level 8, it left a fleet unprotected until its upgrade was finished, as the model that tested the fixes showed. An owner that still runs 0.7.0 tells nothing.
+  It is sent at every level, since 0.7.0 ignores it. Behind level 8, it left a fleet unprotected until its upgrade was finished, as the model that tested the fixes showed.
 
 `tests/clients/test_frozen_hosts.py` wakes an owner, a Redis relay and an S3 relay while the ledger is paused. All three lost the newer write before, in 9 runs of 9.
 The simulator has `a_write_that_waited_in_a_frozen_machine_lands_over_no_acknowledged_one`.
@@ -58,10 +58,23 @@ The new test then showed that a host which only relayed noticed no freeze at all
 
 A step of a second in most replicas' clocks looks the same, and costs the writes of that moment `UNKNOWN` or `TRYAGAIN`.
 
+## When the ledger's time shows nothing
+
+There are three such cases: the ledger is out during the freeze, its clocks have just been set back, or the owner runs 0.7.0 and tells no time. In each, a real relay passed an old write on.
+
+But an owner tells each relay its own clock twice a second, as 0.7.0 does too. It reads that for one beat only after the last has arrived. So a reading that is 2 s further on than the relay's clock allows
+shows a freeze, and no mere delay (`enclave/src/trunk/clock.rs`). A relay uses a new tunnel only once it has taken the beats that came ahead of it. No message has changed.
+
+`test_a_relay_learns_of_its_freeze_without_the_ledgers_time` has the first two cases. The third was run by hand with a binary of 0.7.0.
+
+The cost is that a host can make its clock leap, and so give `TRYAGAIN` or `UNKNOWN` to that moment's writes at the hosts that relay to it.
+
+The test at first passed without the fix. A Redis write on its old tunnel misses its deadline anyway, so the tenant must move. And a ledger that is set back goes on at half speed, so it hides only a freeze that begins some seconds later.
+
 ## What is left
 
 The abandoned write itself can still run, in that first round trip. To stop it, an enclave would have to ask the ledger before every write, since it has no clock that the host does not set.
 `test_an_owner_that_was_frozen_with_its_clock_runs_no_write_that_has_waited` shows that, and is expected to fail.
 
-A woken relay also learns nothing from an owner that has heard no ledger for most of the freeze. If the ledger then returns, a newer write that was waiting there can be acknowledged just ahead of the old one.
-That takes two faults at once, and is known only from the code. The owner could close it by comparing each tunnel's idea of the time with what it hears later. That was not built, since a tunnel that was slow to open would look frozen.
+A woken host hears no other clock if it had relayed nothing for a minute, or its links have all broken. If the ledger's time shows nothing either, it passes the old write on. So it can if it reaches a new owner before the old one answers.
+The same test's last case shows the first, and is expected to fail. An owner could compare each tunnel's idea of the time with what it hears later, but the write has run by then.

@@ -11,6 +11,7 @@ from fleet import ROOT
 from lab import Lab, Labs, via
 from raw import encode
 from s3 import Store
+from test_ledger_time import restart
 from test_pipelines_edge_cases import logged_in
 from test_s3_half_close import TARGET
 from waiting import eventually, within
@@ -90,3 +91,61 @@ def test_a_host_that_hears_the_ledger_late_relays_no_old_write_over_a_newer_one(
         return {lab.insist(via(tenant, third), "GET", "key"), store.get("key")}
 
     assert not within(3, lambda: values() != {b"new"}), f"an old write has landed: {values()}"
+
+
+@pytest.mark.parametrize(
+    ("ledger", "port"),
+    [
+        pytest.param("out", "files", marks=pytest.mark.bug("B4")),
+        pytest.param("set back", "files", marks=pytest.mark.bug("B4")),
+        pytest.param("set back", "records", marks=pytest.mark.bug("B4")),
+        pytest.param("out", "files, unused", marks=pytest.mark.bug("B4", open="an old write has landed")),
+    ],
+)
+def test_a_relay_learns_of_its_freeze_without_the_ledgers_time(labs: Labs, ledger: str, port: str) -> None:
+    lab = labs.start()
+    [tenant], library, offset = lab.tenants, labs.folder / "clock.so", labs.folder / "offset"
+    relay, third = lab.others(tenant)
+    if ledger == "set back":
+        source = ROOT / "checks/hostile/src/host/clock.c"
+        subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source, "-ldl"], check=True)
+        offset.write_bytes(bytes(8))
+        for replica in lab.replicas:
+            restart(lab, replica, {"LD_PRELOAD": str(library), "KEELBOX_CLOCK_OFFSET": str(offset)})
+    freezer = Freezer(lab, relay)
+    store, relayed = Store.with_bucket(lab, via(tenant, third)), Store(lab, via(tenant, relay))
+    client, upload = logged_in(lab, via(tenant, relay)), labs.enter_context(closing(relayed.connect()))
+    store.put("key", b"first")
+    # A relay hears the clocks of the hosts to which it has lately relayed.
+    if port == "files":
+        relayed.put("key", b"first")
+    elif port == "records":
+        for host in third, lab.owner(tenant):
+            lab.move(tenant, host)
+            client("GET", "key")
+    if ledger == "set back":
+        with offset.open("r+b") as file:
+            file.write((-60).to_bytes(8, sys.byteorder, signed=True))
+        # Its time now runs at half speed.
+        time.sleep(5)
+    upload.connect()
+    headers = relayed.signed("PUT", TARGET)
+    time.sleep(0.5)
+    with freezer.frozen():
+        if port == "records":
+            client.send(encode("SET", "key", "old"))
+            # The write would miss its deadline on the old tunnel.
+            lab.operate("--timeout=2s", "tenant", "move", tenant.name, "--to", third)
+        else:
+            upload.request("PUT", TARGET, b"old", headers)
+        if ledger == "out":
+            lab.pause(*lab.replicas)
+        time.sleep(5)
+    time.sleep(1)
+    lab.resume(*lab.replicas)
+
+    def values() -> set[bytes]:
+        return {lab.insist(via(tenant, third), "GET", "key"), store.get("key")}
+
+    assert not within(2, lambda: b"old" in values()), "an old write has landed"
+    eventually("the relay takes writes again", lambda: client("SET", "key", "last") == "OK")

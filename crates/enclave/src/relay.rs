@@ -62,7 +62,7 @@ pub(crate) struct Relays {
 
 impl Relays {
     pub fn new(env: &Env) -> Self {
-        let trunks = Trunks::new(env.node.clone(), env.shares.clone());
+        let trunks = Trunks::new(env.node.clone(), env.shares.clone(), env.ledger.thaw().clone());
         Self { arrivals: Mutex::default(), trunks, tunnels: Tunnels::default() }
     }
 }

@@ -57,13 +57,21 @@ impl Add<Duration> for LedgerTime {
     }
 }
 
-/// When any group's time last showed that this machine had been frozen with its clock. Cheap to clone.
+/// When any group's time, or another host's clock, last showed that this machine had been frozen with its clock. Cheap to clone.
 #[derive(Clone, Debug, Default)]
 pub struct Thaw(Arc<AtomicCell<Option<Instant>>>);
 
 impl Thaw {
     pub fn last(&self) -> Option<Instant> {
         self.0.load()
+    }
+
+    /// Another host's clock shows a freeze that began after `since`. The ledger's may have shown it already.
+    pub fn note(&self, since: Instant) {
+        if self.last() <= Some(since) {
+            self.0.store(Some(Instant::now()));
+            tracing::info!("another host's clock has leapt, so this machine may have been frozen");
+        }
     }
 }
 

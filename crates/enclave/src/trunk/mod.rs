@@ -29,7 +29,7 @@ use h2::{
 };
 use http::{Request, Response};
 use keelbox_chain::{HostName, Owner, RunId, TenantName};
-use keelbox_ledger_client::LedgerTime;
+use keelbox_ledger_client::{LedgerTime, Thaw};
 use keelbox_machine::{Stream, in_crew};
 use keelbox_seal::{Peer, Role};
 use keelbox_shares::{Charge, FREE_BYTES, Shares};
@@ -37,7 +37,7 @@ use keelbox_wire::Node;
 use parking_lot::Mutex;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
-    sync::{OnceCell, mpsc},
+    sync::{OnceCell, mpsc, oneshot},
     time::{sleep, timeout},
 };
 use tokio_util::{
@@ -87,6 +87,7 @@ macro_rules! tuned {
 pub(crate) struct Trunks {
     node: Node,
     shares: Shares,
+    thaw: Thaw,
     /// By host, address and service.
     slots: Mutex<BTreeMap<Destination, Vec<Arc<Slot>>>>,
 }
@@ -99,6 +100,8 @@ type Slot = OnceCell<Trunk>;
 struct Trunk {
     run: RunId,
     clock: OwnersClock,
+    /// To the task that follows it. There is one entry for each tunnel that is being opened.
+    askers: mpsc::UnboundedSender<oneshot::Sender<()>>,
     /// Cancelled once the owner has said that it is about to exit.
     exiting: CancellationToken,
     opener: SendRequest<Bytes>,
@@ -107,8 +110,8 @@ struct Trunk {
 }
 
 impl Trunks {
-    pub fn new(node: Node, shares: Shares) -> Arc<Self> {
-        Arc::new(Self { node, shares, slots: Mutex::default() })
+    pub fn new(node: Node, shares: Shares, thaw: Thaw) -> Arc<Self> {
+        Arc::new(Self { node, shares, thaw, slots: Mutex::default() })
     }
 
     /// A tunnel that the process at the owner's address has accepted, and that process's run, clock and times of the ledger.
@@ -136,6 +139,10 @@ impl Trunks {
                 let request = request.body(()).map_err(io::Error::other)?;
                 let (response, sender) = opener.send_request(request, false).map_err(broken)?;
                 let (head, receiver) = response.await.map_err(broken)?.into_parts();
+                // A beat that came ahead of that may show a freeze.
+                let (asker, followed) = oneshot::channel();
+                drop(trunk.askers.send(asker));
+                let _ = followed.await;
                 let millis =
                     head.headers.get_all(TIME_HEADER).iter().map_while(|it| it.to_str().ok()?.parse().ok());
                 let times = millis.map(LedgerTime::from_millis).collect();
@@ -188,10 +195,11 @@ impl Trunks {
         let ((beats, _), unused) =
             (opener.send_request(request, true).map_err(broken)?, CancellationToken::new());
         let _in_use = unused.clone().drop_guard();
-        let (following, told) = (clock.clone(), exiting.clone());
+        let (following, told, thaw) = (clock.clone(), exiting.clone(), self.thaw.clone());
+        let (askers, asking) = mpsc::unbounded_channel();
         tokio::spawn(unused.run_until_cancelled_owned(async move {
             if let Ok(beats) = beats.await {
-                following.follow(beats.into_body(), &told).await;
+                following.follow(beats.into_body(), asking, &told, &thaw).await;
             }
         }));
         let carrying = carry(connection, self.shares.clone());
@@ -205,7 +213,7 @@ impl Trunks {
             }
             slot.upgrade().inspect(|slot| trunks.retire(&to, slot));
         }));
-        Ok(Trunk { run, clock, exiting, opener, _in_use })
+        Ok(Trunk { run, clock, askers, exiting, opener, _in_use })
     }
 
     /// Also retires the trunk once it has long had no tunnel.

@@ -80,7 +80,7 @@ impl Pair {
             .map(drop)
         });
         tokio::spawn(node("owner").serve(Box::new(Port(port.into())), services));
-        Self { wire, trunks: Trunks::new(node("relay"), shares.clone()), shares, arrivals }
+        Self { wire, trunks: Trunks::new(node("relay"), shares.clone(), Thaw::default()), shares, arrivals }
     }
 
     async fn open(&mut self, tenant: &str) -> (Stream, Stream) {
