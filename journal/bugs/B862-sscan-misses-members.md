@@ -18,18 +18,16 @@ The cursor also marks its set. If another set has taken the key, the scan starts
 
 A member that one transaction removed and added again went to the last slot, where a scan missed it. The model that tried to break the second fix found that. A `MULTI` or a script now notes the slot of each member that it removes or moves. One that comes back takes its old slot, whoever is there goes to their own, and so on. So no member ends above the slot that it began in.
 
+That was not done if the transaction had scanned the set in between, since its own scan could then miss a member that moved back up. Such a scan now goes by the slots that the members would have if removals left holes (`keyspace/homes.rs`).
+No member ever lies above that slot, so its cursor holds for later transactions too.
+
 ## Test
 
 `pytest tests/clients -k B862`.
 
 ## Cost
 
-A `MULTI` or a script keeps two notes for each member that it removes. Nothing was timed.
-
-## What is left
-
-A transaction may remove a member, run part of an `SSCAN` of that set, and add the member again. The member then goes to the last slot, where another scan can miss it. Its old slot would cost another member its place in the transaction's own scan.
-One case of `test_a_scan_finds_members_that_one_transaction_removes_and_adds` is expected to fail.
+A `MULTI` or a script keeps up to three notes for each member that it removes, and two for each that it then adds. Nothing was timed.
 
 ## What failed
 

@@ -188,6 +188,45 @@ def test_a_scan_finds_every_member_that_others_never_saw_gone(ask: Resp, how: st
         assert always <= seen, "the scan missed members"
 
 
+@pytest.mark.bug("B862")
+def test_scans_that_run_amid_the_changes_of_transactions_miss_no_member(ask: Resp) -> None:
+    """Three scans take turns. Each must find what was there at all its pages, and between transactions."""
+    script = """local replies = {}
+        for i = 1, #ARGV, 2 do
+            local verb, word = ARGV[i], ARGV[i + 1]
+            if verb == 'sscan' then
+                local page = redis.call(verb, 's', redis.call('hget', 'cursors', word) or 0, 'count', 9)
+                redis.call('hset', 'cursors', word, page[1])
+                table.insert(replies, page)
+            else
+                table.insert(replies, redis.call(verb, 's', word))
+            end
+        end
+        return replies"""
+    names = [b"m%d" % n for n in range(45)]
+    for seed in range(20):
+        rng, members = random.Random(seed), set(names[:30])
+        ask.many([("DEL", "s", "cursors"), ("SADD", "s", *names[:30])])
+        unseen, ended = dict[bytes, set[bytes]](), 0
+        while ended < 3:
+            steps = [(verb, it) for verb in ["srem", "sadd"] * 2 for it in rng.sample(names, 6)]
+            for _ in range(3):
+                steps.insert(rng.randrange(len(steps) + 1), ("sscan", rng.choice([b"a", b"b", b"c"])))
+            steps += [("sadd", it) for verb, it in steps if verb == "srem" and rng.random() < 0.8]
+            replies = ask("EVAL", script, 0, *itertools.chain(*steps))
+            for (verb, word), reply in zip(steps, replies, strict=True):
+                if verb != "sscan":
+                    members = members | {word} if verb == "sadd" else members - {word}
+                    continue
+                assert set(reply[1]) <= members and len(reply[1]) <= 9
+                unseen[word] = (unseen.get(word, members) & members) - set(reply[1])
+                if reply[0] == b"0":
+                    assert not unseen.pop(word), f"the scan missed members at seed {seed}"
+                    ended += 1
+            unseen = {scan: rest & members for scan, rest in unseen.items()}
+            assert sorted(ask("SMEMBERS", "s")) == sorted(members)
+
+
 @pytest.mark.bug("B1490")
 def test_a_transaction_can_scan_a_set_while_it_drains_it(ask: Resp) -> None:
     members = [b"m%04d" % n for n in range(10_000)]
@@ -205,16 +244,11 @@ def test_a_removal_does_not_make_its_transactions_scan_start_again(ask: Resp) ->
     cursor, seen = ask("SSCAN", "s", 0, "COUNT", 400)
     replies = ask.many([("MULTI",), ("SREM", "s", "m3"), ("SSCAN", "s", cursor, "COUNT", 400), ("EXEC",)])
     cursor, page = replies[-1][1]
-    assert (cursor, len(seen + page)) == (b"0", 500)
+    assert (cursor, sorted(seen + page)) == (b"0", sorted(b"m%d" % n for n in range(500) if n != 3))
 
 
-@pytest.mark.parametrize(
-    "between",
-    [
-        pytest.param(("PING",), marks=pytest.mark.bug("B862")),
-        pytest.param(("SSCAN", "s", "0"), marks=pytest.mark.bug("B862", open="the scan missed members")),
-    ],
-)
+@pytest.mark.bug("B862")
+@pytest.mark.parametrize("between", [("PING",), ("SSCAN", "s", "0")])
 def test_a_scan_finds_members_that_one_transaction_removes_and_adds(ask: Resp, between: tuple[str]) -> None:
     members = [b"user%d" % n for n in range(2000)]
     assert ask("SADD", "s", *members) == 2000

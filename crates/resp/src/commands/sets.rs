@@ -136,11 +136,11 @@ fn sscan(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
             fill_page(call, rows.iter().take(scan.keys).map(|(_, member)| member), &mut scan)?;
         return Ok(page(rows.get(count).map(|(name, _)| name.clone()), items));
     }
-    let slots = if cursor == 0 { set.0.len } else { set.0.len.min(cursor % CURSOR_SLOTS) };
-    let members = set.range(call.keys.txn, End::High.of(slots, scan.keys as u64))?;
-    let (count, items) = fill_page(call, members.iter().rev(), &mut scan)?;
-    let left = slots - count as u64;
-    call.keys.homes.iter_mut().for_each(|homes| homes.settle_below(&set, left));
+    let end = if cursor == 0 { CURSOR_SLOTS - 1 } else { cursor % CURSOR_SLOTS };
+    let (members, rest) = set.by_home(&mut call.keys, end, scan.keys)?;
+    let (count, items) =
+        fill_page(call, members.iter().take(scan.keys).map(|(_, member)| member), &mut scan)?;
+    let left = members.get(count).map_or(rest, |(end, _)| *end);
     let next = if left > 0 { mark * CURSOR_SLOTS + left } else { 0 };
     Ok(Reply::Array(vec![Reply::string(next.to_string()), Reply::Array(items)]))
 }

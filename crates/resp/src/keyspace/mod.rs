@@ -24,6 +24,7 @@ mod collection;
 mod databases;
 mod groups;
 mod hash;
+mod homes;
 mod list;
 mod ranks;
 mod scripts;
@@ -172,7 +173,7 @@ pub struct Keyspace<'a, 'txn> {
     pub agenda: Agenda,
     pub published: Vec<Publication>,
     /// `None` until a request of several commands has begun.
-    pub homes: Option<set::Homes>,
+    pub homes: Option<homes::Homes>,
     /// The keys that it has found expired and a successor could find alive, so that their deletion must be stored.
     /// Each is with its database as that was before the `swaps`.
     told_gone: Vec<(u8, Bytes)>,

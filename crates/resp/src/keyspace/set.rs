@@ -2,18 +2,15 @@
 //!
 //! The last member takes the slot of one that is removed. So a random choice is even and takes one lookup, and a scan from the
 //! last slot down misses no member that stays. To others, one that a `MULTI` or a script removes and adds again has stayed,
-//! so it goes back to its [slot](Homes).
+//! so it goes back to its [slot](super::homes).
 
-use std::{
-    collections::{BTreeMap, BTreeSet, btree_map::Entry},
-    ops::Range,
-};
+use std::ops::Range;
 
 use bytes::Bytes;
 use keelbox_enclave::{Blob, Txn, records::pack};
 
 use super::{
-    Header, Keyspace, Kind, Result,
+    End, Header, Keyspace, Kind, Result,
     collection::{name_in, name_of, numbers, unpack, unreadable},
 };
 
@@ -23,41 +20,6 @@ const MEMBER: u8 = 1;
 const SLOT_BYTES: usize = size_of::<u64>();
 
 pub struct Set(pub Header<0>);
-
-/// The slots that members had before a transaction removed or moved them, by their sets' numbers.
-#[derive(Default)]
-pub struct Homes(BTreeMap<u64, SetHomes>);
-
-#[derive(Default)]
-struct SetHomes {
-    by_entry: BTreeMap<Vec<u8>, u64>,
-    /// Each is the home of the first member that left it, and of no other.
-    slots: BTreeSet<u64>,
-}
-
-impl Homes {
-    fn note(&mut self, set: &Set, entry: Vec<u8>, slot: u64) {
-        let SetHomes { by_entry, slots } = self.0.entry(set.0.number()).or_default();
-        if let Entry::Vacant(home) = by_entry.entry(entry)
-            && slots.insert(slot)
-        {
-            home.insert(slot);
-        }
-    }
-
-    fn of(&self, set: &Set, entry: &[u8]) -> Option<u64> {
-        self.0.get(&set.0.number())?.by_entry.get(entry).copied().filter(|slot| *slot < set.0.len)
-    }
-
-    /// A scan has stopped at this slot. A member that went back to one below it would move another up past that scan.
-    pub fn settle_below(&mut self, set: &Set, slot: u64) {
-        if let Entry::Occupied(homes) = self.0.entry(set.0.number())
-            && homes.get().slots.first().is_some_and(|first| *first < slot)
-        {
-            homes.remove();
-        }
-    }
-}
 
 fn slot_name(slot: u64) -> Vec<u8> {
     pack(SLOT, &[slot], b"")
@@ -95,6 +57,21 @@ impl Set {
         Ok(rows.into_iter().map(|(_, member)| member).collect())
     }
 
+    /// Members whose [homes](super::homes) are below `end`, highest first, and not read. Each comes with the `end` of a scan that
+    /// stops short of it. There are more than `limit`, or the scan goes on from the `end` that is returned.
+    pub fn by_home(&self, keys: &mut Keyspace, end: u64, limit: usize) -> Result<(Vec<(u64, Blob)>, u64)> {
+        let slots = End::High.of(self.0.len.min(end), limit as u64);
+        let mut members = Vec::from_iter((slots.start + 1..).zip(self.range(keys.txn, slots.clone())?));
+        if let Some(homes) = keys.homes.as_mut().and_then(|homes| homes.of(self)) {
+            members.retain(|(end, _)| !homes.has_guest(end - 1));
+            for (home, slot) in homes.scan(slots.start..end).take(limit + 1) {
+                members.push((home + 1, self.get(keys.txn, slot)?));
+            }
+        }
+        members.sort_unstable_by_key(|(end, _)| std::cmp::Reverse(*end));
+        Ok((members, slots.start))
+    }
+
     /// Up to `limit` members in the order of their names, from the name `from` on. They are not read.
     pub fn by_name(&self, txn: &mut Txn, from: &[u8], limit: usize) -> Result<Vec<(Bytes, Blob)>> {
         let rows = self.0.entries.scan(txn, &pack(MEMBER, &[], from), None, limit)?;
@@ -114,8 +91,9 @@ impl Set {
             return Ok(false);
         }
         let (mut member, mut entry_len) = (Blob::prepare(member.clone()), None);
+        let homes = keys.homes.as_mut().and_then(|homes| homes.of(self)).map(|homes| homes.add(&entry));
         // Whoever has taken its home goes to their own, and so on, so that none ends above the slot that it began in.
-        while let Some(home) = keys.homes.as_ref().and_then(|homes| homes.of(self, &entry)) {
+        for home in homes.unwrap_or_default() {
             let guest = self.get(txn, home)?;
             let guest_member = txn.read(&guest)?;
             self.0.entries.put(txn, &entry, entry_len, Bytes::from(numbers(&[home])))?;
@@ -143,14 +121,11 @@ impl Set {
             last_len = moved.len();
             self.0.entries.put(txn, &moved_entry, Some(SLOT_BYTES), Bytes::from(numbers(&[slot])))?;
             self.0.entries.put(txn, &slot_name(slot), Some(member.len()), moved)?;
-            if let Some(homes) = &mut keys.homes {
-                homes.note(self, moved_entry, last);
-            }
         }
         self.0.entries.delete(txn, &entry, SLOT_BYTES)?;
         self.0.entries.delete(txn, &slot_name(last), last_len)?;
         if let Some(homes) = &mut keys.homes {
-            homes.note(self, entry, slot);
+            homes.remove(self, entry, slot);
         }
         self.0.len = last;
         Ok(true)
