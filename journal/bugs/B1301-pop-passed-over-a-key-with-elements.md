@@ -14,7 +14,8 @@ A line keeps an element for each client ahead in every one of its keys, though i
 
 ## Fix
 
-A pop that has passed over something waits for those ahead before it answers from a later key.
+A pop that has passed over something waits for those ahead before it answers from a later key. It waits for as long as their line moves, and passes them once none has been answered for a second.
+One attempt has a deadline, so after each second it takes its place in the line and makes another.
 
 ## Test
 
@@ -22,19 +23,13 @@ A pop that has passed over something waits for those ahead before it answers fro
 
 ## Cost
 
-Such a pop waits for their turn, which is at most a second.
-
-## What is left
-
-A client ahead that waits for one key is still taken to remove its element. If its host hangs it never does, and `BLPOP high low` has answered from `low`. The element stays for the next pop. The model that tried to break the third fix found that.
-`test_a_late_client_passes_over_no_element_that_a_hung_one_leaves` is expected to fail.
-
-Waiting behind every client would mend it, but that is the first version below. A fix needs a wait that lasts for as long as the line moves.
+Such a pop waits for the turn of every client ahead that has an element to take. If its time-out ends meanwhile, it passes them a second later.
 
 ## What failed
 
 B858's fix gave streams this rule. For lists it covered only the answer nil.
 
-The first version waited behind any client ahead. The model that tried to break it put 3,800 relayed clients there, and after its second of waiting the newcomer took one of their elements. It now waits only if somebody ahead has other keys to choose from. So long a line of such clients can still be passed, as under B858. That model also got `WRONGTYPE` from a later key, which now waits too.
+The first version waited behind any client ahead, but only for a second. The model that tried to break it put 3,800 relayed clients there, and the newcomer then took one of their elements. That model also got `WRONGTYPE` from a later key, which now waits too.
 
-That left out clients in `BRPOPLPUSH high high`, as the model that tried to break the last fix found. They have one key, and still leave its element. So does a move to a key of the wrong type, and a move to another of the newcomer's keys hides the element from it. Every waiting move now counts as a client that may leave something.
+The next versions waited only behind clients that might leave an element: first those with other keys, and then also those in a move such as `BRPOPLPUSH high high`. But any client leaves its element if its host hangs,
+as the model that tried to break the third fix found. Those distinctions are gone.

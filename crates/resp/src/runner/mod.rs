@@ -30,7 +30,7 @@ use self::{
     job::{Job, Progress, Ran, Step},
     mail::{Mail, Withdrawal},
     task::{Outcome, Task},
-    turn::{TURN, Waiter},
+    turn::Waiter,
 };
 use crate::{
     Server,
@@ -39,7 +39,7 @@ use crate::{
     commands::Command,
     keyspace::{AwaitsStart, Wait, Watched},
     reply::Reply,
-    stay::hub::Stake,
+    stay::{hub::Stake, lines::STANDSTILL},
     tunnel::ClientId,
 };
 
@@ -443,7 +443,7 @@ impl Runner {
         let may_run_again =
             watched.is_none() && self.job.guard.is_none() && !matches!(batch.kind, Kind::Watch(_));
         let (moment, ticket) = (self.job.begin_step(*now), self.waiter.as_ref().map(|it| it.standing.ticket));
-        let passes_others = self.head.waiting_since.is_some_and(|since| since.elapsed() > 2 * TURN);
+        let passes_others = self.head.waiting_since.is_some_and(|since| since.elapsed() > STANDSTILL);
         let step = Step {
             batch: batch.clone(),
             range,
@@ -677,7 +677,9 @@ impl Runner {
             (self.queued_bytes, self.head.limit) = (self.queued_bytes - order.bytes, None);
             match order.batch.kind {
                 Kind::Exec(_) | Kind::Unwatch => self.watching = Watching::default(),
-                Kind::Blocking(_) => self.waiter = None,
+                Kind::Blocking(_) => {
+                    self.waiter.take().into_iter().for_each(|it| it.standing.leave_answered())
+                }
                 kind if kind.changes_subscriptions() => self.change_subscriptions(&order.batch),
                 _ => {}
             }

@@ -1,6 +1,6 @@
 //! A runner's part in a blocking command: it stands in line between the attempts, and says when to make the next.
 
-use std::{task::Context, time::Duration};
+use std::task::Context;
 
 use tokio::time::Instant;
 
@@ -9,12 +9,9 @@ use crate::{
     batch::{Answer, Attempt},
     stay::{
         Lookout,
-        lines::{Lack, Standing},
+        lines::{Lack, Standing, TURN},
     },
 };
-
-/// How long the others wait for a client that has been woken. It loses only this turn.
-pub const TURN: Duration = Duration::from_millis(500);
 
 pub struct Waiter {
     pub standing: Standing,
