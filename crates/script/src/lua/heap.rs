@@ -3,7 +3,11 @@
 //! The library judges what is alive by what has been allocated, so each of its collections would wait twice as long as the last.
 //! It also hashes only 32 bytes of a string, so similar strings would all be compared with one another.
 
-use std::{collections::BTreeMap, hash::BuildHasher};
+use std::{
+    collections::BTreeMap,
+    hash::BuildHasher,
+    mem::{ManuallyDrop, offset_of, transmute},
+};
 
 use rilua::{
     LuaApiMut, Val,
@@ -102,13 +106,15 @@ pub fn intern(state: &mut LuaState, bytes: &[u8]) -> Val {
 fn set_hash(string: &mut LuaString, hash: u32) {
     struct Twin {
         hash: u32,
-        _data: Box<[u8]>,
+        _data: &'static [u8],
     }
-    const { assert!(size_of::<Twin>() == size_of::<LuaString>() && align_of::<Twin>() == align_of::<LuaString>()) };
+    // Rust does not promise that the two are laid out alike, so the build fails unless they are: a constant must be valid,
+    // and a string is not if any of its fields lies on the twin's padding. Both hashes share a word with that padding.
+    const _: ManuallyDrop<LuaString> = unsafe { transmute(Twin { hash: 0, _data: &[] }) };
+    const { assert!(size_of::<Twin>() == 24 && align_of::<LuaString>() == 8) };
     let old = string.hash();
-    // SAFETY: the pinned release has exactly these fields, in this order, and the compiler lays both out alike. Rust does
-    // not promise that, so the field is checked before it is written.
-    let field = unsafe { &mut (*std::ptr::from_mut(string).cast::<Twin>()).hash };
+    // SAFETY: the pinned release has a `u32` and a boxed slice, and the first is where the twin has it, as shown above.
+    let field = unsafe { &mut *std::ptr::from_mut(string).byte_add(offset_of!(Twin, hash)).cast::<u32>() };
     assert_eq!(*field, old, "the library's strings are laid out as their twin is");
     *field = hash;
 }
@@ -129,4 +135,23 @@ fn with_long_strings<T>(state: &mut LuaState, call: impl FnOnce(&mut LongStrings
     let result = call(&mut strings, state);
     *kept(state).expect("they were there above") = strings;
     result
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// B1141. A table finds a key among those whose hashes end alike.
+    #[test]
+    fn eighty_thousand_similar_keys_spread_over_a_table() {
+        let (state, mut counts) = (&mut LuaState::new(), vec![0; 1 << 17]);
+        install(state);
+        for number in 100_000..180_000 {
+            let Val::Str(key) = intern(state, format!("{}{number}!", "x".repeat(250)).as_bytes()) else {
+                panic!("it is a string")
+            };
+            counts[state.gc.string_arena.get(key).unwrap().hash() as usize % (1 << 17)] += 1;
+        }
+        assert!(counts.iter().all(|count| *count < 16));
+    }
 }
