@@ -18,13 +18,15 @@ The owner says when it has not stored a script, and the connection keeps only th
 
 The model that tried to break that sent a stored script as `EVAL` in a transaction whose `WATCH` broke. `exec` called it unstored without looking, so it outlasted a flush, which in 0.7.0 it did not. The owner now stores the scripts of a transaction that does not run, so the connection has no need to keep them.
 
+A transaction with a malformed command reached no owner at all. Its scripts now go there alone, as a read-only transaction whose `WATCH` is broken.
+
 ## Test
 
 `pytest tests/clients -k B1322`.
 
 ## Cost
 
-A new message, at level 8. Until the upgrade is finished, a read-only client's scripts do not outlast a move, as in 0.7.0. An `EXEC` that does not run is a write if it brings a new script.
+A new message, at level 8. Until the upgrade is finished, a read-only client's scripts do not outlast a move, as in 0.7.0. An `EXEC` that does not run is a write if it brings a new script. So its `EXECABORT` waits for the owner.
 
 ## What failed
 
@@ -34,4 +36,5 @@ Only looking whether each script is stored was rejected. The message is about a 
 
 ## Still open
 
-A connection keeps the script of a request that no owner has answered, as in a transaction with a malformed command. It also keeps all those of a batch in which one could not be stored. Another client's flush does not reach them. `test_a_flush_reaches_a_script_whose_request_no_owner_saw` is expected to fail.
+A connection keeps a read-only client's scripts, those of requests that failed in an outage, and all those of a batch in which one could not be stored. Another client's flush does not reach them.
+`test_a_flush_reaches_a_read_only_clients_script` is expected to fail. Forgetting them would bring [B914](B914-noscript-for-ever.md) back, so this needs the count of flushes.

@@ -28,7 +28,7 @@ A new message, at level 8. A read-only client's `EVALSHA` always carries the tex
 ## What is left
 
 A connection keeps up to 32 KiB of unstored scripts, or 1 MiB if their requests failed. Past that a client can still get `NOSCRIPT`, as it can if its host had no memory to read the request.
-`test_a_read_only_clients_long_scripts_outlast_a_move` is expected to fail.
+`test_a_read_only_clients_long_scripts_outlast_a_move` is expected to fail, and so is its twin with 5,000 short ones.
 
 ## What failed
 

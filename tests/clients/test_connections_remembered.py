@@ -72,6 +72,18 @@ def test_a_read_only_clients_long_scripts_outlast_a_move(labs: Labs, is_loaded: 
         assert (reply := reader("EVALSHA_RO", sha1(script).hexdigest(), 0)) == number, reply
 
 
+@pytest.mark.bug("B914", open="scripts were forgotten")
+def test_a_read_only_clients_many_scripts_outlast_a_move(labs: Labs) -> None:
+    lab = labs.start()
+    [tenant], numbers = lab.tenants, list(range(5000))
+    reader = lab.connect(lab.add_credential(tenant, "reader", "--read-only"))
+    shas = reader.many([("SCRIPT", "LOAD", f"return {number}") for number in numbers])
+    lab.move(tenant, lab.others(tenant)[0])
+    replies = reader.many([("EVALSHA_RO", sha, 0) for sha in shas])
+    assert not any(str(reply).startswith("NOSCRIPT") for reply in replies), "scripts were forgotten"
+    assert replies == numbers
+
+
 @pytest.mark.bug("B914")
 @pytest.mark.parametrize("rights", [(), ("--read-only",)])
 def test_scripts_that_are_sent_during_moves_count_as_loaded(labs: Labs, rights: tuple[str]) -> None:
@@ -159,7 +171,33 @@ def test_a_flush_reaches_the_scripts_of_a_transaction_that_did_not_run(labs: Lab
         assert str(client("EVALSHA", sha1(script).hexdigest(), 0)).startswith("NOSCRIPT")
 
 
+@pytest.mark.bug("B1322")
+@pytest.mark.parametrize("relayed", [False, True])
+@pytest.mark.parametrize("padding", [0, 200_000])
+def test_a_doomed_transaction_stores_its_scripts_and_does_nothing_else(
+    fleet: Fleet, tenant: Tenant, relayed: bool, padding: int
+) -> None:
+    client = Resp.logged_in(fleet, tenant, relayed)
+    scripts = [b"return redis.call('incrby', 'doomed', %d)" % it + b" " * padding for it in (1, 2)]
+    first, second = (sha1(script).hexdigest() for script in scripts)
+    client.many([*words("DEL doomed; WATCH doomed; MULTI; INCR doomed"), ("EVAL", scripts[0], 0)])
+    assert client.many([("GET",), ("EVAL", scripts[1], 0), ("EXEC",)])[-1].startswith("EXECABORT")
+    assert client.many(words(f"INCR doomed; MULTI; EVALSHA {first} 0; EXEC"))[-1] == [2]
+    assert Resp.logged_in(fleet, tenant)("SCRIPT", "FLUSH") == "OK"
+    assert str(client("EVALSHA", second, 0)).startswith("NOSCRIPT"), "a flushed script has run"
+
+
 @pytest.mark.bug("B1322", open="a flushed script has run")
+def test_a_flush_reaches_a_read_only_clients_script(labs: Labs) -> None:
+    lab = labs.start(hosts=1)
+    [tenant] = lab.tenants
+    reader = lab.connect(lab.add_credential(tenant, "reader", "--read-only"))
+    sha = reader("SCRIPT", "LOAD", "return 7")
+    assert lab.insist(tenant, "SCRIPT", "FLUSH") == "OK"
+    assert str(reader("EVALSHA", sha, 0)).startswith("NOSCRIPT"), "a flushed script has run"
+
+
+@pytest.mark.bug("B1322")
 def test_a_flush_reaches_a_script_whose_request_no_owner_saw(fleet: Fleet, tenant: Tenant) -> None:
     client = Resp.logged_in(fleet, tenant)
     sha = client("SCRIPT", "LOAD", "return 7")

@@ -88,6 +88,11 @@ pub struct Watches {
     pub count: usize,
 }
 
+impl Watches {
+    /// No owner has these.
+    pub const BROKEN: Self = Self { number: u64::MAX, count: 1 };
+}
+
 impl Batch {
     pub fn requests(&self) -> usize {
         if self.kind == Kind::Commands { self.commands.len() } else { 1 }

@@ -16,7 +16,7 @@ use super::{
     subscribing::Hearing,
 };
 use crate::{
-    batch::{Answer, Batch, Draft, FULL_BYTES, Kind, MAX_COMMANDS, Order, Terms},
+    batch::{Answer, Batch, Draft, FULL_BYTES, Kind, MAX_COMMANDS, Order, Terms, Watches},
     commands::{
         Command,
         table::{self, Role},
@@ -109,9 +109,13 @@ impl Conversation {
 
     pub(super) fn ask(&mut self, kind: Kind, commands: Vec<Command>, arrival: Arrival) -> &mut Asked {
         let bytes = size_of::<(Asked, Batch)>() + commands.iter().map(Command::bytes).sum::<usize>();
-        // A transaction began with its `MULTI`.
-        let number =
-            self.requests - if matches!(kind, Kind::Exec(_)) { commands.len() as u64 + 1 } else { 0 };
+        // A transaction began with its `MULTI`. What was sent ahead of one that is doomed must not count.
+        let number = self.requests
+            - if matches!(kind, Kind::Exec(it) if it != Watches::BROKEN) {
+                commands.len() as u64 + 1
+            } else {
+                0
+            };
         let mut new =
             Batch { number, kind, dialect: self.outbox.dialect, database: self.profile.database, commands };
         let batch = match self.spare.take() {
@@ -334,7 +338,7 @@ impl Conversation {
         oldest.done += requests;
         let instead = match oldest.batch.kind {
             // The owner has found a watch missing, and so has run nothing.
-            Kind::Exec(watches) if watches.count > 0 => self
+            Kind::Exec(watches) if watches.count > 0 && watches != Watches::BROKEN => self
                 .failed_watch
                 .take_if(|(number, _)| *number == watches.number)
                 .map(|(_, why)| unguarded(&why)),

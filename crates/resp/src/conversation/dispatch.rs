@@ -7,11 +7,10 @@ use super::{
     Conversation, MEAGRE_BYTES, Stage,
     flight::Arrival,
     library::{Habit, Habits},
-    scripts::Fate,
     suspended::is_handshake,
 };
 use crate::{
-    batch::Kind,
+    batch::{Kind, Watches},
     commands::{
         Command,
         table::{self, Effect, Role, Spec},
@@ -188,7 +187,7 @@ impl Conversation {
             _ => {}
         }
         if let Some((_, commands)) = self.multi.queued() {
-            self.scripts.note(commands, Fate::Failed);
+            self.scripts.note_doomed(commands);
         }
         self.multi.doom();
         self.say(error);
@@ -196,7 +195,12 @@ impl Conversation {
 
     /// Forgets the transaction and its watches, and has the owner forget those too.
     fn end_transaction(&mut self, reply: Reply, arrival: Arrival) {
+        let scripts = self.scripts.take_doomed();
         match std::mem::take(&mut self.multi).watches.count {
+            // The owner only stores them, where a `SCRIPT FLUSH` reaches them.
+            _ if !scripts.is_empty() => {
+                self.ask(Kind::Exec(Watches::BROKEN), scripts, arrival).instead = Some(reply)
+            }
             0 => self.say(reply),
             _ => self.ask(Kind::Unwatch, Vec::new(), arrival).instead = Some(reply),
         }
@@ -206,7 +210,7 @@ impl Conversation {
         let bytes = command.bytes();
         let has_room = self.around.has_room || self.multi.held_bytes() + bytes < MEAGRE_BYTES;
         if !has_room || self.multi.queued().is_none() {
-            self.scripts.note(std::slice::from_ref(&command), Fate::Failed);
+            self.scripts.note_doomed(std::slice::from_ref(&command));
         }
         match if has_room { self.multi.queue(command, words, bytes) } else { Err(Cause::Overloaded.reply()) }
         {

@@ -3,7 +3,7 @@
 //!
 //! One that has been stored is not kept, or it would come back after another client's `SCRIPT FLUSH`.
 
-use std::collections::{BTreeMap, btree_map::Entry};
+use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 
 use bytes::Bytes;
 use keelbox_script::Sha;
@@ -34,6 +34,8 @@ pub enum Fate {
 #[derive(Default)]
 pub struct Scripts {
     unstored: BTreeMap<[u8; 20], Bytes>,
+    /// Those of them that came in the open transaction, which will not run.
+    doomed: BTreeSet<[u8; 20]>,
     pub bytes: usize,
 }
 
@@ -58,6 +60,21 @@ impl Scripts {
             *self = Self::default();
         }
         Command::Keys(spec, words)
+    }
+
+    pub fn note_doomed(&mut self, commands: &[Command]) {
+        self.note(commands, Fate::Failed);
+        let shas = commands.iter().filter_map(Command::script_text).map(|text| Sha::of(text).0);
+        self.doomed.extend(shas.filter(|sha| self.unstored.contains_key(sha)));
+    }
+
+    /// Commands that bring those to the owner, and could write nothing if they ran.
+    pub fn take_doomed(&mut self) -> Vec<Command> {
+        let command = |sha| {
+            let (eval, text) = (table::named(b"eval_ro")?, self.unstored.get(&sha)?);
+            Some(Command::Keys(eval, vec![eval.name.into(), text.clone(), "0".into()]))
+        };
+        std::mem::take(&mut self.doomed).into_iter().filter_map(command).collect()
     }
 
     pub fn note(&mut self, commands: &[Command], fate: Fate) {
