@@ -41,4 +41,7 @@ ioredis was at first awaited only if it had lately written. The model that teste
 
 ## A reader's stall
 
-The model that tested the last fixes showed that a stalled Node.js client holds a stop for those 15 s even if it has never written.
+The model that tested the last fixes showed that a stalled Node.js client held a stop for those 15 s even if it had never written. It has nothing to repeat, so it now gets 2 s.
+`test_a_stop_awaits_a_stalled_event_loop_only_if_it_has_ever_written` shows both sides. Such a reader can see `EPIPE` if it stalls for longer.
+
+One that has ever written on its connection still gets 15 s. Node.js can send without reading, so no later request proves that the write's reply was read.

@@ -15,6 +15,7 @@ import pytest
 import redis
 from botocore.exceptions import ClientError
 from fleet import Fleet, Tenant, running
+from lab import Labs
 from raw import Raw
 from retrying import LikeGoRedis, Restarts, balancer, ioredis, paused, redis_py, word_of
 from s3 import BUCKET, NO_RETRIES, Store
@@ -174,6 +175,32 @@ def test_a_move_a_drain_and_sigterm_give_no_error(tmp_path: Path) -> None:
                 is_over.set()
         assert min(it.result() for it in counts) > 5
         assert min(int(node.communicate("\n")[0]) for node in nodes) > 5
+
+
+@pytest.mark.needs("npm")
+@pytest.mark.bug("B1420")
+@pytest.mark.parametrize("command", ["incr", "exists"])
+def test_a_stop_awaits_a_stalled_event_loop_only_if_it_has_ever_written(labs: Labs, command: str) -> None:
+    """A read that comes long after a write does not show that the write's reply has been read."""
+    script = f"""
+        const stall = (millis) => Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, millis);
+        client.on('error', () => {{}});
+        const first = client.{command}('n');
+        await new Promise((resolve) => setTimeout(resolve, 4500));
+        client.get('n');
+        stall(200);
+        require('fs').writeSync(1, 'stalled\\n');
+        require('fs').readSync(0, Buffer.alloc(1));
+        return await first;"""
+    lab = labs.start(hosts=1)
+    [tenant] = lab.tenants
+    node = labs.enter_context(ioredis(lab, tenant, lab.port(tenant), script))
+    labs.callback(node.kill)
+    assert node.stdout and node.stdout.readline() == "stalled\n"
+    lab.signal(signal.SIGTERM, tenant.host)
+    # The client is given 15 s if it has written, and 2 s if not.
+    has_ended = within(5 if command == "incr" else 12, lambda: not lab.is_running(tenant.host))
+    assert has_ended == (command == "exists")
 
 
 @pytest.mark.needs("npm")

@@ -89,6 +89,7 @@ impl Conversation {
     pub(super) fn take_command(&mut self, spec: &'static Spec, words: Vec<Bytes>, arrival: Arrival) {
         let follows_write = self.flight.has_written;
         self.flight.has_written |= spec.effect != Effect::Reads || spec.role == Role::Exec;
+        self.flight.has_ever_written |= self.flight.has_written;
         self.notice = self.habits.notice(self.outbox.dialect, spec.role);
         match (spec.role, self.multi.is_open()) {
             (Role::Quit, _) => {

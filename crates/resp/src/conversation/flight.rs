@@ -51,6 +51,8 @@ pub struct Flight {
     flowed: (Duration, Instant),
     /// A client that gave up now might send a write again.
     pub has_written: bool,
+    /// An event loop may have left the reply unread, whatever it has sent since.
+    pub has_ever_written: bool,
     /// When the last request came, or the last reply was known.
     pub active: Instant,
     /// The socket was empty, and has been watched since.
@@ -70,6 +72,7 @@ impl Flight {
             renewed: began,
             flowed: (Duration::ZERO, now),
             has_written: false,
+            has_ever_written: false,
             active: now,
             is_listening: false,
             listening_since: now,

@@ -82,7 +82,8 @@ impl Conversation {
     /// Until when the socket must go on taking input after the last reply, unless the client closes it.
     pub fn awaits_close(&self) -> Option<Instant> {
         let patience = match self.habits.time_out {
-            _ if self.habits.keeps_its_replies => LONGEST_STALL,
+            _ if self.habits.keeps_its_replies && self.flight.has_ever_written => LONGEST_STALL,
+            _ if self.habits.keeps_its_replies => IDLE,
             TimeOut::Unknown if self.flight.has_written => IDLE,
             // The other known libraries read every reply before they write again.
             _ => return None,
