@@ -110,6 +110,11 @@ impl Pulse {
         (last < calm).then_some(paused)
     }
 
+    /// Changes soon after each pause.
+    pub(crate) fn pauses(&self) -> watch::Receiver<()> {
+        self.calmed.subscribe()
+    }
+
     /// For a socket that was `empty` then.
     pub fn vigil(&self, empty: Instant) -> Vigil {
         let (beats, calmed) = (self.beats.clone(), self.calmed.subscribe());

@@ -6,7 +6,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use futures::future::join_all;
+use futures::future::{join_all, select};
 use keelbox_ledger_client::protocol::FIRST_GROUP;
 use tokio::time::{sleep, timeout};
 
@@ -71,11 +71,18 @@ impl Enclave {
 
     async fn keep_sweeping(&self, group: usize) {
         let (env, mut lost) = (&self.env, self.env.lost_to_clone.subscribe());
+        let mut pauses = env.pulse().pauses();
         for round in 2.. {
             // A clone that took one tenant tried for all, and may have died before it told anyone of the idle ones.
-            if timeout(env.machine.jitter(GAP), lost.changed()).await.is_ok() {
+            // One that has lived only while this process was paused has left no sign at all.
+            let signs = select(Box::pin(lost.changed()), Box::pin(pauses.changed()));
+            if timeout(env.machine.jitter(GAP), signs).await.is_ok() {
+                if env.ledger.attends(group) {
+                    self.read_group(group).await;
+                }
                 sleep(FIRST_GAP).await;
                 lost.mark_unchanged();
+                pauses.mark_unchanged();
             }
             // Of the groups that named this host in no tenant, one is read each round, so that a larger fleet adds no traffic.
             if env.ledger.attends(group) || round % env.ledger.groups() == group {
