@@ -12,6 +12,20 @@ The host that was building a clone was killed. The clone was made again, and bot
 
 They lie under an id that the ledger never got. A host keeps such a copy, since the ledger may have lost its tenant.
 
-## Open
+## Fix
 
-No fix has been tried, and there is no test yet.
+The builder syncs a mark in its scratch folder before it writes the new tenant's files, and removes that before it sends the creation (`node/src/admin/unsent.rs`). A start that finds a mark removes those files, and has the mirrors remove theirs. A recovery is built in the same way.
+
+An old disk can bring a mark back. So the files stay if the ledger or the host knows the tenant, or it has written anything. A mirror that has seen the real creation removes nothing.
+
+## Test
+
+`pytest tests/clients -k B1515`.
+
+## Cost
+
+A few more syncs for each clone or recovery. They were not timed.
+
+## Still open
+
+The files stay until `tenant discard` if the builder dies between removing the mark and sending the creation, or never returns. So do a mirror's, if it stays down for 10 minutes after the builder's start, or stood in for another.

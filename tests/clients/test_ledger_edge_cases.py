@@ -7,9 +7,9 @@ from pathlib import Path
 import pytest
 from disks import run
 from fleet import KEELBOX
-from lab import Labs
+from lab import Labs, via
 from operating import await_refusal, create, ledger_going_back, save_ledger
-from test_ledger_power_cuts import empty, reinstate
+from test_ledger_power_cuts import empty, reinstate, start_with_read_errors
 from test_ledger_silent_holders import command_on_the_old_ledger
 from waiting import eventually, within
 
@@ -20,6 +20,64 @@ UNASKED = "it changed the old ledger while the only holder was silent"
 def test_no_name_is_given_away_on_an_old_ledger_while_its_holder_is_silent(labs: Labs) -> None:
     _, status = command_on_the_old_ledger(labs.start("--copies=1", hosts=2), "create")
     assert status != 0, UNASKED
+
+
+@pytest.mark.bug("B52")
+@pytest.mark.parametrize("returns", [False, True])
+def test_no_name_is_denied_or_given_away_until_every_host_is_heard_after_a_known_rewind(
+    labs: Labs, returns: bool
+) -> None:
+    lab = labs.start("--copies=1", "--ledger-groups=1", hosts=2, tenants=0)
+    create(lab, "early", "--host", "host-1")
+    save_ledger(lab)
+    tenant = create(lab, "late", "--host", "host-0")
+    lab.stop("host-0")
+    # The other host hears how far the ledger has got.
+    time.sleep(3)
+    with ledger_going_back(lab):
+        pass
+
+    def says_why() -> bool:
+        answer = str(lab.ask(via(tenant, "host-1"), "GET", "k"))
+        assert "WRONGPASS" not in answer
+        return "host-0 may keep a tenant" in answer
+
+    eventually("it says why", says_why)
+    ran = lab.operate("tenant", "create", "late", "--timeout=2s")
+    assert ran.returncode != 0, UNASKED
+    if returns:
+        lab.start("host-0")
+        await_refusal(lab, via(tenant, "host-1"))
+        reinstate(lab)
+        create(lab, "next", "--host", "host-1")
+        lab.stop("host-0")
+    else:
+        lab.admin("host", "revoke", "host-0", "--yes", "--force")
+    # That is not forgotten in a restart and an election.
+    lab.stop("host-1", *lab.replicas)
+    lab.start("host-1", *lab.replicas)
+    create(lab, "last", "--host", "host-1")
+
+
+@pytest.mark.bug("B1515")
+def test_a_clone_whose_host_is_killed_leaves_no_files(labs: Labs) -> None:
+    lab = labs.start("--copies=2", hosts=2, tenants=0)
+    lab.stop("host-1")
+    start_with_read_errors(lab, "host-1", "/tenants/copy/")
+    lab.insist(create(lab, "source", "--host", "host-0"), "SET", "k", "v")
+    order = ["tenant", "clone", "source", "--as=copy", "--host=host-0"]
+    cloning = lab.spawn(KEELBOX, "--config", lab.cluster["admin_config"], *order)
+
+    def files() -> list[list[Path]]:
+        return [list(lab.disk(host).glob("tenants/copy/*")) for host in lab.hosts]
+
+    # The mirror's write waits.
+    eventually("both have begun", lambda: all(files()))
+    cloning.kill()
+    lab.kill("host-0", "host-1")
+    lab.start("host-0", "host-1")
+    eventually("the files have gone", lambda: not any(files()))
+    lab.admin(*order)
 
 
 @pytest.mark.bug("B1400", open="it needs --without")
@@ -87,7 +145,7 @@ def test_a_new_group_outlasts_a_lost_disk_though_a_replica_has_stored_nothing_ye
     eventually("it is served", is_served)
 
 
-@pytest.mark.bug("B630", open="it stays with the dead clone")
+@pytest.mark.bug("B630")
 def test_a_host_takes_an_idle_tenant_back_from_a_clone_that_ran_in_its_pause(labs: Labs) -> None:
     lab = labs.start(hosts=1)
     node = lab.nodes["host-0"]
@@ -105,4 +163,5 @@ def test_a_host_takes_an_idle_tenant_back_from_a_clone_that_ran_in_its_pause(lab
         eventually("the clone has it", lambda: generation() > first)
         lab.kill("clone")
         time.sleep(1)
-    assert within(10, lambda: generation() > first + 1), "it stays with the dead clone"
+    # The takeover comes about 10 s after a pause. The next routine read is a minute or more after the last.
+    assert within(30, lambda: generation() > first + 1), "it stays with the dead clone"

@@ -291,9 +291,9 @@ impl Mirrors {
         seed::seed(&self.host, to, head, folder, needs).await
     }
 
-    /// Has a host remove what it was [seeded](Self::seed) with. No fence that names those bytes may ever land.
-    pub async fn unseed(&self, on: &HostName, head: &Head, needs: &[Extent]) {
-        seed::unseed(&self.host, on, head, needs).await;
+    /// Has a host remove what it was [seeded](Self::seed) with, and says whether it has. No fence that names those bytes may ever land.
+    pub async fn unseed(&self, on: &HostName, head: &Head, needs: &[Extent]) -> bool {
+        seed::unseed(&self.host, on, head, needs).await
     }
 
     /// Fetches what `mismatch` wants from the other holders, checks it, puts it and syncs it. `Ok` means that

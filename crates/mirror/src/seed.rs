@@ -17,9 +17,11 @@ const SEGMENTS_AT_ONCE: usize = 2;
 const PIECES_AT_ONCE: usize = 8;
 
 /// A host that cannot be reached finds them among its leftovers.
-pub(crate) async fn unseed(host: &Host, on: &HostName, head: &Head, needs: &[Extent]) {
+pub(crate) async fn unseed(host: &Host, on: &HostName, head: &Head, needs: &[Extent]) -> bool {
     let segments = needs.iter().map(|extent| extent.segment).collect();
-    host.directory.call(on, Request::Unseed { head: head.clone(), segments }, PUT_DEADLINE).await;
+    let answer =
+        host.directory.call(on, Request::Unseed { head: head.clone(), segments }, PUT_DEADLINE).await;
+    matches!(answer, Some(Response::Synced))
 }
 
 /// After a failure it waits for the pieces under way, as one that [`unseed`] overtook would make its file again.

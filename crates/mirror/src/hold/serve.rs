@@ -81,8 +81,22 @@ impl Holder {
             }
             Request::IsWhole(..) => Response::Absent,
             Request::Unseed { head, mut segments } => {
+                // A draft speaks for nothing once another creation of its tenant has been published.
+                let seen = self.host.heads.seen.of_tenant(&head.descriptor().name, head.tenant());
+                if head.slot().0 == 0 && seen.iter().any(|it| it.has(&head.fence) != Some(true)) {
+                    return Response::Synced;
+                }
                 segments.retain(|segment| segment.generation > head.generation().number);
                 let removed = self.host.folder(&head).and_then(|folder| folder.remove(&segments).ok());
+                // Its note would be left.
+                if self
+                    .host
+                    .folder(&head)
+                    .is_some_and(|it| it.strays(u64::MAX, &[]).is_ok_and(|it| it.is_empty()))
+                    && seen.is_empty()
+                {
+                    let _ = self.host.log.store().destroy(&head.descriptor().name, head.tenant());
+                }
                 removed.map_or(Response::Failed, |()| Response::Synced)
             }
             Request::Seed { head, chunk } => {

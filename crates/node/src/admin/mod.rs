@@ -16,6 +16,7 @@ mod recover;
 mod restore;
 mod roster;
 mod unpack;
+mod unsent;
 
 use std::{path::Path, sync::Arc};
 

@@ -9,6 +9,7 @@ use std::{
     time::Duration,
 };
 
+use futures::future::join_all;
 use keelbox_chain::{Digest, Head, Record, TenantId};
 use keelbox_enclave::{
     Env, Error,
@@ -25,6 +26,7 @@ use super::{
     link_failed,
     unpack::{Placed, clear, next, unpack},
     unsealable,
+    unsent::{self, Unsent},
 };
 
 const TURN_WAIT: Duration = Duration::from_secs(5);
@@ -45,7 +47,13 @@ impl Recoverer {
         // A crash may have left some there.
         let all = turns.clone().try_acquire_many_owned(Source::AT_ONCE_PER_HOST as u32);
         let (os, leftovers) = (machine.disk.clone(), scratch.clone());
-        drop(machine.blocking(move || drop((clear(&*os, &leftovers), all))));
+        let drafts =
+            machine.blocking(move || (unsent::take_marks(&*os, &leftovers), clear(&*os, &leftovers), all).0);
+        let enclave = placer.enclave().clone();
+        tokio::spawn(async move {
+            let drafts = drafts.await;
+            join_all(Vec::from_iter(drafts.iter().map(|it| unsent::remove_files(enclave.env(), it)))).await;
+        });
         Self { placer, scratch, turns }
     }
 
@@ -94,6 +102,7 @@ impl Recoverer {
         let key = env.keys.key_of(&draft).map_err(unsealable)?;
         // Entries may name the generations and versions that wrote them, so neither number is used again.
         let generation = source.head().generation().number.saturating_add(1);
+        let unsent = Unsent::mark(env, scratch, &draft).await?;
         let placed =
             Placed::copy(&self.placer, opened, (&draft, &key), generation, source.version().number).await?;
         // A drain counts only heads, so one that began during the copy may be over.
@@ -101,6 +110,10 @@ impl Recoverer {
         if hosts.iter().any(|it| it.draining && it.owner.host == env.me.host) {
             placed.discard(env).await;
             return Err(Error::Refused("it was drained during the copy".into()));
+        }
+        if let Err(error) = unsent.unmark(env).await {
+            placed.discard(env).await;
+            return Err(error);
         }
         let (id, descriptor) = (draft.tenant(), placed.descriptor.clone());
         let fence =
