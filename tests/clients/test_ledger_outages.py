@@ -264,6 +264,15 @@ def test_restarted_hosts_serve_a_healthy_groups_tenant_while_the_first_group_is_
     assert lab.insist(tenant, "INCR", "k") == 3
 
 
+@pytest.mark.bug("B84", open="it waits for the first group")
+def test_a_healthy_group_takes_a_new_tenant_while_the_first_group_is_down(labs: Labs) -> None:
+    lab = install(labs, replicas=5)
+    lab.admin("tenant", "delete", lab.tenants[0].name, "--yes")
+    lab.kill("ledger-0", "ledger-1")
+    ran = lab.operate("tenant", "create", lab.tenants[0].name, "--timeout=8s")
+    assert ran.returncode == 0, "it waits for the first group"
+
+
 @pytest.mark.bug("B640")
 def test_a_healthy_groups_secrets_can_be_taken_back_while_the_first_group_is_down(labs: Labs) -> None:
     lab = install(labs, replicas=5)

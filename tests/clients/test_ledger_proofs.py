@@ -93,8 +93,14 @@ def test_restarted_hosts_give_a_revocation_back_to_a_ledger_that_has_lost_it(lab
     assert eventually("it exits", lambda: lab.processes["host-3"].poll()) == 78
 
 
-@pytest.mark.bug("B86")
-def test_a_lost_file_of_fences_refuses_no_healthy_tenant(labs: Labs) -> None:
+@pytest.mark.parametrize(
+    "is_alone",
+    [
+        pytest.param(False, marks=pytest.mark.bug("B86")),
+        pytest.param(True, marks=pytest.mark.bug("B86", open="it is refused")),
+    ],
+)
+def test_a_lost_file_of_fences_refuses_no_healthy_tenant(labs: Labs, is_alone: bool) -> None:
     # A volume closes at an eighth of this age.
     lab, tenant, away = start(labs, "64s")
     time.sleep(3)
@@ -105,8 +111,11 @@ def test_a_lost_file_of_fences_refuses_no_healthy_tenant(labs: Labs) -> None:
         for replica in lab.replicas:
             for file in lab.disk(replica).glob("group-0/fences-*"):
                 file.unlink()
+    others = [it for it in lab.hosts if is_alone and it != away]
+    lab.kill(*others)
     lab.start(away)
-    assert not within(10, lambda: "the ledger has gone back" in lab.admin("status"))
+    assert not within(10, lambda: "the ledger has gone back" in lab.admin("status")), "it is refused"
+    lab.start(*others)
     lab.settle()
 
 

@@ -56,6 +56,17 @@ fn bytes_that_a_boot_healed_and_could_not_sync_become_durable() {
 
 #[test]
 fn bytes_that_were_healed_before_a_kill_are_durable_though_an_old_note_comes_back() {
+    heal_and_put_an_old_note_back(false);
+}
+
+/// B730 is open.
+#[test]
+#[should_panic(expected = "segments")]
+fn bytes_whose_sync_failed_in_healing_are_durable_though_an_old_note_comes_back() {
+    heal_and_put_an_old_note_back(true);
+}
+
+fn heal_and_put_an_old_note_back(fails_syncs: bool) {
     for healed in 1..=4 {
         let mut fleet = Fleet::start(0, Shape { hosts: 2, copies: 2, tenants: 1, ..Shape::default() });
         let host = fleet.hosts[0];
@@ -73,6 +84,11 @@ fn bytes_that_were_healed_before_a_kill_are_durable_though_an_old_note_comes_bac
         assert!(
             fleet.run_until(|_| disk.files(tenants).iter().filter(|file| **file != note).count() >= healed)
         );
+        if fails_syncs {
+            disk.set_faults(Faults { sync: 1.0, ..Faults::default() });
+            fleet.run_for(2000);
+            disk.set_faults(Faults::default());
+        }
         fleet.world.kill(host);
         fleet.world.net.throttle(None);
         disk.rewind(&before, &note);
@@ -125,6 +141,17 @@ fn a_bad_dead_block_does_not_keep_a_mirror_from_being_refilled() {
 
 #[test]
 fn writes_that_a_bad_dead_block_holds_up_do_not_wait_for_the_tenant_to_be_idle() {
+    write_behind_bad_dead_blocks(20_000);
+}
+
+/// B245 is open.
+#[test]
+#[should_panic(expected = " ms")]
+fn a_bad_dead_block_holds_no_write_up_for_longer_than_a_stock_client_waits() {
+    write_behind_bad_dead_blocks(5000);
+}
+
+fn write_behind_bad_dead_blocks(limit_millis: u64) {
     let mut shape = Shape { hosts: 2, copies: 2, tenants: 1, ..Shape::default() };
     shape.limits.idle = Duration::from_secs(60);
     play(shape, |fleet, host| {
@@ -132,7 +159,7 @@ fn writes_that_a_bad_dead_block_holds_up_do_not_wait_for_the_tenant_to_be_idle()
         let began = fleet.world.now();
         insist(fleet, host, Request::Put(0));
         let millis = fleet.world.now() - began;
-        assert!(millis < 20_000, "{millis} ms");
+        assert!(millis < limit_millis, "{millis} ms");
     });
 }
 
