@@ -1,5 +1,6 @@
 """The host's log: whose it is, and what damage to it may hide."""
 
+import json
 import os
 import shutil
 import time
@@ -100,16 +101,21 @@ def test_a_hosts_first_heads_do_not_replace_another_fleets(labs: Labs) -> None:
     assert not within(2, lambda: moved.read_bytes() != heads)
 
 
-@pytest.mark.bug("B35", open="the other fleet's counts are replaced")
+@pytest.mark.bug("B35")
 def test_a_small_file_that_is_moved_in_ahead_of_its_label_is_spared(labs: Labs) -> None:
     running, other = labs.start(hosts=1), labs.start(hosts=1)
     other.insist(other.tenants[0], "SET", "key", 1)
-    other.admin("usage")
-    moved = (other.disk(HOST) / "usage").rename(running.disk(HOST) / "usage")
-    counts = moved.read_bytes()
+    [before] = json.loads(other.admin("usage", "--json"))["tenants"]
+    other.kill(HOST)
+    (other.disk(HOST) / "usage").rename(running.disk(HOST) / "usage")
     running.insist(running.tenants[0], "SET", "key", 1)
     running.admin("usage")
-    assert moved.read_bytes() == counts, "the other fleet's counts are replaced"
+    for path in running.disk(HOST).glob("usage*"):
+        path.rename(other.disk(HOST) / path.name)
+    other.start(HOST)
+    other.settle()
+    [after] = json.loads(other.admin("usage", "--json", f"--seen={other.folder}/afresh"))["tenants"]
+    assert after["requests"] == before["requests"] > 0, "the other fleet's counts are replaced"
 
 
 @pytest.mark.bug("B36")
