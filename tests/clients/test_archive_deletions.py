@@ -3,11 +3,12 @@
 import json
 import shutil
 import signal
+import socket
 import subprocess
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
 
 import pytest
@@ -15,6 +16,7 @@ import redis
 from archives import Archive
 from fleet import KEELBOX
 from lab import Labs
+from proxy import Proxy
 from test_api import checked, serve
 from test_archive_outages import FullBucket
 from test_upgrade import HOUR, MADE_AT, keelbox, settled, started, succeeds
@@ -193,7 +195,7 @@ def test_before_an_upgrade_is_finished_a_deletion_needs_a_round(tmp_path: Path) 
 
 @contextmanager
 def archiver_of(folder: Path, every: str) -> Iterator[None]:
-    command = [KEELBOX, "--config=admin.toml", "archive", "run", "--to=archive", f"--every={every}"]
+    command = [str(KEELBOX), "--config=admin.toml", "archive", "run", "--to=archive", f"--every={every}"]
     with subprocess.Popen(command, cwd=folder) as archiver:
         try:
             assert within(
@@ -224,3 +226,62 @@ def test_before_an_upgrade_is_finished_restarted_hosts_hear_of_a_running_archive
             )
         settled(tmp_path, tenants=2)
         assert "--once" in keelbox(tmp_path, "tenant", "delete", tenant.name, "--yes", "--timeout=3s").stderr
+
+
+class TwoLanes(Proxy):
+    """The connections that are made once `later` is set obey that proxy's switches."""
+
+    later: Proxy | None = None
+
+    def _pump(self, source: socket.socket, sink: socket.socket, is_up: bool) -> None:
+        Proxy._pump(self.later or self, source, sink, is_up)
+
+
+@pytest.mark.bug("B1640")
+def test_a_deletion_that_is_paused_past_its_hold_waits_for_the_later_writes(labs: Labs) -> None:
+    archive = Archive.beside(lab := labs.start(hosts=1))
+    proxy = labs.enter_context(closing(TwoLanes(lab.address("host-0", "peers"))))
+    lab.stop("host-0")
+    lab.start("host-0", flags=[f"--advertise=127.0.0.1:{proxy.address[1]}"])
+    lab.insist(tenant := lab.tenants[0], "SET", "key", "first")
+    archiver, records = archive.start(), lab.redis(tenant, retry=None)
+    await_first_point(archive)
+    assert within(60, lambda: "has every write" in lab.admin("status"))
+    archiver.send_signal(signal.SIGSTOP)
+    proxy.later = later = lab.proxy(proxy.target)
+    deletion = lab.spawn(
+        lab.program, f"--config={lab.folder}", "tenant", "delete", tenant.name, "--yes", "--timeout=90s"
+    )
+    with pytest.raises(redis.ResponseError):
+        while deletion.poll() is None:
+            records.set("key", "held")
+    later.asking.clear()
+    time.sleep(1)
+    deletion.send_signal(signal.SIGSTOP)
+    archiver.send_signal(signal.SIGCONT)
+    time.sleep(2)
+    # The owner now says that the point is stored, and the command reads that late.
+    later.asking.set()
+    lab.insist(tenant, "SET", "key", "last")
+    deletion.send_signal(signal.SIGCONT)
+    assert deletion.wait(120) == 0
+    assert lab.insist(archive.recover(tenant.name, "back"), "GET", "key") == b"last"
+
+
+@pytest.mark.bug("B1645")
+@pytest.mark.parametrize("store", ["hangs", "fails"])
+def test_a_deletion_waits_for_an_archiver_that_cannot_open_its_archive(labs: Labs, store: str) -> None:
+    bucket = FullBucket(labs, lab := labs.start(hosts=1))
+    (archive := bucket.client()).once()
+    lab.insist(tenant := lab.tenants[0], "SET", "key", "last")
+    if store == "hangs":
+        silent = labs.enter_context(socket.create_server(("127.0.0.1", 0)))
+        archive.variables["AWS_ENDPOINT_URL"] = f"http://127.0.0.1:{silent.getsockname()[1]}"
+        archive.start()
+        labs.enter_context(silent.accept()[0])
+        time.sleep(5)
+    else:
+        bucket.is_full = True
+        # As its unit would.
+        assert [archive.start().wait(60) for _ in range(3)] == [1] * 3
+    assert "--skip-archive" in lab.operate("tenant", "delete", tenant.name, "--yes", "--timeout=3s").stderr

@@ -2,6 +2,7 @@
 
 import os
 import re
+import signal
 import subprocess
 import time
 from email.message import Message
@@ -11,7 +12,7 @@ import pytest
 from archives import Archive
 from lab import Labs
 from mock_bucket import Delay, MockBucket
-from waiting import within
+from waiting import eventually, within
 
 
 @pytest.mark.bug("B1072")
@@ -199,3 +200,32 @@ def test_an_emptied_archive_is_behind_until_it_has_its_tenants_again(labs: Labs)
     bucket.limit = 100_000
     archive.failure("archive", "run", "--once", "--timeout=3s")
     assert "behind" in lab.admin("status")
+
+
+def archive_lag(archive: Archive) -> int:
+    return max(int(host["archive_lag_seconds"] or 0) for host in archive.lab.status()["hosts"])
+
+
+@pytest.mark.bug("B1642")
+def test_an_archive_that_stores_nothing_is_not_hidden_by_another(labs: Labs) -> None:
+    bucket = FullBucket(labs, lab := labs.start(hosts=1))
+    (stuck := bucket.client()).start("--every=1s")
+    eventually("it runs", lambda: "has every write" in lab.admin("status"))
+    Archive.beside(lab).start("--every=1s")
+    bucket.is_full = True
+    lab.insist(lab.tenants[0], "INCR", "n")
+    assert within(30, lambda: archive_lag(stuck) >= 6), "it is hidden"
+    bucket.is_full = False
+    eventually("it has caught up", lambda: "has every write" in lab.admin("status"))
+
+
+@pytest.mark.bug("B1643")
+def test_the_lag_counts_an_idle_tenant_whose_points_are_gone(labs: Labs) -> None:
+    bucket = FullBucket(labs, lab := labs.start(hosts=1))
+    archiver = (archive := bucket.client()).start("--every=1s")
+    eventually("it runs", lambda: "has every write" in lab.admin("status"))
+    archiver.send_signal(signal.SIGSTOP)
+    archive.command("archive", "forget", lab.tenants[0].name, "--yes")
+    bucket.is_full = True
+    archiver.send_signal(signal.SIGCONT)
+    assert within(30, lambda: archive_lag(archive) >= 2), "it is said to be stored"

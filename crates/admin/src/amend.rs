@@ -27,7 +27,7 @@ impl Step {
         let reaffirms = self.after.fence.asked_by().is_some() && old == new;
         match change {
             _ if self.after.is_deleted() => true,
-            Change::Delete => false,
+            Change::Delete | Change::DeleteAt(_) => false,
             // A reinstatement can change the secret too, to one that is already out.
             Change::NewSecret => {
                 old.sealed_secret != new.sealed_secret && self.before.era() == self.after.era()
@@ -64,12 +64,13 @@ impl Admin {
         &self,
         mut vigil: Option<Vigil<'_>>,
         mut head: Head,
-        change: Change,
+        mut change: Change,
     ) -> Result<Step> {
         let (deadline, name, mut from_outside) = (self.deadline(), head.descriptor().name.clone(), false);
         loop {
             if let Some(vigil) = &mut vigil {
                 vigil.await_last_point(&mut head).await?;
+                change = vigil.deletion();
             }
             caller::require_present()?;
             let outcome = self.try_amending(&head, &change, from_outside).await?;
@@ -81,14 +82,14 @@ impl Admin {
                     self.steps_between(&head, &next).await.into_iter().flatten().take(1).collect()
                 }
                 // No later order brings a tenant back, so the newest head tells all.
-                Change::NewSecret | Change::Delete => {
+                Change::NewSecret | Change::Delete | Change::DeleteAt(_) => {
                     vec![Step { before: head.clone(), after: next.clone() }]
                 }
                 _ => self.steps_between(&head, &next).await?,
             };
             if let Some(step) = steps.into_iter().find(|step| step.settles(&change)) {
                 ensure!(
-                    matches!(change, Change::Delete) || !step.after.is_deleted(),
+                    matches!(change, Change::Delete | Change::DeleteAt(_)) || !step.after.is_deleted(),
                     Code::NoSuchTenant.saying(format!("the tenant {name} has been deleted"))
                 );
                 // A quota that is undone loses nothing and lets nobody in, so it need not wait for hosts that are down.
@@ -124,7 +125,7 @@ impl Admin {
         if !from_outside {
             return Ok(self.order(&owner, order, ORDER).await.map_err(Into::into));
         }
-        if matches!(change, Change::Delete) {
+        if matches!(change, Change::Delete | Change::DeleteAt(_)) {
             self.require_holders_heard(head).await?;
         }
         self.require_undisputed(head).await?;

@@ -20,6 +20,9 @@ use crate::{Admin, Place, QUESTION, RETRY};
 /// How often a running archiver tells the ledger so.
 pub(crate) const ATTENDANCE: Duration = Duration::from_secs(2);
 
+/// It stands for every archive that its archiver has yet to open, and so cannot name.
+const UNOPENED: ArchiveId = [0; 16];
+
 pub type ArchiveLink = rpc::Client<ArchiveRequest, Result<ArchiveReply, Error>>;
 
 impl Admin {
@@ -84,6 +87,25 @@ impl Admin {
                 .await??;
         }
         Ok(())
+    }
+
+    /// Has deletions wait for an archiver whose `opening` of its archive is slow, or fails and may be tried again.
+    pub async fn attend_while<T>(&self, opening: impl Future<Output = Result<T>>) -> Result<T> {
+        let moment = ATTENDANCE / 2;
+        let slow = async {
+            sleep(moment).await;
+            self.attend(UNOPENED).await;
+            std::future::pending().await
+        };
+        let opened = tokio::select! {
+            biased;
+            opened = opening => opened,
+            never = slow => never,
+        };
+        if opened.is_err() {
+            let _ = timeout(moment, self.attend(UNOPENED)).await;
+        }
+        opened
     }
 
     /// Keeps telling every group that this archive has a running archiver, and never returns.

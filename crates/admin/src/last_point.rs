@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, time::Duration};
 use anyhow::Result;
 use futures::future::join_all;
 use keelbox_chain::Head;
-use keelbox_enclave::admin::{ArchiveReply, ArchiveRequest, LastPoint, Mark, Order, Outcome};
+use keelbox_enclave::admin::{ArchiveReply, ArchiveRequest, Change, LastPoint, Mark, Order, Outcome};
 use keelbox_ledger_client::{ArchiveId, ArchiveNote};
 use keelbox_machine::level::Level;
 use tokio::time::{Instant, sleep, timeout};
@@ -33,6 +33,8 @@ pub(crate) struct Vigil<'a> {
     /// Each archive's last note, and since when that has been its last.
     notes: BTreeMap<ArchiveId, (u64, Instant)>,
     links: BTreeMap<Place, ArchiveLink>,
+    /// What the running archivers were last asked to have, if there were any.
+    awaited: Option<Mark>,
 }
 
 const NOT_STORED: &str = "a running archiver has not stored its last writes: see that one's log";
@@ -41,7 +43,12 @@ const NO_ROUND: &str = "the archive may lack its last writes: finish the upgrade
 
 impl<'a> Vigil<'a> {
     pub fn new(admin: &'a Admin) -> Self {
-        Self { admin, notes: BTreeMap::new(), links: BTreeMap::new() }
+        Self { admin, notes: BTreeMap::new(), links: BTreeMap::new(), awaited: None }
+    }
+
+    /// What to order once the wait is over. The hold may have lapsed by the time that it arrives.
+    pub fn deletion(&self) -> Change {
+        self.awaited.map_or(Change::Delete, Change::DeleteAt)
     }
 
     /// Returns once each running archiver has all the writes of the generation of `head`, which takes no more for some
@@ -92,10 +99,8 @@ impl<'a> Vigil<'a> {
                 archives.extend(more);
             }
         }
-        if archives.is_empty() {
-            return Ok(None);
-        }
-        let mark = Mark::new(head, head.version(), admin.heard_level());
+        self.awaited = (!archives.is_empty()).then(|| Mark::new(head, head.version(), admin.heard_level()));
+        let Some(mark) = self.awaited else { return Ok(None) };
         let request = ArchiveRequest::LastPoint { name: name.clone(), tenant: head.tenant(), mark, archives };
         let replies = self.ask(&hosts, &request).await;
         let any = |answer| {

@@ -424,6 +424,16 @@ impl<'a> Archiver<'a> {
                 more.entry(served.get(key).map(|(_, owner)| &owner.place.host)).or_default().push(key);
             }
         }
+        // A host does not name an idle tenant that it believes to be stored.
+        for (key, (mark, owner)) in &served {
+            if self
+                .shards
+                .get(&archive.shard_of(&key.0))
+                .is_some_and(|it| !has(it.shard.entries.get(key), *mark))
+            {
+                more.entry(Some(&owner.place.host)).or_default().push(key);
+            }
+        }
         for (key, (owner, _)) in self.shards.values().flat_map(|it| &it.unserved) {
             more.entry(Some(owner)).or_default().push(key);
         }

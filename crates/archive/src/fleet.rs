@@ -85,7 +85,8 @@ impl Fleet {
             let point = |key: &Key| newest(key).map(|(mark, age)| (key.0.clone(), mark, age));
             let more =
                 [Some(&host.place.host), None].into_iter().filter_map(|it| more.get(&it)).flatten().copied();
-            let points = Vec::from_iter(host.named.iter().chain(more).filter_map(point));
+            let keys = BTreeSet::from_iter(host.named.iter().chain(more));
+            let points = Vec::from_iter(keys.into_iter().filter_map(point));
             if !points.is_empty() {
                 let request = match archive {
                     Some(archive) => ArchiveRequest::StoredIn(archive, points),

@@ -48,10 +48,14 @@ impl Archive {
         patience: Duration,
     ) -> Result<Self> {
         let opened = async {
-            if let Location::Folder(folder) = location {
-                crate::folder::create(folder)?;
-            }
-            let archive = Self::at(location, patience)?;
+            let location = location.clone();
+            let reach = move || {
+                if let Location::Folder(folder) = &location {
+                    crate::folder::create(folder)?;
+                }
+                Self::at(&location, patience)
+            };
+            let archive = Machine::os().blocking(reach).await?;
             let is_salted = archive.is_blank().await? && level.await? >= Level::EIGHT;
             archive.create(terms, is_salted.then(|| Machine::os().random())).await.map(Self::salted)
         };

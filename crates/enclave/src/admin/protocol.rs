@@ -129,6 +129,8 @@ pub enum Change {
         secret: Secret,
     },
     RevokeCredential(Label),
+    /// From level 8 on. A deletion that is declined unless the tenant is still as an archive has it.
+    DeleteAt(super::Mark),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -180,7 +180,8 @@ async fn archive(fleet: &Fleet, args: &Run) -> Result<()> {
             tokio::time::sleep(Duration::from_secs(1)).await;
         }
     };
-    let archive = Archive::open_or_create(&args.to, &terms, level, fleet.timeout).await?;
+    let opening = Archive::open_or_create(&args.to, &terms, level, fleet.timeout);
+    let archive = if args.once { opening.await? } else { admin.attend_while(opening).await? };
     let shards = archive.shards();
     ensure!(
         args.shards.is_none_or(|it| it == shards),

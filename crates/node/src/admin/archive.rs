@@ -77,19 +77,19 @@ impl Supplier {
                 self.copy(&caller, &holds, &name, tenant, &have, clock).await
             }
             ArchiveRequest::Awaited(archive) => Ok(ArchiveReply::Awaited(self.last_points.awaited(archive))),
-            ArchiveRequest::Archivers => Ok(ArchiveReply::Archivers(self.last_points.archivers())),
+            ArchiveRequest::Archivers => Ok(ArchiveReply::Archivers(self.changes.archivers())),
             ArchiveRequest::LastPoint { name, tenant, mark, archives } => self
                 .last_points
                 .ask_for(caller, (name, tenant), mark, &archives)
                 .await
                 .map(ArchiveReply::LastPoint),
             ArchiveRequest::Stored(points) => {
-                self.changes.note_stored(points);
+                self.changes.note_stored(None, points);
                 Ok(ArchiveReply::Done)
             }
             ArchiveRequest::StoredIn(archive, points) => {
                 self.last_points.note_stored(archive, &points);
-                self.changes.note_stored(points);
+                self.changes.note_stored(Some(archive), points);
                 Ok(ArchiveReply::Done)
             }
             ArchiveRequest::Unserved => {

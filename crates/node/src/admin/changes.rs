@@ -9,6 +9,7 @@ use keelbox_enclave::{
     Enclave, State,
     admin::{ArchiveReply, Cursor, Listed, Mark},
 };
+use keelbox_ledger_client::{ArchiveId, MAX_ARCHIVES};
 use parking_lot::{Mutex, MutexGuard};
 use prometheus_client::{
     collector::Collector,
@@ -16,6 +17,9 @@ use prometheus_client::{
     metrics::{MetricType, gauge::ConstGauge},
 };
 use tokio::time::Instant;
+
+/// An archiver counts as running for this long after it has said so.
+const RUNNING: Duration = Duration::from_secs(10);
 
 /// Cheap to clone.
 #[derive(Clone)]
@@ -32,6 +36,8 @@ struct Table {
     shrank: u64,
     /// When an archiver last asked. A tenant that has come since may have brought writes that old.
     asked_at: Option<Instant>,
+    /// When each running archiver last said so.
+    archivers: BTreeMap<ArchiveId, Instant>,
     rows: BTreeMap<TenantName, Row>,
     /// The host's tenants that it does not serve. It does not know their last writes, so the archive may always lack some.
     unserved: BTreeMap<TenantName, Unserved>,
@@ -43,8 +49,10 @@ struct Row {
     changed: u64,
     is_served: bool,
     stored: Option<Mark>,
-    /// The archive has all that was acknowledged before then.
+    /// Some archive has all that was acknowledged before then.
     safe_at: Instant,
+    /// The running archivers that have said that they are behind: what each has, and when it first said so.
+    behind: BTreeMap<ArchiveId, (Mark, Instant)>,
 }
 
 struct Unserved {
@@ -68,7 +76,10 @@ impl Changes {
         let (mut table, run) = (self.look(), self.enclave.me().run);
         table.asked_at = Some(Instant::now());
         let since = cursor.filter(|it| it.run == run && it.look >= table.shrank).map(|it| it.look);
-        let rows = table.rows.values().filter(|row| Some(row.changed) > since || !row.is_stored());
+        let rows = table
+            .rows
+            .values()
+            .filter(|row| Some(row.changed) > since || !row.is_stored() || !row.behind.is_empty());
         let tenants = rows.filter(|row| row.is_served).map(|row| row.listed.clone()).collect();
         ArchiveReply::Changes {
             cursor: Cursor { run, look: table.looks },
@@ -77,11 +88,30 @@ impl Changes {
         }
     }
 
-    pub fn note_stored(&self, points: Vec<(TenantName, Mark, Duration)>) {
+    /// The archives that have a running archiver.
+    pub fn archivers(&self) -> Vec<ArchiveId> {
+        let mut table = self.table.lock();
+        table.archivers.retain(|_, at| at.elapsed() < RUNNING);
+        table.archivers.keys().copied().collect()
+    }
+
+    pub fn note_running(&self, archive: ArchiveId) {
+        if self.archivers().iter().filter(|other| **other != archive).count() < MAX_ARCHIVES {
+            self.table.lock().archivers.insert(archive, Instant::now());
+        }
+    }
+
+    pub fn note_stored(&self, archive: Option<ArchiveId>, points: Vec<(TenantName, Mark, Duration)>) {
         let mut table = self.table.lock();
         for (name, mark, age) in points {
             if let Some(row) = table.rows.get_mut(&name) {
                 let made = Instant::now().checked_sub(age).unwrap_or(row.safe_at);
+                if let Some(archive) = archive {
+                    let before = row.behind.remove(&archive).filter(|(had, _)| *had == mark);
+                    if mark != row.listed.mark {
+                        row.behind.insert(archive, before.unwrap_or((mark, Instant::now())));
+                    }
+                }
                 // Until the first word of a tenant's points, its time was only a guess.
                 row.safe_at = if row.stored.replace(mark).is_some() { row.safe_at.max(made) } else { made };
             } else if let Some(tenant) = table.unserved.get_mut(&name).filter(|it| !it.is_booting) {
@@ -106,10 +136,12 @@ impl Changes {
         let table = self.look();
         let behind = table.rows.values().filter(|row| !row.is_stored());
         let since = behind.map(|row| row.safe_at).chain(table.unserved.values().map(|it| it.safe_at));
-        Some(since.min().map_or(Duration::ZERO, |since| since.elapsed()))
+        let stuck = table.rows.values().flat_map(|row| row.behind.values()).map(|(_, since)| *since);
+        Some(since.chain(stuck).min().map_or(Duration::ZERO, |since| since.elapsed()))
     }
 
     fn look(&self) -> MutexGuard<'_, Table> {
+        let running = self.archivers();
         let mut table = self.table.lock();
         table.looks += 1;
         let (now, look, mut before) = (Instant::now(), table.looks, std::mem::take(&mut table.rows));
@@ -132,6 +164,7 @@ impl Changes {
                     changed: look,
                     is_served: true,
                     stored: None,
+                    behind: BTreeMap::new(),
                     safe_at: table.asked_at.unwrap_or(now),
                 });
                 if !row.is_served || (row.listed.generation, row.listed.mark) != (generation, mark) {
@@ -142,6 +175,9 @@ impl Changes {
                 }
             } else if row.as_mut().is_some_and(|row| std::mem::take(&mut row.is_served)) {
                 table.shrank = look;
+            }
+            if let Some(Row { behind, listed, .. }) = &mut row {
+                behind.retain(|archive, (had, _)| running.contains(archive) && *had != listed.mark);
             }
             table.rows.extend(row.map(|row| (report.name, row)));
         }

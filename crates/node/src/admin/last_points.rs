@@ -17,8 +17,6 @@ use tokio::time::{Instant, timeout};
 
 use super::{Caller, changes::Changes};
 
-/// An archiver counts as running for this long after it has asked.
-const RUNNING: Duration = Duration::from_secs(10);
 /// For how long one request holds the tenant's writes.
 const HOLD: Duration = Duration::from_secs(10);
 /// For how long one request hurries the archivers.
@@ -30,8 +28,6 @@ pub(super) struct LastPoints {
     enclave: Enclave,
     changes: Changes,
     awaited: Mutex<BTreeMap<TenantName, Awaited>>,
-    /// When each last asked.
-    archivers: Mutex<BTreeMap<ArchiveId, Instant>>,
 }
 
 struct Awaited {
@@ -43,20 +39,12 @@ struct Awaited {
 
 impl LastPoints {
     pub fn new(enclave: Enclave, changes: Changes) -> Self {
-        Self { enclave, changes, awaited: Mutex::default(), archivers: Mutex::default() }
-    }
-
-    pub fn archivers(&self) -> Vec<ArchiveId> {
-        let mut archivers = self.archivers.lock();
-        archivers.retain(|_, at| at.elapsed() < RUNNING);
-        archivers.keys().copied().collect()
+        Self { enclave, changes, awaited: Mutex::default() }
     }
 
     /// For an archiver.
     pub fn awaited(&self, archive: ArchiveId) -> Vec<(TenantName, TenantId)> {
-        if self.archivers().iter().filter(|other| **other != archive).count() < MAX_ARCHIVES {
-            self.archivers.lock().insert(archive, Instant::now());
-        }
+        self.changes.note_running(archive);
         self.current()
             .iter()
             .filter(|(_, it)| it.asked_at.elapsed() < URGENT)
@@ -110,7 +98,7 @@ impl LastPoints {
         }));
         let _ = timeout(ANSWER, hold).await;
         let is_still = self.enclave.known(&name).is_some_and(|tenant| tenant.rests_for_deletion(HOLD / 2));
-        let is_done = is_still && self.changes.mark_of(&name, id).is_some_and(is_stored);
+        let is_done = is_still && is_stored(mark) && self.changes.mark_of(&name, id).is_some_and(is_stored);
         Ok(if is_done { LastPoint::Stored } else { LastPoint::Awaited })
     }
 }

@@ -6,6 +6,7 @@ use keelbox_chain::{
     Credential, Descriptor, FenceKind, Generation, Head, Label, MAX_CREDENTIALS, TenantName,
 };
 use keelbox_ledger_client::Verdict;
+use keelbox_machine::level::Level;
 use keelbox_seal::Secret;
 use tokio::time::timeout;
 
@@ -20,7 +21,7 @@ use super::{
 };
 use keelbox_enclave::{
     Env, Error,
-    admin::{Change, HostReport, Order, Outcome},
+    admin::{Change, HostReport, Mark, Order, Outcome},
     checked, ledger_out_of_reach,
 };
 use keelbox_placement::Placer;
@@ -149,7 +150,7 @@ async fn report(placer: &Placer, changes: &Changes) -> HostReport {
 
 fn kind_of(change: &Change) -> FenceKind {
     match change {
-        Change::Delete => FenceKind::Tombstone,
+        Change::Delete | Change::DeleteAt(_) => FenceKind::Tombstone,
         _ => FenceKind::Boot,
     }
 }
@@ -169,11 +170,16 @@ fn apply(
     match change.clone() {
         Change::NewSecret => next.sealed_secret = seal(Secret::generate(&env.machine)),
         Change::Quota { bytes } => next.quota_bytes = bytes,
+        Change::DeleteAt(mark) if mark != Mark::new(head, head.version(), Level::EIGHT) => {
+            return Err(Error::try_again("the tenant has changed since its last point"));
+        }
         // An earlier release took secrets that leave a tombstone no room.
-        Change::Delete if env.keys.secret_of(head).is_ok_and(|it| !it.is_well_formed()) => {
+        Change::Delete | Change::DeleteAt(_)
+            if env.keys.secret_of(head).is_ok_and(|it| !it.is_well_formed()) =>
+        {
             next.sealed_secret = seal(Secret::generate(&env.machine))
         }
-        Change::Delete => {}
+        Change::Delete | Change::DeleteAt(_) => {}
         Change::Suspend => grants.suspended_since = Some(since),
         Change::Resume => grants.suspended_since = None,
         Change::AddCredential { label, is_read_only, secret } => {

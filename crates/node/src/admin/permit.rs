@@ -39,6 +39,7 @@ pub(super) fn power_for(order: &Order) -> Power {
             Change::Quota { .. } | Change::Suspend | Change::Resume => Power::Provision,
             Change::NewSecret
             | Change::Delete
+            | Change::DeleteAt(_)
             | Change::AddCredential { .. }
             | Change::RevokeCredential(_) => Power::Operate,
         },
