@@ -203,3 +203,19 @@ def test_a_recovery_ends_beside_a_full_host(labs: Labs) -> None:
     eventually("it is full", lambda: "disk full" in lab.operate("status").stdout)
     command = ["archive", "recover", "--of-hosts=host-2", "--suffix=-new", f"--out={labs.folder}/out"]
     archive.command(*command)
+
+
+@pytest.mark.bug("B1644")
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_a_name_whose_last_tenant_has_no_point_does_not_mean_the_one_before(
+    labs: Labs, is_deleted: bool
+) -> None:
+    archive = Archive.beside(lab := labs.start(hosts=1))
+    lab.insist(first := lab.tenants[0], "SET", "key", "the first's")
+    archive.once()
+    lab.admin("tenant", "delete", first.name, "--yes")
+    lab.admin("tenant", "create", first.name)
+    if is_deleted:
+        lab.admin("tenant", "delete", first.name, "--yes")
+    assert "has no point" in archive.failure("tenant", "recover", first.name, "--as=back")
+    assert lab.insist(archive.recover(first.name, "back", "--at=now"), "GET", "key") == b"the first's"

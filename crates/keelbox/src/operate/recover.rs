@@ -5,8 +5,9 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use futures::{FutureExt, StreamExt, TryStreamExt, future::BoxFuture};
 use keelbox_admin::{Admin, Code, Contents, Created, IdempotencyKey, NewTenant};
-use keelbox_archive::{Archive, Found, Location};
+use keelbox_archive::{Archive, Found, Location, Shard};
 use keelbox_chain::{Head, HostName, Point, TenantName};
+use keelbox_machine::level::Level;
 use serde::Serialize;
 
 use super::{
@@ -97,6 +98,9 @@ pub async fn recover(admin: &Admin, Recover { name, from, at, new }: &Recover) -
     archive::require_current(&reported, &shard, name, *at)?;
     let found = archive::find(&shard, from, name).await?;
     let point = choose(&found, name, *at)?;
+    if at.is_none() {
+        require_no_successor(admin, &shard, &point.head).await?;
+    }
     output::complain(&archive::uphold_revocations(admin, &archive).await?);
     if found.points().iter().any(|other| other.head.tenant() != point.head.tenant()) {
         eprintln!(
@@ -106,6 +110,27 @@ pub async fn recover(admin: &Admin, Recover { name, from, at, new }: &Recover) -
     }
     new.make(admin, None, &point.head, Some(point.time), || std::future::ready(found.contents(point)).boxed())
         .await
+}
+
+/// Fails if this fleet has since given the name of `archived` to another tenant, which is the one that the name now means.
+async fn require_no_successor(admin: &Admin, shard: &Shard, archived: &Head) -> Result<()> {
+    let (name, id) = (&archived.descriptor().name, archived.tenant());
+    if admin.any_head(name).await?.is_none_or(|last| last.tenant() == id) {
+        return Ok(());
+    }
+    // A lost fleet's tenant is still meant, though a new one has taken its name.
+    let was_deleted = match admin.heard_level() >= Level::EIGHT {
+        true => admin.has_chain(name, id).await?,
+        false => shard.tenants_named(name).any(|it| it.id == id && it.deleted_at.is_some()),
+    };
+    ensure!(
+        !was_deleted,
+        Code::NoSuchPoint.saying(format!(
+            "the last tenant named {name} has no point in the archive; to recover the deleted one that had the name before, \
+             add --at now"
+        ))
+    );
+    Ok(())
 }
 
 pub fn choose<'a>(found: &'a Found, name: &TenantName, at: Option<u64>) -> Result<&'a Point> {
