@@ -148,6 +148,8 @@ def test_so_is_one_that_stops_amid_the_upgrade_that_starts_the_list(tmp_path: Pa
 
         eventually("they are back", lambda: answering() == 5)
         assert "not heard: host-2" in keelbox(tmp_path, "upgrade", "finish").stderr, "the host is missed"
+        assert json.loads(keelbox(tmp_path, "usage", "--json").stdout)["missing_hosts"] == ["host-2"]
+        assert "host-2" in [it["name"] for it in json.loads(succeeds(tmp_path, "status", "--json"))["hosts"]]
 
 
 @pytest.mark.bug("B892")
@@ -190,3 +192,33 @@ def test_no_total_is_given_that_the_ledger_could_not_be_told_of(labs: Labs) -> N
     lab.insist(lab.tenants[0], "SET", "key", "value")
     cut(proxies)
     assert "later totals could fall" in lab.operate("usage").stderr
+
+
+@pytest.mark.bug("B1641")
+def test_no_total_falls_when_a_host_is_retired_with_its_neighbours(labs: Labs) -> None:
+    lab = labs.start("--copies=1", hosts=4)
+    lab.insist(lab.tenants[0], "SET", "key", "value")
+    for host in (retired := list(lab.hosts)[:3]):
+        lab.admin("host", "drain", host)
+    before = billed(lab)["requests"]
+    lab.stop(*retired)
+    for host in retired:
+        lab.admin("host", "revoke", host, "--yes")
+    assert billed(lab, f"--seen={lab.folder}/other")["requests"] == before > 0
+
+
+@pytest.mark.bug("B1646")
+def test_no_total_from_before_an_upgrades_end_falls_after_it(tmp_path: Path) -> None:
+    shutil.unpack_archive(Path(__file__).parent / "upgrades/0.7.0.tar.xz", tmp_path)
+
+    def requests(seen: str) -> list[int]:
+        ran = keelbox(tmp_path, "usage", "--json", f"--seen={seen}")
+        return [it["requests"] for it in json.loads(ran.stdout)["tenants"]]
+
+    with started(tmp_path, None) as nodes:
+        tenant = (fleet := settled(tmp_path, tenants=2)).tenants[1]
+        fleet.redis(tenant).set("key", "value")
+        before = requests("first")
+        succeeds(tmp_path, "upgrade", "finish")
+        nodes[int(tenant.host.removeprefix("host-")) - 3].kill()
+        assert requests("second") == before

@@ -159,7 +159,7 @@ impl Admin {
     /// Whether this node answers, and its release knows the messages of `level`, which need not be in force.
     pub(crate) async fn speaks(&self, level: Level, peer: &Peer, address: &str) -> bool {
         let greeting = timeout(QUESTION, self.node.ask_greeting(address, peer)).await;
-        matches!(greeting, Ok(Ok(it)) if it.standing.newest >= level)
+        matches!(greeting, Ok(Ok(it)) if it.standing.newest.min(self.machine.levels.standing().newest) >= level)
     }
 
     /// Fails, and names the step, if a command needs a level that the fleet has not reached.
@@ -169,13 +169,20 @@ impl Admin {
         self.machine.levels.require(level).map_err(|unmet| Code::Refused.saying(unmet).into())
     }
 
-    /// Those that any of these has heard of, unless they are retired.
-    async fn remembered_hosts(&self, places: BTreeSet<Place>) -> Vec<HostName> {
-        let places = Vec::from_iter(places);
-        let answers = self.ask_all(&places, Order::KnownHosts, QUESTION).await;
-        let lists = answers
-            .into_iter()
-            .filter_map(|(_, it)| if let Outcome::Hosts(hosts) = it { Some(hosts) } else { None });
+    /// Before level 8 the ledger keeps no list of hosts. These are the ones that the hosts of this release have heard of,
+    /// unless they are retired.
+    pub(crate) async fn remembered_hosts(&self, places: &BTreeSet<Place>) -> Vec<HostName> {
+        if self.machine.levels.allow(Level::EIGHT) {
+            return Vec::new();
+        }
+        let ask = async |place: &Place| {
+            self.speaks(Level::EIGHT, &place.peer(), &place.address).await.then_some(())?;
+            match self.order(place, Order::KnownHosts, QUESTION).await {
+                Ok(Outcome::Hosts(hosts)) => Some(hosts),
+                _ => None,
+            }
+        };
+        let lists = join_all(Vec::from_iter(places.iter().map(ask))).await.into_iter().flatten();
         let hosts = lists.flatten().map(|(host, _)| host);
         hosts.filter(|host| !self.is_revoked(host) && !self.ledger.is_draining(host)).collect()
     }
@@ -188,14 +195,7 @@ impl Admin {
         // Without a leader, the list of hosts could be short.
         let (heads, (heard, book)) = tokio::try_join!(self.heads(), self.of_ledger(self.hosts_and_book()))?;
         let mut before = self.releases().await;
-        // Until now the ledger has kept no list. Only hosts of this release can be asked for theirs.
-        let remembered = match before.level < Some(Level::EIGHT)
-            && level >= Level::EIGHT
-            && before.obstacles_to(level).is_none()
-        {
-            true => self.remembered_hosts(self.places(heads.iter(), &heard)).await,
-            false => Vec::new(),
-        };
+        let remembered = self.remembered_hosts(&self.places(heads.iter(), &heard)).await;
         for host in self.expected_hosts(heads.iter(), &heard, &book).into_iter().chain(&remembered) {
             if before.nodes.iter().all(|node| node.name != host.as_str()) {
                 before.nodes.push(NodeRelease::new(&Peer::new(Role::Enclave, host.as_str()), "", None));
@@ -223,6 +223,8 @@ impl Admin {
             let behind = Vec::from_iter(behind.map(|node| node.name.as_str()));
             if behind.is_empty() && self.machine.levels.allow(level) {
                 self.end_revoked_spares().await?;
+                // Earlier readings have left no counts with other hosts, and the next reader must not be given less.
+                self.usage().await?;
                 if before.level < Some(Level::EIGHT) {
                     self.await_archivers().await;
                 }

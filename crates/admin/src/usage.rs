@@ -127,13 +127,15 @@ impl Admin {
         let (heads, (heard, book)) = tokio::try_join!(self.heads(), self.of_ledger(self.hosts_and_book()))?;
         let live = || heads.iter().filter(|head| !head.is_deleted());
         let places = self.places(live(), &heard);
-        let answers = join_all(places.iter().map(|place| self.settled_usage_at(place))).await;
+        let answers = join_all(places.iter().map(|place| self.settled_usage_at(place)));
+        let (answers, remembered) = tokio::join!(answers, self.remembered_hosts(&places));
         let answers = Vec::from_iter(answers.into_iter().flatten());
         if !self.spread_vouchers(&answers, &book.billed).await {
             self.require_noted(&answers).await?;
         }
 
         let mut missing = self.expected_hosts(live(), &heard, &book);
+        missing.extend(&remembered);
         // A ledger that has gone back may have forgotten a host.
         let vouched_for = answers.iter().flat_map(|it| &it.vouchers).map(|it| &it.host);
         missing.extend(vouched_for.filter(|host| !self.is_revoked(host) && !self.ledger.is_draining(host)));
@@ -173,7 +175,8 @@ impl Admin {
         }
     }
 
-    /// Has each counter kept by the hosts whose names follow its own host's. Those with trouble on their disks come last.
+    /// Has each counter kept by the hosts whose names follow its own host's. Those that are drained, and so may be about
+    /// to be retired, come last but for those with trouble on their disks.
     /// Says whether all have done so, and told the ledger.
     async fn spread_vouchers(&self, answers: &[Answer<'_>], billed: &BTreeMap<HostName, Billed>) -> bool {
         let mut due = vec![Vec::new(); answers.len()];
@@ -182,7 +185,11 @@ impl Admin {
             keepers.retain(|(it, _)| it.place.host != voucher.host);
             keepers.sort_by_key(|(it, _)| {
                 let is_bad = |it| matches!(it, &Condition::DiskFull | &Condition::DiskFailing);
-                (it.report.conditions.iter().any(is_bad), it.place.host < voucher.host)
+                (
+                    it.report.conditions.iter().any(is_bad),
+                    self.ledger.is_draining(&it.place.host),
+                    it.place.host < voucher.host,
+                )
             });
             for (keeper, due) in keepers.into_iter().take(KEEPERS) {
                 if !keeper.vouchers.contains(voucher) && !due.contains(voucher) {
