@@ -1,6 +1,7 @@
 """Links and the records port, when a program does not read or a run or host stands still."""
 
 import re
+import shutil
 import signal
 import socket
 import time
@@ -13,6 +14,7 @@ from lab import Labs
 from programs import PATIENCE, Runner, eventually, python, read_line
 from run_lab import children
 from test_run_early import APPEND, CLIENT, LINKED, LOG_SERVER, RECORDS, SERVER, start_lab, tell
+from test_upgrade import settled, started, succeeds
 
 
 @pytest.mark.bug("B876")
@@ -309,3 +311,28 @@ print(*{{replies.readline().strip() for _ in range({parts})}})
         if stop == "SIGSTOP":
             program.send_signal(signal.SIGCONT)
         assert read_line(run.stdout) == "b'+OK'\n"
+
+
+@pytest.mark.bug("B1664")
+def test_a_subscriber_from_before_an_upgrades_finish_has_no_silent_gap(tmp_path: Path) -> None:
+    shutil.unpack_archive(Path(__file__).parent / "upgrades/0.7.0.tar.xz", tmp_path)
+    source = """
+import socket
+it = socket.create_connection(("127.0.0.1", 6379)); it.sendall(b"SUBSCRIBE news\\r\\n")
+for line in it.makefile():
+    if line.startswith(("subscribe", "#")): print(line.strip())
+"""
+    with started(tmp_path, None):
+        fleet = settled(tmp_path, tenants=2)
+        tenant = fleet.tenants[0]
+        with Runner(fleet, tenant).start(python(source), "--no-volume", *RECORDS) as run:
+            assert read_line(run.stdout) == "subscribe\n"
+            succeeds(tmp_path, "upgrade", "finish")
+            # So that nothing it has heard is still early.
+            assert fleet.redis(tenant).publish("news", "#first") == 1 and read_line(run.stdout) == "#first\n"
+            run.send_signal(signal.SIGSTOP)
+            for host, message in zip(fleet.hosts.keys() - {tenant.host}, ["#between", "#last"], strict=True):
+                succeeds(tmp_path, "tenant", "move", tenant.name, "--to", host)
+                fleet.redis(tenant).publish("news", message)
+            run.send_signal(signal.SIGCONT)
+            assert read_line(run.stdout) in ("", "#between\n")

@@ -118,7 +118,10 @@ impl Runner {
         });
         let changes = batch.subscriptions();
         match (batch.kind, absentee) {
-            (Kind::Resubscribe, None) => mail.subscriber.bring(changes, None),
+            // A run that has only now heard of level 8 cannot say which owner it comes from.
+            (Kind::Resubscribe, None) => {
+                mail.subscriber.bring(changes, self.takes_bookmarks.then_some(Bookmark::Midway))
+            }
             (Kind::Resume(bookmark), None) => mail.subscriber.bring(changes, Some(bookmark)),
             _ => mail.subscriber.change(changes),
         }
