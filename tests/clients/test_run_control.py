@@ -1005,3 +1005,41 @@ def test_a_redirected_job_that_suspends_itself_goes_on(runner: Runner, control: 
     job = shell("sh -c 'kill -TSTP 0'; echo $((6*7)) on")
     with login_shell(runner) as terminal:
         terminal.type(f"{shlex.join(control.argv('exec', job))} | cat\n", "42 on")
+
+
+@pytest.mark.bug("B1665", open="half has passed for the whole")
+def test_a_restart_resets_a_jobs_connection_to_a_process_that_it_kills(
+    runner: Runner, control: Control
+) -> None:
+    server = "import socket; it = socket.create_server(('127.0.0.1', 8000)); print('ready')\n"
+    server += "client = it.accept()[0]; client.sendall(b'half\\n'); client.recv(1)"
+    with runner.start([*shell('"$@"; true'), "sh", *python(server)], control.flag) as run:
+        assert read_line(run.stdout) == "ready\n"
+        with control.start(["bash", "-c", "cat </dev/tcp/127.0.0.1/8000"]) as job:
+            assert read_line(job.stdout) == "half\n"
+            control.restart()
+            assert job.wait(PATIENCE) != 0, "half has passed for the whole"
+
+
+@pytest.mark.bug("B1665", open="half has passed for the whole")
+@pytest.mark.usefixtures("idle")
+def test_a_cut_input_does_not_end_for_a_reader_in_another_group(control: Control) -> None:
+    upload = shell("cat | timeout 600 sh -c 'read line; echo $$; cat >part; mv part whole'")
+    with control.start(upload) as job:
+        assert job.stdin is not None
+        job.stdin.write(b"half\n")
+        pid = int(read_line(job.stdout))
+        job.kill()
+        job.wait()
+    eventually(lambda: control.finish(["test", "-d", f"/proc/{pid}"])[0] == 1)
+    assert "whole" not in control.output(["ls"]), "half has passed for the whole"
+
+
+@pytest.mark.bug("B1666", open="lost bytes have passed for delivered")
+def test_a_job_fails_if_its_bytes_reach_nobody(runner: Runner, control: Control) -> None:
+    with socket.socket() as deaf:
+        deaf.bind(("127.0.0.1", 0))
+        with runner.start(IDLE, control.flag, f"--connect=9000=127.0.0.1:{deaf.getsockname()[1]}") as run:
+            assert read_line(run.stdout) == "ready\n"
+            status = control.finish(["bash", "-c", "echo order >/dev/tcp/127.0.0.1/9000"])[0]
+            assert status != 0, "lost bytes have passed for delivered"
