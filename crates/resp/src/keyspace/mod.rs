@@ -566,8 +566,13 @@ impl<'a, 'txn> Keyspace<'a, 'txn> {
         self.change_meta(key, meta, Meta { expiry: Expiry::At(time), ..meta }).map(|()| Some(time))
     }
 
-    fn has_passed(&self, expiry: Expiry) -> bool {
-        matches!(expiry, Expiry::At(time) if time < self.heard())
+    /// If so, no later transaction tells an earlier time.
+    fn has_passed(&mut self, expiry: Expiry) -> bool {
+        let has_passed = matches!(expiry, Expiry::At(time) if time < self.heard());
+        if has_passed {
+            self.txn.hide_expired();
+        }
+        has_passed
     }
 
     /// Whether this transaction has set the lifetime, which therefore has not begun.

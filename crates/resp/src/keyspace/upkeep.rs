@@ -153,6 +153,9 @@ impl Keyspace<'_, '_> {
             self.agenda.note(unpack(&due[1..]).map(|([time], _)| Expiry::At(time))?);
             *bookmark = Some(due);
         }
+        if !rows.is_empty() {
+            self.txn.hide_expired();
+        }
         self.tidily(|keys| keys.delete_listed(&rows))?;
         Ok(has_more)
     }

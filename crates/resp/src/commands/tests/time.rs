@@ -5,7 +5,7 @@ use std::cell::Cell;
 use keelbox_region::{Allowance, Config, Pins, Time, Txn};
 
 use super::Rig;
-use crate::keyspace::{Expiry, Keyspace, Moment, Result, Stop, Wait};
+use crate::keyspace::{Agenda, Bookmarks, Expiry, Keyspace, Moment, Result, Stop, Wait};
 
 impl Rig {
     /// Runs `body` as long work, which lets go of the region's lock between its lookups.
@@ -89,4 +89,22 @@ async fn a_key_that_ends_after_the_time_that_was_told_is_alive() {
         Ok((micros, exists(keys)?))
     });
     assert_eq!(told_and_found, (3_000_000, true));
+}
+
+/// B1620
+#[tokio::test]
+async fn no_time_is_told_from_before_the_end_of_a_key_that_has_been_deleted() {
+    let deletions: [fn(&mut Keyspace) -> Result<()>; 2] = [
+        |keys| keys.tidy(Agenda::EVERYTHING, &mut Bookmarks::default(), 10).map(drop),
+        |keys| keys.set(b"k", "v".into(), Expiry::At(2000)),
+    ];
+    for delete in deletions {
+        let rig = Rig::new(Config::default()).await;
+        rig.at(0, rig.timeline.ticket(), |keys| keys.set(b"k", "v".into(), Expiry::At(2000)));
+        rig.at(3000, rig.timeline.ticket(), delete);
+        let told_and_found = rig.at(1000, rig.timeline.ticket(), |keys| {
+            Ok((keys.tell_millis().or_else(|_| keys.tell_millis())?, exists(keys)?))
+        });
+        assert_eq!(told_and_found, (3000, false));
+    }
 }
