@@ -62,7 +62,7 @@ B500's test is arithmetic, and was not repeated. `four_groups_spread_from_three_
 | A full archive | Its bucket has a limit of bytes, where it refused every write (B1073) | Fair |
 | A failed write beside a lost ledger | It may get `UNKNOWN` if the mirrors are down too (B864) | Fair |
 | Sign-ups through kills | It failed once because no request had needed a retry, since its customers bunch up outside the API: in 3 of 30 samples, one API had none of them. The first killed API now stays down until one has. Its assertions are the same | None |
-| B71's download | It deletes before the new quota, and has no excuse any more (B1303) | Stricter, but no case has the new generation delete |
+| B71's download | It deletes before the new quota, and has no excuse any more (B1303) | As strict. Two more tests have the new generation delete, and check the body, the quota and the room |
 | B1141's table | It has 10,000 keys with 30 lookups each, where it had 80,000 | Smaller, and it still catches the bug. A unit test has the 80,000, with no clock |
 | B916's consumer | Its case that passes is larger | The open case no longer has 300,000 beside 160,000, which still fails on a small host |
 | A move behind a long transaction (B919) | The expected failure with a real program is deleted, since its verdict went by speed. The enclave's test now demands that the tenant stays served | Looser. A sleep has replaced the proof that the drain began. A test with a real program is back, for a host's stop. It counts only a request that fails before its usual 4 s |

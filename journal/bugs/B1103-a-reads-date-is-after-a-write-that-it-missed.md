@@ -20,7 +20,7 @@ For clients that use their own clocks, a generation lists the reads under way, a
 
 ## Test
 
-`pytest tests/clients -k B1103`, which fails on 0.7.0.
+`pytest tests/clients -k B1103`, which fails on 0.7.0. `test_a_date_from_the_arrival_of_a_late_answer_matches_no_write_that_it_missed` shows what is left, and is expected to fail.
 
 ## Cost
 
@@ -35,3 +35,13 @@ Reading again until no write has overtaken the read was rejected: a name that is
 ## What is left
 
 A write can come while the answer is in the network, or during the third try. The client's date is then after that write. Its request is the same, byte for byte, as that of a client which did see the write and must pass, so no server can refuse just one of them.
+
+The model that worked on disks tried to refute that with what a server could remember, and could not:
+
+| Way | Why it fails |
+|---|---|
+| Remember which version each connection or secret last read | Two threads share both, and only one of them may have seen the write |
+| Refuse until somebody has read the new version | Any other reader, or the writer, lifts that |
+| Hold the write until earlier answers have been delivered | TCP acknowledges an answer that a proxy or the client's own socket still holds, as in the test |
+| Answer 503 in place of the third try | It leaves the delay in the network, and a busy name cannot be read while the ledger is slow |
+| Pass only a date that equals `Last-Modified` | Every client that sends a later, true date gets a false 412, and the host's own `Date` stops working |

@@ -20,6 +20,10 @@ The job's shepherd leads the session, and lasts as long as any of its processes.
 
 `pytest tests/clients -k B1243`.
 
+## Cost
+
+A shepherd stays for as long as anything that its job has left running. It was not timed.
+
 ## What failed
 
 At first such a job stayed stopped if it sent itself SIGTSTP, since its group was no longer an orphan. The model that reviewed the fixes hung its terminal with Ctrl-Z in `vi`. Now the shepherd resumes the group when the job's first process stops so.

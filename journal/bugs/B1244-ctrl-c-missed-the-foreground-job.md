@@ -20,6 +20,10 @@ SIGINT, SIGQUIT and SIGTSTP go to the foreground group of the command's terminal
 
 `pytest tests/clients -k B1244`.
 
+## Cost
+
+While the command has those keys off, they do not reach the rest of its pipeline either. It was not timed.
+
 ## What failed
 
 The first fix left Ctrl-Z out, as the model that reviewed the fixes found.

@@ -22,6 +22,20 @@ None in the product. The test now deletes before the new generation, which force
 
 `test_a_download_outlasts_the_removal_of_its_files`, and `pytest tests/clients -k B1303` for the old order, with and without a pause. That checks the body, and that the room comes back once the download has ended.
 
+`test_an_object_that_a_new_generation_deletes_frees_its_quota_under_its_download` checks that the quota comes back while the download is still open.
+
+## A second reading
+
+The first test expected the files to go under an open download, and the new ones do not in that order. The model that worked on disks checked that against the promises, and found none that is broken. A download must finish with its version, so its unsent bytes have to stay. Deleted objects may be held so up to the quota plus a quarter, which B174's test checks.
+
+The first test counted only files with names, so it passed while the room was still taken. These are the MiB on disk 25 s after the deletion, with the download open:
+
+| Order | With a name | In all |
+|---|---|---|
+| No new generation | 41 | 41 |
+| A new generation, then the deletion | 40 | 40 |
+| The deletion, then a new generation | 0 | 41 |
+
 ## Cost
 
 None.

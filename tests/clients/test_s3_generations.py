@@ -75,6 +75,24 @@ def test_an_object_that_a_new_generation_deletes_stays_only_until_its_download_e
     eventually("its room is given back", lambda: taken_bytes(lab, tenant) < 8 * MIB, 55)
 
 
+@pytest.mark.bug("B1303")
+@pytest.mark.parametrize("pause", [0, 1])
+def test_an_object_that_a_new_generation_deletes_frees_its_quota_under_its_download(
+    labs: Labs, pause: int
+) -> None:
+    lab = labs.start(hosts=1)
+    tenant, body = lab.tenants[0], os.urandom(48 * MIB)
+    bucket = Bucket(lab, tenant, timeout=60)
+    bucket.insist("object", body)
+    response = bucket.download("object")
+    first = response.read(MIB)
+    lab.admin("tenant", "set-quota", tenant.name, "64MiB")
+    time.sleep(pause)
+    assert bucket.call("DELETE", "object").status == 204
+    bucket.insist("other", bytes(48 * MIB))
+    assert first + response.read() == body
+
+
 @pytest.mark.bug("B71")
 def test_a_download_that_outlasts_a_move_ends_with_its_secret(labs: Labs) -> None:
     lab = labs.start()

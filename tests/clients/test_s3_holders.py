@@ -165,6 +165,21 @@ def test_no_kind_of_read_is_held_into_a_later_second_than_a_write_that_it_missed
     assert status == 412 or sizes == [5, 5, 5]
 
 
+@pytest.mark.bug("B1103", open="a stale write has passed")
+def test_a_date_from_the_arrival_of_a_late_answer_matches_no_write_that_it_missed(store: Store) -> None:
+    store.put("key", b"old")
+    with closing(store.connect()) as connection:
+        connection.request("GET", TARGET, headers=store.signed("GET", TARGET))
+        on_its_way = connection.getresponse()
+        store.put("key", b"new")
+        time.sleep(2)
+        assert on_its_way.read() == b"old"
+    date = email.utils.formatdate(usegmt=True)
+    status, _ = store.send_signed("PUT", TARGET, {"If-Unmodified-Since": date}, b"edited")
+    assert status in (200, 412)
+    assert status == 412, "a stale write has passed"
+
+
 @pytest.mark.bug("B1302")
 def test_a_date_from_a_pause_of_the_ledger_matches_no_later_upload(labs: Labs) -> None:
     lab = labs.start()
