@@ -51,12 +51,7 @@ impl File for fs::File {
             }
             // Without the advice, the write only fails again.
             _ = rustix::fs::fadvise(self, 0, None, Advice::DontNeed);
-            // A longer write makes a unit of its own, and reads all of one that it covers in part.
-            let (first, rest) =
-                bytes.split_at(bytes.len().min((BLOCK_BYTES - offset % BLOCK_BYTES) as usize));
-            let mut blocks = std::iter::once(first).chain(rest.chunks(BLOCK_BYTES as usize));
-            let write = |at, block: &[u8]| self.write_all_at(block, at).map(|()| at + block.len() as u64);
-            outcome = blocks.try_fold(offset, write).map(drop);
+            outcome = write_by_blocks(self, bytes, offset);
         }
         outcome
     }
@@ -114,6 +109,18 @@ impl File for Uncached {
     }
 
     fn reserve(&self, _: u64, _: u64) {}
+}
+
+/// A longer write makes a unit of its own, and reads all of one that it covers in part.
+fn write_by_blocks(file: &fs::File, bytes: &[u8], offset: u64) -> io::Result<()> {
+    let (block, size) = (BLOCK_BYTES as usize, file.size()?);
+    let (first, rest) = bytes.split_at(bytes.len().min(block - (offset % BLOCK_BYTES) as usize));
+    let later = (offset + first.len() as u64..).step_by(block).zip(rest.chunks(block));
+    let mut pieces = Vec::from_iter(std::iter::once((offset, first)).chain(later));
+    // A unit that a reader is using stays in the cache. Whole blocks need no read, and mend it for the two ends.
+    // The file still grows in order.
+    pieces.sort_by_key(|&(at, piece)| piece.len() < block || at + BLOCK_BYTES > size);
+    pieces.into_iter().try_for_each(|(at, piece)| file.write_all_at(piece, at))
 }
 
 fn read_past_cache(file: &fs::File, buffer: &mut [u8], offset: u64) -> io::Result<()> {
