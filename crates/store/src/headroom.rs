@@ -236,6 +236,9 @@ impl Headroom {
     /// Blocking. Call about once a second. Forgets what is no longer needed, and fits the ballast to the rest.
     pub(crate) fn lay_ballast(&self) {
         let calls = self.tendings.fetch_add(1, Relaxed) + 1;
+        if calls == 1 {
+            self.ballast.drop_unfinished();
+        }
         if calls.is_multiple_of(PROMISE_PERIOD) {
             self.bookings.age_promises();
         }
@@ -264,13 +267,14 @@ impl Headroom {
         let bytes = self.ballast_bytes();
         self.tried_ballast_bytes.store(bytes, Relaxed);
         let lacking = bytes.saturating_sub(self.ballast.bytes());
-        if self.look() < self.reserve_bytes() + lacking {
+        let free_bytes = self.look();
+        if free_bytes < self.reserve_bytes() + lacking {
             return;
         }
         if self.is_ballast_lent.swap(false, Relaxed) {
             *self.loan.lock() = Loan::default();
         }
-        let _ = self.ballast.renew_once();
+        let _ = self.ballast.renew_once(free_bytes.saturating_sub(self.least_ballast_bytes() / 2));
         if lacking > 0 {
             let _ = self.ballast.grow_to(bytes).map_err(|error| self.explain(error));
         }

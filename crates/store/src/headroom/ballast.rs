@@ -19,6 +19,7 @@ const BYTES_PER_SPARE: u64 = 64 << 10;
 pub struct Ballast {
     disk: Arc<dyn Disk>,
     path: PathBuf,
+    new_path: PathBuf,
     /// Held while the length changes, since cutting to a stale length would lengthen the file with a hole.
     cutting: Mutex<()>,
     is_renewed: AtomicBool,
@@ -34,6 +35,7 @@ impl Ballast {
         Self {
             disk,
             path: dir.join("ballast"),
+            new_path: dir.join("ballast.new"),
             cutting: Mutex::default(),
             is_renewed: AtomicBool::new(false),
             spares_dir: dir.join("spares"),
@@ -52,15 +54,31 @@ impl Ballast {
         self.disk.open(&self.path, Open::OrCreate)?.allocate(bytes)
     }
 
-    /// Allocates a file that an earlier process has left anew. A copy of it may be one extent, which btrfs frees only whole.
-    pub fn renew_once(&self) -> io::Result<()> {
+    /// Allocates a file that an earlier process has left anew, once a second one fits in `room_bytes`. A copy of it may be
+    /// one extent, which btrfs frees only whole. The old one goes last, since the process may die or the disk fill meanwhile.
+    pub fn renew_once(&self, room_bytes: u64) -> io::Result<()> {
         let _cutting = self.cutting.lock();
-        if self.is_renewed.swap(true, Relaxed) {
+        if self.is_renewed.load(Relaxed) {
             return Ok(());
         }
-        let bytes @ 1.. = self.bytes() else { return Ok(()) };
-        let file = self.disk.open(&self.path, Open::Existing)?;
-        file.truncate(0).and_then(|()| file.allocate(bytes))
+        let bytes = self.bytes();
+        self.is_renewed.store(bytes <= room_bytes, Relaxed);
+        if !(1..=room_bytes).contains(&bytes) {
+            return Ok(());
+        }
+        let old = self.disk.open(&self.path, Open::Existing)?;
+        let allocated = self.disk.open(&self.new_path, Open::New)?.allocate(bytes);
+        let replaced = allocated.and_then(|()| self.disk.rename(&self.new_path, &self.path));
+        replaced.inspect_err(|_| self.drop_unfinished())?;
+        // A removed file may give its blocks back only by and by.
+        old.truncate(0)
+    }
+
+    /// Removes what a renewal has left behind.
+    pub fn drop_unfinished(&self) {
+        if self.disk.size(&self.new_path).is_ok() {
+            let _ = self.disk.remove(&self.new_path);
+        }
     }
 
     /// Gives up `bytes`, or everything if less than `least_bytes` would be left.
