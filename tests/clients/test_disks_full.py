@@ -176,7 +176,7 @@ def test_a_run_that_starts_just_after_the_disk_was_filled_is_promised_no_room(la
         filler.unlink()
 
 
-@pytest.mark.bug("B1085", open="the stores waited for room")
+@pytest.mark.bug("B1085")
 def test_stores_through_a_mapping_go_on_though_another_program_has_filled_the_disk(labs: Labs) -> None:
     source = """
 import mmap, os

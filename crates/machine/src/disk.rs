@@ -74,6 +74,8 @@ pub trait File: Send + Sync + 'static {
     fn sync(&self) -> io::Result<()>;
     /// Sets blocks aside for later writes to these bytes, if the filesystem can. Nothing that can be read changes.
     fn reserve(&self, offset: u64, len: u64);
+    /// Keeps the append of these bytes from taking more blocks than they need. Nothing that can be read changes.
+    fn fit(&self, _offset: u64, _len: u64) {}
     /// Makes a file that holds nothing of value take up `size` bytes of the disk.
     fn allocate(&self, size: u64) -> io::Result<()> {
         self.write_at(&vec![0; size as usize], 0)

@@ -21,6 +21,7 @@ pub(crate) const WITHOUT_TIMES: StatxFlags = StatxFlags::TYPE.union(StatxFlags::
 const BLOCK_BYTES: u64 = 4096;
 /// How often a write to good blocks is made again, while readers keep caching a bad unit around them.
 const WRITE_TRIES: usize = 64;
+const XFS_MAGIC: u32 = 0x5846_5342;
 
 impl File for fs::File {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
@@ -70,6 +71,13 @@ impl File for fs::File {
 
     fn reserve(&self, offset: u64, len: u64) {
         let _ = rustix::fs::fallocate(self, rustix::fs::FallocateFlags::KEEP_SIZE, offset, len);
+    }
+
+    /// XFS allocates ahead of a file that grows, and shows those blocks as used for minutes.
+    fn fit(&self, offset: u64, len: u64) {
+        if rustix::fs::fstatfs(self).is_ok_and(|it| it.f_type as u32 == XFS_MAGIC) {
+            self.reserve(offset, len);
+        }
     }
 
     fn allocate(&self, size: u64) -> io::Result<()> {

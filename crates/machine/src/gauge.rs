@@ -228,6 +228,13 @@ impl File for WatchedFile {
         });
     }
 
+    fn fit(&self, offset: u64, len: u64) {
+        let _ = self.gauge.call(self.path.clone(), 0, || {
+            self.file.fit(offset, len);
+            Ok(())
+        });
+    }
+
     fn allocate(&self, size: u64) -> io::Result<()> {
         self.gauge.call(self.path.clone(), 0, || self.file.allocate(size))
     }

@@ -237,6 +237,7 @@ impl Segment {
         let file = self.open_for_writing()?;
         for chunk in chunks {
             assert_eq!((chunk.segment, chunk.offset), (self.id, self.written()), "appends leave no gap");
+            headroom.fit(&*file, chunk.offset, chunk.bytes.len() as u64);
             let write = || file.write_at(&chunk.bytes, chunk.offset);
             let written = if may_use_ballast { self.folder.insist(chunk, write) } else { write() };
             written.map_err(|error| headroom.explain(error))?;

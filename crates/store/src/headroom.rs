@@ -185,6 +185,13 @@ impl Headroom {
         self.free_bytes() < self.reserve_bytes()
     }
 
+    /// Blocking. Call before an append, so that the filesystem wastes none of the last room.
+    pub fn fit(&self, file: &dyn File, offset: u64, len: u64) {
+        if self.free_bytes() < 2 * self.reserve_bytes() {
+            file.fit(offset, len);
+        }
+    }
+
     /// What cleaning and healing may use. The rest is for the commits that delete.
     pub fn spare_bytes(&self) -> u64 {
         self.free_bytes().saturating_sub(self.least_ballast_bytes() / 4)

@@ -19,6 +19,7 @@ mod switchboard;
 pub use attachment::{Guard, Services};
 pub use connection::serve;
 use keelbox_enclave::{Txn, TxnError, files::FileError};
+pub use layout::EXTENT_BYTES;
 pub use switchboard::Switchboard;
 
 /// Makes `body` a transaction. The region's errors go to the region, and any other undoes the writes.

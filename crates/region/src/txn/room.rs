@@ -25,6 +25,8 @@ pub struct Overdraft {
 const PROMISED_SHARE: u64 = 4;
 /// Bookkeeping may add this share of the ballast.
 const GROWTH_SHARE: u64 = 16;
+/// A write that adds under this share of its values only replaces, as one does that splits an extent and so adds a key.
+const REPLACING_SHARE: i64 = 64;
 
 impl State {
     /// What the host has applied and not yet written, but for other tenants' open commits.
@@ -97,6 +99,8 @@ impl Txn<'_> {
         // A delete of many keys may note how far it has got, in a small part of what their entries took.
         let leaves_values = value_bytes as i64 > removed_keys.max(0) * (MAX_OVERHEAD_BYTES as i64 / 8);
         let only_deletes = deletes && removed_keys >= 0 && !leaves_values;
+        // The floor alone bounds those, or a long run of them would use up what bookkeeping may add, and wait for good.
+        let growth = if growth < value_bytes as i64 / REPLACING_SHARE { growth.min(0) } else { growth };
         self.access.with(|state| {
             let growth_bytes = state.overdraft.growth_bytes.saturating_add_signed(growth);
             let may_overdraw = uses_reserve && growth_bytes <= config.ballast_bytes / GROWTH_SHARE;

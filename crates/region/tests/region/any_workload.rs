@@ -381,6 +381,27 @@ fn a_large_overwrite_that_waits_starts_the_cleaner_before_the_disk_is_about_full
     assert!((0..1000).any(|_| cell.write(0, overwrite)), "it waits beside dead bytes: {:?}", room(&cell));
 }
 
+/// B1085.
+#[test]
+fn overwrites_that_split_their_values_go_on_though_another_program_has_filled_the_disk() {
+    let config = Config { reserve_bytes: 1 << 20, ballast_bytes: 512 << 10, ..large_disk_config() };
+    let mut cell = Cell::on(&[16 << 20], &config, SmallRng::seed_from_u64(0));
+    cell.tenants[0].value_bytes = 7800;
+    while cell.tenants[0].keys.len() < 320 {
+        assert!(cell.add(0));
+    }
+    cell.hosts[0].store.check_space();
+    cell.hosts[0].fill();
+    for (number, key) in cell.tenants[0].keys.clone().iter().enumerate() {
+        let split = |txn: &mut Txn<'_>| {
+            txn.waive_quota();
+            txn.put(Space::Records, key, vec![3; 3900].into())?;
+            txn.put(Space::Records, format!("{number:0118}").as_bytes(), vec![3; 3900].into())
+        };
+        assert!((0..1000).any(|_| cell.write(0, split)), "overwrite {number} waits");
+    }
+}
+
 #[test]
 fn whatever_was_admitted_a_delete_and_its_cleaning_still_fit() {
     let fails = |&seed: &u64| std::panic::catch_unwind(|| run(seed)).is_err();

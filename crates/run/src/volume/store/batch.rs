@@ -3,8 +3,9 @@
 use std::{collections::BTreeMap, ops::Range};
 
 use bytes::Bytes;
-use keelbox_volume::protocol::{
-    Change, Edit, MAX_FRAME_BYTES, MAX_PUNCH_BYTES, MAX_RUN_BYTES, MAX_STEPS, MAX_TRUNCATIONS,
+use keelbox_volume::{
+    EXTENT_BYTES,
+    protocol::{Change, Edit, MAX_FRAME_BYTES, MAX_PUNCH_BYTES, MAX_RUN_BYTES, MAX_STEPS, MAX_TRUNCATIONS},
 };
 
 use super::runs::Runs;
@@ -22,6 +23,8 @@ pub struct Batch {
     edits: usize,
     truncations: usize,
     punched_bytes: u64,
+    /// What the owner must write again, of the extents that its writes cover in part.
+    rewritten_bytes: u64,
     /// The memory that it holds, at most.
     pub held_bytes: u64,
     /// What it adds under the quota, at most.
@@ -60,13 +63,18 @@ impl Batch {
         }
     }
 
-    pub fn write(&mut self, file: u64, offset: u64, bytes: Bytes, was_empty: bool) {
+    pub fn write(&mut self, file: u64, offset: u64, bytes: Bytes, old_size: u64) {
+        if offset < old_size {
+            let (extent, end) = (EXTENT_BYTES as u64, offset + bytes.len() as u64);
+            self.rewritten_bytes +=
+                offset % extent + end.next_multiple_of(extent).min(old_size).saturating_sub(end);
+        }
         self.edits += 1;
         self.held_bytes += STEP_BYTES + bytes.len() as u64;
         self.growth_bytes += growth(bytes.len());
         self.files
             .entry(file)
-            .or_insert(File { is_new: was_empty, ..File::default() })
+            .or_insert(File { is_new: old_size == 0, ..File::default() })
             .runs
             .insert(offset, bytes);
     }
@@ -101,7 +109,8 @@ impl Batch {
     pub fn is_full(&self) -> bool {
         // An edit can split an earlier run in two.
         self.rows.len().max(2 * self.edits + self.truncations) > MAX_STEPS - MAX_CALL_STEPS
-            || self.held_bytes >= MAX_FRAME_BYTES as u64 / 2
+            // A change cannot be split later, and must fit in what a full disk has left.
+            || self.held_bytes + self.rewritten_bytes >= MAX_FRAME_BYTES as u64 / 2
             || self.truncations == MAX_TRUNCATIONS
             || self.punched_bytes > MAX_PUNCH_BYTES - MAX_CALL_PUNCH_BYTES
     }

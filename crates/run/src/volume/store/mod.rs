@@ -267,7 +267,7 @@ impl Store {
         };
         self.outdate(file, offset..end);
         self.bytes.insert(file, offset, bytes);
-        self.change(|batch| batch.write(file, offset + known as u64, new, old_size == 0));
+        self.change(|batch| batch.write(file, offset + known as u64, new, old_size));
     }
 
     pub fn truncate(&mut self, file: u64, len: u64) {
