@@ -46,5 +46,5 @@ and then deletes everything. Each row is a separate fault.
 
 ## What is left
 
-If something else has taken all but the ballast, only 4 MiB lie above the floor. Stores that are spread evenly over a large file then
-leave too little in any one segment to pay for its move, and the program waits until there is room. Deletes go on.
+If something else has taken all but the ballast, only 4 MiB lie above the floor. A volume's change [must fit in that](bugs/B1085-mapped-stores-stall-on-a-full-btrfs.md),
+and so must the keys that its stores add. Past that the program waits until there is room. Deletes go on.

@@ -22,20 +22,32 @@ There were three, and each left accepted writes with no room.
 2. On btrfs a file is allocated in pieces of 128 KiB. A host allocates the ballast that it finds anew, since that may be a copy or an older release's.
 3. The owner looks at its disk when a volume is opened or resumed.
 
-**A stall is open.** If another program has filled the disk, [the cleaner has too little room](../full-disk-invariant.md#what-is-left) for evenly spread stores, and the run waits until there is more. That shows every time, and has an expected-failure test.
+## A second round
 
-The first test has also timed out since these fixes, with no other program on the disk: once each on ext4, btrfs and XFS, on a very busy machine. None was traced. On XFS only 120 KiB were free, and on btrfs the host could not save its usage file. So the host seems to use up its own reserve. [B1443](B1443-a-large-store-waits-beside-dead-bytes.md) was another way to stall.
+The test still stalled now and then: in 2 of 18 runs on a very busy machine. It did so every time if another program had filled the disk. Two stalled hosts showed three more causes. [B1443](B1443-a-large-store-waits-beside-dead-bytes.md) was a fourth.
+
+| Cause | Fix |
+|---|---|
+| A page of 4 KiB rewrites its extent of 16 KiB, so a change of 2 MiB took 8 MiB. A change cannot be split, and a ballast has only 4 MiB above the floor | `keelbox run` counts the whole extents when it decides that a change is full |
+| Each such store adds a key or two. Those came out of the 512 KiB that bookkeeping may add to a full disk, and then every change was refused | A write that adds under a sixty-fourth of its values is bounded by the floor alone |
+| XFS allocates ahead of a growing file, and shows those blocks as used for five minutes. The cleaner's files so held 11 MiB, of a reserve of 20 | With under twice the reserve free, an append of the cleaner or an upload first allocates just its own blocks |
 
 ## Test
 
-`test_stores_through_a_mapping_go_on_when_the_disk_is_full[btrfs]` in `tests/filesystems`, and `pytest tests/clients -k B1085`.
+`test_stores_through_a_mapping_go_on_when_the_disk_is_full[btrfs]` and `test_cleaning_on_a_full_disk_takes_no_more_blocks_than_it_needs` in `tests/filesystems`, `pytest tests/clients -k B1085`, and `overwrites_that_split_their_values_go_on_though_another_program_has_filled_the_disk` in `crates/region`.
 
 ## Cost
 
 A btrfs with under a quarter free, and under 4 GiB, commits up to five times a second. Each opening of a volume takes a `statfs`.
+
+Scattered writes of 4 KiB make up to four times as many changes. That was not timed.
+
+On a full disk, evenly spread stores are slow, since the cleaner moves ten or more bytes for each that it frees. On a very busy machine the test took 18 to 34 s in ten runs, and 257 and 305 s in two.
 
 At first it also called a disk full too soon, which is [B1304](B1304-btrfs-with-room-is-called-full.md).
 
 ## What failed
 
 The stores were blamed, but the first stall came while `cat` filled the disk. Allocating in pieces seemed to change nothing, since the test copies its ballast from another disk.
+
+The stall beside another program was put down to dead bytes that were too thinly spread to clean. The change was too large to fit.

@@ -28,15 +28,26 @@ from waiting import within
 DISK_BYTES = 320 * MIB
 # Only ends a test that would otherwise hang.
 PATIENCE_SECONDS = 120
+COMMIT_TAG, FRAME_OVERHEAD = 0x11, 20
 
 
 def eventually(what: str, holds: Callable[[], object]) -> None:
     assert within(PATIENCE_SECONDS, holds), f"it never happened that {what}"
 
 
+def is_in_a_commit(segment: bytes, offset: int) -> bool:
+    start = end = 0
+    while end <= offset:
+        start, end = end, end + int.from_bytes(segment[end + 1 : end + 4], "little") + FRAME_OVERHEAD
+    return segment[start] == COMMIT_TAG
+
+
 def middle_of(file: Path) -> bytes:
     content = file.read_bytes().rstrip(b"\0")
     middle = len(content) // 2 // 4096 * 4096
+    # A commit that has been folded is dead, so only the scrub would read it.
+    while file.suffix == ".seg" and is_in_a_commit(content, middle):
+        middle += 4096
     return content[middle : middle + 512]
 
 
@@ -197,13 +208,12 @@ def test_a_flipped_bit_is_healed_on_a_host_and_on_a_replica(disk: Disk, is_cache
         assert not segment.exists() or segment.read_bytes() == intact
 
 
-@pytest.mark.parametrize("limit", ["size", "quota"])
-def test_a_tenant_that_fills_the_disk_gives_it_back_by_deleting(
-    disk: Disk, limit: str, request: pytest.FixtureRequest
-) -> None:
+# Only btrfs has a quota that holds for root.
+@pytest.mark.parametrize(
+    ("disk", "limit"), [*((kind, "size") for kind in MKFS), ("btrfs", "quota")], indirect=["disk"]
+)
+def test_a_tenant_that_fills_the_disk_gives_it_back_by_deleting(disk: Disk, limit: str) -> None:
     if limit == "quota":
-        if "btrfs" not in request.node.name:
-            pytest.skip("only btrfs has a quota that holds for root")
         run("btrfs", "quota", "enable", disk.path)
         run("btrfs", "qgroup", "limit", "120M", disk.path)
     with fleet_on(disk, ["host-0"], "--hosts", "1", "--tenants", "2") as fleet:
@@ -231,8 +241,7 @@ def test_a_host_that_something_else_has_filled_still_reads_and_deletes(disk: Dis
         assert records.mget(0, 1, "new") == [value, None, value]
 
 
-def test_a_host_that_was_killed_starts_on_a_disk_with_no_free_block(disk: Disk) -> None:
-    flags = ["--hosts", "1", "--tenants", "1"]
+def kill_a_host_with_a_key(disk: Disk, *flags: str) -> None:
     with fleet_on(disk, ["host-0"], *flags) as fleet:
         records = client(fleet, fleet.tenants[0])
         insist(records.set, "key", "kept")
@@ -241,12 +250,48 @@ def test_a_host_that_was_killed_starts_on_a_disk_with_no_free_block(disk: Disk) 
     logs = list(disk.path.glob("host-0/log/*"))
     if len(logs) == 1:
         logs[0].with_name("x" * len(logs[0].name)).touch()
+
+
+def test_a_host_that_was_killed_starts_on_a_disk_with_no_free_block(disk: Disk) -> None:
+    flags = ["--hosts", "1", "--tenants", "1"]
+    kill_a_host_with_a_key(disk, *flags)
     disk.fill()
     with fleet_on(disk, ["host-0"], *flags) as fleet:
         records = client(fleet, fleet.tenants[0])
         insist(records.get, "key")
         assert records.get("key") == b"kept"
         insist(records.delete, "key")
+
+
+@pytest.mark.bug("B1246", open="the host serves no read")
+@pytest.mark.parametrize("disk", ["xfs"], indirect=True)
+def test_a_killed_host_whose_ballast_has_gone_serves_reads_on_a_full_disk(disk: Disk) -> None:
+    kill_a_host_with_a_key(disk, "--hosts", "1", "--tenants", "1")
+    (disk.path / "host-0/ballast").unlink()
+    run("sync", "-f", disk.path)
+    disk.fill()
+    fleet = Fleet(disk.path.with_name("fleet"))
+    with ExitStack() as undo:
+        for node in fleet.cluster["ledger"] + fleet.cluster["hosts"]:
+            undo.callback(undo.enter_context(subprocess.Popen(node["argv"])).kill)
+        records = client(fleet, fleet.tenants[0])
+        assert within(15, lambda: is_taken(lambda: records.get("key"))), "the host serves no read"
+        assert records.get("key") == b"kept"
+
+
+@pytest.mark.bug("B1085")
+@pytest.mark.parametrize("disk", ["xfs"], indirect=True)
+def test_cleaning_on_a_full_disk_takes_no_more_blocks_than_it_needs(disk: Disk) -> None:
+    with fleet_on(disk, ["host-0"], "--hosts", "1", "--tenants", "1") as fleet:
+        records, value = client(fleet, fleet.tenants[0]), os.urandom(8000)
+        for first in range(0, 4000, 50):
+            insist(records.mset, dict.fromkeys(range(first, first + 50), value))
+        disk.fill(leave=8 * MIB)
+        old = set(disk.path.rglob("*.seg"))
+        insist(records.delete, *range(0, 4000, 4))
+        eventually("it is cleaned", lambda: sum(not path.exists() for path in old) >= 6)
+    new = [path.stat() for path in set(disk.path.rglob("*.seg")) - old]
+    assert sum(it.st_blocks * 512 for it in new) < 1.02 * sum(it.st_size for it in new)
 
 
 def test_a_write_that_is_larger_than_the_free_space_is_refused_and_harms_nothing(disk: Disk) -> None:
@@ -369,6 +414,7 @@ with open("large", "r+b") as file, mmap.mmap(file.fileno(), 0) as pages:
 """
 
 
+@pytest.mark.bug("B1085")
 def test_stores_through_a_mapping_go_on_when_the_disk_is_full(disk: Disk) -> None:
     with fleet_on(disk, ["host-0"], "--hosts", "1", "--tenants", "1") as fleet:
         runner = Runner(fleet, fleet.tenants[0])
