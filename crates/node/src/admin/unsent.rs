@@ -77,7 +77,7 @@ pub(super) async fn remove_files(env: &Env, draft: &Head) -> Option<()> {
     let seeded = &Vec::from_iter(segments.into_iter().map(|segment| Extent { segment, len: 0 }));
     let unseed = |mirror| async move {
         let mut retry = RETRY;
-        while !env.mirrors.unseed(mirror, draft, &seeded).await {
+        while !env.mirrors.unseed(mirror, draft, seeded).await {
             sleep(retry.pause()).await;
         }
     };
