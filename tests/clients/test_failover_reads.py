@@ -94,9 +94,9 @@ def test_a_write_that_no_mirror_takes_is_given_up_and_reads_of_its_keys_are_answ
     assert (records, objects.result()) == ({repr([b"old", [b"key"], 1])}, {repr((200, b"old"))})
     # After 4 s a write is told that it is late instead. A busy machine can take that long to notice a pause.
     answer = writes[0].result()
-    assert isinstance(answer, Error) and (answer.startswith("TRYAGAIN too few copies") or not is_killed), (
-        answer
-    )
+    assert isinstance(answer, Error), answer
+    # Only one disk can record that it has failed.
+    assert (answer.startswith("UNKNOWN") and "too few copies" in answer) or not is_killed, answer
 
 
 def alone(*command: Word) -> list[tuple[Word, ...]]:

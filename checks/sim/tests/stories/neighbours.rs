@@ -198,7 +198,8 @@ fn a_tenant_comes_back_by_itself_after_a_passing_fault() {
     play(one_host(), |fleet, host| {
         let disk = fleet.world.disk(host).clone();
         disk.set_faults(Faults { read: 1.0, write: 1.0, sync: 1.0 });
-        assert!(matches!(fleet.ask(host, 0, Request::Put(0)), Err(Error::TryAgain(_))));
+        // No disk can record that the first has failed.
+        assert!(matches!(fleet.ask(host, 0, Request::Put(0)), Err(Error::Unknown(_))));
         fleet.run_for(3000);
         disk.set_faults(Faults::default());
         insist(fleet, host, Request::Put(0));

@@ -3,24 +3,21 @@
 //! A generation that fails may have sealed commits which it will never anchor. On a disk those look like acknowledged ones,
 //! so a reinstatement would keep them. The holders therefore record them as **void** before their writers are answered.
 //!
-//! The answer is certain once two holders have synced that, or the only one. A ledger that still answers counts as one, since
-//! it too says that the commits have no anchor. Otherwise the writers get `UNKNOWN`.
+//! The answer is certain once two holders have synced that, or the only one. Otherwise the writers get `UNKNOWN`.
 
-use std::{sync::Arc, time::Duration};
+use std::{future::ready, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use keelbox_chain::{Digest, HostName, TenantName};
 use keelbox_machine::level::Level;
 use keelbox_seal::{Peer, Role};
 use keelbox_wire::{Services, rpc};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use crate::{Env, serving::Serving};
 
 pub(super) const SERVICE: &str = "voids";
-/// How long the holders are awaited before the ledger counts for one of them.
-const HOLDERS_PATIENCE: Duration = Duration::from_millis(250);
-/// The answers wait no longer in all.
+/// The answers wait no longer.
 const PATIENCE: Duration = Duration::from_millis(750);
 
 pub(super) fn register(env: &Arc<Env>, services: &mut Services) {
@@ -57,23 +54,11 @@ impl Serving {
     async fn record_voids(&self, commits: &[Digest]) -> bool {
         let descriptor = self.head.lock().descriptor().clone();
         let holders = [&descriptor.owner.host].into_iter().chain(&descriptor.mirrors);
-        let mut calls = FuturesUnordered::from_iter(
+        let calls = FuturesUnordered::from_iter(
             holders.map(|host| self.env.void_on(host, &descriptor.name, commits)),
         );
-        let mut wanted = calls.len().min(2);
-        let mut ledger = std::pin::pin!(async {
-            tokio::join!(self.env.ledger.head(&descriptor.name), sleep(HOLDERS_PATIENCE))
-        });
-        let mut has_ledger = false;
-        while wanted > 0 {
-            tokio::select! {
-                biased;
-                Some(is_synced) = calls.next() => wanted -= usize::from(is_synced),
-                _ = &mut ledger, if !has_ledger => (has_ledger, wanted) = (true, wanted - 1),
-                else => return false,
-            }
-        }
-        true
+        let wanted = calls.len().min(2);
+        calls.filter(|is_synced| ready(*is_synced)).take(wanted).count().await == wanted
     }
 }
 
