@@ -15,8 +15,16 @@ Unless the ledger has been forced, a first boot asks only the tenant's holders w
 
 ## Fix
 
-None: this is open, and no fix was tried. Waiting for every host would let one dead host stop all boots after a plain power cut. Asking those that run would close the gap only for a stand-in that runs.
+In part. An only holder that has found the group to lack a milestone asks every host before its first boot. If one has been silent since the rewind, it makes the chain unchecked.
 
 ## Test
 
-`pytest tests/clients -k B1401`, which is expected to fail.
+`pytest tests/clients -k B1401`. One of those is expected to fail.
+
+## Cost
+
+After a rewind, a tenant with one copy does not boot while any host has yet to answer, until `reinstate --without`.
+
+## Still open
+
+An owner that stopped before the ledger's copy was made cannot notice. Its disk and the ledger's are then as after a plain power cut with no suspension. Waiting for every host there would let one dead host stop all such tenants.

@@ -114,6 +114,37 @@ def test_an_owner_asks_the_host_that_stood_in_for_it_before_it_serves(labs: Labs
     assert answer != b"v", "the suspended tenant was served"
 
 
+@pytest.mark.bug("B1401")
+@pytest.mark.parametrize("returns", [False, True])
+def test_an_owner_that_knows_of_a_rewind_waits_for_its_stand_in(labs: Labs, returns: bool) -> None:
+    lab = labs.start("--copies=1", "--ledger-groups=1", hosts=2, tenants=0)
+    tenant = create(lab, "late", "--host", "host-0")
+    lab.insist(tenant, "SET", "k", "v")
+    save_ledger(lab)
+    # The owner hears how far the ledger has got.
+    time.sleep(3)
+    lab.stop("host-0")
+    lab.admin("tenant", "suspend", tenant.name)
+    lab.stop("host-1")
+    with ledger_going_back(lab):
+        pass
+    lab.start("host-0")
+
+    def says(text: str) -> bool:
+        answer = lab.ask(tenant, "GET", "k")
+        assert answer != b"v", "the suspended tenant was served"
+        return text in str(answer)
+
+    eventually("it says why", lambda: says("no answer from host-1"))
+    if returns:
+        lab.start("host-1")
+        reinstate(lab)
+        eventually("the suspension holds", lambda: says("SUSPENDED"))
+    else:
+        reinstate(lab, "--without", "host-1")
+        assert lab.insist(tenant, "GET", "k") == b"v"
+
+
 @pytest.mark.bug("B741", open="it waits for the operator")
 def test_a_new_group_outlasts_a_lost_disk_though_a_replica_has_stored_nothing_yet(labs: Labs) -> None:
     lab = labs.start("--ledger-groups=1", tenants=0)

@@ -225,7 +225,7 @@ impl Env {
     }
 
     /// Fails if any host has seen a head that the ledger lacks. That tells more than a stamp, and an operator may be acting on it.
-    async fn require_none_seen(&self, head: &Head) -> Result<(), Error> {
+    pub(super) async fn require_none_seen(&self, head: &Head) -> Result<(), Error> {
         for (_, lineages) in self.mirrors.canvass(head).await {
             lineages.iter().flatten().for_each(|lineage| self.mirrors.seen().note(lineage.head()));
         }

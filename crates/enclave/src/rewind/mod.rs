@@ -15,10 +15,10 @@ mod saved;
 mod stamps;
 mod voids;
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::future::join_all;
-use keelbox_chain::{Head, TenantName};
+use keelbox_chain::{Head, HostName, TenantName};
 use keelbox_mirror::{Lost, Reading};
 use keelbox_wire::Services;
 use tokio::{
@@ -132,12 +132,15 @@ impl Env {
 
     /// Fails if the name's group is known to have gone back, and a host that may keep such a tenant has been silent since.
     async fn require_all_heard(&self, name: &TenantName) -> Result<(), Error> {
-        let unheard = Box::pin(self.mirrors.unheard_since_rewind(self.ledger.group_of(name)));
-        let unheard = timeout(self.limits.boot_wait, unheard).await.map_err(|_| ledger_out_of_reach())?;
-        let Some(host) = unheard.first() else { return Ok(()) };
+        let Some(host) = self.unheard_since_rewind(name).await?.pop_first() else { return Ok(()) };
         Err(Error::TryAgain(format!(
             "{AWAITS_HOLDERS}, and {host} may keep a tenant of that name: start it, or revoke it"
         )))
+    }
+
+    async fn unheard_since_rewind(&self, name: &TenantName) -> Result<BTreeSet<HostName>, Error> {
+        let unheard = Box::pin(self.mirrors.unheard_since_rewind(self.ledger.group_of(name)));
+        timeout(self.limits.boot_wait, unheard).await.map_err(|_| ledger_out_of_reach())
     }
 
     /// The heads of these names, or of all, that this host has seen published and that the ledger lacks now.

@@ -84,7 +84,23 @@ impl Env {
             return Ok(());
         }
         let (stamps, are_all) = self.stamps_of(head, others, patience).await?;
+        let are_all = are_all && !Box::pin(self.may_have_a_silent_stand_in(head)).await?;
         self.require_not_behind(head, stamps, are_all).await
+    }
+
+    /// While an only holder is down, any other host saves a suspension or a new secret in its place. So after a rewind all are asked.
+    async fn may_have_a_silent_stand_in(&self, head: &Head) -> Result<bool, Error> {
+        if head.descriptor().holders().any(|it| *it != self.me.host) {
+            return Ok(false);
+        }
+        let name = &head.descriptor().name;
+        let is_any_silent = !self.unheard_since_rewind(name).await?.is_empty();
+        if self.ledger.lost_milestones(self.ledger.group_of(name)).is_empty()
+            || self.are_rewinds_settled(head).await?
+        {
+            return Ok(false);
+        }
+        self.require_none_seen(head).await.map(|()| is_any_silent)
     }
 
     /// The same, for an owner that boots again after its generation has failed. It knows all that it has acknowledged, so it
@@ -227,7 +243,7 @@ impl Env {
         if is_log_read && are_ends_read && is_unread != Some(true) {
             return Ok(stamps);
         }
-        if self.may_leave_unread(&head).await? {
+        if self.are_rewinds_settled(&head).await? {
             return Ok(stamps);
         }
         // What can be read may tell enough.
@@ -236,9 +252,9 @@ impl Env {
         Err(unread())
     }
 
-    /// Whether no rewind that this host knows of has left anything of `head`'s tenant in doubt. A bad block outlasts a
-    /// reinstatement, and must not have that doubted too.
-    async fn may_leave_unread(&self, head: &Head) -> Result<bool, Error> {
+    /// Whether no rewind that this host knows of has left anything of `head`'s tenant in doubt. A bad block or a dead host
+    /// outlasts a reinstatement, and must not have that doubted too.
+    async fn are_rewinds_settled(&self, head: &Head) -> Result<bool, Error> {
         let rewound = self.ledger.has_gone_back(self.ledger.group_of(&head.descriptor().name));
         timeout(self.limits.boot_wait, rewound).await.map_err(|_| ledger_out_of_reach())?;
         let kind = head.last.fence().map(|it| it.kind);
