@@ -26,4 +26,4 @@ That tenant needs `reinstate`, though it has lost nothing. Release 0.7.0 served 
 
 ## What it does not cover
 
-A fence that was already on its way when the replicas stopped is sent again with no new look. That was found by reading, and has no test.
+A fence that was already on its way when the replicas stopped is sent again with no new look. Its test is expected to fail at times.

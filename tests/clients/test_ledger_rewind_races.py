@@ -5,11 +5,11 @@ import time
 from contextlib import closing
 
 import pytest
-from fleet import KEELBOX
-from lab import Labs, via
+from fleet import KEELBOX, Tenant
+from lab import Lab, Labs, via
 from operating import WENT_BACK, await_refusal, create, ledger_going_back, save_ledger
 from raw import Error
-from test_ledger_power_cuts import reinstate
+from test_ledger_power_cuts import reinstate, start_with_read_errors
 from waiting import eventually, within
 
 
@@ -26,7 +26,34 @@ def test_a_write_in_doubt_forks_no_tenant(labs: Labs) -> None:
         with ledger_going_back(lab):
             assert isinstance(client("SET", "other", "in doubt"), Error)
             time.sleep(3)
+    write_and_see_no_fork(lab, tenant)
 
+
+@pytest.mark.bug("B1402", open="it has forked")
+def test_a_fence_that_is_on_its_way_as_the_ledger_goes_back_forks_no_tenant(labs: Labs) -> None:
+    lab = labs.start("--copies=1", "--ledger-groups=1", hosts=1)
+    tenant = lab.tenants[0]
+    lab.insist(tenant, "SET", "k", "before")
+    with closing(lab.connect(tenant)) as client:
+        save_ledger(lab)
+        time.sleep(3)
+        lab.pause(*lab.replicas)
+        assert isinstance(client("SET", "other", "in doubt"), Error)
+    lab.kill(*lab.nodes)
+    for replica in lab.replicas:
+        start_with_read_errors(lab, replica, "no-such-file")
+    lab.admin("audit", tenant.name)
+    # The ledger still answers reads, and cannot store the fence.
+    for replica in lab.replicas:
+        (lab.folder / f"{lab.nodes[replica]['pid']}.hangs").touch()
+    lab.start(tenant.host)
+    time.sleep(2)
+    with ledger_going_back(lab):
+        pass
+    write_and_see_no_fork(lab, tenant)
+
+
+def write_and_see_no_fork(lab: Lab, tenant: Tenant) -> None:
     def is_written() -> bool:
         answer = lab.ask(tenant, "SET", "k", "after")
         if WENT_BACK in str(answer):
