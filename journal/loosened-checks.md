@@ -52,7 +52,7 @@ B500's test is arithmetic, and was not repeated. `four_groups_spread_from_three_
 | The ledger's `overlap.rs` | It holds only the log's syncs, since the note has its own (B802) | Fair; overlapping syncs of the note are left out |
 | The simulator's reinstatement | It accepts `Obstacle::Damaged` without checking for damage | Slightly looser |
 | `test_ledger_silent_holders.py` | The other host now notices the rewind, so the old cases remove its `heads`. A new case demands the refusal (B1005) | Fair, and narrower |
-| A mapping on a full btrfs | It is left out as an expected failure (B1085) | Looser |
+| A mapping on a full btrfs | It was left out as an expected failure (B1085), and runs again | Restored |
 | A crowded host's restart | It demanded no syncs, and now counts them (B810) | Looser, and fair |
 | The archive's short `--keep` | Since B827 it thins nothing between kept points | Looser |
 | The comparison with Valkey | Valkey's lag is capped at its own `XLEN`, since it has B866 too | Fair |

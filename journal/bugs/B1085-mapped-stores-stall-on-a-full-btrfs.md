@@ -34,7 +34,7 @@ The test still stalled now and then: in 2 of 18 runs on a very busy machine. It 
 
 ## Test
 
-`test_stores_through_a_mapping_go_on_when_the_disk_is_full[btrfs]` and `test_cleaning_on_a_full_disk_takes_no_more_blocks_than_it_needs` in `tests/filesystems`, `pytest tests/clients -k B1085`, and `overwrites_that_split_their_values_go_on_though_another_program_has_filled_the_disk` in `crates/region`.
+`test_stores_through_a_mapping_go_on_when_the_disk_is_full[btrfs]` and `test_cleaning_on_a_full_disk_takes_no_more_blocks_than_it_needs` in `tests/filesystems`, `pytest tests/clients -k B1085`, and `overwrites_that_split_their_values_go_on_though_another_program_has_filled_the_disk` in `crates/region`. `scattered_pages_count_as_the_extents_that_they_rewrite` is in `crates/run`.
 
 ## Cost
 
@@ -51,3 +51,12 @@ At first it also called a disk full too soon, which is [B1304](B1304-btrfs-with-
 The stores were blamed, but the first stall came while `cat` filled the disk. Allocating in pieces seemed to change nothing, since the test copies its ballast from another disk.
 
 The stall beside another program was put down to dead bytes that were too thinly spread to clean. The change was too large to fit.
+
+## Still open
+
+Stores can still stall if another program has filled the disk, until there is room. `test_stores_through_a_mapping_go_on_though_another_program_has_filled_the_disk` is expected to fail.
+
+- With a file of 30 MiB, that used to happen every time. It now did in 4 of 107 runs. In the one that was examined, 8.1 MiB were free and about 2 MiB seemed dead. The likely cause is that the dead bytes which the cleaner tolerates leave too little above the floor. Changes of 1 MiB, or no tolerance while a write waits, have not been tried.
+- With a store to every second page of 150 MiB, the run had not ended after 100 s. By estimate its new keys take more than the 4 MiB above the floor. That needs allocated room, as [B78](B78-deletes-fail-while-another-program-fills-the-disk.md) does.
+
+On XFS, commits and a mirror's copies are still appended with no exact allocation.

@@ -176,18 +176,22 @@ def test_a_run_that_starts_just_after_the_disk_was_filled_is_promised_no_room(la
         filler.unlink()
 
 
-@pytest.mark.bug("B1085")
-def test_stores_through_a_mapping_go_on_though_another_program_has_filled_the_disk(labs: Labs) -> None:
-    source = """
+@pytest.mark.bug("B1085", open="the stores waited for room")
+@pytest.mark.parametrize(("mib", "stores", "stride"), [(30, 2560, 1009), (150, 19200, 2)])
+def test_stores_through_a_mapping_go_on_though_another_program_has_filled_the_disk(
+    labs: Labs, mib: int, stores: int, stride: int
+) -> None:
+    """The smaller file seldom stalls."""
+    source = f"""
 import mmap, os
 with open('file', 'w+b', buffering=0) as file:
-    for _ in range(30):
+    for _ in range({mib}):
         file.write(os.urandom(1 << 20))
     pages = mmap.mmap(file.fileno(), 0)
     print('up')
     input()
-    for number in range(2560):
-        pages[number * 1009 % 7680 * 4096] ^= 1
+    for number in range({stores}):
+        pages[number * {stride} % {mib * 256} * 4096] ^= 1
         number % 100 or print(end='.')
 """
     lab = labs.start(hosts=1, disks={"host-0": Disk("tmpfs", 300)})
