@@ -511,3 +511,23 @@ def test_a_lock_to_read_says_nothing_early(runner: Runner, outside: Path) -> Non
         with ledger_paused(runner.fleet):
             run.stdin.write(b"\n")
             assert not within(1, is_locked), "the machine learns of work that is not anchored"
+
+
+@pytest.mark.bug("B321", open="the machine learns of work that is not anchored")
+def test_a_reader_of_a_named_pipe_says_nothing_early(runner: Runner, outside: Path) -> None:
+    os.mkfifo(pipe := outside / "pipe")
+    source = (
+        f"import os; print('ready'); input(); open('work', 'w'); os.open('{pipe}', os.O_NONBLOCK); input()"
+    )
+
+    def has_reader() -> bool:
+        with suppress(OSError):
+            os.close(os.open(pipe, os.O_WRONLY | os.O_NONBLOCK))
+            return True
+        return False
+
+    with runner.start(python(source)) as run:
+        assert read_line(run.stdout) == "ready\n" and run.stdin is not None
+        with ledger_paused(runner.fleet):
+            run.stdin.write(b"\n")
+            assert not within(1, has_reader), "the machine learns of work that is not anchored"

@@ -323,6 +323,15 @@ def test_a_version_that_is_moved_at_once_is_hidden(runner: Runner) -> None:
             assert not run.communicate(timeout=PATIENCE)[0], "the passing version was read"
 
 
+@pytest.mark.bug("B1440", open="the distant link was read")
+def test_a_hard_link_beyond_the_search_is_hidden(runner: Runner, tmp_path: Path) -> None:
+    (tmp_path / "secret").write_text(runner.tenant.secret)
+    script = "mkdir -p crowd/far; ln secret crowd/far; cd crowd; seq 20000 | xargs touch"
+    subprocess.run(shell(script), cwd=tmp_path, check=True)
+    command = shell(f"cat {tmp_path}/crowd/far/secret || true")
+    assert not runner.output(command, f"--secret-file={tmp_path}/secret"), "the distant link was read"
+
+
 @pytest.mark.bug("B1441")
 @pytest.mark.parametrize("base", ["/tmp", "/var/tmp"])
 def test_a_listing_follows_a_link_that_becomes_a_file_and_the_reverse(runner: Runner, base: str) -> None:
