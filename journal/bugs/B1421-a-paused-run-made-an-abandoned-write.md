@@ -16,7 +16,7 @@ The records port dated input from when it read it, on the ground that a pause ca
 
 The port keeps a pulse, as a host does since [B4](B4-woken-host-runs-an-abandoned-write.md), and refuses a write that may have waited through a pause of 4 s. Two things spare a program that was paused with its run:
 
-- The client is on the same machine, so the kernel says how many packets have come, and how old the last is. A single packet of under 0.2 s is new. So is all that comes after the socket has been emptied.
+- The client is on the same machine, so the kernel says how many packets have come, and how old the last is. A single packet of under a second is new. So is all that comes after the socket has been emptied.
 - After Ctrl-Z, the run resumes the program 0.6 s late, when its idle connections have been found empty.
 
 ## Test
@@ -36,5 +36,7 @@ Each read of the port makes one more system call. Its time was not measured.
 The first fix refused every write that might have waited, as a host does. The model that tested the fixes showed that Ctrl-Z and `fg` then failed a program's next write.
 
 The second refused writes only if their client had closed. But ioredis gives a write up and keeps its connection. That fix also took 16 KiB of unread input for a close, so a live connection's writes could fail for good.
+
+The third at first refused a write that came at once after the first reply, since the port had seen no silence in between. Repeating its test showed that.
 
 Asking the sandbox's first process whether it had been paused too was weighed. A signal to every `keelbox` stops both, while the program runs.

@@ -43,8 +43,10 @@ const SURE_BURST_BYTES: u64 = 16 << 10;
 
 /// A pause's aftermath, and the beat after it, with some slack.
 const CALMING: Duration = Duration::from_millis(600);
-/// No client gives a request up this soon.
-const NEW: Duration = Duration::from_millis(200);
+/// A run that is short of processor time seems to pause again and again.
+const MAX_CALMINGS: usize = 5;
+/// No stock client gives a request up this soon, and a busy run can take nearly as long to read it.
+const NEW: Duration = Duration::from_secs(1);
 
 /// What the kernel has taken from a client, whether or not it has been read.
 pub struct Intake {
@@ -125,7 +127,7 @@ impl Port {
 
     /// After a pause, waits until each idle connection has been found empty, so that nothing sent later seems old.
     pub async fn calm(&self) {
-        if self.pulse.recent_pause().is_some() {
+        for _ in (0..MAX_CALMINGS).take_while(|_| self.pulse.recent_pause().is_some()) {
             sleep(CALMING).await;
         }
     }
@@ -235,6 +237,10 @@ impl<Dial: Fn() -> BoxFuture<'static, Lane>> Guest<'_, Dial> {
                     self.woke = woke;
                 }
                 self.conversation.note_input(buffer.filled(), earliest, self.woke);
+                // The client may answer a reply before the next read, and that must not inherit this date.
+                if earliest < self.drained.0 {
+                    self.conversation.note_silence();
+                }
             }
             Poll::Ready(end) => {
                 end.unwrap_or_else(|error| self.note_failure(&error));
