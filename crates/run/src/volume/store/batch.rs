@@ -130,3 +130,21 @@ impl Batch {
 pub fn growth(bytes: usize) -> u64 {
     STEP_BYTES + (bytes + bytes / 128) as u64
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// B1085.
+    #[test]
+    fn scattered_pages_count_as_the_extents_that_they_rewrite() {
+        let pages_in_a_change = |old_size| {
+            let mut batch = Batch::default();
+            (1..).find(|number| {
+                batch.write(1, number * EXTENT_BYTES as u64, vec![0; 4096].into(), old_size);
+                batch.is_full()
+            })
+        };
+        assert_eq!([1 << 30, 0].map(pages_in_a_change), [Some(128), Some(501)]);
+    }
+}
