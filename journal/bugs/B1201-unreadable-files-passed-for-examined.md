@@ -24,7 +24,7 @@ While a part of its log cannot be read, a host keeps every stray and every copy 
 Healing replaced a whole bad block, with any unexamined commits behind the bytes that were wanted. Such a file is now set aside, and a copy of it is healed (`store/src/folder/unread.rs`). The segment stays unexamined until it has all of the old file's bytes, from there or from another holder.
 
 With one copy and an unread log, a host served the old data though it knew of the rewind. It now counts as silent before a boot if its log, or the end of any segment, cannot be read.
-A bad block outlasts a reinstatement, so the host saves for each tenant which rewinds are settled: those that it knew of when it last served the tenant, or saw it reinstated.
+A bad block outlasts a reinstatement, so the host saves for each tenant which rewinds are settled: those that it knew of when it last served or mirrored the tenant, or saw it reinstated.
 
 ## Test
 

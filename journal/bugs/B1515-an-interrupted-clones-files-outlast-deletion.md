@@ -14,7 +14,7 @@ They lie under an id that the ledger never got. A host keeps such a copy, since 
 
 ## Fix
 
-The builder syncs a mark in its scratch folder before it writes the new tenant's files, and removes that before it sends the creation (`node/src/admin/unsent.rs`). A start that finds a mark removes those files, and has the mirrors remove theirs. A recovery is built in the same way.
+The builder syncs a mark in its scratch folder before it writes the new tenant's files, and removes that before it sends the creation (`node/src/admin/unsent.rs`). A start that finds a mark removes those files, and has the mirrors remove theirs. A recovery is built in the same way. A builder that has been told to stop removes the files itself.
 
 An old disk can bring a mark back. So the files stay if the ledger or the host knows the tenant, or it has written anything. A mirror that has seen the real creation removes nothing.
 
@@ -29,3 +29,5 @@ A few more syncs for each clone or recovery. They were not timed.
 ## Still open
 
 The files stay until `tenant discard` if the builder dies between removing the mark and sending the creation, or never returns. So do a mirror's, if it stays down for 10 minutes after the builder's start, or stood in for another.
+
+The model that tried to break this fix left files in two more ways: the builder restarts again before it has reached the ledger, or the only other host is killed during the copy. None of these has a test.

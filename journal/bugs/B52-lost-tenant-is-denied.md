@@ -35,14 +35,16 @@ So only names are saved, and only their keeper ends them.
 
 ## A holder that was down before the rewind
 
-A host that has found a group to lack a milestone now calls every other host until each has answered (`mirror/src/seen/roll_call.rs`). Until then it gives `TRYAGAIN` for that group's unknown names, and creates no tenant there without `--force`.
-It saves that all have answered, so a later election or restart stops nothing. An earlier fix counted only the present leader's hearing, and was undone for that.
+A host that has found a group to lack a milestone now calls every other host until each has checked its heads and answered (`enclave/src/rewind/roll_call.rs`). Until then it gives `TRYAGAIN` for that group's unknown names, and creates no tenant there without `--force`.
+It saves that all have answered, so a later election or restart stops nothing. An earlier fix counted only the present leader's hearing, and was undone for that. This one at first took any answer, even from a host that had yet to read the ledger.
 
-The cost: after a rewind or a forcing, a dead host stops sign-ups until it is revoked, for up to a day. The memo in `heads` has a new field, at level 8. The test is `pytest tests/clients -k B52`.
+The cost: after a rewind or a forcing, a dead host stops sign-ups until it is revoked, for up to a day. It stops clones and recoveries too, which have no `--force`, and `status` does not say so. The memo in `heads` has a new field, at level 8. The test is `pytest tests/clients -k B52`.
 
 ## Still open
 
 A host that has not noticed the rewind still denies the name, and can give it away. It has lost its `heads`, or was down or cut off from before the ledger's copy was made. Borrowing the other hosts' milestones would narrow that, and was not built.
+
+While the keeper is down, `tenant show`, `suspend` and `delete` still say that there is no such tenant. That has no test.
 
 If no running host has noticed, the disks are as after a plain power cut with the same hosts down. Refusing then would let one dead host stop all sign-ups.
 

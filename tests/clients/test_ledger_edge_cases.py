@@ -8,7 +8,7 @@ import pytest
 from disks import run
 from fleet import KEELBOX
 from lab import Labs, via
-from operating import await_refusal, create, ledger_going_back, save_ledger
+from operating import WENT_BACK, await_refusal, create, ledger_going_back, save_ledger
 from test_ledger_power_cuts import empty, reinstate, start_with_read_errors
 from test_ledger_silent_holders import command_on_the_old_ledger
 from waiting import eventually, within
@@ -37,17 +37,17 @@ def test_no_name_is_denied_or_given_away_until_every_host_is_heard_after_a_known
     with ledger_going_back(lab):
         pass
 
-    def says_why() -> bool:
+    def says(text: str) -> bool:
         answer = str(lab.ask(via(tenant, "host-1"), "GET", "k"))
         assert "WRONGPASS" not in answer
-        return "host-0 may keep a tenant" in answer
+        return text in answer
 
-    eventually("it says why", says_why)
+    eventually("it says why", lambda: says("host-0 may keep a tenant"))
     ran = lab.operate("tenant", "create", "late", "--timeout=2s")
     assert ran.returncode != 0, UNASKED
     if returns:
         lab.start("host-0")
-        await_refusal(lab, via(tenant, "host-1"))
+        assert within(60, lambda: says(WENT_BACK), 0.001)
         reinstate(lab)
         create(lab, "next", "--host", "host-1")
         lab.stop("host-0")

@@ -156,3 +156,73 @@ def test_no_segment_goes_that_commits_in_an_unread_log_rest_on(labs: Labs, is_a_
     fault.unlink()
     keep_the_lost_writes(lab, tenant)
     assert lab.insist(tenant, "GET", "large") == bytes(500_000)
+
+
+def after_a_harmless_rewind(labs: Labs) -> Lab:
+    lab = labs.start("--ledger-groups=1", tenants=0)
+    save_ledger(lab)
+    time.sleep(3)
+    with ledger_going_back(lab):
+        pass
+    eventually("it has noticed", lambda: "lacks entries" in lab.log("host-1"))
+    return lab
+
+
+@pytest.mark.bug("B1600")
+def test_a_mirrors_unread_log_stops_no_tenant_that_is_younger_than_the_rewind(labs: Labs) -> None:
+    lab = after_a_harmless_rewind(labs)
+    tenant = create(lab, "young", "--host", "host-0")
+    lab.insist(tenant, "SET", "n", 100)
+    lab.settle()
+    with lab.paused("host-1"):
+        shutil.copytree(lab.disk("host-1") / "log", lab.folder / "old-log")
+    # This has the owner save its memo.
+    create(lab, "witness", "--host", "host-0")
+    lab.kill("host-0", "host-2")
+    lab.stop("host-1")
+    shutil.copytree(lab.folder / "old-log", lab.disk("host-1") / "log", dirs_exist_ok=True)
+    for file in (lab.disk("host-1") / "log").iterdir():
+        (lab.folder / f"bad-block-{file.stat().st_ino}").touch()
+    start_with_read_errors(lab, "host-1", "no-such-file")
+    lab.start("host-0")
+    assert lab.insist(tenant, "GET", "n") == b"100"
+
+
+@pytest.mark.bug("B1601")
+def test_a_holder_that_has_settled_one_rewind_vouches_for_no_unread_block_after_another(labs: Labs) -> None:
+    lab = after_a_harmless_rewind(labs)
+    tenant = create(lab, "young", "--host", "host-1")
+    lab.insist(tenant, "SET", "n", 100)
+    lab.settle()
+    lab.move(tenant, "host-2")
+    lab.settle()
+    before = set(lab.region("host-1", tenant).glob("*.seg"))
+    # Its memo is written with the next sync.
+    time.sleep(3)
+    with lab.paused("host-1"):
+        heads = {it: it.read_bytes() for it in lab.disk("host-1").glob("heads*")}
+    save_ledger(lab)
+    time.sleep(3)
+    # This has it save how far the ledger has got.
+    create(lab, "witness", "--host", "host-2")
+    lab.kill("host-2")
+    lab.insist(tenant, "GET", "n")
+    count(lab, tenant, 3)
+    lab.kill("host-0", "host-1")
+    with ledger_going_back(lab):
+        for file in lab.disk("host-1").glob("heads*"):
+            file.unlink()
+        for file, old in heads.items():
+            file.write_bytes(old)
+    empty_the_log(lab, "host-1")
+    for file in set(lab.region("host-1", tenant).glob("*.seg")) - before:
+        (lab.folder / f"bad-block-{file.stat().st_ino}").touch()
+    start_with_read_errors(lab, "host-1", "no-such-file")
+    lab.start("host-2")
+
+    def waits() -> bool:
+        answer = lab.ask(via(tenant, "host-2"), "GET", "n")
+        assert isinstance(answer, Error), f"{answer!r} is served"
+        return "every host must answer" in answer
+
+    eventually("it waits", waits)

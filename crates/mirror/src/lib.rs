@@ -103,7 +103,6 @@ impl Mirrors {
         self.host.spawn(self.host.heads.clone().keep_synced());
         self.host.spawn(self.host.clone().keep_hosts_saved());
         self.host.spawn(self.host.clone().watch_for_rewinds());
-        self.host.spawn(self.host.clone().call_the_roll());
     }
 
     /// Syncs the heads that have been seen, before a clean stop.

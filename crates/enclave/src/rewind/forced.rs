@@ -20,6 +20,7 @@ use tokio::sync::Semaphore;
 
 use super::{
     LEDGER_WENT_BACK,
+    missing::{self, Sighting},
     stamps::{self, Stamps},
     voids,
 };
@@ -39,6 +40,7 @@ pub(crate) struct Checks {
     links: rpc::Clients<Head, Result<Beyond, Error>>,
     pub(super) stamp_links: rpc::Clients<Head, Result<Option<Stamps>, Error>>,
     pub(super) void_links: rpc::Clients<(TenantName, Vec<Digest>), bool>,
+    pub(super) missing_links: rpc::Clients<(), Vec<Sighting>>,
     looks: Semaphore,
     /// The generations that the ledger has turned a fence after away. Another try would cost it a close for nothing.
     failed: Mutex<BTreeMap<TenantId, (Generation, ForceId)>>,
@@ -51,6 +53,7 @@ impl Checks {
             links,
             stamp_links: rpc::Clients::new(node, stamps::SERVICE),
             void_links: rpc::Clients::new(node, voids::SERVICE),
+            missing_links: rpc::Clients::new(node, missing::SERVICE),
             looks,
             failed: Mutex::default(),
         }

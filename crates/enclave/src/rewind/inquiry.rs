@@ -118,8 +118,7 @@ impl Env {
                 self.inquiry.wanted.notify_one();
                 let _ = round.changed().await;
             }
-            self.require_not_missing(name).await?;
-            self.require_all_heard(name).await?;
+            self.require_no_keeper(name).await?;
             // A reinstatement ends the reports, and may have landed since the caller's read.
             match self.read_head(name).await? {
                 Some(head) if !head.is_deleted() => Err(Error::try_again("the tenant has only just come")),

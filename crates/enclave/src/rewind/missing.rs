@@ -27,7 +27,7 @@ use super::{
 };
 use crate::{Env, Error, ledger_out_of_reach};
 
-const SERVICE: &str = "missing-tenants";
+pub(super) const SERVICE: &str = "missing-tenants";
 /// A keeper that has not repeated a report for this long is asked whether it stands.
 const STALE: Duration = REPEAT.saturating_mul(2);
 

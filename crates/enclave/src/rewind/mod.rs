@@ -11,14 +11,15 @@ mod holders;
 mod inquiry;
 mod missing;
 mod reinstate;
+mod roll_call;
 mod saved;
 mod stamps;
 mod voids;
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use futures::future::join_all;
-use keelbox_chain::{Head, HostName, TenantName};
+use keelbox_chain::{Head, TenantName};
 use keelbox_mirror::{Lost, Reading};
 use keelbox_wire::Services;
 use tokio::{
@@ -45,6 +46,7 @@ pub(crate) fn start(enclave: &Enclave, services: &mut Services) {
     stamps::register(&enclave.env, services);
     voids::register(&enclave.env, services);
     tokio::spawn(cut_off::keep_examining(enclave.env.clone()));
+    tokio::spawn(roll_call::keep_calling(enclave.env.clone()));
     tokio::spawn(saved::keep(enclave.env.clone()));
     tokio::spawn(inquiry::run(enclave.env.clone()));
     tokio::spawn(inquiry::note_links(enclave.env.clone()));
@@ -126,21 +128,19 @@ impl Env {
         if self.mirrors.seen().knows(name) {
             self.read_head(name).await?;
         }
-        self.require_not_missing(name).await?;
-        self.require_all_heard(name).await
+        self.require_no_keeper(name).await
     }
 
-    /// Fails if the name's group is known to have gone back, and a host that may keep such a tenant has been silent since.
-    async fn require_all_heard(&self, name: &TenantName) -> Result<(), Error> {
-        let Some(host) = self.unheard_since_rewind(name).await?.pop_first() else { return Ok(()) };
+    /// Fails if a host keeps a lost tenant of that name, or has been silent since its group was found to have gone back.
+    async fn require_no_keeper(&self, name: &TenantName) -> Result<(), Error> {
+        self.require_not_missing(name).await?;
+        let unheard = self.unheard_since_rewind(name).await?;
+        // Those that were called may have reported it.
+        self.require_not_missing(name).await?;
+        let Some(host) = unheard.first() else { return Ok(()) };
         Err(Error::TryAgain(format!(
             "{AWAITS_HOLDERS}, and {host} may keep a tenant of that name: start it, or revoke it"
         )))
-    }
-
-    async fn unheard_since_rewind(&self, name: &TenantName) -> Result<BTreeSet<HostName>, Error> {
-        let unheard = Box::pin(self.mirrors.unheard_since_rewind(self.ledger.group_of(name)));
-        timeout(self.limits.boot_wait, unheard).await.map_err(|_| ledger_out_of_reach())
     }
 
     /// The heads of these names, or of all, that this host has seen published and that the ledger lacks now.

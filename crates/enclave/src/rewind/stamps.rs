@@ -178,10 +178,7 @@ impl Env {
     ) -> Result<(Stamps, bool), Error> {
         let ask = async |host: &HostName| {
             if *host == self.me.host {
-                return match self.own_stamps(head.clone()).await {
-                    Err(error) if error == unread() => Ok(None),
-                    answer => answer.map(Some),
-                };
+                return self.own_stamps(head.clone()).await.map(Some);
             }
             let call = async {
                 let address = self.mirrors.address_of(host).await?;
@@ -190,6 +187,7 @@ impl Env {
             };
             match timeout(patience, call).await.ok().flatten() {
                 Some(Err(refusal @ Error::Refused(_))) => Err(refusal),
+                Some(Err(error)) if error == unread() => Err(error),
                 answer => Ok(answer.and_then(Result::ok)),
             }
         };
@@ -199,7 +197,7 @@ impl Env {
             asked.into_iter().map(|host| ask(host).map(move |answer| (host, answer))),
         );
         let (mut answers, mut failure, count) = (Vec::new(), None, holders().count());
-        let mut heard = Vec::new();
+        let (mut heard, mut unread_copies) = (Vec::new(), 0);
         let are_all = |answers: &[Option<Stamps>]| {
             answers.len() == count || answers.iter().flatten().count() >= (count - 1).max(1)
         };
@@ -214,14 +212,21 @@ impl Env {
                     answers.extend(answer);
                 }
                 Some((_, Err(refusal @ Error::Refused(_)))) => return Err(refusal),
+                Some((host, Err(error))) if error == unread() => {
+                    heard.push(host);
+                    unread_copies += 1;
+                }
                 Some((_, Err(error))) => failure = Some(error),
                 None => break,
             }
         }
-        let are_all = are_all(&answers);
-        if !are_all {
+        if !are_all(&answers) {
             self.mirrors.borrow_memos(&heard).await;
+            if unread_copies > 0 && self.are_rewinds_settled(head).await? {
+                answers.extend(vec![Some(Vec::new()); unread_copies]);
+            }
         }
+        let are_all = are_all(&answers);
         failure
             .filter(|_| !are_all)
             .map_or(Ok((answers.into_iter().flatten().flatten().collect(), are_all)), Err)
@@ -241,9 +246,6 @@ impl Env {
         let (stamps, is_unread) =
             self.machine.blocking(|| contained(look)).await.map_err(Error::disk)?.unzip();
         if is_log_read && are_ends_read && is_unread != Some(true) {
-            return Ok(stamps);
-        }
-        if self.are_rewinds_settled(&head).await? {
             return Ok(stamps);
         }
         // What can be read may tell enough.

@@ -94,6 +94,28 @@ impl Host {
         Memo { answered, ..Memo::of(&self.ledger, Voids::from_iter(voids)) }
     }
 
+    pub fn settle_rewinds(&self, head: &Head) {
+        let (lost, heads) = (self.lost_milestones(head), &self.heads);
+        if !lost.is_empty() && !self.has_settled_rewinds(head) {
+            heads.settled.lock().insert(head.tenant(), lost);
+            heads.unsynced.notify_one();
+        }
+    }
+
+    pub fn has_settled_rewinds(&self, head: &Head) -> bool {
+        let lost = self.lost_milestones(head);
+        let settled = self.heads.settled.lock();
+        // Hosts hear different entries of one leader. No start outlasts a rewind, so later entries have other authors.
+        let covers = |settled: &Vec<Milestone>| {
+            lost.iter().all(|lost| settled.iter().any(|it| it.author == lost.author))
+        };
+        settled.get(&head.tenant()).is_some_and(covers)
+    }
+
+    fn lost_milestones(&self, head: &Head) -> Vec<Milestone> {
+        self.ledger.lost_milestones(self.ledger.group_of(&head.descriptor().name))
+    }
+
     pub async fn keep_hosts_saved(self: Arc<Self>) {
         let mut hosts = self.ledger.known_hosts();
         while hosts.changed().await.is_ok() {
@@ -110,22 +132,12 @@ impl Mirrors {
 
     /// Notes that the rewinds which are known now need no further look at this host's commits of `head`'s tenant.
     pub fn settle_rewinds(&self, head: &Head) {
-        let (lost, heads) = (self.lost_milestones(head), &self.host.heads);
-        if !lost.is_empty() && !self.has_settled_rewinds(head) {
-            heads.settled.lock().insert(head.tenant(), lost);
-            heads.unsynced.notify_one();
-        }
+        self.host.settle_rewinds(head);
     }
 
     /// Whether that has been noted, and no other rewind has been found since.
     pub fn has_settled_rewinds(&self, head: &Head) -> bool {
-        let lost = self.lost_milestones(head);
-        let settled = self.host.heads.settled.lock();
-        settled.get(&head.tenant()).is_some_and(|settled| lost.iter().all(|it| settled.contains(it)))
-    }
-
-    fn lost_milestones(&self, head: &Head) -> Vec<Milestone> {
-        self.host.ledger.lost_milestones(self.host.ledger.group_of(&head.descriptor().name))
+        self.host.has_settled_rewinds(head)
     }
 
     /// Durably records that these commits were never acknowledged, and never will be.

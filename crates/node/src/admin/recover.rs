@@ -111,6 +111,11 @@ impl Recoverer {
             placed.discard(env).await;
             return Err(Error::Refused("it was drained during the copy".into()));
         }
+        // It would stop before it had sent the creation.
+        if env.leaving.is_cancelled() {
+            placed.discard(env).await;
+            return Err(Error::try_again("this host is stopping"));
+        }
         if let Err(error) = unsent.unmark(env).await {
             placed.discard(env).await;
             return Err(error);
