@@ -35,3 +35,7 @@ The message at first advised a repeat with `--replace`, which keeps the keys tha
 ## Why `--replace` deletes nothing
 
 Since 0.7.0 it copies into databases that have keys of their own, and overwrites only those of the same names. A key that an earlier copy brought, and the source has since deleted, is byte for byte a key that the target's own client could have written. Deleting it would lose acknowledged data for whoever merges two servers, and failing would break their scripts. So that is no fault.
+
+## A second opinion
+
+Another model tried to refute that, and could not. A list of copied names in the target would tell the two kinds of key apart, but an export's target is any Redis, 0.7.0's copies left no list, and the target's client may since have written such a key. Q52 promises only that each key is copied whole, and Q53 is about keys that are left out.

@@ -14,7 +14,7 @@ The fleet knew an archive by its URL alone.
 
 ## Fix
 
-An archiver gives a new archive 16 random bytes, in the object `salt`. The fleet knows it by those and its URL.
+From level 8 on, an archiver gives a new archive a salt of 16 random bytes. The fleet knows it by that and its URL. The salt is in the root, without which no command opens the archive, and an archiver exits if it changes.
 
 ## Test
 
@@ -22,19 +22,16 @@ An archiver gives a new archive 16 random bytes, in the object `salt`. The fleet
 
 ## Cost
 
-One more request at each opening. An archive whose salt is lost or damaged counts as another, so a put-back that comes with that is not seen. Two archives from 0.7.0 with one URL still pass for one.
+Format 2 of the root, which 0.7.0 cannot read. An archiver must hear the fleet's level before it makes an archive. Two archives from before level 8 with one URL still pass for one.
 
 ## Still open
 
-Each of these has a test that is expected to fail. The first two came with the salt.
-
-- A put-back archive whose salt is lost or damaged passes for current, and a recovery gives old data with status 0. The ledger would have to know which salts it has seen at a URL.
-- So does one from 0.7.0 that was mounted over a running archiver's. An archiver that stopped at a missing salt would also stop for one lost object, or in the middle of a put-back.
-- An archive is called put back once a copy of it at the same URL is ahead. Its objects are those of a real put-back, so only something outside them can tell the two apart.
+An archive is called put back once a copy of it at the same URL is ahead. Its objects are those of a real put-back, so only something outside them can tell the two apart. Its test is expected to fail.
 
 ## What failed
 
 At first old archives got a salt too. The model that tried to break the fix put one back to before its salt, and it passed for current.
-An archiver also kept its salt when another archive was mounted over its own. It now exits, unless that one has no salt.
 
-An archive that is seeded with a copy of another has the same salt, and so passes for it at the same URL.
+The salt was then an object of its own. A put-back archive passed for current if that was lost or damaged, and an archiver went on under its old name in an archive of 0.7.0 that was mounted over its own.
+
+Judging an archive by the others at its URL lost by reasoning. Their manifests' numbers have nothing to do with its own, so that is the first bug again. An older archive that is mounted in another's place is read as it would be at any other URL.

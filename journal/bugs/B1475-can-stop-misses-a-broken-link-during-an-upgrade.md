@@ -10,12 +10,16 @@ Every node ran the new program, but the upgrade from 0.7.0 was not finished. A h
 
 ## Cause
 
-`may_stop_replica` asks the ledger which replicas each host misses only from level 8 on. This is what remains of B880.
+`may_stop_replica` asked the ledger which replicas each host misses only from level 8 on. This is what remains of B880.
 
 ## Fix
 
-None yet. The question would have to be asked at level 7 too, but only of nodes that understand it.
+Below level 8 it asks each replica whose greeting says that it runs this release.
 
 ## Test
 
-`pytest tests/clients -k B1475`, which is expected to fail.
+`pytest tests/clients -k B1475`.
+
+## Cost
+
+One greeting for each member during an upgrade. Hosts tell only their leader whom they miss, so a group that 0.7.0 leads still cannot say.

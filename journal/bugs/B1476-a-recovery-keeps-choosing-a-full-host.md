@@ -14,8 +14,12 @@ The first host's disk was full, and another had room. Four of four runs of `arch
 
 ## Fix
 
-None yet. The choice should pass over full hosts, as that of `tenant create` does since B1289. Until then, drain the full host and run the recovery again.
+It asks each host for its vacancy, as `tenant create` does, and passes over those with a bad disk or no capacity unless all are so.
 
 ## Test
 
-`pytest tests/clients -k B1476`, which is expected to fail.
+`pytest tests/clients -k B1476`.
+
+## Cost
+
+One more question to each host.

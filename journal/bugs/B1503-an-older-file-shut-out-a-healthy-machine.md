@@ -14,7 +14,7 @@ The new bundle gets the file's layout, and its serial is the highest for the nam
 
 ## Fix
 
-`ledger replace` refuses if another machine answers for some, but not all, of the groups that the file gives to the replica.
+`ledger replace` refuses if the ledger knows another machine for some, but not all, of the groups that the file gives to the replica. `--offline` waives that only for a silent one.
 
 ## Test
 
@@ -22,8 +22,8 @@ The new bundle gets the file's layout, and its serial is the highest for the nam
 
 ## Cost
 
-One more question to the replicas. A taker that is down at that moment is not noticed: nothing tells it from an earlier replacement that reached only one group.
+One more question to the replicas. Nothing tells a silent taker from an earlier replacement that reached only some groups, so replacing that needs `--offline`.
 
-## What is left
+## What failed
 
-The model that tested this fix showed that last case on a real fleet. It is open.
+The first fix counted only a taker that answered.

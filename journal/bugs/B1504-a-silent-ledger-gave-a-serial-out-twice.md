@@ -14,7 +14,7 @@ No answer counted as serial 0, so the second operator used its copy of the same 
 
 ## Fix
 
-The command fails unless a member of one of the machine's groups answers. `--offline` is for a ledger whose machines are all lost.
+The command fails unless a majority of each of the machine's groups answers, and has caught up. `--offline` is for a group that has lost most of its machines.
 
 ## Test
 
@@ -22,12 +22,10 @@ The command fails unless a member of one of the machine's groups answers. `--off
 
 ## Cost
 
-A script that replaces replicas while all are down needs the flag.
+A script that replaces replicas while most of a group is down needs the flag.
 
 ## What failed
 
 Taking the last spare in silence would win against two unknown replacements, but would leave no spare for the next. Letting the later of two appointments win needs an order, and the roster is a set.
 
-## What is left
-
-The model that tested this fix let only a replica with an empty disk answer. That one knows serial 0, so the machines are twins again. It is open.
+The first fix believed any one member. One with an empty disk knew serial 0.

@@ -12,12 +12,22 @@ A replica is replaced twice. The fleet is then lost, and recovered from its arch
 
 Serials are neither in the archive nor in `authority.toml`, so the new fleet's begin at 0.
 
-## Open
+## Fix
 
-No fix has been tried. The recovery's first step asks that no old node can start, which a stolen machine defeats. New names for the replicas should avoid it, since a certificate names one replica.
-
-Ending the spares at a recovery is not enough, since the machine's appointment stands for as long as its operator does. An appointment could name the ledger that it is for.
+`archive recover` of a whole fleet ends the spares, so a later machine needs an appointment. Every recovery from an archive also disowns the archived appointments that this fleet's roster lacks, with the new decree `Disown`.
 
 ## Test
 
-`pytest tests/clients -k B1505` is expected to fail.
+`pytest tests/clients -k B1505`.
+
+## Cost
+
+Up to two decrees at a recovery, at level 8. The first needs an answer from each group.
+
+## What failed
+
+Ending the spares alone is not enough, since an appointment by `admin` or the authority stands in both fleets. Naming the ledger in each appointment lost by reasoning: `init` cannot tell a new fleet from an old one whose folder is made again.
+
+## Still open
+
+A machine can still shut the replica out if it starts before the recovery, or if `admin` or the authority appointed it and the archive never heard of that. The archive hears only of a bundle that has run, and `init` gives a replaced replica a new appointment with each new bundle. The second has a test that is expected to fail. New names for the replicas avoid both.

@@ -14,7 +14,7 @@ A rotation took any new secret for its own, and printed the newest.
 
 ## Fix
 
-It takes only the fence that follows the generation which it named. That must name its administrator, and no host may have turned the try down. Otherwise it tries again.
+It takes only the fence that follows the generation which it named. A fence names no request, so a host must have replied that it made that one. Otherwise it rotates again, from outside if the owner gave no reply.
 
 ## Test
 
@@ -22,12 +22,10 @@ It takes only the fence that follows the generation which it named. That must na
 
 ## Cost
 
-A rotation that loses a race takes another fence. Two rotations by one administrator can still share a secret if they overlap and a host's reply is lost, since a fence names no request.
+A rotation that loses a race, or a reply, takes another fence. After a lost reply, `audit` shows two rotations for one command.
 
 ## What failed
 
 The first verdict was "not a fault", since whoever may rotate may also read any secret. The tester refuted that: callers pass secrets on.
 
-## What is left
-
-The model that tested this fix killed and paused hosts amid one administrator's rotations. Some pair shared a secret in 7 of 10 runs, of about 240 rotations each. That is open, and has no test.
+The first fix also took a fence that named its administrator, if the reply was lost. With hosts killed and paused, some pair then shared a secret in 7 of 10 runs, of about 240 rotations each.

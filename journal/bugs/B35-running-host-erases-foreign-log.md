@@ -42,6 +42,9 @@ A host now reads that file just before it would replace it, and leaves another f
 
 That left a process's first rename, which now counts too if the file was this fleet's, or missing, at its start. A drive also reads the label before each rename, removal, and opening that may replace a file. That is a few more calls for each, and was not measured.
 
+A host's tagged files, such as `usage`, were still replaced if they came ahead of their label. A host now renames one with another's tag to `NAME.aside` before it writes its own, and looks there if it finds another's in its place. That costs one more read for each save.
+Leaving the stranger in place was tried first. Damage looks the same, so a damaged `certificate` was then never mended.
+
 ## Still open
 
-A file that arrives before its label, other than `heads` and the log, can be replaced until the label follows. So can one that arrives between a look and the call after it. Names that have the fleet's mark would close that, and need a new layout of both kinds of disk. That was not built. The test with `usage` is expected to fail.
+A replica's file that arrives before its label can be replaced until the label follows. So can any file that arrives between a look and the call after it. Names that have the fleet's mark would close that, and need a new layout of both kinds of disk. That was not built.

@@ -39,3 +39,5 @@ A twin is a clone, which any replica's host can start.
 ## A second opinion
 
 A reviewing model refuted the limit in part. The real machine could keep a fresh key from `EndSpares` on, and peers could refuse a twin with none while it answers. So the rest is open, and its test is expected to fail. That design was not built. It needs a new decree and a key on each replica's disk, and a twin would still get in whenever the real machine is silent.
+
+A third model looked for a smaller fix, and found none. Pinning the machine's address in `EndSpares` fails, since the twin can advertise the same. Having `init` add a warrant to the running machine's bundle is a replacement in all but name.

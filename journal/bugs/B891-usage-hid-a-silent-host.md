@@ -16,9 +16,9 @@ They expected only the hosts of the caller's file, and owners.
 
 All three also expect mirrors, and every host that the ledger has heard and that is not drained. From level 8 on, the first group's leader enrols those hosts in its log, so the list outlasts elections.
 
-A fleet at level 7 cannot store that list, so the `upgrade finish` that leaves 0.7.0 goes by what the leader and the running hosts remember.
+A fleet at level 7 cannot store that list, so all three go by what the leader and the running hosts of this release remember.
 
-**The rest is open.** At level 7, a host that holds no copy is forgotten once all of those have restarted since it stopped. Its test is expected to fail. `status` still goes by the leader alone at that level.
+**The rest is open.** At level 7, a host that holds no copy is forgotten once all of those have restarted since it stopped. Its test is expected to fail. A file on each host would not close it, since 0.7.0 writes none, and the upgrade restarts every node.
 
 ## Test
 

@@ -27,11 +27,7 @@ A recovery with `--at` says so and goes on.
 
 ## Cost
 
-The lag of a tenant that was created since the last round is too high. Each round makes one entry of the ledger's log. A ledger that loses its records loses these too, and a `forget` with no `--config` cannot set the mark. After a second put-back, each tenant that was deleted since the first needs `--at`.
-
-## Still open
-
-That refusal after a second put-back is wrong for a tenant that was deleted with every write archived. The model that tried to break the fix found it, and a test that is expected to fail shows it. The ledger keeps one span of time for each shard, and the second put-back stretches it. Starting the span anew would pass the tenants that the first put-back did harm, so a fix needs a list of spans.
+The lag of a tenant that was created since the last round is too high. Each round makes one entry of the ledger's log. A ledger that loses its records loses these too, and a `forget` with no `--config` cannot set the mark. The ledger keeps 8,192 marks of one archive. After that, a shard's next put-back lengthens its last.
 
 ## What failed
 
@@ -40,6 +36,8 @@ Going by what each owner knows of its tenants' points lost by reasoning. That is
 The first fix kept the numbers in eight hosts' memory. Restarts lost them, and other tenants' points could lift a shard past its number.
 
 A first number that had waited for the ledger was set against another archiver's later one, which condemned an intact archive. And hosts went on believing an archive that had been emptied, until archivers also told them of tenants with no point.
+
+The ledger at first kept one span of time for each shard. A second put-back stretched it over the tenants that had been deleted in between with every write archived.
 
 ## A second opinion
 

@@ -30,3 +30,5 @@ A copy can wait for one commit. Meanwhile a write with a lifetime takes two trip
 ## What failed
 
 The first fix left the lifetimes that were set between the storing and the pin, and gave up after a second however healthy the tenant was.
+
+A smaller fix for the rest lost by reasoning: the copy could start such lifetimes no later than its point's time. That is when it was copied, not when they were set, so they would still end late, and a backup has no such time.

@@ -18,7 +18,7 @@ A running archiver tells each group of the ledger so every 2 s, and asks every h
 The tombstone is sent only when the archive has the head, and it names that generation, so a failover in between starts the wait again. The hold lapses 10 s after the command last asked, so a deletion that is killed leaves nothing to undo.
 If the archiver runs and cannot store the point, the deletion fails, unless it has `--skip-archive`. So does that of a tenant which no host serves, unless the archive has the ledger's head. That head is barred first, since its owner may only be out of the operator's reach.
 
-Below level 8 it uses the old messages. It fails while a host remembers any archiver, and the owner has not heard that its head is stored.
+Below level 8 it fails while a host remembers any archiver, and the owner has not heard that its head is stored. An owner of this release then holds the writes, and is asked again. A running archiver calls on each host that starts and then makes two rounds, and a deletion that hears of none asks again after 2 s.
 
 ## Test
 
@@ -28,7 +28,7 @@ Below level 8 it uses the old messages. It fails while a host remembers any arch
 
 Beside a running archiver each deletion waits for a round, and the first after an archiver's end waits 10 s. A deletion that fails has held the tenant's writes meanwhile. A lost cell's tenants need `--skip-archive`.
 With no running archiver, a deletion still gives up the writes since the last point.
-By reading, a write can also slip through if its thread stalls between its look at the hold and its taking effect, for as long as the deletion needs to find the tenant stored. No test shows that.
+Below level 8, a deletion in a fleet with no archiver takes 2 s more.
 
 ## What failed
 
@@ -40,6 +40,12 @@ The model that tried to break the second fix restarted an only copy's host just 
 
 The third fix at first went by the ledger alone, and so dropped an archiver that could not reach one leader. The hosts' word now counts too. It also counted an outage of the ledger as an archiver's silence, and let one group's outage hold up the rounds that other groups' deletions wait for.
 
+The call on a starting host at first brought no round, so that host counted its lag from the call. And a waiting deletion went ahead as the level rose, before the archiver had entered the ledger. It now gives that 10 s.
+
 ## Still open
 
-Below level 8 no writes can be held, so one that comes between the last look and the tombstone is left out. And hosts that have all restarted since the last round know of no archiver. The second has a test that is expected to fail.
+All of it is below level 8. An owner that runs 0.7.0 holds no writes, so one that comes between the last look and the tombstone is left out. So is one that comes while the command is paused past its hold (B1640).
+
+Hosts that have all restarted since the last round know of no archiver that runs 0.7.0 or `--once`. That has a test that is expected to fail. A mark on each host's disk would miss the likeliest restart, the one that leaves 0.7.0, and was not built.
+
+A round to another archive counts for the running one. By reading, a deletion that begins in the moment between the level's rise and the archiver's hearing of it does not wait.
