@@ -10,12 +10,14 @@ import threading
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import closing, suppress
 from typing import Any
 
 import pytest
 from api import Api, Reply
+from disks import Disk
 from fleet import Tenant
+from installed import install
 from lab import Labs
 from test_api import checked, issue, serve
 from waiting import within
@@ -205,3 +207,45 @@ def test_rotations_that_overlap_each_give_a_secret_of_their_own(labs: Labs) -> N
     secrets = {json.loads(it)["secret"] for it in said}
     changes = json.loads(lab.admin("audit", tenant.name, "--json"))["changes"]
     assert len(secrets) == sum(it["change"] == "rotate-secret" for it in changes) == len(said)
+
+
+@pytest.mark.bug("B1512")
+def test_so_do_rotations_whose_replies_are_lost(labs: Labs) -> None:
+    lab = labs.start(hosts=1, rtt="30ms")
+    proxy = lab.proxy(lab.address("host-0", "peers"))
+    lab.stop("host-0")
+    lab.start("host-0", flags=[f"--advertise=127.0.0.1:{proxy.address[1]}"])
+    lab.insist(tenant := lab.tenants[0], "SET", "key", 1)
+    with ThreadPoolExecutor(6) as pool:
+        rotation = ["tenant", "rotate-secret", tenant.name, "--json"]
+        runs = [pool.submit(lab.operate, *rotation) for _ in range(24)]
+        for _ in range(15):
+            time.sleep(0.25)
+            proxy.break_connections()
+    secrets = [json.loads(it.result().stdout)["secret"] for it in runs if it.result().returncode == 0]
+    assert len(set(secrets)) == len(secrets) > 0
+
+
+@pytest.mark.bug("B1647")
+@pytest.mark.root
+@pytest.mark.parametrize(
+    "is_known", [True, pytest.param(False, marks=pytest.mark.bug("B1647", open="it succeeds"))]
+)
+def test_no_sign_up_succeeds_while_the_ledger_is_full(labs: Labs, is_known: bool) -> None:
+    disks = {"ledger-0": Disk("tmpfs", 300)}
+    lab = install(
+        labs, hosts=1, replicas=1, tenants=int(is_known), top="copies = 1\nledger_groups = 1", disks=disks
+    )
+    disks["ledger-0"].fill(leave=40 << 20)
+    assert within(60, lambda: lab.status()["ledger"][0]["replicas"][0][1]["full"])
+    if is_known:
+
+        def is_turned_away() -> bool:
+            with suppress(OSError), closing(lab.connect(lab.tenants[0])) as client:
+                return "ledger's disk is full" in str(client.many([("INCR", "n")]))
+            return False
+
+        assert within(60, is_turned_away)
+    assert lab.operate("tenant", "create", "new", f"--timeout={5 if is_known else 60}s").returncode, (
+        "it succeeds"
+    )

@@ -18,6 +18,8 @@ use tokio::time::sleep;
 const FIRST_PAUSE: Duration = Duration::from_secs(15);
 const ASK_INTERVAL: Duration = Duration::from_secs(1);
 
+pub(crate) const FULL: &str = "the ledger's disk is full";
+
 pub(crate) struct LedgerRoom(Arc<[AtomicBool]>);
 
 impl LedgerRoom {

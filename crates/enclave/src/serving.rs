@@ -161,7 +161,7 @@ impl Serving {
         if !self.mirrored.borrow().writable {
             Some(NO_WHOLE_MIRROR)
         } else if self.env.ledger_room.is_full(self.group) {
-            Some("the ledger's disk is full")
+            Some(crate::ledger_room::FULL)
         } else if self.is_alone_on_a_failing_disk() {
             Some("the disk is failing")
         } else {

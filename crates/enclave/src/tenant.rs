@@ -158,9 +158,13 @@ impl Tenant {
         serving.shipper.mirror_room().is_some_and(|room| room.is_full())
     }
 
-    /// Waits until a mirror is whole, if the tenant has any. It fails once writes are turned away for want of one.
+    /// Waits until a mirror is whole, if the tenant has any. It fails once writes are turned away for want of one, or of room
+    /// in the ledger.
     pub async fn until_mirrored(&self) -> Result<(), Error> {
         let serving = self.serving().await?;
+        if serving.env.ledger_room.is_full(serving.group) {
+            return Err(Error::try_again(crate::ledger_room::FULL));
+        }
         serving.shipper.note_waiting_write();
         let is_mirrored = |it: &keelbox_mirror::Progress| !serving.has_mirrors || !it.whole.is_empty();
         match serving.mirrored.clone().wait_for(|it| is_mirrored(it) || !it.writable).await {
