@@ -13,8 +13,8 @@ from pathlib import Path
 
 import pytest
 import redis
-from archives import Archive
-from fleet import KEELBOX
+from archives import Archive, tenant_in
+from fleet import KEELBOX, Fleet
 from lab import Labs
 from proxy import Proxy
 from test_api import checked, serve
@@ -193,8 +193,13 @@ def test_before_an_upgrade_is_finished_a_deletion_needs_a_round(tmp_path: Path) 
         succeeds(tmp_path, "tenant", "delete", tenant.name, "--yes")
 
 
+def archived_key(folder: Path, fleet: Fleet, name: str) -> object:
+    made = succeeds(folder, "tenant", "recover", name, "--from=archive", "--as=back", "--json")
+    return fleet.redis(tenant_in(made)).get("key")
+
+
 @contextmanager
-def archiver_of(folder: Path, every: str) -> Iterator[None]:
+def archiver_of(folder: Path, every: str) -> Iterator["subprocess.Popen[bytes]"]:
     command = [str(KEELBOX), "--config=admin.toml", "archive", "run", "--to=archive", f"--every={every}"]
     with subprocess.Popen(command, cwd=folder) as archiver:
         try:
@@ -205,7 +210,7 @@ def archiver_of(folder: Path, every: str) -> Iterator[None]:
                     for it in json.loads(succeeds(folder, "status", "--json"))["hosts"]
                 ),
             )
-            yield
+            yield archiver
         finally:
             archiver.kill()
 
@@ -225,7 +230,40 @@ def test_before_an_upgrade_is_finished_restarted_hosts_hear_of_a_running_archive
                 stack.enter_context(subprocess.Popen([KEELBOX, *host["arguments"]], cwd=tmp_path)).kill
             )
         settled(tmp_path, tenants=2)
-        assert "--once" in keelbox(tmp_path, "tenant", "delete", tenant.name, "--yes", "--timeout=3s").stderr
+        ran = keelbox(tmp_path, "tenant", "delete", tenant.name, "--yes", "--timeout=5s")
+        assert "--once" in ran.stderr or archived_key(tmp_path, fleet, tenant.name) == b"last"
+
+
+def test_a_deletion_goes_on_waiting_when_the_upgrade_is_finished(tmp_path: Path) -> None:
+    shutil.unpack_archive(Path(__file__).parent / "upgrades/0.7.0.tar.xz", tmp_path)
+    with started(tmp_path, None), ThreadPoolExecutor() as pool:
+        tenant = (fleet := settled(tmp_path, tenants=2)).tenants[1]
+        with archiver_of(tmp_path, "1s") as archiver:
+            archiver.send_signal(signal.SIGSTOP)
+            fleet.redis(tenant).set("key", "last")
+            deleted = pool.submit(
+                succeeds, tmp_path, "tenant", "delete", tenant.name, "--yes", "--timeout=90s"
+            )
+            time.sleep(3)
+            finished = pool.submit(succeeds, tmp_path, "upgrade", "finish")
+            within(3, deleted.done)
+            archiver.send_signal(signal.SIGCONT)
+            deleted.result()
+            finished.result()
+        assert archived_key(tmp_path, fleet, tenant.name) == b"last"
+
+
+@pytest.mark.bug("B1645")
+def test_an_archiver_that_never_opened_its_archive_leaves_no_lag(tmp_path: Path) -> None:
+    shutil.unpack_archive(Path(__file__).parent / "upgrades/0.7.0.tar.xz", tmp_path)
+    with started(tmp_path, None):
+        tenant = settled(tmp_path, tenants=2).tenants[1]
+        assert keelbox(tmp_path, "archive", "run", "--to=admin.toml/archive").returncode == 1
+        succeeds(tmp_path, "upgrade", "finish")
+        assert keelbox(tmp_path, "archive", "run", "--to=admin.toml/archive").returncode == 1
+        keelbox(tmp_path, "tenant", "delete", tenant.name, "--yes", "--timeout=2s")
+        hosts = json.loads(succeeds(tmp_path, "status", "--json"))["hosts"]
+        assert {it["archive_lag_seconds"] for it in hosts} == {None}
 
 
 class TwoLanes(Proxy):

@@ -229,3 +229,14 @@ def test_the_lag_counts_an_idle_tenant_whose_points_are_gone(labs: Labs) -> None
     bucket.is_full = True
     archiver.send_signal(signal.SIGCONT)
     assert within(30, lambda: archive_lag(archive) >= 2), "it is said to be stored"
+
+
+@pytest.mark.bug("B1642", open="it is hidden")
+def test_an_archive_that_cannot_be_read_is_not_hidden_by_another(labs: Labs) -> None:
+    (stuck := Archive.beside(lab := labs.start(hosts=1))).start("--every=1s")
+    eventually("it runs", lambda: "has every write" in lab.admin("status"))
+    (stuck.folder / "keelbox-archive").unlink()
+    Archive(lab, f"{labs.folder}/other").start("--every=1s")
+    time.sleep(3)
+    lab.insist(lab.tenants[0], "INCR", "n")
+    assert not within(60, lambda: "has every write" in lab.admin("status")), "it is hidden"

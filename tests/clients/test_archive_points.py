@@ -445,3 +445,17 @@ def test_a_second_put_back_spares_a_tenant_that_was_deleted_with_every_write_arc
     put_back_and_mend()
     ran = archive.attempt("tenant", "recover", gone.name, "--as=back")
     assert ran.returncode == 0, ran.stderr
+
+
+@pytest.mark.bug("B1648", open="it passes for current")
+def test_a_second_put_back_to_a_later_copy_is_seen(labs: Labs) -> None:
+    (archive := Archive.beside(lab := labs.start(hosts=1))).once("--shards=1")
+    with put_back_afterwards(archive):
+        for day in range(4):
+            lab.insist(lab.tenants[0], "INCR", "n")
+            archive.once()
+            shutil.copytree(archive.folder, labs.folder / f"day-{day}")
+    archive.once()
+    shutil.rmtree(archive.folder)
+    (labs.folder / "day-2").rename(archive.folder)
+    assert archive.attempt("archive", "verify").returncode, "it passes for current"

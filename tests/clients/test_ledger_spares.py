@@ -220,3 +220,12 @@ def test_a_replica_with_an_empty_disk_is_not_believed_about_serials(labs: Labs) 
     done = first_of(lab).run("ledger replace ledger-0 --address 127.0.0.1")
     taken = lab.folder / "fleet/spares/ledger-0/taken"
     assert done.returncode or int(taken.read_text()) > 1, "a serial was given out twice"
+
+
+@pytest.mark.bug("B1505", open="a spare has shut the replica out")
+def test_a_machine_that_the_archive_never_heard_of_does_not_work_in_a_recovered_fleet(labs: Labs) -> None:
+    (archive := Archive.beside(lab := install(labs, hosts=1, top="copies = 1\nledger_groups = 1"))).once()
+    bundle = prepare(first_of(lab), "ledger-0")
+    shutil.copy(lab.folder / "fleet/authority.toml", lab.folder)
+    recover_all(new := lose(labs, archive))
+    assert_turned_away(new.lab, labs, bundle, is_foreign=True)

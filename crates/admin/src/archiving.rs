@@ -110,15 +110,8 @@ impl Admin {
 
     /// Keeps telling every group that this archive has a running archiver, and never returns.
     pub async fn attend(&self, archive: ArchiveId) {
-        let risen = async {
-            while self.heard_level() < Level::EIGHT {
-                sleep(RETRY).await;
-            }
-        };
-        tokio::select! {
-            biased;
-            () = risen => {}
-            () = self.call_on_starting_hosts() => {}
+        while !self.level().await.is_ok_and(|level| level >= Level::EIGHT) {
+            sleep(RETRY).await;
         }
         let tell = async |group| {
             loop {
@@ -130,10 +123,14 @@ impl Admin {
     }
 
     /// Below level 8 a host knows of an archiver only once that has asked for its changes, and the next round may be far off.
-    async fn call_on_starting_hosts(&self) {
+    /// This reports each time that some have `started`, and never returns.
+    pub async fn call_on_starting_hosts(&self, started: impl Fn()) {
         let mut called = BTreeMap::new();
         loop {
             let mut hosts = self.ledger.hosts().await;
+            if self.heard_level() >= Level::EIGHT {
+                return std::future::pending().await;
+            }
             hosts.retain(|it| it.silence < QUESTION && called.get(&it.owner.host) != Some(&it.owner.run));
             let call = async |HostInfo { owner, .. }| {
                 let link = self.archive_link(&Place::from(&owner));
@@ -142,7 +139,11 @@ impl Admin {
                     .is_ok()
                     .then_some((owner.host, owner.run))
             };
-            called.extend(join_all(hosts.into_iter().map(call)).await.into_iter().flatten());
+            let new = Vec::from_iter(join_all(hosts.into_iter().map(call)).await.into_iter().flatten());
+            if !new.is_empty() && !called.is_empty() {
+                started();
+            }
+            called.extend(new);
             sleep(ATTENDANCE / 4).await;
         }
     }

@@ -35,6 +35,8 @@ pub(crate) struct Vigil<'a> {
     links: BTreeMap<Place, ArchiveLink>,
     /// What the running archivers were last asked to have, if there were any.
     awaited: Option<Mark>,
+    /// When it last waited for a round below level 8. That archiver may hear of the level's rise later than we do.
+    round_awaited_at: Option<Instant>,
 }
 
 const NOT_STORED: &str = "a running archiver has not stored its last writes: see that one's log";
@@ -43,7 +45,7 @@ const NO_ROUND: &str = "the archive may lack its last writes: finish the upgrade
 
 impl<'a> Vigil<'a> {
     pub fn new(admin: &'a Admin) -> Self {
-        Self { admin, notes: BTreeMap::new(), links: BTreeMap::new(), awaited: None }
+        Self { admin, notes: BTreeMap::new(), links: BTreeMap::new(), awaited: None, round_awaited_at: None }
     }
 
     /// What to order once the wait is over. The hold may have lapsed by the time that it arrives.
@@ -62,7 +64,10 @@ impl<'a> Vigil<'a> {
             }
             let obstacle = match admin.heard_level() >= Level::EIGHT {
                 true => self.obstacle(head).await?,
-                false => self.awaits_a_round(head).await.then_some(NO_ROUND),
+                false => {
+                    self.round_awaited_at = self.awaits_a_round(head).await.then(Instant::now);
+                    self.round_awaited_at.map(|_| NO_ROUND)
+                }
             };
             let Some(obstacle) = obstacle else { return Ok(()) };
             let setback = format!(
@@ -100,7 +105,9 @@ impl<'a> Vigil<'a> {
             }
         }
         self.awaited = (!archives.is_empty()).then(|| Mark::new(head, head.version(), admin.heard_level()));
-        let Some(mark) = self.awaited else { return Ok(None) };
+        let Some(mark) = self.awaited else {
+            return Ok(self.round_awaited_at.filter(|at| at.elapsed() < SILENCE).map(|_| NOT_STORED));
+        };
         let request = ArchiveRequest::LastPoint { name: name.clone(), tenant: head.tenant(), mark, archives };
         let replies = self.ask(&hosts, &request).await;
         let any = |answer| {

@@ -14,7 +14,7 @@ use keelbox_enclave::admin::Mark;
 use keelbox_ledger_client::ArchiveNote;
 use keelbox_machine::level::Level;
 use tokio::{
-    sync::{OnceCell, Semaphore, watch},
+    sync::{Notify, OnceCell, Semaphore, watch},
     time::{Instant, sleep, timeout, timeout_at},
 };
 
@@ -33,6 +33,8 @@ const SHARDS_AT_ONCE: usize = 8;
 /// The least and the most time that a shard has for large copies, and again for pruning, before it commits.
 const SLICE: (Duration, Duration) = (Duration::from_millis(250), Duration::from_secs(30));
 const RETRY: Duration = Duration::from_millis(250);
+/// A host that has started has its tenants back by then.
+const SETTLING: Duration = Duration::from_secs(5);
 /// After so many missed rounds, and at least that long, `status` no longer speaks for the archive.
 const OVERDUE: (u32, Duration) = (3, Duration::from_secs(10));
 
@@ -196,28 +198,32 @@ impl<'a> Archiver<'a> {
                 !awaited.is_empty()
             });
         };
+        let started = Notify::new();
         tokio::select! {
             biased;
+            () = self.admin.call_on_starting_hosts(|| started.notify_one()) => Ok(()),
             () = self.admin.attend(archive.location) => Ok(()),
             never = deletions::listen(self.admin, archive.location, hear) => match never {},
-            replaced = self.make_rounds(awaited, report) => replaced,
+            replaced = self.make_rounds(awaited, &started, report) => replaced,
         }
     }
 
-    /// The `awaited` tenants are about to be deleted, and get their points at once.
+    /// The `awaited` tenants are about to be deleted, and get their points at once. A host that has `started` counts its
+    /// lag from our call, so that brings a round, and another for the tenants that were still booting.
     async fn make_rounds(
         &mut self,
         mut awaited: watch::Receiver<BTreeSet<Key>>,
+        started: &Notify,
         report: impl Fn(&Round),
     ) -> Result<()> {
-        let mut due = Instant::now();
+        let (mut due, mut gap) = (Instant::now(), self.settings.every);
         loop {
             // Rounds in between are only for those, and to carry on with large copies and prunings.
             let urgent = awaited.borrow_and_update().clone();
             self.awaited = urgent.clone();
             let is_due = Instant::now() >= due;
             if is_due {
-                due = Instant::now() + self.settings.every;
+                due = Instant::now() + std::mem::replace(&mut gap, self.settings.every);
             }
             let round = self
                 .round(|key, mark, entry| {
@@ -228,7 +234,11 @@ impl<'a> Archiver<'a> {
                 .unless_replaced()?;
             report(&round);
             if !round.has_more {
-                let _ = timeout_at(due, awaited.changed()).await;
+                tokio::select! {
+                    biased;
+                    () = started.notified() => (due, gap) = (Instant::now(), gap.min(SETTLING)),
+                    _ = timeout_at(due, awaited.changed()) => {}
+                }
             }
         }
     }

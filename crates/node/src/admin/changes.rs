@@ -130,9 +130,7 @@ impl Changes {
 
     /// No write that the archive lacks is older. `None` until an archiver has called.
     pub fn lag(&self) -> Option<Duration> {
-        if self.table.lock().looks == 0 {
-            return None;
-        }
+        self.table.lock().asked_at?;
         let table = self.look();
         let behind = table.rows.values().filter(|row| !row.is_stored());
         let since = behind.map(|row| row.safe_at).chain(table.unserved.values().map(|it| it.safe_at));

@@ -1,0 +1,84 @@
+"""What the ledger keeps of archives stays true while it is down, or out of an archiver's reach."""
+
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from archives import Archive
+from lab import Lab, Labs
+from test_archive_deletions import await_first_point
+from waiting import eventually, within
+
+
+def two_groups(labs: Labs) -> tuple[Lab, list[list[str]]]:
+    """Also gives, for each group, two replicas that only it has."""
+    lab = labs.start("--ledger-replicas=6", "--ledger-groups=2", hosts=1, tenants=8)
+    first, second = ({name for name, _ in group["replicas"]} for group in lab.status()["ledger"])
+    return lab, [sorted(first - second)[:2], sorted(second - first)[:2]]
+
+
+@pytest.mark.bug("B936")
+def test_an_outage_of_the_ledger_is_not_an_archivers_silence(labs: Labs) -> None:
+    archiver = (archive := Archive.beside(lab := labs.start(hosts=1))).start()
+    await_first_point(archive)
+    lab.insist(tenant := lab.tenants[0], "SET", "key", "last")
+    with ThreadPoolExecutor() as pool:
+        archiver.send_signal(signal.SIGSTOP)
+        deleted = pool.submit(lab.admin, "tenant", "delete", tenant.name, "--yes", "--timeout=90s")
+        time.sleep(1)
+        with lab.paused(*lab.replicas):
+            time.sleep(10)
+        within(3, deleted.done)
+        archiver.send_signal(signal.SIGCONT)
+        deleted.result()
+    assert lab.insist(archive.recover(tenant.name, "back"), "GET", "key") == b"last"
+
+
+@pytest.mark.bug("B936")
+def test_one_groups_outage_holds_up_no_other_groups_deletion(labs: Labs) -> None:
+    lab, (_, second) = two_groups(labs)
+    (archive := Archive.beside(lab)).once("--shards=1")
+    lab.kill(*second, "host-0")
+    lab.start("host-0")
+
+    def served() -> list[str]:
+        return [it["name"] for it in lab.status()["tenants"] if it["state"] == "serving"]
+
+    eventually("the first group's tenants are served", served)
+    name = served()[0]
+    tenant = next(it for it in lab.tenants if it.name == name)
+    lab.insist(tenant, "SET", "key", "first")
+    archive.start("--timeout=1h")
+    eventually("it runs", lambda: len(archive.listed(name)) > 1)
+    lab.insist(tenant, "SET", "key", "last")
+    lab.admin("tenant", "delete", name, "--yes", "--timeout=60s")
+    assert len(archive.listed(name)) > 2
+
+
+@pytest.mark.bug("B894")
+def test_one_run_does_not_make_a_slower_archiver_overdue(labs: Labs) -> None:
+    (archive := Archive.beside(lab := labs.start(hosts=1))).once("--every=1h")
+    archive.once("--every=1s")
+    assert not within(12, lambda: "no archiver has read it" in lab.admin("status"))
+
+
+@pytest.mark.bug("B894")
+def test_a_number_that_waited_for_the_ledger_is_not_set_against_a_later_one(labs: Labs) -> None:
+    lab, (first, _) = two_groups(labs)
+    (archive := Archive.beside(lab)).once("--shards=1")
+    before = archive.listed()
+    for tenant in lab.tenants:
+        lab.insist(tenant, "SET", "key", "value")
+    lab.kill(*first)
+    archiver = archive.start("--every=1s")
+    eventually("it has read the shard", lambda: archive.listed() != before)
+    archiver.send_signal(signal.SIGSTOP)
+    lab.start(*first)
+    archive.once()
+    lab.admin("tenant", "delete", tenant.name, "--yes", "--skip-archive")
+    archiver.send_signal(signal.SIGCONT)
+    eventually("it has noted the deletion", lambda: any(it["deleted"] for it in archive.listed()))
+    # The next round is the first in which the ledger answers.
+    time.sleep(3)
+    archive.recover(tenant.name, "back")
