@@ -1,6 +1,5 @@
 """Corners of scripts and collections."""
 
-import itertools
 import random
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -178,7 +177,9 @@ def test_a_scan_finds_every_member_that_others_never_saw_gone(ask: Resp, how: st
                 cursor, page = ask.many([("MULTI",), *steps[:12], scan, *steps[12:], ("EXEC",)])[-1][12]
                 always -= set(gone)
             elif how == "script":
-                cursor, page = ask.many([("EVAL", script, 0, *itertools.chain(*steps)), scan])[-1]
+                cursor, page = ask.many(
+                    [("EVAL", script, 0, *(it for verb, word in steps for it in (verb.encode(), word))), scan]
+                )[-1]
             else:
                 cursor, page = ask.many([("MULTI",), *steps, ("EXEC",), scan])[-1]
             members = members - set(gone) | set(back)
@@ -213,7 +214,7 @@ def test_scans_that_run_amid_the_changes_of_transactions_miss_no_member(ask: Res
             for _ in range(3):
                 steps.insert(rng.randrange(len(steps) + 1), ("sscan", rng.choice([b"a", b"b", b"c"])))
             steps += [("sadd", it) for verb, it in steps if verb == "srem" and rng.random() < 0.8]
-            replies = ask("EVAL", script, 0, *itertools.chain(*steps))
+            replies = ask("EVAL", script, 0, *(it for verb, word in steps for it in (verb.encode(), word)))
             for (verb, word), reply in zip(steps, replies, strict=True):
                 if verb != "sscan":
                     members = members | {word} if verb == "sadd" else members - {word}
