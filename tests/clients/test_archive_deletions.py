@@ -293,8 +293,15 @@ def test_a_deletion_that_is_paused_past_its_hold_waits_for_the_later_writes(labs
     with pytest.raises(redis.ResponseError):
         while deletion.poll() is None:
             records.set("key", "held")
-    later.asking.clear()
-    time.sleep(1)
+    # Each look is two questions, and the second is held back.
+    for shut, opened in (
+        (later.asking, later.replying),
+        (later.replying, later.asking),
+        (later.asking, later.replying),
+    ):
+        shut.clear()
+        opened.set()
+        time.sleep(0.4)
     deletion.send_signal(signal.SIGSTOP)
     archiver.send_signal(signal.SIGCONT)
     time.sleep(2)

@@ -1,11 +1,14 @@
 """What the ledger keeps of archives stays true while it is down, or out of an archiver's reach."""
 
 import signal
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 from archives import Archive
+from fleet import Tenant
 from lab import Lab, Labs
 from test_archive_deletions import await_first_point
 from waiting import eventually, within
@@ -82,3 +85,22 @@ def test_a_number_that_waited_for_the_ledger_is_not_set_against_a_later_one(labs
     # The next round is the first in which the ledger answers.
     time.sleep(3)
     archive.recover(tenant.name, "back")
+
+
+@pytest.mark.bug("B936")
+def test_an_archiver_that_cannot_reach_a_tenants_group_is_waited_for(labs: Labs) -> None:
+    (lab, _), library = two_groups(labs), labs.folder / "refuse_ports.so"
+    source = Path(__file__).with_name("refuse_ports.c")
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source, "-ldl"], check=True)
+    ports = " ".join(str(lab.address(name, "peers")[1]) for name, _ in lab.status()["ledger"][1]["replicas"])
+    archive = Archive.beside(lab)
+    Archive(lab, archive.url, {"LD_PRELOAD": str(library), "REFUSED_PORTS": f" {ports} "}).start("--shards=1")
+    eventually("it runs", lambda: "has every write" in lab.admin("status"))
+
+    def write_and_delete(tenant: Tenant) -> int:
+        lab.insist(tenant, "SET", "key", "last")
+        lab.admin("tenant", "delete", tenant.name, "--yes", "--timeout=90s")
+        return len(archive.listed(tenant.name))
+
+    with ThreadPoolExecutor(len(lab.tenants)) as pool:
+        assert min(pool.map(write_and_delete, lab.tenants)) > 1
