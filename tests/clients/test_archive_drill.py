@@ -101,6 +101,12 @@ def test_an_archive_of_format_1_comes_back_in_a_new_fleet(labs: Labs) -> None:
     assert "is whole: 5 tenants" in archive.command("archive", "verify")
 
 
+def test_an_archive_with_a_root_of_format_2_is_whole(labs: Labs) -> None:
+    unpack(ROOT / "crates/archive/golden/archive-2.tar.xz", labs.folder)
+    said = subprocess.check_output([KEELBOX, "archive", "verify", f"--from={labs.folder}/archive"])
+    assert b"is whole: 1 tenant, 1 point" in said
+
+
 def test_a_lost_fleet_comes_back_though_the_command_is_killed(labs: Labs) -> None:
     archive = Archive.beside(old := labs.start(tenants=100))
     for tenant in old.tenants:
