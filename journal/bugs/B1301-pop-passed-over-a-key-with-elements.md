@@ -14,8 +14,7 @@ A line keeps an element for each client ahead in every one of its keys, though i
 
 ## Fix
 
-A pop that has passed over something waits for those ahead before it answers from a later key. It waits for as long as their line moves, and passes them once none has been answered for a second.
-One attempt has a deadline, so after each second it takes its place in the line and makes another.
+A pop that has passed over something waits for those ahead before it answers from a later key.
 
 ## Test
 
@@ -23,13 +22,22 @@ One attempt has a deadline, so after each second it takes its place in the line 
 
 ## Cost
 
-Such a pop waits for the turn of every client ahead that has an element to take. If its time-out ends meanwhile, it passes them a second later.
+Such a pop waits for their turn, which is at most a second.
+
+## What is left
+
+A client ahead that waits for one key is still taken to remove its element. If its host hangs it never does, and `BLPOP high low` has answered from `low`. The element stays for the next pop. The model that tried to break the third fix found that.
+`test_a_late_client_passes_over_no_element_that_a_hung_one_leaves` is expected to fail.
+
+Waiting behind every client, for as long as their line moved, mended that. It was undone before any release, since the pop also waited for elements that were pushed after it came.
+The model that tested the fixes kept 60 workers busy on `high`, and `BLPOP high low` then took 1 element of `low` in 4 s, where it had taken 340. That needs no fault.
+
+Not tried: waiting only for the elements that were there when the pop came.
 
 ## What failed
 
 B858's fix gave streams this rule. For lists it covered only the answer nil.
 
-The first version waited behind any client ahead, but only for a second. The model that tried to break it put 3,800 relayed clients there, and the newcomer then took one of their elements. That model also got `WRONGTYPE` from a later key, which now waits too.
+The first version waited behind any client ahead. The model that tried to break it put 3,800 relayed clients there, and after its second of waiting the newcomer took one of their elements. It now waits only if somebody ahead has other keys to choose from. So long a line of such clients can still be passed, as under B858. That model also got `WRONGTYPE` from a later key, which now waits too.
 
-The next versions waited only behind clients that might leave an element: first those with other keys, and then also those in a move such as `BRPOPLPUSH high high`. But any client leaves its element if its host hangs,
-as the model that tried to break the third fix found. Those distinctions are gone.
+That left out clients in `BRPOPLPUSH high high`, as the model that tried to break the last fix found. They have one key, and still leave its element. So does a move to a key of the wrong type, and a move to another of the newcomer's keys hides the element from it. Every waiting move now counts as a client that may leave something.

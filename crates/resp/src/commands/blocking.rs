@@ -11,7 +11,7 @@ use super::{Call, error, float::Float};
 use crate::{
     batch::{Attempt, Blocked},
     keyspace::{Kind, Result, Wait, wrong_type},
-    stay::lines::{Lack, Name, STANDSTILL, Ticket, Want},
+    stay::lines::{Lack, Name, Ticket, Want},
 };
 
 /// The most keys that a client may wait for.
@@ -25,6 +25,8 @@ pub struct Waiting {
     pub ticket: Ticket,
     /// It has waited long enough for those ahead to take what is there.
     pub passes_others: bool,
+    /// See [`Lack::is_move`].
+    pub is_move: bool,
     pub lacks: Vec<Lack>,
     pub blocked: Blocked,
 }
@@ -63,11 +65,6 @@ impl Call<'_, '_> {
     ) -> Result<Option<&'k Bytes>> {
         self.keys.txn.expect_write();
         let want = if kind == Kind::List { Want::Element } else { Want::Member };
-        // An attempt has a deadline. So behind a long line, the client takes its place and makes another.
-        if self.is_behind_long_line(keys, kind, &want)? {
-            keys.iter().try_for_each(|key| self.lack(key, (want.clone(), wanted), false))?;
-            return Ok(None);
-        }
         let (mut has_skipped, mut has_met_other) = (false, false);
         for key in keys {
             if has_skipped && self.keys.find(key)?.is_some_and(|meta| meta.kind != kind) {
@@ -78,7 +75,7 @@ impl Call<'_, '_> {
             has_met_other |= is_other;
             match self.left_of(key, &want, count) {
                 0 if count == 0 || !self.is_last_attempt() => {
-                    has_skipped |= count > 0;
+                    has_skipped |= count > 0 && self.has_chooser_ahead(key, &want);
                     self.lack(key, (want.clone(), wanted), count == 0)?
                 }
                 // Those ahead may leave, or put back, what an earlier key holds.
@@ -110,19 +107,9 @@ impl Call<'_, '_> {
         in_line.map_or(count, |it| self.stay.lines.left_for(&self.line(key, want.clone()), it.ticket, count))
     }
 
-    /// Whether it would pass clients that are still being served, though it can wait on.
-    fn is_behind_long_line(&mut self, keys: &[Bytes], kind: Kind, want: &Want) -> Result<bool> {
-        let waiting = self.waiting.as_ref().filter(|it| it.passes_others && !it.attempt.is_last);
-        let Some(ticket) = waiting.map(|it| it.ticket) else { return Ok(false) };
-        let mut moved = None;
-        for key in keys {
-            // Only a first attempt is told of that.
-            if self.keys.find(key)?.is_some_and(|meta| meta.kind != kind) {
-                return Ok(false);
-            }
-            moved = moved.max(self.stay.lines.moved_ahead(&self.line(key, want.clone()), ticket));
-        }
-        Ok(moved.is_some_and(|at| at.elapsed() < STANDSTILL))
+    fn has_chooser_ahead(&self, key: &Bytes, want: &Want) -> bool {
+        let name = self.line(key, want.clone());
+        self.waiting.as_ref().is_some_and(|it| self.stay.lines.has_chooser_ahead(&name, it.ticket))
     }
 
     /// Unless the key `is_empty`, what it holds is for clients that came earlier.
@@ -137,7 +124,7 @@ impl Call<'_, '_> {
         let Some(waiting) = self.waiting.as_mut().filter(|it| !it.attempt.is_last) else { return Ok(()) };
         let (bytes, watches) =
             (name.bytes(), spaces.iter().map(|it| self.keys.txn.watch(*it, key)).collect());
-        waiting.lacks.push(Lack { name, count, watches });
+        waiting.lacks.push(Lack { name, count, is_move: waiting.is_move, watches });
         self.hold(bytes)
     }
 }

@@ -30,7 +30,7 @@ use self::{
     job::{Job, Progress, Ran, Step},
     mail::{Mail, Withdrawal},
     task::{Outcome, Task},
-    turn::Waiter,
+    turn::{TURN, Waiter},
 };
 use crate::{
     Server,
@@ -39,7 +39,7 @@ use crate::{
     commands::Command,
     keyspace::{AwaitsStart, Wait, Watched},
     reply::Reply,
-    stay::{hub::Stake, lines::STANDSTILL},
+    stay::hub::Stake,
     tunnel::ClientId,
 };
 
@@ -443,7 +443,7 @@ impl Runner {
         let may_run_again =
             watched.is_none() && self.job.guard.is_none() && !matches!(batch.kind, Kind::Watch(_));
         let (moment, ticket) = (self.job.begin_step(*now), self.waiter.as_ref().map(|it| it.standing.ticket));
-        let passes_others = self.head.waiting_since.is_some_and(|since| since.elapsed() > STANDSTILL);
+        let passes_others = self.head.waiting_since.is_some_and(|since| since.elapsed() > 2 * TURN);
         let step = Step {
             batch: batch.clone(),
             range,
@@ -677,9 +677,7 @@ impl Runner {
             (self.queued_bytes, self.head.limit) = (self.queued_bytes - order.bytes, None);
             match order.batch.kind {
                 Kind::Exec(_) | Kind::Unwatch => self.watching = Watching::default(),
-                Kind::Blocking(_) => {
-                    self.waiter.take().into_iter().for_each(|it| it.standing.leave_answered())
-                }
+                Kind::Blocking(_) => self.waiter = None,
                 kind if kind.changes_subscriptions() => self.change_subscriptions(&order.batch),
                 _ => {}
             }

@@ -1,6 +1,6 @@
 //! A runner's part in a blocking command: it stands in line between the attempts, and says when to make the next.
 
-use std::task::Context;
+use std::{task::Context, time::Duration};
 
 use tokio::time::Instant;
 
@@ -9,9 +9,12 @@ use crate::{
     batch::{Answer, Attempt},
     stay::{
         Lookout,
-        lines::{Lack, Standing, TURN},
+        lines::{Lack, Standing},
     },
 };
+
+/// How long the others wait for a client that has been woken. It loses only this turn.
+pub const TURN: Duration = Duration::from_millis(500);
 
 pub struct Waiter {
     pub standing: Standing,

@@ -6,7 +6,7 @@
 //! A line decides only whose turn it is. Every answer comes from a transaction, through the gate.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -25,10 +25,6 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
-/// How long the others wait for a client that has been woken. It loses only this turn.
-pub const TURN: Duration = Duration::from_millis(500);
-/// A line that has not moved for this long may be passed.
-pub const STANDSTILL: Duration = TURN.saturating_mul(2);
 /// What a line of one client holds, besides copies of its key.
 const LINE_BYTES: usize = 1 << 10;
 
@@ -59,6 +55,8 @@ pub struct Lack {
     pub name: Name,
     /// The most that the client takes.
     pub count: u64,
+    /// It puts that in a list, and not out of everybody's reach.
+    pub is_move: bool,
     pub watches: Vec<Watch>,
 }
 
@@ -72,8 +70,8 @@ pub struct Lines {
 struct Line {
     /// Each with its [count](Lack::count).
     clients: BTreeMap<Ticket, (u64, Waker)>,
-    /// When its first client was last answered.
-    moved: Option<Instant>,
+    /// Those of them that wait for other keys too, or move what they take.
+    choosers: BTreeSet<Ticket>,
     /// Until this is ready, the key has nothing for them.
     change: Option<BoxFuture<'static, Option<()>>>,
 }
@@ -106,9 +104,9 @@ impl Lines {
         ahead.try_fold(count, |left, (_, (taken, _))| left.checked_sub(*taken)).unwrap_or(0)
     }
 
-    /// When a line last moved, if it has a client ahead.
-    pub fn moved_ahead(&self, name: &Name, ticket: Ticket) -> Option<Instant> {
-        self.lines.lock().get(name).filter(|line| line.clients.range(..ticket).next().is_some())?.moved
+    /// Whether a client ahead may take from another key instead, or put back what it takes.
+    pub fn has_chooser_ahead(&self, name: &Name, ticket: Ticket) -> bool {
+        self.lines.lock().get(name).is_some_and(|line| line.choosers.range(..ticket).next().is_some())
     }
 }
 
@@ -124,25 +122,15 @@ impl Standing {
         self.names = lacks.iter().map(|lack| lack.name.clone()).collect();
         self.bytes = self.names.iter().map(Name::bytes).sum();
         let lines = &mut *self.lines.lines.lock();
-        for Lack { name, count, watches } in lacks {
+        for Lack { name, count, is_move, watches } in lacks {
             let line = lines.entry(name).or_default();
             if !watches.is_empty() {
                 let written = select_all(watches.into_iter().map(|watch| watch.written().boxed())).map(drop);
                 line.change = Some(Box::pin(retired.clone().run_until_cancelled_owned(written)));
                 line.wake_first();
             }
+            line.choosers.extend((is_move || self.names.len() > 1).then_some(self.ticket));
             line.clients.entry(self.ticket).or_insert_with(|| (count, Waker::noop().clone()));
-        }
-    }
-
-    /// Leaves with an answer, unlike a client that has lost its turn.
-    pub fn leave_answered(self) {
-        for name in &self.names {
-            if let Some(line) = self.lines.lines.lock().get_mut(name)
-                && line.clients.keys().next() == Some(&self.ticket)
-            {
-                line.moved = Some(Instant::now());
-            }
         }
     }
 
@@ -166,6 +154,7 @@ impl Drop for Standing {
             // A command may name a key twice.
             let Some(line) = lines.get_mut(name) else { continue };
             line.clients.remove(&self.ticket);
+            line.choosers.remove(&self.ticket);
             line.wake_first();
             if line.clients.is_empty() {
                 lines.remove(name);
