@@ -35,3 +35,9 @@ Both send the same bytes. One needs every reply by 5 s, and so errors for the re
 ## What failed
 
 One time-out for every unknown client was set aside, since it would fail each bulk load after 4 s.
+
+## An attempt to refute that
+
+Another model found no sign that tells the two clients apart in time. Either may read while it writes, or write it all first, and the first difference is the close at 5 s.
+
+But that does not show that no fix exists. One time-out for every unknown client would answer the pipeline in time, at the cost of failing those bulk loads. So the rest is a choice, and stays a bug. Knowing more libraries by name would narrow it.

@@ -57,3 +57,5 @@ Some such case must remain. A host must exit in bounded time, and a pipeline can
 So either a part runs twice, or no part may run before the pipeline has ended. But a client that pauses has sent the same bytes as one that waits for its replies, and that one must be served.
 
 A request for new keys, as tried for [B6](B6-writes-behind-a-first-tryagain.md), does not tell them apart in time, since OpenSSL answers only with its next write. Closing on that write would give an error to every client that does not retry.
+
+Another model tried to refute this, by reasoning alone. Dropping the repeated part at the next host fails, since a resent pipeline has the same bytes as a new one. Awaiting every short flight for 8 s would hold up each stop, and a longer pause would still be cut.

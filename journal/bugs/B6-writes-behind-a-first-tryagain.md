@@ -56,3 +56,12 @@ If both run on an event loop, their sockets and their TLS are read at the same m
 
 It can run the second write, which is this bug. It can refuse it, and then no client could ever try again. Or it can never begin a flight's replies with `TRYAGAIN`, and then no client would learn that its write had no effect.
 go-redis, which is the only known client to send a pipeline again on that word, writes its first KiB at one go.
+
+## An attempt to refute that
+
+Another model looked for a way past it, by reasoning alone, and found none.
+
+- TCP's acknowledgements and window show what the client's kernel or event loop has taken, and not what its program has read.
+- Holding the reply for longer only lengthens the pause that is needed, and a write must be answered in 4 s.
+- Closing behind a first `TRYAGAIN` would stop the later writes. But every client would then lose its connection, with its `WATCH` and subscriptions, though a relayed one is promised to outlast a failover.
+- Another word for "no effect" would invite no resend, but the error words are a fixed interface.

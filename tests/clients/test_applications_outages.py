@@ -5,13 +5,14 @@ import signal
 import subprocess
 import sys
 import time
+from contextlib import suppress
 from importlib import import_module
 from pathlib import Path
 
 import pytest
 from fleet import ROOT
 from lab import Lab, Labs
-from waiting import eventually
+from waiting import eventually, within
 
 GUIDE = (ROOT / "docs/tenants.md").read_text().split("### Job queues")[1]
 CELERY = """
@@ -33,6 +34,23 @@ def read_and_finish(keys):
     return found
 app.backend.client.mget = read_and_finish
 os._exit(app.AsyncResult("job").get(timeout=60))
+"""
+SHORT_JOB = """
+@app.task(name="work")
+def work():
+    os.system("touch begun; sleep 0.01")
+"""
+DRAMATIQ = """
+import os, dramatiq, dramatiq.brokers.redis
+broker = dramatiq.brokers.redis.RedisBroker(url=os.environ["REDIS_URL"])
+dramatiq.actor(lambda: os.mkdir("done"), actor_name="job", broker=broker).send()
+# A login would fail in the outage.
+pool = broker.client.connection_pool
+for connection in [pool.get_connection() for _ in range(4)]:
+    pool.release(connection)
+input("queued\\n")
+dramatiq.Worker(broker).start()
+input()
 """
 BULLMQ = """
 const connection = { url: process.env.REDIS_URL };
@@ -82,6 +100,36 @@ def test_a_celery_worker_lives_on(labs: Labs, tmp_path: Path, is_set_up: bool) -
         time.sleep(10)
     lab.insist(lab.tenants[0], "SET", "is", "back")
     run_job("after")
+
+
+@pytest.mark.bug("B913", open="the worker has exited")
+def test_a_busy_celery_worker_lives_on(labs: Labs, tmp_path: Path) -> None:
+    lab = labs.start(hosts=1)
+    (tmp_path / "jobs.py").write_text(CELERY + SHORT_JOB + GUIDE.split("Set `")[1].split("`")[0])
+    queuing = "import jobs\nfor _ in range(200): jobs.work.delay()"
+    assert start(lab, tmp_path, sys.executable, "-c", queuing).wait(120) == 0
+    worker = start(lab, tmp_path, sys.executable, *"-m celery --app jobs worker --concurrency 2".split())
+    try:
+        eventually("it is busy", (tmp_path / "begun").exists)
+        with lab.paused(*lab.replicas):
+            assert not within(14, lambda: worker.poll() is not None), "the worker has exited"
+    finally:
+        with suppress(ProcessLookupError):
+            os.killpg(worker.pid, signal.SIGKILL)
+
+
+@pytest.mark.bug("B913", open="the job is stranded")
+def test_dramatiq_runs_a_job_that_it_fetched_in_an_outage(labs: Labs, tmp_path: Path) -> None:
+    lab = labs.start(hosts=1)
+    worker = start(lab, tmp_path, sys.executable, "-u", "-c", DRAMATIQ)
+    assert worker.stdin and worker.stdout and worker.stdout.readline() == b"queued\n"
+    with lab.paused(*lab.replicas):
+        worker.stdin.write(b"go\n")
+        worker.stdin.flush()
+        time.sleep(6)
+    lab.insist(lab.tenants[0], "SET", "is", "back")
+    assert worker.poll() is None
+    assert within(6, (tmp_path / "done").exists), "the job is stranded"
 
 
 @pytest.mark.bug("B913")
