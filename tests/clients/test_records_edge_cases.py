@@ -1,5 +1,6 @@
 """Corners of scripts and collections."""
 
+import itertools
 import random
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -177,9 +178,7 @@ def test_a_scan_finds_every_member_that_others_never_saw_gone(ask: Resp, how: st
                 cursor, page = ask.many([("MULTI",), *steps[:12], scan, *steps[12:], ("EXEC",)])[-1][12]
                 always -= set(gone)
             elif how == "script":
-                cursor, page = ask.many(
-                    [("EVAL", script, 0, *(it for verb, word in steps for it in (verb.encode(), word))), scan]
-                )[-1]
+                cursor, page = ask.many([("EVAL", script, 0, *itertools.chain(*steps)), scan])[-1]
             else:
                 cursor, page = ask.many([("MULTI",), *steps, ("EXEC",), scan])[-1]
             members = members - set(gone) | set(back)
