@@ -30,4 +30,4 @@ A few more syncs for each clone or recovery. They were not timed.
 
 The files stay until `tenant discard` if the builder dies between removing the mark and sending the creation, or never returns. So do a mirror's, if it stays down for 10 minutes after the builder's start, or stood in for another.
 
-The model that tried to break this fix left files in two more ways: the builder restarts again before it has reached the ledger, or the only other host is killed during the copy. None of these has a test.
+The model that tried to break this fix left files in two more ways: the builder restarts again before it has reached the ledger, or the only other host is killed during the copy. A builder that removes the files itself can leave their note, which has no data. Only the second restart has a test, which is expected to fail.

@@ -44,7 +44,7 @@ The cost: after a rewind or a forcing, a dead host stops sign-ups until it is re
 
 A host that has not noticed the rewind still denies the name, and can give it away. It has lost its `heads`, or was down or cut off from before the ledger's copy was made. Borrowing the other hosts' milestones would narrow that, and was not built.
 
-While the keeper is down, `tenant show`, `suspend` and `delete` still say that there is no such tenant. That has no test.
+While the keeper is down, `tenant show`, `suspend` and `delete` still say that there is no such tenant.
 
 If no running host has noticed, the disks are as after a plain power cut with the same hosts down. Refusing then would let one dead host stop all sign-ups.
 

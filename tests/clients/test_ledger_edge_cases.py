@@ -6,8 +6,8 @@ from pathlib import Path
 
 import pytest
 from disks import run
-from fleet import KEELBOX
-from lab import Labs, via
+from fleet import KEELBOX, Tenant
+from lab import Lab, Labs, via
 from operating import WENT_BACK, await_refusal, create, ledger_going_back, save_ledger
 from test_ledger_power_cuts import empty, reinstate, start_with_read_errors
 from test_ledger_silent_holders import command_on_the_old_ledger
@@ -22,11 +22,7 @@ def test_no_name_is_given_away_on_an_old_ledger_while_its_holder_is_silent(labs:
     assert status != 0, UNASKED
 
 
-@pytest.mark.bug("B52")
-@pytest.mark.parametrize("returns", [False, True])
-def test_no_name_is_denied_or_given_away_until_every_host_is_heard_after_a_known_rewind(
-    labs: Labs, returns: bool
-) -> None:
+def lose_a_tenant_whose_keeper_is_down(labs: Labs) -> tuple[Lab, Tenant]:
     lab = labs.start("--copies=1", "--ledger-groups=1", hosts=2, tenants=0)
     create(lab, "early", "--host", "host-1")
     save_ledger(lab)
@@ -36,6 +32,21 @@ def test_no_name_is_denied_or_given_away_until_every_host_is_heard_after_a_known
     time.sleep(3)
     with ledger_going_back(lab):
         pass
+    return lab, tenant
+
+
+@pytest.mark.bug("B52", open="the command denies it")
+def test_no_command_denies_a_name_while_a_host_is_unheard_after_a_known_rewind(labs: Labs) -> None:
+    lab, tenant = lose_a_tenant_whose_keeper_is_down(labs)
+    assert "no tenant named" not in lab.operate("tenant", "show", tenant.name).stderr, "the command denies it"
+
+
+@pytest.mark.bug("B52")
+@pytest.mark.parametrize("returns", [False, True])
+def test_no_name_is_denied_or_given_away_until_every_host_is_heard_after_a_known_rewind(
+    labs: Labs, returns: bool
+) -> None:
+    lab, tenant = lose_a_tenant_whose_keeper_is_down(labs)
 
     def says(text: str) -> bool:
         answer = str(lab.ask(via(tenant, "host-1"), "GET", "k"))
@@ -59,8 +70,14 @@ def test_no_name_is_denied_or_given_away_until_every_host_is_heard_after_a_known
     create(lab, "last", "--host", "host-1")
 
 
-@pytest.mark.bug("B1515")
-def test_a_clone_whose_host_is_killed_leaves_no_files(labs: Labs) -> None:
+@pytest.mark.parametrize(
+    "is_twice",
+    [
+        pytest.param(False, marks=pytest.mark.bug("B1515")),
+        pytest.param(True, marks=pytest.mark.bug("B1515", open="the files stay")),
+    ],
+)
+def test_a_clone_whose_host_is_killed_leaves_no_files(labs: Labs, is_twice: bool) -> None:
     lab = labs.start("--copies=2", hosts=2, tenants=0)
     lab.stop("host-1")
     start_with_read_errors(lab, "host-1", "/tenants/copy/")
@@ -75,8 +92,13 @@ def test_a_clone_whose_host_is_killed_leaves_no_files(labs: Labs) -> None:
     eventually("both have begun", lambda: all(files()))
     cloning.kill()
     lab.kill("host-0", "host-1")
+    if is_twice:
+        with lab.paused(*lab.replicas):
+            lab.start("host-0")
+            time.sleep(2)
+            lab.kill("host-0")
     lab.start("host-0", "host-1")
-    eventually("the files have gone", lambda: not any(files()))
+    assert within(10 if is_twice else 60, lambda: not any(files())), "the files stay"
     lab.admin(*order)
 
 

@@ -134,6 +134,15 @@ def test_an_only_copy_with_an_unread_log_waits_after_a_known_rewind(labs: Labs, 
     assert [lab.insist(it, "GET", "n") for it in (tenant, young)] == [b"101", b"1"]
 
 
+@pytest.mark.bug("B1201", open="the old data is served")
+def test_an_only_copy_with_an_unread_log_serves_nothing_old_after_an_unnoticed_rewind(labs: Labs) -> None:
+    lab = labs.start("--copies=1", hosts=1)
+    tenant = lab.tenants[0]
+    lab.insist(tenant, "SET", "n", 100)
+    leave_lost_writes_in_the_log(lab, tenant, knows=False)
+    assert not within(10, lambda: lab.ask(tenant, "GET", "n") == b"100"), "the old data is served"
+
+
 @pytest.mark.parametrize("is_a_clone", [False, True])
 def test_no_segment_goes_that_commits_in_an_unread_log_rest_on(labs: Labs, is_a_clone: bool) -> None:
     lab = labs.start("--copies=1", hosts=2, tenants=0)
