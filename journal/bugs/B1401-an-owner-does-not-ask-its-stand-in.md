@@ -28,3 +28,5 @@ After a rewind, a tenant with one copy does not boot while any host has yet to a
 ## Still open
 
 An owner that stopped before the ledger's copy was made cannot notice. Its disk and the ledger's are then as after a plain power cut with no suspension. Waiting for every host there would let one dead host stop all such tenants.
+
+The model that tried to break this fix showed two more cases, which have no test. A tenant with several copies asks no stand-in, though it has some if all its holders were down. Nor does an owner that was only paused.

@@ -167,6 +167,15 @@ def test_an_owner_that_knows_of_a_rewind_waits_for_its_stand_in(labs: Labs, retu
         assert lab.insist(tenant, "GET", "k") == b"v"
 
 
+@pytest.mark.bug("B1602")
+def test_an_only_copy_that_was_served_through_a_rewind_outlasts_a_restart(labs: Labs) -> None:
+    lab, _ = lose_a_tenant_whose_keeper_is_down(labs)
+    time.sleep(12)
+    lab.stop("host-1")
+    lab.start("host-1")
+    eventually("it is served", lambda: [it["state"] for it in lab.status()["tenants"]] == ["serving"], 20)
+
+
 @pytest.mark.bug("B741", open="it waits for the operator")
 def test_a_new_group_outlasts_a_lost_disk_though_a_replica_has_stored_nothing_yet(labs: Labs) -> None:
     lab = labs.start("--ledger-groups=1", tenants=0)
