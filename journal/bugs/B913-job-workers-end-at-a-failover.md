@@ -35,4 +35,4 @@ The model that tested clients found two more, which are open. The guide names bo
 - A busy Celery worker exits in a ledger outage of 8 s even with the guide's setting. An acknowledgement gets `UNKNOWN`, and an error then escapes from the clean-up.
 - Dramatiq does not run a job whose fetch took effect and was answered `UNKNOWN`. It takes jobs back only from workers that have died.
 
-`test_dramatiq_runs_a_job_that_it_fetched_in_an_outage` and `test_a_busy_celery_worker_lives_on` are expected to fail. Celery exits only at times.
+`test_dramatiq_runs_a_job_that_it_fetched_in_an_outage` and `test_a_busy_celery_worker_lives_on` are expected to fail. Celery exited in 4 runs of 8.

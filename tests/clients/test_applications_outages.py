@@ -108,7 +108,7 @@ def test_a_busy_celery_worker_lives_on(labs: Labs, tmp_path: Path) -> None:
     (tmp_path / "jobs.py").write_text(CELERY + SHORT_JOB + GUIDE.split("Set `")[1].split("`")[0])
     queuing = "import jobs\nfor _ in range(200): jobs.work.delay()"
     assert start(lab, tmp_path, sys.executable, "-c", queuing).wait(120) == 0
-    worker = start(lab, tmp_path, sys.executable, *"-m celery --app jobs worker --concurrency 2".split())
+    worker = start(lab, tmp_path, sys.executable, *"-m celery --app jobs worker --concurrency 6".split())
     try:
         eventually("it is busy", (tmp_path / "begun").exists)
         with lab.paused(*lab.replicas):
