@@ -57,6 +57,7 @@ The stall beside another program was put down to dead bytes that were too thinly
 Stores can still stall if another program has filled the disk, until there is room. `test_stores_through_a_mapping_go_on_though_another_program_has_filled_the_disk` is expected to fail.
 
 - With a file of 30 MiB, that used to happen every time. It now did in 4 of 107 runs. In the one that was examined, 8.1 MiB were free and about 2 MiB seemed dead. The likely cause is that the dead bytes which the cleaner tolerates leave too little above the floor. Changes of 1 MiB, or no tolerance while a write waits, have not been tried.
+- The model that tested the fixes saw it in 4 of 39 runs on ext4, with 5,000 stores and 20 MB of records beside the file. Before the second round it saw it in 3 of 3. Reads and deletes went on. By reading, it came to the same cause.
 - With a store to every second page of 150 MiB, the run had not ended after 100 s. By estimate its new keys take more than the 4 MiB above the floor. That needs allocated room, as [B78](B78-deletes-fail-while-another-program-fills-the-disk.md) does.
 
 On XFS, commits and a mirror's copies are still appended with no exact allocation.
