@@ -27,7 +27,7 @@ The port keeps a pulse, as a host does since [B4](B4-woken-host-runs-an-abandone
 
 A write that was sent during such a pause gets `TRYAGAIN`, even if its client still waits. If 16 KiB have waited, that connection's writes fail until it rests for a second, or for 4 s at most.
 
-A program that thaws together with its run, as in a container, gets `TRYAGAIN` if it sends two packets before the run has read one. The kernel keeps only the last one's time.
+A program that thaws together with its run, as in a container, gets `TRYAGAIN` if it sends two packets before the run has read one. The kernel keeps only the last one's time. So does a connection that has been idle through 4 s of short pauses, under 0.3 s apart.
 
 Each read of the port makes one more system call. Its time was not measured.
 
@@ -37,6 +37,6 @@ The first fix refused every write that might have waited, as a host does. The mo
 
 The second refused writes only if their client had closed. But ioredis gives a write up and keeps its connection. That fix also took 16 KiB of unread input for a close, so a live connection's writes could fail for good.
 
-The third at first refused a write that came at once after the first reply, since the port had seen no silence in between. Repeating its test showed that.
+The third at first refused a write that came at once after the first reply, since the port had seen no silence in between. Repeating its test showed that. It also took many short pauses for a long one on a busy connection, as the model that tested it found.
 
 Asking the sandbox's first process whether it had been paused too was weighed. A signal to every `keelbox` stops both, while the program runs.

@@ -29,3 +29,5 @@ Such a process that stops itself for another reason is treated as after Ctrl-Z.
 Resuming after every SIGSTOP was weighed. Nobody could then pause a job.
 
 The call is read from `/proc`, for the first thread only. So the hang remains if another thread raises the signal, or if the run may not trace the process.
+
+It remains too if the process is the child of a wrapper that does not stop by SIGTSTP, as with `nano` under `sh -c`. The model that tested the fix found that. Each has an expected-failure test.

@@ -259,8 +259,9 @@ def test_a_program_that_stops_itself_at_ctrl_z_gives_the_terminal_back(runner: R
     [
         "threading.Thread(target=raise_signal, args=[SIGSTOP]).start()",
         "SET_DUMPABLE = 4; ctypes.CDLL(None).prctl(SET_DUMPABLE, 0); raise_signal(SIGSTOP)",
+        "import os; os.system('sleep 0.2; kill -STOP 0')",
     ],
-    ids=["from a thread", "forbids tracing"],
+    ids=["from a thread", "forbids tracing", "from a child"],
 )
 def test_a_job_that_stops_itself_unseen_goes_on(control: Control, stop: str) -> None:
     source = f"import ctypes, threading; from signal import *; signal(SIGTSTP, print); print('up'); {stop}"

@@ -336,3 +336,26 @@ for line in it.makefile():
                 fleet.redis(tenant).publish("news", message)
             run.send_signal(signal.SIGCONT)
             assert read_line(run.stdout) in ("", "#between\n")
+
+
+@pytest.mark.bug("B1421")
+def test_many_short_pauses_fail_no_write(runner: Runner) -> None:
+    source = f"""{CLIENT}
+import select
+r.ping(); print("ready"); served = time.monotonic()
+while not select.select([0], [], [], 0.01)[0]:
+    began = time.monotonic()
+    try: r.set("key", bytes(20_000)); served = began
+    except redis.RedisError:
+        # A busy machine can make a long pause of them.
+        sys.exit(time.monotonic() - served < 2)
+"""
+    with runner.start(python(source), "--no-volume", *RECORDS) as run:
+        assert read_line(run.stdout) == "ready\n"
+        for _ in range(10):
+            run.send_signal(signal.SIGSTOP)
+            time.sleep(0.5)
+            run.send_signal(signal.SIGCONT)
+            time.sleep(0.2)
+        run.communicate(timeout=PATIENCE)
+        assert run.returncode == 0

@@ -14,7 +14,7 @@ use std::{
 
 use futures::{FutureExt, future::BoxFuture};
 use keelbox_chain::TenantName;
-use keelbox_enclave::{Charge, Error, Exhausted, Pulse, Share, Traffic, Vigil};
+use keelbox_enclave::{Charge, Error, Exhausted, PATIENCE, Pulse, Share, Traffic, Vigil};
 use keelbox_machine::{Machine, Stream, level::Levels};
 use keelbox_shares::Shares;
 use keelbox_volume::lane::{Inlet, Lane, Piece};
@@ -233,7 +233,8 @@ impl<Dial: Fn() -> BoxFuture<'static, Lane>> Guest<'_, Dial> {
             Poll::Ready(Ok(())) if !buffer.filled().is_empty() => {
                 self.received_bytes += buffer.filled().len() as u64;
                 let (woke, earliest) = (self.vigil.woke(), self.earliest_arrival());
-                if earliest < woke {
+                // The pulse joins short pauses into one, through which this client may have been served.
+                if earliest + PATIENCE <= woke {
                     self.woke = woke;
                 }
                 self.conversation.note_input(buffer.filled(), earliest, self.woke);
