@@ -19,3 +19,7 @@ None has been tried. The mending manifest could be numbered above the ledger's, 
 ## Test
 
 `pytest tests/clients -k B1648` is expected to fail.
+
+## Cost
+
+None, since nothing was changed.

@@ -23,3 +23,7 @@ It is open.
 ## What failed
 
 Handing the old values on was weighed, and not built. A sandbox that starts without the secret's file hides nothing, so a secret that was only moved, or is put back later, would be readable.
+
+## Cost
+
+None, since nothing was changed.

@@ -24,3 +24,7 @@ It is open.
 ## What failed
 
 These were weighed, and not built. [B1661](B1661-a-killed-jobs-connection-ends-in-order.md)'s way would reset the first, but not if SIGTERM itself kills the server. SIGHUP to all of a job's processes would end the second, but also the daemons that it has started.
+
+## Cost
+
+None, since nothing was changed.

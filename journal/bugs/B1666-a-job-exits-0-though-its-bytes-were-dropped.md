@@ -29,3 +29,7 @@ These were weighed, and not built:
 | Look up who has the socket | Such a job has closed it by then |
 | Fail every job that ran meanwhile | A job that has done its work exits 125 for the program's connection, and may be run twice |
 | Stop each `connect` of a job's, to note its socket | A signal can fail a call that never waits, as in B879 |
+
+## Cost
+
+None, since nothing was changed.

@@ -19,3 +19,7 @@ It is open, and no fix has been tried. A script that checks the status stops.
 ## Test
 
 `pytest tests/clients -k B1667`, which is expected to fail.
+
+## Cost
+
+None, since nothing was changed.

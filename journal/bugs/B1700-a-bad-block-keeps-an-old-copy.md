@@ -2,7 +2,7 @@
 
 ## Found by
 
-The simulator, at `ca7bafc4`, in seeds 4,006,484 and 4,013,578.
+The simulator, at `ca7bafc4`, in seeds 4,006,484 and 4,013,578. Seed 4,035,500 failed with the same words, and was not traced.
 
 ## How it showed
 

@@ -37,3 +37,7 @@ These were weighed, and not built:
 | Stop the call with `ptrace`, which no signal ends | Every thread must be traced for ever, so no debugger works |
 | Overlays everywhere | B265 returns |
 | Let unlocks pass, and queue a waiter of the run's behind the program's lock | Linux gives a freed lock to whoever asks first, so a process outside can still get it |
+
+## Cost
+
+None, since nothing was changed.

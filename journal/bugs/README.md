@@ -57,7 +57,7 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B49](B49-revoke-takes-the-last-copy.md) | `host revoke` took a tenant's only copy | fixed |
 | [B50](B50-replayed-logins-are-billed.md) | A relay's logins were billed | fixed |
 | [B51](B51-overlapping-usage.md) | Overlapping runs of `usage` billed twice | fixed |
-| [B52](B52-lost-tenant-is-denied.md) | A tenant that the ledger had lost was denied | open |
+| [B52](B52-lost-tenant-is-denied.md) | A tenant that the ledger had lost was denied | fixed in part; the rest is open |
 | [B53](B53-upgrade-refuses-a-reinstated-tenant.md) | The upgrade refused a tenant that 0.3.0 had reinstated | fixed |
 | [B54](B54-anchors-outlive-fences.md) | `audit` broke when anchors outlived fences | fixed |
 | [B55](B55-rewind-past-expired-fences.md) | A rewind past expired fences, and lost revocations | fixed |
@@ -89,9 +89,9 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B81](B81-failed-restore-keeps-its-copy.md) | A failed restore kept its copy | fixed |
 | [B82](B82-renamed-keys-keep-their-space.md) | Renamed keys keep their space | fixed |
 | [B83](B83-backlog-on-slow-links.md) | A backlog never crossed slow links | fixed |
-| [B84](B84-the-first-group-stops-other-groups.md) | The first group stopped other groups | fixed |
+| [B84](B84-the-first-group-stops-other-groups.md) | The first group stopped other groups | fixed in part; the rest is open |
 | [B85](B85-hosts-ignore-a-drain.md) | Hosts ignored a drain after a reinstatement | fixed |
-| [B86](B86-lost-fences-refuse-a-tenant.md) | A lost file of fences refused a healthy tenant | fixed |
+| [B86](B86-lost-fences-refuse-a-tenant.md) | A lost file of fences refused a healthy tenant | fixed in part; the rest is open |
 | [B87](B87-stalled-tenant-pages-nobody.md) | A tenant whose writes all stalled paged nobody | fixed |
 | [B88](B88-flood-starves-old-strangers.md) | A flood starved other strangers, and a tenant through them | fixed |
 | [B89](B89-unread-replies-lock-neighbours-out.md) | Unread replies locked neighbours out | fixed |
@@ -190,7 +190,7 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B200](B200-neighbours-close-a-pipeline.md) | Neighbours' slow readers closed a pipeline, and redis-py wrote twice | fixed |
 | [B201](B201-an-adopted-disk-stays-unlabelled.md) | An adopted disk stayed without its label | fixed |
 | [B202](B202-a-flood-delays-a-neighbour-at-its-address.md) | A neighbour at a flood's own address misses its time to connect | a limit |
-| [B210](B210-a-run-short-of-resources-evicts.md) | A run that was short of descriptors or processes evicted the running one | fixed |
+| [B210](B210-a-run-short-of-resources-evicts.md) | A run that was short of descriptors or processes evicted the running one | fixed in part; the rest is open |
 | [B211](B211-a-signal-ends-sync-early.md) | A signal ended `sync` before mapped stores were collected | fixed |
 | [B212](B212-many-punches-end-the-run.md) | Many unaligned punches at once end the run | fixed |
 | [B220](B220-a-hang-that-only-reads-meet.md) | A hung disk that no write met was not reported | fixed |
@@ -318,7 +318,7 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B695](B695-a-repeated-clone-needed-its-source.md) | A repeated clone failed once its source was deleted | fixed |
 | [B710](B710-an-older-head-passed-for-a-change.md) | A tenant's change could take an older head for its result | fixed |
 | [B711](B711-a-long-secret-made-a-host-panic.md) | An order with a long secret made a host panic | fixed |
-| [B730](B730-an-old-note-covered-unsynced-bytes.md) | An old note passed healed, unsynced bytes as durable | fixed |
+| [B730](B730-an-old-note-covered-unsynced-bytes.md) | An old note passed healed, unsynced bytes as durable | fixed in part; the rest is open |
 | [B735](B735-forbidden-after-the-change-was-made.md) | An administrator that was revoked amid a change got `forbidden`, though the change was made | fixed |
 | [B740](B740-a-printed-location-lost-its-space.md) | An archive's printed location could name another prefix | fixed |
 | [B741](B741-a-new-group-waits-after-one-lost-disk.md) | A new ledger group waited for the operator after one lost disk | fixed in part; the rest is open |
@@ -383,9 +383,9 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B859](B859-lua-stored-other-values.md) | Lua stored other values than Valkey's | fixed |
 | [B860](B860-scripts-share-one-time.md) | Concurrent scripts got the same `TIME` | fixed |
 | [B861](B861-time-goes-back-between-scripts.md) | `TIME` went back between scripts | fixed |
-| [B862](B862-sscan-misses-members.md) | `SSCAN` missed members once its set was stored again | fixed in part; the rest is open |
+| [B862](B862-sscan-misses-members.md) | `SSCAN` missed members once its set was stored again | fixed |
 | [B863](B863-resumed-tenant-answers-suspended.md) | A resumed tenant still answered `SUSPENDED` | fixed |
-| [B864](B864-a-failed-write-appeared-after-a-force.md) | A write that got `TRYAGAIN` appeared after a forcing | fixed in part; the rest is open |
+| [B864](B864-a-failed-write-appeared-after-a-force.md) | A write that got `TRYAGAIN` appeared after a forcing | fixed |
 | [B865](B865-scripts-tryagain-is-reworded.md) | A script's own `TRYAGAIN` was reworded as having had no effect | fixed |
 | [B866](B866-lag-counts-trimmed-entries.md) | A group's lag counted trimmed entries | fixed |
 | [B867](B867-flush-breaks-watch-of-expired-key.md) | A flush broke the `WATCH` of a key that had expired | fixed |
@@ -415,7 +415,7 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B891](B891-usage-hid-a-silent-host.md) | `usage` and `status` hid a silent host that had joined later | fixed in part; the rest is open |
 | [B892](B892-bills-were-too-high.md) | Bills were too high | fixed |
 | [B893](B893-once-passed-without-refused-tenants.md) | `archive run --once` exited 0 without refused tenants' writes | fixed |
-| [B894](B894-the-archives-lag-is-too-low.md) | The archive's lag was too low after a move | fixed in part; the rest is open |
+| [B894](B894-the-archives-lag-is-too-low.md) | The archive's lag was too low after a move | fixed |
 | [B895](B895-recovered-keys-ended-late.md) | Recovered keys ended up to 8 s late | fixed in part; the rest is open |
 | [B896](B896-replacing-a-replica-shut-out-its-sibling.md) | Replacing a replica shut out a healthy machine of the same name | fixed |
 | [B897](B897-a-full-ledger-spent-its-reserve-on-fences.md) | A full ledger spent its reserve on fences | fixed |
@@ -544,7 +544,7 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B1242](B1242-a-long-paste-lost-lines.md) | A long paste lost lines | fixed |
 | [B1243](B1243-a-redirected-job-lost-what-it-left-running.md) | A redirected job lost what it had left running | fixed |
 | [B1244](B1244-ctrl-c-missed-the-foreground-job.md) | Ctrl-C missed the foreground job of a redirected run | fixed |
-| [B1245](B1245-btrfs-refused-healed-bytes.md) | Btrfs refused healed bytes | fixed in part; the rest is open |
+| [B1245](B1245-btrfs-refused-healed-bytes.md) | Btrfs refused healed bytes | fixed |
 | [B1246](B1246-a-host-did-not-start-on-a-full-xfs.md) | A killed host served nothing on a full XFS | fixed in part; the rest is open |
 | [B1260](B1260-a-recovery-at-a-time-failed-for-later-tenants.md) | A recovery at a time failed for tenants that did not yet exist | fixed |
 | [B1261](B1261-a-buckets-rules-defeated-the-archive.md) | A bucket's expiry rule or versions defeated the archive, unnoticed | fixed |
@@ -580,11 +580,11 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B1327](B1327-test-wrote-before-its-client-waited.md) | A test wrote before its client had begun to wait | fixed |
 | [B1328](B1328-move-stalls-behind-a-transaction.md) | A move stalled behind a transaction that had ended | fixed |
 | [B1400](B1400-a-plain-election-makes-a-deletion-need-a-waiver.md) | After a plain election, a deletion needs `--without` | open |
-| [B1401](B1401-an-owner-does-not-ask-its-stand-in.md) | An owner serves a tenant before its stand-in says that it was suspended | open |
+| [B1401](B1401-an-owner-does-not-ask-its-stand-in.md) | An owner serves a tenant before its stand-in says that it was suspended | fixed in part; the rest is open |
 | [B1402](B1402-a-write-in-doubt-forked-a-tenant.md) | A write in doubt forked a tenant that had lost nothing | fixed in part; the rest is open |
 | [B1403](B1403-a-deletion-took-a-reinstated-tombstone.md) | A deletion took a reinstated tombstone for its own | fixed |
 | [B1420](B1420-a-stop-repeated-an-event-loops-write.md) | A stop made a busy ioredis repeat a write | fixed |
-| [B1421](B1421-a-paused-run-made-an-abandoned-write.md) | A paused run made a write that its program had given up | fixed in part; the rest is open |
+| [B1421](B1421-a-paused-run-made-an-abandoned-write.md) | A paused run made a write that its program had given up | fixed |
 | [B1422](B1422-a-relay-noticed-no-freeze.md) | A host that only relayed noticed no freeze | fixed |
 | [B1423](B1423-a-slow-move-gave-unknown.md) | A slow move gave relayed writers `UNKNOWN` | fixed |
 | [B1440](B1440-a-moved-secret-was-readable.md) | A secret was readable once it had been moved | fixed in part; the rest is open |
@@ -604,8 +604,8 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B1469](B1469-a-hyphen-was-taken-for-an-offset.md) | A time with a hyphen was taken for an offset | fixed |
 | [B1470](B1470-an-import-from-a-new-replica-copied-nothing.md) | An import from a new replica copied nothing | fixed |
 | [B1471](B1471-a-copy-did-not-ride-out-a-lost-host.md) | An import did not ride out a host that was cut off | fixed |
-| [B1475](B1475-can-stop-misses-a-broken-link-during-an-upgrade.md) | `can-stop` misses a host's broken link during an upgrade | open |
-| [B1476](B1476-a-recovery-keeps-choosing-a-full-host.md) | A recovery keeps choosing a full host | open |
+| [B1475](B1475-can-stop-misses-a-broken-link-during-an-upgrade.md) | `can-stop` misses a host's broken link during an upgrade | fixed in part; the rest is open |
+| [B1476](B1476-a-recovery-keeps-choosing-a-full-host.md) | A recovery keeps choosing a full host | fixed |
 | [B1480](B1480-hole-before-an-unsubscribe.md) | A planned change left a hole before an `UNSUBSCRIBE` was confirmed | fixed |
 | [B1481](B1481-hole-in-a-subscription-after-a-move.md) | A subscription made just after a move had a hole | fixed |
 | [B1482](B1482-script-in-use-is-forgotten.md) | A script in constant use was forgotten | fixed in part; the rest is open |
@@ -615,16 +615,39 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B1500](B1500-a-killed-replica-answered-in-the-ledgers-tests.md) | A killed replica still answered, in the ledger's tests | fixed |
 | [B1501](B1501-a-stop-gave-up-on-excusing.md) | A replica that stopped just after a peer's restart left a dead peer unexcused | fixed |
 | [B1502](B1502-audit-called-a-kept-receipt-given-up.md) | `audit` called a kept receipt given up | fixed |
-| [B1503](B1503-an-older-file-shut-out-a-healthy-machine.md) | A replacement from an older file shut out a healthy machine | fixed in part; the rest is open |
-| [B1504](B1504-a-silent-ledger-gave-a-serial-out-twice.md) | A replacement beside a silent ledger shut nobody out | fixed in part; the rest is open |
-| [B1505](B1505-a-recovered-fleet-obeys-a-replaced-machine.md) | A recovered fleet obeys a replica's replaced machine | open |
+| [B1503](B1503-an-older-file-shut-out-a-healthy-machine.md) | A replacement from an older file shut out a healthy machine | fixed |
+| [B1504](B1504-a-silent-ledger-gave-a-serial-out-twice.md) | A replacement beside a silent ledger shut nobody out | fixed |
+| [B1505](B1505-a-recovered-fleet-obeys-a-replaced-machine.md) | A recovered fleet obeys a replica's replaced machine | fixed in part; the rest is open |
 | [B1506](B1506-a-clone-forgot-its-key-when-its-source-was-reused.md) | A repeated clone was refused once its source's name was reused | fixed |
 | [B1507](B1507-finish-named-the-wrong-machine.md) | `upgrade finish` named the wrong machine of a spread ledger | fixed |
 | [B1508](B1508-host-revoke-took-an-administrators-label.md) | `host revoke` took an administrator's label | fixed |
 | [B1509](B1509-status-never-named-a-retired-revoked-host.md) | `status` never named a revoked host that had left the fleet file | fixed |
 | [B1510](B1510-a-clone-landed-on-a-drained-host.md) | A clone landed on a host that was drained meanwhile | fixed |
 | [B1511](B1511-the-guide-never-upgraded-the-api.md) | The guide's steps left the API and the archivers behind | fixed |
-| [B1512](B1512-overlapping-rotations-shared-a-secret.md) | Overlapping rotations gave two callers one secret | fixed in part; the rest is open |
+| [B1512](B1512-overlapping-rotations-shared-a-secret.md) | Overlapping rotations gave two callers one secret | fixed |
 | [B1513](B1513-empty-replicas-never-found-a-moved-peer.md) | Replicas with empty disks never found a peer that had moved | fixed |
 | [B1514](B1514-a-returning-replica-was-excused-again-at-once.md) | A replica that returned for a moment was excused again at once | fixed |
-| [B1515](B1515-an-interrupted-clones-files-outlast-deletion.md) | An interrupted clone's files outlast the deletion of both tenants | open |
+| [B1515](B1515-an-interrupted-clones-files-outlast-deletion.md) | An interrupted clone's files outlast the deletion of both tenants | fixed in part; the rest is open |
+| [B1600](B1600-a-mirrors-unread-log-stopped-a-tenant.md) | A mirror's unread log stopped a tenant that no rewind had touched | fixed |
+| [B1601](B1601-a-settled-holder-vouched-for-unread-blocks.md) | A holder that had settled one rewind vouched for unread blocks after another | fixed |
+| [B1602](B1602-a-restart-stopped-tenants-that-had-outlasted-a-rewind.md) | A restart stopped tenants that had been served through a rewind | fixed |
+| [B1620](B1620-a-key-was-gone-before-the-time-told.md) | A key was gone before the time that a script was told | fixed |
+| [B1640](B1640-a-paused-deletion-outlasted-its-hold.md) | A paused deletion outlasted its hold | fixed |
+| [B1641](B1641-counts-were-left-with-retiring-hosts.md) | Counts were left with hosts that were being retired | fixed |
+| [B1642](B1642-one-archive-hid-anothers-lag.md) | One archive hid another's lag | fixed in part; the rest is open |
+| [B1643](B1643-an-idle-tenant-with-no-point-had-no-lag.md) | An idle tenant whose points were gone had no lag | fixed |
+| [B1644](B1644-a-recovery-gave-the-names-earlier-tenant.md) | A recovery gave the name's earlier tenant | fixed |
+| [B1645](B1645-no-deletion-waited-for-a-starting-archiver.md) | No deletion waited for an archiver that could not open its archive | fixed |
+| [B1646](B1646-totals-fell-just-after-an-upgrade.md) | Totals fell just after an upgrade | fixed |
+| [B1647](B1647-a-sign-up-succeeded-beside-a-full-ledger.md) | A sign-up succeeded beside a full ledger | fixed in part; the rest is open |
+| [B1648](B1648-a-put-back-to-a-later-copy-is-missed.md) | A second put-back, to a later copy, is missed | open |
+| [B1660](B1660-ctrl-z-hangs-top.md) | Ctrl-Z in `top` hung the terminal | fixed in part; the rest is open |
+| [B1661](B1661-a-killed-jobs-connection-ends-in-order.md) | A killed job's connection ended in order | fixed |
+| [B1662](B1662-a-fresh-start-loses-a-sigterm.md) | A fresh start lost a SIGTERM | fixed |
+| [B1663](B1663-a-fresh-start-cannot-read-its-files.md) | A fresh start cannot read its secret or its CA | open |
+| [B1664](B1664-a-runs-subscriber-misses-messages-after-an-upgrade.md) | A run's subscriber missed messages after an upgrade | fixed in part; the rest is open |
+| [B1665](B1665-a-job-takes-a-cut-stream-for-whole.md) | A job takes a stream that was cut inside the sandbox for a whole one | open |
+| [B1666](B1666-a-job-exits-0-though-its-bytes-were-dropped.md) | A job exits 0 though its bytes were dropped | open |
+| [B1667](B1667-ctrl-c-does-not-stop-a-script.md) | Ctrl-C does not stop the script that started a run | open |
+| [B1680](B1680-a-flipped-bit-missed-the-values.md) | A test's flipped bit missed the values (a fault of the test) | fixed |
+| [B1700](B1700-a-bad-block-keeps-an-old-copy.md) | A bad block keeps a copy that nobody needs | open |
