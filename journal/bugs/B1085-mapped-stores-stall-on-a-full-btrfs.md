@@ -40,7 +40,7 @@ The test still stalled now and then: in 2 of 18 runs on a very busy machine. It 
 
 A btrfs with under a quarter free, and under 4 GiB, commits up to five times a second. Each opening of a volume takes a `statfs`.
 
-Scattered writes of 4 KiB make up to four times as many changes. That was not timed.
+Scattered writes of 4 KiB make up to four times as many changes. That was not timed. At first an extent counted again for each write, and the model that tested the fixes saw repeated overwrites make the owner write 2.5 to 3.7 times the bytes. It now counts once in a change. That was not measured again, and overwrites of more than about 2 MiB of extents still merge less than before.
 
 On a full disk, evenly spread stores are slow, since the cleaner moves ten or more bytes for each that it frees. On a very busy machine the test took 18 to 34 s in ten runs, and 257 and 305 s in two.
 

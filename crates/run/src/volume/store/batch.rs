@@ -1,6 +1,9 @@
 //! The calls that make up one change. A change is applied whole, so only their net effect is kept.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use bytes::Bytes;
 use keelbox_volume::{
@@ -25,6 +28,8 @@ pub struct Batch {
     punched_bytes: u64,
     /// What the owner must write again, of the extents that its writes cover in part.
     rewritten_bytes: u64,
+    /// Those extents, by file and number. Each counts once.
+    cut_extents: BTreeSet<(u64, u64)>,
     /// The memory that it holds, at most.
     pub held_bytes: u64,
     /// What it adds under the quota, at most.
@@ -66,8 +71,12 @@ impl Batch {
     pub fn write(&mut self, file: u64, offset: u64, bytes: Bytes, old_size: u64) {
         if offset < old_size {
             let (extent, end) = (EXTENT_BYTES as u64, offset + bytes.len() as u64);
-            self.rewritten_bytes +=
-                offset % extent + end.next_multiple_of(extent).min(old_size).saturating_sub(end);
+            let after = end.next_multiple_of(extent).min(old_size).saturating_sub(end);
+            let edges = [((file, offset / extent), offset % extent), ((file, end / extent), after)];
+            let cuts = edges.into_iter().filter(|(_, bytes)| *bytes > 0);
+            let new = cuts.clone().filter(|(it, _)| !self.cut_extents.contains(it));
+            self.rewritten_bytes += new.map(|(_, bytes)| bytes).sum::<u64>();
+            self.cut_extents.extend(cuts.map(|(it, _)| it));
         }
         self.edits += 1;
         self.held_bytes += STEP_BYTES + bytes.len() as u64;
@@ -146,5 +155,12 @@ mod tests {
             })
         };
         assert_eq!([1 << 30, 0].map(pages_in_a_change), [Some(128), Some(501)]);
+    }
+
+    #[test]
+    fn an_extent_that_is_written_again_counts_once() {
+        let mut batch = Batch::default();
+        (0..490).for_each(|number| batch.write(1, number % 4 * 4096, vec![0; 4096].into(), 1 << 30));
+        assert!(!batch.is_full());
     }
 }
