@@ -72,6 +72,11 @@ B500's test is arithmetic, and was not repeated. `four_groups_spread_from_three_
 | A read-only client's scripts through moves (B914) | Since its fix was undone, the long ones are expected to fail again, and the other case sends 200 scripts, not 5,000 | The 5,000 are back as an expected failure, though they are sent before the move |
 | B6's pipeline that pauses | It is expected to fail again, since its fix was undone | None |
 | Blocked clients beside Valkey | It makes sure that the client is waiting (B1327) | Fair |
+| A write that no mirror takes, and the story of a passing fault | They demand `UNKNOWN`, where they demanded `TRYAGAIN` (B864) | Fair: that is the fix's cost |
+| A failed write beside a lost ledger and lost `heads` | It may appear after `UNKNOWN` (B864) | Called looser, for no longer checking that the write failed. Its helper still checks that |
+| An idle tenant beside a dead clone (B630) | It waits 30 s, where its expected failure waited 10 | Looser. It still tells the fix from the routine read, which takes 60 s |
+| Flipped bits (B1680) | No flip hits a commit's frame | Narrower, and fair |
+| A transaction's scan after a removal (B862) | It demands exactly the 499 members | As strict |
 
 These are strict again. The leaderless fault no longer cuts twice, a stopping host may fail no S3 read, and a forced ledger excuses no `TRYAGAIN` or lost order. The held anchor has its power cut, and the early answers their 50 seeds.
 

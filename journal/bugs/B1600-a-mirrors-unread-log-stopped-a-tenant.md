@@ -22,4 +22,11 @@ A host also settles each copy that an owner has compared, or that it owns itself
 
 ## Cost
 
-None.
+None of its own.
+
+## Still open
+
+The model that tried to break this fix found another trigger. A host that was down during the rewind, or got a new disk afterwards, has never settled it. If it boots the tenant while a holder is late, it borrows the rewind from the unread mirror, and waits for `reinstate --without`.
+Before B1201's last fix it served. That fix stays, since the stale reads that it stops are worse. The test's second case shows this, and is expected to fail.
+
+The mirror could also send which rewinds it has settled. That was not built.

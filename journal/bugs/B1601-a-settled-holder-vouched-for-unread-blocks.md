@@ -22,7 +22,9 @@ Such a holder always says that it cannot read. The host that asks borrows the ho
 
 ## Cost
 
-None.
+A host that has missed a rewind can wait needlessly: see [B1600](B1600-a-mirrors-unread-log-stopped-a-tenant.md).
+
+A settled rewind no longer makes a host doubt unread blocks. Before B1201's last fix it did so for a day, which by chance covered a second rewind that nobody had noticed. That case now serves old data until the blocks can be read, as in B1201's open part.
 
 ## What failed
 

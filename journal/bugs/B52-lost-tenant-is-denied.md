@@ -44,6 +44,8 @@ The cost: after a rewind or a forcing, a dead host stops sign-ups until it is re
 
 A host that has not noticed the rewind still denies the name, and can give it away. It has lost its `heads`, or was down or cut off from before the ledger's copy was made. Borrowing the other hosts' milestones would narrow that, and was not built.
 
+A keeper that stays up, cut off from the ledger, answers the roll call from a check that it made before the rewind. The name is then denied, and can be given away. The model that tried to break the roll call showed that, and it has no test.
+
 While the keeper is down, `tenant show`, `suspend` and `delete` still say that there is no such tenant.
 
 If no running host has noticed, the disks are as after a plain power cut with the same hosts down. Refusing then would let one dead host stop all sign-ups.

@@ -283,7 +283,7 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B531](B531-a-starved-roll-gave-unknown.md) | A rolling upgrade on a starved machine gave a write `UNKNOWN` | fixed |
 | [B560](B560-a-begun-write-was-given-up.md) | A half-closed S3 client got 503 for a write that took effect | fixed |
 | [B590](B590-a-recovery-took-the-wrong-point.md) | A recovery took the wrong point | fixed |
-| [B591](B591-a-point-once-lacked-a-write.md) | A point once lacked a write that was acknowledged just before its time | fixed in part; the rest is a limit |
+| [B591](B591-a-point-once-lacked-a-write.md) | A point once lacked a write that was acknowledged just before its time | fixed in part; the rest is open |
 | [B592](B592-a-failed-recovery-left-files.md) | A failed recovery left its files until the host restarted | fixed |
 | [B593](B593-a-paused-owner-outlasted-the-ledger.md) | An owner that was paused across the ledger's loss acknowledged a write that was then lost | fixed in part; the rest is a limit |
 | [B594](B594-a-mirror-counted-without-its-heads.md) | A mirror counted after a move that it could not save | fixed |
@@ -292,7 +292,7 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B597](B597-an-upload-timed-out-in-a-stop.md) | A large upload once timed out as a starved host stopped | open |
 | [B600](B600-a-job-takes-half-its-input-for-whole.md) | A job took half its input for the whole | fixed |
 | [B601](B601-bytes-for-a-refused-link-give-0.md) | Bytes for a link that reached no program were dropped, with status 0 | fixed |
-| [B602](B602-a-failed-deploy-of-a-worker-gives-0.md) | `keelbox restart` gave 0 for a worker that died at its start | fixed in part; the rest is a limit |
+| [B602](B602-a-failed-deploy-of-a-worker-gives-0.md) | `keelbox restart` gave 0 for a worker that died at its start | fixed in part; the rest is open |
 | [B603](B603-force-and-give-up-name-each-other.md) | `ledger force` and `ledger give-up` sent the operator to each other | fixed |
 | [B604](B604-a-reload-kills-a-restarting-run.md) | A signal to reload killed a run that was starting afresh | fixed |
 | [B620](B620-a-simulated-cell-of-900-tenants.md) | A simulated cell of 900 tenants lost touch with a healthy ledger | fixed |
@@ -628,16 +628,16 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B1513](B1513-empty-replicas-never-found-a-moved-peer.md) | Replicas with empty disks never found a peer that had moved | fixed |
 | [B1514](B1514-a-returning-replica-was-excused-again-at-once.md) | A replica that returned for a moment was excused again at once | fixed |
 | [B1515](B1515-an-interrupted-clones-files-outlast-deletion.md) | An interrupted clone's files outlast the deletion of both tenants | fixed in part; the rest is open |
-| [B1600](B1600-a-mirrors-unread-log-stopped-a-tenant.md) | A mirror's unread log stopped a tenant that no rewind had touched | fixed |
+| [B1600](B1600-a-mirrors-unread-log-stopped-a-tenant.md) | A mirror's unread log stopped a tenant that no rewind had touched | fixed in part; the rest is open |
 | [B1601](B1601-a-settled-holder-vouched-for-unread-blocks.md) | A holder that had settled one rewind vouched for unread blocks after another | fixed |
 | [B1602](B1602-a-restart-stopped-tenants-that-had-outlasted-a-rewind.md) | A restart stopped tenants that had been served through a rewind | fixed |
 | [B1620](B1620-a-key-was-gone-before-the-time-told.md) | A key was gone before the time that a script was told | fixed |
-| [B1640](B1640-a-paused-deletion-outlasted-its-hold.md) | A paused deletion outlasted its hold | fixed |
+| [B1640](B1640-a-paused-deletion-outlasted-its-hold.md) | A paused deletion outlasted its hold | fixed in part; the rest is open |
 | [B1641](B1641-counts-were-left-with-retiring-hosts.md) | Counts were left with hosts that were being retired | fixed |
 | [B1642](B1642-one-archive-hid-anothers-lag.md) | One archive hid another's lag | fixed in part; the rest is open |
 | [B1643](B1643-an-idle-tenant-with-no-point-had-no-lag.md) | An idle tenant whose points were gone had no lag | fixed |
 | [B1644](B1644-a-recovery-gave-the-names-earlier-tenant.md) | A recovery gave the name's earlier tenant | fixed |
-| [B1645](B1645-no-deletion-waited-for-a-starting-archiver.md) | No deletion waited for an archiver that could not open its archive | fixed |
+| [B1645](B1645-no-deletion-waited-for-a-starting-archiver.md) | No deletion waited for an archiver that could not open its archive | fixed in part; the rest is open |
 | [B1646](B1646-totals-fell-just-after-an-upgrade.md) | Totals fell just after an upgrade | fixed |
 | [B1647](B1647-a-sign-up-succeeded-beside-a-full-ledger.md) | A sign-up succeeded beside a full ledger | fixed in part; the rest is open |
 | [B1648](B1648-a-put-back-to-a-later-copy-is-missed.md) | A second put-back, to a later copy, is missed | open |

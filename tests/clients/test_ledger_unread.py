@@ -178,8 +178,18 @@ def after_a_harmless_rewind(labs: Labs) -> Lab:
 
 
 @pytest.mark.bug("B1600")
-def test_a_mirrors_unread_log_stops_no_tenant_that_is_younger_than_the_rewind(labs: Labs) -> None:
+@pytest.mark.parametrize(
+    "owner_knew", [True, pytest.param(False, marks=pytest.mark.bug("B1600", open="cannot be read"))]
+)
+def test_a_mirrors_unread_log_stops_no_tenant_that_is_younger_than_the_rewind(
+    labs: Labs, owner_knew: bool
+) -> None:
     lab = after_a_harmless_rewind(labs)
+    if not owner_knew:
+        lab.stop("host-0")
+        for file in lab.disk("host-0").glob("heads*"):
+            file.unlink()
+        lab.start("host-0")
     tenant = create(lab, "young", "--host", "host-0")
     lab.insist(tenant, "SET", "n", 100)
     lab.settle()
