@@ -63,3 +63,28 @@ The machine's processor time was 374, 372 and 378 s with 0.7.0, and 400, 407 and
 
 By the medians, a write took 0.5 ms longer, and 2.3 ms longer with syncs of 2 ms. The disks wrote 19 to 25% more, and the machine used 7.7% more processor time.
 The measured host's peak memory was 4 to 6 MiB higher, and its boot after a kill took 0.03 to 0.06 s longer.
+
+## Again, at `ed891f6c`
+
+The same command, in turn with 0.7.0. Nothing was tuned or run again.
+The cores waited 3.2 s for their host in the first run of 0.7.0, and under 0.7 s in each of the other five. None reported a failed request or a wrong answer.
+
+| Run | `peak` | `mix` | `slow-disk` |
+|---|---|---|---|
+| 0.7.0, first | 33.5, 35.9 | 33.8, 37.2 | 35.1, 37.4 |
+| Fixed, first | 33.7, 36.1 | 34.0, 37.3 | 37.3, 39.6 |
+| 0.7.0, second | 33.2, 35.7 | 33.5, 36.8 | 35.1, 37.5 |
+| Fixed, second | 33.9, 36.7 | 34.2, 37.7 | 37.3, 39.8 |
+| 0.7.0, third | 33.1, 35.3 | 33.5, 36.6 | 35.0, 37.4 |
+| Fixed, third | 33.7, 36.1 | 33.9, 37.1 | 37.3, 39.6 |
+
+| Disk bytes for each byte stored | 0.7.0 | Fixed |
+|---|---|---|
+| `peak` | 23.1, 23.2, 23.2 | 28.9, 29.2, 29.2 |
+| `mix` | 20.5, 21.1, 20.9 | 24.6, 24.5, 24.3 |
+| `slow-disk` | 22.9, 23.3, 23.3 | 29.2, 29.3, 29.1 |
+
+The machine's processor time was 415, 398 and 385 s with 0.7.0, and 423, 441 and 420 s with the fixes.
+
+By the medians, a write took 0.5 ms longer, and 2.2 ms longer with syncs of 2 ms. The disks wrote 17 to 26% more, and the machine used 6.3% more processor time.
+The measured host's peak memory was 7 MiB higher, and its boot after a kill took up to 0.02 s longer.

@@ -103,3 +103,6 @@ These ran with development builds, on a busy machine.
 | `scripts/roll` from 0.7.0 with faults, at `b8d414f6` | None of 178,202 answers was wrong. The longest outage was 2.7 s |
 | An independent recorder's four stories, at `b8d414f6` | No write was lost. The rough one found [B1515](bugs/B1515-an-interrupted-clones-files-outlast-deletion.md) |
 | `DISASTER_SEEDS=0..120`, before `20e727aa` | Seed 74 kept a write that had got `TRYAGAIN`, as in B864 |
+
+[Evidence](../docs/internals/evidence.md#current-results) has the last runs. Their fuzzers were built without link-time optimisation, since with it no target had linked after 14 minutes of processor time.
+`.ci/run` failed one test at `037538bd`, at a load of about 340: a script of `test_garbage_is_collected_by_its_bytes` got an error, whose text was not kept. It takes 0.3 s of its 1 s at a load of 100, so that limit is the likely cause.

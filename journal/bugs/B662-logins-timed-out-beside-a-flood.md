@@ -11,7 +11,7 @@ None of the round's 524,841 acknowledged writes was lost, and no answer was wron
 
 ## Cause
 
-Not traced. The same seed passed at `644fe1e1`, with no other such run beside it. Seed 9103 then failed in the same way at `48fcc44c`, with one copy and beside three other runs. The machine's load is the likely cause. [Earlier runs on a busy machine](../runs-of-the-checks.md) showed the same for a neighbour at the flood's own address.
+Not traced. The same seed passed at `644fe1e1`, with no other such run beside it. Seed 9103 then failed in the same way at `48fcc44c`, with one copy and beside three other runs. So did seed 11300 at `ed891f6c`, at a load of about 150, where two connections to S3 timed out. The machine's load is the likely cause. [Earlier runs on a busy machine](../runs-of-the-checks.md) showed the same for a neighbour at the flood's own address.
 
 ## Under a fixed quota
 

@@ -651,3 +651,4 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B1667](B1667-ctrl-c-does-not-stop-a-script.md) | Ctrl-C does not stop the script that started a run | open |
 | [B1680](B1680-a-flipped-bit-missed-the-values.md) | A test's flipped bit missed the values (a fault of the test) | fixed |
 | [B1700](B1700-a-bad-block-keeps-an-old-copy.md) | A bad block keeps a copy that nobody needs | open |
+| [B1701](B1701-a-lifetime-began-late-on-a-busy-machine.md) | A lifetime began 113 ms late on a busy machine | open |
