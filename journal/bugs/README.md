@@ -652,3 +652,4 @@ A *limit* is [not Keelbox's to fix](../settled-limits.md), and the manual states
 | [B1680](B1680-a-flipped-bit-missed-the-values.md) | A test's flipped bit missed the values (a fault of the test) | fixed |
 | [B1700](B1700-a-bad-block-keeps-an-old-copy.md) | A bad block keeps a copy that nobody needs | open |
 | [B1701](B1701-a-lifetime-began-late-on-a-busy-machine.md) | A lifetime began 113 ms late on a busy machine | open |
+| [B1702](B1702-the-django-pages-worker-missed-its-stop.md) | The Django page's worker missed its stop | fixed |
