@@ -20,10 +20,12 @@ impl Level {
     pub const FIRST: Self = Self(6);
     /// That of release 0.8.0.
     pub const EIGHT: Self = Self(8);
+    /// That of release 0.9.0.
+    pub const NINE: Self = Self(9);
     /// The oldest that this release speaks.
-    pub const OLDEST: Self = Self(7);
+    pub const OLDEST: Self = Self(8);
     /// This release's own.
-    pub const NEWEST: Self = Self(8);
+    pub const NEWEST: Self = Self(9);
 
     pub const fn next(self) -> Self {
         Self(self.0.saturating_add(1))
