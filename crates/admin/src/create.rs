@@ -12,7 +12,6 @@ use keelbox_enclave::{
     Error,
     admin::{Creation, Order, Outcome, Recall, RequestId},
 };
-use keelbox_machine::level::Level;
 use keelbox_seal::{Power, Secret};
 use serde::Serialize;
 
@@ -78,7 +77,7 @@ impl NewTenant {
         Some(RequestId(Digest::of(&fields.expect("the fields serialise"))))
     }
 
-    /// The id before level 8, and from then on. The second outlasts a reuse of the source's name.
+    /// The id that releases before 0.8.0 left in a clone's fences, and today's, which outlasts a reuse of the source's name.
     fn ids(&self) -> [Option<RequestId>; 2] {
         let source = self.source.as_ref();
         [self.id(source.map(Head::tenant)), self.id(source.map(|it| &it.descriptor().name))]
@@ -229,9 +228,7 @@ impl Admin {
         let marks =
             BTreeSet::from_iter(new.ids().iter().flatten().map(|id| id.mark(&self.identity.peer.name)));
         for mark in marks {
-            if self.machine.levels.allow(Level::EIGHT)
-                && self.of_ledger(self.ledger.has_origin(&new.name, mark)).await?
-            {
+            if self.of_ledger(self.ledger.has_origin(&new.name, mark)).await? {
                 return Ok(true);
             }
         }
@@ -392,7 +389,7 @@ impl Creator<'_, '_> {
     }
 
     async fn send(&self, place: &Place, creation: Creation) -> Result<()> {
-        let id = self.new.ids()[usize::from(self.admin.machine.levels.allow(Level::EIGHT))];
+        let [_, id] = self.new.ids();
         let order = match (self.contents, id) {
             (Some(contents), id) => return self.admin.send_recovery(place, creation, id, contents).await,
             (None, Some(id)) => Order::CreateOnce(creation, id),
