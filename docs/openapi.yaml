@@ -394,7 +394,9 @@ components:
     IdempotencyKey:
       name: Idempotency-Key
       in: header
-      description: A repeat by the same administrator, with the same key and fields, gets the same tenant.
+      description: >-
+        A repeat by the same administrator, with the same key and fields, gets the same tenant, and for 24 hours its
+        secret too. So draw each key at random, as a UUID is drawn.
       schema: {type: string, pattern: "^[ -~]{1,255}$"}
   requestBodies:
     NewTenant:
@@ -425,7 +427,7 @@ components:
             properties:
               name: {$ref: "#/components/schemas/Name"}
               secret:
-                description: Null for a repeat, if the secret has been rotated since
+                description: Null for a repeat, if the tenant is over 24 hours old or its secret has been rotated
                 type: [string, "null"]
               host: {$ref: "#/components/schemas/Name"}
     Admins:

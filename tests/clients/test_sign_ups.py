@@ -20,6 +20,7 @@ from fleet import Tenant
 from installed import install
 from lab import Labs
 from test_api import checked, issue, serve
+from test_upgrade import HOUR, wall_clock
 from waiting import within
 
 
@@ -56,6 +57,39 @@ def test_a_repeat_gets_the_same_tenant_and_its_secret_until_that_changes(labs: L
     assert sign_up(other, "acme", "order-1").code == (409, "refused")
     assert lab.insist(Tenant(**sign_up(one, "acme", "order-2").body), "GET", "key") is None
     assert sign_up(other, "acme", "order-1").code == (409, "already_exists")
+
+
+@pytest.mark.bug("B1802")
+def test_a_key_gives_the_secret_for_a_day_by_the_ledgers_time(labs: Labs) -> None:
+    lab = labs.start(hosts=1, tenants=0)
+    operator = serve(lab)
+    provisioner = issue(operator, "signups", "provisioner")
+    commands = [
+        ("create", "typed", "--idempotency-key=key"),
+        ("clone", "acme", "--as=typed-copy", "--idempotency-key=key"),
+        ("create", "filed", f"--attempts={labs.folder}/attempts"),
+    ]
+
+    def secrets() -> list[str | None]:
+        replies = (
+            sign_up(provisioner, "acme", "key"),
+            sign_up(operator, "copy", "key", "/v1/tenants/acme/clone"),
+        )
+        typed = [json.loads(lab.admin("tenant", *command, "--json")) for command in commands]
+        return [it["secret"] for it in [*(reply.body for reply in replies), *typed]]
+
+    first = secrets()
+    assert all(first)
+    # The clocks of the host and of the callers stay as they are.
+    lab.stop(*lab.replicas)
+    lab.start(*lab.replicas, env=labs.enter_context(wall_clock(lab.folder, int(time.time()) + 23 * HOUR)))
+    lab.admin("tenant", "suspend", "typed")
+    assert secrets() == first
+    lab.stop(*lab.replicas)
+    lab.start(*lab.replicas, env=labs.enter_context(wall_clock(lab.folder, int(time.time()) + 24 * HOUR + 1)))
+    assert secrets() == [None, None, None, None, first[-1]], "an old key gives the secret"
+    assert "rotate-secret typed" in lab.admin("tenant", *commands[0])
+    assert lab.insist(Tenant("acme", str(first[0]), "host-0"), "SET", "key", "value") == "OK"
 
 
 def test_a_key_works_only_for_the_administrator_that_used_it(labs: Labs) -> None:

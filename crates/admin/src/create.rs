@@ -98,7 +98,8 @@ impl NewTenant {
 #[derive(Clone, Debug, Serialize)]
 pub struct Created {
     pub name: TenantName,
-    /// `None` only for a repeat with an idempotency key, if the secret has been rotated since.
+    /// `None` only for a repeat with an idempotency key, if the secret has been rotated since, or
+    /// [too long](RequestId::GIVES_SECRET_FOR) has passed.
     pub secret: Option<Secret>,
     pub host: HostName,
 }

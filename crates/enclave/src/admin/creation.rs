@@ -1,6 +1,9 @@
 //! What a tenant's creator and an enclave say to each other.
 
+use std::time::Duration;
+
 use keelbox_chain::{Digest, Head, TenantId, TenantName};
+use keelbox_ledger_client::LedgerTime;
 use keelbox_seal::Secret;
 use serde::{Deserialize, Serialize};
 
@@ -21,6 +24,17 @@ pub struct Creation {
 pub struct RequestId(pub Digest);
 
 impl RequestId {
+    /// For how long a key fetches the secret of the tenant that it made. Keys can be guessed, so whoever steals a
+    /// provisioner's file can fetch the secrets of this much of its past.
+    pub const GIVES_SECRET_FOR: Duration = Duration::from_secs(24 * 3600);
+
+    /// `now` must be no earlier than the request's arrival. A host can only make an id's date too early, and an id of
+    /// a release before 0.8.0 has none.
+    pub fn still_gives_secret(tenant: TenantId, now: LedgerTime) -> bool {
+        let created = tenant.created_after(now.as_millis()).map(LedgerTime::from_millis);
+        created.is_some_and(|created| now < created + Self::GIVES_SECRET_FOR)
+    }
+
     /// What fences keep of it. Every administrator can read that, so an enclave takes `asker` from its link's certificate.
     pub fn mark(self, asker: &str) -> Digest {
         Digest(blake3::keyed_hash(&self.0.0, asker.as_bytes()).into())
@@ -32,7 +46,7 @@ impl RequestId {
 }
 
 /// To an owner, from a creator that has found the name taken. The reply comes once the tenant is served, at `head` or later.
-/// It has the tenant's secret if that is among the `offered`, or is still the one that `request` made it with.
+/// It has the tenant's secret if that is among the `offered`, or if `request` has lately made the tenant with it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Recall {
     pub head: Head,
@@ -47,4 +61,13 @@ pub struct Vacancy {
     pub has_capacity: bool,
     /// Those that it owns, or is about to.
     pub tenants: usize,
+}
+
+#[test]
+fn a_key_gives_the_secret_for_a_day_and_never_that_of_an_undated_tenant() {
+    let (made, day) = (1_800_000_000_000, 24 * 3600 * 1000);
+    let gives = |tenant, now| RequestId::still_gives_secret(tenant, LedgerTime::from_millis(now));
+    let tenant = TenantId::dated([7; 16], made);
+    assert_eq!([made, made + day - 1, made + day].map(|now| gives(tenant, now)), [true, true, false]);
+    assert!(!gives(TenantId([7; 16]), made));
 }

@@ -41,7 +41,8 @@ pub struct Recover {
 #[command(after_help = "Example:\n  keelbox --config admin.toml tenant clone acme --as acme-staging")]
 pub struct Clone {
     name: TenantName,
-    /// Makes a repeat safe: with the same KEY and flags, it prints the tenant that an earlier run made
+    /// Makes a repeat safe: with the same KEY and flags, it prints the tenant that an earlier run made, with its
+    /// secret if that was within 24 hours. Use a random KEY
     #[arg(long, value_name = "KEY")]
     idempotency_key: Option<IdempotencyKey>,
     #[command(flatten)]

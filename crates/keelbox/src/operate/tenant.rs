@@ -37,7 +37,8 @@ pub enum Command {
         /// The host that will own it [default: a lightly loaded one]
         #[arg(long)]
         host: Option<HostName>,
-        /// Makes a repeat safe: with the same KEY and flags, it prints the tenant that an earlier run made
+        /// Makes a repeat safe: with the same KEY and flags, it prints the tenant that an earlier run made, with its
+        /// secret if that was within 24 hours. Use a random KEY
         #[arg(long, value_name = "KEY")]
         idempotency_key: Option<IdempotencyKey>,
         /// The same, with a file that keeps the secret in place of a key
@@ -262,7 +263,11 @@ fn hand_over(credentials: &Created, format: &Format) -> Result<()> {
 /// `json` holds the credentials too.
 pub fn hand_over_as(credentials: &Created, json: &impl serde::Serialize, format: &Format) -> Result<()> {
     let Created { name, secret, host } = credentials;
-    let secret = secret.as_ref().map_or("(not shown, since it has been rotated)", |it| it.as_str());
+    let withheld = format!(
+        "(not shown, since it has been rotated or the tenant is over a day old; `keelbox tenant rotate-secret {name}` \
+         gives a new one)"
+    );
+    let secret = secret.as_ref().map_or(&*withheld, |it| it.as_str());
     let delivered = match format.json {
         true => output::json(json),
         false => output::deliver(format_args!("name    {name}\nsecret  {secret}\nhost    {host}")),

@@ -43,8 +43,8 @@ pub(super) async fn until_writable(enclave: &Enclave, name: &TenantName) -> Resu
     let mirrored = async { enclave.tenant(name).await?.until_mirrored().await };
     mirrored.await.map_err(|cause| {
         Error::TryAgain(format!(
-            "{name} has been made, but takes no writes yet: {cause}. A repeat with its idempotency key gives its \
-             secret, and `keelbox tenant rotate-secret` a new one"
+            "{name} has been made, but takes no writes yet: {cause}. A repeat with its idempotency key within a day \
+             gives its secret, and `keelbox tenant rotate-secret` a new one"
         ))
     })
 }
@@ -84,9 +84,14 @@ pub(super) async fn recall(
     let descriptor = head.descriptor();
     let secret =
         enclave.env().keys.unseal_secret(head.tenant(), &descriptor.sealed_secret).map_err(unsealable)?;
+    // The time last heard would not do, since the host can keep that old.
     let is_callers = offered.iter().any(|it| secret.matches(it.as_str().as_bytes()))
         || descriptor.has_first_secret()
-            && request.is_some_and(|request| request.has_made(&head, &caller.peer.name));
+            && request.is_some_and(|request| request.has_made(&head, &caller.peer.name))
+            && RequestId::still_gives_secret(
+                head.tenant(),
+                tenant.session_without_seat().await?.now().await?,
+            );
     if is_callers {
         enclave.env().save_creations().await?;
         until_writable(enclave, &descriptor.name).await?;
