@@ -116,26 +116,20 @@ def test_so_is_one_that_holds_nothing_and_that_the_leader_has_never_heard(labs: 
     assert older.run("upgrade finish").returncode == 0
 
 
-@pytest.mark.parametrize(
-    "restarted",
-    [
-        pytest.param(3, marks=pytest.mark.bug("B891"), id="replicas"),
-        pytest.param(5, marks=pytest.mark.bug("B891", open="the host is missed"), id="all"),
-    ],
-)
-def test_so_is_one_that_stops_amid_the_upgrade_that_starts_the_list(tmp_path: Path, restarted: int) -> None:
+@pytest.mark.bug("B891")
+def test_so_is_one_that_stops_before_an_upgrade_is_finished(tmp_path: Path) -> None:
     shutil.unpack_archive(Path(__file__).parent / "upgrades/0.7.0.tar.xz", tmp_path)
     cluster, config = json.loads((tmp_path / "cluster.json").read_text()), tmp_path / "admin.toml"
     with started(tmp_path, None) as nodes, ExitStack() as stack:
         for tenant in settled(tmp_path, tenants=2).tenants:
             succeeds(tmp_path, "tenant", "delete", tenant.name, "--yes")
-        # Each host asks the ledger for the others now and then.
-        time.sleep(5)
+        # The leader enrols the hosts twice a second.
+        time.sleep(2)
         config.write_text("".join(re.split(r"(?=\[\[host\]\])", config.read_text())[:-1]))
-        for node in nodes[-1], *nodes[:restarted]:
+        for node in nodes[-1], *nodes[:-1]:
             node.kill()
             node.wait()
-        for entry in (cluster["ledger"] + cluster["hosts"])[:restarted]:
+        for entry in (cluster["ledger"] + cluster["hosts"])[:-1]:
             stack.callback(
                 stack.enter_context(subprocess.Popen([KEELBOX, *entry["arguments"]], cwd=tmp_path)).kill
             )

@@ -9,7 +9,6 @@ use anyhow::{Result, anyhow, ensure};
 use futures::{FutureExt, future::join_all};
 use keelbox_chain::{Digest, Label};
 use keelbox_ledger_client::protocol::FIRST_GROUP;
-use keelbox_machine::level::Level;
 use keelbox_seal::{Act, Administrator, Decree, Identity, Objection, Peer, Power, Role, Roster};
 use keelbox_wire::{ROSTER_SERVICE, rpc};
 use tokio::{sync::watch, time::Instant};
@@ -153,7 +152,7 @@ impl Admin {
 
     /// For a fleet that takes a lost one's place. Machines that 0.7.0 put in place there have left no trace in its decrees.
     pub async fn end_earlier_spares(&self) -> Result<()> {
-        if self.roster().await?.has_ended_spares() || !self.machine.levels.allow(Level::EIGHT) {
+        if self.roster().await?.has_ended_spares() {
             return Ok(());
         }
         self.end_spares().await
@@ -170,7 +169,7 @@ impl Admin {
     /// An operator keeps its copies of the spare bundles. So once any is revoked, a new machine needs an appointment.
     /// Only the first group is told. It gives false, and does nothing, unless each group says which machines it runs on.
     async fn try_to_end_spares(&self, roster: &Roster) -> Result<bool> {
-        if roster.has_ended_spares() || !self.machine.levels.allow(Level::EIGHT) {
+        if roster.has_ended_spares() {
             return Ok(true);
         }
         let Some(in_use) = self.ledger.unappointed_serials().await else { return Ok(false) };
@@ -215,7 +214,7 @@ impl Admin {
         }
         // Its machines have higher serials than this fleet's, which begin again.
         let appointments = self.roster().await?.foreign_appointments(&earlier);
-        if !appointments.is_empty() && self.machine.levels.allow(Level::EIGHT) {
+        if !appointments.is_empty() {
             self.end_earlier_spares().await?;
             self.decree(false, |_| Ok(Some(Act::Disown { appointments: appointments.clone() }))).await?;
         }

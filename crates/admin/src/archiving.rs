@@ -148,17 +148,6 @@ impl Admin {
         }
     }
 
-    /// Gives the archivers of a fleet that has just reached level 8 a moment to enter the book, which deletions now go by.
-    pub(crate) async fn await_archivers(&self) {
-        let entered = async {
-            let is_archived = self.survey().await.hosts.iter().any(|it| it.archive_lag_seconds.is_some());
-            while is_archived && self.archive_book().await.is_ok_and(|book| book.attended().is_empty()) {
-                sleep(RETRY).await;
-            }
-        };
-        let _ = timeout(2 * ATTENDANCE, entered).await;
-    }
-
     /// For how long no archiver has read an archive, once that is overdue.
     pub(crate) async fn archive_unread(&self) -> Option<Duration> {
         let book = timeout(QUESTION, self.archive_book()).await.ok()?.ok()?;

@@ -4,7 +4,6 @@
 //! keep an old bundle on purpose, so its word counts only if its bundle is the newer.
 
 use keelbox_enclave::admin::{Order, Outcome};
-use keelbox_machine::level::Level;
 use keelbox_seal::Edition;
 
 use crate::{Admin, Place, QUESTION};
@@ -23,7 +22,6 @@ impl Admin {
     /// Takes the number of the host's bundle, if that is the newer. Nothing is asked if it has `said` the same.
     pub(crate) async fn compare_copies(&self, place: &Place, said: Option<usize>) {
         if self.copies().is_some_and(|own| Some(own) != said)
-            && self.machine.levels.allow(Level::EIGHT)
             && let Ok(Outcome::Copies(edition, copies)) = self.order(place, Order::Copies, QUESTION).await
             && let Some(own) = &mut *self.copies.lock()
             && edition > own.0

@@ -3,14 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail, ensure};
-use futures::future::{OptionFuture, join_all};
+use futures::future::join_all;
 use keelbox_chain::{Head, HostName, TenantName};
 use keelbox_enclave::{
     Error,
     admin::{Order, Outcome},
 };
 use keelbox_ledger_client::{DrainTurn, HostBook, HostInfo};
-use keelbox_machine::level::Level;
 use keelbox_seal::Power;
 use parking_lot::Mutex;
 use tokio::time::{Duration, Instant, sleep};
@@ -158,12 +157,10 @@ impl Admin {
         self.set_draining(host, false, turn).await
     }
 
-    /// The hosts that the leader has heard, and the book, which is empty before level 8.
+    /// The hosts that the leader has heard, and the book.
     pub(crate) async fn hosts_and_book(&self) -> (Vec<HostInfo>, HostBook) {
-        // The ledger says the level before its first answer.
-        let heard = self.ledger.hosts().await;
-        let book = self.machine.levels.allow(Level::EIGHT).then(|| self.ledger.host_book());
-        (heard, OptionFuture::from(book).await.unwrap_or_default())
+        // In this order, the book is no older than the list.
+        (self.ledger.hosts().await, self.ledger.host_book().await)
     }
 
     /// Fails if there is no such host.
@@ -176,12 +173,7 @@ impl Admin {
     }
 
     async fn set_draining(&self, host: &HostName, is_draining: bool, turn: DrainTurn) -> Result<()> {
-        let set = async {
-            match self.machine.levels.allow(Level::EIGHT) {
-                true => self.ledger.set_draining_in(host, is_draining, turn).await,
-                false => self.ledger.set_draining(host, is_draining).await.map(|()| true),
-            }
-        };
+        let set = async { self.ledger.set_draining_in(host, is_draining, turn).await };
         self.note_change();
         ensure!(
             caller::while_present(self.of_ledger(set)).await???,

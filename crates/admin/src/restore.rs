@@ -34,11 +34,7 @@ impl Admin {
         // The head of a tenant that nobody serves stands still anyway.
         let _ = self.order(&owner, Order::KeepStill(name), ORDER).await;
         let mut request = RestoreRequest::new(&self.head_to_restore(backup).await?, backup);
-        request.loses_nothing &= !is_disputed;
-        // An earlier release's host would not take that consent.
-        if self.machine.levels.allow(keelbox_machine::level::Level::EIGHT) {
-            request.loses_nothing &= self.unheard_holders(&head).await?.is_empty();
-        }
+        request.loses_nothing &= !is_disputed && self.unheard_holders(&head).await?.is_empty();
         Ok((request, is_disputed))
     }
 

@@ -9,9 +9,7 @@ use keelbox_enclave::{
     Condition,
     admin::{HostReport, ServedReport},
 };
-use keelbox_ledger_client::{GroupStatus, protocol::Members};
-use keelbox_machine::level::Level;
-use keelbox_seal::{Peer, Role};
+use keelbox_ledger_client::GroupStatus;
 
 use crate::{Admin, Code};
 
@@ -58,7 +56,7 @@ impl Admin {
         }
         let verdict = async |group: &GroupStatus| {
             group.may_stop(name)?;
-            let misses = self.ledger.hosts_that_miss(group.group, self.able_to_name_hosts(group).await).await;
+            let misses = self.ledger.hosts_that_miss(group.group, group.answering()).await;
             misses.iter().find(|(_, missed)| group.is_needed_without(**missed, name)).map_or(
                 Ok(()),
                 |(host, missed)| {
@@ -71,17 +69,6 @@ impl Admin {
             )
         };
         Ok(join_all(Vec::from_iter(groups.iter().map(verdict))).await.into_iter().collect())
-    }
-
-    /// The members that can be asked which hosts miss whom. During an upgrade, those that run this release.
-    async fn able_to_name_hosts(&self, group: &GroupStatus) -> Members {
-        let is_able = async |member: usize| {
-            let peer = Peer::new(Role::Ledger, &group.replicas[member].0);
-            (self.machine.levels.allow(Level::EIGHT)
-                || self.speaks(Level::EIGHT, &peer, &group.addresses[member]).await)
-                .then_some(member)
-        };
-        join_all(Vec::from_iter(group.answering().iter().map(is_able))).await.into_iter().flatten().collect()
     }
 }
 

@@ -151,9 +151,7 @@ impl Admin {
         let (groups, (heard, book)): (Vec<_>, _) =
             (groups.into_iter().map(Result::ok).collect(), heard.unwrap_or_default());
         let heads = || groups.iter().flatten().flatten();
-        let places = self.places(heads(), &heard);
-        let (reports, remembered) =
-            tokio::join!(self.reports(heads(), &heard, |_| true), self.remembered_hosts(&places));
+        let reports = self.reports(heads(), &heard, |_| true).await;
 
         let mut claims = BTreeMap::<_, Vec<Claim>>::new();
         for report in &reports {
@@ -194,8 +192,7 @@ impl Admin {
 
         let listed: BTreeSet<_> = self.known.iter().map(|place| &place.host).collect();
         let marks: BTreeMap<_, _> = heard.iter().map(|info| (&info.owner.host, info)).collect();
-        let mut expected = self.expected_hosts(heads(), &heard, &book);
-        expected.extend(&remembered);
+        let expected = self.expected_hosts(heads(), &heard, &book);
         let mut owned: BTreeMap<_, usize> =
             listed.iter().chain(&expected).chain(answered.keys()).map(|&host| (host, 0)).collect();
         tenants.iter().for_each(|tenant| *owned.entry(&tenant.host).or_default() += 1);

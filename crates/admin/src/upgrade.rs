@@ -7,8 +7,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail};
 use futures::future::join_all;
-use keelbox_chain::HostName;
-use keelbox_enclave::admin::{Order, Outcome};
 use keelbox_ledger_client::GroupStatus;
 use keelbox_machine::level::{Level, Standing};
 use keelbox_seal::{Peer, Power, Role};
@@ -16,7 +14,7 @@ use keelbox_wire::Greeting;
 use serde::Serialize;
 use tokio::time::timeout;
 
-use crate::{Admin, Code, Place, QUESTION};
+use crate::{Admin, Code, QUESTION};
 
 const NAMED_NODES: usize = 8;
 
@@ -169,24 +167,6 @@ impl Admin {
         self.machine.levels.require(level).map_err(|unmet| Code::Refused.saying(unmet).into())
     }
 
-    /// Before level 8 the ledger keeps no list of hosts. These are the ones that the hosts of this release have heard of,
-    /// unless they are retired.
-    pub(crate) async fn remembered_hosts(&self, places: &BTreeSet<Place>) -> Vec<HostName> {
-        if self.machine.levels.allow(Level::EIGHT) {
-            return Vec::new();
-        }
-        let ask = async |place: &Place| {
-            self.speaks(Level::EIGHT, &place.peer(), &place.address).await.then_some(())?;
-            match self.order(place, Order::KnownHosts, QUESTION).await {
-                Ok(Outcome::Hosts(hosts)) => Some(hosts),
-                _ => None,
-            }
-        };
-        let lists = join_all(Vec::from_iter(places.iter().map(ask))).await.into_iter().flatten();
-        let hosts = lists.flatten().map(|(host, _)| host);
-        hosts.filter(|host| !self.is_revoked(host) && !self.ledger.is_draining(host)).collect()
-    }
-
     /// Raises the fleet to this program's level, and returns once every node has marked its disk. It says whether the
     /// level has risen.
     pub async fn finish_upgrade(&self) -> Result<bool> {
@@ -195,8 +175,7 @@ impl Admin {
         // Without a leader, the list of hosts could be short.
         let (heads, (heard, book)) = tokio::try_join!(self.heads(), self.of_ledger(self.hosts_and_book()))?;
         let mut before = self.releases().await;
-        let remembered = self.remembered_hosts(&self.places(heads.iter(), &heard)).await;
-        for host in self.expected_hosts(heads.iter(), &heard, &book).into_iter().chain(&remembered) {
+        for host in self.expected_hosts(heads.iter(), &heard, &book) {
             if before.nodes.iter().all(|node| node.name != host.as_str()) {
                 before.nodes.push(NodeRelease::new(&Peer::new(Role::Enclave, host.as_str()), "", None));
             }
@@ -225,9 +204,6 @@ impl Admin {
                 self.end_revoked_spares().await?;
                 // Earlier readings have left no counts with other hosts, and the next reader must not be given less.
                 self.usage().await?;
-                if before.level < Some(Level::EIGHT) {
-                    self.await_archivers().await;
-                }
                 return Ok(before.level < Some(level));
             }
             let setback =

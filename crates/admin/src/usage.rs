@@ -128,14 +128,12 @@ impl Admin {
         let live = || heads.iter().filter(|head| !head.is_deleted());
         let places = self.places(live(), &heard);
         let answers = join_all(places.iter().map(|place| self.settled_usage_at(place)));
-        let (answers, remembered) = tokio::join!(answers, self.remembered_hosts(&places));
-        let answers = Vec::from_iter(answers.into_iter().flatten());
+        let answers = Vec::from_iter(answers.await.into_iter().flatten());
         if !self.spread_vouchers(&answers, &book.billed).await {
             self.require_noted(&answers).await?;
         }
 
         let mut missing = self.expected_hosts(live(), &heard, &book);
-        missing.extend(&remembered);
         // A ledger that has gone back may have forgotten a host.
         let vouched_for = answers.iter().flat_map(|it| &it.vouchers).map(|it| &it.host);
         missing.extend(vouched_for.filter(|host| !self.is_revoked(host) && !self.ledger.is_draining(host)));

@@ -147,7 +147,7 @@ impl Client {
         Some(machines.into_keys().collect())
     }
 
-    /// The hosts that say that they cannot reach some members of `group`, each with those. The `asked` must speak level 8.
+    /// The hosts that say that they cannot reach some members of `group`, each with those.
     pub async fn hosts_that_miss(&self, group: usize, asked: Members) -> BTreeMap<String, Members> {
         let ask = |member| self.0.around.inquirer.ask((group, member), Inquiry::Misses, STATUS_DEADLINE);
         let mut all = BTreeMap::new();

@@ -180,7 +180,7 @@ pub struct ReplicaStatus {
     pub unchecked: u64,
     /// Its release.
     pub version: String,
-    /// It travels beside the rest, from level 8 on.
+    /// It travels beside the rest.
     #[serde(skip)]
     pub hearing: Hearing,
 }
@@ -564,6 +564,7 @@ pub struct Cursor {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Finding {
+    /// No replica has sent this since level 7. It keeps its place.
     Status(ReplicaStatus),
     Addresses(Vec<Whereabouts>),
     History {
@@ -587,7 +588,6 @@ pub enum Finding {
     Forbidden,
     Obeyed,
     Decrees(Vec<Decree>),
-    /// `Status`, from level 8 on.
     StatusAndHearing(ReplicaStatus, Hearing),
     Misses(Vec<(String, Members)>),
     Applied(Applied),
@@ -596,7 +596,6 @@ pub enum Finding {
 impl Finding {
     pub(crate) fn into_status(self) -> Option<ReplicaStatus> {
         match self {
-            Self::Status(status) => Some(status),
             Self::StatusAndHearing(status, hearing) => Some(ReplicaStatus { hearing, ..status }),
             _ => None,
         }

@@ -4,7 +4,6 @@
 //! the read began.
 
 use futures::future::try_join_all;
-use keelbox_machine::level::Level;
 use keelbox_seal::Decree;
 
 use crate::{
@@ -21,8 +20,7 @@ impl Client {
     /// Has the first group judge a new decree, and returns whether it had no objection. If `spares_all`, it also objects to a
     /// revocation that was signed before its label's last decree.
     pub async fn enact(&self, decree: Decree, spares_all: bool) -> Result<bool, Forbidden> {
-        let is_checked = spares_all && self.0.around.machine.levels.allow(Level::EIGHT);
-        let write = if is_checked { Write::EnactSparing } else { Write::Enact };
+        let write = if spares_all { Write::EnactSparing } else { Write::Enact };
         self.mark(FIRST_GROUP, write(Box::new(decree))).await
     }
 

@@ -33,7 +33,7 @@ const UNAPPOINTED: &str =
 /// The serials that are kept of one name and scope.
 const MAX_SERIALS: usize = 256;
 
-/// From level 8 on, this follows a greeting in its frame, where an earlier release passes over it.
+/// It follows a greeting in its frame.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Introduction {
     /// Those of the sender's roster.
@@ -142,13 +142,11 @@ impl Serials {
 }
 
 impl Place {
-    /// It also puts the appointment in the roster as soon as that may be, since a link can outlast an upgrade.
+    /// It also puts the appointment in the roster as soon as it would stand.
     fn counts(&self) -> bool {
         let is_due = |(decree, id): &&(Decree, Digest)| {
             let roster = self.administrators.roster();
-            !roster.has(*id)
-                && (self.levels.allow(Level::EIGHT) || roster.has_ended_spares())
-                && roster.would_stand(decree)
+            !roster.has(*id) && roster.would_stand(decree)
         };
         if let Some((decree, _)) = self.appointment.as_ref().filter(is_due) {
             self.administrators.learn(std::slice::from_ref(decree));

@@ -83,15 +83,9 @@ async fn one_machines_appointment_is_not_taken_for_its_siblings() {
     }
 }
 
-/// B1286.
 #[tokio::test]
-async fn an_appointment_is_taken_from_a_link_that_is_older_than_level_8() {
+async fn an_appointment_is_taken_from_a_link() {
     let fleet = Fleet::new();
-    let address = fleet.start(1, Some("admin"), "ledger/0").await;
-    let link = fleet.host.connect(&address, &fleet.replica, "ledger/0").await.unwrap();
-    let has_it = || fleet.host.administrators().roster().has_appointed(&fleet.replica.name, Serial(1));
-    assert!(!has_it());
-    fleet.machine.levels.hear_at_least(Level::EIGHT);
-    drop(link.split::<u8, u8>().0.send(&0).await);
-    assert!(has_it());
+    assert!(fleet.reaches(&fleet.start(1, Some("admin"), "ledger/0").await, "ledger/0").await);
+    assert!(fleet.host.administrators().roster().has_appointed(&fleet.replica.name, Serial(1)));
 }

@@ -4,14 +4,12 @@ use std::{io, sync::Arc, time::Duration};
 
 use keelbox_chain::{Digest, TenantId};
 use keelbox_ledger_client::{Order, Waiver};
-use keelbox_machine::level::Level;
 use keelbox_seal::{Peer, Power, Role, Serial};
 use keelbox_wire::{Link, rpc};
 use tokio::time::{sleep, timeout};
 
 use super::{Process, group::Group, incarnation::Incarnation};
 use crate::{
-    ReplicaState,
     directory::{Caller, Whereabouts},
     protocol::{FIRST_GROUP, Finding, INQUIRY_SERVICE, Inquiry},
     store::Store,
@@ -149,16 +147,9 @@ async fn answer(
 }
 
 fn status(group: &Group) -> Finding {
-    let mut status = group.status();
+    let status = group.status();
     let hearing = status.hearing;
-    if group.process.machine.levels.allow(Level::EIGHT) {
-        return Finding::StatusAndHearing(status, hearing);
-    }
-    // It is the nearest that level 7 can say.
-    if hearing.is_leaderless && status.state == ReplicaState::Follower {
-        status.state = ReplicaState::CatchingUp;
-    }
-    Finding::Status(status)
+    Finding::StatusAndHearing(status, hearing)
 }
 
 /// Until its peers have agreed, a start's disk may be of another history.

@@ -351,7 +351,7 @@ impl Proposer<'_> {
         let (state, presence) = (self.incarnation.store.state.lock(), self.leader.presence.lock());
         let new = presence.hosts().filter(|it| !state.stored.hosts.enrolled.contains(*it));
         let new = Vec::from_iter(new.cloned());
-        (state.stored.level >= Level::EIGHT && !new.is_empty()).then_some(Write::Enrol(new))
+        (!new.is_empty()).then_some(Write::Enrol(new))
     }
 
     /// A new fleet begins at its own release's level, and so has no upgrade to finish. A forced group may be as
