@@ -14,7 +14,7 @@ Every node ran the new program, but the upgrade from 0.7.0 was not finished. A h
 
 ## Fix
 
-Below level 8 it asks each replica whose greeting says that it runs this release.
+It asks every replica that answers. Release 0.8.0 could ask only those that ran that release, so a group that 0.7.0 led could not say. That went with level 7, since 0.9.0 shares a fleet only with 0.8.0.
 
 ## Test
 
@@ -22,4 +22,4 @@ Below level 8 it asks each replica whose greeting says that it runs this release
 
 ## Cost
 
-One greeting for each member during an upgrade. Hosts tell only their leader whom they miss, so a group that 0.7.0 leads still cannot say.
+None.

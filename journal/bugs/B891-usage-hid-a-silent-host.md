@@ -16,9 +16,8 @@ They expected only the hosts of the caller's file, and owners.
 
 All three also expect mirrors, and every host that the ledger has heard and that is not drained. From level 8 on, the first group's leader enrols those hosts in its log, so the list outlasts elections.
 
-A fleet at level 7 cannot store that list, so all three go by what the leader and the running hosts of this release remember.
-
-**The rest is open.** At level 7, a host that holds no copy is forgotten once all of those have restarted since it stopped. Its test is expected to fail. A file on each host would not close it, since 0.7.0 writes none, and the upgrade restarts every node.
+Level 7 could not store that list, so release 0.8.0 went by what the leader and the running hosts remembered, and forgot a host once all of those had restarted. That went with level 7:
+every fleet that 0.9.0 runs keeps the list from its first start, even before `upgrade finish`.
 
 ## Test
 

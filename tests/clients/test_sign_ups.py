@@ -262,9 +262,7 @@ def test_so_do_rotations_whose_replies_are_lost(labs: Labs) -> None:
 
 @pytest.mark.bug("B1647")
 @pytest.mark.root
-@pytest.mark.parametrize(
-    "is_known", [True, pytest.param(False, marks=pytest.mark.bug("B1647", open="it succeeds"))]
-)
+@pytest.mark.parametrize("is_known", [True, False])
 def test_no_sign_up_succeeds_while_the_ledger_is_full(labs: Labs, is_known: bool) -> None:
     disks = {"ledger-0": Disk("tmpfs", 300)}
     lab = install(
@@ -280,6 +278,6 @@ def test_no_sign_up_succeeds_while_the_ledger_is_full(labs: Labs, is_known: bool
             return False
 
         assert within(60, is_turned_away)
-    assert lab.operate("tenant", "create", "new", f"--timeout={5 if is_known else 60}s").returncode, (
-        "it succeeds"
-    )
+    refused = lab.operate("tenant", "create", "new", "--timeout=3s")
+    assert refused.returncode and "ledger's disk is full" in refused.stderr, "it succeeds"
+    assert "new" not in [it["name"] for it in lab.status()["tenants"]], "it has been made"

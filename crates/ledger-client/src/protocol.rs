@@ -51,7 +51,7 @@ pub enum Verdict {
     /// generation behind, or if `why` is `Barred`, `Deleted` or `Late`. `head` is that of the record's chain, or for
     /// `NameTaken` that of the tenant that has the name.
     Rejected { head: Option<Head>, why: Rejection },
-    /// The ledger is out of disk, and did not take this anchor now. A later send may land, and so may this one:
+    /// The ledger is out of disk, and did not take this anchor or creation now. A later send may land, and so may this one:
     /// a witness may hold the anchor, and the leader's sweep then appends it.
     Full,
     /// The record's slot is taken, but the fence before it has expired or is lost, so it may have been this record.

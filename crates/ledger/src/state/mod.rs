@@ -56,7 +56,7 @@ pub struct Command {
     pub elapsed: Duration,
     pub retention: Retention,
     pub volume_bytes: u64,
-    /// Anchors are turned away.
+    /// Anchors are turned away, and from level 9 on so are creations.
     pub full: bool,
     pub writes: Vec<Write>,
     /// A majority's estimates had reached this. It moves the horizon once the command is committed.
@@ -419,7 +419,7 @@ impl State {
                 let before = self.stored.chains[place].head.last.clone();
                 self.extend(place, record, terms).map(|()| (Some(before), place))?
             }
-            None => (None, self.create(record)?),
+            None => (None, self.create(record, terms)?),
         };
         let now = Reading { earliest: self.stored.time, latest: self.now };
         let (last, inherited) = &mut self.anchored_by[place];
@@ -455,11 +455,15 @@ impl State {
         Ok(())
     }
 
-    fn create(&mut self, record: &Record) -> Result<usize, Answer> {
+    fn create(&mut self, record: &Record, terms: Terms) -> Result<usize, Answer> {
         let rejected = |head, why| Answer::Verdict(Verdict::Rejected { head, why });
         let head = Head::start(record.clone()).map_err(|why| rejected(None, why))?;
         if let Some(living) = self.head(&head.descriptor().name).filter(|other| !other.is_deleted()) {
             return Err(rejected(Some(living.clone()), Rejection::NameTaken));
+        }
+        // The reserve is for the tenants that exist. An entry of an earlier level must replay as it ran.
+        if terms.full && self.stored.level >= Level::NINE {
+            return Err(Answer::Verdict(Verdict::Full));
         }
         let place = self.stored.chains.len();
         self.stored.chains.push(Chain::new(head));

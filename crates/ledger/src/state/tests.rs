@@ -140,6 +140,20 @@ fn a_full_ledger_takes_fences_and_still_knows_its_own_anchors() {
 }
 
 #[test]
+fn a_full_ledger_takes_no_creation_from_level_9_on_and_still_knows_those_that_it_has() {
+    let mut state = State::default();
+    let [earlier, later] = ["a", "b"].map(|name| writer(name, "h").head.fence);
+    let mut create = |level, full, fence: &Record| {
+        let writes = vec![Write::Create(fence.clone(), None)];
+        state.apply(&Command { level, full, writes, ..command([]) }).0.remove(0)
+    };
+    assert_eq!(create(Level::EIGHT, true, &earlier), PUBLISHED);
+    assert_eq!(create(Level::NINE, true, &earlier), PUBLISHED);
+    assert_eq!(create(Level::NINE, true, &later), Answer::Verdict(Verdict::Full));
+    assert_eq!(create(Level::NINE, false, &later), PUBLISHED);
+}
+
+#[test]
 fn retention_only_lengthens_and_no_jump_of_a_clock_cuts_it_short() {
     let mut state = State::default();
     let mut writer = created(&mut state, "a", "h");
