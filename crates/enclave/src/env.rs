@@ -151,7 +151,7 @@ impl Env {
         checked(self.read_head(name).await?.ok_or(Error::NoSuchTenant)?)
     }
 
-    /// A new fence, with the fleet's level in it, and the administrator that asked for it and the orders up to `before`, if that level allows.
+    /// A new fence, with the fleet's level in it, the administrator that asked for it, and the orders up to `before`.
     pub fn stamped(
         &self,
         mut fence: Record,
@@ -164,10 +164,7 @@ impl Env {
         if let Some(administrator) = asked_by {
             fence = fence.on_behalf_of(administrator.clone(), key);
         }
-        if level >= keelbox_machine::level::Level::EIGHT {
-            fence = fence.with_orders(before.map(|it| &it.fence), key);
-        }
-        fence.at_level(level, key)
+        fence.with_orders(before.map(|it| &it.fence), key).at_level(level, key)
     }
 
     /// Appends a fence, and remembers it if it is published. A creation lands only if `after` is still the last tenant to have

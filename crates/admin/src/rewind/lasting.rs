@@ -6,7 +6,6 @@ use anyhow::{Result, ensure};
 use futures::{StreamExt, stream::FuturesUnordered};
 use keelbox_chain::{Head, HostName, Lineage};
 use keelbox_enclave::admin::Order;
-use keelbox_machine::level::Level;
 
 use super::{LEDGER_WENT_BACK, WENT_BACK_ADVICE};
 use crate::{Admin, Code, ORDER, Place, QUESTION};
@@ -18,9 +17,6 @@ impl Admin {
     /// Returns once `head`'s fence is on as many hosts' disks as a write would be. Other hosts stand in for holders that
     /// are down, since every host is heard after a forcing.
     pub(crate) async fn make_lasting(&self, head: &Head) -> Result<()> {
-        if !self.machine.levels.allow(Level::EIGHT) {
-            return Ok(());
-        }
         let (descriptor, deadline, order) =
             (head.descriptor(), self.deadline(), Order::Remember(head.at_fence()));
         let needed = descriptor.holders().count().min(KEEPERS);

@@ -104,12 +104,7 @@ impl Admin {
 
     /// Adds the hosts that those at `places` have heard of. The ledger and this administrator's file may both lack one that is down.
     async fn with_hosts_known_to(&self, mut places: BTreeSet<Place>) -> BTreeSet<Place> {
-        let asked = Vec::from_iter(
-            places
-                .iter()
-                .filter(|_| self.machine.levels.allow(keelbox_machine::level::Level::EIGHT))
-                .cloned(),
-        );
+        let asked = places.clone();
         for (_, outcome) in self.ask_all(&asked, Order::KnownHosts, QUESTION).await {
             let Outcome::Hosts(hosts) = outcome else { continue };
             for (host, address) in hosts {

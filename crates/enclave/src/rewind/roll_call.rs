@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use keelbox_chain::{HostName, TenantName};
-use keelbox_machine::{Backoff, level::Level};
+use keelbox_machine::Backoff;
 use keelbox_seal::{Peer, Role};
 use tokio::time::timeout;
 
@@ -39,7 +39,7 @@ impl Env {
     }
 
     async fn call_the_roll(&self, group: usize) -> BTreeSet<HostName> {
-        if !self.machine.levels.allow(Level::EIGHT) || !self.ledger.has_gone_back(group).await {
+        if !self.ledger.has_gone_back(group).await {
             return BTreeSet::new();
         }
         let lost = self.ledger.lost_milestones(group);

@@ -8,7 +8,6 @@ use std::{sync::Arc, time::Duration};
 
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use keelbox_chain::{FenceKind, Head, HostName, Released, Stamp, Version};
-use keelbox_machine::level::Level;
 use keelbox_seal::{Peer, Role};
 use keelbox_wire::{Services, rpc};
 use tokio::time::timeout;
@@ -51,12 +50,7 @@ impl Serving {
         let (published, milestone) =
             (self.replies.lock().gate.released(), self.env.ledger.milestone(self.group));
         let released = Some(Released::of(&self.head.lock()));
-        self.env.machine.levels.allow(Level::EIGHT).then_some(Stamp {
-            era: self.era,
-            published,
-            milestone,
-            released,
-        })
+        Some(Stamp { era: self.era, published, milestone, released })
     }
 }
 
@@ -80,7 +74,7 @@ impl Env {
         others: &[&HostName],
         patience: Duration,
     ) -> Result<(), Error> {
-        if !self.may_have_stamps(head) {
+        if head.is_deleted() {
             return Ok(());
         }
         let (stamps, are_all) = self.stamps_of(head, others, patience).await?;
@@ -106,7 +100,7 @@ impl Env {
     /// The same, for an owner that boots again after its generation has failed. It knows all that it has acknowledged, so it
     /// needs no mirror. But a commit that it cut off now would pass for a lost write later, when the chain has moved on.
     pub(crate) async fn require_no_stamp_in_doubt(&self, head: &Head) -> Result<(), Error> {
-        if !self.may_have_stamps(head) {
+        if head.is_deleted() {
             return Ok(());
         }
         let rewound = self.ledger.has_gone_back(self.ledger.group_of(&head.descriptor().name));
@@ -116,11 +110,6 @@ impl Env {
         let mirrors = Vec::from_iter(&head.descriptor().mirrors);
         let (stamps, _) = self.stamps_of(head, &mirrors, HOLDER_DEADLINE).await?;
         self.require_not_behind(head, stamps, true).await
-    }
-
-    fn may_have_stamps(&self, head: &Head) -> bool {
-        // Not the level in force, which an old ledger or an unmarked disk holds down.
-        self.machine.levels.standing().needed() >= Level::EIGHT && !head.is_deleted()
     }
 
     async fn require_not_behind(&self, head: &Head, stamps: Stamps, are_all: bool) -> Result<(), Error> {

@@ -9,7 +9,6 @@ use std::{future::ready, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use keelbox_chain::{Digest, HostName, TenantName};
-use keelbox_machine::level::Level;
 use keelbox_seal::{Peer, Role};
 use keelbox_wire::{Services, rpc};
 use tokio::time::timeout;
@@ -36,9 +35,7 @@ impl Serving {
     pub(crate) async fn void_failed_commits(self: Arc<Self>) {
         while let Some(commits) = self.replies.next_to_void().await {
             let digests = Vec::from_iter(commits.iter().map(|it| it.digest));
-            // An earlier level has no such record.
-            let is_certain = !self.env.machine.levels.allow(Level::EIGHT)
-                || timeout(PATIENCE, self.record_voids(&digests)).await.unwrap_or(false);
+            let is_certain = timeout(PATIENCE, self.record_voids(&digests)).await.unwrap_or(false);
             if !is_certain {
                 tracing::warn!(tenant = %self.folder.name(), "cannot save which commits have failed");
             }

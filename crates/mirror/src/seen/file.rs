@@ -24,7 +24,7 @@ use std::{
 
 use keelbox_chain::{Head, HostName, Lineage, Milestone, TenantId};
 use keelbox_ledger_client::Client;
-use keelbox_machine::{File, Machine, Open, level::Level};
+use keelbox_machine::{File, Machine, Open};
 use keelbox_seal::{FleetKey, HostKey};
 use keelbox_store::Store;
 use parking_lot::Mutex;
@@ -260,9 +260,7 @@ impl HeadsFile {
 
     /// Hosts, voids and settled rewinds are written only when they have changed. A memo that fails is only an older one.
     fn append_memo(&self, appending: &mut Appending) {
-        let Some((ledger, key)) = self.memos.get().filter(|_| self.machine.levels.allow(Level::EIGHT)) else {
-            return;
-        };
+        let Some((ledger, key)) = self.memos.get() else { return };
         let mut memo = Memo::of(ledger, self.voids.lock().clone());
         let is_kept = |lost: &Milestone| memo.milestones.iter().any(|(_, it)| it == lost);
         self.settled.lock().retain(|_, lost| lost.iter().any(is_kept));

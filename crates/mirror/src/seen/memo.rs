@@ -10,7 +10,6 @@ use std::{
 use futures::future::join_all;
 use keelbox_chain::{Digest, Head, HostName, Milestone, TenantId, TenantName};
 use keelbox_ledger_client::Client;
-use keelbox_machine::level::Level;
 use keelbox_seal::{Peer, Role};
 use serde::{Deserialize, Serialize};
 
@@ -27,7 +26,7 @@ pub(crate) type Voids = BTreeMap<TenantName, Vec<Digest>>;
 /// For each tenant, the lost milestones of the rewinds that nothing on this host's disk can dispute any more.
 pub(crate) type Settled = BTreeMap<TenantId, Vec<Milestone>>;
 
-/// From level 8 on, hosts save this with their heads, and lend it to each other.
+/// Hosts save this with their heads, and lend it to each other.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Memo {
     /// Each with its address.
@@ -78,7 +77,7 @@ impl Host {
         about: Option<&TenantName>,
     ) -> Vec<(HostName, Memo)> {
         let mut hosts = self.other_hosts();
-        hosts.retain(|host, _| chosen(host) && self.machine.levels.allow(Level::EIGHT));
+        hosts.retain(|host, _| chosen(host));
         let calls = Vec::from_iter(hosts.iter().map(|(host, address)| {
             self.memo_links
                 .at(address, &Peer::new(Role::Enclave, host.as_str()))
