@@ -25,3 +25,7 @@ The owner charges a lane's bytes before it takes them. Without room, the lane go
 ## Cost
 
 While many links are stalled, the run's others move 32 KiB for each trip to their peer. In the test, 1,500 stalled links take 115 KiB each, in both runs together. So memory still grows with their number, up to the limit on connections.
+
+## A stated limit
+
+The table of limits in `docs/programs.md` gives 160 KiB for each stalled link, which is what the test asserts. A link that may send nothing could be starved by the others, so some window for each must stay.

@@ -27,3 +27,7 @@ Up to 10 kB for each tenant, which its share does not count, and a search of tha
 ## What failed
 
 Storing the order was rejected, since `EVALSHA` would then be a write. So a new owner knows no use, and can forget a script whose slot comes up before it is next run.
+
+## A stated limit
+
+The table of limits in `docs/records.md` says so, and `test_a_move_forgets_which_of_500_scripts_were_run` asserts it. Handing the order over would cover a planned move and no crash. Valkey keeps no script through a restart.

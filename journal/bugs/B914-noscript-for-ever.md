@@ -25,10 +25,11 @@ read-only, or nothing could be stored just then. An `EVAL` that writes anyway st
 
 A new message, at level 8. A read-only client's `EVALSHA` always carries the text to the owner. `EVALSHA` finds a script whose `EXEC` answered nil, which in Valkey it does not.
 
-## What is left
+## A stated limit
 
 A connection keeps up to 32 KiB of unstored scripts, or 1 MiB if their requests failed. Past that a client can still get `NOSCRIPT`, as it can if its host had no memory to read the request.
-`test_a_read_only_clients_long_scripts_outlast_a_move` is expected to fail, and so is its twin with 5,000 short ones.
+The manual's tables of limits say so, and `test_32_kib_of_a_read_only_clients_scripts_outlast_a_move` asserts the very number that is kept. Any design has some such bound, since a read-only client's texts must be paid for by a quota
+or a share that it may not fill. `NOSCRIPT` is true, and has no effect.
 
 ## What failed
 

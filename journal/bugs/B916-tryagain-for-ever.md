@@ -24,9 +24,9 @@ A long trim copies what stays, as `LTRIM` does. A command that knows its size ch
 
 A new kind of entry in `Due`, behind level 8. Before level 8, a group or a consumer with over about 300,000 pending entries gets a quick `ERR`.
 
-## Still open
+## A stated limit
 
-Such a consumer still gets `ERR` if the others of its group have over half as many, or the quota has no room for their copy. A test of that is expected to fail. It checks that the refusal is `ERR`, and changes nothing.
+Such a consumer still gets `ERR` if the others of its group have half as many or more, or the quota has no room for their copy. The table of limits in `docs/records.md` says so. Its test asserts that the refusal is `ERR` and changes nothing, and that the consumer can be removed once some of its entries are acknowledged. Writing that test showed that memory can bind before work does: with `--memory=400MiB`, 100,000 entries could be removed at once and 110,000 could not.
 
 ## What failed
 

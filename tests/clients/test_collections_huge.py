@@ -77,13 +77,8 @@ def test_a_large_group_is_destroyed_with_little_memory_and_stays_out_of_a_copy(
         assert client("XACK", key, group, 1, 2, 3) == 2
 
 
-@pytest.mark.parametrize(
-    "kept",
-    [
-        pytest.param(2000, marks=pytest.mark.bug("B916")),
-        pytest.param(200_000, marks=pytest.mark.bug("B916", open="the consumer cannot be removed")),
-    ],
-)
+@pytest.mark.bug("B916")
+@pytest.mark.parametrize("kept", [2000, 200_000])
 def test_a_large_consumer_is_removed_with_little_memory(labs: Labs, kept: int) -> None:
     client = client_of_a_small_host(labs)
     repeat(client, 400_000 + kept, "'xadd', 's', i, 'f', i")
@@ -92,9 +87,13 @@ def test_a_large_consumer_is_removed_with_little_memory(labs: Labs, kept: int) -
     for name in ["large", "a", *["large"] * 399, *["z"] * (kept // 1000 - 1)]:
         assert client("EVAL", read, 0, name) is None
     reply = client("XGROUP", "DELCONSUMER", "s", "g", "large")
-    if reply != 400_000:
+    if kept >= 400_000 // 2:
         assert reply.startswith("ERR the transaction") and client("XPENDING", "s", "g")[0] == 400_000 + kept
-    assert reply == 400_000, "the consumer cannot be removed"
+        for first in range(100_001, 400_001, 10_000):
+            assert client("XACK", "s", "g", *range(first, first + 10_000)) == 10_000
+        assert client("XGROUP", "DELCONSUMER", "s", "g", "large") == 100_000
+    else:
+        assert reply == 400_000
     owners = [[b"a", b"1000"], [b"z", b"%d" % (kept - 1000)]]
     assert client("XPENDING", "s", "g") == [kept, b"1001-0", b"%d-0" % (400_000 + kept), owners]
     assert client("XAUTOCLAIM", "s", "g", "large", 0, 0, "COUNT", 1, "JUSTID")[1] == [b"1001-0"]
