@@ -26,7 +26,7 @@ A new kind of entry in `Due`, behind level 8. Before level 8, a group or a consu
 
 ## A stated limit
 
-Such a consumer still gets `ERR` if the others of its group have half as many or more, or the quota has no room for their copy. The table of limits in `docs/records.md` says so. Its test asserts that the refusal is `ERR` and changes nothing, and that the consumer can be removed once some of its entries are acknowledged. Writing that test showed that memory can bind before work does: with `--memory=400MiB`, 100,000 entries could be removed at once and 110,000 could not.
+Such a consumer still gets `ERR` if the others of its group have half as many or more, or the quota has no room for their copy. The table of limits in `docs/records.md` says so. Its test asserts that the refusal is `ERR` and changes nothing, and that the consumer can be removed once some of its entries are acknowledged. Writing that test showed that memory can bind before work does: with `--memory=400MiB`, the edge is near 100,000 entries. That many could be removed at once in one trial, and not in another with other ids.
 
 ## What failed
 

@@ -89,9 +89,9 @@ def test_a_large_consumer_is_removed_with_little_memory(labs: Labs, kept: int) -
     reply = client("XGROUP", "DELCONSUMER", "s", "g", "large")
     if kept >= 400_000 // 2:
         assert reply.startswith("ERR the transaction") and client("XPENDING", "s", "g")[0] == 400_000 + kept
-        for first in range(100_001, 400_001, 10_000):
+        for first in range(80_001, 400_001, 10_000):
             assert client("XACK", "s", "g", *range(first, first + 10_000)) == 10_000
-        assert client("XGROUP", "DELCONSUMER", "s", "g", "large") == 100_000
+        assert client("XGROUP", "DELCONSUMER", "s", "g", "large") == 80_000
     else:
         assert reply == 400_000
     owners = [[b"a", b"1000"], [b"z", b"%d" % (kept - 1000)]]
