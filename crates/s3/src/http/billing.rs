@@ -14,14 +14,13 @@ use http_body_util::BodyExt;
 use hyper::{body::Body as _, header::HeaderValue};
 use keelbox_chain::TenantId;
 use keelbox_enclave::{Enclave, Meter, Traffic};
-use keelbox_machine::level::Level;
 use parking_lot::Mutex;
 use s3s::Body;
 use tokio::io::AsyncWrite;
 
 use crate::{error::header_value, reply::Response};
 
-/// Names the tenant that pays for an answer's body. From level 8 on it reaches a relay. The client never sees it.
+/// Names the tenant that pays for an answer's body. It reaches a relay, and never the client.
 const PAYER: &str = "x-keelbox-payer";
 /// More than TLS takes ahead of the socket, with an answer's headers.
 const HELD_BYTES: usize = 128 << 10;
@@ -55,7 +54,7 @@ impl Open {
 impl Bill {
     /// Takes on an answer that names its payer, unless a relay will.
     pub fn add(&self, enclave: &Enclave, response: &mut Response, is_relayed: bool) {
-        if is_relayed && enclave.machine().levels.allow(Level::EIGHT) {
+        if is_relayed {
             return;
         }
         let parse = |id: HeaderValue| hex::decode(id.as_bytes()).ok()?.try_into().ok().map(TenantId);
