@@ -1,4 +1,4 @@
-# B1161: a presigned URL of version 2 drops its limits (open)
+# B1161: a presigned URL of version 2 drops its limits
 
 ## Found by
 
@@ -14,23 +14,21 @@ Version 2 signs none of those options, and boto3 leaves them out of the URL. So 
 
 ## Fix
 
-None. The URL is the same, byte for byte, with and without each option, so no server can tell them apart. The model that tried to refute this confirmed it with boto3 1.45.11. It also found that boto3 signs in version 4 for any region but the oldest ones.
+A URL in version 2 gets a 400 that names `signature_version='s3v4'`. The code that checked such URLs is gone, and with it the rules that refused their listings and their ambiguous parameters. A host refuses them as soon as it has the new release, since no message or format changes. There is no switch.
 
-The only fix is to refuse version 2 altogether. That would break every program that presigns with boto3's defaults, as the released manual allows, most of which give no such option. So the bug stays open.
-
-The manual's example now names a region that is not Amazon's, so a program that copies it presigns in version 4.
+Forms in version 2 stay. Their policy is signed whole, so nothing is dropped.
 
 ## Test
 
-`pytest tests/clients -k B1161`. It passes with the manual's region, and is expected to fail with `us-east-1`.
+`pytest tests/clients -k B1161`. With the manual's region the URL is in version 4, and breaking its limit gets a 403. With `us-east-1` it gets the 400. Those three cases fail on 0.8.0.
 
 ## Cost
 
-None, since only the manual changed.
+A program that presigns with boto3's defaults needs one line, and learns that at its first try. URLs that were handed out before the upgrade stop working. `s3cmd signurl` has no version 4, so it cannot be used.
 
 ## What failed
 
-The model that worked on disks tried again to refute the argument, and could not. With the clock held still, boto3 1.45.11 gave the same URL with and without each of six options: `Range` and `IfMatch` on a read, `IfMatch`, `IfNoneMatch` and `ContentLength` on a write, and `IfMatch` on a delete. Presigning sends the server nothing. So a server must treat both URLs alike, and each way of doing that breaks something:
+Release 0.8.0 left the bug open, and only changed the manual's example. The model that worked on disks looked for a way to keep version 2, and found none. With the clock held still, boto3 1.45.11 gave the same URL with and without each of six options: `Range` and `IfMatch` on a read, `IfMatch`, `IfNoneMatch` and `ContentLength` on a write, and `IfMatch` on a delete. Presigning sends the server nothing. So a server must treat both URLs alike, and each way of doing that breaks something:
 
 | Way | What it breaks |
 |---|---|
@@ -39,4 +37,4 @@ The model that worked on disks tried again to refute the argument, and could not
 | Let it only create objects | Every such replacement, and the retry of an upload. A length is still dropped |
 | Let each tenant turn it off | Nothing, but the bug stays by default |
 
-The first would close the hole, so this is no limit. It needs a decision to drop a listed feature.
+Only the first closes the hole.

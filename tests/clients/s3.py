@@ -12,7 +12,7 @@ from unittest import mock
 
 import boto3
 import pytest
-from botocore.auth import SigV4Auth
+from botocore.auth import S3SigV4QueryAuth, SigV4Auth
 from botocore.awsrequest import AWSRequest
 from botocore.config import Config
 from botocore.credentials import Credentials
@@ -59,7 +59,7 @@ class Store:
             endpoint_url=self.endpoint,
             aws_access_key_id=tenant.name,
             aws_secret_access_key=tenant.secret,
-            region_name="us-east-1",
+            region_name="keelbox",
             verify=fleet.ca,
             config=config,
         )
@@ -109,6 +109,12 @@ class Store:
         with clock if at else nullcontext():
             SigV4Auth(Credentials(self.tenant.name, self.tenant.secret), "s3", region).add_auth(request)
         return dict(request.headers.items())
+
+    def signed_url(self, method: str, target: str, headers: dict[str, str] | None = None) -> str:
+        """A presigned URL that boto3's client cannot make."""
+        request = AWSRequest(method, self.endpoint + target, headers=headers)
+        S3SigV4QueryAuth(Credentials(self.tenant.name, self.tenant.secret), "s3", "here-1").add_auth(request)
+        return str(request.url)
 
     def send(
         self, method: str, target: str, headers: dict[str, str] | None = None, body: bytes | None = None

@@ -8,7 +8,6 @@ from typing import Any
 
 import pytest
 import redis
-from botocore.config import Config
 from botocore.exceptions import BotoCoreError
 from fleet import Fleet, Tenant
 from raw import Raw, Resp, encode
@@ -218,10 +217,9 @@ def test_a_read_only_key_changes_no_file(fleet: Fleet, tenant: Tenant, relayed: 
     for operation, arguments in writes.items():
         with refused("AccessDenied"):
             getattr(reader.s3, operation)(**arguments)
-    for version in ["s3", "s3v4"]:
-        signer = Store(fleet, reader.tenant, relayed, Config(signature_version=version)).s3
-        assert reader.send("PUT", signer.generate_presigned_url("put_object", place), body=b"new")[0] == 403
-        assert reader.send("GET", signer.generate_presigned_url("get_object", place)) == (200, b"data")
+    presign = reader.s3.generate_presigned_url
+    assert reader.send("PUT", presign("put_object", place), body=b"new")[0] == 403
+    assert reader.send("GET", presign("get_object", place)) == (200, b"data")
     # A proxy may send both keys' requests on one connection.
     shared, target = store.connect(), f"/{BUCKET}/empty"
     for who, status in [(store, 200), (reader, 403), (store, 200)]:

@@ -9,7 +9,6 @@ from dataclasses import replace
 from pathlib import Path
 
 import pytest
-from botocore.config import Config
 from botocore.exceptions import ClientError
 from fleet import Fleet, Tenant, running
 from s3 import BUCKET, MIB, NO_RETRIES, Store, refused
@@ -51,10 +50,8 @@ def test_one_connection_serves_tenants_of_every_host(fleet: Fleet) -> None:
         assert f"<Name>{store.tenant.name}</Name>" in connection.getresponse().read().decode()
 
 
-@pytest.mark.parametrize("config", [None, Config(signature_version="s3v4")], ids=["default", "v4"])
-def test_presigned_urls(fleet: Fleet, tenant: Tenant, config: Config | None) -> None:
-    Store.with_bucket(fleet, tenant)
-    store = Store(fleet, tenant, relayed=True, config=config)
+def test_presigned_urls(fleet: Fleet, tenant: Tenant) -> None:
+    store = Store.with_bucket(fleet, tenant, relayed=True)
 
     def url(operation: str, seconds: int = 60, **options: object) -> str:
         parameters = {"Bucket": BUCKET, "Key": "a b+c/é", **options}

@@ -59,15 +59,8 @@ def test_a_listing_by_a_buckets_name_is_refused_and_other_names_are_served(labs:
         assert listing(name)[0] == 200, name
 
 
-@pytest.mark.parametrize(
-    "region",
-    [
-        pytest.param("keelbox", marks=pytest.mark.bug("B1161")),
-        pytest.param(
-            "us-east-1", marks=pytest.mark.bug("B1161", open="the URL grants more than was asked for")
-        ),
-    ],
-)
+@pytest.mark.bug("B1161")
+@pytest.mark.parametrize("region", ["keelbox", "us-east-1"])
 @pytest.mark.parametrize(
     ("method", "limit"),
     [("GET", {"Range": "bytes=0-1"}), ("PUT", {"IfNoneMatch": "*"}), ("PUT", {"ContentLength": 1})],
@@ -82,8 +75,9 @@ def test_a_url_that_boto3_presigns_by_default_keeps_its_limit(
     url = boto3.client("s3", region, endpoint_url=store.endpoint, **login).generate_presigned_url(
         f"{method.lower()}_object", {"Bucket": BUCKET, "Key": "key", **limit}
     )
-    _, body = store.send(method, url, body=b"replaced" if method == "PUT" else None)
+    status, body = store.send(method, url, body=b"replaced" if method == "PUT" else None)
     assert body != b"original" and store.get("key") == b"original", "the URL grants more than was asked for"
+    assert status == 403 if region == "keelbox" else (status, b"signature_version" in body) == (400, True)
 
 
 @pytest.mark.bug("B661")

@@ -46,7 +46,7 @@ class Answer(NamedTuple):
 @pytest.fixture(params=[False, True], ids=["direct", "relayed"])
 def store(fleet: Fleet, tenant: Tenant, request: pytest.FixtureRequest) -> Store:
     Store.with_bucket(fleet, tenant)
-    return Store(fleet, tenant, request.param, Config(signature_version="s3v4"))
+    return Store(fleet, tenant, request.param)
 
 
 def ask(store: Store, method: str, url: str, headers: Mapping[str, str], body: bytes | None = None) -> Answer:
@@ -101,7 +101,12 @@ def test_a_form_stores_its_file_and_its_fields(store: Store) -> None:
         assert store.get("up/é; 1.txt") == data
     head = store.head("up/é; 1.txt")
     assert (head["ContentType"], head["Metadata"]) == ("text/plain", {"owner": "me"})
-    assert post(store, form(Store(store.fleet, store.tenant)), b"version 2").status == 204
+    assert (
+        post(
+            store, form(Store(store.fleet, store.tenant, config=Config(signature_version="s3"))), b"version 2"
+        ).status
+        == 204
+    )
     assert store.get("key") == b"version 2"
     lasting = {"expiration": "9999-12-31T23:59:59.999Z", "conditions": [{"bucket": BUCKET}, {"key": "key"}]}
     assert post(store, signed(store, lasting), bytes(MIB)).status == 204

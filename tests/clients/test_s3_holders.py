@@ -9,9 +9,6 @@ from contextlib import closing
 from urllib.parse import parse_qsl, quote, urlsplit
 
 import pytest
-from botocore.auth import S3SigV4QueryAuth
-from botocore.awsrequest import AWSRequest
-from botocore.credentials import Credentials
 from fleet import Fleet, Tenant
 from lab import Labs
 from s3 import BUCKET, MIB, Store
@@ -24,16 +21,10 @@ def store(fleet: Fleet, tenant: Tenant) -> Store:
     return Store.with_bucket(fleet, tenant)
 
 
-def presigned(store: Store, method: str, target: str) -> str:
-    request = AWSRequest(method, store.endpoint + target)
-    S3SigV4QueryAuth(Credentials(store.tenant.name, store.tenant.secret), "s3", "here-1").add_auth(request)
-    return str(request.url)
-
-
 @pytest.mark.bug("B836")
 def test_a_urls_signature_is_no_good_in_a_header(store: Store) -> None:
     store.put("key", b"private")
-    url = presigned(store, "GET", TARGET)
+    url = store.signed_url("GET", TARGET)
     fields = dict(parse_qsl(urlsplit(url).query))
     parts = ", ".join(f"{it}={fields['X-Amz-' + it]}" for it in ["Credential", "SignedHeaders", "Signature"])
     headers = {"Authorization": f"AWS4-HMAC-SHA256 {parts}", "Date": fields["X-Amz-Date"]}
@@ -45,7 +36,7 @@ def test_a_urls_signature_is_no_good_in_a_header(store: Store) -> None:
 @pytest.mark.bug("B870")
 def test_an_md5_in_a_url_is_checked(store: Store) -> None:
     digest = quote(base64.b64encode(hashlib.md5(b"right").digest()), safe="")
-    url = presigned(store, "PUT", f"{TARGET}?content-md5={digest}")
+    url = store.signed_url("PUT", f"{TARGET}?content-md5={digest}")
     assert [store.send("PUT", url, body=body)[0] for body in (b"right", b"wrong")] == [200, 400]
 
 
@@ -122,7 +113,7 @@ def test_a_download_waits_while_the_ledger_cannot_vouch_for_its_secret(labs: Lab
 def test_a_url_carries_headers_in_capitals(store: Store) -> None:
     digest = quote(base64.b64encode(hashlib.md5(b"right").digest()), safe="")
     query = f"Cache-Control=no-cache&Content-MD5={digest}&Content-Type=image%2Fpng"
-    url = presigned(store, "PUT", f"{TARGET}?{query}")
+    url = store.signed_url("PUT", f"{TARGET}?{query}")
     assert [store.send("PUT", url, body=body)[0] for body in (b"right", b"wrong")] == [200, 400]
     assert {"ContentType": "image/png", "CacheControl": "no-cache"}.items() <= store.head("key").items()
 

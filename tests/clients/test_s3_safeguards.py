@@ -5,7 +5,6 @@ import hashlib
 import re
 
 import pytest
-from botocore.config import Config
 from fleet import Fleet, Tenant
 from s3 import BUCKET, Store, refused
 
@@ -32,8 +31,7 @@ def store(fleet: Fleet, tenant: Tenant) -> Store:
 def test_no_unsigned_header_overrules_a_signed_one(
     store: Store, name: str, value: str, status: int, overruling: dict[str, str]
 ) -> None:
-    signer = Store(store.fleet, store.tenant, config=Config(signature_version="s3v4"))
-    url = signer.s3.generate_presigned_url("get_object", KEY | {name.replace("-", ""): value})
+    url = store.s3.generate_presigned_url("get_object", KEY | {name.replace("-", ""): value})
     assert store.send("GET", url, {name: value})[0] == status
     assert store.send("GET", url, {name: value} | overruling)[0] == 403
 
@@ -42,11 +40,10 @@ def test_no_unsigned_header_overrules_a_signed_one(
 @pytest.mark.parametrize(
     "listing", ["list_objects", "list_objects_v2", "list_multipart_uploads", "list_buckets"]
 )
-def test_a_default_listing_url_lists_nothing_once_its_prefix_is_removed(store: Store, listing: str) -> None:
+def test_a_listing_url_lists_nothing_once_its_prefix_is_removed(store: Store, listing: str) -> None:
     options = {"Prefix": "public"} | ({} if listing == "list_buckets" else {"Bucket": BUCKET})
     url, removed = re.subn("prefix=public&", "", store.s3.generate_presigned_url(listing, options))
-    status, body = store.send("GET", url)
-    assert (removed, status) == (1, 403) and b"s3v4" in body
+    assert (removed, store.send("GET", url)[0]) == (1, 403)
 
 
 @pytest.mark.bug("B22")

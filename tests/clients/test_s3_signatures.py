@@ -8,15 +8,10 @@ from contextlib import closing
 from typing import Any
 
 import pytest
-from botocore.auth import S3SigV4QueryAuth
-from botocore.awsrequest import AWSRequest
-from botocore.config import Config
-from botocore.credentials import Credentials
 from fleet import Fleet, Tenant
 from s3 import BUCKET, MIB, Store
 
 TARGET = f"/{BUCKET}/key"
-SIGNERS = pytest.mark.parametrize("config", [None, Config(signature_version="s3v4")], ids=["default", "v4"])
 
 
 @pytest.fixture
@@ -64,19 +59,15 @@ def test_the_date_can_be_in_the_standard_header_and_the_region_can_be_any_word(s
     assert store.send("GET", "/", signed)[0] == 200
 
 
-@SIGNERS
-def test_presigned_urls_for_every_kind_of_operation(
-    fleet: Fleet, tenant: Tenant, config: Config | None
-) -> None:
-    store = Store(fleet, tenant, config=config)
+def test_presigned_urls_for_every_kind_of_operation(fleet: Fleet, tenant: Tenant) -> None:
+    store = Store(fleet, tenant)
 
     def send(method: str, operation: str, body: bytes | None = None, **options: Any) -> tuple[int, bytes]:
-        url = store.s3.generate_presigned_url(operation, {"Bucket": BUCKET, **options})
-        return store.send(method, url, body=body)
+        return store.send(method, presign(store, operation, **options), body=body)
 
     def listed(operation: str, **options: Any) -> bytes:
-        status, body = store.send("GET", presign(store, operation, "s3v4", **options))
-        assert (status, send("GET", operation, **options)[0]) == (200, 200 if config else 403)
+        status, body = send("GET", operation, **options)
+        assert status == 200
         return body
 
     assert send("PUT", "create_bucket")[0] == send("HEAD", "head_bucket")[0] == 200
@@ -92,23 +83,19 @@ def test_presigned_urls_for_every_kind_of_operation(
     assert send("DELETE", "delete_object", Key="a/b")[0] == send("DELETE", "delete_bucket")[0] == 204
 
 
-def test_the_metadata_in_a_default_presigned_url_is_kept_and_cannot_be_changed(store: Store) -> None:
-    options = {"Metadata": {"colour": "deep blue"}, "ContentType": "text/plain"}
-    url = store.s3.generate_presigned_url("put_object", {"Bucket": BUCKET, "Key": "key", **options})
+def test_the_metadata_in_a_presigned_url_is_kept_and_cannot_be_changed(store: Store) -> None:
+    url = store.signed_url("PUT", f"{TARGET}?x-amz-meta-colour=deep%20blue&content-type=text%2Fplain")
     for changed in [url.replace("blue", "red"), f"{url}&x-amz-meta-more=1", f"{url}&X-Amz-Copy-Source=a/b"]:
         assert store.send("PUT", changed, body=b"data")[0] == 403
     assert store.send("PUT", url, {"x-amz-meta-colour": "red"}, b"data")[0] == 403
     assert store.send("PUT", url, body=b"data")[0] == 200
-    assert options.items() <= store.head("key").items()
+    assert {"Metadata": {"colour": "deep blue"}, "ContentType": "text/plain"}.items() <= store.head(
+        "key"
+    ).items()
 
 
-def presign(store: Store, operation: str, version: str | None, **options: Any) -> str:
-    signer = Store(store.fleet, store.tenant, config=Config(signature_version=version))
-    return str(signer.s3.generate_presigned_url(operation, {"Bucket": BUCKET, **options}))
-
-
-def asks_for_version_4(answer: tuple[int, bytes], name: str) -> bool:
-    return answer[0] == 403 and name.encode() in answer[1] and b"s3v4" in answer[1]
+def presign(store: Store, operation: str, **options: Any) -> str:
+    return str(store.s3.generate_presigned_url(operation, {"Bucket": BUCKET, **options}))
 
 
 @pytest.mark.parametrize("listing", ["list_objects", "list_objects_v2", "list_multipart_uploads"])
@@ -116,12 +103,7 @@ def test_a_presigned_listing_works_only_if_its_limits_are_signed(store: Store, l
     for key in ["public/a", "private/b"]:
         store.put(key)
         store.s3.create_multipart_upload(Bucket=BUCKET, Key=key)
-    default = presign(store, listing, None, Prefix="public/")
-    for url in [default, default.replace("public", "private")]:
-        assert asks_for_version_4(store.send("GET", url), "prefix")
-    for limit in ["delimiter", "marker", "start-after", "key-marker", "max-keys", "max-uploads"]:
-        assert asks_for_version_4(store.send("GET", f"{presign(store, listing, None)}&{limit}=1"), limit)
-    signed = presign(store, listing, "s3v4", Prefix="public/")
+    signed = presign(store, listing, Prefix="public/")
     status, body = store.send("GET", signed)
     assert status == 200 and b"public/a" in body and b"private" not in body
     for url in [signed.replace("public", "private"), signed.replace("prefix=public%2F&", "")]:
@@ -135,31 +117,18 @@ def test_a_presigned_listing_works_only_if_its_limits_are_signed(store: Store, l
 def test_a_presigned_write_works_only_if_its_headers_are_signed(
     store: Store, option: str, header: str, value: str
 ) -> None:
-    signed = presign(store, "put_object", "s3v4", Key="key", **{option: value})
-    default = presign(store, "put_object", None, Key="key", **{option: value})
-    for url in [default, presign(store, "put_object", "s3v4", Key="key")]:
-        assert asks_for_version_4(store.send("PUT", url, {header: value}, b"data"), header)
+    signed = presign(store, "put_object", Key="key", **{option: value})
+    status, answer = store.send("PUT", presign(store, "put_object", Key="key"), {header: value}, b"data")
+    assert status == 403 and header.encode() in answer
     assert store.send("PUT", signed, body=b"data")[0] == 403
     assert store.keys() == []
     assert store.send("PUT", signed, {header: value}, b"data")[0] == 200
 
 
-@pytest.mark.parametrize("version", [None, "s3v4"])
-def test_a_browser_may_add_a_range_and_conditions_to_a_presigned_read(
-    store: Store, version: str | None
-) -> None:
-    etag, url = store.put("key", b"data")["ETag"], presign(store, "get_object", version, Key="key")
+def test_a_browser_may_add_a_range_and_conditions_to_a_presigned_read(store: Store) -> None:
+    etag, url = store.put("key", b"data")["ETag"], presign(store, "get_object", Key="key")
     assert store.send("GET", url, {"Range": "bytes=1-2"}) == (206, b"at")
     assert store.send("GET", url, {"If-None-Match": etag})[0] == 304
-
-
-def test_a_signed_parameter_cannot_be_hidden_in_another(store: Store) -> None:
-    store.put("key", b"data")
-    overrides = {"ResponseCacheControl": "a&b", "ResponseContentDisposition": "attachment"}
-    url = presign(store, "get_object", None, Key="key", **overrides)
-    assert store.send("GET", url) == (200, b"data")
-    hidden = url.replace("&response-content-disposition=", "%26response-content-disposition%3D")
-    assert asks_for_version_4(store.send("GET", hidden), "response-content-disposition")
 
 
 def test_a_presigned_batch_delete_works_only_if_its_keys_are_signed(store: Store) -> None:
@@ -170,14 +139,12 @@ def test_a_presigned_batch_delete_works_only_if_its_keys_are_signed(store: Store
         store.put(key)
 
     def signed_with(headers: dict[str, str]) -> str:
-        request = AWSRequest("POST", f"{store.endpoint}/{BUCKET}?delete", headers=headers)
-        S3SigV4QueryAuth(Credentials(store.tenant.name, store.tenant.secret), "s3", "any").add_auth(request)
-        return str(request.url)
+        return store.signed_url("POST", f"/{BUCKET}?delete", headers)
 
     def digest(key: str) -> dict[str, str]:
         return {"Content-MD5": base64.b64encode(hashlib.md5(batches[key]).digest()).decode()}
 
-    default = presign(store, "delete_objects", None, Delete={"Objects": [{"Key": "mine"}]})
+    default = presign(store, "delete_objects", Delete={"Objects": [{"Key": "mine"}]})
     for url, headers in [(default, {}), (signed_with({}), {}), (signed_with({}), digest("other"))]:
         status, answer = store.send("POST", url, headers, batches["other"])
         assert status == 403 and b"Content-MD5" in answer

@@ -12,7 +12,6 @@ from contextlib import closing, suppress
 from pathlib import Path
 
 import pytest
-from botocore.config import Config
 from botocore.exceptions import BotoCoreError, ClientError
 from fleet import ROOT, Fleet, running
 from s3 import BUCKET, NO_RETRIES, Store, refused
@@ -22,10 +21,8 @@ KEY = {"Bucket": BUCKET, "Key": "key"}
 ONE_HOST = ("--hosts", "1", "--tenants", "1", "--ledger-replicas", "1")
 
 
-def presigned(fleet: Fleet, operation: str, seconds: int) -> list[str]:
-    """The same URL in both versions of signature."""
-    stores = [Store(fleet, fleet.tenants[0], config=it) for it in (None, Config(signature_version="s3v4"))]
-    return [store.s3.generate_presigned_url(operation, KEY, ExpiresIn=seconds) for store in stores]
+def presigned(fleet: Fleet, operation: str, seconds: int) -> str:
+    return str(Store(fleet, fleet.tenants[0]).s3.generate_presigned_url(operation, KEY, ExpiresIn=seconds))
 
 
 @pytest.fixture
@@ -80,12 +77,10 @@ def test_a_hosts_clock_decides_nothing(skewed: tuple[Store, Callable[[int], None
         ]
         assert all(before <= moment.timestamp() <= time.time() + 1 for moment in times), times
         store.s3.abort_multipart_upload(**KEY, UploadId=upload)
-        for method, urls in expired.items():
-            assert [store.send(method, url, body=b"")[0] for url in urls] == [403, 403]
+        for method, url in expired.items():
+            assert store.send(method, url, body=b"")[0] == 403
         assert store.get("key", IfModifiedSince=first) == body
-        assert [store.send("GET", url) for url in presigned(store.fleet, "get_object", 60)] == [
-            (200, body)
-        ] * 2
+        assert store.send("GET", presigned(store.fleet, "get_object", 60)) == (200, body)
     skew(0)
     assert store.get("key") == body
     assert store.head("key")["LastModified"].timestamp() <= time.time() + 1
@@ -111,7 +106,7 @@ def test_a_url_expires_while_the_host_hears_nothing_from_the_ledger(tmp_path: Pa
         ledger.send_signal(signal.SIGSTOP)
         try:
             time.sleep(2.1)
-            for method, url in [(name, each) for name in urls for each in urls[name]]:
+            for method, url in urls.items():
                 connections.append(store.connect())
                 connections[-1].request(method, url.removeprefix(store.endpoint), b"late")
             time.sleep(0.2)

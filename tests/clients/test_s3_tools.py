@@ -47,7 +47,7 @@ def test_aws_cli(fleet: Fleet, tenant: Tenant, source: Path, tmp_path: Path) -> 
     assert aws("ls", f"s3://{BUCKET}").split() == ["PRE", "second/"]
     aws("sync", f"s3://{BUCKET}/second", tmp_path / "back")
     assert contents(tmp_path / "back") == contents(source)
-    url = aws("presign", f"s3://{BUCKET}/second/a+b").strip()
+    url = aws("presign", "--region", "keelbox", f"s3://{BUCKET}/second/a+b").strip()
     assert store.send("GET", url) == (200, (source / "a+b").read_bytes())
     aws("rb", "--force", f"s3://{BUCKET}")
     assert store.s3.list_buckets()["Buckets"] == []

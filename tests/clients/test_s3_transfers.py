@@ -11,7 +11,6 @@ from contextlib import suppress
 from threading import Event
 
 import pytest
-from botocore.config import Config
 from bucket import KIB, Bucket, answer, paced, read_slowly
 from fleet import Fleet, Tenant
 from lab import Lab, Labs, via
@@ -166,7 +165,7 @@ def test_a_transaction_of_many_small_appends_to_one_key(fleet: Fleet, tenant: Te
 def test_a_small_upload_gets_time_for_its_body(labs: Labs) -> None:
     lab = labs.start()
     bucket = Bucket(lab, lab.tenants[0])
-    signer = Store(lab, lab.tenants[0], config=Config(signature_version="s3v4")).s3
+    signer = Store(lab, lab.tenants[0]).s3
     url = urllib.parse.urlsplit(
         signer.generate_presigned_url("put_object", {"Bucket": BUCKET, "Key": "key"}, 12)
     )

@@ -9,7 +9,7 @@ const SECRET: &str = "secret";
 const MAX_ITEMS: usize = 2;
 
 /// Signed by botocore. The first two cover their bodies.
-const REQUESTS: [&str; 4] = [
+const REQUESTS: [&str; 3] = [
     "PUT /bkt/a HTTP/1.1\r\n\
      Host: h\r\n\
      X-Amz-Content-SHA256: 3a6eb0790f39ac87c94f3856b2dd2c5d110e6811602261a9a923d3bb23adc8b7\r\n\
@@ -38,9 +38,6 @@ const REQUESTS: [&str; 4] = [
     "DELETE /bkt/k?x-amz-meta-a=b&X-Amz-Algorithm=AWS4-HMAC-SHA256&X-Amz-Credential=t%2F20270105%2Fr%2Fs3%2Faws4_request&X-Amz-Date=20270105T111017Z&X-Amz-Expires=3600&X-Amz-SignedHeaders=host&X-Amz-Signature=03623f463150359d329187c8028dd9453c177db1db5d3272011552dfab8807c0 HTTP/1.1\r\n\
      Host: h\r\n\
      \r\n",
-    "POST /bkt/k?uploads&AWSAccessKeyId=t&Signature=qRIvXTWlPaBA2IHUS499grBKCTo%3D&x-amz-meta-a=b&Expires=1799151017 HTTP/1.1\r\n\
-     Host: h\r\n\
-     \r\n",
 ];
 const DOCUMENTS: [&str; 3] = [
     "<Delete><Object><Key>a<![CDATA[&]]>&#13;</Key></Object><Quiet>true</Quiet></Delete>",
@@ -49,7 +46,7 @@ const DOCUMENTS: [&str; 3] = [
     "<?xml version='1.0'?><!-- c --><CreateBucketConfiguration xmlns='x'/>",
 ];
 
-static MEANINGS: LazyLock<[Understood; 4]> = LazyLock::new(|| {
+static MEANINGS: LazyLock<[Understood; 3]> = LazyLock::new(|| {
     REQUESTS.map(|request| parse(request.as_bytes(), usize::MAX).expect("it is well signed"))
 });
 

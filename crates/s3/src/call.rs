@@ -337,7 +337,7 @@ mod tests {
         };
         for (life, grace) in [(COMMIT_WINDOW * 100, Duration::ZERO), (COMMIT_WINDOW, COMMIT_WINDOW)] {
             let expires = session.now().await.unwrap().since_epoch() + life - Duration::from_millis(1);
-            let call = Call::new(session.clone(), Validity::Until { expires, made: None });
+            let call = Call::new(session.clone(), Validity::Until { expires, made: Duration::ZERO });
             assert_eq!(call.change(write).await.unwrap().0, Some(expires + grace));
         }
     }
@@ -347,7 +347,7 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let support::Fleet { session, .. } = &support::start(folder.path()).await.unwrap();
         let expires = session.now().await.unwrap().since_epoch() - Duration::from_millis(1);
-        let call = Call::new(session.clone(), Validity::Until { expires, made: None });
+        let call = Call::new(session.clone(), Validity::Until { expires, made: Duration::ZERO });
         call.is_judged.store(true, Relaxed);
         let write = |txn: &mut FileTxn| Ok(txn.put_record(b"key", "value".into())?);
         assert!(matches!(call.change(write).await, Err(Failure::Verdict(_))));

@@ -54,7 +54,7 @@ const OPTIONS: &str = "bucket-region continuation-token delimiter encoding-type 
 /// Those that only a listing of objects has.
 const OPTIONS_OF_OBJECTS: &str = "delimiter encoding-type fetch-owner list-type marker max-keys start-after";
 /// A signature, a header that has been adopted, or a note for the log.
-const HARMLESS_PARAMETERS: &str = "x-* X-* AWSAccessKeyId Expires Signature versionId=null";
+const HARMLESS_PARAMETERS: &str = "x-* X-* versionId=null";
 
 /// Headers that operations either honour or have no use for, or that ask for what is true of everything here.
 const HARMLESS_HEADERS: &str = "x-amz-content-sha256 x-amz-date x-amz-decoded-content-length x-amz-trailer x-amz-te \
@@ -181,11 +181,6 @@ impl Operation {
         Ok(())
     }
 
-    pub fn is_listing(self) -> bool {
-        use Operation::*;
-        matches!(self, ListBuckets | ListObjects | ListObjectsV2 | ListMultipartUploads | ListParts)
-    }
-
     /// Whether S3 says in its answer how the object is encrypted.
     pub fn reports_encryption(self) -> bool {
         use Operation::*;
@@ -202,10 +197,6 @@ impl Operation {
                 | CompleteMultipartUpload
         )
     }
-}
-
-pub fn is_option(parameter: &str) -> bool {
-    lists(&[OPTIONS], parameter, "")
 }
 
 fn require_filled_in(request: &Request) -> Result<()> {

@@ -60,7 +60,8 @@ async fn upload(after_the_owner_has_closed: bool, share: fn(&[u8]) -> &[u8]) -> 
     let mut client = relay_over(Box::new(join(relay_in, relay_out)), &shares);
 
     let head = format!(
-        "PUT /bucket/key?AWSAccessKeyId=demo&Expires=9000000000&Signature=AAAA HTTP/1.1\r\n\
+        "PUT /bucket/key?X-Amz-Algorithm=AWS4-HMAC-SHA256&X-Amz-Credential=demo/20270101/r/s3/aws4_request&\
+         X-Amz-Date=20270101T000000Z&X-Amz-Expires=1&X-Amz-SignedHeaders=host&X-Amz-Signature=00 HTTP/1.1\r\n\
          Host: localhost\r\nExpect: 100-continue\r\nContent-Length: {BODY_BYTES}\r\n\r\n"
     );
     client.write_all(head.as_bytes()).await.unwrap();

@@ -5,7 +5,6 @@
 
 use crate::{
     error::{Result, refuse},
-    operation::{self, Operation},
     request::Request,
 };
 
@@ -24,21 +23,6 @@ const WRITE_HEADERS: [&str; 7] = [
     "if-unmodified-since",
 ];
 
-/// Version 2 signs no limit of a listing, so a URL whose holder has removed them looks like one that never had any.
-pub fn require_no_listing(request: &Request) -> Result<()> {
-    if Operation::of(request).is_ok_and(Operation::is_listing) {
-        let limits =
-            request.parameters.iter().map(|(name, _)| &**name).filter(|name| operation::is_option(name));
-        refuse!(
-            AccessDenied,
-            "Signature Version 2 does not cover a listing's prefix or its other options {:?}, so anyone who has the URL \
-             could change or remove them. Presign it in Version 4: in boto3, with Config(signature_version='s3v4')",
-            Vec::from_iter(limits)
-        );
-    }
-    Ok(())
-}
-
 /// `signed` names the headers that the signature covers.
 pub fn require_headers_covered(request: &Request, signed: &[String]) -> Result<()> {
     let is_signed = |name: &str| signed.iter().any(|it| it == name);
@@ -46,7 +30,7 @@ pub fn require_headers_covered(request: &Request, signed: &[String]) -> Result<(
     if let Some((_, name)) =
         OVERRULING_HEADERS.iter().find(|(limit, name)| is_signed(limit) && is_unsigned(name))
     {
-        return uncovered("header", name);
+        return uncovered(name);
     }
     if request.method.is_safe() {
         return Ok(());
@@ -60,15 +44,15 @@ pub fn require_headers_covered(request: &Request, signed: &[String]) -> Result<(
         );
     }
     match WRITE_HEADERS.into_iter().find(is_unsigned) {
-        Some(name) => uncovered("header", name),
+        Some(name) => uncovered(name),
         None => Ok(()),
     }
 }
 
-pub fn uncovered(kind: &str, name: &str) -> Result<()> {
+fn uncovered(name: &str) -> Result<()> {
     refuse!(
         AccessDenied,
-        "the URL's signature does not cover the {kind} {name}, so anyone who has the URL could change it. Presign \
-         the URL with that {kind}, in Signature Version 4: in boto3, with Config(signature_version='s3v4')"
+        "the URL's signature does not cover the header {name}, so anyone who has the URL could change it. Presign \
+         the URL with that header"
     )
 }

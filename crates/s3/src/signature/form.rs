@@ -13,7 +13,7 @@ use crate::{
 };
 
 pub struct Claim {
-    /// `None` in version 2, which is boto3's default.
+    /// `None` in version 2, which is boto3's default. Unlike a URL's, it covers all that the form may do.
     scope: Option<String>,
     signature: Vec<u8>,
 }
@@ -32,7 +32,7 @@ impl Claim {
         };
         Ok(super::Claim {
             access_key: access_key.into(),
-            validity: Validity::Until { expires: form.policy.expires, made: Some(made) },
+            validity: Validity::Until { expires: form.policy.expires, made },
             scheme: Scheme::Form(Self { scope, signature: signature.unwrap_or_default() }),
         })
     }

@@ -5,7 +5,6 @@
 
 mod coverage;
 mod form;
-mod v2;
 mod v4;
 
 use std::time::Duration;
@@ -20,10 +19,9 @@ use crate::{
 };
 
 /// How far a client's clock may be from the ledger's.
-const MAX_SKEW: Duration = Duration::from_secs(15 * 60);
-const MAX_PRESIGNED_LIFE: Duration = Duration::from_secs(7 * 24 * 3600);
-/// A URL can carry these headers, beside every `x-amz-*`. Version 2 signs no others.
-const CONTENT_HEADERS: [&str; 2] = ["content-md5", "content-type"];
+pub const MAX_SKEW: Duration = Duration::from_secs(15 * 60);
+/// A URL can carry these headers, beside every `x-amz-*`.
+const STANDARD_HEADERS: [&str; 3] = ["cache-control", "content-md5", "content-type"];
 
 /// What a request says about its signature. Nothing has been verified.
 pub struct Claim {
@@ -33,10 +31,6 @@ pub struct Claim {
 }
 
 enum Scheme {
-    /// Only in URLs, where it is boto3's default.
-    Version2 {
-        signature: Vec<u8>,
-    },
     Version4(v4::Claim),
     /// On a policy, in either version.
     Form(form::Claim),
@@ -54,8 +48,8 @@ pub struct Verified {
 pub enum Validity {
     /// Signed in its headers, at this time by the client's clock.
     SentAt(Duration),
-    /// A presigned URL or a form, which may say when it was made.
-    Until { expires: Duration, made: Option<Duration> },
+    /// A presigned URL or a form. It was `made` at zero if it does not say when.
+    Until { expires: Duration, made: Duration },
 }
 
 impl Claim {
@@ -70,7 +64,12 @@ impl Claim {
             (false, [false, false]) => refuse!(AccessDenied, "requests must be signed"),
             (true, [false, false]) => v4::Claim::in_header(request),
             (false, [true, false]) => v4::Claim::in_url(request),
-            (false, [false, true]) => v2::claim(request),
+            // Its signer drops most options without a word, so nobody could tell what the URL was meant to grant.
+            (false, [false, true]) => refuse!(
+                InvalidRequest,
+                "the URL is presigned in Signature Version 2, which leaves out its conditions, range and length. Presign \
+                 it with AWS4-HMAC-SHA256: in boto3, with Config(signature_version='s3v4')"
+            ),
             _ => refuse!(InvalidArgument, "a request can have only one signature"),
         }
     }
@@ -86,7 +85,6 @@ impl Claim {
 
     pub fn verify(&self, request: &Request, secret: &str) -> Result<Verified> {
         let chunks = match &self.scheme {
-            Scheme::Version2 { signature } => v2::verify(request, signature, secret).map(|()| None)?,
             Scheme::Form(claim) => claim.verify(request, secret).map(|()| None)?,
             Scheme::Version4(claim) => Some(claim.verify(request, secret)?),
         };
@@ -96,8 +94,7 @@ impl Claim {
 
 /// Whose a presigned URL says that it is.
 pub fn access_key_in_url(request: &Request) -> Option<&str> {
-    let of_version_4 = request.option("X-Amz-Credential").and_then(|it| v4::split_credential(it).ok());
-    of_version_4.map(|(access_key, _)| access_key).or(request.option("AWSAccessKeyId"))
+    v4::split_credential(request.option("X-Amz-Credential")?).ok().map(|(access_key, _)| access_key)
 }
 
 impl Validity {
@@ -113,7 +110,7 @@ impl Validity {
     pub fn signed(self) -> Duration {
         match self {
             Self::SentAt(sent) => sent,
-            Self::Until { made, .. } => made.unwrap_or_default(),
+            Self::Until { made, .. } => made,
         }
     }
 
@@ -134,11 +131,8 @@ impl Validity {
             Self::SentAt(sent) if now.abs_diff(sent) > MAX_SKEW => {
                 refuse!(RequestTimeTooSkewed, "the request's date is over 15 minutes from the ledger's time")
             }
-            Self::Until { made: Some(made), .. } if made > now + MAX_SKEW => {
+            Self::Until { made, .. } if made > now + MAX_SKEW => {
                 refuse!(RequestTimeTooSkewed, "the URL's date is over 15 minutes ahead of the ledger's time")
-            }
-            Self::Until { expires, made: None } if expires > now + MAX_SKEW + MAX_PRESIGNED_LIFE => {
-                too_long_lived()
             }
             Self::Until { expires, .. } if now > expires => refuse!(AccessDenied, "Request has expired"),
             _ => Ok(()),
@@ -146,28 +140,11 @@ impl Validity {
     }
 }
 
-fn too_long_lived<T>() -> Result<T> {
-    refuse!(AuthorizationQueryParametersError, "a presigned URL can last at most 7 days")
-}
-
 fn mismatch<T>() -> Result<T> {
     Err(Error::WrongSecret.into())
 }
 
-fn required<'a>(request: &'a Request, name: &str) -> Result<&'a str> {
-    match request.option(name) {
-        Some(value) => Ok(value),
-        None => refuse!(AuthorizationQueryParametersError, "a presigned URL needs the parameter {name}"),
-    }
-}
-
-/// All the values of a header, as one.
-fn joined(request: &Request, name: &str, tidy: impl Fn(&str) -> String) -> String {
-    let values = request.headers.get_all(name).iter();
-    values.map(|value| tidy(&String::from_utf8_lossy(value.as_bytes()))).collect::<Vec<_>>().join(",")
-}
-
 /// Whether a URL's parameter stands for one of HTTP's own headers. SDKs spell these in either case.
 pub fn is_standard_header(parameter: &str) -> bool {
-    CONTENT_HEADERS.iter().chain(&["cache-control"]).any(|name| name.eq_ignore_ascii_case(parameter))
+    STANDARD_HEADERS.iter().any(|name| name.eq_ignore_ascii_case(parameter))
 }

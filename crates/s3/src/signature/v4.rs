@@ -6,10 +6,7 @@ use aws_lc_rs::{digest, hmac};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use time::{PrimitiveDateTime, macros::format_description};
 
-use super::{
-    MAX_PRESIGNED_LIFE, Scheme, Validity, coverage, is_standard_header, joined, mismatch, required,
-    too_long_lived,
-};
+use super::{Scheme, Validity, coverage, is_standard_header, mismatch};
 use crate::{
     conditions::http_date,
     error::{Result, refuse},
@@ -17,6 +14,7 @@ use crate::{
 };
 
 pub const ALGORITHM: &str = "AWS4-HMAC-SHA256";
+const MAX_PRESIGNED_LIFE: Duration = Duration::from_secs(7 * 24 * 3600);
 const PAYLOAD_HEADER: &str = "x-amz-content-sha256";
 /// The parameters that make up a signature, in small letters.
 const OWN_PARAMETERS: [&str; 6] = [
@@ -82,7 +80,9 @@ impl Claim {
             refuse!(NotImplemented, "X-Amz-Algorithm must be {ALGORITHM}");
         }
         let life = required(request, "X-Amz-Expires")?.parse().map(Duration::from_secs);
-        let life = life.ok().filter(|life| *life <= MAX_PRESIGNED_LIFE).map_or_else(too_long_lived, Ok)?;
+        let Some(life) = life.ok().filter(|life| *life <= MAX_PRESIGNED_LIFE) else {
+            refuse!(AuthorizationQueryParametersError, "a presigned URL can last at most 7 days")
+        };
         let made = date(required(request, "X-Amz-Date")?)?;
         let fields = Fields {
             credential: required(request, "X-Amz-Credential")?,
@@ -90,8 +90,7 @@ impl Claim {
             signature: required(request, "X-Amz-Signature")?,
             payload: request.option("X-Amz-Content-Sha256").unwrap_or("UNSIGNED-PAYLOAD"),
         };
-        let claim =
-            fields.claim(request, made, Validity::Until { expires: made + life, made: Some(made) })?;
+        let claim = fields.claim(request, made, Validity::Until { expires: made + life, made })?;
         // The holder may send the body's real hash beside it.
         let is_unsigned = request.option("X-Amz-Content-Sha256") == Some("UNSIGNED-PAYLOAD");
         request.adopt_headers(|name| is_header(name) && !(is_unsigned && name == PAYLOAD_HEADER))?;
@@ -123,8 +122,7 @@ impl Claim {
         let mut parameters: Vec<_> = parameters.map(|(name, value)| (escape(name), escape(value))).collect();
         parameters.sort_unstable();
         let query: Vec<_> = parameters.iter().map(|(name, value)| format!("{name}={value}")).collect();
-        let tidy = |value: &str| value.split_ascii_whitespace().collect::<Vec<_>>().join(" ");
-        let line = |name: &String| format!("{name}:{}\n", joined(request, name, tidy));
+        let line = |name: &String| format!("{name}:{}\n", canonical_value(request, name));
         let headers: String = self.signed_headers.iter().map(line).collect();
         format!("{}\n{headers}\n{}\n{}", query.join("&"), self.signed_headers.join(";"), self.payload)
     }
@@ -156,6 +154,20 @@ impl Fields<'_> {
         let scheme = Scheme::Version4(Claim { date, scope, signed_headers, payload, signature });
         Ok(super::Claim { access_key: access_key.to_owned(), validity, scheme })
     }
+}
+
+fn required<'a>(request: &'a Request, name: &str) -> Result<&'a str> {
+    match request.option(name) {
+        Some(value) => Ok(value),
+        None => refuse!(AuthorizationQueryParametersError, "a presigned URL needs the parameter {name}"),
+    }
+}
+
+/// All the values of a header, as one.
+fn canonical_value(request: &Request, name: &str) -> String {
+    let tidy = |value: &str| value.split_ascii_whitespace().collect::<Vec<_>>().join(" ");
+    let values = request.headers.get_all(name).iter();
+    values.map(|value| tidy(&String::from_utf8_lossy(value.as_bytes()))).collect::<Vec<_>>().join(",")
 }
 
 /// Into its access key and its scope, which starts with the day.
