@@ -16,6 +16,8 @@ With no object, only `If-Match` was looked at.
 
 Nothing says when an object was deleted, so a missing one counts as modified.
 
+Since 0.9.0 no write can depend on a date ([B1103](B1103-a-reads-date-is-after-a-write-that-it-missed.md)), so that rule is gone.
+
 ## Test
 
 `pytest tests/clients -k B869`, which fails on 0.7.0.

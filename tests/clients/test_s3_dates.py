@@ -45,8 +45,8 @@ def listed(store: Store, key: str = "key") -> float:
     return date
 
 
-def put_if_unmodified(store: Store, since: Version, body: bytes) -> int:
-    return store.send_signed("PUT", TARGET, {"If-Unmodified-Since": since.date}, body)[0]
+def get_if_unmodified(store: Store, since: Version) -> int:
+    return store.send_signed("GET", TARGET, {"If-Unmodified-Since": since.date})[0]
 
 
 def test_a_date_is_no_earlier_than_its_request_whatever_the_clients_clock(store: Store) -> None:
@@ -92,19 +92,20 @@ def test_versions_of_one_second_are_told_apart(store: Store, replace: Callable[[
         old, body = read(store), b"%d" % number
         replace(store, body)
         assert store.send_signed("GET", TARGET, {"If-Modified-Since": old.date}) == (200, body)
-        assert put_if_unmodified(store, old, b"stale") == 412
+        assert get_if_unmodified(store, old) == 412
         assert old.seconds <= read(store).seconds <= time.time()
     # Any date after the newest version stands for it.
     newest = Version(body, email.utils.formatdate(time.time() + 1, usegmt=True))
     assert store.send_signed("GET", TARGET, {"If-Modified-Since": newest.date})[0] == 304
+    assert get_if_unmodified(store, newest) == 200
     # A read counts for the next second too, if that is within 100 ms.
     time.sleep(0.15)
     time.sleep(1 - time.time() % 1)
-    assert put_if_unmodified(store, newest, b"next") == 200
+    store.put("key", b"next")
     # So does its own, if it is the first of its second.
     newest = read(store)
     assert store.send_signed("GET", TARGET, {"If-Modified-Since": newest.date})[0] == 304
-    assert put_if_unmodified(store, newest, b"last") == 200
+    assert get_if_unmodified(store, newest) == 200
 
 
 def begin_put(store: Store, key: str, body: bytes) -> Callable[[], object]:
@@ -144,7 +145,7 @@ def test_an_upload_is_dated_at_its_start_but_after_any_version_that_came_meanwhi
         assert date < listed(store, key) < date + 0.002
         header = email.utils.formatdate(date, usegmt=True)
         assert store.send_signed("GET", f"/{BUCKET}/{key}", {"If-Modified-Since": header}) == (200, b"slow")
-        assert store.send_signed("DELETE", f"/{BUCKET}/{key}", {"If-Unmodified-Since": header})[0] == 412
+        assert store.send_signed("HEAD", f"/{BUCKET}/{key}", {"If-Unmodified-Since": header})[0] == 412
 
 
 @pytest.mark.bug("B15")

@@ -70,20 +70,17 @@ class Load:
                 assert int(answer.body) != newest or date >= int(self.sent[key][newest])
                 kept = answer
 
-    def count(self, written: list[int], renews: bool) -> None:
+    def count(self, written: list[int]) -> None:
         """Adds the values that it has written to a counter, each on the condition that it had not changed."""
         while not self.stop.is_set():
             old = self.send("GET", "counter", {})
             if old.status == 200:
                 new = int(old.body) + 1
-                status = self.send("PUT", "counter", {"If-Unmodified-Since": old.date}, b"%d" % new).status
+                status = self.send(
+                    "PUT", "counter", {"If-Match": md5(old.body).hexdigest()}, b"%d" % new
+                ).status
                 assert status in (200, 412, 503)
                 written += [new] * (status == 200)
-                if status == 412 and (phase := time.time() % 2) > 1.5:
-                    # A date matches only a version that was alone in its second, with no read before it.
-                    time.sleep((2.2 if renews else 2.6) - phase)
-                    if renews:
-                        self.send("PUT", "counter", {"If-Match": md5(old.body).hexdigest()}, old.body + b" ")
 
     def goes_on(self) -> None:
         before, deadline = dict(self.acknowledged), time.monotonic() + 60
@@ -108,7 +105,7 @@ def test_no_date_misleads_while_owners_are_paused_and_killed(tmp_path: Path) -> 
         with ThreadPoolExecutor(16) as pool:
             others = [pool.submit(job, key) for job in (load.write, load.cache, load.cache) for key in KEYS]
             written: list[int] = []
-            others += [pool.submit(load.count, written, number == 0) for number in range(4)]
+            others += [pool.submit(load.count, written) for _ in range(4)]
             try:
                 load.goes_on()
                 paused = owners_pid(fleet)

@@ -86,7 +86,7 @@ def test_the_time_of_a_read_takes_no_version_of_another_second_for_the_one_that_
     store.put("later", b"new")
     for target in f"/{BUCKET}/earlier", f"/{BUCKET}/later":
         assert store.send_signed("GET", target, {"If-Modified-Since": read_at}) == (200, b"new")
-        assert store.send_signed("PUT", target, {"If-Unmodified-Since": read_at}, b"stale")[0] == 412
+        assert store.send_signed("HEAD", target, {"If-Unmodified-Since": read_at})[0] == 412
 
 
 @pytest.mark.bug("B150")
@@ -164,7 +164,7 @@ class Key:
         assert sent <= self.listed <= answered
         for date in sorted(self.shown, key=seconds)[-2:]:
             assert self.ask("GET", {"If-Modified-Since": date})[0] == 200
-            assert self.ask("DELETE", {"If-Unmodified-Since": date})[0] == 412
+            assert self.ask("HEAD", {"If-Unmodified-Since": date})[0] == 412
         self.look()
 
 
@@ -267,7 +267,7 @@ def test_a_reinstatement_that_gives_writes_up_confuses_no_versions(labs: Labs) -
         key = Key(store, connection, "kept")
         status, _, body = key.ask("GET", {"If-Modified-Since": given_up})
         assert (status, body) == (200, "old")
-        assert key.ask("DELETE", {"If-Unmodified-Since": given_up})[0] == 412
+        assert key.ask("HEAD", {"If-Unmodified-Since": given_up})[0] == 412
 
 
 @pytest.mark.bug("B16")

@@ -61,15 +61,23 @@ def test_the_time_of_a_read_takes_no_later_version_for_the_one_that_it_saw(
     store.put("key", b"new")
     time.sleep(2)
     assert store.send_signed("GET", TARGET, {"If-Modified-Since": read_at}) == (200, b"new")
-    assert store.send_signed("PUT", TARGET, {"If-Unmodified-Since": read_at}, b"stale")[0] == 412
+    assert store.send_signed("HEAD", TARGET, {"If-Unmodified-Since": read_at})[0] == 412
 
 
 @pytest.mark.bug("B869")
-def test_a_date_does_not_undo_a_delete(store: Store) -> None:
-    store.put("key")
-    since = {"If-Unmodified-Since": store.head("key")["ResponseMetadata"]["HTTPHeaders"]["last-modified"]}
-    assert store.send_signed("DELETE", TARGET)[0] == 204
-    assert store.send_signed("PUT", TARGET, since, b"stale")[0] == 412
+@pytest.mark.bug("B1103")
+def test_no_write_can_depend_on_a_date(store: Store) -> None:
+    store.put("key", b"old")
+    upload = store.s3.create_multipart_upload(Bucket=BUCKET, Key="key")["UploadId"]
+    since = {"If-Unmodified-Since": email.utils.formatdate(time.time() + 60, usegmt=True)}
+    answers = [
+        store.send_signed("PUT", TARGET, since, b"new"),
+        store.send_signed("PUT", TARGET, since | {"x-amz-copy-source": f"{BUCKET}/other"}),
+        store.send_signed("POST", f"{TARGET}?uploadId={upload}", since),
+        store.send_signed("DELETE", TARGET, since),
+    ]
+    assert [(status, b"If-Match" in body) for status, body in answers] == [(501, True)] * 4
+    assert store.get("key") == b"old"
 
 
 @pytest.mark.bug("B871")
@@ -133,8 +141,8 @@ def test_a_reads_date_is_before_any_write_that_it_missed(labs: Labs, clock: str)
     date = read.result()["ResponseMetadata"]["HTTPHeaders"]["date"]
     if clock == "client":
         date = email.utils.formatdate(usegmt=True)
-    status, _ = store.send_signed("PUT", TARGET, {"If-Unmodified-Since": date}, b"edited")
-    assert status == 412 or read.result()["Body"].read() == b"new", "a stale write has passed"
+    status, _ = store.send_signed("HEAD", TARGET, {"If-Unmodified-Since": date})
+    assert status == 412 or read.result()["Body"].read() == b"new", "a stale date has passed"
 
 
 @pytest.mark.bug("B1103")
@@ -152,23 +160,8 @@ def test_no_kind_of_read_is_held_into_a_later_second_than_a_write_that_it_missed
         date = email.utils.formatdate(usegmt=True)
     written.result()
     sizes = [head.result()["ContentLength"], listing.result()["Contents"][0]["Size"], len(check.result()[1])]
-    status, _ = store.send_signed("PUT", TARGET, {"If-Unmodified-Since": date}, b"edited")
+    status, _ = store.send_signed("HEAD", TARGET, {"If-Unmodified-Since": date})
     assert status == 412 or sizes == [5, 5, 5]
-
-
-@pytest.mark.bug("B1103", open="a stale write has passed")
-def test_a_date_from_the_arrival_of_a_late_answer_matches_no_write_that_it_missed(store: Store) -> None:
-    store.put("key", b"old")
-    with closing(store.connect()) as connection:
-        connection.request("GET", TARGET, headers=store.signed("GET", TARGET))
-        on_its_way = connection.getresponse()
-        store.put("key", b"new")
-        time.sleep(2)
-        assert on_its_way.read() == b"old"
-    date = email.utils.formatdate(usegmt=True)
-    status, _ = store.send_signed("PUT", TARGET, {"If-Unmodified-Since": date}, b"edited")
-    assert status in (200, 412)
-    assert status == 412, "a stale write has passed"
 
 
 @pytest.mark.bug("B1302")
@@ -186,4 +179,4 @@ def test_a_date_from_a_pause_of_the_ledger_matches_no_later_upload(labs: Labs) -
         time.sleep(0.3)
     date = read.result()["ResponseMetadata"]["HTTPHeaders"]["date"]
     store.s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": [part]})
-    assert store.send_signed("PUT", TARGET, {"If-Unmodified-Since": date}, b"edited")[0] == 412
+    assert store.send_signed("HEAD", TARGET, {"If-Unmodified-Since": date})[0] == 412

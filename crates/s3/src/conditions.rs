@@ -80,8 +80,6 @@ impl Conditions {
                 refuse!(PreconditionFailed, "the object is already there")
             }
             None if self.if_match.is_some() => refuse!(NoSuchKey, "no such key"),
-            // Nothing says when it was deleted.
-            None if self.unmodified_since.is_some() => refuse!(PreconditionFailed, "the object is not there"),
             _ => Ok(()),
         }
     }

@@ -71,20 +71,27 @@ const HARMLESS_HEADERS: &str = "x-amz-content-sha256 x-amz-date x-amz-decoded-co
     x-amz-storage-class=ONEZONE_IA x-amz-storage-class=INTELLIGENT_TIERING x-amz-storage-class=REDUCED_REDUNDANCY \
     x-amz-storage-class=GLACIER_IR";
 /// The standard headers that would change a write. Others, such as `User-Agent`, never do.
-const SCREENED_HEADERS: &str = "x-amz-* content-range if-match if-none-match if-unmodified-since";
+const SCREENED_HEADERS: &str = "x-amz-* content-range if-match if-none-match";
 /// A read with a customer's key expects to fail without the right one.
 const SCREENED_HEADERS_OF_READS: &str = "x-amz-server-side-encryption-customer-*";
 /// Other headers count as absent when they are empty. An empty one of these is a safeguard that its sender has
 /// failed to fill in, and the write must not go ahead without it.
-const SAFEGUARDS: &str = "if-match if-none-match if-unmodified-since x-amz-copy-source-if-* x-amz-trailer \
+const SAFEGUARDS: &str = "if-match if-none-match x-amz-copy-source-if-* x-amz-trailer \
     x-amz-checksum-* x-amz-sdk-checksum-algorithm x-amz-server-side-encryption-customer-*";
-const CONDITIONS: &str = "if-match if-none-match if-unmodified-since";
+const CONDITIONS: &str = "if-match if-none-match";
 const SOURCE: &str = "x-amz-copy-source x-amz-copy-source-if-match x-amz-copy-source-if-none-match \
     x-amz-copy-source-if-modified-since x-amz-copy-source-if-unmodified-since";
 
 impl Operation {
     pub fn of(request: &Request) -> Result<Self> {
         let operation = Self::route(request)?;
+        // A date that a client takes after a read can be later than a write which that read has missed.
+        if !request.method.is_safe() && request.headers.contains_key("if-unmodified-since") {
+            refuse!(
+                NotImplemented,
+                "a write cannot depend on If-Unmodified-Since: use If-Match with the object's ETag"
+            );
+        }
         require_filled_in(request)?;
         operation.screen_headers(request)?;
         operation.screen_parameters(request)?;

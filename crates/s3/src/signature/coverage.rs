@@ -13,15 +13,8 @@ const OVERRULING_HEADERS: [(&str, &str); 3] =
     [("range", "if-range"), ("if-unmodified-since", "if-match"), ("if-modified-since", "if-none-match")];
 /// They change a write. `Content-Type` and `Cache-Control` are left out, since browsers add them and the JavaScript
 /// SDK does not sign them. So are a read's `Range` and conditions, which players and caches add.
-const WRITE_HEADERS: [&str; 7] = [
-    "content-disposition",
-    "content-encoding",
-    "content-language",
-    "expires",
-    "if-match",
-    "if-none-match",
-    "if-unmodified-since",
-];
+const WRITE_HEADERS: [&str; 6] =
+    ["content-disposition", "content-encoding", "content-language", "expires", "if-match", "if-none-match"];
 
 /// `signed` names the headers that the signature covers.
 pub fn require_headers_covered(request: &Request, signed: &[String]) -> Result<()> {
