@@ -51,7 +51,7 @@ class Store:
     def __init__(
         self, fleet: Fleet, tenant: Tenant, relayed: bool = False, config: Config | None = None
     ) -> None:
-        self.fleet, self.tenant = fleet, tenant
+        self.fleet, self.tenant, self.relayed = fleet, tenant, relayed
         self.port = fleet.port(tenant, "files", relayed)
         self.endpoint = f"https://127.0.0.1:{self.port}"
         self.s3: Any = boto3.client(

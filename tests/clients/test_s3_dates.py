@@ -4,10 +4,8 @@ import email.utils
 import signal
 import time
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from dataclasses import dataclass
-from hashlib import md5
 from pathlib import Path
 
 import pytest
@@ -165,33 +163,6 @@ def test_a_multipart_upload_is_dated_alike_by_the_tenants_next_host(labs: Labs) 
     for finish in finishes:
         finish()
     assert listed(store, "alone") == began < meanwhile < listed(store, "deleted") < meanwhile + 0.002
-
-
-def test_writers_that_race_by_dates_lose_no_update_among_other_writes(fleet: Fleet, store: Store) -> None:
-    store.put("key", b"0")
-    writers = [Store(fleet, store.tenant, relayed=number % 2 == 1) for number in range(8)]
-
-    def count(number: int) -> int:
-        own, wins, until = writers[number], 0, time.time() + 1.5
-        while time.time() < until:
-            old = read(own)
-            status = put_if_unmodified(own, old, b"%d" % (int(old.body) + 1))
-            assert status in (200, 412)
-            wins += status == 200
-            if status == 412 and time.time() >= old.seconds + 1:
-                own.send_signed("PUT", TARGET, {"If-Match": md5(old.body).hexdigest()}, old.body + b" ")
-            own.put(f"other/{number}")
-        return wins
-
-    wins = 0
-    with ThreadPoolExecutor(8) as pool:
-        for _ in range(3):
-            # A date matches only a version that was alone in its second, with no read before it.
-            time.sleep(1.5)
-            store.put("key", b"%d" % wins)
-            won = sum(pool.map(count, range(8)))
-            wins += won
-            assert won > 0 and int(read(store).body) == wins
 
 
 def is_stopped(pid: int) -> bool:

@@ -336,3 +336,9 @@ def test_a_form_is_stored_whole_or_as_its_answer_says_while_hosts_fail(labs: Lab
     for key, answer in answers.items():
         assert answer.status in (204, 503) and answer.headers[ALLOW], answer
         assert answer.status == 204 or b"UNKNOWN" in answer.body or key not in found, answer
+
+
+@pytest.mark.bug("B1103")
+def test_a_form_cannot_depend_on_a_date(store: Store) -> None:
+    answer = post(store, form(store, {"If-Unmodified-Since": "Wed, 01 Jan 2098 00:00:00 GMT"}))
+    assert (answer.status, b"If-Match" in answer.body, store.keys()) == (501, True, [])

@@ -8,8 +8,9 @@
 //! write whose signature is near its end is judged first. It must then begin by that end, and has the usual window.
 
 use std::{
+    convert::Infallible,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
@@ -20,12 +21,14 @@ use keelbox_enclave::{
     COMMIT_WINDOW, Charge, LedgerTime, Session,
     files::{FileError, FileTxn, Scope, Start},
 };
+use keelbox_machine::level::Level;
 use s3s::S3Error;
 
 use crate::{
     cutoff::Cutoff,
     error::{Failure, Result, of_tenant, refuse, unavailable},
     names,
+    once::{Answer, Attempt},
     reply::{self, Response},
     signature::Validity,
 };
@@ -100,6 +103,8 @@ pub struct Call {
     is_judged: AtomicBool,
     /// The size of the body that it stores.
     body_bytes: AtomicU64,
+    body_md5: OnceLock<[u8; 16]>,
+    attempt: Option<Attempt>,
     start: parking_lot::Mutex<Option<Start>>,
     cutoff: Cutoff,
     /// The host's name may mean this bucket, and not the one in the path.
@@ -114,6 +119,8 @@ impl Call {
             validity,
             is_judged: AtomicBool::new(false),
             body_bytes: AtomicU64::new(0),
+            body_md5: OnceLock::new(),
+            attempt: None,
             start: None.into(),
             cutoff: Cutoff::default(),
             rival_bucket: None,
@@ -126,6 +133,15 @@ impl Call {
 
     pub fn unless_there_is(self, rival_bucket: Option<Arc<str>>) -> Self {
         Self { rival_bucket, ..self }
+    }
+
+    pub fn being(self, attempt: Option<Attempt>) -> Self {
+        Self { attempt, ..self }
+    }
+
+    /// Notes the body that the client has sent, once all of it has been checked.
+    pub fn note_body(&self, md5: [u8; 16]) {
+        self.body_md5.get_or_init(|| md5);
     }
 
     /// Notes the date, before a body is read.
@@ -214,7 +230,58 @@ impl Call {
         }
     }
 
-    /// Runs a transaction that may write.
+    /// [`Call::read`] for a look ahead of a write. It is `None` in place of a refusal if another attempt has done the
+    /// call's work, which may be the very cause.
+    pub async fn foresee<T: Send + 'static>(
+        &self,
+        work: impl Fn(&mut FileTxn) -> Result<T> + Send + Sync + 'static,
+    ) -> Result<Option<T>> {
+        let attempt = self.attempt;
+        let look = move |txn: &mut FileTxn| match (work(txn), attempt) {
+            (Err(error @ Failure::Files(FileError::Region(_))), _) => Err(error),
+            (Err(_), Some(attempt)) if attempt.is_repeat(txn)? => Ok(None),
+            (found, _) => found.map(Some),
+        };
+        Ok(self.read(look).await?.0)
+    }
+
+    /// The answer for a call whose work [another attempt has done](Call::foresee).
+    pub async fn recall<T: Answer>(&self) -> Result<(T, Passed)> {
+        self.once(|_| Err(unavailable("TRYAGAIN", "the call's first answer has just expired").into())).await
+    }
+
+    /// Runs the transaction that does the call's work, unless [another attempt](crate::once) has.
+    pub async fn once<T: Answer>(
+        &self,
+        work: impl Fn(&mut FileTxn) -> Result<T> + Send + Sync + 'static,
+    ) -> Result<(T, Passed)> {
+        let (Ok::<T, Infallible>(answer), passed) = self.try_once(move |txn| work(txn).map(Ok)).await?;
+        Ok((answer, passed))
+    }
+
+    /// The same for a transaction that may find the call not ready to be done, and then says why.
+    pub async fn try_once<T: Answer, E: Send + 'static>(
+        &self,
+        work: impl Fn(&mut FileTxn) -> Result<std::result::Result<T, E>> + Send + Sync + 'static,
+    ) -> Result<(std::result::Result<T, E>, Passed)> {
+        let grace = time_for_body(self.body_bytes.load(Relaxed));
+        let attempt = self.attempt.map(|it| it.with_body(self.body_md5.get().copied(), grace));
+        let may_remember = self.session.machine().levels.allow(Level::NINE);
+        self.change(move |txn| {
+            let Some(attempt) = attempt else { return work(txn) };
+            if let Some(answer) = attempt.recall(txn)? {
+                return Ok(Ok(answer));
+            }
+            let outcome = work(txn)?;
+            if may_remember && let Ok(answer) = &outcome {
+                attempt.remember(txn, answer)?;
+            }
+            Ok(outcome)
+        })
+        .await
+    }
+
+    /// Runs a transaction that may write, in every attempt. It is for tidying up.
     pub async fn change<T: Send + 'static>(
         &self,
         work: impl Fn(&mut FileTxn) -> Result<T> + Send + Sync + 'static,

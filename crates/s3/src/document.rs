@@ -60,11 +60,14 @@ where
     let job = move || {
         let mut hashers = Hashers::new(claims.algorithm);
         hashers.update(&text);
-        claims.verify(&hashers.finish(), &trailers)?;
+        let digests = hashers.finish();
+        claims.verify(&digests, &trailers)?;
         let root = (!text.is_empty()).then(|| parse(&text, max_items)).transpose()?;
-        Ok(Document { root, _charge: charge })
+        Result::Ok((Document { root, _charge: charge }, digests.md5))
     };
-    if is_short { job() } else { share.compute(job).await? }
+    let (document, md5) = if is_short { job() } else { share.compute(job).await? }?;
+    call.note_body(md5);
+    Ok(document)
 }
 
 pub fn parse<T: for<'xml> Deserialize<'xml>>(text: &[u8], max_items: usize) -> Result<T> {

@@ -19,6 +19,7 @@ mod http;
 mod isolation;
 mod names;
 mod object;
+mod once;
 mod operation;
 mod ops;
 mod payload;

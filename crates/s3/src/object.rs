@@ -167,23 +167,28 @@ impl Object {
         Ok(object)
     }
 
-    pub fn etag(&self) -> ETag {
-        ETag::Strong(match &self.summary {
-            Some(Summary { md5, multipart: None, .. }) => hex::encode(md5),
-            Some(Summary { md5, multipart: Some(upload), .. }) => {
-                format!("{}-{}", hex::encode(md5), upload.parts)
+    fn tag(&self) -> Tag {
+        match &self.summary {
+            Some(Summary { md5, multipart, .. }) => {
+                Tag { hash: *md5, parts: multipart.as_ref().map(|it| it.parts) }
             }
             // The suffix tells clients that this is not the MD5 of the bytes.
             None => {
                 // A restore brings ids and revisions back, but no date.
                 let written = self.file.completed.unwrap_or_default().as_millis() as u64;
-                format!("{:016x}{:016x}-1", self.file.id, self.file.revision ^ written.reverse_bits())
+                let hash =
+                    u128::from(self.file.id) << 64 | u128::from(self.file.revision ^ written.reverse_bits());
+                Tag { hash: hash.to_be_bytes(), parts: Some(1) }
             }
-        })
+        }
+    }
+
+    pub fn etag(&self) -> ETag {
+        self.tag().etag()
     }
 
     pub fn etag_header(&self) -> HeaderValue {
-        self.etag().to_http_header().expect("it is made of hex digits")
+        self.tag().header()
     }
 
     pub fn checksum(&self) -> Option<&Checksum> {
@@ -202,6 +207,51 @@ impl Object {
     /// For listings, which have room for milliseconds.
     pub fn listed_date(&self) -> Timestamp {
         timestamp(self.shown_date)
+    }
+}
+
+/// An ETag.
+#[derive(Serialize, Deserialize)]
+pub struct Tag {
+    pub hash: [u8; 16],
+    pub parts: Option<usize>,
+}
+
+impl Tag {
+    pub fn etag(&self) -> ETag {
+        let hash = hex::encode(self.hash);
+        ETag::Strong(match self.parts {
+            Some(parts) => format!("{hash}-{parts}"),
+            None => hash,
+        })
+    }
+
+    pub fn header(&self) -> HeaderValue {
+        self.etag().to_http_header().expect("it is made of hex digits")
+    }
+}
+
+/// What the writer of an object or a part is told of it.
+#[derive(Serialize, Deserialize)]
+pub struct Written {
+    pub tag: Tag,
+    pub checksum: Option<Checksum>,
+    pub date_ms: u64,
+}
+
+impl From<Object> for Written {
+    fn from(object: Object) -> Self {
+        Self {
+            tag: object.tag(),
+            date_ms: object.shown_date.as_millis() as u64,
+            checksum: object.summary.and_then(|it| it.checksum),
+        }
+    }
+}
+
+impl Written {
+    pub fn date(&self) -> Timestamp {
+        timestamp(Duration::from_millis(self.date_ms))
     }
 }
 

@@ -123,7 +123,7 @@ impl Upload {
             if len <= SMALL_BODY_BYTES && call.has_time_to_spare() {
                 tokio::time::sleep(PROMPT_BODY).await;
             }
-            call.read(foresee).await
+            call.foresee(foresee).await
         };
         let (foreseen, received) = (pin!(foreseen), pin!(self.store(call)));
         if len >= LARGE_BODY_BYTES {
@@ -142,6 +142,7 @@ impl Upload {
         });
         let (content, digests) = store(call, data, self.len, self.number, self.claims.algorithm).await?;
         self.claims.verify(&digests, &self.payload.finish()?)?;
+        call.note_body(digests.md5);
         Ok((content, digests))
     }
 }

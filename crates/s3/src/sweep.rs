@@ -1,4 +1,5 @@
-//! Frees what no request will: multipart uploads that their clients have abandoned, and garbage that a crash left.
+//! Frees what no request will: multipart uploads that their clients have abandoned, garbage that a crash left, and
+//! the entries of [old calls](once).
 
 use std::time::Duration;
 
@@ -8,29 +9,38 @@ use keelbox_enclave::{
     files::{Content, Entry, FileError, FileTxn},
 };
 
-use crate::{names, object::credible, ops::multipart::remove_upload};
+use crate::{names, object::credible, once, ops::multipart::remove_upload};
 
 /// An upload that has had no new part for this long is abandoned.
 pub const ABANDONED_AFTER: Duration = Duration::from_secs(7 * 24 * 3600);
 const FIRST_SWEEP_AFTER: Duration = Duration::from_secs(60);
 const SWEEP_EVERY: Duration = Duration::from_secs(3600);
+const SWEEP_CALLS_EVERY: Duration = Duration::from_secs(600);
 /// Their looks share their messages to the ledger.
 const TENANTS_AT_ONCE: usize = 16;
 const UPLOADS_PER_LOOK: usize = 256;
 
 pub async fn run(enclave: &Enclave) {
+    // The last time heard is a lower bound, which is enough to say that something is over.
+    let uploads = async |tenant: Tenant| {
+        let Ok(session) = tenant.session().await else { return };
+        if let Ok(removed @ 1..) = sweep(&session, session.time()).await {
+            tracing::info!(tenant = %session.name(), removed, "removed abandoned multipart uploads");
+        }
+    };
+    let calls = async |tenant: Tenant| {
+        let Ok(session) = tenant.session_without_seat().await else { return };
+        let _ = once::sweep(&session, session.time()).await;
+    };
+    tokio::join!(visit_all(enclave, SWEEP_EVERY, uploads), visit_all(enclave, SWEEP_CALLS_EVERY, calls));
+}
+
+/// A tenant that is unavailable now is swept next time.
+async fn visit_all<F: Future<Output = ()>>(enclave: &Enclave, period: Duration, visit: impl Fn(Tenant) -> F) {
     tokio::time::sleep(enclave.machine().jitter(FIRST_SWEEP_AFTER)).await;
     loop {
-        let visit = async |tenant: Tenant| {
-            // A tenant that is unavailable now is swept next time.
-            let Ok(session) = tenant.session().await else { return };
-            // The last time heard is a lower bound, which is enough to say that an upload is abandoned.
-            if let Ok(removed @ 1..) = sweep(&session, session.time()).await {
-                tracing::info!(tenant = %session.name(), removed, "removed abandoned multipart uploads");
-            }
-        };
-        stream::iter(enclave.tenants()).for_each_concurrent(TENANTS_AT_ONCE, visit).await;
-        tokio::time::sleep(enclave.machine().jitter(SWEEP_EVERY)).await;
+        stream::iter(enclave.tenants()).for_each_concurrent(TENANTS_AT_ONCE, &visit).await;
+        tokio::time::sleep(enclave.machine().jitter(period)).await;
     }
 }
 

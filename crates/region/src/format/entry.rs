@@ -190,8 +190,8 @@ impl Totals {
             _ => &mut self.counts[shelf::space_of(key[0])],
         };
         *count += i64::from(new.is_some()) - i64::from(old.is_some());
-        // No client can delete that one entry.
-        if key[0] != Space::Shelves as u8 {
+        // No client can delete these entries.
+        if ![Space::Shelves as u8, Space::Calls as u8].contains(&key[0]) {
             self.bytes += bytes(new) - bytes(old);
         }
     }

@@ -34,6 +34,8 @@ pub enum Space {
     Scripts = 13,
     /// Which [shelf](super::shelf) each database is on, once two have been swapped.
     Shelves = 14,
+    /// The recent calls of S3 clients, so that each runs once.
+    Calls = 15,
 }
 
 impl Space {
@@ -53,6 +55,7 @@ impl Space {
         Self::Ranks,
         Self::Scripts,
         Self::Shelves,
+        Self::Calls,
     ];
 
     /// Spaces of bulk values, which stay where they were written unless they are very short. The others hold

@@ -60,13 +60,13 @@ pub async fn create_bucket(call: &Call, request: &Request, body: Payload) -> Res
                 refuse!(BucketAlreadyOwnedByYou, "the tenant already has this bucket");
             }
             // The deletion of an earlier bucket of this name may have been cut short.
-            let is_clear = abort_some_uploads(txn, &bucket)?;
-            if is_clear {
-                txn.put(&names::bucket(&bucket), &Content::default(), Labels::default())?;
+            if !abort_some_uploads(txn, &bucket)? {
+                return Ok(Err("uploads are left"));
             }
-            Ok(is_clear)
+            txn.put(&names::bucket(&bucket), &Content::default(), Labels::default())?;
+            Ok(Ok(()))
         };
-        if let (true, passed) = call.change(create).await? {
+        if let (Ok(()), passed) = call.try_once(create).await? {
             let mut response = reply::empty();
             response.headers_mut().insert(LOCATION, header_value(&format!("/{}", request.bucket)));
             return Ok(passed.reply(response));
@@ -86,7 +86,7 @@ pub async fn delete_bucket(call: &Call, request: &Request) -> Result<Reply> {
         txn.remove(&names::cors(&bucket))?;
         Ok(abort_some_uploads(txn, &bucket)?)
     };
-    let (mut is_clear, passed) = call.change(delete).await?;
+    let (mut is_clear, passed) = call.once(delete).await?;
     while !is_clear {
         let bucket = request.bucket.clone();
         let step = move |txn: &mut FileTxn| {

@@ -13,7 +13,7 @@ use crate::{
     document,
     error::{Result, refuse},
     names,
-    object::{Multipart, Object, Summary, multipart_labels},
+    object::{Multipart, Object, Summary, Written, multipart_labels},
     receive::Payload,
     reply::{self, legible},
     request::Request,
@@ -50,7 +50,7 @@ pub async fn complete_multipart_upload(call: &Call, request: &Request, body: Pay
         kind: request.header("x-amz-checksum-type")?.map(|kind| kind.to_owned().into()),
         len: request.header_number("x-amz-mp-object-size")?,
     };
-    let (object, passed) = call.change(move |txn| completion.apply(txn)).await?;
+    let (object, passed) = call.once(move |txn| completion.apply(txn)).await?;
     let output = CompleteMultipartUploadOutput {
         location: Some(format!(
             "https://{}{}",
@@ -59,11 +59,11 @@ pub async fn complete_multipart_upload(call: &Call, request: &Request, body: Pay
         )),
         bucket: Some(request.bucket.clone()),
         key: Some(legible(&request.key)),
-        e_tag: Some(object.etag()),
-        checksum_type: object.checksum().map(Checksum::kind),
+        e_tag: Some(object.tag.etag()),
+        checksum_type: object.checksum.as_ref().map(Checksum::kind),
         ..Default::default()
     };
-    Ok(passed.reply(reply::xml(&with_checksum!(output, object.checksum()))))
+    Ok(passed.reply(reply::xml(&with_checksum!(output, object.checksum))))
 }
 
 fn listed_parts(parts: Vec<CompletedPart>) -> Result<Vec<ListedPart>> {
@@ -85,9 +85,9 @@ fn listed_parts(parts: Vec<CompletedPart>) -> Result<Vec<ListedPart>> {
 }
 
 impl Completion {
-    fn apply(&self, txn: &mut FileTxn) -> Result<Object> {
+    fn apply(&self, txn: &mut FileTxn) -> Result<Written> {
         if let Some(object) = self.already_made(txn)? {
-            return Ok(object);
+            return Ok(object.into());
         }
         let plan = self.upload.plan(txn)?;
         let (mut content, mut parts) = (Content::default(), Vec::new());
@@ -119,7 +119,7 @@ impl Completion {
         Ok(object)
     }
 
-    /// Clients send this request again when its answer is lost, and must then be told that it worked.
+    /// Clients send this request again when its answer is lost, and must then be told that it worked. Not all send an id.
     fn already_made(&self, txn: &mut FileTxn) -> Result<Option<Object>> {
         let is_ours = |summary: &Summary| {
             summary.multipart.as_ref().is_some_and(|upload| upload.id == self.upload.id)

@@ -12,7 +12,7 @@ use crate::{
     conditions::Conditions,
     error::{Result, refuse, unavailable},
     names,
-    object::{Headers, Object, REDIRECT, Summary, decode_label, encode_label},
+    object::{Headers, Object, REDIRECT, Summary, Written, decode_label, encode_label},
     receive::rewrite,
     reply,
     request::Request,
@@ -99,7 +99,7 @@ pub async fn copy_object(call: &Call, request: &Request, source: Source) -> Resu
     let (copy, passed) = if algorithm.is_some() {
         copy_with_new_checksum(call, source, target, algorithm, relabel).await?
     } else {
-        call.change(move |txn| {
+        call.once(move |txn| {
             let labels = relabel(source.find(txn)?.file.labels)?;
             let content = txn.content(&source.name())?;
             target.put(txn, &content, labels)
@@ -107,12 +107,12 @@ pub async fn copy_object(call: &Call, request: &Request, source: Source) -> Resu
         .await?
     };
     let result = CopyObjectResult {
-        e_tag: Some(copy.etag()),
-        last_modified: Some(copy.listed_date()),
-        checksum_type: copy.checksum().map(Checksum::kind),
+        e_tag: Some(copy.tag.etag()),
+        last_modified: Some(copy.date()),
+        checksum_type: copy.checksum.as_ref().map(Checksum::kind),
         ..Default::default()
     };
-    Ok(passed.reply(reply::xml(&with_checksum!(result, copy.checksum()))))
+    Ok(passed.reply(reply::xml(&with_checksum!(result, copy.checksum))))
 }
 
 /// Reads the source to hash it, and stores what it read if the source is still the same.
@@ -122,10 +122,10 @@ async fn copy_with_new_checksum(
     target: Target,
     algorithm: Option<Algorithm>,
     relabel: impl Fn(Labels) -> Result<Labels> + Send + Sync + 'static,
-) -> Result<(Object, Passed)> {
+) -> Result<(Written, Passed)> {
     let source = std::sync::Arc::new(source);
-    let ((hashed, view), _) = call
-        .read({
+    let found = call
+        .foresee({
             let (source, target) = (source.clone(), target.clone());
             move |txn| {
                 let file = source.find(txn)?.file;
@@ -134,9 +134,10 @@ async fn copy_with_new_checksum(
             }
         })
         .await?;
+    let Some((hashed, view)) = found else { return call.recall().await };
     let (content, digests) = rewrite(call, view, 1, algorithm).await?;
     let summary = Summary::from(digests);
-    call.change(move |txn| {
+    call.once(move |txn| {
         let file = source.find(txn)?.file;
         // Otherwise an object copied to itself could undo a write that was acknowledged meanwhile. A restore brings ids and
         // revisions back, so the dates and the summary count too.
@@ -156,16 +157,20 @@ pub async fn upload_part_copy(call: &Call, request: &Request, source: Source) ->
         let view = txn.view(&source.name(), range)?;
         Ok((foreseen.foresee(txn, view.len())?, view))
     };
-    let ((algorithm, view), _) = call.read(look).await?;
-    let (content, digests) =
-        rewrite(call, view, request.number("partNumber")?.unwrap_or(1), algorithm).await?;
-    let (part, passed) = target.put(call, content, digests).await?;
+    let (part, passed) = match call.foresee(look).await? {
+        Some((algorithm, view)) => {
+            let (content, digests) =
+                rewrite(call, view, request.number("partNumber")?.unwrap_or(1), algorithm).await?;
+            target.put(call, content, digests).await?
+        }
+        None => call.recall().await?,
+    };
     let result = CopyPartResult {
-        e_tag: Some(part.etag()),
-        last_modified: Some(part.listed_date()),
+        e_tag: Some(part.tag.etag()),
+        last_modified: Some(part.date()),
         ..Default::default()
     };
-    Ok(passed.reply(reply::xml(&with_checksum!(result, part.checksum()))))
+    Ok(passed.reply(reply::xml(&with_checksum!(result, part.checksum))))
 }
 
 fn source_range(asked: Option<&str>, len: u64) -> Result<ops::Range<u64>> {

@@ -34,7 +34,7 @@ pub async fn put_bucket_cors(call: &Call, request: &Request, body: Payload) -> R
         require_bucket(txn, &bucket)?;
         Ok(txn.put(&names::cors(&bucket), &content, Labels::default()).map(drop)?)
     };
-    Ok(call.change(put).await?.1.reply(reply::empty()))
+    Ok(call.once(put).await?.1.reply(reply::empty()))
 }
 
 pub async fn get_bucket_cors(call: &Call, request: &Request) -> Result<Reply> {
@@ -56,7 +56,7 @@ pub async fn delete_bucket_cors(call: &Call, request: &Request) -> Result<Reply>
     let bucket = request.bucket.clone();
     let delete = move |txn: &mut FileTxn| {
         require_bucket(txn, &bucket)?;
-        Ok(txn.remove(&names::cors(&bucket))?)
+        Ok(txn.remove(&names::cors(&bucket)).map(drop)?)
     };
-    Ok(call.change(delete).await?.1.reply(reply::no_content()))
+    Ok(call.once(delete).await?.1.reply(reply::no_content()))
 }

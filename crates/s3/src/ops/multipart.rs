@@ -13,7 +13,7 @@ use crate::{
     checksum::{self, Algorithm, Digests, Hashers, with_checksum},
     error::{Result, header_value, refuse},
     names,
-    object::{Headers, Object, Summary, credible, decode_label, encode_label, require_bucket},
+    object::{Headers, Object, Summary, Written, credible, decode_label, encode_label, require_bucket},
     receive::{Payload, Upload, require_room},
     reply::{self, legible},
     request::Request,
@@ -127,7 +127,7 @@ impl PartTarget {
         Ok(algorithm)
     }
 
-    pub async fn put(self, call: &Call, content: Content, mut digests: Digests) -> Result<(Object, Passed)> {
+    pub async fn put(self, call: &Call, content: Content, mut digests: Digests) -> Result<(Written, Passed)> {
         loop {
             let computed = digests.checksum.as_ref().map(|checksum| checksum.algorithm);
             let labels = Labels { summary: encode_label(&Summary::from(digests)), ..Labels::default() };
@@ -142,10 +142,10 @@ impl PartTarget {
                     _ => target.upload.touch(txn, &plan)?,
                 }
                 let file = txn.put(&target.file, &bytes, labels.clone())?;
-                Ok(Ok(Object::new(txn, file)))
+                Ok(Ok(Object::new(txn, file).into()))
             };
             // A client that asks for a checksum nearly always names it again with each part.
-            let mut hashers = match call.change(put).await? {
+            let mut hashers = match call.try_once(put).await? {
                 (Ok(part), passed) => return Ok((part, passed)),
                 (Err(needed), _) => Hashers::new(Some(needed)),
             };
@@ -178,7 +178,7 @@ pub async fn create_multipart_upload(call: &Call, request: &Request) -> Result<R
         let upload = UploadName::new(&bucket, &key, format!("{:012x}{random}", began.as_millis()))?;
         upload.touch(txn, &plan).map(|()| upload.id)
     };
-    let (id, passed) = call.change(create).await?;
+    let (id, passed) = call.once(create).await?;
     let (bucket, key) = (Some(request.bucket.clone()), Some(legible(&request.key)));
     let mut response =
         reply::xml(&CreateMultipartUploadOutput { bucket, key, upload_id: Some(id), ..Default::default() });
@@ -211,9 +211,9 @@ pub async fn abort_multipart_upload(call: &Call, request: &Request) -> Result<Re
     let abort = move |txn: &mut FileTxn| {
         let upload = UploadName::new(&bucket, &key_shown_as(txn, &bucket, &key, &id)?, id.clone())?;
         upload.plan(txn)?;
-        Ok(remove_upload(txn, &upload.file)?)
+        Ok(remove_upload(txn, &upload.file).map(drop)?)
     };
-    Ok(call.change(abort).await?.1.reply(reply::no_content()))
+    Ok(call.once(abort).await?.1.reply(reply::no_content()))
 }
 
 pub async fn list_parts(call: &Call, request: &Request) -> Result<Reply> {

@@ -32,7 +32,8 @@ pub async fn post_object(call: &Call, request: &Request, body: Payload) -> Resul
     let site = request.header("host")?.map(|host| format!("https://{host}")).unwrap_or_default();
     let (object, passed) = store_object(call, request, body).await?;
     let (bucket, key) = (&request.bucket, utf8_percent_encode(&request.key, ESCAPED));
-    let (mut location, etag) = (format!("{site}/{bucket}/{key}"), format!("\"{}\"", object.etag().value()));
+    let (mut location, etag) =
+        (format!("{site}/{bucket}/{key}"), format!("\"{}\"", object.tag.etag().value()));
     let mut response = stored(&object);
     let query = format!("bucket={bucket}&key={key}&etag={}", utf8_percent_encode(&etag, ESCAPED));
     let redirect = form.field("success_action_redirect").or(form.field("redirect"));

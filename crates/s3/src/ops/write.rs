@@ -1,8 +1,11 @@
 //! Putting and deleting objects.
 
+use std::sync::Arc;
+
 use hyper::header::ETAG;
 use keelbox_enclave::files::{Content, FileTxn, Labels, Start};
-use s3s::{S3Error, dto::*};
+use s3s::{S3Error, S3ErrorCode, dto::*};
+use serde::{Deserialize, Serialize};
 
 use crate::{
     call::{Call, Passed, Reply},
@@ -11,7 +14,7 @@ use crate::{
     document,
     error::{Failure, Result, refuse},
     names::{self, MAX_KEY_BYTES},
-    object::{Headers, Object, Summary, require_bucket},
+    object::{Headers, Object, Summary, Written, require_bucket},
     receive::{Payload, Upload, require_room},
     reply::{self, Response, legible},
     request::Request,
@@ -52,10 +55,10 @@ impl Target {
         require_room(txn, len, old.map_or(0, |old| old.file.len))
     }
 
-    pub fn put(&self, txn: &mut FileTxn, content: &Content, labels: Labels) -> Result<Object> {
+    pub fn put(&self, txn: &mut FileTxn, content: &Content, labels: Labels) -> Result<Written> {
         self.check(txn)?;
         let file = txn.put_upload(&names::object(&self.bucket, &self.key), content, labels, self.start)?;
-        Ok(Object::new(txn, file))
+        Ok(Object::new(txn, file).into())
     }
 
     fn delete(&self, txn: &mut FileTxn) -> Result<()> {
@@ -71,21 +74,21 @@ pub async fn put_object(call: &Call, request: &Request, body: Payload) -> Result
     Ok(passed.reply(stored(&object)))
 }
 
-pub async fn store_object(call: &Call, request: &Request, body: Payload) -> Result<(Object, Passed)> {
+pub async fn store_object(call: &Call, request: &Request, body: Payload) -> Result<(Written, Passed)> {
     let (target, kept, upload) =
         (Target::of(request)?, Headers::of(&request.headers)?, Upload::new(request, body)?);
     let (foreseen, len) = (target.clone(), upload.len);
     call.note_start().await?;
     let (content, digests) = upload.receive(call, move |txn| foreseen.foresee(txn, len)).await?;
     let (target, labels) = (target.begun_at(call.start()), Summary::from(digests).labels(&kept));
-    call.change(move |txn| target.put(txn, &content, labels.clone())).await
+    call.once(move |txn| target.put(txn, &content, labels.clone())).await
 }
 
 /// The answer to an upload of an object or a part.
-pub fn stored(object: &Object) -> Response {
+pub fn stored(object: &Written) -> Response {
     let mut response = reply::empty();
-    response.headers_mut().insert(ETAG, object.etag_header());
-    if let Some(checksum) = object.checksum() {
+    response.headers_mut().insert(ETAG, object.tag.header());
+    if let Some(checksum) = &object.checksum {
         checksum.add_to(response.headers_mut());
     }
     response
@@ -93,7 +96,7 @@ pub fn stored(object: &Object) -> Response {
 
 pub async fn delete_object(call: &Call, request: &Request) -> Result<Reply> {
     let target = Target::of(request)?;
-    Ok(call.change(move |txn| target.delete(txn)).await?.1.reply(reply::no_content()))
+    Ok(call.once(move |txn| target.delete(txn)).await?.1.reply(reply::no_content()))
 }
 
 pub async fn delete_objects(call: &Call, request: &Request, body: Payload) -> Result<Reply> {
@@ -103,27 +106,75 @@ pub async fn delete_objects(call: &Call, request: &Request, body: Payload) -> Re
     else {
         refuse!(MalformedXML, "the body must list at most {MAX_DELETED_KEYS} keys")
     };
-    let (bucket, text_bytes) = (request.bucket.clone(), objects.iter().map(|it| it.key.len()).sum());
+    let (bucket, objects) = (request.bucket.clone(), Arc::new(objects));
+    let listed = objects.clone();
     let delete = move |txn: &mut FileTxn| {
         require_bucket(txn, &bucket)?;
-        let (mut deleted, mut errors) = (Vec::new(), Vec::new());
-        for object in &objects {
-            // An answer that does not parse would say that the whole request had failed.
-            let key = Some(legible(&object.key));
-            match delete_listed(txn, &bucket, object) {
-                Ok(()) if quiet == Some(true) => {}
-                Ok(()) => deleted.push(DeletedObject { key, ..Default::default() }),
-                Err(Failure::S3(error)) => errors.push(listed_error(key, &error)),
-                Err(failure) => return Err(failure),
+        let mut fates = Fates::default();
+        for (index, object) in listed.iter().enumerate().filter(|(_, it)| require_supported(it).is_ok()) {
+            let conditions = Conditions::matching(object.e_tag.as_ref().map(|etag| etag.value().to_owned()));
+            match (Target { bucket: bucket.clone(), key: object.key.clone(), conditions, start: None })
+                .delete(txn)
+            {
+                Err(Failure::S3(error)) if *error.code() == S3ErrorCode::NoSuchKey => {
+                    fates.missing.insert(index)
+                }
+                Err(Failure::S3(error)) if *error.code() == S3ErrorCode::PreconditionFailed => {
+                    fates.changed.insert(index)
+                }
+                outcome => outcome?,
             }
         }
-        Ok(DeleteObjectsOutput { deleted: Some(deleted), errors: Some(errors), ..Default::default() })
+        Ok(fates)
     };
-    let (outcome, passed) = call.change(delete).await?;
-    Ok(passed.reply(reply::long_xml(call, text_bytes, outcome).await?))
+    let (fates, passed) = call.once(delete).await?;
+    let (mut deleted, mut errors) = (Vec::new(), Vec::new());
+    for (index, object) in objects.iter().enumerate() {
+        // An answer that does not parse would say that the whole request had failed.
+        let key = Some(legible(&object.key));
+        match require_supported(object).and_then(|()| fates.require_deleted(index)) {
+            Ok(()) if quiet == Some(true) => {}
+            Ok(()) => deleted.push(DeletedObject { key, ..Default::default() }),
+            Err(failure) => errors.push(listed_error(key, &failure.into())),
+        }
+    }
+    let outcome = DeleteObjectsOutput { deleted: Some(deleted), errors: Some(errors), ..Default::default() };
+    Ok(passed.reply(reply::long_xml(call, objects.iter().map(|it| it.key.len()).sum(), outcome).await?))
 }
 
-fn delete_listed(txn: &mut FileTxn, bucket: &str, object: &ObjectIdentifier) -> Result<()> {
+/// The keys of a batch whose conditions have failed.
+#[derive(Default, Serialize, Deserialize)]
+struct Fates {
+    missing: Indices,
+    changed: Indices,
+}
+
+impl Fates {
+    fn require_deleted(&self, index: usize) -> Result<()> {
+        match () {
+            () if self.missing.contains(index) => refuse!(NoSuchKey, "no such key"),
+            () if self.changed.contains(index) => refuse!(PreconditionFailed, "the object has changed"),
+            () => Ok(()),
+        }
+    }
+}
+
+/// A bit for each, up to the last that is set.
+#[derive(Default, Serialize, Deserialize)]
+struct Indices(Vec<u8>);
+
+impl Indices {
+    fn insert(&mut self, index: usize) {
+        self.0.resize(self.0.len().max(index / 8 + 1), 0);
+        self.0[index / 8] |= 1 << (index % 8);
+    }
+
+    fn contains(&self, index: usize) -> bool {
+        self.0.get(index / 8).is_some_and(|bits| bits & 1 << (index % 8) != 0)
+    }
+}
+
+fn require_supported(object: &ObjectIdentifier) -> Result<()> {
     let names_a_version = object.version_id.as_ref().is_some_and(|version| version != "null");
     if names_a_version || object.size.is_some() || object.last_modified_time.is_some() {
         refuse!(NotImplemented, "a deletion can depend only on an ETag");
@@ -131,8 +182,7 @@ fn delete_listed(txn: &mut FileTxn, bucket: &str, object: &ObjectIdentifier) -> 
     if object.key.len() > MAX_KEY_BYTES {
         refuse!(KeyTooLongError, "a key is limited to {MAX_KEY_BYTES} bytes");
     }
-    let conditions = Conditions::matching(object.e_tag.as_ref().map(|etag| etag.value().to_owned()));
-    Target { bucket: bucket.into(), key: object.key.clone(), conditions, start: None }.delete(txn)
+    Ok(())
 }
 
 fn listed_error(key: Option<String>, error: &S3Error) -> Error {

@@ -1,0 +1,190 @@
+"""Each call of an SDK runs once, however many of its attempts arrive, and in whatever order."""
+
+import os
+from collections.abc import Callable
+from typing import Any
+
+import pytest
+from botocore.awsrequest import AWSPreparedRequest
+from botocore.exceptions import ClientError, ConnectionClosedError
+from botocore.httpsession import URLLib3Session
+from fleet import Fleet, Tenant
+from lab import Labs
+from s3 import BUCKET, MIB, Store, refused
+from test_s3_dates_listed import restore
+from waiting import eventually
+
+pytestmark = pytest.mark.bug("B1803")
+
+KEY = {"Bucket": BUCKET, "Key": "key"}
+SOURCE = {"CopySource": f"{BUCKET}/source"}
+Answer = tuple[int, str | None, str | None, bytes]
+
+
+def send(store: Store, request: AWSPreparedRequest) -> Answer:
+    request.reset_stream()
+    answer = URLLib3Session(verify=store.fleet.ca).send(request)
+    return (
+        answer.status_code,
+        answer.headers.get("ETag"),
+        answer.headers.get("x-amz-checksum-crc32"),
+        answer.content,
+    )
+
+
+def call_twice(store: Store, operation: str, **arguments: Any) -> tuple[AWSPreparedRequest, Answer]:
+    """Holds a call's first attempt back. Returns that, and the answer to the second."""
+    held: list[AWSPreparedRequest] = []
+    answers: list[Answer] = []
+
+    def hold(request: AWSPreparedRequest, **_: Any) -> None:
+        if not held:
+            held.append(request)
+            raise ConnectionClosedError(endpoint_url=request.url)
+
+    def note(response: Any, **_: Any) -> int | None:
+        if response is None:
+            return 0
+        it = response[0]
+        answers.append(
+            (it.status_code, it.headers.get("ETag"), it.headers.get("x-amz-checksum-crc32"), it.content)
+        )
+        return None
+
+    client = Store(store.fleet, store.tenant, store.relayed).s3
+    client.meta.events.register("before-send.s3", hold)
+    client.meta.events.register_first("needs-retry.s3", note)
+    getattr(client, operation)(**arguments)
+    return held[0], answers[-1]
+
+
+def everything(store: Store) -> list[Any]:
+    s3, found = store.s3, []
+    for bucket in (it["Name"] for it in s3.list_buckets()["Buckets"]):
+        found += [
+            bucket,
+            s3.list_objects_v2(Bucket=bucket).get("Contents"),
+            store.send_signed("GET", f"/{bucket}?cors=")[0],
+        ]
+        for it in s3.list_multipart_uploads(Bucket=bucket).get("Uploads", []):
+            found += [it, s3.list_parts(Bucket=bucket, Key=it["Key"], UploadId=it["UploadId"]).get("Parts")]
+    return found
+
+
+@pytest.mark.parametrize("relayed", [False, True], ids=["direct", "relayed"])
+def test_a_late_attempt_of_any_write_changes_nothing_and_gets_the_same_answer(
+    fleet: Fleet, tenant: Tenant, relayed: bool
+) -> None:
+    store = Store.with_bucket(fleet, tenant, relayed)
+    s3 = store.s3
+
+    def check(operation: str, later: Callable[[], object], **arguments: Any) -> bytes:
+        store.put("source", b"source")
+        held, answer = call_twice(store, operation, **arguments)
+        later()
+        before = everything(store)
+        assert send(store, held) == answer, operation
+        assert everything(store) == before, operation
+        return answer[3]
+
+    def overwrite() -> None:
+        store.put("key", os.urandom(8))
+
+    def lose_source() -> None:
+        overwrite()
+        s3.delete_object(Bucket=BUCKET, Key="source")
+
+    check("delete_object", overwrite, **KEY)
+    check("delete_object", overwrite, **KEY)
+    check("put_object", overwrite, **KEY, Body=b"older")
+    check("put_object", overwrite, **KEY, Body=bytes(2 * MIB), IfMatch=store.head("key")["ETag"])
+    for later in overwrite, lose_source:
+        check("copy_object", later, **KEY, **SOURCE)
+        check("copy_object", later, **KEY, **SOURCE, ChecksumAlgorithm="SHA256")
+    batch = [
+        {"Key": "key"},
+        {"Key": "source", "ETag": "0"},
+        {"Key": "absent", "ETag": "0"},
+        {"Key": "a", "VersionId": "1"},
+    ]
+    listed = check("delete_objects", lose_source, Bucket=BUCKET, Delete={"Objects": batch})
+    assert all(it in listed for it in [b"<Deleted>", b"PreconditionFailed", b"NoSuchKey", b"NotImplemented"])
+
+    check("create_bucket", lambda: s3.delete_bucket(Bucket="other"), Bucket="other")
+    s3.create_bucket(Bucket="other")
+    check("delete_bucket", lambda: s3.create_bucket(Bucket="other"), Bucket="other")
+    rules = {"CORSConfiguration": {"CORSRules": [{"AllowedOrigins": ["*"], "AllowedMethods": ["GET"]}]}}
+    check("put_bucket_cors", lambda: s3.delete_bucket_cors(Bucket=BUCKET), Bucket=BUCKET, **rules)
+    check("delete_bucket_cors", lambda: s3.put_bucket_cors(Bucket=BUCKET, **rules), Bucket=BUCKET)
+
+    check("create_multipart_upload", overwrite, **KEY)
+    [begun] = s3.list_multipart_uploads(Bucket=BUCKET)["Uploads"]
+    upload = KEY | {"UploadId": begun["UploadId"]}
+    part = upload | {"PartNumber": 1}
+
+    def replace_part() -> None:
+        lose_source()
+        s3.upload_part(**part, Body=b"newer")
+
+    check("upload_part", replace_part, **part, Body=b"older")
+    check("upload_part_copy", replace_part, **part, **SOURCE)
+    parts = [{"PartNumber": 1, "ETag": s3.list_parts(**upload)["Parts"][0]["ETag"]}]
+    check("complete_multipart_upload", overwrite, **upload, MultipartUpload={"Parts": parts})
+    check("abort_multipart_upload", overwrite, **KEY, UploadId=s3.create_multipart_upload(**KEY)["UploadId"])
+
+
+@pytest.mark.parametrize("size", [4, 64 * MIB])
+def test_a_condition_does_not_fail_on_its_own_first_attempt(fleet: Fleet, tenant: Tenant, size: int) -> None:
+    store = Store.with_bucket(fleet, tenant)
+    store.s3.meta.events.register_first(
+        "needs-retry.s3.PutObject", lambda attempts, **_: 0 if attempts == 1 else None
+    )
+    assert store.put("lock", bytes(size), IfNoneMatch="*")["ResponseMetadata"]["RetryAttempts"] == 1
+    with refused("PreconditionFailed"):
+        store.put("lock", bytes(size), IfNoneMatch="*")
+
+
+def test_an_id_that_is_used_again_acknowledges_no_other_write(fleet: Fleet, tenant: Tenant) -> None:
+    store, same = Store.with_bucket(fleet, tenant), {"amz-sdk-invocation-id": "same"}
+    for key in "one", "two":
+        assert store.send_signed("PUT", f"/{BUCKET}/{key}", same, b"first")[0] == 200
+    status, body = store.send_signed("PUT", f"/{BUCKET}/one", same, b"second")
+    assert status == 400 and b"amz-sdk-invocation-id" in body
+    assert store.send_signed("DELETE", f"/{BUCKET}/two", same)[0] == 204
+    assert (store.keys(), store.get("one")) == (["one"], b"first")
+    # Whoever holds a URL chooses its unsigned headers.
+    for body in b"third", b"fourth":
+        assert store.send("PUT", store.signed_url("PUT", f"/{BUCKET}/one"), same, body)[0] == 200
+        assert store.get("one") == body
+
+
+def test_the_next_owner_knows_the_call_and_so_does_a_restored_tenant(labs: Labs) -> None:
+    lab = labs.start()
+    tenant, backup = lab.tenants[0], labs.folder / "backup"
+    store = Store.with_bucket(lab, tenant, relayed=True)
+    held, answer = call_twice(store, "put_object", **KEY, Body=b"older")
+    store.put("key", b"newer")
+    lab.admin("tenant", "backup", tenant.name, "--out", str(backup))
+    for change in lambda: restore(lab, tenant, backup), lambda: lab.kill(lab.owner(tenant)):
+        change()
+        eventually("the attempt is answered", lambda: send(store, held) == answer)
+        assert store.get("key") == b"newer"
+
+
+def test_a_tenant_at_its_quota_can_delete_and_pays_for_no_call(fleet: Fleet) -> None:
+    tenant = fleet.new_tenant()
+    fleet.admin("tenant", "set-quota", tenant.name, "1MiB")
+    store = Store.with_bucket(fleet, tenant)
+    store.put("empty")
+    size = MIB
+    while size:
+        try:
+            held, answer = call_twice(store, "put_object", Bucket=BUCKET, Key=f"{size}", Body=bytes(size - 1))
+        except ClientError as error:
+            assert error.response["Error"]["Code"] == "QuotaExceeded"
+        size //= 4
+    assert send(store, held) == answer
+    for key in ["absent", *store.keys()[::-1]]:
+        call_twice(store, "delete_object", Bucket=BUCKET, Key=key)
+    assert store.keys() == []
+    assert fleet.redis(tenant).info("memory")["used_memory"] < 100
