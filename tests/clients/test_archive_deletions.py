@@ -168,31 +168,6 @@ def test_a_deletion_does_not_go_by_a_point_that_the_archive_has_since_lost(labs:
     assert lab.insist(archive.recover(tenant.name, "back"), "GET", "key") == b"last"
 
 
-@pytest.mark.bug("B936", open="the archiver is forgotten")
-def test_before_an_upgrade_is_finished_restarted_hosts_remember_an_archiver(tmp_path: Path) -> None:
-    shutil.unpack_archive(Path(__file__).parent / "upgrades/0.7.0.tar.xz", tmp_path)
-    with started(tmp_path, MADE_AT + HOUR):
-        tenant = (fleet := settled(tmp_path, tenants=2)).tenants[1]
-        succeeds(tmp_path, "archive", "run", "--once", f"--to={tmp_path}/archive")
-        fleet.redis(tenant).set("key", "last")
-    with started(tmp_path, MADE_AT + 2 * HOUR):
-        settled(tmp_path, tenants=2)
-        ran = keelbox(tmp_path, "tenant", "delete", tenant.name, "--yes", "--timeout=3s")
-        assert "--once" in ran.stderr, "the archiver is forgotten"
-
-
-def test_before_an_upgrade_is_finished_a_deletion_needs_a_round(tmp_path: Path) -> None:
-    shutil.unpack_archive(Path(__file__).parent / "upgrades/0.7.0.tar.xz", tmp_path)
-    once = ["archive", "run", "--once", f"--to={tmp_path}/archive"]
-    with started(tmp_path, MADE_AT + HOUR):
-        tenant = (fleet := settled(tmp_path, tenants=2)).tenants[1]
-        succeeds(tmp_path, *once)
-        fleet.redis(tenant).set("key", "last")
-        assert "--once" in keelbox(tmp_path, "tenant", "delete", tenant.name, "--yes", "--timeout=3s").stderr
-        succeeds(tmp_path, *once)
-        succeeds(tmp_path, "tenant", "delete", tenant.name, "--yes")
-
-
 def archived_key(folder: Path, fleet: Fleet, name: str) -> object:
     made = succeeds(folder, "tenant", "recover", name, "--from=archive", "--as=back", "--json")
     return fleet.redis(tenant_in(made)).get("key")
@@ -215,27 +190,8 @@ def archiver_of(folder: Path, every: str) -> Iterator["subprocess.Popen[bytes]"]
             archiver.kill()
 
 
-def test_before_an_upgrade_is_finished_restarted_hosts_hear_of_a_running_archiver(tmp_path: Path) -> None:
-    shutil.unpack_archive(Path(__file__).parent / "upgrades/0.7.0.tar.xz", tmp_path)
-    hosts = json.loads((tmp_path / "cluster.json").read_text())["hosts"]
-    with started(tmp_path, None) as nodes, ExitStack() as stack:
-        tenant = (fleet := settled(tmp_path, tenants=2)).tenants[1]
-        stack.enter_context(archiver_of(tmp_path, "1h"))
-        fleet.redis(tenant).set("key", "last")
-        for node in nodes[-len(hosts) :]:
-            node.kill()
-            node.wait()
-        for host in hosts:
-            stack.callback(
-                stack.enter_context(subprocess.Popen([KEELBOX, *host["arguments"]], cwd=tmp_path)).kill
-            )
-        settled(tmp_path, tenants=2)
-        ran = keelbox(tmp_path, "tenant", "delete", tenant.name, "--yes", "--timeout=5s")
-        assert "--once" in ran.stderr or archived_key(tmp_path, fleet, tenant.name) == b"last"
-
-
 def test_a_deletion_goes_on_waiting_when_the_upgrade_is_finished(tmp_path: Path) -> None:
-    shutil.unpack_archive(Path(__file__).parent / "upgrades/0.7.0.tar.xz", tmp_path)
+    shutil.unpack_archive(Path(__file__).parent / "upgrades/0.8.0.tar.xz", tmp_path)
     with started(tmp_path, None), ThreadPoolExecutor() as pool:
         tenant = (fleet := settled(tmp_path, tenants=2)).tenants[1]
         with archiver_of(tmp_path, "1s") as archiver:
@@ -255,7 +211,7 @@ def test_a_deletion_goes_on_waiting_when_the_upgrade_is_finished(tmp_path: Path)
 
 @pytest.mark.bug("B1645")
 def test_an_archiver_that_never_opened_its_archive_leaves_no_lag(tmp_path: Path) -> None:
-    shutil.unpack_archive(Path(__file__).parent / "upgrades/0.7.0.tar.xz", tmp_path)
+    shutil.unpack_archive(Path(__file__).parent / "upgrades/0.8.0.tar.xz", tmp_path)
     with started(tmp_path, None):
         tenant = settled(tmp_path, tenants=2).tenants[1]
         assert keelbox(tmp_path, "archive", "run", "--to=admin.toml/archive").returncode == 1

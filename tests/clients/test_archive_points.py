@@ -396,7 +396,7 @@ def test_a_put_back_is_seen_though_the_salt_is_harmed_too(labs: Labs, harm: str)
 
 
 @pytest.mark.bug("B1468")
-def test_an_archiver_that_starts_before_its_fleet_waits_to_give_its_archive_a_salt(labs: Labs) -> None:
+def test_an_archiver_may_start_before_its_fleet(labs: Labs) -> None:
     archive = Archive.beside(lab := labs.start(hosts=1))
     lab.kill(*lab.replicas)
     stopped, archiver = (archive.start("--timeout=1s", "--every=1s") for _ in range(2))
@@ -406,14 +406,6 @@ def test_an_archiver_that_starts_before_its_fleet_waits_to_give_its_archive_a_sa
     lab.start(*lab.replicas)
     eventually("it runs", lambda: archive.attempt("archive", "list", lab.tenants[0].name).returncode == 0)
     assert (archive.folder / "keelbox-archive").read_bytes().startswith(b"keelbox archive 2")
-
-
-@pytest.mark.bug("B1468")
-def test_an_archive_that_is_made_during_an_upgrade_has_the_earlier_format(tmp_path: Path) -> None:
-    shutil.unpack_archive(RELEASES / "0.7.0.tar.xz", tmp_path)
-    with started(tmp_path, MADE_AT + HOUR):
-        succeeds(tmp_path, "archive", "run", "--once", f"--to={tmp_path}/new")
-    assert (tmp_path / "new/keelbox-archive").read_bytes().startswith(b"keelbox archive 1")
 
 
 @pytest.mark.bug("B1468", open="has been put back")

@@ -9,13 +9,13 @@ use keelbox_enclave::{
     Error,
     admin::{ARCHIVE_SERVICE, ArchiveReply, ArchiveRequest},
 };
-use keelbox_ledger_client::{ArchiveBook, ArchiveId, ArchiveNote, HostInfo, protocol::FIRST_GROUP};
+use keelbox_ledger_client::{ArchiveBook, ArchiveId, ArchiveNote, protocol::FIRST_GROUP};
 use keelbox_machine::level::Level;
 use keelbox_seal::Revocation;
 use keelbox_wire::rpc;
 use tokio::time::{sleep, timeout};
 
-use crate::{Admin, Place, QUESTION, RETRY};
+use crate::{Admin, Place, QUESTION};
 
 /// How often a running archiver tells the ledger so.
 pub(crate) const ATTENDANCE: Duration = Duration::from_secs(2);
@@ -48,7 +48,7 @@ impl Admin {
         let fresh = listed.iter().flatten().filter(|info| info.silence < QUESTION);
         let mut heard = Vec::from_iter(fresh.filter_map(|info| places.remove(&info.owner.host)));
         let missed = Vec::from_iter(places.keys().cloned());
-        if !missed.is_empty() && self.heard_level() >= Level::EIGHT {
+        if !missed.is_empty() {
             let asked = Vec::from_iter(
                 (1..groups).map(|group| timeout(QUESTION, self.ledger.host_silence(group, &missed))),
             );
@@ -64,29 +64,14 @@ impl Admin {
         rpc::Client::new(&self.node, &place.address, &place.peer(), ARCHIVE_SERVICE)
     }
 
-    pub async fn level(&self) -> Result<Level> {
-        if self.heard_level() < Level::EIGHT {
-            // The ledger says the level before its first answer.
-            self.of_ledger(self.ledger.hosts()).await?;
-        }
-        Ok(self.heard_level())
-    }
-
-    /// It is empty before level 8.
     pub async fn archive_book(&self) -> Result<ArchiveBook> {
-        match self.level().await? >= Level::EIGHT {
-            true => self.of_ledger(self.ledger.archive_book(FIRST_GROUP)).await,
-            false => Ok(ArchiveBook::default()),
-        }
+        self.of_ledger(self.ledger.archive_book(FIRST_GROUP)).await
     }
 
-    /// It does nothing before level 8.
     pub async fn note_archive(&self, archive: ArchiveId, note: ArchiveNote) -> Result<()> {
-        if self.heard_level() >= Level::EIGHT {
-            self.of_ledger_within(2 * QUESTION, self.ledger.note_archive(FIRST_GROUP, archive, note))
-                .await??;
-        }
-        Ok(())
+        Ok(self
+            .of_ledger_within(2 * QUESTION, self.ledger.note_archive(FIRST_GROUP, archive, note))
+            .await??)
     }
 
     /// Has deletions wait for an archiver whose `opening` of its archive is slow, or fails and may be tried again.
@@ -110,9 +95,6 @@ impl Admin {
 
     /// Keeps telling every group that this archive has a running archiver, and never returns.
     pub async fn attend(&self, archive: ArchiveId) {
-        while !self.level().await.is_ok_and(|level| level >= Level::EIGHT) {
-            sleep(RETRY).await;
-        }
         let tell = async |group| {
             loop {
                 let _ = self.ledger.note_archive(group, archive, ArchiveNote::Attended).await;
@@ -120,32 +102,6 @@ impl Admin {
             }
         };
         join_all((0..self.ledger.groups()).map(tell)).await;
-    }
-
-    /// Below level 8 a host knows of an archiver only once that has asked for its changes, and the next round may be far off.
-    /// This reports each time that some have `started`, and never returns.
-    pub async fn call_on_starting_hosts(&self, started: impl Fn()) {
-        let mut called = BTreeMap::new();
-        loop {
-            let mut hosts = self.ledger.hosts().await;
-            if self.heard_level() >= Level::EIGHT {
-                return std::future::pending().await;
-            }
-            hosts.retain(|it| it.silence < QUESTION && called.get(&it.owner.host) != Some(&it.owner.run));
-            let call = async |HostInfo { owner, .. }| {
-                let link = self.archive_link(&Place::from(&owner));
-                link.call(ArchiveRequest::Changes(None), QUESTION)
-                    .await
-                    .is_ok()
-                    .then_some((owner.host, owner.run))
-            };
-            let new = Vec::from_iter(join_all(hosts.into_iter().map(call)).await.into_iter().flatten());
-            if !new.is_empty() && !called.is_empty() {
-                started();
-            }
-            called.extend(new);
-            sleep(ATTENDANCE / 4).await;
-        }
     }
 
     /// For how long no archiver has read an archive, once that is overdue.
@@ -170,7 +126,7 @@ impl Admin {
         self.ledger.revocations().borrow().values().cloned().collect()
     }
 
-    /// From level 8 on. Whether the ledger has this tenant's chain, even if its name has been used again.
+    /// Whether the ledger has this tenant's chain, even if its name has been used again.
     pub async fn has_chain(&self, name: &TenantName, tenant: TenantId) -> Result<bool> {
         self.of_ledger(self.ledger.has_chain(name, tenant)).await
     }

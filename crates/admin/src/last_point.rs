@@ -8,12 +8,11 @@ use std::{collections::BTreeMap, time::Duration};
 use anyhow::Result;
 use futures::future::join_all;
 use keelbox_chain::Head;
-use keelbox_enclave::admin::{ArchiveReply, ArchiveRequest, Change, LastPoint, Mark, Order, Outcome};
+use keelbox_enclave::admin::{ArchiveReply, ArchiveRequest, Change, LastPoint, Mark};
 use keelbox_ledger_client::{ArchiveId, ArchiveNote};
-use keelbox_machine::level::Level;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 
-use crate::{Admin, ArchiveLink, Place, QUESTION, archiving::ATTENDANCE};
+use crate::{Admin, ArchiveLink, Place, QUESTION};
 
 /// An archiver that says nothing for this long has ended. It covers a restart.
 const SILENCE: Duration = Duration::from_secs(10);
@@ -35,17 +34,14 @@ pub(crate) struct Vigil<'a> {
     links: BTreeMap<Place, ArchiveLink>,
     /// What the running archivers were last asked to have, if there were any.
     awaited: Option<Mark>,
-    /// When it last waited for a round below level 8. That archiver may hear of the level's rise later than we do.
-    round_awaited_at: Option<Instant>,
 }
 
 const NOT_STORED: &str = "a running archiver has not stored its last writes: see that one's log";
 const NOT_SERVED: &str = "no host serves it, and the archive may lack its last writes: start its hosts";
-const NO_ROUND: &str = "the archive may lack its last writes: finish the upgrade, or stop its writers and run `keelbox archive run --once`";
 
 impl<'a> Vigil<'a> {
     pub fn new(admin: &'a Admin) -> Self {
-        Self { admin, notes: BTreeMap::new(), links: BTreeMap::new(), awaited: None, round_awaited_at: None }
+        Self { admin, notes: BTreeMap::new(), links: BTreeMap::new(), awaited: None }
     }
 
     /// What to order once the wait is over. The hold may have lapsed by the time that it arrives.
@@ -62,14 +58,7 @@ impl<'a> Vigil<'a> {
             if head.descriptor().holders().all(|host| admin.is_revoked(host)) {
                 return Ok(());
             }
-            let obstacle = match admin.heard_level() >= Level::EIGHT {
-                true => self.obstacle(head).await?,
-                false => {
-                    self.round_awaited_at = self.awaits_a_round(head).await.then(Instant::now);
-                    self.round_awaited_at.map(|_| NO_ROUND)
-                }
-            };
-            let Some(obstacle) = obstacle else { return Ok(()) };
+            let Some(obstacle) = self.obstacle(head).await? else { return Ok(()) };
             let setback = format!(
                 "{name} is not deleted, since {obstacle}. To give them up, add --skip-archive, or `skip_archive` in the API"
             );
@@ -104,9 +93,9 @@ impl<'a> Vigil<'a> {
                 archives.extend(more);
             }
         }
-        self.awaited = (!archives.is_empty()).then(|| Mark::new(head, head.version(), admin.heard_level()));
+        self.awaited = (!archives.is_empty()).then(|| Mark::new(head, head.version()));
         let Some(mark) = self.awaited else {
-            return Ok(self.round_awaited_at.filter(|at| at.elapsed() < SILENCE).map(|_| NOT_STORED));
+            return Ok(None);
         };
         let request = ArchiveRequest::LastPoint { name: name.clone(), tenant: head.tenant(), mark, archives };
         let replies = self.ask(&hosts, &request).await;
@@ -155,60 +144,6 @@ impl<'a> Vigil<'a> {
             }
         }
         Ok(running)
-    }
-
-    /// Below level 8 no archiver can be hurried, and only an owner of this release can hold the writes.
-    async fn awaits_a_round(&mut self, head: &Head) -> bool {
-        if !self.is_archived(head).await {
-            // Hosts that have just started have yet to hear of a running archiver.
-            sleep(ATTENDANCE).await;
-            if !self.is_archived(head).await {
-                return false;
-            }
-        }
-        let (name, owner) = (head.descriptor().name.clone(), Place::from(&head.descriptor().owner));
-        if self.admin.speaks(Level::EIGHT, &owner.peer(), &owner.address).await {
-            // A deletion that is sure to fail holds no writes.
-            if self.is_unstored(head).await {
-                return true;
-            }
-            let hold = ArchiveRequest::LastPoint {
-                name,
-                tenant: head.tenant(),
-                mark: Mark::NONE,
-                archives: Vec::new(),
-            };
-            if !matches!(self.ask(&[owner], &hold).await[..], [ArchiveReply::LastPoint(LastPoint::Stored)]) {
-                return true;
-            }
-        }
-        self.is_unstored(head).await
-    }
-
-    /// Whether an archiver has called the owner, or one of a few other hosts, since that started.
-    async fn is_archived(&self, head: &Head) -> bool {
-        let hosts = [vec![Place::from(&head.descriptor().owner)], self.other_hosts(head).await].concat();
-        let reports =
-            join_all(Vec::from_iter(hosts.iter().map(|it| self.admin.order(it, Order::Report, QUESTION))))
-                .await;
-        reports.iter().any(|it| matches!(it, Ok(Outcome::Report(report)) if report.archive_lag.is_some()))
-    }
-
-    /// An owner keeps naming a tenant until it hears that its head is stored.
-    async fn is_unstored(&mut self, head: &Head) -> bool {
-        let owner = [Place::from(&head.descriptor().owner)];
-        let mut since = None;
-        for should_be_named in [true, false] {
-            match self.ask(&owner, &ArchiveRequest::Changes(since)).await.pop() {
-                Some(ArchiveReply::Changes { cursor, tenants, .. })
-                    if tenants.iter().any(|it| it.tenant == head.tenant()) == should_be_named =>
-                {
-                    since = Some(cursor)
-                }
-                _ => return true,
-            }
-        }
-        false
     }
 
     async fn other_hosts(&self, head: &Head) -> Vec<Place> {

@@ -12,9 +12,8 @@ use keelbox_admin::Admin;
 use keelbox_chain::{Head, HostName};
 use keelbox_enclave::admin::Mark;
 use keelbox_ledger_client::ArchiveNote;
-use keelbox_machine::level::Level;
 use tokio::{
-    sync::{Notify, OnceCell, Semaphore, watch},
+    sync::{OnceCell, Semaphore, watch},
     time::{Instant, sleep, timeout, timeout_at},
 };
 
@@ -33,8 +32,6 @@ const SHARDS_AT_ONCE: usize = 8;
 /// The least and the most time that a shard has for large copies, and again for pruning, before it commits.
 const SLICE: (Duration, Duration) = (Duration::from_millis(250), Duration::from_secs(30));
 const RETRY: Duration = Duration::from_millis(250);
-/// A host that has started has its tenants back by then.
-const SETTLING: Duration = Duration::from_secs(5);
 /// After so many missed rounds, and at least that long, `status` no longer speaks for the archive.
 const OVERDUE: (u32, Duration) = (3, Duration::from_secs(10));
 
@@ -198,32 +195,28 @@ impl<'a> Archiver<'a> {
                 !awaited.is_empty()
             });
         };
-        let started = Notify::new();
         tokio::select! {
             biased;
-            () = self.admin.call_on_starting_hosts(|| started.notify_one()) => Ok(()),
             () = self.admin.attend(archive.location) => Ok(()),
             never = deletions::listen(self.admin, archive.location, hear) => match never {},
-            replaced = self.make_rounds(awaited, &started, report) => replaced,
+            replaced = self.make_rounds(awaited, report) => replaced,
         }
     }
 
-    /// The `awaited` tenants are about to be deleted, and get their points at once. A host that has `started` counts its
-    /// lag from our call, so that brings a round, and another for the tenants that were still booting.
+    /// The `awaited` tenants are about to be deleted, and get their points at once.
     async fn make_rounds(
         &mut self,
         mut awaited: watch::Receiver<BTreeSet<Key>>,
-        started: &Notify,
         report: impl Fn(&Round),
     ) -> Result<()> {
-        let (mut due, mut gap) = (Instant::now(), self.settings.every);
+        let mut due = Instant::now();
         loop {
             // Rounds in between are only for those, and to carry on with large copies and prunings.
             let urgent = awaited.borrow_and_update().clone();
             self.awaited = urgent.clone();
             let is_due = Instant::now() >= due;
             if is_due {
-                due = Instant::now() + std::mem::replace(&mut gap, self.settings.every);
+                due = Instant::now() + self.settings.every;
             }
             let round = self
                 .round(|key, mark, entry| {
@@ -234,11 +227,7 @@ impl<'a> Archiver<'a> {
                 .unless_replaced()?;
             report(&round);
             if !round.has_more {
-                tokio::select! {
-                    biased;
-                    () = started.notified() => (due, gap) = (Instant::now(), gap.min(SETTLING)),
-                    _ = timeout_at(due, awaited.changed()) => {}
-                }
+                let _ = timeout_at(due, awaited.changed()).await;
             }
         }
     }
@@ -250,10 +239,7 @@ impl<'a> Archiver<'a> {
         let note = |head: Head| {
             let name = &head.descriptor().name;
             if !head.is_deleted() && self.settings.share.has(self.archive.shard_of(name)) {
-                owed.insert(
-                    (name.clone(), head.tenant()),
-                    Mark::new(&head, head.version(), self.admin.heard_level()),
-                );
+                owed.insert((name.clone(), head.tenant()), Mark::new(&head, head.version()));
             }
         };
         self.admin.visit_heads(note).await?;
@@ -303,9 +289,7 @@ impl<'a> Archiver<'a> {
     async fn lost_by_the_ledger(&self, listed: &BTreeMap<Key, Mark>) -> Result<Vec<anyhow::Error>> {
         let unlisted = self.fleet.served().into_keys().filter(|key| !listed.contains_key(key));
         let mut unlisted = BTreeSet::from_iter(unlisted);
-        if self.admin.heard_level() >= Level::EIGHT {
-            unlisted.extend(self.fleet.unserved().await?);
-        }
+        unlisted.extend(self.fleet.unserved().await?);
         unlisted.retain(|(name, _)| self.settings.share.has(self.archive.shard_of(name)));
         let fates = fates(self.admin, Vec::from_iter(unlisted)).await?;
         let lost = fates.iter().filter(|(_, fate)| matches!(fate, Fate::Unknown(_)));
@@ -367,14 +351,11 @@ impl<'a> Archiver<'a> {
             Err(error) => return Round { failures: vec![error], ..Round::default() },
         };
         let (now, began, served) = (self.admin.heard_time(), Instant::now(), self.fleet.served());
-        if self.admin.heard_level() >= Level::EIGHT {
-            let (decrees, hosts) =
-                (self.admin.heard_roster().decrees().to_vec(), self.admin.heard_revocations());
-            let mends = self.mended_at.is_none_or(|at| now.abs_diff(at) >= retention.between_looks());
-            match archive.add_orders(&decrees, &hosts, mends).await.context("the revocations") {
-                Ok(()) if mends => self.mended_at = Some(now),
-                outcome => round.failures.extend(outcome.err()),
-            }
+        let (decrees, hosts) = (self.admin.heard_roster().decrees().to_vec(), self.admin.heard_revocations());
+        let mends = self.mended_at.is_none_or(|at| now.abs_diff(at) >= retention.between_looks());
+        match archive.add_orders(&decrees, &hosts, mends).await.context("the revocations") {
+            Ok(()) if mends => self.mended_at = Some(now),
+            outcome => round.failures.extend(outcome.err()),
         }
         let turns = 4 * self.shards.len().div_ceil(SHARDS_AT_ONCE).max(1) as u32;
         let (calls, slice) = (Semaphore::new(CALLS_AT_ONCE), (*every / turns).clamp(SLICE.0, SLICE.1));
@@ -412,12 +393,11 @@ impl<'a> Archiver<'a> {
         };
         let rounds = stream::iter(&mut self.shards).map(tend).buffer_unordered(SHARDS_AT_ONCE);
         rounds.collect::<Vec<_>>().await.into_iter().for_each(|of_shard| round.add(of_shard));
-        let tells_of_none = self.admin.heard_level() >= Level::EIGHT;
         let newest = |key: &Key| {
             let tended = self.shards.get(&archive.shard_of(&key.0)).filter(|tended| !tended.is_damaged)?;
             let Some((mark, time)) = tended.shard.entries.get(key).and_then(|it| it.newest) else {
                 // Its host may still go by an archive that has been emptied, or by another.
-                return (tended.is_read && tells_of_none).then_some((Mark::NONE, Duration::MAX));
+                return tended.is_read.then_some((Mark::NONE, Duration::MAX));
             };
             Some((
                 mark,
@@ -447,10 +427,9 @@ impl<'a> Archiver<'a> {
         for (key, (owner, _)) in self.shards.values().flat_map(|it| &it.unserved) {
             more.entry(Some(owner)).or_default().push(key);
         }
-        let location = (self.admin.heard_level() >= Level::EIGHT).then_some(archive.location);
         // The hosts are not told of points that will be erased, so their alert fires.
         match archive.require_lasting() {
-            Ok(()) => self.fleet.report(location, &more, newest).await,
+            Ok(()) => self.fleet.report(archive.location, &more, newest).await,
             Err(expiry) => round.expiry = Some(expiry),
         }
         round
@@ -556,17 +535,11 @@ impl Tended {
         is_wanted: impl Fn(&Key, Mark, Option<&Entry>) -> bool,
         round: &mut Round,
     ) -> Result<()> {
-        let owner = |key: &Key| {
-            InGroup(shared.served[key].1, shared.admin.ledger_group_of(&key.0), shared.admin.heard_level())
-        };
+        let owner = |key: &Key| InGroup(shared.served[key].1, shared.admin.ledger_group_of(&key.0));
         let wanted =
             keys.iter().filter(|key| is_wanted(key, shared.served[**key].0, self.shard.entries.get(**key)));
         let (wanted, mut draft) = (wanted.map(|key| (*key, owner(key))).collect(), self.shard.draft());
-        let copier = Copier {
-            calls: &shared.calls,
-            until: Instant::now() + shared.slice,
-            level: shared.admin.heard_level(),
-        };
+        let copier = Copier { calls: &shared.calls, until: Instant::now() + shared.slice };
         round.failures.extend(copier.copy_all(&self.shard, &mut draft, wanted).await?);
         let whole = draft.changes.iter().filter(|(_, entry)| entry.is_some_and(|entry| !entry.is_partial));
         let points = Vec::from_iter(whole.map(|(key, _)| key.clone()));
@@ -635,10 +608,7 @@ impl Tended {
         if !draft.changes.is_empty() {
             self.shard.commit(draft).await?;
         }
-        if shared.admin.heard_level() >= Level::EIGHT {
-            self.note_suspensions(&unserved).await?;
-        }
-        Ok(())
+        Ok(self.note_suspensions(&unserved).await?)
     }
 
     async fn note_suspensions(&mut self, unserved: &[(Key, Head)]) -> Result<(), Fault> {

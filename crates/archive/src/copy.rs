@@ -7,7 +7,6 @@ use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, stream};
 use keelbox_chain::Extent;
 use keelbox_enclave::admin::{Mark, Reached};
-use keelbox_machine::level::Level;
 use keelbox_region::Chunk;
 use tokio::{sync::Semaphore, time::Instant};
 
@@ -32,7 +31,6 @@ pub(crate) struct Copier<'a> {
     pub calls: &'a Semaphore,
     /// After this, a tenant gets one call, or none if it is known to need many.
     pub until: Instant,
-    pub level: Level,
 }
 
 impl Copier<'_> {
@@ -75,10 +73,8 @@ impl Copier<'_> {
                     continue;
                 };
                 page.previous = before.map(|entry| entry.page);
-                let point = page
-                    .points
-                    .last()
-                    .map(|point| (Mark::new(&point.head, point.version, self.level), point.time));
+                let point =
+                    page.points.last().map(|point| (Mark::new(&point.head, point.version), point.time));
                 let newest = point.or(before.and_then(|entry| entry.newest));
                 let page = draft.packer.add(format::encode(&page)).await?;
                 draft.changes.insert(

@@ -9,7 +9,6 @@ use std::{
 use futures::future::join_all;
 use keelbox_admin::{Admin, ArchiveLink};
 use keelbox_enclave::admin::{ArchiveReply, ArchiveRequest};
-use keelbox_machine::level::Level;
 use tokio::time::{sleep, timeout};
 
 use crate::{fleet::QUESTION, format::Key};
@@ -34,9 +33,7 @@ pub(crate) async fn listen(admin: &Admin, archive: [u8; 16], hear: impl Fn(BTree
             Ok(Ok(ArchiveReply::Awaited(names))) => names,
             _ => Vec::new(),
         };
-        if admin.heard_level() >= Level::EIGHT {
-            hear(join_all(links.values().map(ask)).await.into_iter().flatten().collect());
-        }
+        hear(join_all(links.values().map(ask)).await.into_iter().flatten().collect());
         sleep(PAUSE).await;
     }
 }

@@ -6,7 +6,6 @@ use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use keelbox_admin::Admin;
 use keelbox_chain::Head;
-use keelbox_machine::level::Level;
 use tokio::time::timeout;
 
 use crate::{copy::CALLS_AT_ONCE, format::Key};
@@ -40,8 +39,7 @@ async fn fate(admin: &Admin, (name, tenant): &Key) -> Result<Fate> {
     Ok(match admin.any_head(name).await? {
         None => Fate::Unknown(None),
         Some(head) if head.tenant() == *tenant && !head.is_deleted() => Fate::Alive(head),
-        // Below level 8 the ledger cannot be asked about a name's earlier tenants.
-        Some(head) if head.tenant() == *tenant || admin.heard_level() < Level::EIGHT => Fate::Deleted,
+        Some(head) if head.tenant() == *tenant => Fate::Deleted,
         Some(_) if admin.has_chain(name, *tenant).await? => Fate::Deleted,
         other => Fate::Unknown(other),
     })

@@ -10,7 +10,7 @@ use futures::future::{join_all, try_join_all};
 use keelbox_admin::{Admin, ArchiveLink, Place};
 use keelbox_chain::{Extent, HostName, TenantName};
 use keelbox_enclave::admin::{ArchiveReply, ArchiveRequest, Cursor, Listed, Mark, Reached};
-use keelbox_machine::{Machine, level::Level};
+use keelbox_machine::Machine;
 use keelbox_region::Chunk;
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -74,10 +74,10 @@ impl Fleet {
     }
 
     /// Tells each host the mark and age of its tenants' newest points, and of `more` than it has named. Those under no
-    /// host are for all. From level 8 on, it says in which `archive`.
+    /// host are for all.
     pub async fn report(
         &self,
-        archive: Option<[u8; 16]>,
+        archive: [u8; 16],
         more: &BTreeMap<Option<&HostName>, Vec<&Key>>,
         newest: impl Fn(&Key) -> Option<(Mark, Duration)>,
     ) {
@@ -88,12 +88,8 @@ impl Fleet {
             let keys = BTreeSet::from_iter(host.named.iter().chain(more));
             let points = Vec::from_iter(keys.into_iter().filter_map(point));
             if !points.is_empty() {
-                let request = match archive {
-                    Some(archive) => ArchiveRequest::StoredIn(archive, points),
-                    None => ArchiveRequest::Stored(points),
-                };
                 // A host that has missed this names those tenants again.
-                let _ = host.call(request, QUESTION).await;
+                let _ = host.call(ArchiveRequest::StoredIn(archive, points), QUESTION).await;
             }
         };
         join_all(self.0.values().map(tell)).await;
@@ -140,20 +136,17 @@ impl Host {
     }
 }
 
-/// A host, as the owner of a tenant of this ledger group, in a fleet of this level.
-pub(crate) struct InGroup<'a>(pub &'a Host, pub usize, pub Level);
+/// A host, as the owner of a tenant of this ledger group.
+pub(crate) struct InGroup<'a>(pub &'a Host, pub usize);
 
 impl crate::copy::Owner for InGroup<'_> {
     async fn copy(&self, (name, tenant): &Key, have: Vec<Extent>) -> Result<(Vec<Chunk>, Reached)> {
-        let (&Self(host, group, level), began) = (self, Instant::now());
+        let (&Self(host, group), began) = (self, Instant::now());
         let has_failed = host.slow_failures.lock().get(&group) >= Some(&SLOW_FAILURES.0);
         ensure!(!has_failed, "{} has failed too often in this round", host.place.host);
         let (name, tenant) = (name.clone(), *tenant);
         #[expect(clippy::disallowed_methods, reason = "it can only make a point claim less")]
-        let request = match level >= Level::EIGHT {
-            true => ArchiveRequest::CopyAt { name, tenant, have, clock: Machine::os().wall_time() },
-            false => ArchiveRequest::Copy { name, tenant, have },
-        };
+        let request = ArchiveRequest::CopyAt { name, tenant, have, clock: Machine::os().wall_time() };
         let reply = host.call(request, COPY).await;
         if reply.is_err() && began.elapsed() > SLOW_FAILURES.1 {
             *host.slow_failures.lock().entry(group).or_default() += 1;

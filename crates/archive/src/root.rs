@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use keelbox_machine::{Machine, level::Level};
+use keelbox_machine::Machine;
 use object_store::ObjectStore;
 
 use crate::{
@@ -40,13 +40,8 @@ impl Archive {
         Self::unread(store).with_root().await
     }
 
-    /// For writing. It makes an archive unless there is one, and only then awaits the fleet's `level`.
-    pub async fn open_or_create(
-        location: &Location,
-        terms: &Terms<'_>,
-        level: impl Future<Output = Result<Level>>,
-        patience: Duration,
-    ) -> Result<Self> {
+    /// For writing. It makes an archive unless there is one.
+    pub async fn open_or_create(location: &Location, terms: &Terms<'_>, patience: Duration) -> Result<Self> {
         let opened = async {
             let location = location.clone();
             let reach = move || {
@@ -56,8 +51,7 @@ impl Archive {
                 Self::at(&location, patience)
             };
             let archive = Machine::os().blocking(reach).await?;
-            let is_salted = archive.is_blank().await? && level.await? >= Level::EIGHT;
-            archive.create(terms, is_salted.then(|| Machine::os().random())).await.map(Self::salted)
+            archive.create(terms, Machine::os().random()).await.map(Self::salted)
         };
         opened.await.with_context(|| format!("cannot archive to {location}"))
     }
@@ -95,7 +89,7 @@ impl Archive {
     }
 
     /// The root comes last, so an archive that has one must have a manifest in every shard.
-    pub(crate) async fn create(self, terms: &Terms<'_>, salt: Option<Salt>) -> Result<Self> {
+    pub(crate) async fn create(self, terms: &Terms<'_>, salt: Salt) -> Result<Self> {
         let root = Root {
             shards: terms.shards,
             fleet: format::digest(terms.fleet),
@@ -107,7 +101,7 @@ impl Archive {
                 self.put_new(&manifest.path(), format::wrap(&manifest)).await.map(drop)
             };
             stream::iter(0..root.shards).map(Ok).try_for_each_concurrent(REQUESTS_AT_ONCE, begin).await?;
-            self.put_new(&ROOT.into(), root.wrap(salt)).await?;
+            self.put_new(&ROOT.into(), root.wrap(Some(salt))).await?;
         }
         let archive = self.reopen().await?;
         ensure!(archive.root.fleet == root.fleet, "it is the archive of a fleet with another authority.toml");

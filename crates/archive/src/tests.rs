@@ -7,8 +7,7 @@ use futures::{TryStreamExt, future::join_all};
 use keelbox_chain::{
     Descriptor, Extent, Head, Point, Record, RunId, SegmentId, SigningKey, TenantId, Version,
 };
-use keelbox_enclave::admin::{Mark, Reached};
-use keelbox_machine::level::Level;
+use keelbox_enclave::admin::Reached;
 use keelbox_region::Chunk;
 use object_store::{
     ObjectStore, ObjectStoreExt,
@@ -121,7 +120,7 @@ impl Owner for &Tenant {
 }
 
 async fn new_archive() -> Archive {
-    Archive::unread(Arc::new(InMemory::new())).create(&TERMS, None).await.unwrap()
+    Archive::unread(Arc::new(InMemory::new())).create(&TERMS, [1; 16]).await.unwrap()
 }
 
 fn slow(archive: &Archive, millis: u64) -> Archive {
@@ -140,8 +139,7 @@ fn slow(archive: &Archive, millis: u64) -> Archive {
 async fn round(shard: &mut Shard, tenants: &[Tenant], millis: u64) -> Result<Vec<(Key, u64)>, Fault> {
     shard.catch_up().await?;
     let (calls, mut draft) = (Semaphore::new(2), shard.draft());
-    let copier =
-        Copier { calls: &calls, level: Level::NEWEST, until: Instant::now() + Duration::from_millis(millis) };
+    let copier = Copier { calls: &calls, until: Instant::now() + Duration::from_millis(millis) };
     copier.copy_all(shard, &mut draft, tenants.iter().map(|it| (&it.key, it)).collect()).await?;
     let made = draft
         .changes
@@ -341,14 +339,9 @@ async fn verifying_finds_any_object_that_is_damaged_cut_swapped_or_missing() {
 #[tokio::test]
 async fn a_pruning_removes_what_a_kill_left_in_a_folder_and_nothing_else() {
     let folder = tempfile::tempdir().unwrap();
-    let archive = Archive::open_or_create(
-        &Location::Folder(folder.path().into()),
-        &TERMS,
-        async { Ok(Level::EIGHT) },
-        Duration::MAX,
-    )
-    .await
-    .unwrap();
+    let archive = Archive::open_or_create(&Location::Folder(folder.path().into()), &TERMS, Duration::MAX)
+        .await
+        .unwrap();
     let mut shard = Shard::unread(&archive, 0);
     round(&mut shard, &[Tenant::new(0, 0)], 1000).await.unwrap();
     let file =
@@ -420,10 +413,8 @@ async fn the_right_point_is_chosen_though_their_times_touch_or_overlap() {
     let (mut shard, tenant) = (new_archive().await.shard(0).await.unwrap(), Tenant::new(0, 0));
     // The third was made while the ledger was in doubt about the time.
     for times in [[100, 110], [110, 120], [200, 1200], [300, 310]] {
-        let (copier, mut draft) = (
-            Copier { calls: &Semaphore::new(1), level: Level::NEWEST, until: Instant::now() },
-            shard.draft(),
-        );
+        let (copier, mut draft) =
+            (Copier { calls: &Semaphore::new(1), until: Instant::now() }, shard.draft());
         copier.copy_all(&shard, &mut draft, vec![(&tenant.key, Dated(&tenant, times))]).await.unwrap();
         shard.commit(draft).await.unwrap();
     }
@@ -467,14 +458,6 @@ async fn a_commit_counts_though_another_archiver_catches_up_at_any_request_of_it
         };
         tokio::try_join!(round(&mut shard, &tenants, 1000), catch_up).unwrap();
     }
-}
-
-/// B1069. The earlier point may have been made while the tenant was suspended.
-#[tokio::test]
-async fn a_point_from_before_level_8_is_never_taken_for_current() {
-    let marks =
-        [Level::OLDEST, Level::EIGHT].map(|it| Mark::new(&Tenant::new(0, 0).head, Version::EMPTY, it));
-    assert_ne!(marks[0], marks[1]);
 }
 
 #[tokio::test(start_paused = true)]

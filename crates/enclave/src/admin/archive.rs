@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use keelbox_chain::{Digest, Extent, Head, Point, RunId, TenantId, TenantName, Version};
 use keelbox_ledger_client::ArchiveId;
-use keelbox_machine::level::Level;
 use keelbox_region::Chunk;
 use serde::{Deserialize, Serialize};
 
@@ -15,22 +14,35 @@ pub const ARCHIVE_SERVICE: &str = "archive";
 pub enum ArchiveRequest {
     /// The tenants that have changed since the reply which gave this cursor, or that no archive is known to have.
     Changes(Option<Cursor>),
-    /// The next bytes that the tenant's newest version needs, beyond those that the archive has.
-    Copy { name: TenantName, tenant: TenantId, have: Vec<Extent> },
-    /// The archive has points of these marks and ages. It moves only a gauge.
+    /// This and `Stored` were level 7's, and only keep their places.
+    Copy {
+        name: TenantName,
+        tenant: TenantId,
+        have: Vec<Extent>,
+    },
     Stored(Vec<(TenantName, Mark, Duration)>),
-    /// Level 8. The tenants that the host takes for its own, and does not serve.
+    /// The tenants that the host takes for its own, and does not serve.
     Unserved,
-    /// Level 8. `Copy`, with what the archiver's wall clock says.
-    CopyAt { name: TenantName, tenant: TenantId, have: Vec<Extent>, clock: Duration },
-    /// Level 8. The tenants whose deletion waits for a point in this archive.
+    /// The next bytes that the tenant's newest version needs, beyond those that the archive has. `clock` is the archiver's.
+    CopyAt {
+        name: TenantName,
+        tenant: TenantId,
+        have: Vec<Extent>,
+        clock: Duration,
+    },
+    /// The tenants whose deletion waits for a point in this archive.
     Awaited(ArchiveId),
-    /// Level 8. The archives whose archivers have lately asked that.
+    /// The archives whose archivers have lately asked that.
     Archivers,
-    /// Level 8, for operators. Holds the tenant's writes for a moment, and has the archivers make a point. A host that does
+    /// For operators. Holds the tenant's writes for a moment, and has the archivers make a point. A host that does
     /// not serve it goes by `mark`, which is that of the ledger's head.
-    LastPoint { name: TenantName, tenant: TenantId, mark: Mark, archives: Vec<ArchiveId> },
-    /// Level 8. `Stored`, in this archive.
+    LastPoint {
+        name: TenantName,
+        tenant: TenantId,
+        mark: Mark,
+        archives: Vec<ArchiveId>,
+    },
+    /// This archive has points of these marks and ages.
     StoredIn(ArchiveId, Vec<(TenantName, Mark, Duration)>),
 }
 
@@ -90,12 +102,11 @@ impl Mark {
     /// No tenant has it.
     pub const NONE: Self = Self([0; 16]);
 
-    /// From `level` 8 on, a suspension counts too. An earlier mark says nothing of that, so it equals no later one.
-    pub fn new(head: &Head, version: Version, level: Level) -> Self {
-        let suspension = (level >= Level::EIGHT).then(|| u8::from(head.descriptor().grants.is_suspended()));
+    /// An archive's marks from before level 8 say nothing of a suspension, so they equal none of these.
+    pub fn new(head: &Head, version: Version) -> Self {
+        let suspension = [u8::from(head.descriptor().grants.is_suspended())];
         let quota = head.descriptor().quota_bytes.to_le_bytes();
-        let digest =
-            Digest::of(&[&head.tenant().0[..], &version.digest.0, &quota, suspension.as_slice()].concat());
+        let digest = Digest::of(&[&head.tenant().0[..], &version.digest.0, &quota, &suspension].concat());
         Self(*digest.0.first_chunk().expect("a digest is longer than a mark"))
     }
 }

@@ -170,17 +170,7 @@ async fn archive(fleet: &Fleet, args: &Run) -> Result<()> {
     let usual = (access.hosts.len().div_ceil(SHARDS.0) as u32).clamp(SHARDS.1, MAX_SHARDS);
     let retention = Retention(args.keep.unwrap_or(USUAL_KEEP));
     let terms = Terms { shards: args.shards.unwrap_or(usual), fleet: &access.credential.ca, retention };
-    // An archiver may start before its fleet.
-    let level = async {
-        loop {
-            match admin.level().await {
-                Err(failure) if !args.once => complain(&[failure]),
-                level => return level,
-            }
-            tokio::time::sleep(Duration::from_secs(1)).await;
-        }
-    };
-    let opening = Archive::open_or_create(&args.to, &terms, level, fleet.timeout);
+    let opening = Archive::open_or_create(&args.to, &terms, fleet.timeout);
     let archive = if args.once { opening.await? } else { admin.attend_while(opening).await? };
     let shards = archive.shards();
     ensure!(

@@ -51,11 +51,7 @@ impl Supplier {
     pub async fn serve(self: Arc<Self>, caller: Caller, link: Link) {
         // A reply is in memory twice while it is encoded.
         let reply_bytes = |request: &_| {
-            if matches!(request, ArchiveRequest::Copy { .. } | ArchiveRequest::CopyAt { .. }) {
-                2 * COPY_BYTES
-            } else {
-                0
-            }
+            if matches!(request, ArchiveRequest::CopyAt { .. }) { 2 * COPY_BYTES } else { 0 }
         };
         let holds = Arc::new(Holds::new(self.held.clone()));
         let answer = |request| self.clone().answer(caller.clone(), holds.clone(), request);
@@ -70,8 +66,8 @@ impl Supplier {
     ) -> Result<ArchiveReply, Error> {
         match request {
             ArchiveRequest::Changes(cursor) => Ok(self.changes.since(cursor)),
-            ArchiveRequest::Copy { name, tenant, have } => {
-                self.copy(&caller, &holds, &name, tenant, &have, Duration::MAX).await
+            ArchiveRequest::Copy { .. } | ArchiveRequest::Stored(_) => {
+                Err(Error::Refused("this is a request of level 7".into()))
             }
             ArchiveRequest::CopyAt { name, tenant, have, clock } => {
                 self.copy(&caller, &holds, &name, tenant, &have, clock).await
@@ -83,13 +79,9 @@ impl Supplier {
                 .ask_for(caller, (name, tenant), mark, &archives)
                 .await
                 .map(ArchiveReply::LastPoint),
-            ArchiveRequest::Stored(points) => {
-                self.changes.note_stored(None, points);
-                Ok(ArchiveReply::Done)
-            }
             ArchiveRequest::StoredIn(archive, points) => {
                 self.last_points.note_stored(archive, &points);
-                self.changes.note_stored(Some(archive), points);
+                self.changes.note_stored(archive, points);
                 Ok(ArchiveReply::Done)
             }
             ArchiveRequest::Unserved => {

@@ -101,16 +101,14 @@ impl Changes {
         }
     }
 
-    pub fn note_stored(&self, archive: Option<ArchiveId>, points: Vec<(TenantName, Mark, Duration)>) {
+    pub fn note_stored(&self, archive: ArchiveId, points: Vec<(TenantName, Mark, Duration)>) {
         let mut table = self.table.lock();
         for (name, mark, age) in points {
             if let Some(row) = table.rows.get_mut(&name) {
                 let made = Instant::now().checked_sub(age).unwrap_or(row.safe_at);
-                if let Some(archive) = archive {
-                    let before = row.behind.remove(&archive).filter(|(had, _)| *had == mark);
-                    if mark != row.listed.mark {
-                        row.behind.insert(archive, before.unwrap_or((mark, Instant::now())));
-                    }
+                let before = row.behind.remove(&archive).filter(|(had, _)| *had == mark);
+                if mark != row.listed.mark {
+                    row.behind.insert(archive, before.unwrap_or((mark, Instant::now())));
                 }
                 // Until the first word of a tenant's points, its time was only a guess.
                 row.safe_at = if row.stored.replace(mark).is_some() { row.safe_at.max(made) } else { made };
@@ -143,7 +141,6 @@ impl Changes {
         let mut table = self.table.lock();
         table.looks += 1;
         let (now, look, mut before) = (Instant::now(), table.looks, std::mem::take(&mut table.rows));
-        let level = self.enclave.machine().levels.standing().fleet.level;
         let unserved = std::mem::take(&mut table.unserved);
         for report in self.enclave.report() {
             let mut row = before.remove(&report.name);
@@ -155,7 +152,7 @@ impl Changes {
                 table.unserved.insert(report.name.clone(), Unserved { is_booting, safe_at });
             }
             if let Some(head) = report.served.map(|served| served.head) {
-                let (generation, mark) = (head.generation().number, Mark::new(&head, head.version(), level));
+                let (generation, mark) = (head.generation().number, Mark::new(&head, head.version()));
                 let listed = Listed { name: report.name.clone(), tenant: head.tenant(), generation, mark };
                 let row = row.get_or_insert(Row {
                     listed: listed.clone(),

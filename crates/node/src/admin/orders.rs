@@ -6,7 +6,6 @@ use keelbox_chain::{
     Credential, Descriptor, FenceKind, Generation, Head, Label, MAX_CREDENTIALS, TenantName,
 };
 use keelbox_ledger_client::Verdict;
-use keelbox_machine::level::Level;
 use keelbox_seal::Secret;
 use tokio::time::timeout;
 
@@ -170,7 +169,7 @@ fn apply(
     match change.clone() {
         Change::NewSecret => next.sealed_secret = seal(Secret::generate(&env.machine)),
         Change::Quota { bytes } => next.quota_bytes = bytes,
-        Change::DeleteAt(mark) if mark != Mark::new(head, head.version(), Level::EIGHT) => {
+        Change::DeleteAt(mark) if mark != Mark::new(head, head.version()) => {
             return Err(Error::try_again("the tenant has changed since its last point"));
         }
         // An earlier release took secrets that leave a tombstone no room.

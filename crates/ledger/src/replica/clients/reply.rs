@@ -75,9 +75,7 @@ impl Connection<'_> {
 
     /// A client takes any reply to a read as proof that it has the roster, so this comes before each.
     fn tell_decrees(&self, sender: &mut Sender<ToClient>, told: &mut usize) -> io::Result<()> {
-        let levels = &self.incarnation.group.process.machine.levels;
-        let archives = self.peer.role == Role::Archiver && levels.allow(keelbox_machine::level::Level::EIGHT);
-        if self.peer.role != Role::Enclave && !self.peer.role.may(Power::Look) && !archives {
+        if !matches!(self.peer.role, Role::Enclave | Role::Archiver) && !self.peer.role.may(Power::Look) {
             return Ok(());
         }
         let news = self.incarnation.administrators().news(told);
