@@ -51,8 +51,9 @@ def test_a_recovery_at_a_time_does_not_guess_who_had_a_name(labs: Labs) -> None:
     archive.once()
     new = lose(labs, archive)
     assert name in new.failure("archive", "recover", "--at", at, f"--out={labs.folder}/out")
+    assert name in new.failure("archive", "recover", "--at", point["time"], f"--out={labs.folder}/out")
     assert not names(new.lab)
-    assert len(recover_all(new, "--at", point["time"])) == 1
+    new.recover(name, name, "--at", point["time"], "--id", point["id"])
 
 
 @pytest.mark.bug("B1063")
@@ -147,9 +148,10 @@ def test_a_ledger_that_lacks_the_date_does_not_void_the_dates_of_ids(labs: Labs)
 
 
 @pytest.mark.bug("B1260")
+@pytest.mark.bug("B1800")
 def test_a_recovery_at_a_time_leaves_out_the_tenants_that_came_later(labs: Labs) -> None:
-    archive = Archive.beside(lab := labs.start(hosts=1))
-    lab.insist(tenant := lab.tenants[0], "SET", "key", "of the first")
+    archive = Archive.beside(lab := labs.start(hosts=1, tenants=2))
+    tenant, kept = lab.tenants
     archive.once()
     time.sleep(2)
     at = now()
@@ -160,9 +162,9 @@ def test_a_recovery_at_a_time_leaves_out_the_tenants_that_came_later(labs: Labs)
     archive.once()
     new = lose(labs, archive)
     ran = new.attempt("archive", "recover", "--at", at, "--out", new.lab.folder / "secrets.json")
-    assert ran.returncode == 0 and "later is left out, since it was created after" in ran.stderr, ran.stderr
-    [back] = recover_all(new, "--at", at)
-    assert new.lab.insist(back, "GET", "key") == b"of the first"
+    assert ran.returncode == 1 and "later is left out, since it was created after" in ran.stderr, ran.stderr
+    assert f"cannot recover {tenant.name}: another tenant has had the name" in ran.stderr
+    assert names(new.lab) == {kept.name}
 
 
 @pytest.mark.bug("B1264")

@@ -5,7 +5,7 @@ import time
 
 import pytest
 import redis
-from archives import Archive
+from archives import Archive, tenant_in
 from disks import Disk
 from fleet import KEELBOX
 from installed import install
@@ -213,9 +213,37 @@ def test_a_name_whose_last_tenant_has_no_point_does_not_mean_the_one_before(
     archive = Archive.beside(lab := labs.start(hosts=1))
     lab.insist(first := lab.tenants[0], "SET", "key", "the first's")
     archive.once()
+    [listed] = archive.listed()
     lab.admin("tenant", "delete", first.name, "--yes")
     lab.admin("tenant", "create", first.name)
     if is_deleted:
         lab.admin("tenant", "delete", first.name, "--yes")
     assert "has no point" in archive.failure("tenant", "recover", first.name, "--as=back")
-    assert lab.insist(archive.recover(first.name, "back", "--at=now"), "GET", "key") == b"the first's"
+    assert "has no point" in archive.failure("tenant", "recover", first.name, "--as=back", "--at=now")
+    back = archive.recover(first.name, "back", "--at=now", "--id", listed["id"])
+    assert lab.insist(back, "GET", "key") == b"the first's"
+
+
+@pytest.mark.bug("B1800")
+def test_no_command_takes_an_earlier_tenant_for_the_last_of_its_name(labs: Labs) -> None:
+    archive, made, ids = Archive.beside(lab := labs.start(hosts=1, tenants=0)), [], []
+    for customer in "first", "second":
+        made.append(tenant_in(lab.admin("tenant", "create", "shop", "--json")))
+        lab.insist(made[-1], "SET", "wallet", customer)
+        ids.append(json.loads(lab.admin("tenant", "show", "shop", "--json"))["id"])
+        if customer == "first":
+            archive.once()
+            lab.admin("tenant", "delete", "shop", "--yes", "--skip-archive")
+    time.sleep(1)
+    at = now()
+    time.sleep(1)
+    # At first only the ledger knows of the second.
+    for _ in range(2):
+        for command in "archive forget shop --yes", f"tenant recover shop --as=back --at={at}":
+            said = archive.failure(*command.split())
+            assert all(it in said for it in [*ids, "--id"]), said
+        archive.once()
+    assert lab.insist(archive.recover("shop", "last"), "GET", "wallet") == b"second"
+    assert lab.insist(archive.recover("shop", "old", f"--at={at}", "--id", ids[0]), "GET", "wallet") == b"first"
+    assert "Erased 1 point" in archive.command("archive", "forget", "shop", "--yes", "--id", ids[0])
+    assert [it["id"] for it in archive.listed()] == ids[1:]

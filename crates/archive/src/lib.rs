@@ -23,6 +23,7 @@ pub mod format;
 mod history;
 mod location;
 mod mend;
+mod namesakes;
 mod packs;
 mod prune;
 mod read;
@@ -45,6 +46,7 @@ use object_store::{ObjectStore, path::Path};
 pub use crate::{
     archiver::{Archiver, Round, Settings, Share},
     location::Location,
+    namesakes::Namesakes,
     prune::Forgotten,
     read::{Found, Summary, Verified},
     reported::Reported,

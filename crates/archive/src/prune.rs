@@ -13,7 +13,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use futures::StreamExt;
-use keelbox_chain::TenantName;
+use keelbox_chain::{TenantId, TenantName};
 use tokio::time::{Duration, Instant, sleep};
 
 use crate::{
@@ -285,25 +285,26 @@ pub struct Forgotten {
 }
 
 impl Archive {
-    /// Erases every tenant that has had the name. Whatever shares an object with them is first moved.
-    pub async fn forget(&self, name: &TenantName) -> Result<Forgotten> {
+    /// Erases one tenant, and ends any erasure in its shard that was interrupted. Whatever shares an object with it is first moved.
+    pub async fn forget(&self, name: &TenantName, id: Option<TenantId>) -> Result<Forgotten> {
         let (mut shard, mut forgotten) = (self.shard(self.shard_of(name)).await?, Forgotten::default());
         // Forgetting is also the way to be rid of a damaged tenant.
         match shard.catch_up().await {
             Ok(_) | Err(Fault::Damage(..)) => {}
             Err(fault) => return Err(fault.into()),
         }
-        // An earlier call may have been interrupted.
+        let listed = |shard: &Shard| shard.named(name).into_iter().find(|((_, other), _)| Some(*other) == id);
         ensure!(
-            !shard.named(name).is_empty() || !shard.manifest.tainted.is_empty(),
-            "the archive has no tenant named {name}"
+            listed(&shard).is_some() || !shard.manifest.tainted.is_empty(),
+            "the archive has no tenant named {name}{}",
+            id.map(|id| format!(" with the id {id}")).unwrap_or_default()
         );
         let (mut pruning, mut budget, mut waits) = (None, u64::MAX, 0);
         let (replaced, size) = (shard.manifest.path(), shard.packs.size().await?);
-        while !shard.named(name).is_empty() || !shard.manifest.tainted.is_empty() {
+        while listed(&shard).is_some() || !shard.manifest.tainted.is_empty() {
             let step = async {
-                if !shard.named(name).is_empty() {
-                    unlist(&mut shard, name, &mut forgotten).await?;
+                if let Some(tenant) = listed(&shard) {
+                    unlist(&mut shard, tenant, &mut forgotten).await?;
                 } else if let Some(running) = &mut pruning {
                     if Pruning::step(running, &mut shard, Instant::now() + SHORT_STEP).await? {
                         (budget, pruning) = (running.budget, None);
@@ -338,9 +339,9 @@ impl Archive {
     }
 }
 
-/// Takes a name out of the index, and taints the packs that have its bytes.
-async fn unlist(shard: &mut Shard, name: &TenantName, forgotten: &mut Forgotten) -> Result<(), Fault> {
-    let (tenants, mut draft) = (shard.named(name), shard.draft());
+/// Takes a tenant out of the index, and taints the packs that have its bytes.
+async fn unlist(shard: &mut Shard, tenant: (Key, Entry), forgotten: &mut Forgotten) -> Result<(), Fault> {
+    let (tenants, mut draft) = ([tenant], shard.draft());
     // A commit that fails may have taken effect, and nothing is then left to count.
     *forgotten = Forgotten::default();
     for history in shard.packs.histories(&tenants).await {

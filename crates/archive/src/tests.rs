@@ -281,8 +281,10 @@ async fn forgetting_leaves_no_byte_even_of_thinned_points_and_can_be_killed() {
         }
         traces.push(gone.signer.public_key().0[..16].to_vec());
         let before = join_all(tenants[1..].iter().map(|tenant| check(&archive, tenant))).await;
-        let _ = timeout(Duration::from_millis(2 * seed), slow(&archive, 1).forget(&gone.key.0)).await;
-        let _ = archive.forget(&gone.key.0).await;
+        let _ =
+            timeout(Duration::from_millis(2 * seed), slow(&archive, 1).forget(&gone.key.0, Some(gone.key.1)))
+                .await;
+        let _ = archive.forget(&gone.key.0, Some(gone.key.1)).await;
         for bytes in objects(&archive).await.values() {
             assert!(!bytes.windows(16).any(|it| traces.iter().any(|trace| trace == it)), "seed {seed}");
         }

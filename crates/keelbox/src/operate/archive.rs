@@ -10,7 +10,7 @@ use keelbox_archive::{
     Archive, Archiver, Fault, Found, Location, MAX_SHARDS, Orders, Reported, Retention, Round, Settings,
     Shard, Share, Summary, Terms, Verified,
 };
-use keelbox_chain::{Point, TenantName};
+use keelbox_chain::{Point, TenantId, TenantName};
 use keelbox_node::process;
 use serde_json::json;
 
@@ -57,10 +57,13 @@ pub enum Command {
     },
     /// Recover every tenant of a lost fleet into a new one, or those of some lost hosts
     Recover(recover_all::Args),
-    /// Erase every point of a name, for good; needs no fleet
+    /// Erase every point of a tenant, for good; needs no fleet
     #[command(after_help = "Example:\n  keelbox archive forget acme --from s3://backups/fleet --yes")]
     Forget {
         name: TenantName,
+        /// Which tenant, if several have had the name
+        #[arg(long)]
+        id: Option<TenantId>,
         #[command(flatten)]
         archive: Source,
         /// Confirm
@@ -135,34 +138,39 @@ pub async fn run(fleet: &Fleet, command: Command) -> Result<()> {
             let (admin, access) = fleet.as_administrator()?;
             recover_all::run(&admin, &access, &args).await
         }
-        Command::Forget { name, archive, yes } => {
+        Command::Forget { name, id, archive, yes } => {
             let archive = archive.open(fleet).await?;
             ensure!(yes, "this erases every point of {name} for good; add --yes to do it");
-            if let Some((admin, reported)) = ask_if_named(fleet, &archive).await {
-                let shard = archive.shard(archive.shard_of(&name)).await?;
-                if reported.is_ahead_of(&shard) {
-                    shard.report_put_back(&admin, admin.heard_time()).await?;
-                }
-            }
-            let forgotten = waiting(format!("erasing {name}"), archive.forget(&name)).await?;
-            ensure!(
-                !forgotten.has_versions,
-                "{name} is out of the archive, but not erased, since the bucket keeps versions of deleted objects; remove \
-                 the noncurrent versions under shards/{:04}/",
-                archive.shard_of(&name)
-            );
-            say!(
-                "Erased {} of {name}. If that tenant still exists, an archiver copies it afresh.",
-                counted(forgotten.points, "point")
-            );
-            if forgotten.is_partial {
-                say!(
-                    "Damage hid some of its bytes, which stay until the objects that hold them are mostly dead."
-                );
-            }
-            Ok(())
+            forget(fleet, &archive, &name, id).await
         }
     }
+}
+
+async fn forget(fleet: &Fleet, archive: &Archive, name: &TenantName, id: Option<TenantId>) -> Result<()> {
+    let (asked, mut in_fleet) = (ask_if_named(fleet, archive).await, None);
+    let shard = archive.shard(archive.shard_of(name)).await?;
+    if let Some((admin, reported)) = asked {
+        if reported.is_ahead_of(&shard) {
+            shard.report_put_back(&admin, admin.heard_time()).await?;
+        }
+        in_fleet = admin.any_head(name).await.ok().flatten().map(|head| head.tenant());
+    }
+    let id = if id.is_some() { id } else { shard.namesakes(name, in_fleet).only()? };
+    let forgotten = waiting(format!("erasing {name}"), archive.forget(name, id)).await?;
+    ensure!(
+        !forgotten.has_versions,
+        "{name} is out of the archive, but not erased, since the bucket keeps versions of deleted objects; remove \
+         the noncurrent versions under shards/{:04}/",
+        archive.shard_of(name)
+    );
+    say!(
+        "Erased {} of {name}. If that tenant still exists, an archiver copies it afresh.",
+        counted(forgotten.points, "point")
+    );
+    if forgotten.is_partial {
+        say!("Damage hid some of its bytes, which stay until the objects that hold them are mostly dead.");
+    }
+    Ok(())
 }
 
 async fn archive(fleet: &Fleet, args: &Run) -> Result<()> {

@@ -5,9 +5,8 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use futures::{FutureExt, StreamExt, TryStreamExt, future::BoxFuture};
 use keelbox_admin::{Admin, Code, Contents, Created, IdempotencyKey, NewTenant};
-use keelbox_archive::{Archive, Found, Location, Shard};
-use keelbox_chain::{Head, HostName, Point, TenantName};
-use keelbox_machine::level::Level;
+use keelbox_archive::{Archive, Found, Location};
+use keelbox_chain::{Head, HostName, Point, TenantId, TenantName};
 use serde::Serialize;
 
 use super::{
@@ -33,6 +32,9 @@ pub struct Recover {
     /// Take the last point at or before this, such as 2027-01-05T14:00:00Z or "10min ago" [default: the newest]
     #[arg(long, value_name = "TIME", value_parser = moment::parse)]
     at: Option<u64>,
+    /// Which tenant, if several have had the name [default: the last]
+    #[arg(long)]
+    id: Option<TenantId>,
     #[command(flatten)]
     new: New,
 }
@@ -75,7 +77,7 @@ struct Recovered<'a> {
     time: Option<String>,
 }
 
-pub async fn recover(admin: &Admin, Recover { name, from, at, new }: &Recover) -> Result<()> {
+pub async fn recover(admin: &Admin, Recover { name, from, at, id, new }: &Recover) -> Result<()> {
     if let Location::Folder(path) = from
         && path.is_file()
     {
@@ -89,6 +91,11 @@ pub async fn recover(admin: &Admin, Recover { name, from, at, new }: &Recover) -
             Code::NoSuchTenant
                 .saying(format!("{from} is a backup of {}, not of {name}", head.descriptor().name))
         );
+        ensure!(
+            id.is_none_or(|id| id == head.tenant()),
+            Code::NoSuchTenant
+                .saying(format!("{from} is a backup of the {name} whose id is {}", head.tenant()))
+        );
         return new
             .make(admin, None, &head, None, || backup::open(path).map(|it| it.map(Contents::from)).boxed())
             .await;
@@ -97,41 +104,25 @@ pub async fn recover(admin: &Admin, Recover { name, from, at, new }: &Recover) -
     let reported = archive.reported_to(admin).await?;
     let shard = archive.shard(archive.shard_of(name)).await?;
     archive::require_current(&reported, &shard, name, *at)?;
-    let found = archive::find(&shard, from, name).await?;
-    let point = choose(&found, name, *at)?;
-    if at.is_none() {
-        require_no_successor(admin, &shard, &point.head).await?;
+    // A tenant that has the new name is an earlier run's, or else this run fails.
+    let last = admin.any_head(name).await?.filter(|last| last.is_deleted() || new.name != *name);
+    let namesakes = shard.namesakes(name, last.as_ref().map(Head::tenant));
+    let found = archive::find(&shard, from, name).await?.only(id.or(namesakes.last()).as_slice());
+    match id {
+        Some(id) => ensure!(
+            !found.points().is_empty(),
+            Code::NoSuchTenant
+                .saying(format!("{from} has no point of a tenant named {name} with the id {id}"))
+        ),
+        None => ensure!(found.choose(*at).is_some() || !namesakes.are_several(), namesakes.lack_of_a_point()),
     }
+    let point = choose(&found, name, *at)?;
     output::complain(&archive::uphold_revocations(admin, &archive).await?);
-    if found.points().iter().any(|other| other.head.tenant() != point.head.tenant()) {
-        eprintln!(
-            "Several tenants have been named {name}, and this is {}. `keelbox archive list {name}` shows them all.",
-            point.head.tenant()
-        );
+    if id.is_none() && namesakes.are_several() {
+        eprintln!("Several tenants have been named {name}, and this is the last, {}.", point.head.tenant());
     }
     new.make(admin, None, &point.head, Some(point.time), || std::future::ready(found.contents(point)).boxed())
         .await
-}
-
-/// Fails if this fleet has since given the name of `archived` to another tenant, which is the one that the name now means.
-async fn require_no_successor(admin: &Admin, shard: &Shard, archived: &Head) -> Result<()> {
-    let (name, id) = (&archived.descriptor().name, archived.tenant());
-    if admin.any_head(name).await?.is_none_or(|last| last.tenant() == id) {
-        return Ok(());
-    }
-    // A lost fleet's tenant is still meant, though a new one has taken its name.
-    let was_deleted = match admin.heard_level() >= Level::EIGHT {
-        true => admin.has_chain(name, id).await?,
-        false => shard.tenants_named(name).any(|it| it.id == id && it.deleted_at.is_some()),
-    };
-    ensure!(
-        !was_deleted,
-        Code::NoSuchPoint.saying(format!(
-            "the last tenant named {name} has no point in the archive; to recover the deleted one that had the name before, \
-             add --at now"
-        ))
-    );
-    Ok(())
 }
 
 pub fn choose<'a>(found: &'a Found, name: &TenantName, at: Option<u64>) -> Result<&'a Point> {

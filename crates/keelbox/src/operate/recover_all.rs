@@ -11,7 +11,6 @@ use keelbox_admin::{Admin, Credentials, Place};
 use keelbox_archive::{Archive, Fault, Found, Reported, Shard, Summary};
 use keelbox_chain::{Head, HostName, Point, TenantId, TenantName};
 use keelbox_fleet::Access;
-use keelbox_machine::level::Level;
 
 use super::{
     archive, bulk, moment,
@@ -177,11 +176,9 @@ impl Recovery<'_> {
 
     /// Whether the tenant `id` has taken its name from a lost fleet's, which was not known to be deleted.
     async fn has_displaced(&self, name: &TenantName, id: TenantId) -> Result<bool> {
-        let (Some(created), Ok(shard), true) = (
-            created_after(self.admin, id),
-            &self.shards[self.archive.shard_of(name) as usize],
-            self.admin.heard_level() >= Level::EIGHT,
-        ) else {
+        let (Some(created), Ok(shard)) =
+            (created_after(self.admin, id), &self.shards[self.archive.shard_of(name) as usize])
+        else {
             return Ok(false);
         };
         for other in shard.tenants_named(name).filter(|it| it.id != id) {
@@ -200,20 +197,24 @@ impl Recovery<'_> {
             let shard = self.shards[self.archive.shard_of(name) as usize].as_ref().map_err(Fault::clone)?;
             archive::require_current(&self.reported, shard, name, self.args.at)?;
             let found = shard.find(name).await?;
-            let (last, found) = (found.choose(None).map(|point| point.head.tenant()), found.only(ids));
-            if let Some(at) = self.args.at
-                && let Some(id) = found.choose(Some(at)).map(|point| point.head.tenant())
-            {
+            let (made_from_earlier, found) = (recoveries(&found), found.only(ids));
+            if let Some(id) = found.choose(self.args.at).map(|point| point.head.tenant()) {
+                // Whoever had the name last is the one who will be given the new secret.
+                let later = shard.namesakes(name, None).after(id);
+                let is_the_last = !self.args.of_hosts.is_empty()
+                    || later.iter().all(|other| {
+                        made_from_earlier
+                            .iter()
+                            .any(|[made, source]| made == other && (*source == id || later.contains(source)))
+                    });
+                let is_in_doubt =
+                    |at| ids.iter().any(|other| may_have_replaced(self.admin, &found, [*other, id], at));
                 ensure!(
-                    ids.iter().all(|other| !may_have_replaced(self.admin, &found, [*other, id], at)),
-                    "the name may have been another tenant's by then; choose a point with `keelbox archive list {name}`, \
-                     and use `keelbox tenant recover`"
+                    is_the_last && !self.args.at.is_some_and(is_in_doubt),
+                    "another tenant has had the name since; choose one of {} with `keelbox archive list {name}`, and use \
+                     `keelbox tenant recover --id`",
+                    Vec::from_iter([id].iter().chain(&later).map(ToString::to_string)).join(", ")
                 );
-                if last != Some(id) && self.args.of_hosts.is_empty() {
-                    eprintln!(
-                        "{name} is recovered from {id}, which had the name at that time. Another tenant has had it since."
-                    );
-                }
             }
             anyhow::Ok(found)
         };
@@ -291,16 +292,23 @@ fn may_have_replaced(admin: &Admin, found: &Found, [other, chosen]: [TenantId; 2
     let points_of = |id| found.points().into_iter().filter(move |point| point.head.tenant() == id);
     let (created, reach) = (created_after(admin, other), |id| points_of(id).map(|point| point.until).max());
     let came_later = reach(other).is_none_or(|time| Some(time) > reach(chosen));
-    // An id from 0.7.0 has no date, but a recovered tenant's creation counts on from the numbers of its source's point.
-    let is_made_from = |first: &Point, source: &Point| {
-        let fence = &first.head.fence;
-        fence.slot() == Default::default()
-            && fence.generation().number.checked_sub(1) == Some(source.head.generation().number)
-            && fence.version().number.checked_sub(1) == Some(source.version.number)
-    };
-    let is_its_recovery = created.is_none()
-        && points_of(other).next().is_some_and(|first| points_of(chosen).any(|it| is_made_from(first, it)));
+    // An id from 0.7.0 has no date.
+    let is_its_recovery = created.is_none() && recoveries(found).contains(&[other, chosen]);
     came_later && reach(chosen) < Some(at) && !is_its_recovery
+}
+
+/// Each tenant that was made from a point of a namesake, and that namesake. Its creation counts on from that point's numbers.
+fn recoveries(found: &Found) -> BTreeSet<[TenantId; 2]> {
+    let (points, mut pairs) = (found.points(), BTreeSet::new());
+    let firsts = points.chunk_by(|a, b| a.head.tenant() == b.head.tenant()).map(|points| &points[0].head);
+    for made in firsts.filter(|head| head.fence.slot() == Default::default()) {
+        let is_source = |point: &&&Point| {
+            made.generation().number.checked_sub(1) == Some(point.head.generation().number)
+                && made.fence.version().number.checked_sub(1) == Some(point.version.number)
+        };
+        pairs.extend(points.iter().filter(is_source).map(|point| [made.tenant(), point.head.tenant()]));
+    }
+    pairs
 }
 
 /// The names that should have a successor, each with the tenants that may have had it at the time.
