@@ -4,6 +4,7 @@ import os
 import platform
 import pty
 import select
+import shlex
 import shutil
 import signal
 import socket
@@ -14,6 +15,7 @@ import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
+from pathlib import Path
 from typing import IO, Any, TypeVar
 
 from fleet import KEELBOX, Fleet, Tenant
@@ -51,6 +53,48 @@ assert libc.prctl(SECCOMP, FILTER, struct.pack('HP', len(steps), ctypes.addresso
 os.execvp(sys.argv[1], sys.argv[1:])
 """
     return python(source)
+
+
+@dataclass
+class Vault:
+    """A tmpfs for secrets. It is mounted only for commands that have `wrapper` in front."""
+
+    path: Path
+    holder: int
+
+    @property
+    def wrapper(self) -> list[str]:
+        as_a_user = ["--user", "--preserve-credentials"] * (os.geteuid() != 0)
+        return ["nsenter", f"--target={self.holder}", *as_a_user, "--mount"]
+
+    def reach(self, path: Path) -> Path:
+        return Path(f"/proc/{self.holder}/root{path}")
+
+    @property
+    def file(self) -> Path:
+        """The secret's file, for the test itself."""
+        return self.reach(self.path / "secret")
+
+    @property
+    def flag(self) -> str:
+        return f"--secret-file={self.path}/secret"
+
+    def do(self, script: str) -> None:
+        subprocess.run([*self.wrapper, *shell(f"cd {self.path}; {script}")], check=True)
+
+
+@contextmanager
+def vault_at(path: Path, secret: str) -> Iterator[Vault]:
+    path.mkdir(parents=True, exist_ok=True)
+    argv = ["unshare", "--mount", *["--map-root-user"] * (os.geteuid() != 0)]
+    argv += shell(f"mount -t tmpfs -o mode=755 none {shlex.quote(str(path))}; echo mounted; exec cat")
+    with subprocess.Popen(argv, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as holder:
+        try:
+            assert read_line(holder.stdout) == "mounted\n"
+            (vault := Vault(path, holder.pid)).file.write_text(secret)
+            yield vault
+        finally:
+            holder.kill()
 
 
 def free_port() -> int:

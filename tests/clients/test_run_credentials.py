@@ -2,14 +2,21 @@
 
 import dataclasses
 import subprocess
+from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
 from fleet import Fleet, Tenant
-from programs import PATIENCE, Runner, python, read_line, shell
+from programs import PATIENCE, Runner, Vault, python, read_line, shell, vault_at
 from test_run_early import APPEND, CLIENT, LINKED, LOG_SERVER, RECORDS, SERVER, tell
 
 ECHO = shell('echo ready; while read line; do echo "$line" >> log; echo "$line"; done')
+
+
+@pytest.fixture
+def vault(tmp_path: Path) -> Iterator[Vault]:
+    with vault_at(tmp_path / "keys", "") as made:
+        yield made
 
 
 @pytest.fixture
@@ -36,8 +43,8 @@ def test_a_suspension_ends_every_program_and_keeps_its_files(fleet: Fleet, runne
     assert runner.output(["cat", "log"]) == "kept\n"
 
 
-def test_programs_go_over_to_the_secret_in_their_file(fleet: Fleet, tenant: Tenant, tmp_path: Path) -> None:
-    file, runner = tmp_path / "secret", Runner(fleet, fleet.add_credential(tenant, "0"))
+def test_programs_go_over_to_the_secret_in_their_file(fleet: Fleet, tenant: Tenant, vault: Vault) -> None:
+    file, runner = vault.file, Runner(fleet, fleet.add_credential(tenant, "0"))
     file.write_text(f"\ufeff{runner.tenant.secret}\r\n")
     flag = f"--secret-file={file}"
     worker = python(CLIENT + APPEND + "for line in sys.stdin: print(r.incr('count'), append('x'))")

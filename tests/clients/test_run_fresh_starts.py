@@ -7,11 +7,12 @@ import subprocess
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
 from lab import Lab, Labs
-from programs import PATIENCE, Process, eventually, is_silent, python, read_line, shell
+from programs import PATIENCE, Process, eventually, is_silent, python, read_line, shell, vault_at
 from run_lab import children
 from test_run_early import CLIENT, RECORDS, start_lab, tell
 from waiting import within
@@ -47,21 +48,17 @@ def lose_an_answer(lab: Lab, run: Process, prepare: Callable[[], None] = lambda:
 
 
 @pytest.mark.bug("B1440")
-def test_a_fresh_start_still_hides_a_secret_that_a_deploy_has_moved(labs: Labs, tmp_path: Path) -> None:
+def test_a_fresh_start_still_hides_a_secret_that_has_been_moved(labs: Labs, tmp_path: Path) -> None:
     lab, runner = start_lab(labs)
-    for name in ["app", "next"]:
-        (tmp_path / name).mkdir()
-        (tmp_path / name / "release").write_text(name)
-        (tmp_path / name / "secret").write_text(runner.tenant.secret)
-    command = worker_after(f"echo $(cat {tmp_path}/old/* 2>&-) $(ls /proc/$$/fd/ -l | grep memfd)")
-    with runner.start(
-        command, *FLAGS, f"--secret-file={tmp_path}/app/secret", stdin=subprocess.DEVNULL
-    ) as run:
-        assert read_line(run.stdout) == "\n"
-        (tmp_path / "app").rename(tmp_path / "old")
-        (tmp_path / "next").rename(tmp_path / "app")
+    command = worker_after(f"echo $(ls {tmp_path}/keys) $(ls /proc/$$/fd/ -l | grep memfd) up")
+    with (
+        vault_at(tmp_path / "keys", runner.tenant.secret) as vault,
+        runner.start(command, *FLAGS, vault.flag, wrapper=vault.wrapper, stdin=subprocess.DEVNULL) as run,
+    ):
+        assert read_line(run.stdout) == "up\n"
+        vault.do("mv secret old")
         lose_an_answer(lab, run)
-        assert read_line(run.stdout) == "app\n"
+        assert read_line(run.stdout) == "up\n"
 
 
 @pytest.mark.bug("B872", "B873", "B874", "B935")
@@ -89,12 +86,14 @@ def test_relative_flags_outlast_a_deploy(labs: Labs, tmp_path: Path, place: str)
     lab, runner = start_lab(labs)
     (app := tmp_path / "app").mkdir()
     (app / "sockets").mkdir()
-    (app / "secret").write_text(runner.tenant.secret)
     shutil.copy(runner.fleet.ca, app / "ca.pem")
     with_relative_ca = ["bash", "-c", 'exec "${@/#"$0"/ca.pem}"', runner.fleet.ca]
     flags = [place, "--restart", *RECORDS, "--secret-file=secret", "--control=sockets/control"]
     command = worker_after("cat release 2>/dev/null || echo none")
-    with runner.start(command, *flags, wrapper=with_relative_ca, cwd=app) as run:
+    with ExitStack() as stack:
+        vault = stack.enter_context(vault_at(tmp_path / "keys", runner.tenant.secret))
+        (app / "secret").symlink_to(vault.file)
+        run = stack.enter_context(runner.start(command, *flags, wrapper=with_relative_ca, cwd=app))
         assert read_line(run.stdout) == "none\n"
         app.rename(tmp_path / "old")
         app.mkdir()
@@ -136,14 +135,19 @@ def test_a_sigterm_just_before_a_fresh_start_ends_the_run(labs: Labs) -> None:
         assert run.wait(PATIENCE) in (75, -signal.SIGTERM)
 
 
-@pytest.mark.bug("B1663", open="it did not start again")
+@pytest.mark.bug("B1663")
 def test_a_fresh_start_needs_no_file_that_has_been_removed(labs: Labs, tmp_path: Path) -> None:
     lab, runner = start_lab(labs)
-    (secret := tmp_path / "secret").write_text(runner.tenant.secret)
-    with runner.start(
-        worker_after("echo up"), *FLAGS, f"--secret-file={secret}", stdin=subprocess.DEVNULL
-    ) as run:
-        assert read_line(run.stdout) == "up\n"
-        secret.unlink()
-        lose_an_answer(lab, run)
-        assert read_line(run.stdout) == "up\n", "it did not start again"
+    with_piped_ca = [
+        "bash",
+        "-c",
+        'exec 9< <(cat "$0"); wait $!; exec "${@/#"$0"//dev/fd/9}"',
+        runner.fleet.ca,
+    ]
+    with vault_at(tmp_path / "keys", runner.tenant.secret) as vault:
+        flags, wrapper = [*FLAGS, vault.flag], vault.wrapper + with_piped_ca
+        with runner.start(worker_after("echo up"), *flags, wrapper=wrapper, stdin=subprocess.DEVNULL) as run:
+            assert read_line(run.stdout) == "up\n"
+            vault.file.unlink()
+            lose_an_answer(lab, run)
+            assert read_line(run.stdout) == "up\n", "it did not start again"

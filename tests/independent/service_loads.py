@@ -1,11 +1,13 @@
 """The loads of `service.py`. Each runs in a process of its own until it is stopped, and then reads back."""
 
+import os
 import random
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
+from pathlib import Path
 from typing import Any
 
 import holders
@@ -143,15 +145,15 @@ def be_a_customer(office: Office) -> None:
 def change_secrets_smoothly(office: Office) -> None:
     """One run, and a connection, go over to each new secret before the old one is revoked."""
     it = Customer(office, "smooth")
-    old, file = it.add(), office.run.out / "secret"
+    # A run takes no secret from a filesystem that its program sees.
+    old, file = it.add(), Path(f"/proc/{os.getpid()}/fd/{os.memfd_create('secret')}")
     file.write_text(old.secret)
     of_run, of_records = Holder(it.run, old), Holder(it.run, old)
     with running(of_run, file) as program:
         program.ask("file", "write")
         while not it.run.stop.wait(0.3) and program.process.poll() is None:
             of_run.key = new = it.add()
-            file.with_suffix(".new").write_text(f"{new.secret}\n")
-            file.with_suffix(".new").rename(file)
+            file.write_text(f"{new.secret}\n")
             try:
                 of_records.go_over(new)
             except FAILURES:

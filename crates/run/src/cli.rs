@@ -1,7 +1,9 @@
 //! The command line of `keelbox run`.
 
 use crate::SECRET_VARIABLE;
+use crate::restart::Credentials;
 use crate::sandbox::Names;
+use crate::secret::SecretFile;
 use crate::volume::{Login, Terms};
 use anyhow::{Context, Result, bail};
 use keelbox_volume::{holder::SessionId, protocol::check_name};
@@ -10,6 +12,7 @@ use std::ffi::OsString;
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::num::NonZeroU16;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -101,27 +104,36 @@ pub struct LoginArgs {
     addresses: Vec<String>,
     /// The fleet's certificate authority
     #[arg(long, value_name = "FILE")]
-    ca: PathBuf,
+    pub(crate) ca: PathBuf,
     /// The tenant, whose secret is in KEELBOX_SECRET
     #[arg(long, value_name = "NAME")]
     tenant: String,
-    /// Take the secret from this file instead; a run reads it again when its secret has been revoked
+    /// Take the secret from this file instead; a run needs it on a tmpfs of its own, and reads it again when its secret has been revoked
     #[arg(long, value_name = "FILE")]
-    secret_file: Option<PathBuf>,
+    pub(crate) secret_file: Option<PathBuf>,
 }
 
 impl LoginArgs {
-    pub(crate) fn files(&self) -> impl Iterator<Item = &PathBuf> {
-        [&self.ca].into_iter().chain(&self.secret_file)
+    /// For a command that runs no program.
+    pub fn read(&self) -> Result<Login> {
+        self.complete(self.secret_file.as_deref().map(crate::secret::read).transpose()?, None)
     }
 
-    pub fn read(&self) -> Result<Login> {
-        let secret = match &self.secret_file {
-            Some(path) => crate::secret::read(path)?,
-            None => std::env::var(SECRET_VARIABLE).unwrap_or_default().trim().to_owned(),
-        };
+    /// A fresh start reads nothing again that it has `inherited`.
+    pub(crate) fn read_for_a_run(&self, inherited: Option<Credentials>) -> Result<Login> {
+        let (ca, taken) = inherited.map(|it| (it.ca, it.taken)).unzip();
+        let file =
+            self.secret_file.as_ref().map(|it| SecretFile::for_a_run(it, taken.flatten())).transpose()?;
+        let login = self.complete(file.as_ref().map(|it| it.taken().secret), ca)?;
+        Ok(Login { secret_file: file.map(Arc::new), ..login })
+    }
+
+    fn complete(&self, secret: Option<String>, ca: Option<Vec<u8>>) -> Result<Login> {
+        let secret =
+            secret.unwrap_or_else(|| std::env::var(SECRET_VARIABLE).unwrap_or_default().trim().into());
         anyhow::ensure!(!secret.is_empty(), "set {SECRET_VARIABLE} to the secret of {}", self.tenant);
-        let ca = std::fs::read(&self.ca).with_context(|| format!("cannot read {}", self.ca.display()))?;
+        let ca = ca.map_or_else(|| std::fs::read(&self.ca), Ok);
+        let ca = ca.with_context(|| format!("cannot read {}", self.ca.display()))?;
         // Some editors begin a file with a byte order mark.
         let ca = ca.strip_prefix(b"\xef\xbb\xbf").unwrap_or(&ca).to_vec();
         Ok(Login {
@@ -129,7 +141,7 @@ impl LoginArgs {
             ca,
             tenant: self.tenant.clone(),
             secret,
-            secret_file: self.secret_file.clone(),
+            secret_file: None,
         })
     }
 }

@@ -14,7 +14,6 @@ use futures::{Stream, StreamExt, future::OptionFuture};
 use keelbox_machine::Machine;
 use keelbox_resp::Port;
 use parking_lot::Mutex;
-use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::process::{self, Signal};
 use std::fmt::Display;
 use std::io;
@@ -43,13 +42,12 @@ pub struct Prepared {
 }
 
 pub fn prepare(args: &Args) -> Result<Prepared> {
-    let (mut inheritance, settings) = (Inheritance::take()?, Settings::read());
-    let login = args.login.read()?;
+    let ((inheritance, credentials), settings) = (Inheritance::take()?.unzip(), Settings::read());
+    let login = args.login.read_for_a_run(credentials)?;
     let (listen, names) = args.inner_addresses()?;
-    let notes = inheritance.as_mut().and_then(|it| it.notes.take());
-    let with_notes = |path| {
-        notes.map_or_else(|| memfd_create("notes", MemfdFlags::CLOEXEC), Ok).map(|notes| (path, notes))
-    };
+    for mount in login.secret_file.iter().flat_map(|it| it.hides_others(&args.login.ca)) {
+        crate::say(&format!("the command cannot see {}, since that holds the secret", mount.display()));
+    }
     let plan = Plan {
         command: args.command.clone(),
         listen,
@@ -62,7 +60,7 @@ pub fn prepare(args: &Args) -> Result<Prepared> {
         callers_folder: inheritance
             .as_ref()
             .map_or_else(|| std::env::current_dir().unwrap_or_default(), |it| it.folder.clone()),
-        secret_file: login.secret_file.clone().map(with_notes).transpose()?,
+        secrets_devices: login.secret_file.iter().flat_map(|it| it.taken().devices).collect(),
     };
     let (sandbox, ends) = match Sandbox::build(&plan, Preview::new(login.clone(), &args.volume)) {
         Err(error) if error.is::<CannotRun>() => return Err(error),
@@ -114,11 +112,12 @@ pub fn run(args: &Args, prepared: Prepared) -> Result<u8> {
         let tenant = login.tenant.clone();
         crate::headroom::check()?;
         let machine = Machine::os();
-        let volume = match Volume::open(machine.clone(), login, args.terms(succeeds), Limits::default()).await
-        {
-            Err(why) if !why.is_end_of_session() => return Err(cannot_open(args, why)),
-            opened => opened?,
-        };
+        let volume =
+            match Volume::open(machine.clone(), login.clone(), args.terms(succeeds), Limits::default()).await
+            {
+                Err(why) if !why.is_end_of_session() => return Err(cannot_open(args, why)),
+                opened => opened?,
+            };
         if volume.has_evicted_a_run() {
             crate::say(&format!(
                 "took the volume {:?} from a run that was using it; to work beside a run, use `keelbox exec`",
@@ -136,7 +135,6 @@ pub fn run(args: &Args, prepared: Prepared) -> Result<u8> {
             let listeners = published.iter().map(|(it, _)| it.try_clone()).collect::<io::Result<_>>()?;
             legacy = Some(Inheritance {
                 session: volume.session(),
-                notes: plan.secret_file.as_ref().map(|(_, notes)| notes.try_clone()).transpose()?,
                 listeners,
                 folder: plan.callers_folder.clone(),
             });
@@ -223,7 +221,7 @@ pub fn run(args: &Args, prepared: Prepared) -> Result<u8> {
                 );
             }
             crate::say(&format!("{error}; starting the command again"));
-            legacy.pass_on(&settings, args, &command.lock())
+            legacy.pass_on(&settings, args, &login, &command.lock())
         }
         (status, _) => status,
     }

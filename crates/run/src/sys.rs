@@ -45,7 +45,7 @@ pub fn close_all_on_exec() -> io::Result<()> {
     check(unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_CLOEXEC) })
 }
 
-/// Takes a socket that was left open for this program. Call it at most once for each.
+/// Takes a descriptor that was left open for this program. Call it at most once for each.
 pub fn inherit(number: RawFd) -> io::Result<OwnedFd> {
     // SAFETY: the call only fails if nothing is open under that number.
     check(if number > 2 { unsafe { libc::fcntl(number, libc::F_SETFD, libc::FD_CLOEXEC) } } else { -1 })?;

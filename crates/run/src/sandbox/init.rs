@@ -45,9 +45,8 @@ fn run(plan: &Plan, orders: Channel, events: &Channel, syncs: [Channel; 4]) -> R
     process::setsid()?;
     crate::signals::release_requests();
     sys::close_all_on_exec().context("it needs Linux 6.6 or later")?;
-    let (callers_folder, hides_secret) = (plan.callers_folder.clone(), plan.secret_file.is_some());
-    let mut launch =
-        Launch { has_volume: plan.has_volume, hides_secret, callers_folder, left_out: String::new() };
+    let callers_folder = plan.callers_folder.clone();
+    let mut launch = Launch { has_volume: plan.has_volume, callers_folder, left_out: String::new() };
 
     let (probe_fuse, rehearsal_fuse) = (root::open_fuse()?, root::open_fuse()?);
     // These look at the machine's folders. In the sandbox a path could lead to the volume, which nobody serves yet.

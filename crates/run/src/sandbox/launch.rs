@@ -10,13 +10,10 @@ use std::process::Command;
 
 const CANNOT_RUN: u8 = 126;
 const NOT_FOUND: u8 = 127;
-/// Each folder beside the secret's path is a mount, at which `git` would stop looking for its repository.
-const GIT_CROSSES_MOUNTS: &str = "GIT_DISCOVERY_ACROSS_FILESYSTEM";
 
 #[derive(Clone)]
 pub(super) struct Launch {
     pub has_volume: bool,
-    pub hides_secret: bool,
     /// The one in which `keelbox run` was started.
     pub callers_folder: PathBuf,
     /// What the sandbox cannot show of the machine.
@@ -30,9 +27,6 @@ impl Launch {
         command.current_dir(VOLUME).env("PWD", VOLUME);
         home::move_in(&mut command, self.has_volume);
         scratch::take_temporary_files(&mut command);
-        if self.hides_secret && std::env::var_os(GIT_CROSSES_MOUNTS).is_none() {
-            command.env(GIT_CROSSES_MOUNTS, "1");
-        }
         command
     }
 

@@ -4,8 +4,7 @@
 //! pipe. So it is used only where [Landlock](super::outlets) refuses both. Elsewhere a folder is shown through an
 //! overlay. That has inodes of its own, so its sockets and pipes lead nowhere.
 
-use super::hidden::Hidden;
-use super::listed::{Listed, Original, Setting};
+use super::listed::{Listed, Original};
 use super::mounts::{self, READ_ONLY, WRITABLE};
 use super::outlets::Guard;
 use crate::sys;
@@ -41,41 +40,29 @@ pub struct Machine {
     root: PathBuf,
     /// The overlays' other layer.
     empty: OwnedFd,
-    hidden: Option<Hidden>,
     overlays: Vec<OwnedFd>,
     listed: Vec<Listed>,
     left_out: Vec<String>,
 }
 
 impl Machine {
-    pub fn new(mount_points: BTreeSet<PathBuf>, root: &Path, empty: OwnedFd, hidden: Option<Hidden>) -> Self {
-        Self {
-            mount_points,
-            root: root.into(),
-            empty,
-            hidden,
-            overlays: vec![],
-            listed: vec![],
-            left_out: vec![],
-        }
+    /// The secret's mounts have been `covered`.
+    pub fn new(
+        mount_points: BTreeSet<PathBuf>,
+        root: &Path,
+        empty: OwnedFd,
+        covered: &BTreeSet<PathBuf>,
+    ) -> Self {
+        let left_out = covered
+            .iter()
+            .map(|it| format!("; {} is left out, since it holds the secret", it.display()))
+            .collect();
+        Self { mount_points, root: root.into(), empty, overlays: vec![], listed: vec![], left_out }
     }
 
     /// Shows an entry of `/` read-only, at the same path. What cannot be shown safely is left out.
     pub fn show(&mut self, path: &Path, guard: Guard) -> Result<()> {
-        if path.is_symlink() || !self.setting().lists(path, path) {
-            return self.show_whole(path, guard);
-        }
-        fs::create_dir(self.target(path))?;
-        let listed = self.list(path, path, guard)?.seal()?;
-        self.listed.push(listed);
-        Ok(())
-    }
-
-    fn show_whole(&mut self, path: &Path, guard: Guard) -> Result<()> {
-        if self.hidden.as_ref().is_some_and(|it| it.trail.hides(path)) {
-            return Ok(());
-        }
-        let may_bind = guard == Guard::Landlock && self.mask(path).is_none();
+        let may_bind = guard == Guard::Landlock;
         let target = self.target(path);
         let needs_overlay = fs::symlink_metadata(path).and_then(|metadata| {
             if !target.exists() {
@@ -100,33 +87,15 @@ impl Machine {
         let Some(real) = path.canonicalize().ok().filter(|real| fs::read_dir(real).is_ok()) else {
             return Ok(mounts::create("tmpfs", &[], WRITABLE, &target).map(drop)?);
         };
-        let listed = self.list(path, &real, Guard::Overlays)?;
-        self.listed.push(listed);
-        Ok(())
-    }
-
-    fn list(&mut self, path: &Path, real: &Path, guard: Guard) -> Result<Listed> {
         // Each of these mounts covers the one before. Linux copies only from those that are in our namespace.
-        let (folder, target) = (mounts::copy(real, READ_ONLY)?, self.target(path));
+        let folder = mounts::copy(&real, READ_ONLY)?;
         mounts::attach(&folder, &target)?;
         let stand_ins = mounts::create("tmpfs", &[], WRITABLE, &target)?.root;
         self.show_overlaid(path)?;
         sys::restrict_mount(stand_ins.as_fd(), READ_ONLY, false)?;
-        let original = Original { folder, path: real.into(), top: path.into(), guard };
-        Ok(Listed::mount(&target, original, Some(mounts::locate(&target)?), self.setting())?)
-    }
-
-    /// Keeps what now covers this file, whatever the machine does with its own.
-    pub fn let_go(&mut self, path: &Path) {
-        self.listed.iter_mut().for_each(|listed| listed.let_go(path));
-    }
-
-    fn setting(&self) -> Setting<'_> {
-        Setting { hidden: self.hidden.as_ref(), empty: &self.empty }
-    }
-
-    fn mask(&self, path: &Path) -> Option<OwnedFd> {
-        self.hidden.as_ref()?.mask(&path.canonicalize().unwrap_or(path.into()))
+        let original = Original { folder, shown_at: path.into(), empty: self.empty.try_clone()? };
+        self.listed.push(Listed::mount(&target, original, &mounts::locate(&target)?)?);
+        Ok(())
     }
 
     fn show_overlaid(&mut self, path: &Path) -> Result<()> {
@@ -137,7 +106,7 @@ impl Machine {
             }
         }
         // The dot follows a link, which `/tmp` may be.
-        let overlay = mounts::overlay(&path.join("."), &self.empty, self.mask(path), &self.target(path));
+        let overlay = mounts::overlay(&path.join("."), &self.empty, &self.target(path));
         let rest = match overlay {
             Ok(overlay) => {
                 self.overlays.push(overlay.settings);
@@ -158,7 +127,7 @@ impl Machine {
                 Vec::new()
             }
         };
-        rest.iter().try_for_each(|path| self.show_whole(path, Guard::Overlays))
+        rest.iter().try_for_each(|path| self.show(path, Guard::Overlays))
     }
 
     fn target(&self, path: &Path) -> PathBuf {
@@ -186,20 +155,9 @@ impl Machine {
         Ok((left_out, Refresher(refresher)))
     }
 
-    /// The secret's path is followed after the listings, so it is known for all that they have. Each step is taken
-    /// everywhere before the next, so that a link has its target while it moves.
     fn refresh(&mut self) {
-        let mut everywhere =
-            |step: &dyn Fn(&mut Listed)| self.listed.iter_mut().for_each(|listed| listed.visit(&step));
         self.overlays.iter().for_each(mounts::forget_names);
-        everywhere(&Listed::list);
-        if self.hidden.as_mut().is_some_and(Hidden::follow) {
-            everywhere(&Listed::note_new_trail);
-        }
-        let setting = Setting { hidden: self.hidden.as_ref(), empty: &self.empty };
-        for step in [Listed::admit, Listed::replace, Listed::prune] {
-            everywhere(&|listed| step(listed, setting));
-        }
+        self.listed.iter_mut().for_each(Listed::refresh);
     }
 }
 
@@ -216,7 +174,7 @@ pub fn stand_in(path: &Path, metadata: &fs::Metadata, target: &Path) -> io::Resu
     Ok(())
 }
 
-pub fn copy_owner_and_mode(metadata: &fs::Metadata, target: &Path) -> io::Result<()> {
+fn copy_owner_and_mode(metadata: &fs::Metadata, target: &Path) -> io::Result<()> {
     // A user namespace knows only its own user.
     let _ = lchown(target, Some(metadata.uid()), Some(metadata.gid()));
     fs::set_permissions(target, metadata.permissions())

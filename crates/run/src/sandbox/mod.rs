@@ -13,7 +13,6 @@ mod connections;
 mod direct_calls;
 mod errands;
 pub mod flusher;
-mod hidden;
 mod home;
 mod init;
 mod last_look;
@@ -23,7 +22,7 @@ mod lifeline;
 mod listed;
 pub mod lock_calls;
 mod machine;
-mod mounts;
+pub mod mounts;
 mod names;
 mod network;
 mod outlets;
@@ -39,7 +38,6 @@ mod starved;
 mod streams;
 pub mod sync_calls;
 pub mod syncer;
-mod versions;
 mod write_back;
 
 pub use borrowers::Borrower;
@@ -92,8 +90,8 @@ pub struct Plan {
     pub is_controlled: bool,
     pub wiring: Wiring,
     pub callers_folder: std::path::PathBuf,
-    /// The command must not be able to read it. The sandbox notes in the open file where it has been moved.
-    pub secret_file: Option<(std::path::PathBuf, OwnedFd)>,
+    /// Those of the filesystems that hold the secret, which the command must not see.
+    pub secrets_devices: std::collections::BTreeSet<u64>,
 }
 
 /// The outer ends of everything that crosses the sandbox's wall.

@@ -10,6 +10,7 @@ use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStringExt;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::{fs, io};
@@ -48,15 +49,10 @@ pub fn create(kind: &str, options: &[(&str, &str)], flags: MountAttrFlags, at: &
 }
 
 /// Shows a folder read-only, without the mounts below it, and with inodes that are not the machine's own.
-/// It lacks the names that a `mask` takes out.
-pub fn overlay(folder: &Path, empty: &OwnedFd, mask: Option<OwnedFd>, at: &Path) -> io::Result<Mount> {
+pub fn overlay(folder: &Path, empty: &OwnedFd, at: &Path) -> io::Result<Mount> {
     /// The kernel logs each refusal, so a way that has lost to a later one is not tried again.
     static FIRST_WAY: AtomicUsize = AtomicUsize::new(0);
     let (folder, mut way) = (locate(folder)?, FIRST_WAY.load(Relaxed));
-    if let Some(mask) = mask {
-        let layers = [path_of(&mask), path_of(&folder)].join(":");
-        return create("overlay", &[("lowerdir", &layers), ("xino", "off")], READ_ONLY, at);
-    }
     loop {
         let (separator, option) = LAYERINGS[way];
         let layers = [path_of(&folder), path_of(empty)].join(separator);
@@ -113,11 +109,46 @@ pub fn path_of(file: &impl AsRawFd) -> String {
     format!("/proc/self/fd/{}", file.as_raw_fd())
 }
 
-pub fn mount_points() -> io::Result<BTreeSet<PathBuf>> {
-    let table = fs::read("/proc/self/mountinfo")?;
-    let fields =
-        table.split(|&byte| byte == b'\n').filter_map(|line| line.split(|&byte| byte == b' ').nth(4));
-    Ok(fields.map(unescape).collect())
+/// One of the mounts of this namespace.
+#[derive(PartialEq)]
+pub struct Mounted {
+    pub device: u64,
+    pub point: PathBuf,
+}
+
+/// From `proc_pid_mountinfo(5)`.
+#[allow(clippy::disallowed_methods, reason = "the simulator runs no sandbox")]
+pub fn table() -> io::Result<Vec<Mounted>> {
+    let row = |line: &[u8]| {
+        let mut fields = line.split(|&byte| byte == b' ');
+        let (major, minor) = str::from_utf8(fields.nth(2)?).ok()?.split_once(':')?;
+        let device = rustix::fs::makedev(major.parse().ok()?, minor.parse().ok()?);
+        Some(Mounted { device, point: unescape(fields.nth(1)?) })
+    };
+    Ok(fs::read("/proc/self/mountinfo")?.split(|&byte| byte == b'\n').filter_map(row).collect())
+}
+
+/// Covers every mount of these filesystems, and gives their places. A user namespace may not unmount them.
+pub fn cover(devices: &BTreeSet<u64>) -> io::Result<BTreeSet<PathBuf>> {
+    let (mut covered, mut last) = (BTreeSet::new(), Vec::new());
+    loop {
+        let found = Vec::from_iter(table()?.into_iter().filter(|it| devices.contains(&it.device)));
+        // Else a folder above one may have been renamed meanwhile.
+        if found == last {
+            return Ok(covered);
+        }
+        for Mounted { device, point } in &found {
+            match fs::symlink_metadata(point) {
+                Ok(top) if top.dev() != *device => continue,
+                Ok(top) if top.is_dir() => drop(create("tmpfs", &[("mode", "755")], READ_ONLY, point)?),
+                Ok(_) => bind(Path::new("/dev/null"), READ_ONLY, point)?,
+                Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
+                Err(error) => return Err(io::Error::other(format!("{}: {error}", point.display()))),
+            }
+            covered.insert(point.clone());
+        }
+        last = found;
+    }
 }
 
 /// The table writes a space, tab, newline or backslash as a backslash and three octal digits.

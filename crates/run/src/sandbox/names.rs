@@ -57,18 +57,15 @@ impl Names {
     }
 
     /// Writes them in the folder `workshop`, and mounts each over the machine's in `etc`, if that has one.
-    /// Gives the names of those.
-    pub(super) fn cover_files(&self, workshop: &Path, etc: &Path) -> io::Result<Vec<&'static str>> {
-        let mut covered = Vec::new();
+    pub(super) fn cover_files(&self, workshop: &Path, etc: &Path) -> io::Result<()> {
         for (name, contents) in
             self.files().into_iter().filter(|(name, _)| etc.join(name).symlink_metadata().is_ok())
         {
             fs::write(workshop.join(name), contents)?;
             fs::set_permissions(workshop.join(name), fs::Permissions::from_mode(0o644))?;
             mounts::bind(&workshop.join(name), READ_ONLY, &etc.join(name))?;
-            covered.push(name);
         }
-        Ok(covered)
+        Ok(())
     }
 
     /// The name server's socket, if there are any names.

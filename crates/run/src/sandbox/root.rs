@@ -1,6 +1,5 @@
 //! The sandbox's root folder.
 
-use super::hidden::Hidden;
 use super::machine::Machine;
 use super::mounts::{self, DEVICES, READ_ONLY, WRITABLE, path_of};
 use super::outlets::Guard;
@@ -24,7 +23,6 @@ const DEVICE_LINKS: [(&str, &str); 5] = [
     ("stderr", "/proc/self/fd/2"),
     ("ptmx", "pts/ptmx"),
 ];
-const NOT_HIDDEN: &str = "cannot hide the secret's file from the command";
 
 /// Only a descriptor that was opened in this user namespace can be mounted in it.
 pub fn open_fuse() -> Result<fs::File> {
@@ -37,7 +35,9 @@ pub fn build(plan: &Plan) -> Result<(OwnedFd, Machine, Guard)> {
     let fuse = open_fuse()?;
     mount::mount_change("/", MountPropagationFlags::PRIVATE | MountPropagationFlags::REC)
         .context("this machine allows no mounts in a new namespace")?;
-    let mount_points = mounts::mount_points().context("cannot read /proc/self/mountinfo")?;
+    let covered = mounts::cover(&plan.secrets_devices).context("cannot hide the secret's filesystem")?;
+    let table = mounts::table().context("cannot read /proc/self/mountinfo")?;
+    let mount_points = table.into_iter().map(|it| it.point).collect();
     // Mounted over `/`, it hides nothing: paths start below it until we move in.
     let top = mounts::create("tmpfs", &[("mode", "755")], WRITABLE, Path::new("/"))
         .context("cannot mount a tmpfs; it needs Linux 6.6 or later")?
@@ -50,23 +50,14 @@ pub fn build(plan: &Plan) -> Result<(OwnedFd, Machine, Guard)> {
     let workshop = mounts::create("tmpfs", &[], WRITABLE, &inside("/dev"))?.root;
     let guard = Guard::probe(&inside("/dev")).context("cannot try Landlock")?;
     fs::create_dir(inside("/dev/empty"))?;
-    let hidden = plan
-        .secret_file
-        .as_ref()
-        .map(|(path, notes)| Hidden::new(path, notes.try_clone()?.into(), &inside("/dev/mask")));
-    let hidden = hidden.transpose().context(NOT_HIDDEN)?.flatten();
-    let mut machine = Machine::new(mount_points, &root, mounts::locate(&inside("/dev/empty"))?, hidden);
+    let mut machine = Machine::new(mount_points, &root, mounts::locate(&inside("/dev/empty"))?, &covered);
     for entry in fs::read_dir("/")? {
         let path = entry?.path();
         if !OWN_FOLDERS.iter().any(|own| path == Path::new(own)) {
             machine.show(&path, guard)?;
         }
     }
-    for name in
-        plan.names.cover_files(&inside("/dev"), &inside("/etc")).context("cannot give it its names")?
-    {
-        machine.let_go(&Path::new("/etc").join(name));
-    }
+    plan.names.cover_files(&inside("/dev"), &inside("/etc")).context("cannot give it its names")?;
     sys::restrict_mount(workshop.as_fd(), READ_ONLY, false).context("it needs Linux 6.6 or later")?;
     devices(&inside("/dev")).context("cannot make its /dev")?;
     for folder in scratch::FOLDERS {

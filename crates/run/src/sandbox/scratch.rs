@@ -9,16 +9,8 @@ use std::process::Command;
 
 pub const FOLDERS: [&str; 2] = ["/tmp", "/dev/shm"];
 
-pub fn is_folder(path: &Path) -> bool {
+fn is_folder(path: &Path) -> bool {
     FOLDERS.iter().any(|own| path == Path::new(own))
-}
-
-/// Where a scratch folder shows this path of the machine's, if one does. `/tmp` may be a link.
-pub fn shown_at(real: &Path) -> Option<PathBuf> {
-    FOLDERS
-        .iter()
-        .map(Path::new)
-        .find_map(|own| Some(own.join(real.strip_prefix(own.canonicalize().ok()?).ok()?)))
 }
 
 /// A folder of the machine's, such as `/tmp/user/1000`, can take no temporary files.

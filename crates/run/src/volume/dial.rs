@@ -209,9 +209,8 @@ impl Dialer {
     async fn authenticate(&mut self, stream: &mut Stream) -> Result<(), End> {
         let Login { tenant, secret, secret_file, .. } = &mut self.login;
         match (command(stream, &["AUTH", tenant, secret]).await, secret_file) {
-            (Err(End::Lost(Lost(why))), Some(path)) if why == WRONG_SECRET => {
-                *secret = crate::secret::read(path)
-                    .map_err(|error| End::Lost(Lost(format!("{why}; {error:#}"))))?;
+            (Err(End::Lost(Lost(why))), Some(file)) if why == WRONG_SECRET => {
+                *secret = file.read_again().map_err(|error| End::Lost(Lost(format!("{why}; {error:#}"))))?;
                 command(stream, &["AUTH", tenant, secret]).await.map(drop)
             }
             (outcome, _) => outcome.map(drop),

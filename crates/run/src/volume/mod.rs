@@ -20,7 +20,6 @@ use std::{
     cell::LazyCell,
     collections::{BTreeSet, VecDeque},
     io,
-    path::PathBuf,
     pin::Pin,
     sync::Arc,
     task::{Context, Poll},
@@ -75,7 +74,7 @@ pub struct Login {
     pub tenant: String,
     pub secret: String,
     /// Where to find the next secret, once that one has ended.
-    pub secret_file: Option<PathBuf>,
+    pub secret_file: Option<Arc<crate::secret::SecretFile>>,
 }
 
 /// What a run asks of its tenant.
