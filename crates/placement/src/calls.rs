@@ -29,10 +29,10 @@ pub(crate) enum Request {
     Notice(TenantName),
     /// To a host that was sent a restored version: does all of it read back? The head gives the tenant and its key.
     Verify(Head, Version),
-    /// From level 7 on, these two name the administrator that has ordered the move.
+    /// These two name the administrator that has ordered the move.
     AdoptFor(Offer, Label),
     HandOverFor(TenantName, HostName, Generation, Label),
-    /// From level 8 on, to a whole holder: an offer of this tenant is about to come. The answer is `Verified`.
+    /// To a whole holder: an offer of this tenant is about to come. The answer is `Verified`.
     Prepare(TenantName, TenantId),
 }
 

@@ -5,7 +5,6 @@
 
 use std::{mem, time::Duration};
 
-use keelbox_machine::level::Level;
 use tokio::{task::JoinHandle, time::sleep};
 
 use crate::{Client, open_calls::CallId};
@@ -22,10 +21,7 @@ pub(super) struct Declined {
 impl Declined {
     /// Returns the calls to put to the witnesses again.
     pub fn review(&mut self, client: &Client, group: usize) -> Vec<CallId> {
-        if self.calls.is_empty()
-            || client.last_heard(group).elapsed() < PATIENCE
-            || !client.0.around.machine.levels.allow(Level::EIGHT)
-        {
+        if self.calls.is_empty() || client.last_heard(group).elapsed() < PATIENCE {
             return Vec::new();
         }
         if self.passing.as_ref().is_none_or(JoinHandle::is_finished) {

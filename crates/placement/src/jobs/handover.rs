@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use keelbox_chain::{FenceKind, Generation, Head, HostName, Label, Placement, TenantName};
 use keelbox_enclave::{Error, ledger_out_of_reach};
-use keelbox_machine::level::Level;
 use tokio::time::{Instant, sleep};
 
 use crate::{
@@ -176,14 +175,12 @@ impl Placer {
             amended.await?;
         }
         self.until_whole(name, to).await?;
-        if self.env.machine.levels.allow(Level::EIGHT) {
-            match self.call(to, None, Request::Prepare(name.clone(), head.tenant()), MOVE_DEADLINE).await {
-                Some(Response::Verified(Ok(()))) => self.until_whole(name, to).await?,
-                Some(Response::Verified(Err(why))) => {
-                    return Err(Error::TryAgain(format!("{to} is not ready: {why}")));
-                }
-                _ => return Err(Error::TryAgain(format!("{to} is out of reach"))),
+        match self.call(to, None, Request::Prepare(name.clone(), head.tenant()), MOVE_DEADLINE).await {
+            Some(Response::Verified(Ok(()))) => self.until_whole(name, to).await?,
+            Some(Response::Verified(Err(why))) => {
+                return Err(Error::TryAgain(format!("{to} is not ready: {why}")));
             }
+            _ => return Err(Error::TryAgain(format!("{to} is out of reach"))),
         }
         self.require_leader(name).await?;
         let released = self.enclave.release(name).await?;
