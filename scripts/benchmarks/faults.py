@@ -24,7 +24,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from local_fleet import TENANTS_PER_HOST, Json
-from testbed import Fleet, Machine, Node, namespaces
+from testbed import PRIVATE, Fleet, Machine, namespaces
 
 FAULT_AFTER_SECONDS = 1
 # More tenants than this take several generators, which get this long to connect.
@@ -58,11 +58,6 @@ def for_seconds(
         undo(fleet)
 
     return fault
-
-
-def follower(fleet: Fleet) -> Node:
-    leader = fleet.leader()
-    return next(replica for replica in fleet.replicas if replica != leader)
 
 
 def empty_the_disk(fleet: Fleet) -> None:
@@ -113,8 +108,8 @@ CASES = {
     "none": Case(lambda fleet: None, victims=0),
     "leader-killed": Case(lambda fleet: fleet.stop("KILL", fleet.leader()), victims=0),
     "leader-hung": Case(lambda fleet: fleet.cut_power(fleet.leader()), victims=0),
-    "follower-killed": Case(lambda fleet: fleet.stop("KILL", follower(fleet)), victims=0),
-    "follower-hung": Case(lambda fleet: fleet.cut_power(follower(fleet)), victims=0),
+    "follower-killed": Case(lambda fleet: fleet.stop("KILL", fleet.follower()), victims=0),
+    "follower-hung": Case(lambda fleet: fleet.cut_power(fleet.follower()), victims=0),
     "leader-cut-from-hosts": Case(lambda fleet: fleet.cut([fleet.leader()], fleet.hosts), victims=0),
     "host-killed": Case(lambda fleet: fleet.stop("KILL", fleet.hosts[0])),
     "host-killed-relayed": Case(lambda fleet: fleet.stop("KILL", fleet.hosts[0]), flags=("--relay",)),
@@ -262,9 +257,8 @@ def main(arguments: list[str]) -> None:
     if unknown := set(options.cases) - set(CASES):
         parser.error(f"no such case: {', '.join(sorted(unknown))}")
     if not options.machines and not options.inside:
-        private = 'mount -t tmpfs none /run && ip link set lo up && exec "$@" --inside'
         unshare = ["unshare", "--net", "--mount", *(["--map-root-user"] if os.getuid() else [])]
-        os.execvp("unshare", [*unshare, "sh", "-c", private, "sh", sys.executable, *sys.argv])
+        os.execvp("unshare", [*unshare, *PRIVATE, sys.executable, *sys.argv, "--inside"])
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     for name in options.cases or CASES:
         runs = [run(options, CASES[name]) for _ in range(options.runs)]

@@ -22,6 +22,8 @@ PORT_STEP = 10
 # Beside each replica, a relay on this port makes it look 30 ms away from the hosts.
 DELAY_PORT = 7402
 START_TIME = "cut -d ' ' -f 22 /proc/$pid/stat"
+# Readies new network and mount namespaces, and runs the words that follow in them.
+PRIVATE = ["sh", "-c", 'mount -t tmpfs none /run && ip link set lo up && exec "$@"', "sh"]
 
 
 @dataclass(frozen=True)
@@ -117,8 +119,18 @@ class Node:
 
 
 class Fleet:
-    def __init__(self, keelbox: str, folder: Path, replicas: list[Machine], hosts: list[Machine]) -> None:
-        """A machine that is listed several times gets several nodes."""
+    def __init__(
+        self,
+        keelbox: str,
+        folder: Path,
+        replicas: list[Machine],
+        hosts: list[Machine],
+        is_delayed: bool = True,
+    ) -> None:
+        """A machine that is listed several times gets several nodes.
+
+        If it `is_delayed`, the hosts reach each replica through a relay that makes it look far away.
+        """
         self.keelbox = keelbox
         self.folder = folder
         self.clones: list[Node] = []
@@ -136,6 +148,7 @@ class Fleet:
                 "--rtt 30ms",
             )
             for it in self.replicas
+            if is_delayed
         ]
         self.hosts = [
             Node(
@@ -276,3 +289,7 @@ class Fleet:
     def leader(self) -> Node:
         name = self.status()["ledger"][0]["leader"]
         return next(node for node in self.replicas if node.name == name)
+
+    def follower(self) -> Node:
+        leader = self.leader()
+        return next(replica for replica in self.replicas if replica != leader)
