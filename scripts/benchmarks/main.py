@@ -22,6 +22,7 @@ import ledger
 import loads
 import machines
 import million
+import network
 import operations
 import records
 import rolling
@@ -52,6 +53,7 @@ RECORD_CASES: dict[str, Case] = {
 CASES: dict[str, Case] = {
     "roofline": roofline.roofline,
     **loads.CASES,
+    **network.CASES,
     **ledger.CASES,
     **large.CASES,
     **full_cell.CASES,
