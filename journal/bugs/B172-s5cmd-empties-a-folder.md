@@ -18,7 +18,7 @@ It is no fault of Keelbox, and no answer could prevent it. [The manual](../../do
 
 ## Test
 
-None.
+`pytest tests/clients -k B172` asserts what the manual says: with a wrong secret s5cmd empties the folder, and the aws CLI keeps it.
 
 ## Cost
 
@@ -27,3 +27,5 @@ None.
 ## What failed
 
 `--exit-on-error` changed the status, and in an outage the files still went.
+
+A second try at refuting it, for 0.9.0, found nothing. A client with a wrong secret must be told nothing of the bucket, so no listing can be given. Never answering would only put the error off until the client's time-out, and would hide the cause from every other client.

@@ -9,7 +9,8 @@ import shutil
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import closing, suppress
+from dataclasses import replace
 from datetime import datetime
 from http.client import HTTPSConnection
 from pathlib import Path
@@ -290,3 +291,33 @@ def test_a_second_reinstatement_takes_no_date_back(labs: Labs) -> None:
         time.sleep(3)
         dates.append(store.head("kept")["LastModified"])
     assert dates == sorted(dates)
+
+
+def test_after_a_restore_a_sync_by_dates_takes_the_old_object_for_the_newer(labs: Labs) -> None:
+    lab, backup, file = labs.start(hosts=1), labs.folder / "backup", labs.folder / "synced/key"
+    store = Store.with_bucket(lab, lab.tenants[0])
+    store.put("key", b"older")
+    lab.admin("tenant", "backup", store.tenant.name, "--out", str(backup))
+    file.parent.mkdir()
+    file.write_bytes(b"newer")
+    restore(lab, store.tenant, backup)
+    run(store, "aws", "s3", "sync", file.parent, f"s3://{BUCKET}")
+    assert store.get("key") == b"older"
+    run(store, "aws", "s3", "cp", "--recursive", file.parent, f"s3://{BUCKET}")
+    assert store.get("key") == b"newer"
+
+
+@pytest.mark.bug("B172")
+@pytest.mark.needs("s5cmd")
+def test_only_s5cmd_takes_a_failed_listing_for_an_empty_one(
+    fleet: Fleet, tenant: Tenant, tmp_path: Path
+) -> None:
+    Store.with_bucket(fleet, tenant).put("key")
+    stranger = Store(fleet, replace(tenant, secret="0" * len(tenant.secret)))
+    (tmp_path / "key").touch()
+    with pytest.raises(subprocess.CalledProcessError):
+        run(stranger, "aws", "s3", "sync", "--delete", f"s3://{BUCKET}", tmp_path)
+    assert os.listdir(tmp_path) == ["key"]
+    with suppress(subprocess.CalledProcessError):
+        run(stranger, "s5cmd", "sync", "--delete", f"s3://{BUCKET}/*", f"{tmp_path}/")
+    assert os.listdir(tmp_path) == []

@@ -8,10 +8,12 @@ import random
 from collections.abc import Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
+from datetime import UTC, datetime, timedelta
 from email.message import Message
 from http.client import HTTPException
 from threading import Event
 from typing import Any, NamedTuple
+from unittest import mock
 
 import pytest
 from botocore.config import Config
@@ -212,12 +214,11 @@ def test_rules_are_checked_kept_and_go_with_their_bucket(store: Store) -> None:
 
 def test_a_presigned_url_is_judged_by_its_own_tenants_rules(store: Store) -> None:
     store.s3.put_bucket_cors(Bucket=BUCKET, CORSConfiguration={"CORSRules": RULES})
-    neighbour, old = (
-        Store.with_bucket(store.fleet, store.fleet.new_tenant()),
-        Store(store.fleet, store.tenant),
-    )
+    neighbour = Store.with_bucket(store.fleet, store.fleet.new_tenant())
+    with mock.patch("botocore.auth.get_current_datetime", lambda: datetime.now(UTC) - timedelta(hours=1)):
+        expired = presign(store, "get_object")
     assert preflight(neighbour, presign(neighbour, "put_object"), "PUT").status == 403
-    assert preflight(old, presign(old, "put_object"), "PUT", OTHER).status == 403
+    assert preflight(store, presign(store, "put_object"), "PUT", OTHER).status == 403
     url = presign(store, "put_object")
     answer = preflight(store, url, "PUT", headers="Content-Type, x-amz-meta-a")
     assert (answer.status, answer.headers[ALLOW], answer.headers["Access-Control-Max-Age"]) == (
@@ -236,7 +237,7 @@ def test_a_presigned_url_is_judged_by_its_own_tenants_rules(store: Store) -> Non
         (200, presign(store, "get_object")),
         (404, presign(store, "get_object", "absent")),
         (403, presign(store, "get_object", life=600) + "00"),
-        (403, presign(old, "get_object", life=-600).removeprefix(old.endpoint)),
+        (403, expired),
     ):
         for origin, allowed in (SITE, SITE), (OTHER, None):
             answer = ask(store, "GET", url, {"Origin": origin})

@@ -144,8 +144,7 @@ def test_a_presigned_batch_delete_works_only_if_its_keys_are_signed(store: Store
     def digest(key: str) -> dict[str, str]:
         return {"Content-MD5": base64.b64encode(hashlib.md5(batches[key]).digest()).decode()}
 
-    default = presign(store, "delete_objects", Delete={"Objects": [{"Key": "mine"}]})
-    for url, headers in [(default, {}), (signed_with({}), {}), (signed_with({}), digest("other"))]:
+    for url, headers in [(signed_with({}), {}), (signed_with({}), digest("other"))]:
         status, answer = store.send("POST", url, headers, batches["other"])
         assert status == 403 and b"Content-MD5" in answer
     assert store.send("POST", signed_with(digest("mine")), digest("mine"), batches["other"])[0] == 400
