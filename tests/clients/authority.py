@@ -7,6 +7,8 @@ from pathlib import Path
 from lab import Lab
 
 NAME = "files.keelbox.test"
+# No test may ask the machine's resolver.
+INSTALL = ("certificate", "install", "--skip-caa-check")
 NEW_KEY = ("-newkey", "rsa:2048", "-nodes", "-days", "9000")
 
 
@@ -37,5 +39,5 @@ class Authority:
     def install(self, lab: Lab, *flags: str) -> int:
         """Returns the certificate's serial number."""
         signed = self.sign(lab.admin("certificate", "request", NAME, *flags))
-        lab.admin("certificate", "install", str(signed), str(self.issuer))
+        lab.admin(*INSTALL, str(signed), str(self.issuer))
         return int(signed.stem)

@@ -8,8 +8,9 @@ import time
 from contextlib import closing
 
 import pytest
-from authority import NAME, NEW_KEY, Authority
+from authority import INSTALL, NAME, NEW_KEY, Authority
 from lab import Lab, Labs
+from mock_dns import MockDns
 from s3 import Store
 from waiting import eventually
 
@@ -105,7 +106,7 @@ def test_files_as_authorities_send_them_work_or_are_told_why_not(labs: Labs) -> 
         paths = [labs.folder / f"file-{number}" for number in range(len(files))]
         for path, content in zip(paths, files, strict=True):
             path.write_bytes(content)
-        ran = lab.operate("certificate", "install", *paths)
+        ran = lab.operate(*INSTALL, *paths)
         assert bool(ran.returncode) == bool(ran.stderr)
         return ran.stderr
 
@@ -164,3 +165,35 @@ def test_files_as_authorities_send_them_work_or_are_told_why_not(labs: Labs) -> 
         "bücher.test": "xn--",
     }.items():
         assert cause in lab.operate("certificate", "request", name).stderr
+
+
+@pytest.mark.bug("B1890")
+def test_a_certificate_is_installed_only_if_no_host_could_get_its_own(labs: Labs) -> None:
+    lab, authority, dns = labs.start(hosts=1), Authority(labs.folder), labs.enter_context(closing(MockDns()))
+    signed = authority.sign(lab.admin("certificate", "request", NAME, "*.wild.test"))
+    by_dns = "issue ca.test; validationmethods=dns-01"
+    by_account = "ISSUE ca.test;accounturi=https://ca.test/account/1"
+
+    def refusal(records: dict[str, list[str]]) -> str:
+        dns.records = {"wild.test": [by_dns]} | records
+        ran = lab.operate("certificate", "install", "--dns-server", dns.address, signed, authority.issuer)
+        is_installed = json.loads(lab.admin("certificate", "show", "--json"))["certificate"] is not None
+        assert is_installed == (ran.returncode == 0) == ("--skip-caa-check" not in ran.stderr), ran.stderr
+        lab.admin("certificate", "remove")
+        return ran.stderr
+
+    for allowed in [by_dns], [by_account, by_dns, "issuewild other.test"], ["issue ;"]:
+        assert refusal({NAME: allowed}) == refusal({"keelbox.test": allowed}) == ""
+    for open_to_hosts in ["other.test", "ca.test; validationmethods=dns-01,http-01", "ca.test; policy=ev"]:
+        assert f'"{open_to_hosts}" names no account' in refusal({NAME: [by_dns, f"issue {open_to_hosts}"]})
+    # The nearest records count alone, even if none is about issuing.
+    for records in {}, {NAME: ["iodef mailto:a@keelbox.test"], "keelbox.test": [by_dns]}:
+        assert f"for {NAME}, and pose as the fleet: no CAA record" in refusal(records)
+    assert "for *.wild.test" in refusal({NAME: [by_dns], "wild.test": ["issuewild ;"]})
+    assert "\x1b" not in refusal({NAME: ["issue \x1b[2J"]}) != ""
+
+    dns.aliases[NAME] = "balancer.test"
+    assert "names no account" in refusal({"balancer.test": ["issue ca.test"], "keelbox.test": [by_dns]})
+    assert refusal({"keelbox.test": [by_dns]}) == ""
+    dns.aliases, dns.failing = {}, {NAME}
+    assert f"cannot look up the CAA records of {NAME}" in refusal({"keelbox.test": [by_dns]})

@@ -24,7 +24,7 @@ from typing import Any, Self
 
 import pytest
 import redis
-from authority import NAME, Authority
+from authority import INSTALL, NAME, Authority
 from fleet import ROOT, Fleet, running
 from processes import Pid
 from programs import free_port
@@ -406,9 +406,9 @@ def test_an_archiver_that_stops(tmp_path: Path) -> None:
 def test_a_certificate_that_is_renewed_late(tmp_path: Path) -> None:
     with Watched(tmp_path, "--hosts", "1", "--tenants", "1") as it:
         authority, request = Authority(tmp_path), it.fleet.admin("certificate", "request", NAME)
-        it.fleet.admin("certificate", "install", str(authority.sign(request, days=5)), str(authority.issuer))
+        it.fleet.admin(*INSTALL, str(authority.sign(request, days=5)), str(authority.issuer))
         it.fires("CertificateExpiring")
-        it.fleet.admin("certificate", "install", str(authority.sign(request)), str(authority.issuer))
+        it.fleet.admin(*INSTALL, str(authority.sign(request)), str(authority.issuer))
         eventually(lambda: "CertificateExpiring" not in it.firing(), it.firing)
 
 

@@ -4,8 +4,8 @@ use std::process::Command;
 
 /// All the crates of this workspace that run inside an enclave.
 const TRUSTED: &str = "chain commit enclave ledger-client machine mirror node placement region resp s3 script seal shares store volume wire";
-/// The Raft server, the certificate issuer, and the features that tests use.
-const UNWANTED: [&str; 4] = ["openraft", "rcgen", "issuer", "planted-bugs"];
+/// The Raft server, the certificate issuer, the DNS client, and the features that tests use.
+const UNWANTED: [&str; 5] = ["openraft", "rcgen", "hickory-resolver", "issuer", "planted-bugs"];
 
 #[test]
 fn it_holds_no_harness_raft_server_or_certificate_issuer() {

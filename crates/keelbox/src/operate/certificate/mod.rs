@@ -1,9 +1,12 @@
 //! `keelbox certificate`.
 
+mod caa;
+
 use std::{
     collections::BTreeSet,
     fs::File,
     io::Read,
+    net::SocketAddr,
     path::{Path, PathBuf},
     time::{Duration, UNIX_EPOCH},
 };
@@ -48,6 +51,12 @@ pub enum Command {
         /// The certificate and its issuers, in any order, as PEM, DER or PKCS #7
         #[arg(value_name = "FILE", required = true, num_args = 1..=16)]
         files: Vec<PathBuf>,
+        /// Where to look up the names' CAA records, in place of this machine's resolver
+        #[arg(long, value_name = "ADDRESS", value_parser = caa::parse_server)]
+        dns_server: Option<SocketAddr>,
+        /// Install it even if no CAA record stops a host from getting a certificate of its own for the names
+        #[arg(long, conflicts_with = "dns_server")]
+        skip_caa_check: bool,
         #[command(flatten)]
         format: Format,
     },
@@ -88,13 +97,21 @@ pub async fn run(admin: &Admin, command: Command) -> Result<()> {
             let lines = pem::EncodeConfig::new().set_line_ending(pem::LineEnding::LF);
             output::deliver(pem::encode_config(&request, lines).trim_end())
         }
-        Command::Install { files, format } => {
+        Command::Install { files, dns_server, skip_caa_check, format } => {
             let found =
                 files.iter().map(|path| read(path).with_context(|| format!("cannot use {}", path.display())));
             let chain = found
                 .collect::<Result<Vec<_>>>()
                 .and_then(|it| chain::assemble(it.concat(), now.as_secs() as i64));
-            show(&install(chain.map_err(|error| Code::Usage.saying(format!("{error:#}")))?).await?, &format)
+            let chain = chain.map_err(|error| Code::Usage.saying(format!("{error:#}")))?;
+            if !skip_caa_check {
+                caa::require_restricted(&Facts::of(&chain[0])?.names, dns_server).await.map_err(|error| {
+                    Code::Failed.saying(format!(
+                        "{error:#}\nNothing was installed. --dns-server asks another server, and --skip-caa-check accepts the risk"
+                    ))
+                })?;
+            }
+            show(&install(chain).await?, &format)
         }
         Command::Show(format) => show(&admin.certificates().await?, &format),
         Command::Remove(format) => show(&install(Vec::new()).await?, &format),
