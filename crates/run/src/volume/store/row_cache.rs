@@ -63,15 +63,23 @@ impl RowCache {
             Some((found, slot)) if found == from || slot.is_gap_known => found.clone(),
             _ => return Err(Miss(Bytes::copy_from_slice(from))),
         };
-        for (key, slot) in self.slots.range_mut(start..).take_while(|(key, _)| *key < until) {
+        let (mut found, mut implied) = (Ok(None), Vec::new());
+        let slots = self.slots.range_mut(start..).take_while(|(key, _)| *key < until);
+        for (passed, (key, slot)) in slots.enumerate() {
             slot.was_used = true;
             match &slot.value {
-                Some(value) if key >= from => return Ok(Some((key.clone(), value.clone()))),
-                _ if slot.is_gap_known => {}
-                _ => return Err(Miss(key.clone())),
+                Some(value) if key >= from => found = Ok(Some((key.clone(), value.clone()))),
+                _ if !slot.is_gap_known => found = Err(Miss(key.clone())),
+                // The gaps on both its sides say as much, and the next walk need not pass it.
+                None if passed > 0 && !slot.is_pinned(&self.fetches) => implied.push(key.clone()),
+                _ => {}
+            }
+            if found != Ok(None) {
+                break;
             }
         }
-        Ok(None)
+        implied.iter().for_each(|key| self.remove(key));
+        found
     }
 
     /// Notes a write, and says whether the key is known to have been absent.
@@ -138,8 +146,7 @@ impl RowCache {
                 continue;
             };
             self.hand = key.clone();
-            let is_pinned = self.fetches.first().is_some_and(|oldest| slot.written >= *oldest);
-            if !std::mem::take(&mut slot.was_used) && !is_pinned {
+            if !std::mem::take(&mut slot.was_used) && !slot.is_pinned(&self.fetches) {
                 let key = self.hand.clone();
                 self.remove(&key);
                 if let Some(before) = self.before(&key) {
@@ -169,6 +176,11 @@ impl RowCache {
 }
 
 impl Slot {
+    /// Whether it was written after one of these fetches began.
+    fn is_pinned(&self, fetches: &BTreeSet<u64>) -> bool {
+        fetches.first().is_some_and(|oldest| self.written >= *oldest)
+    }
+
     fn bytes(&self, key_bytes: usize) -> usize {
         SLOT_BYTES + key_bytes + self.value.as_ref().map_or(0, Bytes::len)
     }
@@ -179,6 +191,18 @@ mod tests {
     use rand::{Rng, SeedableRng, rngs::SmallRng};
 
     use super::*;
+
+    /// B1810.
+    #[test]
+    fn a_walk_passes_a_deleted_row_only_once() {
+        let (mut cache, key) =
+            (RowCache::new(usize::MAX), |number: u32| Bytes::from(number.to_be_bytes().to_vec()));
+        let fetch = cache.begin_fetch();
+        (1..1000).for_each(|number| assert!(!cache.set(&key(number), None)));
+        cache.end_fetch(fetch, key(0), (1..=1000).map(|number| (key(number), key(number))).collect(), true);
+        assert_eq!(cache.first(&key(0), &key(2000)), Ok(Some((key(1000), key(1000)))));
+        assert_eq!(cache.slots.len(), 2);
+    }
 
     /// Fetches are answered from the state at any moment after they began, and arrive late and out of order.
     #[test]
