@@ -61,13 +61,13 @@ def test_a_sparse_file_keeps_its_holes(runner: Runner) -> None:
     source = """
 import json, os
 f = os.open('f', os.O_RDWR)
-os.posix_fallocate(f, 0, 1 << 30)
+os.posix_fallocate(f, 1 << 30, 8192)
 seeks = [os.lseek(f, 5, os.SEEK_DATA), os.lseek(f, 5, os.SEEK_HOLE), os.lseek(f, 1 << 60, os.SEEK_HOLE)]
 space = os.statvfs('.')
 used = space.f_blocks - space.f_bfree
 print(json.dumps([os.pread(f, 3, (1 << 60) - 1).hex(), os.stat(f).st_blocks, seeks, used]))
 """
-    assert json.loads(runner.output(python(source))) == ["0078", 8, [1 << 60, 5, (1 << 60) + 1], 1]
+    assert json.loads(runner.output(python(source))) == ["0078", 24, [1 << 30, 5, (1 << 60) + 1], 3]
 
 
 SCATTER = """

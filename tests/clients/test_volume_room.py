@@ -303,3 +303,79 @@ print('done')
 """
     set_quota(runner, "500KiB")
     assert runner.output(python(source)) == "done\n"
+
+
+AT_THE_QUOTA = """
+import errno, os
+def fits(call, *arguments):
+    try:
+        call(*arguments)
+    except OSError as error:
+        assert error.errno == errno.ENOSPC
+        return False
+    return True
+def fill_up():
+    filler = os.open('filler', os.O_CREAT | os.O_WRONLY | os.O_APPEND)
+    for size in 1 << 20, 4096, 1:
+        while fits(os.write, filler, b'f' * size):
+            pass
+    return filler
+"""
+
+
+@pytest.mark.bug("B1809")
+def test_what_fallocate_has_taken_can_be_written_at_the_quota(runner: Runner) -> None:
+    """It rewrites more than any overdraft could hold, and does so again in a run that begins at the quota."""
+    first = """
+table, sparse = (os.open(name, os.O_CREAT | os.O_RDWR) for name in ['table', 'sparse'])
+os.write(table, b'kept'), os.ftruncate(table, 3 << 20), os.ftruncate(sparse, 1 << 20)
+os.posix_fallocate(table, 0, 8 << 20)
+assert os.pread(table, 9 << 20, 0) == b'kept'.ljust(8 << 20, b'\\0')
+space = os.statvfs('.')
+assert (space.f_blocks - space.f_bfree) * space.f_frsize >= 8 << 20 == os.fstat(table).st_blocks * 512
+filler = fill_up()
+assert not fits(os.posix_fallocate, table, 0, 9 << 20) and os.fstat(table).st_size == 8 << 20
+assert not fits(os.pwrite, sparse, bytes(8192), 0) and not fits(os.pwrite, table, bytes(8192), (8 << 20) - 1)
+assert not fits(os.pwrite, filler, bytes(8192), 0), 'it appends'
+os.pwrite(os.open('filler', os.O_WRONLY), b'g' * 8192, os.fstat(filler).st_size - 8192)
+for turn in range(30):
+    os.pwrite(table, bytes([turn]) * (8 << 20), 0)
+"""
+    second = """
+table = os.open('table', os.O_RDWR)
+assert os.pread(table, 9 << 20, 0) == bytes([29]) * (8 << 20)
+os.posix_fallocate(table, 0, 8 << 20)
+os.write(table, b'a' * 512), os.writev(table, [b'b' * 512]), os.pwritev(table, [b'c' * 512], 1024)
+print(os.pread(table, 2048, 0)[::512].hex())
+"""
+    set_quota(runner, "16MiB")
+    runner.output(python(AT_THE_QUOTA + first))
+    set_quota(runner, "1MiB")
+    assert runner.output(python(AT_THE_QUOTA + second)) == "6162631d\n"
+
+
+@pytest.mark.bug("B1809")
+def test_writes_into_holes_that_the_inode_has_forgotten_are_refused_in_the_end(runner: Runner) -> None:
+    source = """
+sparse = os.open('sparse', os.O_CREAT | os.O_WRONLY)
+for number in range(1, 41):
+    os.pwrite(sparse, b'x', number * (20 << 20))
+fill_up()
+print(sum(fits(os.pwrite, sparse, bytes(4 << 20), (offset << 20) + 1) for offset in range(0, 500, 5)) * 4)
+"""
+    set_quota(runner, "4MiB")
+    assert 0 < int(runner.output(python(AT_THE_QUOTA + source))) <= 64
+
+
+@pytest.mark.bug("B1809")
+def test_an_fallocate_that_fails_half_way_keeps_the_size_and_gives_the_room_back(runner: Runner) -> None:
+    """The check before it leaves out the keys of its extents."""
+    source = """
+table, space = os.open('table', os.O_CREAT | os.O_WRONLY), os.statvfs('.')
+os.write(table, b'kept')
+assert not fits(os.posix_fallocate, table, 0, space.f_bavail * space.f_frsize - 8192)
+os.posix_fallocate(os.open('other', os.O_CREAT | os.O_WRONLY), 0, 30 << 20)
+"""
+    set_quota(runner, "32MiB")
+    runner.output(python(AT_THE_QUOTA + source))
+    assert runner.output(["cat", "table"]) == "kept"

@@ -66,6 +66,7 @@ pub fn check(body: &[u8]) {
         | Request::Attach { .. }
         | Request::Records { .. }
         | Request::Packet { .. }
+        | Request::OfferRewrites
         | Request::Collect => {}
     }
 }

@@ -50,8 +50,8 @@ pub fn open(
         }
     };
     put(txn, Space::Holders, &id.0, &holder)?;
-    let reply = Reply::Anchored { applied: 0, room_bytes: grant_room(txn, id)? };
-    Ok((reply, Some(Bound { name: name.into(), id, session, is_onlooker: false })))
+    let reply = Reply::anchored(0, grant_room(txn, id, false)?);
+    Ok((reply, Some(Bound { name: name.into(), id, session, is_onlooker: false, offers_rewrites: false })))
 }
 
 pub fn resume(
@@ -61,7 +61,7 @@ pub fn resume(
     is_onlooker: bool,
 ) -> Result<(Reply, Option<Bound>), FileError> {
     let Some(id) = layout::volume(txn, name)? else { return Ok((Reply::Failed(Failure::Deleted), None)) };
-    let bound = Bound { name: name.into(), id, session, is_onlooker };
+    let bound = Bound { name: name.into(), id, session, is_onlooker, offers_rewrites: false };
     Ok((bound.confirm(txn, 0)?, Some(bound)))
 }
 

@@ -18,14 +18,16 @@ use crate::{
     layout::{self, EXTENT_BYTES, Kind, VolumeId, key, put},
     onlooker,
     protocol::{
-        AMPLE_BYTES, Change, Edit, Failure, Fetch, Fetched, MAX_FRAME_BYTES, MAX_ROW_BYTES, Reply, Usage,
-        WINDOW_BYTES,
+        AMPLE_BYTES, Change, Edit, Failure, Fetch, Fetched, MAX_FRAME_BYTES, MAX_ROW_BYTES, Reply, Room,
+        Usage, WINDOW_BYTES,
     },
     transact,
 };
 
 /// For all of a tenant's volumes together.
 const MAX_OVERDRAFT_BYTES: u64 = 2 * WINDOW_BYTES;
+/// Rewrites have this much room at the quota, less the overdraft. Most add nothing, so they get it again with each reply.
+const REWRITE_BYTES: u64 = 64 << 20;
 /// More than any one change adds: its frame, and a key for each of its steps.
 const MAX_GROWTH_BYTES: u64 = 2 * MAX_FRAME_BYTES as u64;
 /// A write this large is encrypted and mirrored ahead of its change, side by side with others.
@@ -42,6 +44,8 @@ pub struct Bound {
     pub id: VolumeId,
     pub session: SessionId,
     pub is_onlooker: bool,
+    /// Its client knows [`Reply::NearQuota`].
+    pub offers_rewrites: bool,
 }
 
 /// A change whose large writes are on disk already.
@@ -93,7 +97,7 @@ impl Bound {
         match self.check(txn, |holder| holder.has(self.session, number))? {
             Ok(_) if self.is_onlooker => Ok(Reply::Anchored { applied: 0, room_bytes: 0 }),
             Ok((holder, ())) => {
-                Ok(Reply::Anchored { applied: holder.applied, room_bytes: grant_room(txn, self.id)? })
+                Ok(Reply::anchored(holder.applied, grant_room(txn, self.id, self.offers_rewrites)?))
             }
             Err(reply) => Ok(reply),
         }
@@ -116,7 +120,7 @@ impl Bound {
             txn.rollback();
             return Ok((Reply::Failed(Failure::Quota), false));
         }
-        Ok((Reply::Anchored { applied: holder.applied, room_bytes: grant_room(txn, self.id)? }, left_garbage))
+        Ok((Reply::anchored(holder.applied, grant_room(txn, self.id, self.offers_rewrites)?), left_garbage))
     }
 
     /// It does not wait at the gate. With one writer, any state that has the session and the change that it
@@ -217,20 +221,25 @@ pub fn fetched_bytes(fetch: &Fetch) -> usize {
 }
 
 /// The room to report. A client has calls accepted only on that word, so any earlier overdraft ends with it.
-pub fn grant_room(txn: &mut Txn, id: VolumeId) -> Result<u64, FileError> {
+pub fn grant_room(txn: &mut Txn, id: VolumeId, offers_rewrites: bool) -> Result<Room, FileError> {
     let volume = u32::from_be_bytes(id.0);
-    let room_bytes = room_bytes(txn, volume)?;
-    txn.promise_disk_room(volume, room_bytes);
-    if room_bytes > 0 {
+    // Half, since a byte takes more than a byte of the disk until it has been folded and cleaned.
+    let disk_bytes = AMPLE_BYTES.min(txn.disk_room_bytes(volume) / 2);
+    let new_bytes = under_quota(txn, disk_bytes)?;
+    if new_bytes > 0 {
         set_overdraft(txn, 0)?;
     }
-    Ok(room_bytes)
+    let mut rewritten_bytes = new_bytes;
+    if offers_rewrites && new_bytes < REWRITE_BYTES {
+        let left_bytes = REWRITE_BYTES.saturating_sub(layout::counters(txn)?.overdraft_bytes);
+        rewritten_bytes = left_bytes.min(disk_bytes);
+    }
+    txn.promise_disk_room(volume, rewritten_bytes);
+    Ok(Room { new_bytes, rewritten_bytes })
 }
 
-/// Under the quota and on the disk. Exact totals cost lookups, so they are worked out only near the quota.
-fn room_bytes(txn: &mut Txn, volume: u32) -> Result<u64, FileError> {
-    // Half, since a byte takes more than a byte of the disk until it has been folded and cleaned.
-    let most_bytes = AMPLE_BYTES.min(txn.disk_room_bytes(volume) / 2);
+/// As much of `most_bytes` as fits. Exact totals cost lookups, so they are worked out only near the quota.
+fn under_quota(txn: &mut Txn, most_bytes: u64) -> Result<u64, FileError> {
     if most_bytes == 0 || txn.has_room_for(most_bytes) {
         return Ok(most_bytes);
     }

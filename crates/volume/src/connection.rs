@@ -273,6 +273,10 @@ async fn apply(
                 let _ = to_fetch.send((volume?, id, needs, fetch)).await;
                 continue;
             }
+            Work::Other(Request::OfferRewrites) => {
+                bound = bound.map(|bound| Arc::new(Bound { offers_rewrites: true, ..Bound::clone(&bound) }));
+                continue;
+            }
             Work::Other(_) if bound.is_some() || early.is_some() => return Err(unbound().into()),
             Work::Other(Request::List) => {
                 let (reply, sighting) = session.transact(transact(catalog::list)).await??;
@@ -358,7 +362,7 @@ async fn release(
                 std::pin::Pin::new(&mut gated).take_output().expect("it is done")??;
             if left_garbage {
                 // The next reply must show the room that a delete has made.
-                if matches!(reply, Reply::Anchored { room_bytes, .. } if room_bytes < AMPLE_BYTES) {
+                if reply.as_anchored().is_some_and(|(_, room)| room.new_bytes < AMPLE_BYTES) {
                     session.files().collect_garbage().await?;
                 }
                 let _ = has_garbage.try_send(());

@@ -111,6 +111,8 @@ pub enum Request {
         to: Address,
         packet: Bytes,
     },
+    /// From here on the owner may answer with [`Reply::NearQuota`]. It has no reply of its own. From level 9.
+    OfferRewrites,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -219,6 +221,40 @@ pub enum Reply {
     Left {
         is_whole: bool,
     },
+    /// [`Reply::Anchored`], where more may be rewritten than added.
+    NearQuota {
+        applied: u64,
+        room: Room,
+    },
+}
+
+/// What a session may write before its next reply.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Room {
+    pub new_bytes: u64,
+    /// Over bytes that are stored already, and so have been charged to the quota. It is no less than `new_bytes`.
+    pub rewritten_bytes: u64,
+}
+
+impl Reply {
+    pub fn anchored(applied: u64, room: Room) -> Self {
+        if room.rewritten_bytes > room.new_bytes {
+            Self::NearQuota { applied, room }
+        } else {
+            Self::Anchored { applied, room_bytes: room.new_bytes }
+        }
+    }
+
+    /// The reverse of [`Reply::anchored`].
+    pub fn as_anchored(&self) -> Option<(u64, Room)> {
+        match *self {
+            Self::Anchored { applied, room_bytes } => {
+                Some((applied, Room { new_bytes: room_bytes, rewritten_bytes: room_bytes }))
+            }
+            Self::NearQuota { applied, room } => Some((applied, room)),
+            _ => None,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -285,6 +321,7 @@ impl Request {
                 | Self::Confirm { .. }
                 | Self::Attach { .. }
                 | Self::Records { .. }
+                | Self::OfferRewrites
         )
     }
 
@@ -309,6 +346,7 @@ impl Request {
             | Self::Attach { .. }
             | Self::Records { .. }
             | Self::Packet { .. }
+            | Self::OfferRewrites
             | Self::List
             | Self::Collect => {}
         }

@@ -163,7 +163,7 @@ async fn call(volume: &Volume, files: &mut Files, rng: &mut SmallRng) -> Result<
         }
         16 => {
             let range = offset as u64..(offset + len) as u64;
-            let mut job = Allocate { range, punches: true, keeps_size: true, has_asked_usage: false };
+            let mut job = Allocate::new(range, true, true);
             volume.call(|tree| tree.allocate(number, &mut job)).await?;
             file[within].fill(0);
         }

@@ -11,7 +11,7 @@ use std::{
 };
 
 use futures::{FutureExt, poll};
-use keelbox_machine::{Machine, Stream};
+use keelbox_machine::{Machine, Stream, level::Level};
 use keelbox_volume::{
     holder::SessionId,
     lane::Piece,
@@ -217,10 +217,11 @@ impl Link {
     }
 
     fn bind(&self, reply: &Reply) -> Result<(), End> {
-        let &Reply::Anchored { applied, room_bytes } = reply else { return Err(Diverged.into()) };
+        let (applied, room) = reply.as_anchored().ok_or(Diverged)?;
         let mut state = self.shared.state.lock();
         let batches = state.store.client.connected(applied)?;
-        state.store.handle_anchored(&batches, room_bytes);
+        state.store.handle_anchored(&batches, room);
+        state.store.offers_rewrites = self.dialer.machine.levels.allow(Level::NINE);
         self.shared.note_room(&mut state);
         Ok(())
     }
@@ -243,10 +244,10 @@ async fn receive(shared: &Shared, mut replies: Replies, silent_ticks: &AtomicU32
         silent_ticks.store(0, Relaxed);
         let mut state = shared.state.lock();
         let barriers = state.store.client.barriers_made();
-        match reply {
-            Reply::Anchored { room_bytes, .. } => {
+        match (reply.as_anchored(), reply) {
+            (Some((_, room)), _) => {
                 let batches = state.store.client.handle_anchored()?;
-                state.store.handle_anchored(&batches, room_bytes);
+                state.store.handle_anchored(&batches, room);
                 shared.note_room(&mut state);
                 state.pass_barriers();
                 let State { exchange, store, .. } = &mut *state;
@@ -258,8 +259,8 @@ async fn receive(shared: &Shared, mut replies: Replies, silent_ticks: &AtomicU32
                 drop(state);
                 shared.has_answered.notify_waiters();
             }
-            Reply::Fetched { id, fetched } => state.store.handle_fetched(id, fetched)?,
-            early => {
+            (_, Reply::Fetched { id, fetched }) => state.store.handle_fetched(id, fetched)?,
+            (_, early) => {
                 let is_from_peer = matches!(early, Reply::Packet { .. });
                 let State { exchange, store, .. } = &mut *state;
                 exchange.handle(early, &mut store.client)?;
@@ -279,6 +280,9 @@ async fn send(
     mut out: WriteHalf<Stream>,
     silent_ticks: &AtomicU32,
 ) -> Result<Infallible, End> {
+    if shared.state.lock().store.offers_rewrites {
+        out.write_all(&protocol::encode(&Request::OfferRewrites)).await?;
+    }
     loop {
         let Some(request) = next_request(shared) else {
             out.flush().await?;

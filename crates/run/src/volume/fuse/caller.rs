@@ -54,6 +54,23 @@ impl Callers {
         self.try_doing(thread).await.unwrap_or(Doing::Unknown)
     }
 
+    /// Where in its file the thread's write begins. `None` if it appends, or we cannot tell.
+    pub async fn write_offset(&self, thread: u32) -> Option<u64> {
+        let (call, [file, _, _, offset, _, flags]) = self.call(thread).await?;
+        let offset = match call {
+            libc::SYS_write | libc::SYS_writev => None,
+            libc::SYS_pwrite64 | libc::SYS_pwritev => Some(offset),
+            libc::SYS_pwritev2 if flags & libc::RWF_APPEND as u64 == 0 => {
+                (offset != u64::MAX).then_some(offset)
+            }
+            _ => return None,
+        };
+        let info = self.read_apart(thread, format!("fdinfo/{}", file as u32), io::read_to_string).await?;
+        let field = |name| info.lines().find_map(|line| Some(line.strip_prefix(name)?.trim()));
+        let appends = i32::from_str_radix(field("flags:")?, 8).ok()? & libc::O_APPEND != 0;
+        offset.or(field("pos:")?.parse().ok()).filter(|_| !appends)
+    }
+
     /// Whether the thread is sure to be in no call that writes. It does not wait for one that runs, but does for an `exec`.
     pub fn is_done_writing(&self, thread: u32) -> bool {
         let line = self.open(thread, "syscall").and_then(io::read_to_string);
@@ -70,7 +87,7 @@ impl Callers {
     }
 
     async fn try_doing(&self, thread: u32) -> Option<Doing> {
-        let (call, [_, address, len]) = self.call(thread).await?;
+        let (call, [_, address, len, ..]) = self.call(thread).await?;
         Some(match call {
             libc::SYS_read | libc::SYS_pread64 => Doing::Reading(Vec::from([buffer(address, len)])),
             libc::SYS_write | libc::SYS_pwrite64 => Doing::Writing(len),
@@ -87,7 +104,7 @@ impl Callers {
         })
     }
 
-    async fn call(&self, thread: u32) -> Option<(i64, [u64; 3])> {
+    async fn call(&self, thread: u32) -> Option<(i64, [u64; 6])> {
         let mut line = [0; 256];
         loop {
             for _ in 0..QUICK_LOOKS {
@@ -121,14 +138,14 @@ impl Callers {
     }
 
     /// For the files that take the lock of the process's memory, whose holder may be waiting for us.
-    async fn read_apart(
+    async fn read_apart<T: Send + 'static>(
         &self,
         thread: u32,
-        name: &'static str,
-        read: impl FnOnce(File) -> io::Result<Vec<u8>> + Send + 'static,
-    ) -> Option<Vec<u8>> {
+        name: impl AsRef<str> + Send + 'static,
+        read: impl FnOnce(File) -> io::Result<T> + Send + 'static,
+    ) -> Option<T> {
         let (callers, began) = (self.clone(), Instant::now());
-        let read = Handle::current().spawn_blocking(move || read(callers.open(thread, name)?));
+        let read = Handle::current().spawn_blocking(move || read(callers.open(thread, name.as_ref())?));
         // Going to sleep would cost two more wake-ups.
         while !read.is_finished() && began.elapsed() < spin::LIMIT {
             thread::yield_now();
@@ -142,11 +159,11 @@ impl Callers {
 }
 
 /// The call's number comes first, and then its arguments in hexadecimal. Outside a call, there are only two.
-fn parse_call(line: &[u8]) -> Option<(i64, [u64; 3])> {
+fn parse_call(line: &[u8]) -> Option<(i64, [u64; 6])> {
     let mut words = str::from_utf8(line).ok()?.split_whitespace();
     let call = words.next()?.parse().ok()?;
     let mut argument = || words.next().map_or(Some(0), |word| hexadecimal(word.strip_prefix("0x")?));
-    Some((call, [argument()?, argument()?, argument()?]))
+    Some((call, [argument()?, argument()?, argument()?, argument()?, argument()?, argument()?]))
 }
 
 /// A line has the addresses, the rights, the offset, the device, the inode and the path.
@@ -173,7 +190,7 @@ mod tests {
     fn a_call_is_read_with_its_arguments() {
         assert_eq!(
             parse_call(b"18 0x3 0x7f00 0x1001 0x0 0x0 0x0 0x7ffd 0x7f1c\n"),
-            Some((18, [3, 0x7f00, 4097]))
+            Some((18, [3, 0x7f00, 4097, 0, 0, 0]))
         );
         assert_eq!(parse_call(b"-1 0x7ffd 0x7f1c\n").map(|(call, _)| call), Some(-1));
     }

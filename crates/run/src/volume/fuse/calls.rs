@@ -330,13 +330,11 @@ impl Filesystem for Mount {
         flags: FallocateFlags,
         reply: ReplyEmpty,
     ) {
-        let job = Allocate {
-            range: offset..offset.saturating_add(len),
-            punches: flags
-                .intersects(FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE),
-            keeps_size: flags.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE),
-            has_asked_usage: false,
-        };
+        let job = Allocate::new(
+            offset..offset.saturating_add(len),
+            flags.intersects(FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE),
+            flags.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE),
+        );
         let id = request.request_id();
         self.start(|served| async move {
             reply.give(served.allocate(id, inode.0, job).await, |reply, ()| reply.ok());

@@ -59,12 +59,14 @@ impl Served {
         let ended = loop {
             match self.volume.call(|tree| tree.allocate(inode, &mut job)).await {
                 Ok(()) if job.range.is_empty() => break Ok(()),
-                Ok(()) if self.allocations.lock().contains(&id) => {}
+                // A signal stops no filling, which would have to start over each time. The quota bounds it.
+                Ok(()) if !job.punches || self.allocations.lock().contains(&id) => {}
                 Ok(()) => break Err(Errno::INTR),
                 Err(errno) => break Err(errno),
             }
         };
         self.allocations.lock().remove(&id);
+        self.volume.call(|tree| tree.end_allocation(inode, ended.is_err())).await?;
         if let Some(punched) = self.volume.call(|tree| Ok(tree.mounted.handles.punched(inode))).await? {
             self.drop_pages(inode, &punched).await?;
             let after_writes = self.page_writes.lock().await;

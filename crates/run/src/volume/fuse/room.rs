@@ -8,6 +8,8 @@
 //! capabilities, which the write must take away. So that is where those are checked: one that does not fit is told
 //! that there are some, and fails when they cannot be removed.
 //!
+//! A write that finds no room under the quota is still admitted if all its bytes are stored already, and the disk has room.
+//!
 //! A write that is not stopped here is kept, if need be on the overdraft.
 
 use std::sync::Arc;
@@ -17,7 +19,7 @@ use rustix::io::Errno;
 
 use super::{Served, caller::Doing};
 use crate::volume::{
-    store::Store,
+    store::{Stop, Store},
     tree::{Access, BLOCK_BYTES, Mounted, Tree},
 };
 
@@ -73,14 +75,25 @@ impl Served {
     async fn admit_write(&self, thread: u32, inode: u64, bytes: u64) -> Result<(), Errno> {
         // The kernel refuses or shortens a longer one.
         let bytes = bytes.min(i32::MAX as u64);
-        let admit = |tree: &mut Tree| {
+        let admit = |tree: &mut Tree, offset: Option<u64>| {
+            let is_rewrite =
+                offset.map_or(Ok(false), |at| tree.has_data(inode, &(at..at.saturating_add(bytes))))?;
             // Its pages will be taken for stores, which need room for whole blocks, and it may begin anywhere in one.
             let may_be_store = bytes > 0 && tree.mounted.handles.is_mappable(inode);
             let bytes =
                 if may_be_store { (bytes - 1).next_multiple_of(BLOCK_BYTES) + BLOCK_BYTES } else { bytes };
-            tree.store.admit_write(thread, inode, bytes as usize)
+            tree.store.admit_write(thread, inode, bytes as usize, is_rewrite)
         };
-        self.volume.call(admit).await
+        // Its offset takes another look at the caller, which most writes can do without.
+        let fits_anywhere = |tree: &mut Tree| match admit(tree, None) {
+            Err(Stop::NoRoom { .. }) => Ok(false),
+            admitted => admitted.map(|()| true),
+        };
+        if self.volume.call(fits_anywhere).await? {
+            return Ok(());
+        }
+        let offset = self.callers.write_offset(thread).await;
+        self.volume.call(|tree| admit(tree, offset)).await
     }
 
     /// Lets the store see which writes are over, and makes the files that are open already ask whenever room has become short.

@@ -14,7 +14,7 @@ use std::{collections::BTreeMap, ops::Range};
 
 pub use batch::{Batch, MAX_CALL_PUNCH_BYTES, MAX_CALL_STEPS};
 use bytes::Bytes;
-use keelbox_volume::protocol::{Fetch, Fetched, MAX_RUN_BYTES, Usage, WINDOW_BYTES};
+use keelbox_volume::protocol::{Fetch, Fetched, MAX_RUN_BYTES, Room, Usage, WINDOW_BYTES};
 use rustix::io::Errno;
 use tokio_util::sync::CancellationToken;
 
@@ -85,8 +85,10 @@ pub struct Store {
     held_bytes: u64,
     growth_bytes: u64,
     pub(super) promises: Promises,
-    /// Under the quota, after the last anchored change.
-    room_bytes: u64,
+    /// After the last anchored change.
+    room: Room,
+    /// The fleet's level lets bytes that are stored be rewritten at the quota.
+    pub(super) offers_rewrites: bool,
     /// Since a call last found room.
     grace_used_bytes: usize,
     usage: Option<Usage>,
@@ -109,7 +111,8 @@ impl Store {
             held_bytes: 0,
             growth_bytes: 0,
             promises: Promises::default(),
-            room_bytes: 0,
+            room: Room::default(),
+            offers_rewrites: false,
             grace_used_bytes: 0,
             usage: None,
             gaps: BTreeMap::new(),
@@ -180,14 +183,31 @@ impl Store {
 
     /// Whether this many bytes more are sure to fit under the quota.
     pub fn has_room_for(&self, bytes: u64) -> bool {
-        bytes.saturating_add(self.growth_bytes + self.promises.bytes()) <= self.room_bytes
+        bytes.saturating_add(self.growth_bytes + self.promises.bytes()) <= self.room.new_bytes
     }
 
     /// Like [`Self::admit`], for a write whose pages come later. Until then no other call gets its room.
-    pub fn admit_write(&mut self, thread: u32, file: u64, bytes: usize) -> Result<(), Stop> {
+    pub fn admit_write(
+        &mut self,
+        thread: u32,
+        file: u64,
+        bytes: usize,
+        is_rewrite: bool,
+    ) -> Result<(), Stop> {
         self.promises.end_of(thread);
-        self.admit(bytes)?;
+        self.admit(if is_rewrite { 0 } else { bytes })?;
+        if is_rewrite {
+            self.require_room(bytes, self.room.rewritten_bytes)?;
+        }
         self.promises.make(thread, file, batch::growth(bytes));
+        Ok(())
+    }
+
+    fn require_room(&self, bytes: usize, room_bytes: u64) -> Result<(), Stop> {
+        let promised_bytes = batch::growth(bytes) + self.promises.bytes();
+        if bytes > 0 && promised_bytes + self.growth_bytes > room_bytes {
+            return Err(Stop::NoRoom { is_certain: promised_bytes > room_bytes });
+        }
         Ok(())
     }
 
@@ -206,7 +226,7 @@ impl Store {
         let promises = std::mem::take(&mut self.promises);
         let admitted = self.admit(new_bytes);
         self.promises = promises;
-        let left_bytes = self.room_bytes.saturating_sub(self.growth_bytes);
+        let left_bytes = self.room.new_bytes.saturating_sub(self.growth_bytes);
         let excess_bytes = (new_bytes as u64).saturating_sub(left_bytes) as usize;
         match admitted {
             Err(Stop::NoRoom { .. }) if self.grace_used_bytes + excess_bytes <= GRACE_BYTES => {
@@ -225,10 +245,7 @@ impl Store {
             self.seal();
             return Err(Stop::Wait(self.window_moved.clone()));
         }
-        let growth = batch::growth(new_bytes);
-        if new_bytes > 0 && !self.has_room_for(growth) {
-            return Err(Stop::NoRoom { is_certain: growth + self.promises.bytes() > self.room_bytes });
-        }
+        self.require_room(new_bytes, self.room.new_bytes)?;
         if new_bytes > 0 {
             self.grace_used_bytes = 0;
         }
@@ -294,13 +311,13 @@ impl Store {
         self.client.seal();
     }
 
-    /// `batches` are anchored, and leave `room_bytes` under the quota.
-    pub fn handle_anchored(&mut self, batches: &[Batch], room_bytes: u64) {
+    /// `batches` are anchored, and leave this room.
+    pub fn handle_anchored(&mut self, batches: &[Batch], room: Room) {
         for batch in batches {
             self.held_bytes -= batch.held_bytes;
             self.growth_bytes -= batch.growth_bytes;
         }
-        self.room_bytes = room_bytes;
+        self.room = room;
         std::mem::take(&mut self.window_moved).cancel();
     }
 

@@ -18,15 +18,21 @@ pub const BLOCK_BYTES: u64 = 4096;
 /// A file up to this size is fetched along with its neighbours.
 const SMALL_FILE_BYTES: u64 = 64 << 10;
 
-static ZEROS: [u8; 64 << 10] = [0; _];
+static ZEROS: [u8; MAX_RUN_BYTES] = [0; _];
 
 /// An `fallocate` under way. It is done when `range` is empty.
 pub struct Allocate {
     pub range: Range<u64>,
     /// The range is to read as zeros.
     pub punches: bool,
-    pub keeps_size: bool,
-    pub has_asked_usage: bool,
+    keeps_size: bool,
+    has_asked_usage: bool,
+}
+
+impl Allocate {
+    pub fn new(range: Range<u64>, punches: bool, keeps_size: bool) -> Self {
+        Self { range, punches, keeps_size, has_asked_usage: false }
+    }
 }
 
 impl Tree<'_> {
@@ -75,13 +81,12 @@ impl Tree<'_> {
         let may_be_store = self.mounted.handles.is_mappable(number);
         self.store.admit_shown(if may_be_store { empty_block_bytes(&inode, &range) } else { 0 })?;
         self.mounted.handles.edges.note_write(number, &range);
+        // A write's pages can arrive after it has let go of the file's lock.
+        self.mounted.handles.unextended.entry(number).and_modify(|size| *size = range.end.max(*size));
         let punched = self.mounted.handles.punched(number).unwrap_or_default();
         for piece in without(&[range], &punched) {
             let within = (piece.start - offset) as usize..(piece.end - offset) as usize;
-            self.store.write(number, piece.start, bytes.slice(within), inode.size);
-            inode.holes.add(inode.size..piece.start);
-            inode.holes.fill(&piece);
-            inode.size = inode.size.max(piece.end);
+            self.store_piece(number, &mut inode, piece.start, bytes.slice(within));
         }
         self.store_written(number, &inode);
         Ok(data_blocks(&inode) != old_blocks)
@@ -89,7 +94,8 @@ impl Tree<'_> {
 
     /// Does a bounded part of an `fallocate`.
     ///
-    /// As on other copy-on-write filesystems, space is checked for and not set aside: an overwrite needs room anyway.
+    /// It takes room by storing zeros, which can then be rewritten at the quota. Past the file's size nothing can be
+    /// stored, so there it only checks for room.
     pub fn allocate(&mut self, number: u64, job: &mut Allocate) -> Result<(), Stop> {
         let mut inode = self.inode(number)?;
         let Range { start, end } = job.range;
@@ -105,6 +111,8 @@ impl Tree<'_> {
         let within = next_data(&inode, start)..end.min(inode.size);
         job.range.start = if job.punches && !within.is_empty() {
             self.punch_some(number, &mut inode, within)?
+        } else if !job.punches && self.store.offers_rewrites {
+            self.fill_some(number, &mut inode, job)?
         } else {
             end
         };
@@ -114,6 +122,50 @@ impl Tree<'_> {
         }
         self.store_written(number, &inode);
         Ok(())
+    }
+
+    /// Stores zeros in the first hole of the job's range, and says how far it has come.
+    fn fill_some(&mut self, number: u64, inode: &mut Inode, job: &Allocate) -> Result<u64, Stop> {
+        let end = if job.keeps_size { job.range.end.min(inode.size) } else { job.range.end };
+        let hole = inode.holes.next(job.range.start).unwrap_or(inode.size..u64::MAX);
+        let start = hole.start.max(job.range.start);
+        if start >= end {
+            return Ok(job.range.end);
+        }
+        let piece = start..hole.end.min(end).min(start + ZEROS.len() as u64);
+        let len = (piece.end - piece.start) as usize;
+        self.store.admit(len)?;
+        if piece.end > inode.size {
+            self.mounted.handles.unextended.entry(number).or_insert(inode.size);
+        }
+        self.store_piece(number, inode, start, Bytes::from_static(&ZEROS[..len]));
+        Ok(piece.end)
+    }
+
+    /// Ends an `fallocate`. If it has failed, the kernel has kept the file's old size.
+    pub fn end_allocation(&mut self, number: u64, has_failed: bool) -> Result<(), Stop> {
+        if has_failed && let Some(&size) = self.mounted.handles.unextended.get(&number) {
+            let mut inode = self.inode(number)?;
+            self.store.admit(0)?;
+            self.resize(number, &mut inode, size);
+            self.store_written(number, &inode);
+        }
+        self.mounted.handles.unextended.remove(&number);
+        Ok(())
+    }
+
+    /// Whether every byte of `range` is stored, as far as the inode knows.
+    pub fn has_data(&mut self, number: u64, range: &Range<u64>) -> Result<bool, Stop> {
+        let inode = self.inode(number)?;
+        Ok(range.end <= inode.size && inode.holes.bytes_within(range) == 0)
+    }
+
+    fn store_piece(&mut self, number: u64, inode: &mut Inode, offset: u64, bytes: Bytes) {
+        let piece = offset..offset + bytes.len() as u64;
+        self.store.write(number, offset, bytes, inode.size);
+        inode.holes.add(inode.size..piece.start);
+        inode.holes.fill(&piece);
+        inode.size = inode.size.max(piece.end);
     }
 
     /// Punches from the start of `range`, and says how far it has come.

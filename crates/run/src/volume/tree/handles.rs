@@ -43,6 +43,8 @@ pub struct Handles {
     unread: HashMap<u64, Holes>,
     /// Files with bytes and no links, which have yet to be freed, and their sizes.
     pub(super) unlinked: HashMap<u64, u64>,
+    /// Files that an `fallocate` under way has made larger, and the sizes that they would have without it.
+    pub(super) unextended: HashMap<u64, u64>,
     /// Names that one lookup behind the back door will find, and their inodes.
     pub(super) aliases: HashMap<u64, u64>,
     last_alias: u64,
