@@ -2,12 +2,12 @@
 
 import os
 from collections.abc import Callable
+from functools import partial
 from typing import Any
 
 import pytest
 from botocore.awsrequest import AWSPreparedRequest
 from botocore.exceptions import ClientError, ConnectionClosedError
-from botocore.httpsession import URLLib3Session
 from fleet import Fleet, Tenant
 from lab import Labs
 from s3 import BUCKET, MIB, Store, refused
@@ -18,18 +18,17 @@ pytestmark = pytest.mark.bug("B1803")
 
 KEY = {"Bucket": BUCKET, "Key": "key"}
 SOURCE = {"CopySource": f"{BUCKET}/source"}
-Answer = tuple[int, str | None, str | None, bytes]
+# A status, an ETag, a checksum and a body.
+Answer = tuple[Any, ...]
 
 
 def send(store: Store, request: AWSPreparedRequest) -> Answer:
     request.reset_stream()
-    answer = URLLib3Session(verify=store.fleet.ca).send(request)
-    return (
-        answer.status_code,
-        answer.headers.get("ETag"),
-        answer.headers.get("x-amz-checksum-crc32"),
-        answer.content,
-    )
+    return summary(store.s3._endpoint.http_session.send(request))
+
+
+def summary(answer: Any) -> Answer:
+    return answer.status_code, *map(answer.headers.get, ["ETag", "x-amz-checksum-crc32"]), answer.content
 
 
 def call_twice(store: Store, operation: str, **arguments: Any) -> tuple[AWSPreparedRequest, Answer]:
@@ -45,10 +44,7 @@ def call_twice(store: Store, operation: str, **arguments: Any) -> tuple[AWSPrepa
     def note(response: Any, **_: Any) -> int | None:
         if response is None:
             return 0
-        it = response[0]
-        answers.append(
-            (it.status_code, it.headers.get("ETag"), it.headers.get("x-amz-checksum-crc32"), it.content)
-        )
+        answers.append(summary(response[0]))
         return None
 
     client = Store(store.fleet, store.tenant, store.relayed).s3
@@ -85,7 +81,7 @@ def test_a_late_attempt_of_any_write_changes_nothing_and_gets_the_same_answer(
         before = everything(store)
         assert send(store, held) == answer, operation
         assert everything(store) == before, operation
-        return answer[3]
+        return bytes(answer[3])
 
     def overwrite() -> None:
         store.put("key", os.urandom(8))
@@ -165,7 +161,7 @@ def test_the_next_owner_knows_the_call_and_so_does_a_restored_tenant(labs: Labs)
     held, answer = call_twice(store, "put_object", **KEY, Body=b"older")
     store.put("key", b"newer")
     lab.admin("tenant", "backup", tenant.name, "--out", str(backup))
-    for change in lambda: restore(lab, tenant, backup), lambda: lab.kill(lab.owner(tenant)):
+    for change in partial(restore, lab, tenant, backup), partial(lab.kill, lab.owner(tenant)):
         change()
         eventually("the attempt is answered", lambda: send(store, held) == answer)
         assert store.get("key") == b"newer"
