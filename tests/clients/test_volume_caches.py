@@ -48,7 +48,7 @@ def stored_count(runner: Runner, name: str = "f") -> int:
 def test_bytes_that_another_process_has_printed_are_kept(runner: Runner, read: str) -> None:
     """The quota is full, so the write is under way for two round trips."""
     source = f"""
-file = make('f', 65536, b'\\0')
+file = make('f', 65535, b'\\0')
 reader = os.open('f', os.O_RDONLY)
 view = mmap.mmap(reader, 0, prot=mmap.PROT_READ)
 def write():
@@ -75,7 +75,7 @@ make('f', 65536, b'o')
 reader, writer = os.open('f', os.O_RDONLY), os.open('f', {flags})
 assert os.pread(reader, 65536, 0) == b'o' * 65536
 use_up_the_quota()
-for offset, size in [(0, 65536), (100, 3000), (65536, 8192)]:
+for offset, size in [(0, 65537), (65000, 3000), (65536, 8192)]:
     try:
         os.pwrite(writer, b'n' * size, offset)
     except OSError as error:
