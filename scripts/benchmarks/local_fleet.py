@@ -3,6 +3,7 @@
 import argparse
 import json
 import os
+import shutil
 import ssl
 import subprocess
 import sys
@@ -191,9 +192,14 @@ def shape(hosts: int, copies: int, tenants: int | None = None, rtt_ms: int = LED
 
 @contextmanager
 def fresh(
-    options: Options, flags: list[str], shim: Sequence[str] = (), disks: Sequence[str] = ()
+    options: Options,
+    flags: list[str],
+    shim: Sequence[str] = (),
+    disks: Sequence[str] = (),
+    replicas_disks: Sequence[str] = (),
 ) -> Iterator[Fleet]:
-    """The first hosts keep their data under `disks` or --disks, one each, and all else is under --dir.
+    """The first hosts keep their data under `disks` or --disks, one each, and the first replicas under
+    `replicas_disks`. All else is under --dir.
 
     `shim` is the name of a library for every node to preload, and then its compiler's flags.
     """
@@ -202,6 +208,13 @@ def fresh(
         for number, disk in enumerate(disks or options.disks):
             own = ending.enter_context(tempfile.TemporaryDirectory(dir=disk))
             (folder / f"host-{number}").symlink_to(os.path.abspath(own))
+        if replicas_disks:
+            # A first start makes the replicas' folders afresh, so they can be moved only after it.
+            with launcher.running(folder, *flags, program=Path(options.keelbox)):
+                pass
+        for number, disk in enumerate(replicas_disks):
+            own = ending.enter_context(tempfile.TemporaryDirectory(dir=disk))
+            (folder / f"ledger-{number}").symlink_to(shutil.move(folder / f"ledger-{number}", own))
         preload = build_shim(shim[0], folder, *shim[1:]) if shim else ""
         ending.enter_context(launcher.running(folder, *flags, program=Path(options.keelbox), preload=preload))
         yield Fleet(folder, options, ending)

@@ -24,6 +24,7 @@ import machines
 import million
 import network
 import operations
+import real_disks
 import records
 import rolling
 import roofline
@@ -57,6 +58,7 @@ CASES: dict[str, Case] = {
     **ledger.CASES,
     **large.CASES,
     **full_cell.CASES,
+    **real_disks.CASES,
     **million.CASES,
     **RECORD_CASES,
     "commands-at-peak": commands_at_peak,
@@ -133,6 +135,7 @@ def parse_options() -> Options:
         "--tenant-size", default="2GB", help="for load, overwrites, churn and cold-get (default: %(default)s)"
     )
     add("--host-size", default="40GB", help="for full-host, full-cell, scrub and boot (default: %(default)s)")
+    add("--cell-size", default="8GB", help="for host-disks (default: %(default)s)")
     add("--overwrite-seconds", type=int, default=600, help="(default: %(default)s)")
     add(
         "--refill-seconds",
