@@ -464,15 +464,19 @@ def test_damage_to_the_last_witnessed_frames_does_not_pass_for_a_power_cut(labs:
     lab, tenant = start(labs)
     lab.kill("ledger-2")
     lab.insist(tenant, "SET", "other", 1)
-    files = [file for it in ("ledger-0", "ledger-1") for file in lab.disk(it).glob("group-*/witnessed-*")]
-    before = {file: file.read_bytes() for file in files}
+
+    def frames(replica: str) -> dict[Path, bytes]:
+        return {file: file.read_bytes() for file in lab.disk(replica).glob("group-*/witnessed-*")}
+
+    before = {it: frames(it) for it in ("ledger-0", "ledger-1")}
     eventually(
         "both witness a write",
-        lambda: count(lab, tenant, 1) and sum(it.read_bytes() != before[it] for it in files) >= 2,
+        lambda: count(lab, tenant, 1) and all(frames(it) != old for it, old in before.items()),
     )
     cut_power(lab)
-    for file, old in before.items():
-        file.write_bytes(old)
+    for replica, old in before.items():
+        for file in frames(replica):
+            file.write_bytes(old.get(file, b""))
     lab.start(*NODES)
     eventually("the group waits", lambda: "has lost most of its disks" in lab.log("ledger-2"))
     assert isinstance(lab.ask(tenant, "GET", "n"), Error)

@@ -8,6 +8,7 @@ pub mod early;
 pub mod eras;
 pub mod excuses;
 pub mod forcing;
+pub mod frames;
 pub mod manifests;
 pub mod mirrors;
 pub mod replicas;

@@ -9,6 +9,7 @@ use keelbox_model::{
     eras::{self, Eras},
     excuses::{self, Excuses, Found},
     forcing,
+    frames::{self, Frames},
     manifests::{self, Manifests},
     mirrors::{self, Mirrors},
     replicas::{self, Replicas},
@@ -21,12 +22,13 @@ use keelbox_model::{
     witnesses::{Bounds, Fault, Witnesses},
 };
 
-const MODELS: [&str; 13] = [
+const MODELS: &[&str] = &[
     "chain",
     "early",
     "eras",
     "excuses",
     "forcing",
+    "frames",
     "manifests",
     "mirrors",
     "replicas",
@@ -41,7 +43,7 @@ fn main() -> ExitCode {
     let threads = thread::available_parallelism().map_or(1, usize::from);
     let mut models: Vec<_> = env::args().skip(1).collect();
     if models.is_empty() {
-        models = MODELS.map(String::from).into();
+        models = MODELS.iter().map(|it| it.to_string()).collect();
     }
     let mut sound = true;
     let mut report = |model: String, search: Search| {
@@ -92,6 +94,13 @@ fn main() -> ExitCode {
                         format!("forcing {budget:?}"),
                         search(forcing::Forcing { budget, flaw: None }, threads),
                     );
+                }
+            }
+            "frames" => {
+                for (lost_flushes, put_backs) in [(1, 0), (0, 1)] {
+                    let budget = frames::Budget { lost_flushes, put_backs };
+                    let model = Frames { appends: 6, budget, flaw: None };
+                    report(format!("{model:?}"), search(model, threads));
                 }
             }
             "manifests" => {

@@ -122,7 +122,34 @@ impl Client {
     }
 }
 
+/// Restarts every node in turn.
 pub fn run(seed: u64, plan: Plan) -> Rolled {
+    let mut stops = BTreeMap::new();
+    let rolled = under_load(seed, plan, |fleet, open_port| {
+        for node in fleet.sites() {
+            assert!(fleet.run_until(|fleet| fleet.can_stop(node).is_ok()), "{:?}", fleet.can_stop(node));
+            let told = fleet.world.now();
+            fleet.drain(node);
+            assert!(fleet.run_until(|fleet| !fleet.world.is_up(node)), "it does not stop");
+            let host = fleet.hosts.iter().position(|&host| host == node);
+            stops.extend(host.map(|host| (host, (told, fleet.world.now()))));
+            fleet.run_for(RESTART);
+            fleet.restart(node);
+            fleet.world.steady_disk(node);
+            host.into_iter().for_each(|_| open_port(fleet, node));
+        }
+        fleet.run_for(REST);
+    });
+    Rolled { stops, ..rolled }
+}
+
+/// The same load, for as long as `story` takes.
+pub fn hold(seed: u64, plan: Plan, story: impl FnOnce(&mut Fleet)) -> Rolled {
+    under_load(seed, plan, |fleet, _| story(fleet))
+}
+
+/// `story` is given the means to open the port of a host that it has restarted.
+fn under_load(seed: u64, plan: Plan, story: impl FnOnce(&mut Fleet, &dyn Fn(&mut Fleet, Site))) -> Rolled {
     let (region, limits) = Default::default();
     let (hosts, tenants) = (plan.hosts, plan.hosts * plan.tenants_per_host);
     let shape =
@@ -130,11 +157,7 @@ pub fn run(seed: u64, plan: Plan) -> Rolled {
     let (mut fleet, site, dialler, open_port) = stage_fleet(Fleet::start(seed, shape));
     fleet.world.net.steady();
     fleet.replicas.iter().for_each(|replica| fleet.world.net.set_distance(*replica, LEDGER_TRIP));
-    let steady = |fleet: &mut Fleet, site: Site| {
-        fleet.world.set_disk_delay(site, 1);
-        fleet.world.steady_disk(site);
-    };
-    fleet.sites().into_iter().for_each(|site| steady(&mut fleet, site));
+    fleet.sites().into_iter().for_each(|site| fleet.world.steady_disk(site));
     fleet.run_for(REST);
 
     let rolled = Arc::new(Mutex::new(Rolled::default()));
@@ -154,19 +177,7 @@ pub fn run(seed: u64, plan: Plan) -> Rolled {
     fleet.run_for(3000);
 
     let began = fleet.world.now();
-    for node in fleet.sites() {
-        assert!(fleet.run_until(|fleet| fleet.can_stop(node).is_ok()), "{:?}", fleet.can_stop(node));
-        let told = fleet.world.now();
-        fleet.drain(node);
-        assert!(fleet.run_until(|fleet| !fleet.world.is_up(node)), "it does not stop");
-        let host = fleet.hosts.iter().position(|&host| host == node);
-        rolled.lock().stops.extend(host.map(|host| (host, (told, fleet.world.now()))));
-        fleet.run_for(RESTART);
-        fleet.restart(node);
-        steady(&mut fleet, node);
-        host.into_iter().for_each(|_| open_port(&mut fleet, node));
-    }
-    fleet.run_for(REST);
+    story(&mut fleet, &open_port);
     let mut rolled = std::mem::take(&mut *rolled.lock());
     rolled.writes.retain(|write| write.due >= began);
     Rolled { began, ..rolled }

@@ -26,6 +26,7 @@ pub use recovery::{Outvoted, Probe, Recovery, Replaced, View};
 pub use replica::{Replica, ReplicaConfig, Retention, Superseded};
 pub use standings::{Standing, Standings};
 pub use state::{Change, Command, State};
+pub use store::has_every_frame;
 pub use timeline::Timeline;
 pub use witness::{Anchors, Collected, Collection, Heard, Witness};
 pub use writer::Writer;

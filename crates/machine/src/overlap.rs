@@ -69,6 +69,7 @@ impl Overlap {
     }
 
     /// Overlaps any sync that is slow, however quick others were. It suits a log that has its disk nearly to itself.
+    /// The appends are spaced for a second sync that follows each, and so that a volume's limit on operations is seldom met.
     pub fn eager() -> Self {
         Self(Arc::new(Shared { policy: Policy::BehindSlowSync, ..Shared::default() }))
     }
@@ -82,8 +83,7 @@ impl Overlap {
                 Policy::OnSlowDisk if state.last_sync >= SLOW_SYNC && state.doubts == 0 => {
                     state.last_sync / STAGGERED_SYNCS
                 }
-                Policy::BehindSlowSync if state.mean_sync >= SLOW_SYNC => state.mean_sync / STAGGERED_SYNCS,
-                Policy::BehindSlowSync => SLOW_SYNC,
+                Policy::BehindSlowSync => SLOW_SYNC.max(2 * state.mean_sync / STAGGERED_SYNCS),
                 Policy::Never | Policy::OnSlowDisk => return Err(None),
             };
             if now < newest + gap {

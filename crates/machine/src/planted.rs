@@ -25,6 +25,10 @@ pub enum Bug {
     StartDropsCargo,
     /// A tenant's first rider in a witness's file has only its own parcel.
     FileNeedsEarlierFile,
+    /// A witness's start looks for the noted frame, and not for those that were under way with it.
+    NoteVouchesForOneFrame,
+    /// A witness's appends overlap, and all use the first lane.
+    LanesShareFiles,
     WordIgnoresGeneration,
     /// A rider goes bare to the leader before it is durable.
     LeaderGetsItEarly,

@@ -2,6 +2,7 @@
 
 mod net;
 mod process;
+mod volume;
 
 use std::{
     sync::{
@@ -20,6 +21,7 @@ pub use net::Network;
 use process::Process;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use tokio::task::JoinHandle;
+use volume::Volume;
 
 /// The world moves a millisecond at a time.
 pub type Millis = u64;
@@ -213,6 +215,14 @@ impl World {
     pub fn steady_disk(&mut self, site: Site) {
         self.set_disk_delay(site, 1);
         self.with_process(site, |process, _| process.kernel.slow_job_millis.store(0, Relaxed));
+    }
+
+    /// Puts a process on a [`Volume`] whose syncs take this long. Its jobs then wait for nothing else.
+    pub fn time_syncs(&mut self, site: Site, each: Millis) {
+        self.steady_disk(site);
+        self.set_disk_delay(site, 0);
+        let volume = Volume::new(self.disk(site).clone(), Duration::from_millis(each));
+        self.with_process(site, |process, _| *process.kernel.volume.lock() = Some(volume));
     }
 
     /// Makes the steps and jobs that a process begins within `lasts` wait until that is over.

@@ -19,7 +19,7 @@ use tokio::{
     time::{Instant, sleep, sleep_until},
 };
 
-use super::{Clocks, EPOCH, Millis};
+use super::{Clocks, EPOCH, Millis, Volume};
 
 /// An idle process runs this often. Its timers fire that much late, as on a busy machine.
 const IDLE_MILLIS: Millis = 10;
@@ -52,6 +52,8 @@ pub struct Kernel {
     pub slow_job_millis: AtomicU64,
     /// Until when its disk hangs.
     hung_until: Arc<Mutex<Instant>>,
+    /// It times the syncs of jobs that come in steps.
+    pub(super) volume: Arc<Mutex<Option<Volume>>>,
 }
 
 impl Process {
@@ -78,6 +80,7 @@ impl Process {
             job_millis,
             slow_job_millis: SLOW_JOB_MILLIS.into(),
             hung_until,
+            volume: Arc::default(),
         });
         Self {
             runtime,
@@ -161,11 +164,13 @@ impl System for Kernel {
     fn spawn_steps(&self, job: BoxFuture<'static, ()>) {
         let (mut rng, usual) = (SmallRng::from_rng(&mut *self.rng.lock()), self.job_millis.clone());
         let (hung_until, slow) = (self.hung_until.clone(), self.slow_job_millis.load(Relaxed));
+        let volume = self.volume.clone();
         spawn_paused_steps(job, move || {
+            let syncs = volume.lock().as_mut().map_or(Duration::ZERO, Volume::time_last_step);
             // A busy writer's job never ends, and must not stay slow once its disk is quick again.
             let usual = usual.load(Relaxed);
             // Syncs overlap only on a disk that is never quick.
-            job_wait(&mut rng, usual.min(1), usual, slow).max(*hung_until.lock() - Instant::now())
+            job_wait(&mut rng, usual.min(1), usual, slow).max(syncs).max(*hung_until.lock() - Instant::now())
         });
     }
 
@@ -177,11 +182,14 @@ impl System for Kernel {
             self.slow_job_millis.load(Relaxed),
         );
         let wait = wait.max(*self.hung_until.lock() - Instant::now());
+        let volume = self.volume.clone();
         tokio::spawn(async move {
             if !wait.is_zero() {
                 sleep(wait).await;
             }
             job();
+            // Its syncs keep their files busy, but it has ended before they can hold it up.
+            volume.lock().as_mut().map(Volume::time_last_step);
         });
     }
 

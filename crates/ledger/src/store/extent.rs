@@ -8,6 +8,7 @@
 
 use std::{
     io,
+    marker::PhantomData,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::SeqCst},
@@ -15,7 +16,6 @@ use std::{
 };
 
 use keelbox_machine::Open;
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::{
@@ -35,20 +35,19 @@ pub(super) struct Note<End> {
     folder: Folder,
     name: &'static str,
     frames: Frames,
-    /// What this start has written. Syncs overlap, and end in any order.
-    written: Mutex<End>,
     /// The file's name is durable.
     is_named: AtomicBool,
+    end: PhantomData<End>,
 }
 
-impl<End: Copy + Default + Ord + Serialize + DeserializeOwned> Note<End> {
+impl<End: Default + Serialize + DeserializeOwned> Note<End> {
     pub fn new(folder: &Folder, name: &'static str) -> Arc<Self> {
         Arc::new(Self {
             folder: folder.clone(),
             name,
             frames: folder.frames(name),
-            written: Mutex::default(),
             is_named: false.into(),
+            end: PhantomData,
         })
     }
 
@@ -66,16 +65,14 @@ impl<End: Copy + Default + Ord + Serialize + DeserializeOwned> Note<End> {
             .and_then(|file| file.truncate(0).and_then(|()| file.sync()))
     }
 
-    /// Durably notes `end`, or a later one. Calls may overlap.
+    /// Durably notes `end`. Calls must not overlap: syncs of one page would only queue.
     pub fn raise(&self, end: End) -> io::Result<()> {
-        // Opened each time, so that syncs that overlap each hear of a failure.
-        let file = self.folder.open(self.name, Open::OrCreate)?;
-        let mut written = self.written.lock();
-        *written = end.max(*written);
-        file.write_at(&self.frames.file_of(&*written), 0)?;
-        drop(written);
+        let is_named = self.is_named.load(SeqCst);
+        // Creating a file costs a look at the disk's label.
+        let file = self.folder.open(self.name, if is_named { Open::Existing } else { Open::OrCreate })?;
+        file.write_at(&self.frames.file_of(&end), 0)?;
         file.sync()?;
-        if !self.is_named.load(SeqCst) {
+        if !is_named {
             self.folder.sync()?;
             self.is_named.store(true, SeqCst);
         }

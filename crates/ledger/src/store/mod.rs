@@ -9,6 +9,7 @@ mod extent;
 mod folder;
 mod frames;
 mod indexed;
+mod lanes;
 mod log;
 mod lost;
 mod segments;
@@ -34,6 +35,7 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::histogram::Histogram;
 pub(crate) use state_machine::StateMachine;
 pub(crate) use witnessed::Witnessed;
+pub use witnessed::has_every_frame;
 
 use self::{lost::LostMark, snapshot::Saved, standings::StandingsFile, trail::Trail, witnessed::Found};
 use crate::{

@@ -1,6 +1,7 @@
 mod alone;
 mod bad_disks;
 mod interleaved;
+mod lanes;
 mod lost;
 mod overlap;
 mod witnessed;
@@ -11,6 +12,7 @@ use bytes::Bytes;
 use keelbox_chain::{Digest, FenceKind, Head, Record, Slot};
 use keelbox_machine::{
     Machine,
+    level::Level,
     memory::{Faults, Loss, MemoryDisk},
 };
 use keelbox_seal::{Authority, Peer, Revocation, Role};
@@ -44,6 +46,13 @@ fn folder(disk: &MemoryDisk) -> Folder {
     Folder::new(disk.machine(), "/disk/group-0".into(), Digest::of(b"a group"))
 }
 
+/// The same in a fleet of `level`.
+fn folder_at(level: Level, disk: &MemoryDisk) -> Folder {
+    let folder = folder(disk);
+    folder.machine().levels.hear_at_least(level);
+    folder
+}
+
 fn open(disk: &MemoryDisk) -> io::Result<Arc<Store>> {
     Store::open(folder(disk), 3, VOLUME_BYTES, Histogram::new([]))
 }
@@ -58,7 +67,7 @@ fn formatted(seed: u64) -> MemoryDisk {
 /// All but the notes of how far the others go.
 fn data_files(disk: &MemoryDisk) -> Vec<std::path::PathBuf> {
     let files = disk.files(Path::new("/disk")).into_iter();
-    files.filter(|path| !path.ends_with("extent") && !path.ends_with("synced")).collect()
+    files.filter(|path| !path.ends_with("extent") && !path.to_string_lossy().contains("/synced")).collect()
 }
 
 fn entry(term: Term, index: u64, command: impl Into<Bytes>) -> Entry {

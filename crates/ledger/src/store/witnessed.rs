@@ -1,15 +1,15 @@
 //! The anchors that a replica keeps as a witness, on disk.
 //!
-//! They have files of their own, so that their syncs wait for none of Raft's. Two files are written over in turn, each
-//! for one **lap**, so a sync changes no metadata and does not wait for the filesystem's journal either.
+//! They have files of their own, so that their syncs wait for none of Raft's. Two sets of files are written over in turn,
+//! each for one **lap**, so a sync changes no metadata and does not wait for the filesystem's journal either.
 //!
-//! An anchor shares its frame with its cargo. A tenant's first in a file has its whole row, and later ones only what they
-//! add, so each file can be read alone. One that is settled or outdone does no harm, and nor do the remains of an
-//! earlier lap. A file is written over only when each row that still needs it is durable in the other, and its anchors are
+//! An anchor shares its frame with its cargo. A tenant's first in a lap has its whole row, and later ones only what they
+//! add, so each lap can be read alone. One that is settled or outdone does no harm, and nor do the remains of an
+//! earlier lap. A lap is written over only when each row that still needs it is durable in the other, and its anchors are
 //! in the [`Trail`]. A start writes the trail, then its rows into a new file, and then removes the old ones.
 //!
-//! Each frame is numbered, and names those that were durable and still needed when it was written. If one that the newest
-//! frame names is gone, that is damage and no power cut. So is the lack of the frame that the [`Note`] names.
+//! Each frame is numbered, and names those that were durable and still needed when it was written. A frame counts once
+//! a note says that it and all before it are durable. [`has_every_frame`] tells damage from a power cut by those two.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -26,24 +26,22 @@ use std::{
 
 use keelbox_chain::{Anchor, Record};
 use keelbox_machine::{
-    Append, Open, Overlap, next_step,
+    Overlap, next_step,
     planted::{self, Bug},
 };
-use parking_lot::Mutex;
 use prometheus_client::metrics::histogram::Histogram;
 use serde::{Deserialize, Serialize};
 use tokio::{sync::oneshot, time::Instant};
 
 use super::{
-    extent::Note,
-    folder::{Folder, is_lost, number_in, numbered},
+    folder::{Folder, is_lost},
     frames::Frames,
+    lanes::{self, Lanes},
     segments::AHEAD_BYTES,
     trail::Trail,
 };
 use crate::{Anchors, Load, Witness};
 
-const KIND: &str = "witnessed";
 /// A lap may end at this fraction of its size once it has lasted [`SETTLED`], so a quiet group's files soon stop growing.
 const SHORT_LAP_DIVISOR: u64 = 8;
 /// By then Raft has taken nearly every row of the lap before, which need not be written again.
@@ -58,7 +56,7 @@ struct Frame {
     needs: Range<u64>,
     /// The trail has the anchors of the frames before this one.
     untrailed: u64,
-    /// Those that it has taken over, or carries from the other file.
+    /// Those that it has taken over, or carries from the other lap.
     rows: Anchors,
     vouched: Anchors,
 }
@@ -73,10 +71,10 @@ pub(super) enum Found {
 /// Appends are numbered from 1, and become durable in that order.
 pub(crate) struct Witnessed {
     folder: Folder,
-    files: Arc<Mutex<Files>>,
+    lanes: Arc<Lanes>,
+    /// That of the newest append.
+    lane: usize,
     trail: Arc<Trail>,
-    /// The number of the newest durable frame.
-    note: Arc<Note<u64>>,
     has_failed: Arc<AtomicBool>,
     overlap: Overlap,
     /// For the next frame.
@@ -103,22 +101,14 @@ struct Lap {
     bytes: u64,
 }
 
-/// Only the one append that is writing uses these.
-struct Files {
-    /// The one that is being written, and the other.
-    pair: [LapFile; 2],
-    offset: u64,
-    ahead_bytes: u64,
-    /// Those of earlier starts, and the trail that must have their anchors first.
-    old: Vec<String>,
-    trail: Option<Arc<Trail>>,
-    may_write: bool,
-}
-
-struct LapFile {
-    name: String,
-    frames: Frames,
-    size: u64,
+/// Whether a start has found every frame that counted and is still needed. If not, that is damage and no power cut.
+///
+/// `newest` is the number of the newest frame that was found, with the frames that it names, and `noted` is the highest
+/// note. Appends overlap, so some frames that it could not yet name may have counted since.
+pub fn has_every_frame(newest: (u64, Range<u64>), noted: u64, is_found: impl Fn(u64) -> bool) -> bool {
+    let (newest, named) = newest;
+    let end = if planted::is_on(Bug::NoteVouchesForOneFrame) { named.end } else { named.end.max(noted + 1) };
+    noted <= newest && (named.start.max(1)..end).all(is_found)
 }
 
 impl Witnessed {
@@ -131,11 +121,9 @@ impl Witnessed {
         witness: &mut Witness,
         trail: Arc<Trail>,
     ) -> io::Result<(Self, Found)> {
-        let numbers = names.iter().filter_map(|name| number_in(name, KIND));
-        let old: Vec<_> = numbers.clone().map(|number| numbered(KIND, number)).collect();
         let (mut frames, mut unnumbered, mut are_readable) = (BTreeMap::new(), in_log.to_vec(), true);
         let mut is_of_old_format = false;
-        for name in &old {
+        for name in lanes::files_among(names) {
             let (bytes, is_readable) = folder.read_good_part(name)?;
             are_readable &= is_readable;
             is_of_old_format |= matches!(folder.frames(name).read_header(&bytes), Ok((..=5, _)));
@@ -145,10 +133,10 @@ impl Witnessed {
             }
         }
         let newest = frames.values().next_back().map(|it| (it.number, it.needs.clone(), it.untrailed));
-        let (newest, mut needed, untrailed) = newest.unwrap_or_default();
-        let note = Note::new(folder, "synced");
-        let numbered_from = newest.max(note.read()?);
-        let has_all = newest == numbered_from && needed.all(|number| frames.contains_key(&number));
+        let (newest, named, untrailed) = newest.unwrap_or_default();
+        let lanes = Lanes::new(folder, names, AHEAD_BYTES.min(lap_bytes / SHORT_LAP_DIVISOR), trail.clone());
+        let noted = lanes.noted()?;
+        let has_all = has_every_frame((newest, named), noted, |number| frames.contains_key(&number));
         let found = match are_readable && has_all {
             true if frames.is_empty() && !is_of_old_format => Found::Nothing,
             true => Found::Whole,
@@ -165,16 +153,11 @@ impl Witnessed {
         }
         trail.close();
         witness.begin_lap();
-        let first = numbers.max().map_or(0, |last| last + 1);
-        let file = |name: String| LapFile { frames: folder.frames(&name), name, size: 0 };
-        let pair = [first, first + 1].map(|number| file(numbered(KIND, number)));
-        let ahead_bytes = AHEAD_BYTES.min(lap_bytes / SHORT_LAP_DIVISOR);
-        let files = Files { pair, offset: 0, ahead_bytes, old, trail: Some(trail.clone()), may_write: true };
         let witnessed = Self {
             folder: folder.clone(),
-            files: Arc::new(Mutex::new(files)),
+            lanes: Arc::new(lanes),
+            lane: 0,
             trail,
-            note,
             has_failed: Arc::default(),
             overlap: Overlap::eager(),
             rows: Anchors::default(),
@@ -182,7 +165,7 @@ impl Witnessed {
             trailed: Anchors::default(),
             under_way: VecDeque::new(),
             durable: 0,
-            numbered_from,
+            numbered_from: newest.max(noted),
             lap: Lap { began: Instant::now(), first: 1, first_before: 1, has_all_from: None, bytes: 0 },
             lap_bytes,
         };
@@ -191,7 +174,7 @@ impl Witnessed {
 
     /// Makes every append fail, and so keeps the files as they were found.
     pub(super) fn forbid_writes(&mut self) {
-        self.files.lock().may_write = false;
+        self.lanes.forbid_writes();
     }
 
     /// Adds an anchor that the witness will vouch for.
@@ -253,7 +236,7 @@ impl Witnessed {
                 has_all_from: None,
                 bytes: 0,
             };
-            // These were heard as if they would go in the other file.
+            // These were heard as if they would go in the other lap.
             let riders = self
                 .vouched
                 .loaded()
@@ -284,24 +267,32 @@ impl Witnessed {
     /// Begins to write and sync all that waits, unless it had better wait for the append under way. It may then give a time
     /// at which to try again.
     pub fn begin(&mut self, witness: &mut Witness, syncs: &Histogram) -> Option<Instant> {
-        let append = match self.has_more().then(|| self.overlap.begin())? {
+        // Lanes are taken and freed in turn, so the next is free unless all are taken.
+        let lanes = self.lanes.count();
+        let append = match (self.has_more() && self.under_way.len() < lanes).then(|| self.overlap.begin())? {
             Ok(append) => append,
             Err(retry) => return retry,
         };
         let (frame, begins_lap) = self.next_frame(witness);
-        let (folder, files, syncs) = (self.folder.clone(), self.files.clone(), syncs.clone());
-        let (note, has_failed) = (self.note.clone(), self.has_failed.clone());
+        let is_first = self.begun() == 0 || planted::is_on(Bug::LanesShareFiles);
+        self.lane = if is_first { 0 } else { (self.lane + 1) % lanes };
+        let (folder, lanes, lane) = (self.folder.clone(), self.lanes.clone(), self.lane);
+        let (has_failed, syncs) = (self.has_failed.clone(), syncs.clone());
         let (done, result) = oneshot::channel();
         self.under_way.push_back(result);
         self.folder.spawn_steps(async move {
             let began = Instant::now();
-            let synced = write(&folder, &files, &append, &frame, begins_lap).await;
+            let bytes = frame.rows.bytes() + frame.vouched.bytes();
+            let synced = match lanes.write(lane, &frame, bytes, begins_lap) {
+                Ok(sync) => append.sync(sync).await,
+                Err(error) => Err(error),
+            };
             let are_all_durable = !has_failed.fetch_or(synced.is_err(), Relaxed) && synced.is_ok();
             drop(append);
             let failed = |error: io::Error| {
                 io::Error::new(error.kind(), format!("cannot write witnessed anchors in {folder}: {error}"))
             };
-            let noted = if are_all_durable { note.raise(frame.number) } else { synced };
+            let noted = if are_all_durable { lanes.note(lane, frame.number) } else { synced };
             next_step().await;
             syncs.observe(began.elapsed().as_secs_f64());
             drop(done.send(noted.map_err(failed)));
@@ -337,59 +328,4 @@ fn read(
     }
     numbered.extend(frames.salvage(bytes, frames.header().len()).map(|frame: Frame| (frame.number, frame)));
     Ok(())
-}
-
-async fn write(
-    folder: &Folder,
-    files: &Mutex<Files>,
-    append: &Append,
-    frame: &Frame,
-    begins_lap: bool,
-) -> io::Result<()> {
-    let sync = files.lock().write(folder, frame, begins_lap)?;
-    append.sync(sync).await
-}
-
-impl Files {
-    /// Writes one frame, and returns the sync that makes it durable.
-    fn write(
-        &mut self,
-        folder: &Folder,
-        frame: &Frame,
-        begins_lap: bool,
-    ) -> io::Result<impl FnOnce() -> io::Result<()> + use<>> {
-        if !self.may_write {
-            return Err(io::Error::other("the disk could not be marked as lost"));
-        }
-        if let Some(trail) = &self.trail {
-            trail.write()?;
-            self.trail = None;
-        }
-        if begins_lap {
-            self.pair.reverse();
-            self.offset = 0;
-        }
-        let LapFile { name, frames, size } = &mut self.pair[0];
-        let is_new = *size == 0;
-        let mut bytes = if self.offset == 0 { frames.header() } else { Vec::new() };
-        bytes.reserve(frame.rows.bytes() + frame.vouched.bytes() + 128);
-        frames.push(&mut bytes, self.offset, frame);
-        let (start, end) = (self.offset, self.offset + bytes.len() as u64);
-        if end > *size {
-            *size = end + self.ahead_bytes;
-            bytes.resize((*size - start) as usize, 0);
-        }
-        self.offset = end;
-        // Opened each time, so that syncs that overlap each hear of a failure.
-        let file = folder.open(name, if is_new { Open::New } else { Open::Existing })?;
-        // Otherwise every try at a start on a full disk would leave a file behind.
-        file.write_at(&bytes, start).inspect_err(|_| drop(is_new.then(|| folder.remove(name))))?;
-        let (new_in, old) = (is_new.then(|| folder.clone()), mem::take(&mut self.old));
-        Ok(move || {
-            file.sync()?;
-            let Some(folder) = new_in else { return Ok(()) };
-            folder.sync()?;
-            old.iter().try_for_each(|name| folder.remove(name))
-        })
-    }
 }

@@ -261,6 +261,7 @@ impl File for Handle {
     fn sync(&self) -> io::Result<()> {
         let mut state = self.alive(self.disk.step(&self.path)?)?;
         state.counts.syncs += 1;
+        state.synced.iter_mut().for_each(|synced| synced.push(self.path.clone()));
         let chance = state.faults.sync;
         let held = state.hold.as_mut().and_then(|hold| hold.catch(&self.path));
         let is_doomed = held.as_ref().is_some_and(|held| held.is_doomed);

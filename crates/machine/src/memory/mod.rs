@@ -81,6 +81,8 @@ struct State {
     counts: Counts,
     before_step: Option<Hook>,
     hold: Option<held::Hold>,
+    /// The files that have been synced since they were last asked for, if they ever were.
+    synced: Option<Vec<PathBuf>>,
 }
 
 impl State {
@@ -108,6 +110,7 @@ impl MemoryDisk {
             counts: Counts::default(),
             before_step: None,
             hold: None,
+            synced: None,
         })))
     }
 
@@ -152,6 +155,11 @@ impl MemoryDisk {
 
     pub fn counts(&self) -> Counts {
         self.0.lock().counts
+    }
+
+    /// The files that have been synced since the last call, in order. The first call gives none.
+    pub fn take_synced(&self) -> Vec<PathBuf> {
+        self.0.lock().synced.replace(Vec::new()).unwrap_or_default()
     }
 
     /// Allows `steps` more changes and syncs. Every call after them fails, until a power cut.
