@@ -8,6 +8,8 @@ const client = new Redis({
   username: process.env.KEELBOX_TENANT,
   password: process.env.KEELBOX_SECRET,
   tls: { ca: readFileSync(process.env.KEELBOX_CA) },
+  autoResendUnfulfilledCommands: false,
+  commandTimeout: 5000,
 });
 
 // The account holds the balance and the last deposit's id. Each earlier id has a key of its own.
@@ -23,7 +25,18 @@ async function deposit(id, amount) {
   }
 }
 
-// ioredis reconnects and resends by itself. After an error, run this again with the same id.
-deposit(process.argv[2], Number(process.argv[3]))
+// ioredis connects again by itself. A command that was lost with its connection times out.
+async function main() {
+  for (let attemptsLeft = 29; ; attemptsLeft--) {
+    try {
+      return await deposit(process.argv[2], Number(process.argv[3]));
+    } catch (error) {
+      if (!attemptsLeft || !/^(TRYAGAIN|FENCED|UNKNOWN|Command timed out)/.test(error.message)) throw error;
+      await new Promise((resolve) => setTimeout(resolve, 500));
+    }
+  }
+}
+
+main()
   .then((balance) => console.log(String(balance)))
   .finally(() => client.disconnect());

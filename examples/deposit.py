@@ -6,6 +6,8 @@ import time
 from typing import Any
 
 import redis
+from redis.backoff import NoBackoff
+from redis.retry import Retry
 
 client: Any = redis.Redis(
     host=os.environ["KEELBOX_HOST"],
@@ -15,6 +17,7 @@ client: Any = redis.Redis(
     ssl=True,
     ssl_ca_certs=os.environ["KEELBOX_CA"],
     decode_responses=True,
+    retry=Retry(NoBackoff(), 0),
 )
 
 

@@ -51,7 +51,7 @@ The model that tested the fixes found that a lone large write was still taken fo
 
 A pipeline is still sent again if it is arriving 15 s into the stop, if it pauses for 1.6 s after the first 8, or if it pauses within its first 4 KiB.
 
-`test_a_stop_waits_for_a_pipeline_that_pauses_behind_one_write` shows the last of these, and is expected to fail for a small write.
+`test_a_stop_waits_for_a_pipeline_that_pauses_behind_one_write` shows the last of these, and asserts what the manual states.
 
 Some such case must remain. A host must exit in bounded time, and a pipeline can last longer than any bound. redis-py reads nothing while it writes, and sends everything again when a write fails.
 So either a part runs twice, or no part may run before the pipeline has ended. But a client that pauses has sent the same bytes as one that waits for its replies, and that one must be served.
@@ -59,3 +59,7 @@ So either a part runs twice, or no part may run before the pipeline has ended. B
 A request for new keys, as tried for [B6](B6-writes-behind-a-first-tryagain.md), does not tell them apart in time, since OpenSSL answers only with its next write. Closing on that write would give an error to every client that does not retry.
 
 Another model tried to refute this, by reasoning alone. Dropping the repeated part at the next host fails, since a resent pipeline has the same bytes as a new one. Awaiting every short flight for 8 s would hold up each stop, and a longer pause would still be cut.
+
+## The rest is a limit
+
+After SIGTERM, Valkey counted 2,000 `INCR`s of redis-py as 2,733. A longer wait only moves the edge, and a hostile host can cut the connection anyway. [The manual](../../docs/records.md#clients-that-retry) states it.

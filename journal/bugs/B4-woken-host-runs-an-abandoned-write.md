@@ -74,7 +74,15 @@ The test at first passed without the fix. A Redis write on its old tunnel misses
 ## What is left
 
 The abandoned write itself can still run, in that first round trip. To stop it, an enclave would have to ask the ledger before every write, since it has no clock that the host does not set.
-`test_an_owner_that_was_frozen_with_its_clock_runs_no_write_that_has_waited` shows that, and is expected to fail.
+`test_an_owner_that_was_frozen_with_its_clock_answers_truly_a_write_that_has_waited` shows that.
 
 A woken host hears no other clock if it had relayed nothing for a minute, or its links have all broken. If the ledger's time shows nothing either, it passes the old write on. So it can if it reaches a new owner before the old one answers.
 The same test's last case shows the first, and is expected to fail. An owner could compare each tunnel's idea of the time with what it hears later, but the write has run by then.
+
+## The rest is a limit, and needs no frozen host
+
+On a healthy fleet, a proxy held a `SET` of default redis-py. The client sent it again after 5 s and got `OK`, and a newer `SET` got `OK` too. The proxy then let the first go, and the old value was back. Valkey did the same. So no test for a freeze can close this, and no more are built.
+
+One more way was considered, by reasoning alone: to date a request by TLS, with a request for new keys every second or two. An idle client reads nothing, so its next honest write comes under old keys too, exactly as a held one does. Closing every connection that is idle for 5 s would bound the delay, and break every pool.
+
+For S3 it is fixed by the SDK's call id (B1803). For Redis, [the guide](../../docs/tenants.md#do-not-let-a-write-apply-twice) states it, and its examples turn resending off. `test_a_write_that_is_held_back_lands_over_a_newer_one_unless_it_has_a_condition` asserts both the limit and its way out. The two tests above that were expected to fail now assert that the answer is true.

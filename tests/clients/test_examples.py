@@ -21,9 +21,11 @@ from typing import Any
 import pytest
 import redis
 from fleet import KEELBOX, ROOT, Fleet, Tenant, running
+from proxy import Proxy
 from redis.backoff import NoBackoff
 from redis.retry import Retry
 from retrying import Restarts, balancer, redis_py
+from waiting import within
 
 SOURCES = {
     "python": "examples/deposit.py",
@@ -43,7 +45,7 @@ def lossy_port(fleet: Fleet, tenant: Tenant) -> Iterator[int]:
     """A proxy that loses the reply to the tenant's first write, and closes that connection."""
     direct, lost = fleet.redis(tenant), threading.Event()
 
-    class Proxy(socketserver.BaseRequestHandler):
+    class Lossy(socketserver.BaseRequestHandler):
         def handle(self) -> None:
             with (
                 socket.create_connection(("127.0.0.1", fleet.port(tenant))) as server,
@@ -55,7 +57,7 @@ def lossy_port(fleet: Fleet, tenant: Tenant) -> Iterator[int]:
                         return lost.set()
                     other[source].sendall(data)
 
-    proxy = socketserver.ThreadingTCPServer(("127.0.0.1", 0), Proxy)
+    proxy = socketserver.ThreadingTCPServer(("127.0.0.1", 0), Lossy)
     proxy.daemon_threads = True
     threading.Thread(target=proxy.serve_forever, args=[0.01]).start()
     yield proxy.server_address[1]
@@ -154,3 +156,35 @@ def test_the_guide_quotes_the_examples() -> None:
     assert {language for language, _ in blocks} == set(SOURCES)
     for language, block in blocks:
         assert block in (ROOT / SOURCES[language]).read_text()
+
+
+@pytest.mark.bug("B4")
+@pytest.mark.parametrize(("is_guarded", "left"), [(False, b"old"), (True, b"new")])
+def test_a_write_that_is_held_back_lands_over_a_newer_one_unless_it_has_a_condition(
+    fleet: Fleet, tenant: Tenant, is_guarded: bool, left: bytes
+) -> None:
+    direct = fleet.redis(tenant)
+    direct.set("k", "first")
+    with contextlib.closing(Proxy(("127.0.0.1", fleet.port(tenant)))) as proxy:
+        client = fleet.redis(tenant, retry=Retry(NoBackoff(), 0), socket_timeout=1)
+        client.connection_pool.connection_kwargs["port"] = proxy.address[1]
+        client.ping()
+        proxy.asking.clear()
+        with pytest.raises(redis.TimeoutError):
+            client.set("k", "old", ifeq="first" if is_guarded else None)
+        direct.set("k", "new")
+        proxy.asking.set()
+        assert within(3, lambda: direct.get("k") == b"old") != is_guarded
+    assert direct.get("k") == left
+
+
+def test_celery_checks_the_certificate_only_with_the_guides_url(fleet: Fleet, tenant: Tenant) -> None:
+    [ending] = re.findall(r'CELERY_BROKER_URL="\$REDIS_URL(.*)"', (ROOT / "docs/tenants.md").read_text())
+    url = f"rediss://{tenant.name}:{tenant.secret}@localhost:{fleet.port(tenant)}/0"
+    program = "import celery; celery.Celery().connection().ensure_connection(max_retries=0)"
+
+    def connects(url: str, **trust: str) -> bool:
+        env = os.environ | {"CELERY_BROKER_URL": url, **trust}
+        return subprocess.run([sys.executable, "-c", program], env=env, capture_output=True).returncode == 0
+
+    assert connects(url) and not connects(url + ending) and connects(url + ending, SSL_CERT_FILE=fleet.ca)

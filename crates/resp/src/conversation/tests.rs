@@ -222,21 +222,20 @@ fn replies_give_an_unknown_client_more_time_only_once_its_pipeline_has_proved_lo
     }
 }
 
-/// B1011, which is open. This client sends the same bytes as one that allows each reply 5 s.
+/// B1011, a limit. A client with one time-out sends the same bytes as one that allows each reply 5 s.
 #[test]
-#[should_panic(expected = "the pipeline has outlasted one time-out")]
-fn a_pipeline_that_flows_and_then_stalls_is_answered_within_one_time_out() {
+fn a_pipeline_that_flows_and_then_stalls_is_answered_within_four_seconds_of_its_last_reply() {
     let mut driver = Driver::asking(&("GET a\n".repeat(20) + "INCR a\n"));
     for _ in 0..20 {
         driver.sent();
         driver.wait(100 * MOMENT);
         driver.succeed();
     }
-    let is_given_up = (0..29).any(|_| {
+    let tenths = (0..100).position(|_| {
         driver.wait(100 * MOMENT);
         driver.conversation.note_owners_silence().is_err()
     });
-    assert!(is_given_up, "the pipeline has outlasted one time-out");
+    assert!(matches!(tenths, Some(29..=40)), "{tenths:?}");
 }
 
 #[test]
