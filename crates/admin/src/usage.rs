@@ -16,7 +16,7 @@ use keelbox_enclave::{
     keep_highest, sum_of,
 };
 use keelbox_ledger_client::Billed;
-use keelbox_machine::{Backoff, level::Level};
+use keelbox_machine::Backoff;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
@@ -117,8 +117,6 @@ impl Reading {
 struct Answer<'a> {
     place: &'a Place,
     report: HostReport,
-    /// Before level 8 it has these, and afterwards vouchers.
-    counts: Option<Counts>,
     vouchers: Vec<Voucher>,
 }
 
@@ -147,7 +145,7 @@ impl Admin {
                 let newest = stored.entry(served.tenant).or_insert((0, 0));
                 *newest = (served.generation, served.used_bytes).max(*newest);
             }
-            counts.extend(answer.counts.into_iter().chain(answer.vouchers.into_iter().map(|it| it.counts)));
+            counts.extend(answer.vouchers.into_iter().map(|it| it.counts));
         }
         Ok(Reading { heads, missing_hosts, stored, counts, billed })
     }
@@ -163,12 +161,8 @@ impl Admin {
     }
 
     async fn usage_at<'a>(&self, place: &'a Place) -> Option<Answer<'a>> {
-        let order = if self.machine.levels.allow(Level::EIGHT) { Order::Vouchers } else { Order::Usage };
-        match self.order(place, order, ORDER).await.ok()? {
-            Outcome::Usage(report, counts) => {
-                Some(Answer { place, report, counts: Some(counts), vouchers: Vec::new() })
-            }
-            Outcome::Vouchers(report, vouchers) => Some(Answer { place, report, counts: None, vouchers }),
+        match self.order(place, Order::Vouchers, ORDER).await.ok()? {
+            Outcome::Vouchers(report, vouchers) => Some(Answer { place, report, vouchers }),
             _ => None,
         }
     }
