@@ -550,6 +550,7 @@ components:
           description: These did not answer, so their newest counts are left out
           $ref: "#/components/schemas/Names"
         tenants:
+          description: One for each id, deleted ones too. A name that has been used again has several, oldest first
           type: array
           items:
             type: object

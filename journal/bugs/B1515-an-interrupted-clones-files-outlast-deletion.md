@@ -14,20 +14,21 @@ They lie under an id that the ledger never got. A host keeps such a copy, since 
 
 ## Fix
 
-The builder syncs a mark in its scratch folder before it writes the new tenant's files, and removes that before it sends the creation (`node/src/admin/unsent.rs`). A start that finds a mark removes those files, and has the mirrors remove theirs. A recovery is built in the same way. A builder that has been told to stop removes the files itself.
+The builder reserves the new id in the ledger before it writes a file under it. The ledger then takes either the creation or an abandonment, whichever comes first. The builder abandons a build that fails. Any host that has
+such files abandons it once the ledger has not heard the builder for 15 s. Each host then removes its own files. [The design's page](../reserving-ids.md) has the reasons. A recovery is built in the same way.
 
-An old disk can bring a mark back. So the files stay if the ledger or the host knows the tenant, or it has written anything. A mirror that has seen the real creation removes nothing.
+Until `upgrade finish`, the builder's mark on its own disk stands in (`node/src/admin/level_8.rs`). Files that a release before 0.9.0 has left need `tenant discard`.
 
 ## Test
 
-`pytest tests/clients -k B1515`.
+`pytest tests/clients -k B1515`, the stories in `checks/sim/tests/stories/builds.rs`, and the model `builds`.
 
 ## Cost
 
-A few more syncs for each clone or recovery. They were not timed.
+One more entry in the ledger's log for each clone or recovery, in place of the mark's syncs. It was not timed. The ledger keeps 17 bytes for ever for each build that fails. A builder that the ledger's first group does not hear
+for 15 s may have to start again.
 
-## Still open
+## What failed
 
-The files stay until `tenant discard` if the builder dies between removing the mark and sending the creation, or never returns. So do a mirror's, if it stays down for 10 minutes after the builder's start, or stood in for another.
-
-The model that tried to break this fix left files in two more ways: the builder restarts again before it has reached the ledger, or the only other host is killed during the copy. A builder that removes the files itself can leave their note, which has no data. Only the second restart has a test, which is expected to fail.
+The first fix had the builder sync a mark in its scratch folder, and remove it before it sent the creation. A start that found a mark removed the files, and called the mirrors for 10 minutes to remove theirs. It left files if the builder
+died just after removing the mark, was killed again before it reached the ledger, or never returned. So did a mirror that was away for longer, or had stood in for another.

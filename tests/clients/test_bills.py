@@ -12,6 +12,7 @@ from typing import Any
 import pytest
 from fleet import KEELBOX
 from lab import Lab, Labs, via
+from operating import create
 from s3 import Store
 from test_administrators import Administrator, first_of
 from test_health import cut, link_by_proxies
@@ -36,6 +37,37 @@ def test_a_move_bills_no_subscriber(labs: Labs) -> None:
     for host in "host-1", "host-2", "host-0":
         lab.move(tenant, host)
         assert not within(1, lambda: any(billed(lab)[it] > before[it] for it in ("requests", "sent_bytes")))
+
+
+@pytest.mark.bug("B1800")
+def test_a_last_bill_outlasts_the_reuse_of_its_name(labs: Labs) -> None:
+    lab, last_bills = labs.start(hosts=1, tenants=0), list[Any]()
+    for size in 30_000, 20_000, 10_000:
+        assert lab.insist(create(lab, "shop"), "SET", "key", bytes(size)) == "OK"
+        *earlier, newest = json.loads(lab.admin("usage", "--json"))["tenants"]
+        assert earlier == last_bills, "an earlier customer's bill has vanished"
+        assert not newest["deleted"] and size < newest["received_bytes"] < size + 1000
+        lab.admin("tenant", "delete", "shop", "--yes")
+        last_bills = json.loads(lab.admin("usage", "--json"))["tenants"]
+    # A reader with no past finds them too, in a ledger that has read its disks again.
+    lab.stop(*lab.nodes)
+    lab.start(*lab.nodes)
+    assert json.loads(lab.admin("usage", "--json", f"--seen={lab.folder}/fresh"))["tenants"] == last_bills
+    assert [row.split()[-1] for row in lab.admin("usage").splitlines()[1:]] == [it["id"] for it in last_bills]
+
+
+@pytest.mark.bug("B1811")
+def test_what_is_overwritten_is_not_billed(labs: Labs) -> None:
+    lab = labs.start(hosts=1)
+    client = lab.connect(lab.tenants[0])
+    writes = [("SET", f"key{number}", bytes(10_000)) for number in range(100)]
+    assert client.many(writes) == ["OK"] * len(writes)
+    once = billed(lab)["stored_bytes"]
+    assert 1_000_000 < once < 1_001_000
+    # A write does not look up a key that a checkpoint has folded.
+    for first in range(0, len(writes), 20):
+        assert all(client(*write) == "OK" for write in writes[first : first + 20])
+        assert billed(lab)["stored_bytes"] == once, "it is overcounted"
 
 
 def queued_bytes(port: int) -> int:

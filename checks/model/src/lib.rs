@@ -3,6 +3,7 @@
 //! Each model can be given a flaw: a planted bug, or a design that was tried first. The tests show that the
 //! sound design has no counterexample, and that each flaw has one.
 
+pub mod builds;
 pub mod chain;
 pub mod early;
 pub mod eras;

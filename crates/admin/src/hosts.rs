@@ -5,10 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Result, bail, ensure};
 use futures::future::join_all;
 use keelbox_chain::{Head, HostName, TenantName};
-use keelbox_enclave::{
-    Error,
-    admin::{Order, Outcome},
-};
+use keelbox_enclave::{Error, admin::Order};
 use keelbox_ledger_client::{DrainTurn, HostBook, HostInfo};
 use keelbox_seal::Power;
 use parking_lot::Mutex;
@@ -20,6 +17,8 @@ use crate::{Admin, Code, Failure, Place, QUESTION, RETRY, amend::name_reused, ca
 const MOVE: Duration = Duration::from_secs(24 * 3600);
 /// A drain may stand still for this many times the usual patience, as its host waits out a failed handover.
 const DRAIN_PATIENCE: u32 = 10;
+/// A drain that has stood still for this long asks whether that is for lack of room.
+const STANDSTILL: Duration = Duration::from_secs(2);
 const POLL: Duration = Duration::from_millis(250);
 
 /// What a draining host still has.
@@ -96,10 +95,7 @@ impl Admin {
     async fn until_copying_stalls(&self, head: &Head, host: &HostName) -> Result<()> {
         let (name, owner) = (&head.descriptor().name, Place::from(&head.descriptor().owner));
         let target = self.place_of(host).await?;
-        let weigh = async |place| match self.order(place, Order::Weigh(name.clone()), QUESTION).await {
-            Ok(Outcome::Weight { bytes }) => Some(bytes),
-            _ => None,
-        };
+        let weigh = |place| self.bytes_at(place, Order::Weigh(name.clone()));
         let (mut headway_at, mut most_bytes, mut first_wanted_bytes) = (Instant::now(), None, None);
         while headway_at.elapsed() < self.patience {
             let (wanted_bytes, bytes) = tokio::join!(weigh(&owner), weigh(&target));
@@ -120,24 +116,33 @@ impl Admin {
         self.require(Power::Operate)?;
         let turn = self.drain_turn(host).await?;
         let deadline = self.deadline();
-        while self.other_hosts(host).await?.0 == 0 {
+        while self.other_hosts(host).await?.0.is_empty() {
             deadline.retry_after("no other host is running that could take its tenants").await?;
         }
         self.set_draining(host, true, turn).await?;
         let (mut before, mut since, mut missed_since) = (None, Instant::now(), BTreeMap::new());
+        let mut room_asked_at = since;
         loop {
             let (running, silent) = self.other_hosts(host).await?;
             // A silent host may be restarting, or the ledger's leader may be too new to have heard it.
             missed_since.retain(|other, _| silent.contains(other));
             silent.into_iter().for_each(|other| _ = missed_since.entry(other).or_insert_with(Instant::now));
             let awaited = missed_since.values().filter(|since| since.elapsed() < self.patience).count();
-            let remaining = self.remaining(host, running + awaited).await?;
+            let remaining = self.remaining(host, running.len() + awaited).await?;
             progress(remaining);
             if remaining.owned + remaining.leaving == 0 {
                 return Ok(remaining);
             }
             if before.replace(remaining).is_none_or(|before| remaining.is_headway_from(before)) {
                 since = Instant::now();
+            }
+            if awaited == 0 && since.max(room_asked_at).elapsed() >= STANDSTILL {
+                if let Some(lack) = self.lack_of_room(host, &running).await? {
+                    bail!(Code::Refused.saying(format!(
+                        "{lack}; grow a disk or add a host, and the drain carries on, or end it with `keelbox host resume {host}`"
+                    )));
+                }
+                room_asked_at = Instant::now();
             }
             let Remaining { owned, leaving, .. } = remaining;
             ensure!(
@@ -189,8 +194,8 @@ impl Admin {
         Ok(self.of_ledger(join_all(groups)).await?.concat())
     }
 
-    /// How many others are running that could take its copies, and which could if they were.
-    async fn other_hosts(&self, host: &HostName) -> Result<(usize, BTreeSet<HostName>)> {
+    /// The others that are running and could take its copies, and those that could if they were.
+    async fn other_hosts(&self, host: &HostName) -> Result<(Vec<Place>, BTreeSet<HostName>)> {
         let heard = self.of_ledger(self.ledger.hosts()).await?;
         let running =
             heard.iter().filter(|it| it.silence < QUESTION && !it.draining && it.owner.host != *host);
@@ -199,7 +204,7 @@ impl Admin {
             other != host && info.is_none_or(|it| it.silence >= QUESTION && !it.draining)
         };
         let all = self.places([].into_iter(), &heard).into_iter().map(|place| place.host);
-        Ok((running.count(), all.filter(is_silent).collect()))
+        Ok((running.map(|it| Place::from(&it.owner)).collect(), all.filter(is_silent).collect()))
     }
 
     async fn remaining(&self, host: &HostName, others: usize) -> Result<Remaining> {
@@ -207,13 +212,9 @@ impl Admin {
         heads.retain(|head| !head.is_deleted());
         let owners = BTreeSet::from_iter(heads.iter().map(|head| Place::from(&head.descriptor().owner)));
         let weights =
-            Vec::from_iter(owners.iter().map(|it| self.order(it, Order::Uncopied(host.clone()), QUESTION)));
+            Vec::from_iter(owners.iter().map(|it| self.bytes_at(it, Order::Uncopied(host.clone()))));
         let mut remaining = Remaining::default();
-        for weight in join_all(weights).await {
-            if let Ok(Outcome::Weight { bytes }) = weight {
-                remaining.uncopied_bytes = remaining.uncopied_bytes.saturating_add(bytes);
-            }
-        }
+        remaining.uncopied_bytes = join_all(weights).await.into_iter().flatten().fold(0, u64::saturating_add);
         for descriptor in heads.iter().map(Head::descriptor) {
             *match () {
                 () if descriptor.owner.host == *host => &mut remaining.owned,

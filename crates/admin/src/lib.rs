@@ -26,6 +26,7 @@ mod recover;
 mod restore;
 mod revoke;
 pub mod rewind;
+mod room;
 pub mod seating;
 mod stopping;
 pub mod survey;

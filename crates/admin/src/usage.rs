@@ -5,18 +5,21 @@
 //! leaves each host's counts with other hosts, for readers that have seen less, and each host tells the ledger what it
 //! holds, so that a reader which misses those hosts knows that it is behind.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use anyhow::{Result, ensure};
-use futures::future::join_all;
-use keelbox_chain::{Head, HostName, RunId, TenantId, TenantName};
+use futures::future::{join_all, try_join_all};
+use keelbox_chain::{HostName, RunId, TenantId, TenantName};
 use keelbox_enclave::{
     Condition, Counts, State, Totals, Traffic, Voucher,
     admin::{HostReport, Order, Outcome},
     keep_highest, sum_of,
 };
-use keelbox_ledger_client::Billed;
-use keelbox_machine::Backoff;
+use keelbox_ledger_client::{Account, Billed};
+use keelbox_machine::{Backoff, level::Level};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
@@ -70,7 +73,8 @@ impl Seen {
 
 /// What the hosts have said in one run, before it is set against the earlier ones.
 pub struct Reading {
-    heads: Vec<Head>,
+    /// Every tenant that there has been, and whether it is deleted. Those of one name are in the order of their creation.
+    accounts: Vec<(Account, bool)>,
     missing_hosts: Vec<HostName>,
     stored: BTreeMap<TenantId, (u64, u64)>,
     counts: Vec<Counts>,
@@ -80,9 +84,9 @@ pub struct Reading {
 
 impl Reading {
     /// Adds the counts to `seen`, and gives every tenant, in the order of their names. A deleted one is there if it had any
-    /// traffic. It fails rather than give less than another reader has been given.
+    /// traffic, even once its name has been used again. It fails rather than give less than another reader has been given.
     pub fn add_to(self, seen: &mut Seen) -> Result<Usage> {
-        let Self { heads, missing_hosts, stored, counts, billed } = self;
+        let Self { accounts, missing_hosts, stored, counts, billed } = self;
         counts.into_iter().for_each(|counts| seen.hear(counts));
         let is_unseen = |(counter, sum): (&RunId, &u128)| seen.counters.get(counter).map_or(0, sum_of) < *sum;
         let needed = billed.iter().filter(|(_, held)| held.iter().any(is_unseen));
@@ -96,19 +100,15 @@ impl Reading {
             ))
         );
         let sums = seen.sums();
-        let usage = |head: &Head| TenantUsage {
-            name: head.descriptor().name.clone(),
-            id: head.tenant(),
-            deleted: head.is_deleted(),
-            quota_bytes: head.descriptor().quota_bytes,
-            stored_bytes: if head.is_deleted() {
-                Some(0)
-            } else {
-                stored.get(&head.tenant()).map(|&(_, bytes)| bytes)
-            },
-            traffic: sums.get(&head.tenant()).copied().unwrap_or_default(),
+        let billed = accounts.into_iter().filter(|(it, deleted)| !deleted || sums.contains_key(&it.tenant));
+        let usage = |(Account { name, tenant: id, quota_bytes }, deleted)| TenantUsage {
+            name,
+            id,
+            deleted,
+            quota_bytes,
+            stored_bytes: if deleted { Some(0) } else { stored.get(&id).map(|&(_, bytes)| bytes) },
+            traffic: sums.get(&id).copied().unwrap_or_default(),
         };
-        let billed = heads.iter().filter(|head| !head.is_deleted() || sums.contains_key(&head.tenant()));
         Ok(Usage { missing_hosts, tenants: billed.map(usage).collect() })
     }
 }
@@ -123,6 +123,14 @@ struct Answer<'a> {
 impl Admin {
     pub async fn usage(&self) -> Result<Reading> {
         let (heads, (heard, book)) = tokio::try_join!(self.heads(), self.of_ledger(self.hosts_and_book()))?;
+        // These come second, so a tenant whose name is used again meanwhile is in both lists rather than in neither.
+        let forerunners =
+            try_join_all((0..self.ledger.groups()).map(|group| self.forerunners(group))).await?;
+        let mut accounts = Vec::from_iter(forerunners.into_iter().flatten().map(|it| (it, true)));
+        let listed = BTreeSet::from_iter(accounts.iter().map(|(it, _)| it.tenant));
+        let others = heads.iter().filter(|head| !listed.contains(&head.tenant()));
+        accounts.extend(others.map(|head| (head.into(), head.is_deleted())));
+        accounts.sort_by(|(a, _), (b, _)| a.name.cmp(&b.name));
         let live = || heads.iter().filter(|head| !head.is_deleted());
         let places = self.places(live(), &heard);
         let answers = join_all(places.iter().map(|place| self.settled_usage_at(place)));
@@ -147,7 +155,19 @@ impl Admin {
             }
             counts.extend(answer.vouchers.into_iter().map(|it| it.counts));
         }
-        Ok(Reading { heads, missing_hosts, stored, counts, billed })
+        Ok(Reading { accounts, missing_hosts, stored, counts, billed })
+    }
+
+    /// The ledger must have answered already, since it says the level before that.
+    async fn forerunners(&self, group: usize) -> Result<Vec<Account>> {
+        let (mut all, mut is_all) = (Vec::<Account>::new(), !self.machine.levels.allow(Level::NINE));
+        while !is_all {
+            let page;
+            (page, is_all) =
+                self.of_ledger(self.ledger.forerunners(group, all.last().map(|it| it.tenant))).await?;
+            all.extend(page);
+        }
+        Ok(all)
     }
 
     async fn settled_usage_at<'a>(&self, place: &'a Place) -> Option<Answer<'a>> {

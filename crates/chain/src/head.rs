@@ -49,6 +49,9 @@ pub enum Rejection {
     Late,
     #[error("the fence has the wrong era")]
     WrongEra,
+    /// From level 9 on.
+    #[error("the copy has been given up, since the host that made it was silent")]
+    Abandoned,
 }
 
 /// A chain's newest fence and its last record, which may be that fence.

@@ -5,11 +5,13 @@
 
 mod absence;
 mod archive_book;
+mod builds;
 mod cargo;
 mod claims;
 mod client;
 pub mod directory;
 mod exchange;
+mod forerunners;
 mod group;
 mod holds;
 mod host_book;
@@ -36,9 +38,11 @@ mod witnesses;
 
 pub use absence::give_up_advice;
 pub use archive_book::{ArchiveBook, ArchiveId, ArchiveNote, ArchivePage, MAX_ARCHIVES, MAX_SHARDS};
+pub use builds::{Build, Builds, Disposal};
 pub use cargo::{Cargo, Load, MAX_HOST_CARGO, MAX_RIDING_SLOTS, MAX_TENANT_CARGO, Parcels};
 pub use claims::{Claim, Claims};
 pub use client::{Client, ClientConfig};
+pub use forerunners::Account;
 pub use host_book::{Billed, DrainTurn, HostBook, MAX_COUNTERS};
 pub use inquiry::HistoryError;
 pub use majority::is_majority;

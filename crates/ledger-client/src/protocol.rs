@@ -18,8 +18,8 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::members::Members;
 use crate::{
-    ArchiveBook, ArchiveId, ArchiveNote, Billed, Cargo, DrainTurn, ForceId, Forcing, HostBook, LedgerTime,
-    Order, Reading, StartId, Starts, directory::Whereabouts,
+    Account, ArchiveBook, ArchiveId, ArchiveNote, Billed, Build, Cargo, DrainTurn, ForceId, Forcing,
+    HostBook, LedgerTime, Order, Reading, StartId, Starts, directory::Whereabouts,
 };
 
 /// The service that carries batches.
@@ -370,6 +370,10 @@ pub enum Write {
     NoteBilled(HostName, Billed),
     /// From level 8 on.
     NoteArchive(ArchiveId, Box<ArchiveNote>),
+    /// From level 9 on, and only from an enclave. This process is about to write the files of a tenant with this id.
+    Reserve(TenantId, RunId),
+    /// From level 9 on, and only from an enclave. That tenant is never to be created, unless it has been.
+    Abandon(TenantId),
 }
 
 /// A generation's newest anchor, with all its cargo.
@@ -459,6 +463,12 @@ pub enum Read {
     ArchiveBook,
     /// From level 8 on. Whether the request with this mark has made any of the group's tenants, living or not.
     HasOrigin(Digest),
+    /// From level 9 on. What has become of a reserved id that has no chain.
+    Build(TenantId),
+    /// From level 9 on. A page of the tenants whose names have been used again, in the order of their creation.
+    Forerunners {
+        after: Option<TenantId>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -483,6 +493,8 @@ pub enum Answer {
     Generation(Option<Generation>),
     HostBook(Box<HostBook>),
     ArchiveBook(Box<ArchiveBook>),
+    Build(Option<Build>),
+    Accounts(Vec<Account>),
 }
 
 /// The two kinds of locked history, each with its own retention.

@@ -182,6 +182,11 @@ impl Mirrors {
         self.holder.let_go(tenant);
     }
 
+    /// Has this host's files of a tenant removed, if there is proof that nobody needs them.
+    pub fn suspect(&self, name: &TenantName, tenant: TenantId) {
+        self.host.suspect(name, tenant);
+    }
+
     /// Makes the tenant's owner attach afresh. Nothing that comes here later then counts for a rider that has already left,
     /// unless the ledger confirms its generation.
     pub fn end_claim(&self, tenant: TenantId, why: &str) {

@@ -68,7 +68,7 @@ fn largest_copy_bytes(room: Room, disk_bytes: u64, buffer_bytes: u64) -> u64 {
 
 impl Placer {
     /// The largest copy that this host would take now.
-    pub(crate) fn room_bytes(&self) -> u64 {
+    pub fn room_bytes(&self) -> u64 {
         let headroom = self.env.store.headroom();
         let buffer_bytes = self.env.store.files().config().buffer_bytes();
         largest_copy_bytes(headroom.room(), headroom.total_bytes(), buffer_bytes)

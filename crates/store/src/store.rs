@@ -133,6 +133,14 @@ impl Store {
         Ok(ids)
     }
 
+    /// Blocking. A tenant's segments. It needs no key.
+    pub fn segments_of(&self, name: &TenantName, id: TenantId) -> Result<Vec<SegmentId>, Error> {
+        let files = self.0.list(&self.0.dir(name))?;
+        let stored =
+            files.iter().filter_map(|it| names::parse_segment(id, it).or_else(|| names::parse_aside(id, it)));
+        Ok(stored.chain(self.open(name, id).iter().flat_map(Folder::buffered_segments)).collect())
+    }
+
     /// Blocking. The size of a tenant's files, or of those `segments` only. `None` if it has no file and no buffered byte.
     pub fn bytes_of(
         &self,

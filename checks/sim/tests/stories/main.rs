@@ -6,6 +6,7 @@
 
 mod administrators;
 mod amendments;
+mod builds;
 mod creation;
 mod first_draft;
 mod forced_ledger;

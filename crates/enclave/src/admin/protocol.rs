@@ -31,7 +31,7 @@ const BACKUP_MARK_BYTES: usize = 8;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Order {
     Report,
-    /// The report, and the traffic that this host has served.
+    /// Nobody has sent this since level 7. It keeps its place.
     Usage,
     Create(Creation),
     /// The secrets that these heads' fences seal.
@@ -86,12 +86,14 @@ pub enum Order {
     Remember(Head),
     /// Level 8. Every host that this one has heard of.
     KnownHosts,
-    /// Level 8. `Usage`, with the counts that the host keeps for others.
+    /// The report with exact sizes, the traffic that this host has served, and the counts that it keeps for others.
     Vouchers,
     /// Level 8. The host then tells the ledger which counts it holds.
     KeepVouchers(Vec<Voucher>),
     /// Level 8. How many copies its bundle names, and how new that is.
     Copies,
+    /// Level 9. The largest copy that this host would take now.
+    Room,
 }
 
 /// An operator's choice. It holds all that the fence needs, so any enclave can carry it out, whatever that remembers.

@@ -24,9 +24,10 @@ const EMPTY_LIST: &[u8] = &[0];
 #[command(after_help = "\
 Examples:
   keelbox --config admin.toml usage
-  keelbox --config admin.toml usage --json | jq -r '.tenants[] | [.name, .stored_bytes, .requests] | @csv'
+  keelbox --config admin.toml usage --json | jq -r '.tenants[] | [.id, .name, .stored_bytes, .requests] | @csv'
 
 Requests and bytes are totals since each tenant was created: bill the difference between two runs.
+Go by ids, since a name that has been used again has a row for each of its tenants.
 Exit status: 3 if a host did not answer, so that its newest counts are missing.")]
 pub struct Args {
     #[command(flatten)]
@@ -69,16 +70,24 @@ impl SeenFile {
 pub async fn run(fleet: &Fleet, args: &Args) -> Result<ExitCode> {
     let (admin, access) = fleet.with_power(Power::Look)?;
     let usage = args.seen.usage(&admin, &access).await?;
-    let row = |TenantUsage { name, deleted, quota_bytes, stored_bytes, traffic, .. }: &TenantUsage| {
+    let row = |TenantUsage { name, id, deleted, quota_bytes, stored_bytes, traffic }: &TenantUsage| {
         let stored =
             if *deleted { "deleted".to_owned() } else { stored_bytes.map_or("unknown".to_owned(), size) };
         let (received, sent) = (size(traffic.received_bytes), size(traffic.sent_bytes));
-        [name.to_string(), stored, size(*quota_bytes), traffic.requests.to_string(), received, sent]
+        [
+            name.to_string(),
+            stored,
+            size(*quota_bytes),
+            traffic.requests.to_string(),
+            received,
+            sent,
+            id.to_string(),
+        ]
     };
     if args.format.json {
         output::json(&usage)?;
     } else {
-        let header = ["TENANT", "STORED", "QUOTA", "REQUESTS", "RECEIVED", "SENT"];
+        let header = ["TENANT", "STORED", "QUOTA", "REQUESTS", "RECEIVED", "SENT", "ID"];
         say!("{}", output::table(header, usage.tenants.iter().map(row)));
     }
     usage

@@ -17,6 +17,10 @@ pub(super) fn answer(state: &State, leader: &Leader, read: Read) -> Answer {
         Read::Confirmable(name) => Answer::Generation(state.head(&name).and_then(confirmable)),
         Read::Lacks(milestone) => Answer::Flag(state.stored.timeline.lacks(milestone)),
         Read::HasChain(tenant) => Answer::Flag(state.chain(tenant).is_some()),
+        Read::Build(tenant) => Answer::Build(state.stored.builds.get(tenant)),
+        Read::Forerunners { after } => {
+            Answer::Accounts(state.forerunners(after).take(MAX_PAGE_HEADS).map(Into::into).collect())
+        }
         Read::HasOrigin(mark) => Answer::Flag(state.has_origin(mark)),
         Read::ArchiveBook => Answer::ArchiveBook(Box::new(state.stored.archives.clone())),
         Read::HostBook => Answer::HostBook(Box::new(state.stored.hosts.clone())),

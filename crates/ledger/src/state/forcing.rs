@@ -57,6 +57,7 @@ impl State {
         if self.has_recorded(forcing) {
             return;
         }
+        self.stored.builds.forget_begun();
         self.stored.forced.records.push(Forcing { time: self.stored.time, ..*forcing });
         let heads = self.stored.chains.iter().map(|chain| (chain.head.tenant(), chain.head.generation()));
         for (tenant, generation) in Vec::from_iter(heads) {

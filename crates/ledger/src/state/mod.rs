@@ -26,8 +26,10 @@ pub use changes::{Change, Table};
 pub use closure::Closure;
 use foldhash::fast::FixedState;
 use forcing::Forced;
-use keelbox_chain::{Digest, FenceKind, Generation, Head, HostName, Record, Rejection, TenantId, TenantName};
-use keelbox_ledger_client::{ArchiveBook, Forcing, HostBook, Reading};
+use keelbox_chain::{
+    Digest, FenceKind, Generation, Head, HostName, Record, Rejection, TenantId, TenantName, Version,
+};
+use keelbox_ledger_client::{ArchiveBook, Builds, Forcing, HostBook, Reading};
 use keelbox_machine::{
     level::Level,
     planted::{self, Bug},
@@ -131,6 +133,9 @@ pub(crate) struct Stored {
     pub hosts: HostBook,
     #[serde(deserialize_with = "absent_in_old_formats")]
     pub archives: ArchiveBook,
+    /// Empty before level 9.
+    #[serde(deserialize_with = "absent_in_old_formats")]
+    pub builds: Builds,
 }
 
 impl Stored {
@@ -157,6 +162,8 @@ pub struct State {
     anchored_by: Vec<(Reading, Reading)>,
     /// Each name's newest chain.
     by_name: BTreeMap<TenantName, usize>,
+    /// The chains whose names have been used again.
+    forerunners: BTreeSet<usize>,
     /// The names whose heads list each host.
     by_host: BTreeMap<HostName, BTreeSet<TenantName>>,
     /// The marks of the requests that have made the chains.
@@ -221,6 +228,12 @@ impl State {
         };
         let names = self.by_host.get(host).into_iter().flat_map(|names| names.range::<TenantName, _>(range));
         names.take(limit).filter_map(|name| self.head(name).cloned()).collect()
+    }
+
+    /// The tenants whose names have been used again, in the order of their creation.
+    pub fn forerunners(&self, after: Option<TenantId>) -> impl Iterator<Item = &Head> {
+        let first = after.and_then(|it| self.by_id.get(&it)).map_or(0, |place| place + 1);
+        self.forerunners.range(first..).map(|&place| &self.stored.chains[place].head)
     }
 
     /// The tenants whose heads list `host`.
@@ -313,6 +326,11 @@ impl State {
                 }
                 self.append(record, terms).err().unwrap_or(PUBLISHED)
             }
+            Write::Reserve(tenant, _) if command.full => Answer::Build(self.stored.builds.get(*tenant)),
+            Write::Reserve(tenant, builder) => {
+                Answer::Build(self.stored.builds.reserve(*tenant, *builder, self.by_id.contains_key(tenant)))
+            }
+            Write::Abandon(tenant) => Answer::Build(self.stored.builds.abandon(*tenant)),
             Write::Unbar(tenant) => {
                 let chain = self.by_id.get(tenant).map(|&place| &mut self.stored.chains[place]);
                 let deleted = chain.filter(|chain| chain.head.is_deleted());
@@ -465,6 +483,13 @@ impl State {
         if terms.full && self.stored.level >= Level::NINE {
             return Err(Answer::Verdict(Verdict::Full));
         }
+        // A reinstatement brings back a tenant that was created in a history which the ledger has lost.
+        let is_creation = record.fence().is_some_and(|it| it.kind == FenceKind::Create);
+        let needs_reservation = self.stored.level >= Level::NINE && record.version() != Version::EMPTY;
+        if is_creation && !self.stored.builds.admits(head.tenant(), needs_reservation) {
+            return Err(rejected(None, Rejection::Abandoned));
+        }
+        self.stored.builds.complete(head.tenant());
         let place = self.stored.chains.len();
         self.stored.chains.push(Chain::new(head));
         self.index(place);
@@ -479,6 +504,7 @@ impl State {
         self.by_id.insert(head.tenant(), place);
         self.origins.extend(head.descriptor().origin.map(|it| it.request));
         if let Some(earlier) = self.by_name.insert(head.descriptor().name.clone(), place) {
+            self.forerunners.insert(earlier);
             self.unlist(&self.stored.chains[earlier].head.clone());
         }
         self.list(place);

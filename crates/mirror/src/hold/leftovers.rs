@@ -1,4 +1,4 @@
-//! Leftovers: a copy that no head gives this host, strays in a copy that it keeps, and what a restore has left.
+//! Leftovers: a copy that no head gives this host, strays in a copy that it keeps, and what a restore or a clone has left.
 //!
 //! Each tenant with a leftover has one task, which looks for the [proof](super::proof) until it has it. Meanwhile the
 //! files stay as they are, and the host reports them with the reason.
@@ -151,7 +151,13 @@ impl Leftovers {
         self.host.log.first_replay().await;
         loop {
             case.changed.notified().now_or_never();
-            let Err(reason) = self.clear(&name, tenant, &case, retry.is_fresh()).await else {
+            let cleared = match self.is_abandoned(&name, tenant, &mut since).await {
+                Ok(true) if self.is_being_mended(&name, tenant) => Err(Reason::FolderInUse),
+                Ok(true) => self.destroy(&name, tenant).await,
+                Ok(false) => self.clear(&name, tenant, &case, retry.is_fresh()).await,
+                Err(error) => Err(error.into()),
+            };
+            let Err(reason) = cleared else {
                 let mut cases = self.cases.lock();
                 if case.changed.notified().now_or_never().is_none() {
                     return drop(cases.remove(&(name, tenant)));

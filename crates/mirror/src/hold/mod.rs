@@ -1,5 +1,6 @@
 //! The mirror's side: the copies that this host keeps.
 
+mod builds;
 mod copies;
 mod copy;
 mod leftovers;

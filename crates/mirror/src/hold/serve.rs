@@ -3,6 +3,7 @@
 use std::{future::ready, sync::Arc};
 
 use futures::FutureExt;
+use keelbox_machine::level::Level;
 use keelbox_store::Error;
 use keelbox_wire::{Link, rpc};
 
@@ -117,6 +118,12 @@ impl Holder {
                 // Its sender may die, and never say what has become of the restore.
                 if let Some(copy) = self.copy(head.tenant()).filter(|_| chunk.offset == 0) {
                     copy.note_restores([chunk.segment]);
+                }
+                if head.slot().0 == 0
+                    && self.host.machine.levels.allow(Level::NINE)
+                    && self.copy(head.tenant()).is_none()
+                {
+                    self.host.suspect(&head.descriptor().name, head.tenant());
                 }
                 if is_stored && folder.failed_syncs() == failed_syncs {
                     Response::Synced

@@ -5,18 +5,20 @@
 
 mod archive;
 mod backup;
+mod bills;
 mod changes;
 mod create;
 mod holds;
 mod inspect;
 mod last_points;
+mod level_8;
 mod orders;
 mod permit;
 mod recover;
+mod reservation;
 mod restore;
 mod roster;
 mod unpack;
-mod unsent;
 
 use std::{path::Path, sync::Arc};
 

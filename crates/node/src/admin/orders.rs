@@ -10,6 +10,7 @@ use keelbox_seal::Secret;
 use tokio::time::timeout;
 
 use super::{
+    bills::with_exact_sizes,
     changes::Changes,
     create::{create, recall},
     inspect::{inspect, verify},
@@ -45,13 +46,11 @@ pub(super) async fn obey(
     let asked_by = label.as_ref();
     match order {
         Order::Report => return Ok(Outcome::Report(report(&placer, &changes).await)),
-        Order::Usage => {
-            let counts = env.usage.save().await;
-            return Ok(Outcome::Usage(report(&placer, &changes).await, counts));
-        }
+        Order::Usage => return Err(Error::Refused("that order is of an earlier release".into())),
         Order::Vouchers => {
             let vouchers = env.usage.vouchers.all(env.usage.save().await).await;
-            return Ok(Outcome::Vouchers(report(&placer, &changes).await, vouchers));
+            let report = with_exact_sizes(enclave, report(&placer, &changes).await).await;
+            return Ok(Outcome::Vouchers(report, vouchers));
         }
         Order::KeepVouchers(vouchers) => {
             let kept = env.usage.vouchers.keep(vouchers).await;
@@ -98,6 +97,7 @@ pub(super) async fn obey(
             let tenant = enclave.tenant(&name).await?;
             let _ = timeout(env.limits.stall, tenant.keep_still()).await;
         }
+        Order::Room => return Ok(Outcome::Weight { bytes: placer.room_bytes() }),
         Order::Weigh(name) => return Ok(Outcome::Weight { bytes: placer.copy_bytes(&name).await }),
         Order::MoveHere(name, generation) => {
             placer.move_here(&name, generation, asked_by).await?;

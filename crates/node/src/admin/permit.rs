@@ -26,6 +26,7 @@ pub(super) fn power_for(order: &Order) -> Power {
         | Order::Inspect(_)
         | Order::Uncopied(_)
         | Order::Weigh(_)
+        | Order::Room
         | Order::Recheck(_)
         | Order::Seen(_)
         | Order::KnownHosts

@@ -1,7 +1,7 @@
 //! Going back makes a new tenant: a point or a backup is written afresh, under a new id, key, secret and chain.
 //!
-//! It needs only the fleet's key, and does not touch the source. The creation is sent last, and already names the whole
-//! version. So there is either no tenant, or one with all its data.
+//! It needs only the fleet's key, and does not touch the source. The new id is reserved first. The creation is sent last,
+//! and already names the whole version. So there is either a tenant with all its data, or none and in the end no file.
 
 use std::{
     path::{Path, PathBuf},
@@ -15,6 +15,7 @@ use keelbox_enclave::{
     Env, Error,
     admin::{Creation, RestoreOrder, Source},
 };
+use keelbox_machine::level::Level;
 use keelbox_placement::Placer;
 use keelbox_seal::TenantKey;
 use keelbox_wire::{Link, Receiver, Sender};
@@ -23,10 +24,11 @@ use tokio::{sync::Semaphore, time::timeout};
 use super::{
     Caller,
     create::{admit, until_writable},
+    level_8::{self, Unsent},
     link_failed,
+    reservation::Reservation,
     unpack::{Placed, clear, next, unpack},
     unsealable,
-    unsent::{self, Unsent},
 };
 
 const TURN_WAIT: Duration = Duration::from_secs(5);
@@ -48,11 +50,11 @@ impl Recoverer {
         let all = turns.clone().try_acquire_many_owned(Source::AT_ONCE_PER_HOST as u32);
         let (os, leftovers) = (machine.disk.clone(), scratch.clone());
         let drafts =
-            machine.blocking(move || (unsent::take_marks(&*os, &leftovers), clear(&*os, &leftovers), all).0);
+            machine.blocking(move || (level_8::take_marks(&*os, &leftovers), clear(&*os, &leftovers), all).0);
         let enclave = placer.enclave().clone();
         tokio::spawn(async move {
             let drafts = drafts.await;
-            join_all(Vec::from_iter(drafts.iter().map(|it| unsent::remove_files(enclave.env(), it)))).await;
+            join_all(Vec::from_iter(drafts.iter().map(|it| level_8::remove_files(enclave.env(), it)))).await;
         });
         Self { placer, scratch, turns }
     }
@@ -102,7 +104,10 @@ impl Recoverer {
         let key = env.keys.key_of(&draft).map_err(unsealable)?;
         // Entries may name the generations and versions that wrote them, so neither number is used again.
         let generation = source.head().generation().number.saturating_add(1);
-        let unsent = Unsent::mark(env, scratch, &draft).await?;
+        let (mut reservation, unsent) = match env.machine.levels.allow(Level::NINE) {
+            true => (Some(Reservation::make(env, &draft).await?), None),
+            false => (None, Some(Unsent::mark(env, scratch, &draft).await?)),
+        };
         let placed =
             Placed::copy(&self.placer, opened, (&draft, &key), generation, source.version().number).await?;
         // A drain counts only heads, so one that began during the copy may be over.
@@ -116,26 +121,26 @@ impl Recoverer {
             placed.discard(env).await;
             return Err(Error::try_again("this host is stopping"));
         }
-        if let Err(error) = unsent.unmark(env).await {
-            placed.discard(env).await;
-            return Err(error);
+        if let Some(unsent) = unsent {
+            match unsent.unmark(env, &draft).await {
+                Ok(made) => reservation = made,
+                Err(error) => {
+                    placed.discard(env).await;
+                    return Err(error);
+                }
+            }
         }
         let (id, descriptor) = (draft.tenant(), placed.descriptor.clone());
         let fence =
             Record::create_with(placed.version, id, descriptor, env.machine.random(), &key.signing_key());
         let fence = env.stamped(fence, None, caller.label().as_ref(), &key.signing_key());
         if let Err(error) = enclave.publish_after(*after, name, fence).await {
-            // The creation can land until another tenant has had the name.
-            if env
-                .ledger
-                .head(name)
-                .await
-                .is_some_and(|now| now.tenant() != id && Some(now.tenant()) != *after)
-            {
+            if reservation.is_none() && level_8::can_never_land(env, &draft, *after).await {
                 placed.discard(env).await;
             }
             return Err(error);
         }
+        reservation.into_iter().for_each(Reservation::finish);
         let (from, version) = (source.head().tenant(), source.version().number);
         tracing::warn!(tenant = %name, %from, version, "recovered as a new tenant");
         env.save_creations().await?;

@@ -114,7 +114,11 @@ impl Connection<'_> {
                 (role == Role::Archiver || role.may(Power::Operate)) && note.is_well_formed()
             }
             (Role::Enclave, _) => true,
-            (_, Op::Read(Read::HeadWithCargo(_)) | Op::Write(Write::Doubt(..))) => false,
+            (
+                _,
+                Op::Read(Read::HeadWithCargo(_))
+                | Op::Write(Write::Reserve(..) | Write::Abandon(_) | Write::Doubt(..)),
+            ) => false,
             (role, op) if role.may(Power::Look) => op.record().is_none() && role.may(power_for(op)),
             (Role::Auditor, Op::Read(Read::Head(name))) => self.peer.audits(name),
             (

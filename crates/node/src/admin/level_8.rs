@@ -1,20 +1,23 @@
-//! A mark of a new tenant whose files are being written, and whose creation has not been sent.
+//! What stands in for a [`Reservation`] until the fleet has reached level 9. It goes when level 8 does.
 //!
-//! A host keeps the files of a tenant that the ledger does not know, since the ledger may have lost it. Only this mark tells
-//! it after a crash that there never was such a tenant.
+//! A mark on the builder's disk names a new tenant whose files are being written, and whose creation has not been sent. Only
+//! that tells it after a crash that there never was such a tenant.
 
 use std::{
     io,
     path::{Path, PathBuf},
+    sync::Arc,
     time::Duration,
 };
 
 use futures::future::join_all;
-use keelbox_chain::{Head, Record};
+use keelbox_chain::{Head, Record, TenantId};
 use keelbox_enclave::{Env, Error};
-use keelbox_machine::{Backoff, Disk, Open};
+use keelbox_machine::{Backoff, Disk, Open, level::Level};
 use keelbox_region::Extent;
 use tokio::time::{sleep, timeout};
+
+use super::reservation::Reservation;
 
 const NAME: &str = "unsent";
 const MAX_BYTES: u64 = 64 << 10;
@@ -39,11 +42,22 @@ impl Unsent {
     }
 
     /// The creation may be sent only after this. It fails if another process on this disk has taken the mark.
-    pub async fn unmark(self, env: &Env) -> Result<(), Error> {
+    /// If the upgrade has been finished meanwhile, the creation needs a reservation after all.
+    pub async fn unmark(self, env: &Arc<Env>, draft: &Head) -> Result<Option<Reservation>, Error> {
+        let reservation = match env.machine.levels.allow(Level::NINE) {
+            true => Some(Reservation::make(env, draft).await?),
+            false => None,
+        };
         let disk = env.machine.disk.clone();
         let remove = move || disk.remove(&self.0.join(NAME)).and_then(|()| disk.sync_dir(&self.0));
-        env.machine.blocking(remove).await.map_err(Error::try_again)
+        env.machine.blocking(remove).await.map(|()| reservation).map_err(Error::try_again)
     }
+}
+
+/// A creation that has been sent can land until another tenant than `after` has had the name.
+pub(super) async fn can_never_land(env: &Env, draft: &Head, after: Option<TenantId>) -> bool {
+    let now = env.ledger.head(&draft.descriptor().name).await.map(|it| it.tenant());
+    now.is_some_and(|now| now != draft.tenant() && Some(now) != after)
 }
 
 /// Blocking. Takes the marks from the folders in `parent`, and returns their drafts.
