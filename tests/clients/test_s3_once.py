@@ -1,5 +1,6 @@
 """Each call of an SDK runs once, however many of its attempts arrive, and in whatever order."""
 
+import itertools
 import os
 from collections.abc import Callable
 from functools import partial
@@ -8,9 +9,10 @@ from typing import Any
 import pytest
 from botocore.awsrequest import AWSPreparedRequest
 from botocore.exceptions import ClientError, ConnectionClosedError
+from disks import Disk
 from fleet import Fleet, Tenant
 from lab import Labs
-from s3 import BUCKET, MIB, Store, refused
+from s3 import BUCKET, MIB, NO_RETRIES, Store, refused
 from test_s3_dates_listed import restore
 from waiting import eventually
 
@@ -184,3 +186,18 @@ def test_a_tenant_at_its_quota_can_delete_and_pays_for_no_call(fleet: Fleet) -> 
         call_twice(store, "delete_object", Bucket=BUCKET, Key=key)
     assert store.keys() == []
     assert fleet.redis(tenant).info("memory")["used_memory"] < 100
+
+
+@pytest.mark.root
+def test_a_full_disk_takes_deletions_and_their_repeats(labs: Labs) -> None:
+    lab = labs.start(hosts=1, disks={"host-0": Disk("tmpfs", 200)})
+    Store.with_bucket(lab, lab.tenants[0]).put("empty")
+    store = Store(lab, lab.tenants[0], config=NO_RETRIES)
+    for size in 4 * MIB, 64 << 10, 1000:
+        with refused("ServiceUnavailable"):
+            for number in itertools.count():
+                store.put(f"{size}/{number}", os.urandom(size))
+    store.s3.delete_object(Bucket=BUCKET, Key="absent")
+    for key in "empty", f"{4 * MIB}/0":
+        held, answer = call_twice(store, "delete_object", Bucket=BUCKET, Key=key)
+        assert send(store, held) == answer and key not in store.keys()

@@ -379,3 +379,17 @@ os.posix_fallocate(os.open('other', os.O_CREAT | os.O_WRONLY), 0, 30 << 20)
     set_quota(runner, "32MiB")
     runner.output(python(AT_THE_QUOTA + source))
     assert runner.output(["cat", "table"]) == "kept"
+
+
+@pytest.mark.bug("B1809")
+@pytest.mark.root
+def test_a_full_disk_refuses_a_rewrite_and_an_fallocate(labs: Labs) -> None:
+    source = """
+table = os.open('table', os.O_CREAT | os.O_WRONLY)
+os.posix_fallocate(table, 0, 32 << 20)
+fill_up()
+assert not fits(os.pwrite, table, bytes(32 << 20), 0) and not fits(os.posix_fallocate, table, 0, 1 << 29)
+print(os.fstat(table).st_size >> 20)
+"""
+    lab = labs.start(hosts=1, disks={"host-0": Disk("tmpfs", 300)})
+    assert direct(lab).output(python(AT_THE_QUOTA + source)) == "32\n"
