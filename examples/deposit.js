@@ -25,13 +25,13 @@ async function deposit(id, amount) {
   }
 }
 
-// ioredis connects again by itself. A command that was lost with its connection times out.
+// ioredis connects again by itself. A command that was lost with its connection fails.
 async function main() {
   for (let attemptsLeft = 29; ; attemptsLeft--) {
     try {
       return await deposit(process.argv[2], Number(process.argv[3]));
     } catch (error) {
-      if (!attemptsLeft || !/^(TRYAGAIN|FENCED|UNKNOWN|Command timed out)/.test(error.message)) throw error;
+      if (!attemptsLeft || !/^(TRYAGAIN|FENCED|UNKNOWN|Command (timed out|aborted))/.test(error.message)) throw error;
       await new Promise((resolve) => setTimeout(resolve, 500));
     }
   }
