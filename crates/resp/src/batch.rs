@@ -44,14 +44,14 @@ pub enum Kind {
     /// Their commands name the subscriptions that change, which they do whatever the answer is. Only the first is confirmed.
     Subscribe,
     Unsubscribe,
-    /// Those that the client had at an earlier runner, which gave it no bookmark.
+    /// Those that the client had at an earlier runner, which gave it no bookmark. It counts as [`Bookmark::Midway`].
     Resubscribe,
     Receipt,
     /// Once it has been answered, the connection speaks the protocol of volumes.
     Volumes,
     /// Its one command is an `AUTH` that has been checked. The batches behind it have that secret's rights.
     Login,
-    /// [`Kind::Resubscribe`] with a bookmark. From level 8.
+    /// [`Kind::Resubscribe`] with a bookmark.
     Resume(Bookmark),
 }
 
@@ -208,7 +208,7 @@ pub enum Answer<'a> {
     MessagesLost,
     /// No more messages will come from this runner.
     Bookmark(Bookmark),
-    /// A script that the oldest batch brings may not have been stored, whatever its reply is. From level 8.
+    /// A script that the oldest batch brings may not have been stored, whatever its reply is.
     Unstored,
     /// The owner's last word: no request that is unanswered has had an effect, or will. They may be sent again.
     Left,

@@ -167,7 +167,7 @@ impl Members {
         pack(DUE_MEMBERS, &[self.number], space.as_slice())
     }
 
-    /// Where those of a stream are listed whose names begin with `part`, a section and a number. It needs level 8.
+    /// Where those of a stream are listed whose names begin with `part`, a section and a number.
     pub fn due_key_of(self, part: &[u8; PART_BYTES]) -> Vec<u8> {
         pack(DUE_MEMBERS, &[self.number], part)
     }

@@ -147,8 +147,7 @@ impl Group {
 
     /// A large one leaves its entries to the background. No later group or consumer gets their numbers.
     pub fn delete(mut self, keys: &mut Keyspace, stream: &Stream) -> Result<()> {
-        let (entries, is_large) =
-            (stream.header.entries, self.entries() > DELETED_AT_ONCE && keys.moment.has_level_8);
+        let (entries, is_large) = (stream.header.entries, self.entries() > DELETED_AT_ONCE);
         expect_entries(
             keys.txn,
             if is_large { self.entries().min(CONSUMER_WORK * self.consumers) } else { self.entries() },
@@ -220,7 +219,7 @@ impl Group {
     ) -> Result<()> {
         let (pending, consumers) =
             (self.pending.saturating_sub(consumer.pending), self.consumers.saturating_sub(1));
-        let is_large = DELIVERY_ENTRIES * consumer.pending > DELETED_AT_ONCE && keys.moment.has_level_8;
+        let is_large = DELIVERY_ENTRIES * consumer.pending > DELETED_AT_ONCE;
         if !is_large || !keys.should_copy(Kind::Stream, pending + consumers, consumer.pending)? {
             return self.delete_consumer_at_once(keys.txn, stream, consumer);
         }

@@ -17,7 +17,6 @@ use std::{
 };
 
 use keelbox_enclave::{Error, LedgerTime, Reading, Session};
-use keelbox_machine::level::Level;
 use parking_lot::Mutex;
 
 use super::Wait;
@@ -34,18 +33,11 @@ pub struct Moment {
     pub doubt_millis: u64,
     /// Issued after the requests arrived.
     pub ticket: u64,
-    /// Whether the fleet has that level by now.
-    pub has_level_8: bool,
 }
 
 impl Moment {
     pub fn new(session: &Session, now: Option<LedgerTime>, ticket: u64) -> Self {
-        Self {
-            now: now.map(LedgerTime::as_millis),
-            doubt_millis: session.doubt().as_millis() as u64,
-            ticket,
-            has_level_8: session.machine().levels.allow(Level::EIGHT),
-        }
+        Self { now: now.map(LedgerTime::as_millis), doubt_millis: session.doubt().as_millis() as u64, ticket }
     }
 }
 

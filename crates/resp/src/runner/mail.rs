@@ -118,11 +118,8 @@ impl Runner {
         });
         let changes = batch.subscriptions();
         match (batch.kind, absentee) {
-            // A run that has only now heard of level 8 cannot say which owner it comes from.
-            (Kind::Resubscribe, None) => {
-                mail.subscriber.bring(changes, self.takes_bookmarks.then_some(Bookmark::Midway))
-            }
-            (Kind::Resume(bookmark), None) => mail.subscriber.bring(changes, Some(bookmark)),
+            (Kind::Resubscribe, None) => mail.subscriber.bring(changes, Bookmark::Midway),
+            (Kind::Resume(bookmark), None) => mail.subscriber.bring(changes, bookmark),
             _ => mail.subscriber.change(changes),
         }
     }
@@ -175,9 +172,7 @@ impl Runner {
             };
             self.job.stay.absentees.put(self.client, absentee, session.share(), mail.bytes);
         }
-        if self.client_has_level_8() {
-            self.gate.push(Answer::Bookmark(bookmark), false);
-        }
+        self.gate.push(Answer::Bookmark(bookmark), false);
     }
 
     /// Says whether anything has happened.

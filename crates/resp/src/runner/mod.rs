@@ -20,7 +20,6 @@ use keelbox_enclave::{
     Arrived, Charge, Error, Exhausted, FREE_BYTES, LedgerTime, PATIENCE, Pending, Session, Shed,
 };
 use keelbox_machine::Rare;
-use keelbox_machine::level::Level;
 use keelbox_volume::{Guard, protocol::READ_ONLY};
 use tokio::time::{Instant, timeout_at};
 use tokio_util::sync::{ReusableBoxFuture, WaitForCancellationFutureOwned};
@@ -78,8 +77,6 @@ pub struct Runner {
     /// The last pause of this host after which it has made sure of the tenant.
     checked_pause: Option<Instant>,
     must_check: bool,
-    /// Its client is a run, and has said so.
-    pub takes_bookmarks: bool,
 }
 
 struct Queued {
@@ -170,7 +167,6 @@ impl Runner {
             mail: None,
             checked_pause: None,
             must_check: false,
-            takes_bookmarks: false,
         })
     }
 
@@ -227,16 +223,9 @@ impl Runner {
         self.gate.push(answer, false);
     }
 
-    fn client_has_level_8(&self) -> bool {
-        self.takes_bookmarks
-            || self.job.guard.is_none() && self.session().machine().levels.allow(Level::EIGHT)
-    }
-
     /// Call it before the answer to the requests that brought them goes to the gate.
     pub fn tell_of_unstored_scripts(&mut self) {
-        if self.client_has_level_8() {
-            self.gate.push(Answer::Unstored, false);
-        }
+        self.gate.push(Answer::Unstored, false);
     }
 
     /// Whether a blocking command has yet to make its attempt. No conversation sends anything behind that.

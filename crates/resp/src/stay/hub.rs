@@ -266,10 +266,9 @@ impl Subscriber {
     }
 
     /// Makes the subscriptions that it had at an earlier owner, and gets what it has missed here.
-    pub fn bring<'a>(&self, changes: impl Iterator<Item = Change<'a>>, bookmark: Option<Bookmark>) {
+    pub fn bring<'a>(&self, changes: impl Iterator<Item = Change<'a>>, bookmark: Bookmark) {
         let state = &mut *self.hub.0.lock();
-        // Level 7 has no bookmarks, so a fleet that is still at it must take the client to come from the last owner.
-        let follows = bookmark.is_none_or(|it| it == Bookmark::Through(state.first_generation - 1));
+        let follows = bookmark == Bookmark::Through(state.first_generation - 1);
         let is_new = state.change(self, changes);
         let Some(opening) = state.opening.as_ref().filter(|_| follows && is_new) else {
             return self.mailbox.refuse_messages();

@@ -242,7 +242,7 @@ impl Far {
             ToOwner::Command => self.gathering.end_command()?,
             ToOwner::Answered { is_error } => self.gathering.end_answered(is_error)?,
             ToOwner::Forget => self.gathering = Gathering::default(),
-            ToOwner::TakesBookmarks => self.runner.takes_bookmarks = true,
+            ToOwner::TakesBookmarks => {}
             ToOwner::Bill(_) if self.relayer.is_none() => {}
             ToOwner::Bill(traffic) => {
                 self.runner.session().count(traffic);

@@ -66,7 +66,7 @@ enum ToOwner {
     Run { kind: Kind, dialect: Dialect, database: u8, requests: usize, deadline: Duration, terms: Terms },
     /// The traffic of which the owner sees nothing.
     Bill(Traffic),
-    /// A run can read [`ToRelay::Bookmark`] and [`ToRelay::Unstored`]. From level 8, at which every relay can.
+    /// A run can read [`ToRelay::Bookmark`] and [`ToRelay::Unstored`]. An owner of release 0.8.0 must be told so.
     TakesBookmarks,
 }
 

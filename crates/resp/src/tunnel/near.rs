@@ -8,10 +8,7 @@ use std::{
 use bytes::{Buf, Bytes, BytesMut};
 use keelbox_chain::{Head, Owner, TenantName};
 use keelbox_enclave::{Charge, Error, OwnersClock, Traffic};
-use keelbox_machine::{
-    Stream,
-    level::{Level, Levels},
-};
+use keelbox_machine::Stream;
 use tokio::{io::AsyncWriteExt, time::Instant};
 
 use super::{Admission, BUFFER_BYTES, Login, Ticket, ToOwner, ToRelay, Wire};
@@ -73,9 +70,9 @@ impl Link {
     }
 
     /// A run's lane, which needs no login.
-    pub fn on_lane(lane: Stream, levels: &Levels) -> Box<Self> {
+    pub fn on_lane(lane: Stream) -> Box<Self> {
         let mut link = Self::new(Wire::new(lane), None, None);
-        link.wants_bookmarks = levels.allow(Level::EIGHT);
+        link.wants_bookmarks = true;
         link
     }
 
