@@ -6,6 +6,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+import redis
 from fleet import Fleet, Tenant
 from raw import Resp
 
@@ -94,6 +95,18 @@ def test_time_rises_in_the_order_of_the_scripts(fleet: Fleet, tenant: Tenant, as
 def test_a_scripts_own_tryagain_is_passed_on(fleet: Fleet, tenant: Tenant, relayed: bool) -> None:
     script = "redis.call('incr', 'n') return redis.error_reply('TRYAGAIN the lock is held')"
     assert Resp.logged_in(fleet, tenant, relayed)("EVAL", script, 0) == "TRYAGAIN the lock is held"
+
+
+@pytest.mark.bug("B1801")
+@pytest.mark.parametrize("word", ["REFUSED", "UNKNOWN"])
+def test_a_script_that_ends_like_djangos_keeps_its_own_error(fleet: Fleet, tenant: Tenant, word: str) -> None:
+    script = f"""
+    if redis.call('INCR', 'rejects') > 0 then return redis.error_reply('{word} over the limit') end
+    return redis.call('INCRBY', KEYS[1], ARGV[1])
+    """
+    with pytest.raises(redis.ResponseError, match=f"^{word} over the limit$"):
+        fleet.redis(tenant).eval(script, 1, "n", 1)
+    assert fleet.redis(tenant).get("rejects") == b"1"
 
 
 @pytest.mark.bug("B867")

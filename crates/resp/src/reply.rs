@@ -7,9 +7,6 @@ use keelbox_enclave::Error;
 pub use keelbox_script::decimal;
 use serde::{Deserialize, Serialize};
 
-/// The one failure of its own that an owner puts among the replies of commands.
-pub const ANSWERED_LATE: &str = "the ledger answered so late that the key may have expired first";
-
 use crate::cursors::Cursors;
 
 /// How much of a client's own text an error repeats.

@@ -12,10 +12,7 @@ use super::{
     library::{Habit, Habits, invites_resend},
     lull::Lull,
 };
-use crate::{
-    clock::Clock,
-    reply::{ANSWERED_LATE, Reply},
-};
+use crate::{clock::Clock, reply::Reply};
 
 /// Less than this fits in a client's first TLS record, so it cannot be the start of a longer write.
 const WHOLE_BYTES: usize = 1 << 10;
@@ -37,7 +34,7 @@ pub struct FirstReply {
     habit: Habit,
     /// A write has been given an answer other than "no effect".
     pub may_have_effect: bool,
-    /// The reply that is being taken is that of a script which has run.
+    /// The reply that is being taken is that of a script which has run, and may have kept its writes.
     pub is_from_script: bool,
     /// The flight before it [may only have paused](Self::may_be_cut_in_two).
     may_be_a_rest: bool,
@@ -99,11 +96,11 @@ impl FirstReply {
         }
     }
 
-    /// Takes the next reply, and may reword it.
+    /// Takes the next reply. It may reword a failure of Keelbox's own, and never what a command has answered.
     pub fn note_reply(&mut self, reply: &mut Reply, now: Instant) {
         let (Reply::Error(error), State::Owed) = (&*reply, &self.state) else { return self.note_success() };
-        if self.is_from_script && invites_resend(error) && !error.contains(ANSWERED_LATE) {
-            // The script itself asks for that, as it could on Valkey.
+        if self.is_from_script && self.habit != Habit::Counting {
+            // A script can return any text, even one that asks for a resend, as on Valkey. No other command can.
             self.state = State::Given;
         } else if invites_resend(&self.habit.failure(error)) {
             let until = (self.began + PATIENCE).clamp(now + HOLD.0, now + HOLD.1);

@@ -101,13 +101,17 @@ impl Habits {
     }
 }
 
-/// Another script may return any error after it has written, and must not be sent again for that.
+/// Whether it is one of django-redis's two scripts, however that is indented. They return no error of their own, so one that
+/// fails has been undone.
 fn counts_for_django(script: &[u8]) -> bool {
-    const INCREMENT: &str = "return redis.call('INCRBY', KEYS[1], ARGV[1])";
+    const SCRIPTS: [&str; 2] = [
+        "return redis.call('INCRBY', KEYS[1], ARGV[1])",
+        "local exists = redis.call('EXISTS', KEYS[1]) if (exists == 1) then \
+         return redis.call('INCRBY', KEYS[1], ARGV[1]) else return false end",
+    ];
     const MAX_BYTES: usize = 1 << 10;
-    script.starts_with(b"\n")
-        && script.len() <= MAX_BYTES
-        && str::from_utf8(script).is_ok_and(|text| text.contains(INCREMENT))
+    let is_one = |text: &str| SCRIPTS.iter().any(|it| it.split(' ').eq(text.split_ascii_whitespace()));
+    script.starts_with(b"\n") && script.len() <= MAX_BYTES && str::from_utf8(script).is_ok_and(is_one)
 }
 
 /// Whether a client sends its whole flight again if this error is the first reply.
@@ -168,7 +172,8 @@ mod tests {
         assert!(told(django, "ERR this enclave's program has not called enable_scripts"));
         assert!(!told(django, "ERR increment or decrement would overflow"));
         assert!(!told(
-            "\nredis.call('incr', KEYS[1]) return redis.error_reply('REFUSED by me')",
+            "\nif redis.call('incr', 'n') > 1 then return {err = 'REFUSED by me'} end \
+             return redis.call('INCRBY', KEYS[1], ARGV[1])",
             "REFUSED by me"
         ));
     }

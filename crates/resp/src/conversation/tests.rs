@@ -258,6 +258,23 @@ fn a_first_tryagain_stands_only_once_its_flight_has_ended_with_no_effect() {
     }
 }
 
+/// B1801
+#[test]
+fn a_scripts_own_error_is_never_reworded() {
+    let script = "\nif redis.call('incr', 'n') > 0 then return {err = ARGV[1]} end\n\
+                  return redis.call('INCRBY', KEYS[1], ARGV[1])\n";
+    let late = "TRYAGAIN the ledger answered so late that the key may have expired first";
+    for error in ["REFUSED no", "OOM no", "UNKNOWN no", "LOADING no", "ERR the script is mine", late] {
+        let mut driver = Driver::asking("CLIENT SETINFO LIB-NAME redis-py\n");
+        driver.told();
+        driver.send(array(&["EVAL", script, "1", "key", error]).as_bytes());
+        driver.sent();
+        driver.answer(Answer::one(Reply::error(error)));
+        driver.wait(SECOND);
+        assert_eq!(String::from_utf8_lossy(&driver.heard), format!("-{error}\r\n"));
+    }
+}
+
 /// B2
 #[test]
 fn a_host_that_stops_outwaits_a_pause_in_a_long_pipeline_that_has_written() {

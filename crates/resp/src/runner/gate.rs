@@ -15,7 +15,7 @@ use crate::{
     batch::{Answer, Blocked, Order},
     clock::Clock,
     message::Message,
-    reply::{ANSWERED_LATE, Reply},
+    reply::Reply,
     stay::hub::{Post, Stake},
     tenants::Shared,
 };
@@ -144,11 +144,12 @@ impl Gate {
     pub fn clear(&mut self, context: &mut Context, clock: &mut Clock, job: &Job) -> bool {
         let before = self.cleared;
         while let Some(Entry { answer, may_write, is_undone, .. }) = self.entries.get_mut(self.cleared) {
+            let (may_write, mut ahead) = (*may_write, Vec::new());
             if let Err(gated) = answer {
                 let due = due(gated.deadline, gated.is_renewable, self.renewed);
                 let outcome = match gated.pending.poll_timed(context) {
                     // An older write of the same client's may have run after it, from a connection that was given up.
-                    Poll::Ready(Ok(_)) if *may_write && gated.thaw != job.last_thaw() => {
+                    Poll::Ready(Ok(_)) if may_write && gated.thaw != job.last_thaw() => {
                         Err(Error::Unknown("the write ran just as this host woke from a pause".into()))
                     }
                     Poll::Ready(outcome) => {
@@ -164,7 +165,7 @@ impl Gate {
                     Poll::Pending => break,
                 };
                 let known = match settle(gated.stake.take(), outcome) {
-                    Ok((ran, now)) => gated.replies(ran, now.as_millis(), &job.shared),
+                    Ok((ran, now)) => gated.replies(ran, now.as_millis(), &job.shared, &mut ahead),
                     Err(error) => Answer::Failed { error, requests: gated.requests },
                 };
                 let was_held = self.gave_up.is_some_and(|at| gated.deadline < at + PATIENCE);
@@ -172,6 +173,13 @@ impl Gate {
                     self.renewed = Some(clock.now);
                 }
                 *answer = Ok(known);
+            }
+            for answer in ahead {
+                self.entries.insert(
+                    self.cleared,
+                    Entry { answer: Ok(answer), may_write, is_undone: false, bytes: 0 },
+                );
+                self.cleared += 1;
             }
             self.cleared += 1;
         }
@@ -249,21 +257,30 @@ impl Gated {
         self.ticket.into_iter().for_each(|ticket| shared.timeline.note(ticket, now));
     }
 
+    /// The last of its answers. Any others go in `ahead`: a reply that the ledger's time has made void is a failure, and no
+    /// conversation may take that for a script's own words.
     fn replies(
         &mut self,
         Ran { mut replies, presumed, post }: Ran,
         now: u64,
         shared: &Shared,
+        ahead: &mut Vec<Answer<'static>>,
     ) -> Answer<'static> {
         self.pass(post, now, shared);
-        for (_, index, may_write) in presumed.into_iter().filter(|(until, ..)| *until < now) {
-            let late = Error::Unknown(ANSWERED_LATE.into());
-            replies[index] = Reply::failure(&late, may_write);
-        }
-        if let (Some(blocked), [Reply::Aborted]) = (self.blocked.take(), &replies[..]) {
-            return Answer::Blocked(*blocked);
-        }
         replies.iter_mut().for_each(|reply| reply.name_cursors(&shared.cursors));
-        Answer::Replies(replies)
+        let mut answered = 0;
+        for (_, index) in presumed.into_iter().filter(|(until, _)| *until < now) {
+            let sound = Vec::from_iter(replies.drain(..=index - answered).take(index - answered));
+            ahead.extend((!sound.is_empty()).then_some(Answer::Replies(sound)));
+            let error =
+                Error::Unknown("the ledger answered so late that the key may have expired first".into());
+            ahead.push(Answer::Failed { error, requests: 1 });
+            answered = index + 1;
+        }
+        match (self.blocked.take(), &replies[..]) {
+            (Some(blocked), [Reply::Aborted]) => Answer::Blocked(*blocked),
+            (_, []) if let Some(last) = ahead.pop() => last,
+            _ => Answer::Replies(replies),
+        }
     }
 }

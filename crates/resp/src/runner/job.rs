@@ -87,8 +87,8 @@ pub struct Step {
 #[derive(Default)]
 pub struct Ran {
     pub replies: Vec<Reply>,
-    /// The replies that hold only if the ledger's time is no later than this: their index, and whether they may write.
-    pub presumed: Vec<(u64, usize, bool)>,
+    /// The replies that hold only if the ledger's time is no later than this, with their indexes.
+    pub presumed: Vec<(u64, usize)>,
     pub post: Option<Box<Post>>,
 }
 
@@ -213,7 +213,7 @@ impl Step {
                 let watches =
                     (!self.has_lost_watches).then(|| self.watched.as_ref().map_or(&[][..], |it| it));
                 let reply = commands::exec(&mut call, watches, commands)?;
-                ran.add(reply, &mut call, || self.batch.may_write(0..1));
+                ran.add(reply, &mut call);
             }
             // The gate confirms that this is where messages are published.
             Kind::Subscribe => ran.replies.push(Reply::OK),
@@ -263,7 +263,7 @@ impl Step {
             if is_alone && index > 0 {
                 break;
             }
-            ran.add(command.run(call)?, call, || command.may_write());
+            ran.add(command.run(call)?, call);
             if call.room.taken_bytes() >= STEP_REPLY_BYTES || call.keys.txn.work() >= STEP_WORK {
                 break;
             }
@@ -273,9 +273,8 @@ impl Step {
 }
 
 impl Ran {
-    fn add(&mut self, reply: Reply, call: &mut Call, may_write: impl FnOnce() -> bool) {
-        self.presumed
-            .extend(call.keys.presumed_until.take().map(|until| (until, self.replies.len(), may_write())));
+    fn add(&mut self, reply: Reply, call: &mut Call) {
+        self.presumed.extend(call.keys.presumed_until.take().map(|until| (until, self.replies.len())));
         self.replies.push(reply);
     }
 }
