@@ -124,6 +124,11 @@ impl FirstReply {
         self.bytes >= SHORT_BYTES && (self.may_have_effect || self.may_be_a_rest)
     }
 
+    /// When the flight began, if it is a pipeline that can have filled its client's socket.
+    pub fn long_since(&self) -> Option<Instant> {
+        (self.bytes >= SHORT_BYTES && !self.is_alone()).then_some(self.began)
+    }
+
     /// How long the flight has taken to arrive.
     pub fn sending_time(&self) -> Duration {
         self.heard - self.began

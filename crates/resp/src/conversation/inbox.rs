@@ -30,9 +30,11 @@ pub struct Inbox {
     chunks_bytes: usize,
     /// The only chunk is the start of a line, which the parser takes only whole.
     is_fragment: bool,
+    /// Its client gives up unless it can send the rest soon.
+    pub is_hurried: bool,
     /// If the client turns out to be sending more, counting begins.
     pub is_overflowing: bool,
-    /// All that has come is counted, until the client takes its replies.
+    /// All that has come is counted, until the client takes its replies, or a hurried one has had them all.
     pub is_counting: bool,
     /// Nothing more is read. The client is sent this after its last reply.
     pub last_words: Option<&'static [u8]>,

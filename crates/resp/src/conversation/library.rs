@@ -33,6 +33,9 @@ pub enum TimeOut {
 #[derive(Clone, Copy)]
 pub struct Habits {
     pub time_out: TimeOut,
+    /// It may give the sending of a whole pipeline one time-out. redis-py's asyncio client does, and nothing tells that from
+    /// its blocking one.
+    pub times_its_sending: bool,
     /// It sends a pipeline again if the first reply is `TRYAGAIN`.
     pub resends_after_tryagain: bool,
     /// After a close, it never sends again a request that has had its reply.
@@ -55,12 +58,13 @@ const LIBRARIES: [(&str, i64, Habits); 5] = [
     ("ioredis", 0, Habits { keeps_its_replies: true, resumes: true, heeds_notices: true, ..Habits::PATIENT }),
     ("node-redis", 5, Habits { keeps_its_replies: true, needs_last_word: true, ..Habits::PATIENT }),
     ("node-redis", 0, Habits { keeps_its_replies: true, ..Habits::PATIENT }),
-    ("redis-py", 0, Habits { may_count: true, ..Habits::PATIENT }),
+    ("redis-py", 0, Habits { may_count: true, times_its_sending: true, ..Habits::PATIENT }),
 ];
 
 impl Habits {
     pub const NONE: Self = Self {
         time_out: TimeOut::Unknown,
+        times_its_sending: false,
         resends_after_tryagain: false,
         keeps_its_replies: false,
         resumes: false,

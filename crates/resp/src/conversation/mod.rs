@@ -57,6 +57,7 @@ use self::{
     outage::{Owner, Purpose},
     outbox::Outbox,
     parting::Parting,
+    reading::MAX_HURRIED_BYTES,
     scripts::Scripts,
     subscribing::Hearing,
     waiting::Wait,
@@ -118,6 +119,7 @@ pub struct Conversation {
     habits: Habits,
 
     inbox: Inbox,
+    max_hurried_bytes: usize,
     parser: Parser,
     /// Since when the request that is arriving has had no room.
     starved: Option<Instant>,
@@ -166,6 +168,7 @@ impl Conversation {
             profile: Profile::new(number as i64, now),
             habits: Habits::NONE,
             inbox: Inbox::default(),
+            max_hurried_bytes: MAX_HURRIED_BYTES.0,
             parser: Parser::default(),
             starved: None,
             requests: 0,
@@ -195,6 +198,7 @@ impl Conversation {
     pub fn bound_to(tenant: TenantName, number: u64, now: Instant) -> Self {
         Self {
             tenant: Some((tenant, bytes::Bytes::new())),
+            max_hurried_bytes: MAX_HURRIED_BYTES.1,
             parser: Parser::logged_in(),
             owner: Owner::Lost { since: now, searched: None },
             ..Self::new(number, now, now)

@@ -1,5 +1,7 @@
 //! How far a client is read ahead of its replies, and what becomes of input that has no room.
 
+use std::time::Duration;
+
 use bytes::Buf;
 use keelbox_enclave::{FREE_BYTES, PATIENCE};
 use tokio::time::Instant;
@@ -26,6 +28,12 @@ const WINDOW_BYTES: usize = 16 << 20;
 const UNREAD_BYTES: usize = 256 << 10;
 /// How much is read ahead from a client that takes no replies. Some send a whole pipeline before they read.
 const MAX_READ_AHEAD_BYTES: usize = 64 << 20;
+/// The same for a client that [times its sending](super::library::Habits::times_its_sending): at a host, where it is two thirds
+/// of a default share, and in a run, whose memory is the client's own.
+pub const MAX_HURRIED_BYTES: (usize, usize) = (128 << 20, 1 << 30);
+/// Once such a client's pipeline is this old, it is read as fast as it comes. After the second time, it is refused if it does not
+/// fit. That leaves 2 s of the client's 5 to skip the rest.
+const HURRY: (Duration, Duration) = (Duration::from_millis(1500), Duration::from_secs(3));
 /// What its unread replies may then grow by in one turn.
 const JAM_STEP_BYTES: usize = 1 << 20;
 
@@ -38,7 +46,8 @@ impl Conversation {
             _ if self.inbox.is_counting => !self.inbox.has_unparsed(),
             // Only by reading on does it learn that the client has gone.
             Stage::Blocking(_) if self.may_read_ahead() || self.inbox.held_bytes() < MEAGRE_BYTES => true,
-            _ if self.inbox.is_overflowing || self.is_stuck() && self.may_read_ahead() => true,
+            _ if self.inbox.is_overflowing => true,
+            _ if (self.is_stuck() || self.inbox.is_hurried) && self.may_read_ahead() => true,
             _ => !self.inbox.has_requests() && !self.is_starving() && !is_backed_up,
         };
         self.flight.is_listening &= may_read;
@@ -52,7 +61,18 @@ impl Conversation {
     }
 
     fn may_read_ahead(&self) -> bool {
-        self.around.has_room && self.inbox.held_bytes() < MAX_READ_AHEAD_BYTES
+        let limit_bytes = if self.inbox.is_hurried { self.max_hurried_bytes } else { MAX_READ_AHEAD_BYTES };
+        self.around.has_room && self.inbox.held_bytes() < limit_bytes
+    }
+
+    /// Whether a client that times its sending has been at a pipeline for this long, and would repeat a write if it gave up.
+    fn has_sent_for(&mut self, time: Duration) -> bool {
+        let Some(since) = self.outbox.first.long_since() else { return false };
+        self.habits.times_its_sending
+            && self.flight.has_written
+            && (self.is_owed() || !self.is_between_requests())
+            && self.clock.is_past(since + time)
+            && (self.outbox.first.may_have_effect || self.awaits_write())
     }
 
     /// Takes what has been read. If it was being listened for, it came no sooner than `earliest`. This host last `woke`
@@ -94,16 +114,21 @@ impl Conversation {
     }
 
     /// A client that is stuck may be writing its pipeline. That is read ahead, then run although its replies pile up,
-    /// and at last refused.
+    /// and at last refused. One that times its sending is read ahead and then refused, stuck or not.
     pub(super) fn set_unread_limit(&mut self) {
         self.unread_limit = if self.around.has_room { UNREAD_BYTES } else { 1 };
-        self.inbox.is_counting &= self.stall.is_unrelieved();
+        self.inbox.is_hurried = self.has_sent_for(HURRY.0);
+        let is_late = self.inbox.is_hurried && self.has_sent_for(HURRY.1);
+        self.inbox.is_counting &= is_late || self.stall.is_unrelieved();
         self.inbox.is_overflowing = false;
-        let Some(since) = self.stall.stuck_since() else { return };
-        let takes_input = self.tenant.is_some() && self.inbox.last_words.is_none();
-        if self.may_read_ahead() || !takes_input || !self.clock.is_past(since + JAM) {
+        if self.may_read_ahead() || self.tenant.is_none() || self.inbox.last_words.is_some() {
             return;
         }
+        let is_in_requests = matches!(self.stage, Stage::Open | Stage::LoggingIn(_) | Stage::Blocking(_));
+        self.inbox.is_overflowing = is_late && is_in_requests && self.inbox.has_requests();
+        let Some(since) = self.stall.stuck_since().filter(|since| self.clock.is_past(*since + JAM)) else {
+            return;
+        };
         // With room to spare, or each command would wait for memory that only the client can free.
         let may_pile_up = self.around.has_room && self.around.has_room_to_spare;
         if may_pile_up {
@@ -111,8 +136,7 @@ impl Conversation {
         }
         // Its write would time out while a slow owner filled that room.
         if !may_pile_up || self.clock.is_past(self.outbox.first.heard + PATIENCE) {
-            let is_in_requests = matches!(self.stage, Stage::Open | Stage::LoggingIn(_) | Stage::Blocking(_));
-            self.inbox.is_overflowing = is_in_requests && self.clock.is_past(since + ROOM_PATIENCE);
+            self.inbox.is_overflowing |= is_in_requests && self.clock.is_past(since + ROOM_PATIENCE);
         }
     }
 

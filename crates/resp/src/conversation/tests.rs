@@ -412,6 +412,35 @@ fn a_client_that_is_writing_its_pipeline_is_not_left_blocked_while_a_slow_owner_
     assert!(driver.conversation.readable_bytes(false) > 0);
 }
 
+/// B1804
+#[test]
+fn redis_py_has_sent_a_whole_pipeline_in_time_however_slow_its_owner() {
+    let request = array(&["SET", "k", &"x".repeat(CHUNK_BYTES - 100)]);
+    for (count, is_kept) in [(6000, true), (12_000, false)] {
+        let mut driver = Driver::asking("CLIENT SETINFO LIB-NAME redis-py\n");
+        driver.told();
+        let (began, mut left) = (driver.around.now, count);
+        while left > 0 {
+            assert!(driver.around.now < began + PATIENCE, "it has given up, and sends it all again");
+            while left > 0 && driver.conversation.readable_bytes(false) > 0 {
+                driver.send(request.as_bytes());
+                left -= 1;
+            }
+            driver.sent();
+            driver.succeed();
+            driver.wait(100 * MOMENT);
+        }
+        while driver.conversation.is_owed() {
+            assert!(!driver.sent().contains("late"));
+            driver.succeed();
+        }
+        let told = driver.told();
+        assert_eq!((told.split(' ').count(), !told.contains("-TRYAGAIN")), (count, is_kept));
+        driver.send(b"INCR a\n");
+        assert_eq!(driver.sent(), "incr", "its next request runs");
+    }
+}
+
 #[test]
 fn past_its_share_any_number_of_transactions_is_counted_and_only_an_unfinished_one_is_left_open() {
     let mut driver = Driver::logged_in();
