@@ -260,7 +260,7 @@ def test_a_late_client_gets_just_what_those_ahead_leave(labs: Labs, first: str, 
 @pytest.mark.bug("B1301")
 @pytest.mark.parametrize(("pop", "push"), [("BLPOP", "RPUSH {} {}"), ("BZPOPMIN", "ZADD {} 1 {}")])
 @pytest.mark.parametrize("last", ["low", "text"])
-def test_a_late_client_passes_over_no_key_that_those_ahead_leave(
+def test_a_late_client_skips_no_key_that_others_wait_for(
     labs: Labs, pop: str, push: str, last: str
 ) -> None:
     lab = labs.start("--copies=1", hosts=2)
@@ -270,30 +270,11 @@ def test_a_late_client_passes_over_no_key_that_those_ahead_leave(
     pushes = "; ".join(map(push.format, [*keys, "low"], "abcd"))
     commands = words(f"MULTI; SET text 1; {pushes}; EXEC; {pop} high mid {last} 0")
     with lab.paused(relay):
-        client.send(b"".join(encode(*command) for command in commands))
-        time.sleep(0.03)
-    assert [client.value() for _ in commands][-1][0] == b"mid"
-    assert ahead.value()[0] == b"high"
+        assert client.many(commands)[-1][0] == b"high"
+    assert ahead.value()[0] == b"mid"
 
 
 @pytest.mark.bug("B1301")
-@pytest.mark.parametrize(("target", "key"), [("high", b"high"), ("mid", b"mid"), ("text", b"high")])
-def test_a_late_client_passes_over_no_element_that_one_ahead_only_moves(
-    labs: Labs, target: str, key: bytes
-) -> None:
-    lab = labs.start("--copies=1", hosts=2)
-    [tenant] = lab.tenants
-    [relay], client = lab.others(tenant), lab.connect(tenant)
-    ahead = waiter(lab, relay, "BRPOPLPUSH", "high", target, 0)
-    commands = words("MULTI; SET text 1; RPUSH high a; RPUSH low b; EXEC; BLPOP high mid low 0")
-    with lab.paused(relay):
-        client.send(b"".join(encode(*command) for command in commands))
-        time.sleep(0.03)
-    assert [client.value() for _ in commands][-1] == [key, b"a"]
-    assert ahead.value().startswith("WRONGTYPE" if target == "text" else b"a")
-
-
-@pytest.mark.bug("B1301", open="it passed over an element")
 def test_a_late_client_passes_over_no_element_that_a_hung_one_leaves(labs: Labs) -> None:
     lab = labs.start("--copies=1", hosts=2)
     [tenant] = lab.tenants
@@ -302,8 +283,9 @@ def test_a_late_client_passes_over_no_element_that_a_hung_one_leaves(labs: Labs)
     ahead = [waiter(lab, relay, "BLPOP", "high", 0) for _ in range(10)]
     with lab.paused(relay):
         popped = client.many(words("MULTI; RPUSH high a; RPUSH low b; EXEC; BLPOP high low 0"))[-1]
-        time.sleep(len(ahead) / 2 + 1)
-        assert popped[0] == b"high" or client("LLEN", "high") == 0, "it passed over an element"
+        assert popped == [b"high", b"a"], "it passed over an element"
+    client("RPUSH", "high", *range(len(ahead)))
+    assert all(it.value()[0] == b"high" for it in ahead)
 
 
 @pytest.mark.bug("B1048")

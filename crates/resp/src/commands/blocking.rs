@@ -10,7 +10,7 @@ use keelbox_enclave::Space::{KeyMeta, Records};
 use super::{Call, error, float::Float};
 use crate::{
     batch::{Attempt, Blocked},
-    keyspace::{Kind, Result, Wait, wrong_type},
+    keyspace::{Kind, Result, Stop, Wait, wrong_type},
     stay::lines::{Lack, Name, Ticket, Want},
 };
 
@@ -25,8 +25,6 @@ pub struct Waiting {
     pub ticket: Ticket,
     /// It has waited long enough for those ahead to take what is there.
     pub passes_others: bool,
-    /// See [`Lack::is_move`].
-    pub is_move: bool,
     pub lacks: Vec<Lack>,
     pub blocked: Blocked,
 }
@@ -56,7 +54,10 @@ impl Call<'_, '_> {
         Ok(())
     }
 
-    /// The first of the keys from which this client may pop up to `wanted`. `len` counts what one holds.
+    /// The first of the keys that has anything, if this client may pop up to `wanted` from it. `len` counts what one holds.
+    ///
+    /// A pop never skips such a key, since those who wait for it may never take what it holds. So one that a later key would
+    /// answer goes ahead of them, and any other waits its turn.
     pub(super) fn first_to_pop<'k>(
         &mut self,
         keys: &'k [Bytes],
@@ -65,26 +66,24 @@ impl Call<'_, '_> {
     ) -> Result<Option<&'k Bytes>> {
         self.keys.txn.expect_write();
         let want = if kind == Kind::List { Want::Element } else { Want::Member };
-        let (mut has_skipped, mut has_met_other) = (false, false);
+        let (mut first, mut is_behind_other) = (None, false);
         for key in keys {
-            if has_skipped && self.keys.find(key)?.is_some_and(|meta| meta.kind != kind) {
-                return Err(Wait::Turn.into());
-            }
             let is_other = self.has_become_other(key, kind)?;
-            let count = if is_other { 0 } else { len(self, key)? };
-            has_met_other |= is_other;
+            let count = match if is_other { Ok(0) } else { len(self, key) } {
+                Err(Stop::Reply(_)) if first.is_some() => return Ok(first),
+                count => count?,
+            };
+            is_behind_other |= is_other && first.is_none();
+            first = first.or((count > 0).then_some(key));
             match self.left_of(key, &want, count) {
-                0 if count == 0 || !self.is_last_attempt() => {
-                    has_skipped |= count > 0 && self.has_chooser_ahead(key, &want);
-                    self.lack(key, (want.clone(), wanted), count == 0)?
-                }
-                // Those ahead may leave, or put back, what an earlier key holds.
-                left if has_skipped || left < wanted.min(count) => return Err(Wait::Turn.into()),
-                _ if has_met_other => return Err(wrong_type().into()),
-                _ => return Ok(Some(key)),
+                0 => self.lack(key, (want.clone(), wanted), count == 0)?,
+                // Those ahead may leave more.
+                left if first == Some(key) && left < wanted.min(count) => return Err(Wait::Turn.into()),
+                _ if is_behind_other => return Err(wrong_type().into()),
+                _ => return Ok(first),
             }
         }
-        Ok(None)
+        if first.is_some() && self.is_last_attempt() { Err(Wait::Turn.into()) } else { Ok(None) }
     }
 
     /// A client that is waiting already is not told that its key has a value of another kind, until some key has something for it.
@@ -107,11 +106,6 @@ impl Call<'_, '_> {
         in_line.map_or(count, |it| self.stay.lines.left_for(&self.line(key, want.clone()), it.ticket, count))
     }
 
-    fn has_chooser_ahead(&self, key: &Bytes, want: &Want) -> bool {
-        let name = self.line(key, want.clone());
-        self.waiting.as_ref().is_some_and(|it| self.stay.lines.has_chooser_ahead(&name, it.ticket))
-    }
-
     /// Unless the key `is_empty`, what it holds is for clients that came earlier.
     pub(super) fn lack(&mut self, key: &Bytes, (want, count): (Want, u64), is_empty: bool) -> Result<()> {
         let spaces: &[_] = match want {
@@ -124,7 +118,7 @@ impl Call<'_, '_> {
         let Some(waiting) = self.waiting.as_mut().filter(|it| !it.attempt.is_last) else { return Ok(()) };
         let (bytes, watches) =
             (name.bytes(), spaces.iter().map(|it| self.keys.txn.watch(*it, key)).collect());
-        waiting.lacks.push(Lack { name, count, is_move: waiting.is_move, watches });
+        waiting.lacks.push(Lack { name, count, watches });
         self.hold(bytes)
     }
 }

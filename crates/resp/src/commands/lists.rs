@@ -128,7 +128,6 @@ fn lmove(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
 
 fn shift(call: &mut Call, words: &[Bytes], [from, to]: [End; 2], seconds: Option<&Bytes>) -> Result<Reply> {
     call.keys.txn.expect_write();
-    call.waiting.iter_mut().for_each(|waiting| waiting.is_move = true);
     let mut source = match seconds.map(|seconds| first_ready(call, &words[1..2], seconds, 1)).transpose()? {
         None => List::open(&mut call.keys, &words[1])?,
         Some(Some((_, source))) => source,

@@ -199,7 +199,6 @@ impl Step {
             attempt,
             ticket: self.ticket?,
             passes_others: self.passes_others,
-            is_move: false,
             lacks: Vec::new(),
             blocked: Blocked::default(),
         })

@@ -6,7 +6,7 @@
 //! A line decides only whose turn it is. Every answer comes from a transaction, through the gate.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -55,8 +55,6 @@ pub struct Lack {
     pub name: Name,
     /// The most that the client takes.
     pub count: u64,
-    /// It puts that in a list, and not out of everybody's reach.
-    pub is_move: bool,
     pub watches: Vec<Watch>,
 }
 
@@ -70,8 +68,6 @@ pub struct Lines {
 struct Line {
     /// Each with its [count](Lack::count).
     clients: BTreeMap<Ticket, (u64, Waker)>,
-    /// Those of them that wait for other keys too, or move what they take.
-    choosers: BTreeSet<Ticket>,
     /// Until this is ready, the key has nothing for them.
     change: Option<BoxFuture<'static, Option<()>>>,
 }
@@ -103,11 +99,6 @@ impl Lines {
         let mut ahead = lines.get(name).into_iter().flat_map(|line| line.clients.range(..ticket));
         ahead.try_fold(count, |left, (_, (taken, _))| left.checked_sub(*taken)).unwrap_or(0)
     }
-
-    /// Whether a client ahead may take from another key instead, or put back what it takes.
-    pub fn has_chooser_ahead(&self, name: &Name, ticket: Ticket) -> bool {
-        self.lines.lock().get(name).is_some_and(|line| line.choosers.range(..ticket).next().is_some())
-    }
 }
 
 impl Line {
@@ -122,14 +113,13 @@ impl Standing {
         self.names = lacks.iter().map(|lack| lack.name.clone()).collect();
         self.bytes = self.names.iter().map(Name::bytes).sum();
         let lines = &mut *self.lines.lines.lock();
-        for Lack { name, count, is_move, watches } in lacks {
+        for Lack { name, count, watches } in lacks {
             let line = lines.entry(name).or_default();
             if !watches.is_empty() {
                 let written = select_all(watches.into_iter().map(|watch| watch.written().boxed())).map(drop);
                 line.change = Some(Box::pin(retired.clone().run_until_cancelled_owned(written)));
                 line.wake_first();
             }
-            line.choosers.extend((is_move || self.names.len() > 1).then_some(self.ticket));
             line.clients.entry(self.ticket).or_insert_with(|| (count, Waker::noop().clone()));
         }
     }
@@ -154,7 +144,6 @@ impl Drop for Standing {
             // A command may name a key twice.
             let Some(line) = lines.get_mut(name) else { continue };
             line.clients.remove(&self.ticket);
-            line.choosers.remove(&self.ticket);
             line.wake_first();
             if line.clients.is_empty() {
                 lines.remove(name);
