@@ -260,9 +260,7 @@ def test_a_late_client_gets_just_what_those_ahead_leave(labs: Labs, first: str, 
 @pytest.mark.bug("B1301")
 @pytest.mark.parametrize(("pop", "push"), [("BLPOP", "RPUSH {} {}"), ("BZPOPMIN", "ZADD {} 1 {}")])
 @pytest.mark.parametrize("last", ["low", "text"])
-def test_a_late_client_skips_no_key_that_others_wait_for(
-    labs: Labs, pop: str, push: str, last: str
-) -> None:
+def test_a_late_client_skips_no_key_that_others_wait_for(labs: Labs, pop: str, push: str, last: str) -> None:
     lab = labs.start("--copies=1", hosts=2)
     [tenant], keys = lab.tenants, ["high", "mid", "low"]
     [relay], client = lab.others(tenant), lab.connect(tenant)

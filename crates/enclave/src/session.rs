@@ -261,7 +261,11 @@ impl Session {
         };
         // Longer than a commit may stall, as a large transaction reads many blocks.
         let limit = self.tenant.0.env.limits.stall * 4;
-        let done = timeout(limit, done).await.map_err(|_| Error::try_again("the disk is not answering"))?;
+        // Nothing here tells a disk that hangs from a job that is long, or behind long ones.
+        let late = |_| {
+            Error::try_again("reading has taken too long: the disk is slow, or the tenant reads too much")
+        };
+        let done = timeout(limit, done).await.map_err(late)?;
         Ok(done?)
     }
 }

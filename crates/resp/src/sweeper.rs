@@ -2,12 +2,14 @@
 //!
 //! A tenant has a task here only while it has such work, and the task sleeps until that is due. Each new generation
 //! looks once for what the ones before it left.
+//!
+//! A long sweep keeps pace with the tenant's writers, however many turns they get for each of its own.
 
 use std::{
     collections::BTreeMap,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -38,6 +40,11 @@ const NEW_GENERATION_POLL: Duration = Duration::from_millis(500);
 const STEP_ITEMS: usize = 256;
 /// Any thread that meets the tenant's lock waits for a whole step. So steps start short, and grow only in a long sweep.
 const FIRST_STEP_ITEMS: usize = 32;
+/// In a long sweep, a step writes so many entries for each that clients have written since the last. What they write is changed
+/// at most twice, when its lifetime starts and when it is deleted, and the third makes up lost ground.
+const PACE: usize = 3;
+/// It does so only within this part of the memory that a transaction may have.
+const PACED_MEMORY_SHARE: usize = 16;
 
 #[derive(Default)]
 pub struct Sweeper {
@@ -45,11 +52,14 @@ pub struct Sweeper {
     changed: Notify,
     awaits_write: AtomicBool,
     written: Notify,
+    /// By clients, since the last step.
+    written_entries: AtomicUsize,
 }
 
 impl Sweeper {
     /// A client has written into the open commit.
-    pub fn note_write(&self) {
+    pub fn note_write(&self, entries: usize) {
+        self.written_entries.fetch_add(entries, Relaxed);
         if self.awaits_write.load(Relaxed) {
             self.written.notify_waiters();
         }
@@ -194,9 +204,14 @@ async fn sweep(shared: &Arc<Shared>, session: &Session, mut agenda: Agenda) -> R
         let moment = Moment::new(session, None, ticket);
         let outcome = Arc::new(Mutex::new(None));
         let (owned, noted, from) = (shared.clone(), outcome.clone(), bookmarks.clone());
+        let written_entries = shared.sweeper.written_entries.swap(0, Relaxed);
+        let owed_entries = if items == STEP_ITEMS { PACE * written_entries } else { 0 };
+        let limit_bytes = (session.share().transaction_limit_bytes() / PACED_MEMORY_SHARE) as u64;
+        let is_enough =
+            move |txn: &Txn| txn.written_entries() >= owed_entries || txn.commit_bytes() >= limit_bytes;
         let step = move |txn: &mut Txn| {
             let (mut keys, mut bookmarks) = (Keyspace::new(txn, &owned.timeline, moment), from.clone());
-            *noted.lock() = Some(match keys.tidy(agenda, &mut bookmarks, items) {
+            *noted.lock() = Some(match keys.tidy_until(agenda, &mut bookmarks, items, is_enough) {
                 // Readers of the keys would wait for a commit that cannot be anchored.
                 Ok(_) if keys.txn.has_effect() && keys.txn.is_held() => {
                     txn.rollback();
@@ -225,9 +240,9 @@ async fn sweep(shared: &Arc<Shared>, session: &Session, mut agenda: Agenda) -> R
                 }
                 // New lifetimes cannot wait for the end of a long sweep, since the timeline would forget their starts.
                 // Until those in hand are done they stay noted, as a renamed key can lie behind the bookmark.
-                if agenda.unstarted.is_none() {
-                    agenda.unstarted = shared.sweeper.state.lock().agenda.unstarted.take();
-                }
+                let new = &mut shared.sweeper.state.lock().agenda;
+                agenda.unstarted = agenda.unstarted.or_else(|| new.unstarted.take());
+                agenda.has_garbage |= std::mem::take(&mut new.has_garbage);
             }
             Some(Ok((left, _, false))) => {
                 shared.timeline.note(ticket, pending.timed().await?.1.as_millis());

@@ -330,6 +330,11 @@ impl<'a> Txn<'a> {
         !self.writes.map.is_empty()
     }
 
+    /// How many entries it has put or deleted.
+    pub fn written_entries(&self) -> usize {
+        self.writes.map.len()
+    }
+
     /// Whether its writes may add to what the quota limits.
     pub fn may_grow(&self) -> bool {
         self.writes.growth.bytes > 0

@@ -92,8 +92,8 @@ impl Txn<'_> {
         })
     }
 
-    /// Decides whether the writes may be applied.
-    pub(super) fn admit(&mut self) -> Result<(), Error> {
+    /// Decides whether the writes may be applied. Applying them asks too.
+    pub fn admit(&mut self) -> Result<(), Error> {
         if !self.wrote() {
             return Ok(());
         }

@@ -222,12 +222,13 @@ impl Keyspace<'_, '_> {
         expect_members(self.txn, kind, if copies { kept } else { removed }).map(|()| copies)
     }
 
-    /// Deletes members that have been [taken](Header::take), now or in the background.
+    /// Deletes members that have been [taken](Header::take), now or in the background. A read that has found their key
+    /// expired deletes none.
     pub(super) fn discard<const N: usize>(
         &mut self,
         Header { kind, entries, len, .. }: Header<N>,
     ) -> Result<()> {
-        let at_once = if len <= FEW_MEMBERS { FEW_ENTRIES } else { 0 };
+        let at_once = if len <= FEW_MEMBERS && !self.is_reading { FEW_ENTRIES } else { 0 };
         self.agenda.has_garbage |= self.txn.discard_members(kind, entries.0.number, at_once)?;
         Ok(())
     }

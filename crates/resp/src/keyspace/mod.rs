@@ -89,6 +89,8 @@ pub enum Wait {
     InheritedTime,
     /// The room, or a spare database, that an earlier `FLUSHDB` is still freeing.
     Flush,
+    /// The quota that expired keys or deleted collections still take.
+    Sweep,
     /// A way to store that a key has expired, or else the time after which no crash can bring it back.
     Store,
     /// This much memory for the replies.
@@ -224,7 +226,7 @@ impl<'a, 'txn> Keyspace<'a, 'txn> {
         if self.has_meta == HasMeta::PresumedNot && !self.txn.presume_empty(KeyMeta) {
             self.has_meta()?;
         }
-        Ok(())
+        self.await_swept_room()
     }
 
     /// Forgets the transaction's writes and messages, but for the deletions without which its reply might not stay true, and for

@@ -9,14 +9,18 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use keelbox_enclave::{
     Blob, COMMIT_WINDOW,
-    Space::{self, Due, KeyMeta, Records},
+    Space::{self, Due, Flush, KeyMeta, Records},
+    Txn, TxnError,
     records::{DUE_EXPIRY, DUE_MEMBERS, DUE_START, Members, pack},
 };
 
 use super::{
-    Deadline, Expiry, Keyspace, Meta, Result, Wait, after_prefix,
+    Deadline, Expiry, HasMeta, Keyspace, Meta, Result, Wait, after_prefix,
     collection::{unpack, unreadable},
 };
+
+/// A write that finds no room looks at so many of the lifetimes that have no deadline yet. Any further one may have ended.
+const UNSTARTED_LOOKS: usize = 64;
 
 /// The earliest work of each kind that may be left.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -92,6 +96,24 @@ impl Keyspace<'_, '_> {
         left.has_garbage |= self.delete_flushed(4 * limit)?;
         self.agenda = left;
         Ok(has_more || left.has_garbage)
+    }
+
+    /// Goes on [tidying](Self::tidy) until nothing is due, or what the transaction has done `is_enough`.
+    pub fn tidy_until(
+        &mut self,
+        mut agenda: Agenda,
+        bookmarks: &mut Bookmarks,
+        limit: usize,
+        is_enough: impl Fn(&Txn) -> bool,
+    ) -> Result<bool> {
+        loop {
+            let before = self.txn.written_entries();
+            let has_more = self.tidy(agenda, bookmarks, limit)?;
+            if !has_more || self.txn.written_entries() == before || is_enough(self.txn) {
+                return Ok(has_more);
+            }
+            agenda = std::mem::take(&mut self.agenda);
+        }
     }
 
     fn tidy_one(&mut self, agenda: Agenda, bookmarks: &mut Bookmark, limit: usize) -> Result<bool> {
@@ -204,6 +226,30 @@ impl Keyspace<'_, '_> {
         Ok(keys)
     }
 
+    /// Has a write that is past the quota wait, and not fail, while dead data takes some of that.
+    pub(super) fn await_swept_room(&mut self) -> Result<()> {
+        if !self.txn.may_grow() || self.txn.has_room_for(0) {
+            return Ok(());
+        }
+        let Err(refusal @ TxnError::Quota { .. }) = self.txn.admit() else { return Ok(()) };
+        // What it would itself leave dead is alive until it has run.
+        self.txn.rollback();
+        self.has_meta = HasMeta::Yes;
+        let mut has_dead_data = !self.txn.scan(Flush, b"", 1)?.is_empty();
+        for database in self.txn.databases_with(Due) {
+            has_dead_data = has_dead_data || self.within(database, Self::may_have_dead_data)?;
+        }
+        Err(if has_dead_data { Wait::Sweep.into() } else { refusal.into() })
+    }
+
+    fn may_have_dead_data(&mut self) -> Result<bool> {
+        let mut listed =
+            |kind, limit| self.txn.scan_range(Due, &[kind], Some(&[kind + 1]), limit).map(|it| it.len());
+        Ok(listed(DUE_MEMBERS, 1)? > 0
+            || listed(DUE_START, UNSTARTED_LOOKS + 1)? > UNSTARTED_LOOKS
+            || !self.expired_keys(UNSTARTED_LOOKS)?.is_empty())
+    }
+
     /// Says whether there may be more.
     fn delete_garbage(&mut self, mut limit: usize) -> Result<bool> {
         let marks = self.txn.scan_range(Due, &[DUE_MEMBERS], Some(&[DUE_MEMBERS + 1]), 16)?;
@@ -245,10 +291,16 @@ impl Keyspace<'_, '_> {
         if self.txn.has_deadline_in_doubt(self.now()?)? {
             return Err(Wait::Time.into());
         }
-        let expired = self.txn.count_expired()?;
-        // The newest lifetimes are not listed by their deadlines yet. Looking deletes those that have ended.
+        let mut expired = self.txn.count_expired()?;
+        // The newest lifetimes are not listed by their deadlines yet.
         for (due, _) in self.txn.scan_range(Due, &[DUE_START], Some(&[DUE_START + 1]), usize::MAX)? {
-            self.meta(unpack::<2>(&due[1..])?.1)?;
+            let (_, key) = unpack::<2>(&due[1..])?;
+            let meta = self.stored_meta(key)?;
+            match self.is_alive(meta.expiry)? {
+                true => {}
+                false if self.could_return(meta) => self.remove_expired(key, meta)?,
+                false => expired += 1,
+            }
         }
         Ok((self.txn.count(Records)?.saturating_sub(expired), self.count_expiring()?.saturating_sub(expired)))
     }

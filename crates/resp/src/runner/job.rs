@@ -44,6 +44,7 @@ pub enum Progress {
     Ran {
         requests: usize,
         reply_bytes: usize,
+        written_entries: usize,
         agenda: Agenda,
         ticket: u64,
         charge: Charge,
@@ -240,6 +241,7 @@ impl Step {
         Ok(Progress::Ran {
             requests: ran.replies.len(),
             reply_bytes: ran.replies.iter().map(Reply::bytes).sum(),
+            written_entries: call.keys.txn.written_entries(),
             agenda: call.keys.agenda,
             ticket: self.moment.ticket,
             charge: call.room.charge,

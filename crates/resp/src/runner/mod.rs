@@ -566,6 +566,7 @@ impl Runner {
             Some(Progress::Ran {
                 requests,
                 reply_bytes,
+                written_entries,
                 agenda,
                 ticket,
                 charge,
@@ -580,7 +581,7 @@ impl Runner {
                 let order = &self.queue[0].order;
                 let may_write = order.batch.may_write(order.done..order.done + requests);
                 if may_write {
-                    self.job.shared.sweeper.note_write();
+                    self.job.shared.sweeper.note_write(written_entries);
                 }
                 let ticket = agenda.unstarted.map(|_| ticket);
                 match self.answer_early(pending, ticket, &mut stake) {
@@ -615,6 +616,8 @@ impl Runner {
                 at: at @ 1..,
                 wait: Wait::Room(_) | Wait::Store | Wait::Alone | Wait::Sandbox | Wait::Tick,
             }) => self.head.limit = Some(at),
+            // The quota has judged them together.
+            Some(Progress::Waits { at: 2.., wait: Wait::Sweep }) => self.head.limit = Some(1),
             Some(Progress::Waits { wait: Wait::Time, .. }) => match self.queue[0].now {
                 Some(now) => self.start(Task::AwaitTime(now), requests),
                 // One answer serves all the requests that are here by then, and confirms their reads too.
@@ -625,8 +628,11 @@ impl Runner {
                     self.head.awaits_start = Some(self.job.shared.timeline.await_start());
                 }
                 let waited = means.clock.now - *self.head.waiting_since.get_or_insert(means.clock.now);
-                let requests =
-                    if matches!(wait, Wait::Room(_) | Wait::Store | Wait::Sandbox) { 1 } else { requests };
+                let requests = if matches!(wait, Wait::Room(_) | Wait::Store | Wait::Sandbox | Wait::Sweep) {
+                    1
+                } else {
+                    requests
+                };
                 self.start(Task::Wait(wait, waited), requests);
             }
         }

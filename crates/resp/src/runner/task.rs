@@ -6,11 +6,18 @@ use keelbox_enclave::{Arrived, COMMIT_WINDOW, Error, Exhausted, LedgerTime, Pend
 use tokio::time::sleep;
 
 use super::job::{Job, Ran, Step};
-use crate::{clock::ROOM_PATIENCE, keyspace::Wait, prefetch, reply::Reply};
+use crate::{
+    clock::ROOM_PATIENCE,
+    keyspace::{Agenda, Wait},
+    prefetch,
+    reply::Reply,
+};
 
 /// How long a command waits for the end of a `FLUSHDB`.
 const FLUSH_PATIENCE: Duration = Duration::from_secs(60);
-const FLUSH_POLL: Duration = Duration::from_millis(20);
+const FREEING_POLL: Duration = Duration::from_millis(20);
+/// How long a write waits for dead data to give the quota back. It leaves the write time to be anchored.
+const SWEEP_PATIENCE: Duration = Duration::from_secs(2);
 /// A lifetime starts within its commit's window, unless an earlier release wrote it.
 const STORE_PATIENCE: Duration = COMMIT_WINDOW.saturating_mul(2);
 const STORE_POLL: Duration = Duration::from_millis(100);
@@ -67,7 +74,8 @@ impl Task {
         if may_run_again && !is_leaving { Outcome::Provisional(pending) } else { Outcome::Submitted(pending) }
     }
 
-    async fn perform_other(self, Job { session, shared, guard, .. }: &Job) -> Result<Outcome, Error> {
+    async fn perform_other(self, job: &Job) -> Result<Outcome, Error> {
+        let Job { session, shared, guard, .. } = job;
         match self {
             Self::Submit { .. } | Self::Wait(Wait::Nothing | Wait::Alone | Wait::Time, _) => {}
             Self::Arrive => return Ok(Outcome::Asked(session.arrived().await, None)),
@@ -93,7 +101,14 @@ impl Task {
             Self::Wait(Wait::Flush, waited) if waited > FLUSH_PATIENCE => {
                 return Err(Error::try_again("a FLUSHDB is under way"));
             }
-            Self::Wait(Wait::Flush, _) => sleep(FLUSH_POLL).await,
+            Self::Wait(Wait::Flush, _) => sleep(FREEING_POLL).await,
+            Self::Wait(Wait::Sweep, waited) if waited > SWEEP_PATIENCE => {
+                return Err(Error::try_again("expired or deleted keys have yet to give their quota back"));
+            }
+            Self::Wait(Wait::Sweep, _) => {
+                job.schedule(Agenda::EVERYTHING);
+                sleep(FREEING_POLL).await;
+            }
             Self::Wait(Wait::Store, waited) if waited > STORE_PATIENCE => {
                 return Err(Error::try_again(
                     "writes are turned away, so the end of a lifetime cannot be stored",
