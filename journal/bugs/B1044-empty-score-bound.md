@@ -14,7 +14,7 @@ Rust's parser refuses an empty number.
 
 ## Fix
 
-An empty bound is 0.
+An empty bound was made 0. That copied a fault, which Valkey 9.2 has mended, so [B1808](B1808-an-empty-bound-deleted-members.md) undid it.
 
 ## Test
 

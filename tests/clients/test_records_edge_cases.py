@@ -9,6 +9,7 @@ import pytest
 import redis
 from fleet import Fleet, Tenant
 from raw import Resp
+from test_blocking import words
 
 
 @pytest.fixture
@@ -146,9 +147,47 @@ def test_a_union_adds_the_scores_of_its_smallest_sets_first(ask: Resp) -> None:
 
 
 @pytest.mark.bug("B1044")
-def test_an_empty_bound_is_a_score_of_zero(ask: Resp) -> None:
+@pytest.mark.bug("B1808")
+def test_an_empty_bound_is_no_score(ask: Resp) -> None:
+    """As in Valkey 9.2. The release before it reads that as 0."""
     ask("ZADD", "z", -1, "a", 0, "b", 1, "c")
-    assert [ask("ZCOUNT", "z", bound, 5) for bound in ("", "(")] == [2, 1]
+    for bounds in [("", "+inf"), ("(", "+inf"), ("-inf", ""), ("-inf", "(")]:
+        assert ask("ZREMRANGEBYSCORE", "z", *bounds) == "ERR min or max is not a float"
+    assert ask("ZCARD", "z") == 3
+
+
+GROUP_COMMANDS = {
+    "XGROUP CREATE s new 0": True,
+    "XGROUP CREATECONSUMER s g new": True,
+    "XGROUP CREATECONSUMER s g c": False,
+    "XGROUP DELCONSUMER s g c": True,
+    "XGROUP DELCONSUMER s g none": False,
+    "XGROUP SETID s g 0": True,
+    "XGROUP DESTROY s g": True,
+    "XREADGROUP GROUP g c STREAMS s >": True,
+    "XREADGROUP GROUP g c STREAMS s 0": True,
+    "XREADGROUP GROUP g c STREAMS s 5": False,
+    "XREADGROUP GROUP g new STREAMS s 5": True,
+    "XACK s g 1": True,
+    "XACK s g 2": False,
+    "XCLAIM s g c 0 1": True,
+    "XCLAIM s g c 0 2": False,
+    "XAUTOCLAIM s g c 0 0": True,
+    "XAUTOCLAIM s g c 0 2": False,
+    "XPENDING s g": False,
+}
+
+
+@pytest.mark.bug("B1808")
+def test_a_change_to_a_streams_groups_breaks_a_watch(ask: Resp) -> None:
+    """As in Valkey 9.1.5."""
+    before = (
+        "DEL s; XADD s 1 f v; XADD s 2 f v; XGROUP CREATE s g 0; XREADGROUP GROUP g c COUNT 1 STREAMS s >"
+    )
+    breaks = {
+        it: ask.many(words(f"{before}; WATCH s; {it}; MULTI; EXEC"))[-1] is None for it in GROUP_COMMANDS
+    }
+    assert breaks == GROUP_COMMANDS
 
 
 @pytest.mark.bug("B1045")

@@ -40,7 +40,7 @@ use bytes::Bytes;
 pub use keelbox_enclave::records::{Expiry, Kind, Meta};
 use keelbox_enclave::{
     Blob, COMMIT_WINDOW,
-    Space::{Due, KeyMeta, Records},
+    Space::{Due, KeyMeta, Ranks, Records},
     Txn, TxnError, Watch,
 };
 use keelbox_machine::planted::{self, Bug};
@@ -147,6 +147,8 @@ enum HasMeta {
 /// A key that a client watches.
 pub struct Watched {
     watch: Watch,
+    /// That of its [groups](Keyspace::touch_groups), if it was a stream.
+    groups: Option<Watch>,
     database: u8,
     /// The key, if it was alive and had an expiry.
     expiring: Option<Bytes>,
@@ -303,22 +305,31 @@ impl<'a, 'txn> Keyspace<'a, 'txn> {
 
     /// Watches a key, and changes nothing.
     pub fn watch(&mut self, key: &Bytes) -> Result<Watched> {
-        let may_expire = match self.stored_meta(key) {
-            Ok(meta) => meta.expiry != Expiry::Never && self.is_alive(meta.expiry)?,
+        let (may_expire, is_stream) = match self.stored_meta(key) {
+            Ok(meta) => {
+                (meta.expiry != Expiry::Never && self.is_alive(meta.expiry)?, meta.kind == Kind::Stream)
+            }
             // A key that cannot be read is left to the transaction's commands.
-            Err(Stop::Reply(_)) => false,
+            Err(Stop::Reply(_)) => (false, false),
             Err(stop) => return Err(stop),
         };
         Ok(Watched {
             watch: self.txn.watch(Records, key),
+            groups: is_stream.then(|| self.txn.watch(Ranks, key)),
             database: self.txn.database(),
             expiring: may_expire.then(|| key.clone()),
         })
     }
 
+    /// A stream's groups have changed. That spoils a `WATCH`, but must not wake the clients that wait for its entries, so it
+    /// goes under the key's name in a space of which streams have nothing.
+    pub fn touch_groups(&mut self, key: &[u8]) {
+        self.txn.touch(Ranks, key);
+    }
+
     /// Whether the key has been written or has expired since it was watched.
-    pub fn has_changed(&mut self, Watched { watch, database, expiring }: &Watched) -> Result<bool> {
-        if self.txn.changed(watch) {
+    pub fn has_changed(&mut self, Watched { watch, groups, database, expiring }: &Watched) -> Result<bool> {
+        if [watch].into_iter().chain(groups).any(|watch| self.txn.changed(watch)) {
             return Ok(true);
         }
         let Some(key) = expiring else { return Ok(false) };

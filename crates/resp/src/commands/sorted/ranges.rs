@@ -67,7 +67,7 @@ impl Edge {
     }
 
     fn score(text: &[u8], side: End) -> Result<Self> {
-        rough_score(if text.is_empty() { b"0" } else { text })
+        rough_score(text)
             .map_or_else(|| error("ERR min or max is not a float"), |score| Ok(Self::Score(score, side)))
     }
 

@@ -36,6 +36,7 @@ fn xack(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
     }
     if group.pending < before {
         group.save(txn, &mut stream)?;
+        call.keys.touch_groups(&words[1]);
     }
     Ok((before - group.pending).into())
 }
@@ -183,7 +184,7 @@ fn xclaim(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
         (turn.group.last_delivered, turn.has_changed) = (last, true);
     }
     ids.into_iter().try_for_each(|id| claim.try_one(call, &mut turn, id))?;
-    turn.finish(call).map(|()| Reply::Array(claim.claimed))
+    turn.finish(call, &words[1]).map(|()| Reply::Array(claim.claimed))
 }
 
 fn xautoclaim(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
@@ -212,6 +213,6 @@ fn xautoclaim(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
             next => break next.map_or(Id::ZERO, |(id, _)| id),
         }
     };
-    turn.finish(call)?;
+    turn.finish(call, &words[1])?;
     Ok(Reply::Array(vec![next.into(), Reply::Array(claim.claimed), Reply::Array(claim.gone)]))
 }

@@ -128,6 +128,7 @@ fn xgroup(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
         }
     };
     group.save(call.keys.txn, &mut stream)?;
+    call.keys.touch_groups(key);
     if !stream.exists() {
         stream.save(&mut call.keys, key)?;
     }

@@ -184,7 +184,7 @@ fn xreadgroup(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
                 Vec::new()
             }
         };
-        turn.finish(call)?;
+        turn.finish(call, key)?;
         if start.is_some() || !items.is_empty() {
             found.push((key, items));
         } else {
@@ -217,7 +217,10 @@ impl Turn {
         Ok(Self { stream, group, has_changed: !consumer.is_stored, consumer })
     }
 
-    pub fn finish(mut self, call: &mut Call) -> Result<()> {
+    pub fn finish(mut self, call: &mut Call, key: &[u8]) -> Result<()> {
+        if self.has_changed {
+            call.keys.touch_groups(key);
+        }
         let txn = &mut *call.keys.txn;
         if !self.has_changed && txn.heard().saturating_sub(self.consumer.seen) < SEEN_MILLIS {
             return Ok(());
@@ -254,8 +257,8 @@ impl Turn {
             if let Some(old) = group.delivery(txn, stream, id)?.filter(|_| fields.is_some()) {
                 let again = (txn.date(), old.count.saturating_add(1));
                 group.deliver(txn, stream, consumer, (id, Some(old)), again)?;
-                *has_changed = true;
             }
+            *has_changed = true;
             items.push(entry(call, id, fields.as_ref())?);
         }
         Ok(items)
