@@ -318,6 +318,30 @@ def test_keys_that_expire_during_a_copy_do_not_count_as_writes(labs: Labs) -> No
     assert "Copied" in copy(lab, "export", valkey.url, "--replace")
 
 
+@pytest.mark.bug("B1805")
+@pytest.mark.parametrize("is_written", [False, True])
+def test_an_import_from_a_replica_fails_for_a_write_and_not_for_expiry(labs: Labs, is_written: bool) -> None:
+    primary, replica = Valkey(lab := labs.start(hosts=1, rtt="100ms")), Valkey(lab)
+    source, copied_from, target = primary.database(0), replica.database(0), lab.redis(lab.tenants[0])
+    source.config_set("repl-diskless-sync-delay", 0)
+    copied_from.config_set("primaryauth", "p@ss")
+    copied_from.replicaof("127.0.0.1", primary.port)
+    eventually("it follows", lambda: copied_from.info()["master_link_status"] == "up")
+    with source.pipeline() as pipeline:
+        for number in range(1, 5000):
+            pipeline.set(number, "session", px=10 * number)
+        pipeline.set("small", "value").rpush("large", *range(100_000)).execute()
+    eventually("it has them", lambda: copied_from.exists("large"))
+    with ThreadPoolExecutor() as pool:
+        copied = pool.submit(copy, lab, "import", replica.url, status=int(is_written))
+        if is_written:
+            assert within(60, lambda: target.exists("small"), 0.001)
+            with lab.paused(*lab.hosts):
+                source.set("small", "other")
+                eventually("it has that", lambda: copied_from.get("small") == b"other")
+        assert ("was written to meanwhile" in copied.result()) == is_written
+
+
 @pytest.mark.bug("B1083")
 def test_a_repeat_tells_of_the_keys_that_the_source_no_longer_has(labs: Labs) -> None:
     source = (valkey := Valkey(lab := labs.start(hosts=1))).database(0)

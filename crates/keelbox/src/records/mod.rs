@@ -72,7 +72,7 @@ pub fn run(command: &Command) -> Result<()> {
     let (mut databases, taken) = (source.databases()?, target.databases()?);
     // The count is of all databases, and one that is not copied may well stay in use.
     let copies_all = databases.iter().all(|it| only.is_none_or(|only| it.number == only));
-    let changes = copies_all.then(|| source.changes()).transpose()?;
+    let changes = copies_all.then(|| source.changes()).transpose()?.flatten();
     databases.retain(|it| only.is_none_or(|only| it.number == only));
     for &Database { number, .. } in &databases {
         ensure!(
@@ -107,7 +107,8 @@ pub fn run(command: &Command) -> Result<()> {
     );
     let copied = tally.copied;
     // A count that has not risen proves nothing, since a save sets it to zero, and a tenant has none.
-    let has_counted_writes = changes.map_or(Ok(false), |before| source.changes().map(|now| now > before))?;
+    let has_counted_writes =
+        changes.map_or(Ok(false), |before| source.changes().map(|now| now > Some(before)))?;
     ensure!(
         !has_counted_writes
             && is_as_copied(&source, &target, only, tally)

@@ -168,9 +168,11 @@ impl Server {
         self.figure("evicted_keys:")
     }
 
-    /// How often its keys have been changed since it last saved them.
-    pub fn changes(&self) -> Result<u64> {
-        self.figure("rdb_changes_since_last_save:")
+    /// How often clients have changed its keys since it last saved them. A replica cannot say: its primary sends it a
+    /// deletion for each key that expires, and it counts those too.
+    pub fn changes(&self) -> Result<Option<u64>> {
+        let is_replica = self.figure("master_port:")? > 0;
+        (!is_replica).then(|| self.figure("rdb_changes_since_last_save:")).transpose()
     }
 
     /// Zero if it has none, as a tenant does.
