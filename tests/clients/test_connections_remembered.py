@@ -180,14 +180,38 @@ def test_a_doomed_transaction_stores_its_scripts_and_does_nothing_else(
     assert str(client("EVALSHA", second, 0)).startswith("NOSCRIPT"), "a flushed script has run"
 
 
-@pytest.mark.bug("B1322", open="a flushed script has run")
-def test_a_flush_reaches_a_read_only_clients_script(labs: Labs) -> None:
-    lab = labs.start(hosts=1)
+@pytest.mark.bug("B1322")
+@pytest.mark.parametrize("is_moved", [False, True])
+def test_a_flush_reaches_a_read_only_clients_script(labs: Labs, is_moved: bool) -> None:
+    lab = labs.start("--copies=1", hosts=2)
     [tenant] = lab.tenants
     reader = lab.connect(lab.add_credential(tenant, "reader", "--read-only"))
-    sha = reader("SCRIPT", "LOAD", "return 7")
-    assert lab.insist(tenant, "SCRIPT", "FLUSH") == "OK"
-    assert str(reader("EVALSHA", sha, 0)).startswith("NOSCRIPT"), "a flushed script has run"
+    for _ in range(2):
+        sha = reader("SCRIPT", "LOAD", "return #ARGV")
+        if is_moved:
+            lab.move(tenant, lab.others(tenant)[0])
+            is_moved = False
+        assert reader.many([("EVALSHA", sha, 1, "k", 1), ("EVALSHA_RO", sha, 0)]) == [1, 0]
+        assert lab.insist(tenant, "SCRIPT", "FLUSH") == "OK"
+        # The first of these must not renew the count that the second bears.
+        gone = reader.many([("EVAL", "return 1", 0), ("EVALSHA", sha, 0)])[-1], reader("EVALSHA_RO", sha, 0)
+        assert all(str(it).startswith("NOSCRIPT") for it in gone), "a flushed script has run"
+        assert reader("SCRIPT", "EXISTS", sha) == [0]
+
+
+@pytest.mark.bug("B1322")
+@pytest.mark.parametrize("relayed", [False, True])
+def test_a_flush_reaches_a_script_that_the_quota_kept_out(
+    fleet: Fleet, tenant: Tenant, relayed: bool
+) -> None:
+    fleet.redis(tenant).set("filler", bytes(2000))
+    fleet.admin("tenant", "set-quota", tenant.name, "1KiB")
+    client, other = Resp.logged_in(fleet, tenant, relayed), Resp.logged_in(fleet, tenant)
+    use = ("EVALSHA", sha1(b"return 7").hexdigest(), 0)
+    assert [client("EVAL", "return 7", 0), client(*use), other("SCRIPT", "FLUSH")] == [7, 7, "OK"]
+    assert client.many([("MULTI",), use, ("GET",), ("EXEC",)])[-1].startswith("EXECABORT")
+    assert str(client(*use)).startswith("NOSCRIPT"), "a flushed script has run"
+    assert [other("EVAL", "return 7", 0), client(*use)] == [7, 7]
 
 
 @pytest.mark.bug("B1322")

@@ -208,8 +208,9 @@ pub enum Answer<'a> {
     MessagesLost,
     /// No more messages will come from this runner.
     Bookmark(Bookmark),
-    /// A script that the oldest batch brings may not have been stored, whatever its reply is.
-    Unstored,
+    /// A script that the oldest batch brings may not have been stored, whatever its reply is. From level 9, it has the count of
+    /// flushes that the requests found, if they got so far.
+    Unstored(Option<u64>),
     /// The owner's last word: no request that is unanswered has had an effect, or will. They may be sent again.
     Left,
 }

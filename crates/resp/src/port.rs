@@ -15,7 +15,7 @@ use std::{
 use futures::{FutureExt, future::BoxFuture};
 use keelbox_chain::TenantName;
 use keelbox_enclave::{Charge, Error, Exhausted, PATIENCE, Pulse, Share, Traffic, Vigil};
-use keelbox_machine::{Machine, Stream};
+use keelbox_machine::{Machine, Stream, level::Levels};
 use keelbox_shares::Shares;
 use keelbox_volume::lane::{Inlet, Lane, Piece};
 use tokio::{
@@ -80,11 +80,13 @@ pub struct Port {
     share: Share,
     /// The run can be paused while its program is not, and gives a write up.
     pulse: Arc<Pulse>,
+    levels: Levels,
 }
 
 struct Guest<'a, Dial> {
     stream: Stream,
     dial: Dial,
+    levels: Levels,
     conversation: Conversation,
     route: Option<(Route, Inlet)>,
     search: Option<BoxFuture<'static, Result<Lane, Error>>>,
@@ -113,9 +115,11 @@ struct Guest<'a, Dial> {
 }
 
 impl Port {
+    /// The `machine` must be the one that dials the fleet, and so hears of its level.
     pub fn new(machine: Machine, tenant: &str) -> Result<Self, Error> {
         Ok(Self {
             tenant: tenant_name(tenant.as_bytes())?,
+            levels: machine.levels.clone(),
             share: Shares::new(machine, MEMORY_BYTES).of(tenant),
             pulse: Arc::new(Pulse::by_the_clock()),
         })
@@ -146,6 +150,7 @@ impl Port {
             stream,
             dial: || dial().boxed(),
             conversation: Conversation::bound_to(self.tenant.clone(), number, began),
+            levels: self.levels.clone(),
             route: None,
             search: None,
             last: None,
@@ -304,7 +309,7 @@ impl<Dial: Fn() -> BoxFuture<'static, Lane>> Guest<'_, Dial> {
             && let Ok(lane) = lane
         {
             let inlet = lane.inlet();
-            self.route = Some((Route::Away(Link::on_lane(Box::new(lane))), inlet));
+            self.route = Some((Route::Away(Link::on_lane(Box::new(lane), &self.levels)), inlet));
         }
         true
     }

@@ -337,7 +337,12 @@ impl<'a> Txn<'a> {
 
     /// Whether its writes may add to what the quota limits.
     pub fn may_grow(&self) -> bool {
-        self.writes.growth.bytes > 0
+        self.growth_bytes() > 0
+    }
+
+    /// The most that they add.
+    pub fn growth_bytes(&self) -> i64 {
+        self.writes.growth.bytes
     }
 
     /// Forgets this transaction's writes so far, and their deadline.

@@ -211,7 +211,7 @@ impl Conversation {
             Answer::Left => return Err(Ending::Orderly),
             Answer::Blocked(blocked) if is_attempt() => self.note_blocked(blocked),
             Answer::Woken => self.wake(),
-            Answer::Unstored => self.exchange.scripts_fate = Fate::Unstored,
+            Answer::Unstored(flushes) => self.exchange.scripts_fate = Fate::Unstored(flushes),
             Answer::Messages(messages) => self.note_messages(&messages),
             Answer::MessagesLost => self.note_gap(Duration::ZERO),
             Answer::Bookmark(bookmark) => self.note_bookmark(bookmark),

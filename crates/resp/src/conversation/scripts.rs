@@ -1,7 +1,8 @@
 //! The scripts that a client has sent, and that have not been stored. Libraries take a script for loaded for as long as their
 //! connection lasts, so an `EVALSHA` of one goes as an `EVAL`.
 //!
-//! One that has been stored is not kept, or it would come back after another client's `SCRIPT FLUSH`.
+//! Each bears the count of flushes that its owner found, so that another client's `SCRIPT FLUSH` ends it. One whose request has
+//! failed has none yet. It is loaded when it is first used.
 
 use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 
@@ -27,13 +28,29 @@ pub enum Fate {
     #[default]
     Stored,
     /// The owner has [said so](crate::batch::Answer::Unstored).
-    Unstored,
+    Unstored(Option<u64>),
     Failed,
+}
+
+struct Kept {
+    text: Bytes,
+    flushes: Option<u64>,
+}
+
+impl Kept {
+    /// `eval` with this text, in place of the first two `words`.
+    fn command(&self, eval: &'static Spec, mut words: Vec<Bytes>) -> Command {
+        (words[0], words[1]) = (eval.name.into(), self.text.clone());
+        match self.flushes {
+            Some(flushes) => Command::stand_in(words, flushes).expect("they are those of an EVAL"),
+            None => Command::Keys(eval, words),
+        }
+    }
 }
 
 #[derive(Default)]
 pub struct Scripts {
-    unstored: BTreeMap<[u8; 20], Bytes>,
+    unstored: BTreeMap<[u8; 20], Kept>,
     /// Those of them that came in the open transaction, which will not run.
     doomed: BTreeSet<[u8; 20]>,
     pub bytes: usize,
@@ -51,11 +68,11 @@ impl Scripts {
     }
 
     /// What the owner is to be asked for this request.
-    pub fn command(&mut self, mut spec: &'static Spec, mut words: Vec<Bytes>) -> Command {
+    pub fn command(&mut self, spec: &'static Spec, words: Vec<Bytes>) -> Command {
         if let Some(eval) = self.stand_in_for(spec)
-            && let Some(text) = Sha::from_hex(&words[1]).and_then(|sha| self.unstored.get(&sha.0))
+            && let Some(kept) = Sha::from_hex(&words[1]).and_then(|sha| self.unstored.get(&sha.0))
         {
-            (spec, words[0], words[1]) = (eval, eval.name.into(), text.clone());
+            return kept.command(eval, words);
         } else if spec.name == "script" && is(&words[1], "flush") {
             *self = Self::default();
         }
@@ -71,8 +88,8 @@ impl Scripts {
     /// Commands that bring those to the owner, and could write nothing if they ran.
     pub fn take_doomed(&mut self) -> Vec<Command> {
         let command = |sha| {
-            let (eval, text) = (table::named(b"eval_ro")?, self.unstored.get(&sha)?);
-            Some(Command::Keys(eval, vec![eval.name.into(), text.clone(), "0".into()]))
+            let words = vec![Bytes::new(), Bytes::new(), "0".into()];
+            Some(self.unstored.get(&sha)?.command(table::named(b"eval_ro")?, words))
         };
         std::mem::take(&mut self.doomed).into_iter().filter_map(command).collect()
     }
@@ -82,16 +99,21 @@ impl Scripts {
             return;
         }
         let limit_bytes = if fate == Fate::Failed { MAX_BYTES } else { ANSWERED_BYTES };
-        for text in commands.iter().filter_map(Command::script_text).filter(|text| text.len() < MAX_BYTES) {
+        let flushes = if let Fate::Unstored(flushes) = fate { flushes } else { None };
+        for command in commands {
+            let Some(text) = command.script_text().filter(|text| text.len() < MAX_BYTES) else { continue };
             let bytes = ENTRY_BYTES + text.len();
             match self.unstored.entry(Sha::of(text).0) {
                 Entry::Occupied(entry) if fate == Fate::Stored => {
                     entry.remove();
                     self.bytes -= bytes;
                 }
+                // It has loaded nothing anew, and may have been flushed.
+                _ if command.as_stand_in().is_some() => {}
+                Entry::Occupied(mut entry) => entry.get_mut().flushes = flushes,
                 Entry::Vacant(entry) if fate != Fate::Stored && self.bytes + bytes <= limit_bytes => {
                     // A word itself can hold its connection's whole buffer.
-                    entry.insert(Bytes::copy_from_slice(text));
+                    entry.insert(Kept { text: Bytes::copy_from_slice(text), flushes });
                     self.bytes += bytes;
                 }
                 _ => {}

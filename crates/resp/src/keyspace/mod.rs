@@ -183,6 +183,8 @@ pub struct Keyspace<'a, 'txn> {
     told_gone: Vec<(u8, Bytes)>,
     swaps: Vec<[u8; 2]>,
     kept_scripts: Vec<Script>,
+    /// The count of flushes that its first `SCRIPT FLUSH` found.
+    flushes_before: Option<u64>,
     draws: u64,
 }
 
@@ -210,6 +212,7 @@ impl<'a, 'txn> Keyspace<'a, 'txn> {
             told_gone: Vec::new(),
             swaps: Vec::new(),
             kept_scripts: Vec::new(),
+            flushes_before: None,
             draws: 0,
         }
     }
@@ -222,7 +225,10 @@ impl<'a, 'txn> Keyspace<'a, 'txn> {
             self.rollback()?;
             self.published = published;
         }
-        if !self.agenda.has_garbage {
+        // A tenant's first flush must succeed at its quota too, where scripts are kept only in memory.
+        if self.flushes_before == Some(0) && self.txn.growth_bytes() <= scripts::FLUSHES_BYTES {
+            self.txn.waive_quota();
+        } else if !self.agenda.has_garbage {
             self.await_flushed_room()?;
         }
         if self.has_meta == HasMeta::PresumedNot && !self.txn.presume_empty(KeyMeta) {
@@ -236,6 +242,7 @@ impl<'a, 'txn> Keyspace<'a, 'txn> {
     pub fn rollback(&mut self) -> Result<()> {
         self.txn.rollback();
         self.swaps.clear();
+        self.flushes_before = None;
         self.published.clear();
         self.homes = self.homes.take().map(|_| Default::default());
         (self.has_meta, self.agenda) = (HasMeta::Unknown, Agenda::default());

@@ -5,6 +5,7 @@
 //! an origin, a SHA-1  the text
 //! an origin, a slot   the SHA-1 of the script that has it
 //! an origin           the next slot, whose script gives way unless it is in use
+//! 2                   how many times they have been flushed, from level 9
 //! ```
 
 use std::{collections::VecDeque, sync::Arc};
@@ -14,10 +15,18 @@ use keelbox_enclave::{Blob, Space::Scripts};
 use keelbox_script::Sha;
 use parking_lot::Mutex;
 
-use super::{Keyspace, Result};
+use super::{
+    Keyspace, Result,
+    collection::{numbers, unpack},
+};
 
 /// What a script takes of the quota besides its text.
 pub const SCRIPT_BYTES: u64 = 64;
+
+/// The key of the count of flushes. It follows all the scripts.
+const FLUSHES: &[u8] = &[2];
+/// What the first flush adds to the quota, at most.
+pub(super) const FLUSHES_BYTES: i64 = 10;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Origin {
@@ -98,9 +107,26 @@ impl Keyspace<'_, '_> {
         Ok(())
     }
 
+    /// How often `SCRIPT FLUSH` has run. A text that is kept only in memory bears this count, and a higher one ends it.
+    pub fn script_flushes(&mut self) -> Result<u64> {
+        self.txn.get(Scripts, FLUSHES)?.map_or(Ok(0), |count| unpack(&count).map(|([count], _)| count))
+    }
+
+    /// The same before this transaction, if they are counted.
+    pub fn earlier_script_flushes(&mut self) -> Result<Option<u64>> {
+        let is_counted = self.moment.counts_flushes;
+        is_counted.then(|| self.flushes_before.map_or_else(|| self.script_flushes(), Ok)).transpose()
+    }
+
     pub fn forget_scripts(&mut self) -> Result<()> {
-        for (key, _) in self.txn.scan(Scripts, b"", usize::MAX)? {
+        for (key, _) in self.txn.scan_range(Scripts, b"", Some(FLUSHES), usize::MAX)? {
             self.txn.delete(Scripts, &key)?;
+        }
+        if self.moment.counts_flushes {
+            let count = self.script_flushes()?;
+            self.flushes_before.get_or_insert(count);
+            let old_len = (count > 0).then_some(size_of::<u64>());
+            self.txn.replace(Scripts, FLUSHES, old_len, Some(numbers(&[count + 1]).into()))?;
         }
         Ok(())
     }

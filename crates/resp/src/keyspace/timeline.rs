@@ -17,6 +17,7 @@ use std::{
 };
 
 use keelbox_enclave::{Error, LedgerTime, Reading, Session};
+use keelbox_machine::level::Level;
 use parking_lot::Mutex;
 
 use super::Wait;
@@ -33,11 +34,18 @@ pub struct Moment {
     pub doubt_millis: u64,
     /// Issued after the requests arrived.
     pub ticket: u64,
+    /// Whether the fleet has the level from which flushes of scripts are counted.
+    pub counts_flushes: bool,
 }
 
 impl Moment {
     pub fn new(session: &Session, now: Option<LedgerTime>, ticket: u64) -> Self {
-        Self { now: now.map(LedgerTime::as_millis), doubt_millis: session.doubt().as_millis() as u64, ticket }
+        Self {
+            now: now.map(LedgerTime::as_millis),
+            doubt_millis: session.doubt().as_millis() as u64,
+            ticket,
+            counts_flushes: session.machine().levels.allow(Level::NINE),
+        }
     }
 }
 

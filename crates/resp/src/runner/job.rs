@@ -50,7 +50,8 @@ pub enum Progress {
         charge: Charge,
         has_published: bool,
         stake: Option<Stake>,
-        has_unstored_script: bool,
+        /// What [`Answer::Unstored`](crate::batch::Answer::Unstored) is to say, if anything.
+        unstored: Option<Option<u64>>,
     },
     Watched(Vec<Watched>),
     /// A blocking command has found nothing, in this generation.
@@ -246,7 +247,7 @@ impl Step {
             ticket: self.moment.ticket,
             charge: call.room.charge,
             has_published: ran.post.is_some(),
-            has_unstored_script: call.has_unstored_script,
+            unstored: call.has_unstored_script.then(|| call.keys.earlier_script_flushes()).transpose()?,
             stake: ran.post.as_ref().filter(|_| call.keys.txn.has_effect()).map(|post| post.stake()),
         })
     }

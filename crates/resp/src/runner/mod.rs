@@ -224,8 +224,8 @@ impl Runner {
     }
 
     /// Call it before the answer to the requests that brought them goes to the gate.
-    pub fn tell_of_unstored_scripts(&mut self) {
-        self.gate.push(Answer::Unstored, false);
+    pub fn tell_of_unstored_scripts(&mut self, flushes: Option<u64>) {
+        self.gate.push(Answer::Unstored(flushes), false);
     }
 
     /// Whether a blocking command has yet to make its attempt. No conversation sends anything behind that.
@@ -572,10 +572,10 @@ impl Runner {
                 charge,
                 has_published,
                 mut stake,
-                has_unstored_script,
+                unstored,
             }) => {
-                if has_unstored_script {
-                    self.tell_of_unstored_scripts();
+                if let Some(flushes) = unstored {
+                    self.tell_of_unstored_scripts(flushes);
                 }
                 self.job.schedule(agenda);
                 let order = &self.queue[0].order;

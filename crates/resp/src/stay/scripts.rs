@@ -51,6 +51,7 @@ struct Kept {
     sha: Sha,
     number: u64,
     bytes: usize,
+    flushes: u64,
 }
 
 /// One tenant's.
@@ -65,14 +66,20 @@ impl Unstored {
         Self { kept: Mutex::default(), texts }
     }
 
-    pub fn get(&self, sha: Sha) -> Option<Bytes> {
-        let number = self.kept.lock().iter().find(|it| it.sha == sha)?.number;
-        self.texts.lock().by_number.get(&number).cloned()
+    /// With the count of flushes at which it was kept.
+    pub fn get(&self, sha: Sha) -> Option<(Bytes, u64)> {
+        let Kept { number, flushes, .. } = *self.kept.lock().iter().find(|it| it.sha == sha)?;
+        Some((self.texts.lock().by_number.get(&number)?.clone(), flushes))
     }
 
-    pub fn keep(&self, sha: Sha, text: &[u8], share: &Share) {
+    pub fn keep(&self, sha: Sha, text: &[u8], flushes: u64, share: &Share) {
         if self.get(sha).is_some() {
-            return;
+            return self
+                .kept
+                .lock()
+                .iter_mut()
+                .filter(|it| it.sha == sha)
+                .for_each(|it| it.flushes = flushes);
         }
         // The host's limit makes the room.
         let mut charge = share.empty_charge();
@@ -81,7 +88,7 @@ impl Unstored {
         let copy = charge.attach(Bytes::copy_from_slice(text));
         let (kept, texts) = (&mut *self.kept.lock(), &mut *self.texts.lock());
         kept.retain(|it| texts.by_number.contains_key(&it.number));
-        kept.push_back(Kept { sha, number: texts.add(copy), bytes: text.len() });
+        kept.push_back(Kept { sha, number: texts.add(copy), bytes: text.len(), flushes });
         while kept.len() > MAX_SCRIPTS || kept.iter().map(|it| it.bytes).sum::<usize>() > MAX_BYTES {
             kept.pop_front().into_iter().for_each(|oldest| texts.remove(oldest.number));
         }

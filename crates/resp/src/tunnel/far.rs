@@ -54,6 +54,8 @@ struct Far {
     free_bytes: usize,
     /// The sum of the relay's bills.
     bills: Traffic,
+    /// Its other end can read a count of flushes.
+    takes_flushes: bool,
     /// A frame has come since one last went.
     owes_word: bool,
     stage: Stage,
@@ -132,6 +134,7 @@ impl Far {
         Box::new(Self {
             charge: runner.session().share().empty_charge(),
             wire,
+            takes_flushes: relayer.is_some(),
             relayer,
             runner,
             gathering: Gathering::default(),
@@ -243,6 +246,8 @@ impl Far {
             ToOwner::Answered { is_error } => self.gathering.end_answered(is_error)?,
             ToOwner::Forget => self.gathering = Gathering::default(),
             ToOwner::TakesBookmarks => {}
+            ToOwner::TakesFlushes => self.takes_flushes = true,
+            ToOwner::StandIn(flushes) => self.gathering.end_stand_in(flushes)?,
             ToOwner::Bill(_) if self.relayer.is_none() => {}
             ToOwner::Bill(traffic) => {
                 self.runner.session().count(traffic);
@@ -259,7 +264,7 @@ impl Far {
                     if terms.is_billed && self.relayer.is_some() { requests } else { own_requests };
                 match kind {
                     Kind::Exec(_) if is_dropped => {
-                        self.runner.tell_of_unstored_scripts();
+                        self.runner.tell_of_unstored_scripts(None);
                         self.runner.refuse(Answer::one(discarded()));
                     }
                     _ if is_dropped && kind.changes_subscriptions() => {
@@ -350,7 +355,10 @@ impl Far {
                     self.wire.put(&ToRelay::Failed { error, requests });
                 }
                 Some(Answer::Blocked(blocked)) => self.wire.put(&ToRelay::Blocked(blocked)),
-                Some(Answer::Unstored) => self.wire.put(&ToRelay::Unstored),
+                Some(Answer::Unstored(Some(flushes))) if self.takes_flushes => {
+                    self.wire.put(&ToRelay::UnstoredAt(flushes))
+                }
+                Some(Answer::Unstored(_)) => self.wire.put(&ToRelay::Unstored),
                 Some(Answer::Woken) => self.wire.put(&ToRelay::Woken),
                 Some(Answer::Messages(messages)) => {
                     self.encoding_bytes = messages.iter().map(|message| message.bytes()).sum();

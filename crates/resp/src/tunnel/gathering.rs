@@ -63,6 +63,10 @@ impl Gathering {
         self.end(|words| Some(Command::Keys(table::find(words.first().map(|_| &words[..])?).ok()?, words)))
     }
 
+    pub fn end_stand_in(&mut self, flushes: u64) -> io::Result<()> {
+        self.end(|words| Command::stand_in(words, flushes))
+    }
+
     pub fn end_answered(&mut self, is_error: bool) -> io::Result<()> {
         let reply = |word: Bytes| match is_error {
             true => Reply::error(String::from_utf8_lossy(&word)),

@@ -68,6 +68,10 @@ enum ToOwner {
     Bill(Traffic),
     /// A run can read [`ToRelay::Bookmark`] and [`ToRelay::Unstored`]. An owner of release 0.8.0 must be told so.
     TakesBookmarks,
+    /// A run can read [`ToRelay::UnstoredAt`]. From level 9, at which every relay can.
+    TakesFlushes,
+    /// The words since the last command are a [stand-in](crate::commands::Command::stand_in), with this count of flushes.
+    StandIn(u64),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -90,6 +94,8 @@ enum ToRelay {
     Left(Traffic, Option<Head>),
     Bookmark(Bookmark),
     Unstored,
+    /// With the count of flushes. From level 9.
+    UnstoredAt(u64),
 }
 
 /// Whether these bytes of an owner's may tell a client anything of the records.

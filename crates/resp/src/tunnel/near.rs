@@ -8,7 +8,10 @@ use std::{
 use bytes::{Buf, Bytes, BytesMut};
 use keelbox_chain::{Head, Owner, TenantName};
 use keelbox_enclave::{Charge, Error, OwnersClock, Traffic};
-use keelbox_machine::Stream;
+use keelbox_machine::{
+    Stream,
+    level::{Level, Levels},
+};
 use tokio::{io::AsyncWriteExt, time::Instant};
 
 use super::{Admission, BUFFER_BYTES, Login, Ticket, ToOwner, ToRelay, Wire};
@@ -42,6 +45,8 @@ pub struct Link {
     is_finished: bool,
     /// It has yet to say [`ToOwner::TakesBookmarks`].
     wants_bookmarks: bool,
+    /// It has yet to say [`ToOwner::TakesFlushes`], once these allow that.
+    wants_flushes: Option<Levels>,
     /// The bills that are to be sent, and the sum of those that have been.
     unsent: Traffic,
     sent: Traffic,
@@ -70,9 +75,9 @@ impl Link {
     }
 
     /// A run's lane, which needs no login.
-    pub fn on_lane(lane: Stream) -> Box<Self> {
+    pub fn on_lane(lane: Stream, levels: &Levels) -> Box<Self> {
         let mut link = Self::new(Wire::new(lane), None, None);
-        link.wants_bookmarks = true;
+        (link.wants_bookmarks, link.wants_flushes) = (true, Some(levels.clone()));
         link
     }
 
@@ -89,6 +94,7 @@ impl Link {
             is_catching_up: true,
             is_finished: false,
             wants_bookmarks: false,
+            wants_flushes: None,
             unsent: Traffic::default(),
             sent: Traffic::default(),
         })
@@ -166,6 +172,9 @@ impl Link {
             self.wants_bookmarks = false;
             self.wire.put(&ToOwner::TakesBookmarks);
         }
+        if self.wants_flushes.take_if(|levels| batch.has_script() && levels.allow(Level::NINE)).is_some() {
+            self.wire.put(&ToOwner::TakesFlushes);
+        }
         let deadline = self.clock.as_ref().map_or_else(|| *deadline - Instant::now(), |it| it.at(*deadline));
         self.wire.put(&ToOwner::Run {
             kind,
@@ -197,7 +206,9 @@ impl Link {
                 self.position = Position { number, ..Position::default() };
             }
             let command = commands.get(self.position.commands);
+            let stand_in = command.and_then(Command::as_stand_in);
             let words = match command {
+                _ if let Some((words, _)) = stand_in => words,
                 Some(Command::Keys(_, words)) => words,
                 Some(Command::Answered(_)) => &[][..],
                 None => words,
@@ -209,7 +220,9 @@ impl Link {
                     continue;
                 }
                 (None, None) => return true,
-                (None, Some(Command::Keys(..))) => self.wire.put(&ToOwner::Command),
+                (None, Some(Command::Keys(..))) => self
+                    .wire
+                    .put(&stand_in.map_or(ToOwner::Command, |(_, flushes)| ToOwner::StandIn(flushes))),
                 (None, Some(Command::Answered(reply))) => {
                     let error =
                         if let Reply::Error(text) = reply { Some(text.to_string().into()) } else { None };
@@ -243,7 +256,8 @@ impl Link {
                 }
                 Some((ToRelay::Failed { error, requests }, len)) => (Answer::Failed { error, requests }, len),
                 Some((ToRelay::Blocked(blocked), len)) => (Answer::Blocked(blocked), len),
-                Some((ToRelay::Unstored, len)) => (Answer::Unstored, len),
+                Some((ToRelay::Unstored, len)) => (Answer::Unstored(None), len),
+                Some((ToRelay::UnstoredAt(flushes), len)) => (Answer::Unstored(Some(flushes)), len),
                 Some((ToRelay::Woken, len)) => (Answer::Woken, len),
                 Some((ToRelay::MessagesLost, len)) => (Answer::MessagesLost, len),
                 Some((ToRelay::Bookmark(bookmark), len)) => (Answer::Bookmark(bookmark), len),

@@ -10,7 +10,7 @@ use crate::keyspace::{Agenda, Bookmarks, Expiry, Keyspace, Moment, Result, Stop,
 impl Rig {
     /// Runs `body` as long work, which lets go of the region's lock between its lookups.
     fn at<T>(&self, heard: u64, ticket: u64, body: impl Fn(&mut Keyspace) -> Result<T>) -> T {
-        let moment = Moment { now: None, doubt_millis: 0, ticket };
+        let moment = Moment { now: None, doubt_millis: 0, counts_flushes: true, ticket };
         let body = |txn: &mut Txn| {
             txn.set_time(Time { heard, now: None });
             txn.allow(Allowance { work: u64::MAX, memory: None, is_alone: true });
