@@ -5,6 +5,7 @@ import shutil
 import subprocess
 import time
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 import pytest
@@ -96,6 +97,39 @@ def test_past_the_quota_members_are_taken_and_not_added(fleet: Fleet, tenant: Te
     fleet.admin("tenant", "set-quota", tenant.name, "1KiB")
     *taken, refused, count = client.many([*[one.take] * 1000, one.add("new"), one.count])
     assert not any(isinstance(it, Error) for it in taken) and refused.startswith("OOM") and count == 1000
+
+
+@pytest.mark.bug("B1806")
+@pytest.mark.parametrize(("ending", "database"), [("DEL index", 0), ("DEL index", 1), ("PEXPIRE index 1", 0)])
+def test_a_dead_collection_gives_no_oom(fleet: Fleet, tenant: Tenant, ending: str, database: int) -> None:
+    fleet.admin("tenant", "set-quota", tenant.name, "6MiB")
+    client, write = Resp.logged_in(fleet, tenant), ("MSET", *[w for it in range(5) for w in (it, bytes(MIB))])
+    for _ in range(4):
+        assert isinstance(client("RPUSH", "index", *["x" * 16] * 40_000), int)
+    assert client(*write).startswith("OOM"), "it is alive"
+    assert client(*ending.split()) == 1
+    eventually("it has gone", lambda: client("EXISTS", "index") == 0)
+    client("SELECT", database)
+    while (reply := client(*write)) != "OK":
+        assert reply.startswith("TRYAGAIN expired or deleted keys") and client("DBSIZE") == 0, reply
+    assert client("MSET", "a", bytes(MIB), "b", bytes(MIB)).startswith("OOM"), "nothing is dead"
+
+
+@pytest.mark.bug("B1806")
+@pytest.mark.flood
+def test_the_sweep_keeps_pace_with_those_who_make_its_work(labs: Labs) -> None:
+    lab = labs.start("--copies=1", hosts=1, rtt="0ms")
+    [tenant], elements = lab.tenants, ["x" * 16] * 1000
+    writers, rounds, lists = 8, 60, 8
+
+    def churn(key: int) -> None:
+        client = lab.connect(tenant)
+        for _ in range(rounds):
+            assert client.many([("RPUSH", key, *elements), ("DEL", key)] * lists) == [1000, 1] * lists
+
+    with ThreadPoolExecutor(writers) as pool:
+        list(pool.map(churn, range(writers)))
+    assert used_bytes(lab.redis(tenant)) < writers * rounds * lists * len(elements) * 32 / 4
 
 
 @each_kind

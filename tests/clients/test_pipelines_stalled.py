@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from lab import Labs, via
+from programs import Runner, python
 from raw import Error, Resp, Word, encode
 from redis_clients import count, counts_allowed, stock
 from waiting import eventually
@@ -163,3 +164,19 @@ def test_go_redis_has_all_its_replies_within_its_one_time_out(
     resuming.join()
     assert took < TIME_OUT
     assert count(lab, tenant, "n") in counts_allowed(replies)
+
+
+ASYNCIO_PIPELINE = """
+import asyncio, redis.asyncio
+pipeline = redis.asyncio.Redis(host="127.0.0.1").pipeline(transaction=False).incr("n")
+for _ in range(60):
+    pipeline.eval("local began = os.clock() while os.clock() < began + 0.1 do end", 0)
+for _ in range(50):
+    pipeline.exists("k" * 1000, *["k" * 1000] * 999)
+print(asyncio.run(pipeline.execute())[0])
+"""
+
+
+@pytest.mark.bug("B1804")
+def test_a_slow_owner_makes_no_asyncio_client_send_its_pipeline_again(runner: Runner) -> None:
+    assert runner.output(python(ASYNCIO_PIPELINE), "--no-volume", "--records", "6379") == "1\n"

@@ -108,3 +108,35 @@ async fn no_time_is_told_from_before_the_end_of_a_key_that_has_been_deleted() {
         assert_eq!(told_and_found, (3000, false));
     }
 }
+
+/// B1807
+#[tokio::test]
+async fn a_read_deletes_no_members_of_the_collections_that_it_finds_expired() {
+    const KEYS: usize = 100;
+    // A crash could bring them back at the first time, and not at the second.
+    for (heard, most_entries) in [(3000, 4 * KEYS), (20_000, 0)] {
+        let rig = Rig::new(Config::default()).await;
+        let ticket = rig.timeline.ticket();
+        for key in (0..KEYS).map(|it| it.to_string()) {
+            rig.run(&format!("RPUSH {key}{}", " x".repeat(50)));
+            rig.at(1000, ticket, |keys| {
+                let (meta, expiry) = (keys.meta(key.as_bytes())?, keys.lifetime(1000)?);
+                keys.expire(key.as_bytes(), meta, expiry)
+            });
+        }
+        rig.timeline.note(ticket, 1000);
+        let ticket = rig.timeline.ticket();
+        let moment = Moment { now: Some(heard), doubt_millis: 0, counts_flushes: true, ticket };
+        let count = |txn: &mut Txn| {
+            txn.set_time(Time { heard, now: None });
+            let mut keys = Keyspace::new(txn, &rig.timeline, moment);
+            keys.is_reading = true;
+            Ok((keys.count().ok(), txn.written_entries()))
+        };
+        let (counts, entries) = rig.region.transact(&Pins::default(), &count).unwrap().value;
+        assert!(counts == Some((0, 0)) && entries <= most_entries, "{counts:?} {entries}");
+        let tidy = |keys: &mut Keyspace| keys.tidy(Agenda::EVERYTHING, &mut Bookmarks::default(), 1000);
+        while rig.at(heard, ticket, tidy) {}
+        assert_eq!(rig.used_bytes(), 8, "only the count of collections is left");
+    }
+}
