@@ -3,13 +3,13 @@
 //! A tenant has a task here only while it has such work, and the task sleeps until that is due. Each new generation
 //! looks once for what the ones before it left.
 //!
-//! A long sweep keeps pace with the tenant's writers, however many turns they get for each of its own.
+//! A sweep keeps pace with those who write in bulk: its steps grow with what they write, and they wait for a step that is slow.
 
 use std::{
     collections::BTreeMap,
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -40,8 +40,12 @@ const NEW_GENERATION_POLL: Duration = Duration::from_millis(500);
 const STEP_ITEMS: usize = 256;
 /// Any thread that meets the tenant's lock waits for a whole step. So steps start short, and grow only in a long sweep.
 const FIRST_STEP_ITEMS: usize = 32;
-/// In a long sweep, a step writes so many entries for each that clients have written since the last. What they write is changed
-/// at most twice, when its lifetime starts and when it is deleted, and the third makes up lost ground.
+/// A transaction that writes fewer entries cannot outrun the sweeper, which goes ahead of it, and never waits for a step.
+const BULK_ENTRIES: usize = 64;
+/// When larger ones have written so many during one step, their clients wait for its end, though only for so long.
+const MAX_LEAD: (usize, Duration) = (16 << 10, Duration::from_secs(1));
+/// A step writes so many entries for each that they have written during the last. What they write is changed at most twice,
+/// when its lifetime starts and when it is deleted, and the third makes up lost ground.
 const PACE: usize = 3;
 /// It does so only within this part of the memory that a transaction may have.
 const PACED_MEMORY_SHARE: usize = 16;
@@ -52,17 +56,38 @@ pub struct Sweeper {
     changed: Notify,
     awaits_write: AtomicBool,
     written: Notify,
-    /// By clients, since the last step.
-    written_entries: AtomicUsize,
+    /// The entries that have been written in bulk during the present step, if there is one.
+    lead: Mutex<Option<usize>>,
+    stepped: Notify,
 }
 
 impl Sweeper {
-    /// A client has written into the open commit.
-    pub fn note_write(&self, entries: usize) {
-        self.written_entries.fetch_add(entries, Relaxed);
+    /// A client has written into the open commit. Says whether it is to [await the step](Self::await_step) before it goes on.
+    pub fn note_write(&self, entries: usize) -> bool {
         if self.awaits_write.load(Relaxed) {
             self.written.notify_waiters();
         }
+        entries >= BULK_ENTRIES
+            && self.lead.lock().as_mut().is_some_and(|lead| {
+                *lead += entries;
+                *lead > MAX_LEAD.0
+            })
+    }
+
+    pub async fn await_step(&self) {
+        let stepped = self.stepped.notified();
+        if *self.lead.lock() > Some(MAX_LEAD.0) {
+            let _ = timeout(MAX_LEAD.1, stepped).await;
+        }
+    }
+
+    /// Runs a step, and returns the writers' lead with its outcome.
+    async fn step<T>(&self, step: impl Future<Output = T>) -> (T, usize) {
+        *self.lead.lock() = Some(0);
+        let outcome = step.await;
+        let lead = self.lead.lock().take().unwrap_or(0);
+        self.stepped.notify_waiters();
+        (outcome, lead)
     }
 
     async fn await_write(&self, patience: Duration) {
@@ -198,14 +223,12 @@ async fn run(shared: Arc<Shared>, mut session: Session, mut calls: UnboundedRece
 /// Does all the work that is due, and returns the rest. Steps follow one another without waiting for the ledger.
 async fn sweep(shared: &Arc<Shared>, session: &Session, mut agenda: Agenda) -> Result<Agenda, Error> {
     let (mut bookmarks, mut has_counted) = (Bookmarks::default(), false);
-    let mut items = FIRST_STEP_ITEMS;
+    let (mut items, mut owed_entries) = (FIRST_STEP_ITEMS, 0);
     loop {
         let ticket = shared.timeline.ticket();
         let moment = Moment::new(session, None, ticket);
         let outcome = Arc::new(Mutex::new(None));
         let (owned, noted, from) = (shared.clone(), outcome.clone(), bookmarks.clone());
-        let written_entries = shared.sweeper.written_entries.swap(0, Relaxed);
-        let owed_entries = if items == STEP_ITEMS { PACE * written_entries } else { 0 };
         let limit_bytes = (session.share().transaction_limit_bytes() / PACED_MEMORY_SHARE) as u64;
         let is_enough =
             move |txn: &Txn| txn.written_entries() >= owed_entries || txn.commit_bytes() >= limit_bytes;
@@ -228,7 +251,9 @@ async fn sweep(shared: &Arc<Shared>, session: &Session, mut agenda: Agenda) -> R
         };
         // A new task goes ahead of the tenant's connections, which could otherwise make work faster than it is done.
         let submitter = session.clone();
-        let submitted = session.share().spawn(async move { Some(submitter.submit(step).await) }).await;
+        let task = async { session.share().spawn(async move { Some(submitter.submit(step).await) }).await };
+        let (submitted, lead) = shared.sweeper.step(task).await;
+        owed_entries = PACE * lead;
         let Ok(Ok(Some(pending))) = submitted else { return Err(stopped()) };
         let outcome = outcome.lock().take().filter(|_| !pending.is_failed());
         match outcome {

@@ -77,6 +77,8 @@ pub struct Runner {
     /// The last pause of this host after which it has made sure of the tenant.
     checked_pause: Option<Instant>,
     must_check: bool,
+    /// Its writes are outrunning the sweeper.
+    must_yield: bool,
 }
 
 struct Queued {
@@ -167,6 +169,7 @@ impl Runner {
             mail: None,
             checked_pause: None,
             must_check: false,
+            must_yield: false,
         })
     }
 
@@ -373,6 +376,7 @@ impl Runner {
             Kind::Unsubscribe => return self.unsubscribe(means.clock),
             Kind::Unwatch | Kind::Resubscribe | Kind::Resume(_) => self.answer(1, Answer::one(Reply::OK)),
             _ if std::mem::take(&mut self.must_check) => self.start(Task::Check, requests),
+            _ if std::mem::take(&mut self.must_yield) => self.start(Task::AwaitSweeper, requests),
             Kind::Receipt => self.start(Task::Receipt, 1),
             _ if self.has_lost_watches(batch.kind) && !batch.has_script() => {
                 self.answer(1, Answer::one(Reply::Aborted))
@@ -581,7 +585,7 @@ impl Runner {
                 let order = &self.queue[0].order;
                 let may_write = order.batch.may_write(order.done..order.done + requests);
                 if may_write {
-                    self.job.shared.sweeper.note_write(written_entries);
+                    self.must_yield = self.job.shared.sweeper.note_write(written_entries);
                 }
                 let ticket = agenda.unstarted.map(|_| ticket);
                 match self.answer_early(pending, ticket, &mut stake) {

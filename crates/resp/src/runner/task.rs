@@ -35,6 +35,7 @@ pub enum Task {
     Check,
     /// Waits until all that a run has heard is covered.
     Cover,
+    AwaitSweeper,
     AskTime,
     AwaitTime(LedgerTime),
     /// With how long the request has waited so far.
@@ -87,6 +88,7 @@ impl Task {
                     ended.cancel();
                 }
             }
+            Self::AwaitSweeper => shared.sweeper.await_step().await,
             Self::AskTime => {
                 let arrived = session.arrived().await;
                 return Ok(Outcome::Asked(arrived, Some(shared.timeline.now(session).await?)));
