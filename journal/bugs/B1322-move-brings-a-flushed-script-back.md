@@ -20,21 +20,23 @@ The model that tried to break that sent a stored script as `EVAL` in a transacti
 
 A transaction with a malformed command reached no owner at all. Its scripts now go there alone, as a read-only transaction whose `WATCH` is broken.
 
+That left the scripts that truly cannot be stored, such as a read-only client's. From level 9 the tenant stores a count of its flushes. The owner tells it with each script that it has not stored, and the connection sends it back with the text.
+An owner that has a higher count ignores the text. The texts in the owner's own memory bear the count too.
+
 ## Test
 
 `pytest tests/clients -k B1322`.
 
 ## Cost
 
-A new message, at level 8. Until the upgrade is finished, a read-only client's scripts do not outlast a move, as in 0.7.0. An `EXEC` that does not run is a write if it brings a new script. So its `EXECABORT` waits for the owner.
+One stored number, and three more frames. A tenant's first flush may take it 10 bytes past its quota, since a full quota is one reason why scripts are not stored. Every flush is now a write. An `EXEC` that does not run is a write if it brings a new script. So its `EXECABORT` waits for the owner.
 
 ## What failed
 
-Storing a count of flushes would let a flush reach the scripts that connections keep. It was not built: it needs a new stored format and two messages.
-
 Only looking whether each script is stored was rejected. The message is about a whole batch, so one new script would have kept all the others.
 
-## Still open
+Giving a script whose request failed the last count that its connection had heard was rejected. That count can be old, or missing, so a script that was sent after a flush would get `NOSCRIPT`, which is [B914](B914-noscript-for-ever.md) again.
 
-A connection keeps a read-only client's scripts, those of requests that failed in an outage, and all those of a batch in which one could not be stored. Another client's flush does not reach them.
-`test_a_flush_reaches_a_read_only_clients_script` is expected to fail. Forgetting them would bring [B914](B914-noscript-for-ever.md) back, so this needs the count of flushes.
+## What is left
+
+Such a script has no count, since no owner has answered for it. Its connection's first `EVALSHA` loads it, as if the failed request had been sent again just then. A flush before that leaves it, and one after it ends it. The manual says so.
