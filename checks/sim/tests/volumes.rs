@@ -12,7 +12,7 @@ use keelbox_run::volume::{
     Login, Volume,
     store::Limits,
     tree::{
-        HOME_DOOR, NewInode, SetInode,
+        Allocate, HOME_DOOR, NewInode, SetInode,
         format::{FORMAT, HOME, ROOT, Time},
     },
 };
@@ -272,5 +272,20 @@ fn a_client_that_ignores_the_quota_overdraws_it_by_a_bounded_amount() {
         let used_bytes = session.transact(|txn| txn.used_bytes()).await.unwrap();
         assert!((WINDOW_BYTES..=QUOTA_BYTES + 2 * WINDOW_BYTES + 99).contains(&used_bytes), "{used_bytes}");
         assert_eq!([last, other.ask(&write(1)).await], [(); 2].map(|()| Reply::Failed(Failure::Quota)));
+    });
+}
+
+#[test]
+fn an_fallocate_that_fails_keeps_an_append_whose_pages_came_meanwhile() {
+    in_enclave(1 << 30, async move |enclave, session| {
+        let volume = open(enclave, &session).await;
+        let new = NewInode { mode: 0o100644, uid: 0, gid: 0, device: 0, target: None };
+        let (file, _) = volume.call(|tree| tree.make(ROOT, Some(&"file".into()), &new)).await.unwrap();
+        let mut job = Allocate::new(0..8 << 20, false, false);
+        volume.call(|tree| tree.allocate(file, &mut job)).await.unwrap();
+        assert_eq!(volume.call(|tree| tree.inode(file)).await.unwrap().size, MAX_RUN_BYTES as u64);
+        volume.call(|tree| tree.write(file, 0, &"appended".into())).await.unwrap();
+        volume.call(|tree| tree.end_allocation(file, true)).await.unwrap();
+        assert_eq!(volume.call(|tree| tree.read(file, 0, 100)).await.unwrap().concat(), b"appended");
     });
 }
