@@ -23,8 +23,7 @@ While a part of its log cannot be read, a host keeps every stray and every copy 
 
 Healing replaced a whole bad block, with any unexamined commits behind the bytes that were wanted. Such a file is now set aside, and a copy of it is healed (`store/src/folder/unread.rs`). The segment stays unexamined until it has all of the old file's bytes, from there or from another holder.
 
-With one copy and an unread log, a host served the old data though it knew of the rewind. It now counts as silent before a boot if its log, or the end of any segment, cannot be read.
-A bad block outlasts a reinstatement, so the host saves for each tenant which rewinds are settled: those that it knew of when it last served or mirrored the tenant, or saw it reinstated.
+With one copy and an unread log, a host served the old data though it knew of the rewind. A rewind that any host has noticed is now [a forcing](../noticed-rewinds.md), so that host counts as silent until the tenant's next fence.
 
 ## Test
 
@@ -38,7 +37,7 @@ A segment whose end stays unreadable is kept, with the strays of its generation 
 
 Healing such a block needs room for a copy of its segment, up to 64 MiB. If a crash had left a commit there that no other holder has, the old file stays as a leftover.
 
-After a known rewind, a bad block in an only holder's log stops its tenants until `reinstate --without`. The memo in `heads` has a new field, at level 8.
+After a known rewind, a bad block in an only holder's log stops its tenants until `reinstate --without`.
 
 ## What failed
 
@@ -50,14 +49,15 @@ The second let a folder pass if some commit was found and the disk gave any byte
 
 A bad block in the log first counted as silence before every boot. It outlasts a reinstatement, so for a day after a rewind the host's tenants could not be served at all.
 
+Then each host saved which rewinds it had settled for each tenant, as level 8 still does. A second rewind, to the very moment between a reinstatement and its boot, passed for settled.
+
 Refusing to heal was dropped on paper: an ordinary bad block would leave the copy broken for good.
 
 Cleaning was thought to remove segments under an unread log. A test showed that it does not, since inherited segments become strays. Only a restore's were left out, and went when the tenant moved away.
 
-## Still open
+## The limit
 
-If no holder that answers can read the lost writes or knows of the rewind, the old data is served until one can. The tenant is then refused, and both sides' writes are kept. Until then every readable byte is as after a plain crash with a bad block.
+If no host that runs has heard a lost entry, and no holder that answers can read the lost writes, the old data is served until one can. The tenant is then refused, and both sides' writes are kept. Until then every readable byte is as after a plain crash with a bad block.
+[The tries at refuting that](../noticed-rewinds.md#the-limit) failed. `docs/promises.md` states it, and a test asserts it.
 
 A disk that gives wrong bytes with no error looks like one with a torn tail. If the right bytes come back at the same length, they are examined only at the next start, if the segment is still there.
-
-A second rewind to the very moment between a reinstatement and its boot passes for settled.

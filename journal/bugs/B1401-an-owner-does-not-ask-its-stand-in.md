@@ -15,18 +15,19 @@ Unless the ledger has been forced, a first boot asks only the tenant's holders w
 
 ## Fix
 
-In part. An only holder that has found the group to lack a milestone asks every host before its first boot. If one has been silent since the rewind, it makes the chain unchecked.
+An owner that has heard a lost entry [forces the group](../noticed-rewinds.md) before a leader or a witness answers it. Every host is then heard before the tenant's next fence.
+
+The first fix, which level 8 keeps, had an only holder ask every host before its first boot. It missed a tenant with several copies whose holders had all been down, and an owner that was only paused.
 
 ## Test
 
-`pytest tests/clients -k B1401`. One of those is expected to fail.
+`pytest tests/clients -k B1401`.
 
 ## Cost
 
-After a rewind, a tenant with one copy does not boot while any host has yet to answer, until `reinstate --without`.
+After a rewind, no tenant of that group boots while any host has yet to answer, until that is revoked or `reinstate --without` is run.
 
-## Still open
+## The limit
 
-An owner that stopped before the ledger's copy was made cannot notice. Its disk and the ledger's are then as after a plain power cut with no suspension. Waiting for every host there would let one dead host stop all such tenants.
-
-The model that tried to break this fix showed two more cases, which have no test. A tenant with several copies asks no stand-in, though it has some if all its holders were down. Nor does an owner that was only paused.
+An owner that stopped before the ledger's copy was made cannot notice. Its disk and the ledger's are then as after a plain power cut with no suspension, so it serves the tenant until the stand-in is back.
+[The tries at refuting that](../noticed-rewinds.md#the-limit) failed. `docs/promises.md` states it, and a test asserts it.

@@ -14,7 +14,9 @@ An owner that had served the tenant booted again with no look at the stamps, and
 
 ## Fix
 
-If its group is known to have gone back, such an owner reads the stamps first, as a new process does. The tenant is then refused before any fence, and `reinstate --yes` has a default.
+The owner's landmark [forces the group](../noticed-rewinds.md) before its fence is taken, even if that fence was already on its way. The tenant is then refused before any fence, and `reinstate --yes` has a default.
+
+The first fix, which level 8 keeps, had such an owner read the stamps before it made the fence. A fence that was sent again got no new look.
 
 ## Test
 
@@ -23,7 +25,3 @@ If its group is known to have gone back, such an owner reads the stamps first, a
 ## Cost
 
 That tenant needs `reinstate`, though it has lost nothing. Release 0.7.0 served it at once. Voiding the commit would avoid that, but its anchor may have been published, so that was not tried.
-
-## What it does not cover
-
-A fence that was already on its way when the replicas stopped is sent again with no new look. Its test is expected to fail at times.

@@ -14,7 +14,7 @@ That fix made an unread log count as silence until the tenant was settled on tha
 
 ## Fix
 
-A host also settles each copy that an owner has compared, or that it owns itself. It does so at the comparison, and every 8 s or so.
+Hosts no longer settle rewinds. The ledger [is forced once](../noticed-rewinds.md), and only a chain that it then had waits for unread blocks, until its next fence.
 
 ## Test
 
@@ -24,9 +24,6 @@ A host also settles each copy that an owner has compared, or that it owns itself
 
 None of its own.
 
-## Still open
+## What failed
 
-The model that tried to break this fix found another trigger. A host that was down during the rewind, or got a new disk afterwards, has never settled it. If it boots the tenant while a holder is late, it borrows the rewind from the unread mirror, and waits for `reinstate --without`.
-Before B1201's last fix it served. That fix stays, since the stale reads that it stops are worse. The test's second case shows this, and is expected to fail.
-
-The mirror could also send which rewinds it has settled. That was not built.
+At first a host also settled each copy that an owner had compared. Level 8 still does. But a host that was down during the rewind, or got a new disk afterwards, had never settled it. It borrowed the rewind from the unread mirror, and waited.

@@ -14,7 +14,8 @@ Only a boot or a reinstatement settled a tenant, and these had had neither.
 
 ## Fix
 
-That of [B1600](B1600-a-mirrors-unread-log-stopped-a-tenant.md): a host settles the tenants that it owns every 8 s, or less often if it is crowded.
+No tenant is served through a noticed rewind any more, since that is [a forcing](../noticed-rewinds.md). `reinstate --without` gives each a fence, which settles it in the ledger.
+At level 8 a host settles the tenants that it owns every 8 s.
 
 ## Test
 
@@ -22,4 +23,4 @@ That of [B1600](B1600-a-mirrors-unread-log-stopped-a-tenant.md): a host settles 
 
 ## Cost
 
-A host that restarts before that still needs another `reinstate --without`.
+The dead host stops those tenants until that command.

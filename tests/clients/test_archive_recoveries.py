@@ -244,6 +244,8 @@ def test_no_command_takes_an_earlier_tenant_for_the_last_of_its_name(labs: Labs)
             assert all(it in said for it in [*ids, "--id"]), said
         archive.once()
     assert lab.insist(archive.recover("shop", "last"), "GET", "wallet") == b"second"
-    assert lab.insist(archive.recover("shop", "old", f"--at={at}", "--id", ids[0]), "GET", "wallet") == b"first"
+    assert (
+        lab.insist(archive.recover("shop", "old", f"--at={at}", "--id", ids[0]), "GET", "wallet") == b"first"
+    )
     assert "Erased 1 point" in archive.command("archive", "forget", "shop", "--yes", "--id", ids[0])
     assert [it["id"] for it in archive.listed()] == ids[1:]

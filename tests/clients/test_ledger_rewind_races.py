@@ -29,7 +29,7 @@ def test_a_write_in_doubt_forks_no_tenant(labs: Labs) -> None:
     write_and_see_no_fork(lab, tenant)
 
 
-@pytest.mark.bug("B1402", open="it has forked")
+@pytest.mark.bug("B1402")
 def test_a_fence_that_is_on_its_way_as_the_ledger_goes_back_forks_no_tenant(labs: Labs) -> None:
     lab = labs.start("--copies=1", "--ledger-groups=1", hosts=1)
     tenant = lab.tenants[0]
@@ -90,7 +90,8 @@ def test_a_deletion_does_not_take_an_earlier_namesakes_tombstone_for_its_own(lab
         deletion.send_signal(signal.SIGSTOP)
     try:
         eventually(
-            "it is deleted again", lambda: "reinstated" in lab.operate("reinstate", "--yes").stdout.lower()
+            "it is deleted again",
+            lambda: "reinstated" in lab.operate("reinstate", "--yes", "--without=host-1").stdout.lower(),
         )
     finally:
         deletion.send_signal(signal.SIGCONT)

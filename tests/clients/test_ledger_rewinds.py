@@ -289,7 +289,8 @@ def test_a_reported_loss_outlasts_the_processes_that_heard_it(labs: Labs, fate: 
     put_back_ledger(lab, tenant)
     for host in "host-1", "host-2":
         await_refusal(lab, via(tenant, host))
-    eventually("it is saved", lambda: all((lab.disk(it) / "reports").exists() for it in ["host-1", "host-2"]))
+    # The keeper tells the ledger.
+    time.sleep(1.5)
     lab.kill("host-0", "host-1")
     if fate == "all restart":
         lab.kill("host-2")

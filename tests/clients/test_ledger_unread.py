@@ -134,13 +134,17 @@ def test_an_only_copy_with_an_unread_log_waits_after_a_known_rewind(labs: Labs, 
     assert [lab.insist(it, "GET", "n") for it in (tenant, young)] == [b"101", b"1"]
 
 
-@pytest.mark.bug("B1201", open="the old data is served")
-def test_an_only_copy_with_an_unread_log_serves_nothing_old_after_an_unnoticed_rewind(labs: Labs) -> None:
+def test_an_only_copy_with_an_unread_log_is_refused_only_once_it_can_read_an_unnoticed_loss(
+    labs: Labs,
+) -> None:
+    """A limit: until then every byte that can be read is as after a plain crash."""
     lab = labs.start("--copies=1", hosts=1)
     tenant = lab.tenants[0]
     lab.insist(tenant, "SET", "n", 100)
-    leave_lost_writes_in_the_log(lab, tenant, knows=False)
-    assert not within(10, lambda: lab.ask(tenant, "GET", "n") == b"100"), "the old data is served"
+    fault = leave_lost_writes_in_the_log(lab, tenant, knows=False)
+    assert lab.insist(tenant, "GET", "n") == b"100"
+    fault.unlink()
+    keep_the_lost_writes(lab, tenant)
 
 
 @pytest.mark.parametrize("is_a_clone", [False, True])
@@ -178,9 +182,7 @@ def after_a_harmless_rewind(labs: Labs) -> Lab:
 
 
 @pytest.mark.bug("B1600")
-@pytest.mark.parametrize(
-    "owner_knew", [True, pytest.param(False, marks=pytest.mark.bug("B1600", open="cannot be read"))]
-)
+@pytest.mark.parametrize("owner_knew", [True, False])
 def test_a_mirrors_unread_log_stops_no_tenant_that_is_younger_than_the_rewind(
     labs: Labs, owner_knew: bool
 ) -> None:

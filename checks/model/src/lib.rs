@@ -12,6 +12,7 @@ pub mod forcing;
 pub mod frames;
 pub mod manifests;
 pub mod mirrors;
+pub mod noticing;
 pub mod replicas;
 pub mod riding;
 pub mod starts;

@@ -272,7 +272,7 @@ impl Admin {
     pub async fn last_head(&self, name: &TenantName) -> Result<Head> {
         let head = self.any_head(name).await?;
         if head.as_ref().is_none_or(Head::is_deleted) {
-            self.require_not_lost(std::slice::from_ref(name)).await?;
+            Box::pin(self.require_unknown(name)).await?;
         }
         head.ok_or_else(|| anyhow!(Code::NoSuchTenant.saying(format!("there is no tenant named {name}"))))
     }

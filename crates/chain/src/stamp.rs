@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Era, Generation, Head, Slot};
 
 /// One committed entry of a ledger group's log. A group that lacks it has gone back.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Milestone {
     pub index: u64,
     /// The first bytes of the random id of the start that wrote it, since another history uses the index again.

@@ -111,6 +111,7 @@ impl Enclave {
             pulse: Default::default(),
             reports: Default::default(),
             inquiry: Default::default(),
+            roll_calls: crate::rewind::RollCalls::new(&node, bundle.ledger.groups.len()),
             checks: crate::rewind::Checks::new(&node),
             events: broadcast::Sender::new(EVENT_QUEUE_EVENTS),
             started: tokio::time::Instant::now(),

@@ -25,7 +25,7 @@ use crate::{
     Condition, Error, Limits, Pulse,
     ledger_room::LedgerRoom,
     metrics::Metrics,
-    rewind::{Checks, Inquiry, Reports},
+    rewind::{Checks, Inquiry, Reports, RollCalls},
     signal::Signals,
     usage::Usage,
 };
@@ -73,6 +73,7 @@ pub struct Env {
     pub(crate) reports: Reports,
     pub(crate) inquiry: Inquiry,
     pub(crate) checks: Checks,
+    pub(crate) roll_calls: RollCalls,
     pub(crate) events: broadcast::Sender<Event>,
     /// When this enclave started.
     pub(crate) started: Instant,

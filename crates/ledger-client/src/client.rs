@@ -53,8 +53,17 @@ impl Client {
         let directory = Arc::new(Directory::new(node, &layout));
         let inquirer = Inquirer::new(machine.clone(), directory.clone());
         let (thaw, revoked, revocations) = Default::default();
-        let around =
-            Arc::new(Surroundings { machine, config, directory, inquirer, thaw, revoked, revocations });
+        let landmarks = layout.groups.iter().map(|_| Mutex::default()).collect();
+        let around = Arc::new(Surroundings {
+            machine,
+            config,
+            directory,
+            inquirer,
+            thaw,
+            revoked,
+            revocations,
+            landmarks,
+        });
         let groups = (0..layout.groups.len()).map(|number| Group::start(&around, number)).collect();
         Self(Arc::new(Inner {
             layout,

@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::{
-    HeardTime,
+    HeardTime, Landmark,
     link::Event,
     outbox::{Call, Outbox},
     protocol::{Batch, HEARTBEAT, Lane, MAX_BATCHES, Members, Tenure, ToClient, ToReplica},
@@ -125,6 +125,11 @@ impl Exchange {
         self.idle_ticks = 0;
     }
 
+    /// Whom the next batches go to.
+    pub fn leader(&self) -> Option<Tenure> {
+        self.leader
+    }
+
     /// Whether nothing needs this group's links any more.
     pub fn is_over(&self) -> bool {
         !self.is_holder && self.idle_ticks >= TICKS_TO_LEAVE && self.is_idle()
@@ -147,7 +152,10 @@ impl Exchange {
             }
             Event::Closed => self.members[member].link = None,
             Event::Message(ToClient::Decrees(_)) => return,
-            Event::Message(ToClient::Reached(milestone)) => {
+            Event::Message(
+                ToClient::Reached(milestone)
+                | ToClient::Passed { landmark: Landmark { entry: milestone, .. }, .. },
+            ) => {
                 return self.shared.milestones.lock().hear(milestone);
             }
             Event::Message(ToClient::Notice(notice)) => {

@@ -13,8 +13,9 @@ use std::{
 
 use futures::{FutureExt, future::BoxFuture};
 use keelbox_chain::HostName;
-use keelbox_machine::Machine;
+use keelbox_machine::{Machine, level::Level};
 use keelbox_seal::Revocation;
+use parking_lot::Mutex;
 use tokio::{
     sync::{mpsc, oneshot, watch},
     task::coop::unconstrained,
@@ -26,9 +27,10 @@ use crate::{
     directory::Directory,
     exchange::{Action, Exchange, Shared},
     inquiry::Inquirer,
+    landmarks::Landmarks,
     link::{Event, ReplicaLink},
     outbox::{Call, Caller, Mailbox},
-    protocol::{Answer, BATCH_SERVICE, FIRST_GROUP, HEARTBEAT, Op, ToClient, ToReplica, Write},
+    protocol::{Answer, BATCH_SERVICE, FIRST_GROUP, HEARTBEAT, Op, Tenure, ToClient, ToReplica, Write},
 };
 
 /// What a client's groups share.
@@ -40,6 +42,8 @@ pub(crate) struct Surroundings {
     pub thaw: Thaw,
     pub revoked: watch::Sender<BTreeSet<HostName>>,
     pub revocations: watch::Sender<BTreeMap<HostName, Revocation>>,
+    /// For each group.
+    pub landmarks: Vec<Mutex<Landmarks>>,
 }
 
 impl Surroundings {
@@ -123,6 +127,8 @@ async fn run(
             leaders_revoked: None,
             given_back: Vec::new(),
             decrees_told: vec![None; members],
+            shared: &shared,
+            introduced: None,
         };
         driver.take(first);
         poll_fn(|context| driver.poll(context, &mut requests)).await;
@@ -145,6 +151,9 @@ struct Driver<'a> {
     given_back: Vec<oneshot::Receiver<Answer>>,
     /// For each open link of a host, how much of the roster has been sent on it.
     decrees_told: Vec<Option<usize>>,
+    shared: &'a Shared,
+    /// The leader that has been sent this host's landmarks on its present link, and their edition.
+    introduced: Option<(Tenure, u64)>,
 }
 
 impl Driver<'_> {
@@ -192,7 +201,14 @@ impl Driver<'_> {
             let mut partial_bytes = link.partial_bytes();
             while let Some(event) = link.poll_event(context, now) {
                 partial_bytes = 0;
-                if let Event::Opened = event {
+                let is_introduced =
+                    self.introduced.is_some_and(|(it, _)| usize::from(it.term.member) == member);
+                if let Event::Message(ToClient::Passed { edition, landmark }) = event {
+                    if is_introduced && self.around.landmarks[self.number].lock().replace(edition, landmark) {
+                        self.shared.relinked.send_replace(());
+                    }
+                } else if let Event::Opened = event {
+                    self.introduced.take_if(|_| is_introduced);
                     link.send(&ToReplica::Open { presence: self.around.config.presence.clone() });
                     self.decrees_told[member] = self.around.config.presence.as_ref().map(|_| 0);
                     tell_decrees(self.around, link, &mut self.decrees_told[member]);
@@ -229,7 +245,19 @@ impl Driver<'_> {
         }
     }
 
+    /// No batch of a host goes to a leader before this.
+    fn introduce(&mut self) {
+        let is_due = self.around.config.presence.is_some() && self.around.machine.levels.allow(Level::NINE);
+        let Some(tenure) = self.exchange.leader().filter(|_| is_due) else { return };
+        let Landmarks { all, edition, .. } = &*self.around.landmarks[self.number].lock();
+        if self.introduced.replace((tenure, *edition)) != Some((tenure, *edition)) {
+            let message = ToReplica::Landmarks { edition: *edition, landmarks: all.clone() };
+            self.links[usize::from(tenure.term.member)].send(&message);
+        }
+    }
+
     fn transmit(&mut self, context: &mut Context, now: Instant) {
+        self.introduce();
         while let Some((member, action)) = self.exchange.poll(now) {
             match action {
                 Action::Send(message) => self.links[member].send(&message),

@@ -16,7 +16,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use crate::group::Surroundings;
+use crate::{group::Surroundings, witness_protocol::WITNESS_SERVICE};
 
 /// The first and the longest pause between dials.
 const REDIAL: (Duration, Duration) = (Duration::from_millis(10), Duration::from_millis(200));
@@ -127,7 +127,11 @@ async fn dial(
         if !pause.is_zero() {
             sleep(around.machine.jitter(pause)).await;
         }
-        match around.directory.connect(group, member, service).await {
+        let dialled = match service {
+            WITNESS_SERVICE => around.connect_to_witness(group, member).await,
+            _ => around.directory.connect(group, member, service).await,
+        };
+        match dialled {
             Ok(link) => return link,
             Err(error) => tracing::debug!(%error, group, "cannot reach a ledger replica"),
         }

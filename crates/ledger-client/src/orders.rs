@@ -42,13 +42,14 @@ impl Order {
 }
 
 /// Tells one forcing from all others. A count would not, since it can be lost with the disks.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ForceId(pub [u8; 8]);
 
-/// One time that a group went on without most of its disks.
+/// One time that a group went on without most of its disks, or was found to have gone back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Forcing {
     pub id: ForceId,
+    /// Empty if a host's landmark has forced it.
     pub lost: Members,
     /// The log's time when it took the record.
     pub time: LedgerTime,

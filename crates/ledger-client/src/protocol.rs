@@ -18,8 +18,8 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::members::Members;
 use crate::{
-    Account, ArchiveBook, ArchiveId, ArchiveNote, Billed, Build, Cargo, DrainTurn, ForceId, Forcing,
-    HostBook, LedgerTime, Order, Reading, StartId, Starts, directory::Whereabouts,
+    About, Account, ArchiveBook, ArchiveId, ArchiveNote, Billed, Build, Cargo, DrainTurn, ForceId, Forcing,
+    HostBook, Inventory, Landmark, LedgerTime, Order, Reading, Roll, StartId, Starts, directory::Whereabouts,
 };
 
 /// The service that carries batches.
@@ -233,6 +233,11 @@ pub enum ToReplica {
     },
     /// From level 7 on. What a host has of the roster, and has not yet sent on this link.
     Decrees(Vec<Decree>),
+    /// From level 9 on. A host sends this to each leader before any batch, and again when the `edition` changes.
+    Landmarks {
+        edition: u64,
+        landmarks: Vec<Landmark>,
+    },
 }
 
 /// The two orders in which a leader answers a link's batches.
@@ -291,6 +296,11 @@ pub enum ToClient {
     Decrees(Vec<Decree>),
     /// From level 8 on. How far a leader has applied the log, which it tells an enclave as that changes.
     Reached(Milestone),
+    /// From level 9 on. `Reached`, from a leader that has judged that edition of the host's landmarks.
+    Passed {
+        edition: u64,
+        landmark: Landmark,
+    },
 }
 
 /// Sent when a link opens, and whenever it changes.
@@ -374,6 +384,20 @@ pub enum Write {
     Reserve(TenantId, RunId),
     /// From level 9 on, and only from an enclave. That tenant is never to be created, unless it has been.
     Abandon(TenantId),
+    /// From level 9 on, and a leader's own.
+    Rewound(Rewind),
+    /// From level 9 on, and only from that host.
+    Inventory(Box<Inventory>),
+}
+
+/// A forcing that a leader makes by itself, since a host has shown that the group has gone back.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Rewind {
+    pub id: ForceId,
+    /// The epochs whose entries are lost. It does nothing if they have all ended.
+    pub ends: BTreeSet<ForceId>,
+    /// How many chains the group had. Any later one has lost nothing.
+    pub chains: u64,
 }
 
 /// A generation's newest anchor, with all its cargo.
@@ -422,7 +446,15 @@ impl Write {
     }
 
     pub fn is_leaders_own(&self) -> bool {
-        matches!(self, Self::Close(_) | Self::Collected(..) | Self::Rows(..) | Self::Reopen | Self::Enrol(_))
+        matches!(
+            self,
+            Self::Rewound(_)
+                | Self::Close(_)
+                | Self::Collected(..)
+                | Self::Rows(..)
+                | Self::Reopen
+                | Self::Enrol(_)
+        )
     }
 }
 
@@ -469,6 +501,11 @@ pub enum Read {
     Forerunners {
         after: Option<TenantId>,
     },
+    /// From level 9 on. Who may keep a tenant that the group has lost.
+    Roll {
+        about: About,
+        asker: Option<HostName>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -495,6 +532,7 @@ pub enum Answer {
     ArchiveBook(Box<ArchiveBook>),
     Build(Option<Build>),
     Accounts(Vec<Account>),
+    Roll(Box<Roll>),
 }
 
 /// The two kinds of locked history, each with its own retention.

@@ -1,6 +1,6 @@
 //! What an enclave and a witness say to each other, on a link of their own.
 //!
-//! The link has no opening message and no probes. An enclave sends [`Question`]s, and the witness answers each once, in
+//! The link has no probes. An enclave sends [`Question`]s, and the witness answers each once, in
 //! any order. A question with no claims is answered like any other, and keeps a quiet link alive.
 
 use std::time::Duration;
@@ -9,7 +9,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Claims, protocol::Testimony};
 
-/// The service that carries questions to a witness.
+/// The service that carries questions to a witness, after a [`Greeting`](crate::Greeting).
+pub const GREETED_WITNESS_SERVICE: &str = "ledger-greeted-witness";
+/// The same at level 8, with no greeting.
 pub const WITNESS_SERVICE: &str = "ledger-witness";
 
 /// The most claims in one question, and the most bytes.

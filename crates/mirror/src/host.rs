@@ -12,7 +12,7 @@ use keelbox_ledger_client::Client;
 use keelbox_machine::Machine;
 use keelbox_seal::FleetKey;
 use keelbox_store::{Folder, Log};
-use keelbox_wire::{Node, rpc};
+use keelbox_wire::Node;
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use tokio::sync::watch;
@@ -23,7 +23,7 @@ use crate::{
     directory::Directory,
     metrics::Metrics,
     pace::Pace,
-    seen::{HeadsFile, LineageLinks, MEMO_SERVICE, Memo, lineage_links},
+    seen::{HeadsFile, Lenders},
 };
 
 /// The rate at which a host sends copies that no write is waiting for, and at which it takes them in.
@@ -41,8 +41,7 @@ pub(crate) struct Host {
     pub log: Log,
     pub directory: Directory,
     pub heads: Arc<HeadsFile>,
-    pub lineage_links: LineageLinks,
-    pub memo_links: rpc::Clients<Option<keelbox_chain::TenantName>, Memo>,
+    pub lenders: Lenders,
     pub metrics: Metrics,
     pub outgoing: Pace,
     pub incoming: Pace,
@@ -80,8 +79,7 @@ impl Host {
             me,
             ledger,
             log,
-            lineage_links: lineage_links(&node),
-            memo_links: rpc::Clients::new(&node, MEMO_SERVICE),
+            lenders: Lenders::new(&node),
             directory: Directory::new(node),
             metrics: Metrics::register(registry),
             outgoing: Pace::new(BACKGROUND_BYTES_PER_SECOND),

@@ -9,7 +9,7 @@ use keelbox_sim::Fleet;
 
 use crate::{
     play,
-    rewound_ledger::{SAVED, copy_ledger, mirrored, put_back},
+    rewound_ledger::{SAVED, copy_ledger, mirrored, put_back, reinstate_all},
 };
 
 /// The ledger loses `lost` after `command` has read the head.
@@ -36,6 +36,9 @@ fn assert_fails<L, C>(
     let error = fleet.wait(outcome).unwrap().unwrap_err().to_string();
     assert!(error.contains(LEDGER_WENT_BACK), "{error}");
     put_back(fleet, &newest);
+    // A tenant that had lost nothing has booted on the old ledger.
+    fleet.run_for(SAVED);
+    reinstate_all(fleet);
 }
 
 #[test]

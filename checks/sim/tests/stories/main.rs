@@ -17,6 +17,7 @@ mod log;
 mod logins;
 mod lost_ledger;
 mod neighbours;
+mod noticed_rewinds;
 mod orders_at_random;
 mod regressions;
 mod reinstatements;

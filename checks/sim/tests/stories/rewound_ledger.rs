@@ -63,6 +63,10 @@ pub fn segments(fleet: &Fleet) -> Vec<(Site, std::path::PathBuf)> {
         .collect()
 }
 
+pub fn forcings(fleet: &Fleet) -> usize {
+    fleet.replicas.iter().map(|&it| fleet.status(it).forcings.len()).max().unwrap()
+}
+
 pub fn has_noticed(fleet: &mut Fleet, host: Site) -> bool {
     let conditions = fleet.in_enclave(host, async |enclave| enclave.env().conditions());
     fleet.wait(conditions).flatten().unwrap().contains(&Condition::LedgerWentBack)
@@ -467,13 +471,14 @@ fn power_cuts_under_load_never_look_like_an_old_ledger() {
         for round in 0..6 {
             fleet.run_for(2500 + 37 * round);
             assert!(!fleet.hosts.clone().into_iter().any(|host| has_noticed(fleet, host)));
+            assert_eq!(forcings(fleet), 0);
             fleet.sites().into_iter().for_each(|site| fleet.world.cut_power(site, Loss::All));
             fleet.start_all();
         }
     });
 }
 
-/// Gives every tenant a new generation. A running owner would repair a ledger that had lost only anchors.
+/// Gives every tenant a new generation.
 fn fence_all(fleet: &mut Fleet) {
     let generations = |fleet: &mut Fleet| {
         Vec::from_iter((0..fleet.names.len()).map(|it| fleet.head(it).unwrap().generation()))
@@ -484,17 +489,31 @@ fn fence_all(fleet: &mut Fleet) {
     assert!(generations(fleet).iter().zip(&before).all(|(now, before)| now > before));
 }
 
+/// Takes the default for each tenant that is refused.
+pub fn reinstate_all(fleet: &mut Fleet) {
+    let reinstated = fleet.administer(async |admin| {
+        for disputed in admin.rewind(None).await.unwrap().names {
+            let (dispute, kept) = disputed.choose(&Keep::All, &[]).remove(0);
+            admin.reinstate(dispute, kept.unwrap()).await.unwrap();
+        }
+    });
+    fleet.wait(reinstated).unwrap();
+}
+
 #[test]
-fn owners_under_load_repair_a_ledger_that_has_lost_only_anchors() {
+fn owners_under_load_stop_for_a_ledger_that_has_lost_only_anchors() {
     play(Shape { tenants: 3, ..mirrored() }, |fleet, host| {
         fleet.start_load();
         fleet.run_for(1500);
         let old = copy_ledger(fleet);
         fleet.run_for(1500);
-        let reached = fleet.head(0).unwrap().slot();
+        let reached = fleet.head(0).unwrap().version().number;
         put_back_after(fleet, &old, 0);
         fleet.run_for(SAVED);
-        assert!(!has_noticed(fleet, host) && fleet.head(0).unwrap().slot() > reached);
+        assert!(has_noticed(fleet, host) && forcings(fleet) == 1);
+        reinstate_all(fleet);
+        fleet.run_for(3000);
+        assert!(!has_noticed(fleet, host) && fleet.head(0).unwrap().version().number > reached);
     });
 }
 
@@ -517,6 +536,8 @@ fn no_client_under_load_is_given_an_old_answer() {
             assert!(has_noticed(fleet, host));
             put_back(fleet, &right);
             fleet.run_for(3000);
+            // That is a rewind too, and its check finds the commits that were on their way as the ledger first stopped.
+            reinstate_all(fleet);
         });
     }
 }

@@ -10,7 +10,8 @@ use std::{
 };
 
 use keelbox_chain::{
-    Digest, Era, Head, HostName, Lineage, Record, Rotation, TenantId, TenantName, Version, Withdrawals,
+    Asker, Digest, Era, Evidence, Head, HostName, Lineage, Loss, Record, Rotation, Ruling, TenantId,
+    TenantName, Version, Withdrawals,
 };
 use keelbox_ledger_client::ForceId;
 use keelbox_region::Beyond;
@@ -313,14 +314,25 @@ impl Dispute {
         if *keep == Keep::Ledger {
             return self.in_ledger.as_ref().map(Kept::from).ok_or(Obstacle::NotInLedger);
         }
-        let silent: Vec<_> = self.silent.iter().filter(|host| !gone.contains(host)).cloned().collect();
-        if !silent.is_empty() {
-            return Err(Obstacle::Silent(silent));
+        let default = self.default_among(rivals);
+        let loss = if default.is_ok() { Loss::OneLine } else { Loss::Forked };
+        let evidence = Evidence { loss, unheard: Vec::from_iter(&self.silent | &self.unread) };
+        match evidence.judge(Asker::Operator { without: gone }) {
+            Ruling::Wait(hosts) => {
+                match hosts.into_iter().partition::<Vec<_>, _>(|it| self.silent.contains(it)) {
+                    (silent, unread) if silent.is_empty() => Err(Obstacle::Unread(unread)),
+                    (silent, _) => Err(Obstacle::Silent(silent)),
+                }
+            }
+            Ruling::Serve | Ruling::Choose | Ruling::Refuse => default,
         }
-        let unread: Vec<_> = self.unread.iter().filter(|host| !gone.contains(host)).cloned().collect();
-        if !unread.is_empty() {
-            return Err(Obstacle::Unread(unread));
-        }
+    }
+
+    /// What gives up nothing that the hosts which have answered keep.
+    fn default_among<'a>(
+        &'a self,
+        rivals: impl Iterator<Item = &'a Lineage> + Clone,
+    ) -> Result<Kept<'a>, Obstacle> {
         // Of heads with the same writes, a descendant knows better where they are kept.
         let unrelated = |lineage: &&Lineage| {
             rivals.clone().filter(|it| lineage.has(&it.head().last) != Some(true)).count()

@@ -5,6 +5,7 @@
 
 mod choice;
 mod lasting;
+mod roll;
 mod tails;
 
 use std::{
@@ -26,7 +27,7 @@ pub use self::{
     tails::{Tail, TailKind},
 };
 use crate::{
-    Admin, Code, Failure, ORDER, Place, QUESTION,
+    Admin, Failure, ORDER, Place, QUESTION,
     survey::{State, Survey, TenantStatus},
 };
 
@@ -290,7 +291,8 @@ impl Admin {
             return Ok(());
         }
         let heard = self.of_ledger(self.ledger.hosts()).await?;
-        self.require_in_ledger(self.sightings(&heard, names.to_vec()).await).await
+        self.require_in_ledger(self.sightings(&heard, names.to_vec()).await).await?;
+        Box::pin(self.require_free(names)).await
     }
 
     /// The tenants of these names that running hosts have seen alive.
@@ -331,8 +333,7 @@ impl Admin {
         let check = async |Sighting { name, tenant, keeper }: Sighting| {
             ensure!(
                 self.end_of_chain(&name, tenant, self.any_head(&name).await?).await?.is_some(),
-                Code::Refused.saying(format!("{LEDGER_WENT_BACK}: {keeper} keeps a tenant named {name}, which the ledger has lost; `keelbox reinstate` \
-                 brings it back, and `keelbox tenant create --force` gives its name to a new one"))
+                roll::is_kept(&keeper, &name)
             );
             Ok(())
         };
@@ -348,6 +349,7 @@ impl Admin {
         let lost = answers.iter().flat_map(|(_, lost)| lost).find(|lost| lost.refuses);
         let mut name = lost.map(|lost| lost.head.descriptor().name.clone());
         if answers.is_empty() {
+            name = self.lost_tenant_on(host).await?;
             for (_, outcome) in self.ask_all(&others, Order::ReportedBy(host.clone()), QUESTION).await {
                 let Outcome::Sightings(sightings) = outcome else { continue };
                 name = name.or(sightings.into_iter().next().map(|it| it.name));

@@ -18,4 +18,4 @@ pub use protocol::{
     Unread,
 };
 
-pub use crate::rewind::Sighting;
+pub use crate::rewind::{Sighting, require_free};

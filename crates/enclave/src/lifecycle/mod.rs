@@ -385,7 +385,10 @@ impl Lifecycle {
             let mirrors =
                 Vec::from_iter(head.descriptor().mirrors.iter().filter(|it| **it != self.env.me.host));
             self.env.require_no_later_stamp(head, &mirrors, patience).await?;
-        } else if head.descriptor().owner.run == self.env.me.run && self.drained.is_none() {
+        } else if head.descriptor().owner.run == self.env.me.run
+            && self.drained.is_none()
+            && self.env.is_at_level_8()
+        {
             Box::pin(self.env.require_no_stamp_in_doubt(head)).await?;
         }
         Ok(())

@@ -20,7 +20,7 @@ const FOLDERS_AT_ONCE: usize = 8;
 const RETRY: Backoff = Backoff::new(Duration::from_millis(500), Duration::from_secs(10));
 /// How often the bad blocks of the host's log are tried again.
 const REPLAY_EVERY: Duration = Duration::from_secs(8);
-/// An owner that outlives a rewind may repair its chain. Its commits that are on their way would look cut off meanwhile.
+/// The commits that an owner has on their way as the ledger goes back would look cut off until their fate is settled.
 const REPAIRS_END_WITHIN: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, PartialEq)]
@@ -219,7 +219,7 @@ impl Env {
         }
         if occasion == Occasion::Background {
             self.require_none_seen(&head).await?;
-            self.doubt_if_behind(&head, stamps, true).await?;
+            self.doubt_if_behind(&head, stamps).await?;
         }
         Ok(false)
     }

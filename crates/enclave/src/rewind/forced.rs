@@ -1,4 +1,4 @@
-//! A tenant's first fence after its ledger group has been forced to go on without most of its disks.
+//! A tenant's first fence after its ledger group has been forced: to go on without most of its disks, or by a landmark that it lacks.
 //!
 //! The ledger may then lack anchors that no host remembers. But an acknowledged write is on two holders. So whoever makes
 //! that fence hears every holder first, and makes none if any has a commit past the ledger's head. The fence would cut
@@ -10,7 +10,10 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::future::join_all;
-use keelbox_chain::{Digest, FenceKind, Generation, Head, HostName, Record, TenantId, TenantName};
+use keelbox_chain::{
+    Asker, Digest, Evidence, FenceKind, Generation, Head, HostName, Loss, Record, Ruling, TenantId,
+    TenantName,
+};
 use keelbox_ledger_client::{ForceId, Verdict};
 use keelbox_region::{Beyond, Folder};
 use keelbox_seal::{Peer, Role};
@@ -19,8 +22,7 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use super::{
-    LEDGER_WENT_BACK,
-    missing::{self, Sighting},
+    LEDGER_WENT_BACK, Sighting, level8,
     stamps::{self, Stamps},
     voids,
 };
@@ -53,7 +55,7 @@ impl Checks {
             links,
             stamp_links: rpc::Clients::new(node, stamps::SERVICE),
             void_links: rpc::Clients::new(node, voids::SERVICE),
-            missing_links: rpc::Clients::new(node, missing::SERVICE),
+            missing_links: rpc::Clients::new(node, level8::MISSING_SERVICE),
             looks,
             failed: Mutex::default(),
         }
@@ -76,7 +78,6 @@ pub(super) async fn end_generations(enclave: Enclave) {
     let env = &enclave.env;
     let watch = async |group| {
         let mut relinked = env.ledger.relinked(group);
-        // A group is forced only after replicas have started again, and its leader answers only once it has the record.
         while relinked.changed().await.is_ok() {
             for (head, _) in env.ledger.unchecked(group, Some(&env.me.host)).await {
                 let phase = enclave.known(&head.descriptor().name).map(|it| it.0.phase.borrow().clone());
@@ -136,23 +137,27 @@ impl Env {
         let answers =
             Vec::from_iter(answers.into_iter().map(|(host, it)| (host, it.and_then(unless_unread))));
         let ahead = answers.iter().filter_map(|(host, beyond)| Some((beyond.as_ref().ok()?.newest?, host)));
-        if let Some((newest, host)) = ahead.max_by_key(|(it, _)| (it.segment.generation, it.number)) {
-            return Err(Error::Refused(format!(
-                "{LEDGER_WENT_BACK}: it is at version {}, and {host} has version {}",
-                head.version().number,
-                newest.number
-            )));
-        }
-        if let Some((host, why)) = answers.into_iter().find_map(|(host, beyond)| Some((host, beyond.err()?)))
-        {
-            return Err(Error::TryAgain(format!("{AWAITS_HOLDERS}, and {host} has not: {why}")));
-        }
+        let ahead = ahead.max_by_key(|(it, _)| (it.segment.generation, it.number));
+        let failed =
+            answers.iter().filter_map(|(host, it)| Some(format!("{host} has not: {}", it.as_ref().err()?)));
         let silent =
             Vec::from_iter(seen.iter().filter(|(_, it)| it.is_none()).map(|(host, _)| host.as_str()));
-        if silent.is_empty() {
-            return Ok(());
+        let silent = (!silent.is_empty()).then(|| format!("there is no answer from {}", silent.join(", ")));
+        let evidence = Evidence {
+            loss: ahead.map_or(Loss::None, |_| Loss::OneLine),
+            unheard: failed.chain(silent).collect(),
+        };
+        match evidence.judge(Asker::Anyone) {
+            Ruling::Serve => Ok(()),
+            Ruling::Wait(unheard) => Err(Error::TryAgain(format!("{AWAITS_HOLDERS}, and {}", unheard[0]))),
+            Ruling::Refuse | Ruling::Choose => {
+                let ((newest, host), own) = (ahead.expect("only a loss refuses"), head.version().number);
+                Err(Error::Refused(format!(
+                    "{LEDGER_WENT_BACK}: it is at version {own}, and {host} has version {}",
+                    newest.number
+                )))
+            }
         }
-        Err(Error::TryAgain(format!("{AWAITS_HOLDERS}, and there is no answer from {}", silent.join(", "))))
     }
 
     /// What each of `holders` has beyond `head`.

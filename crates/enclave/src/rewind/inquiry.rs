@@ -1,4 +1,4 @@
-//! Before a host denies a name, it must be sure that an [alarm](super::alarm) would have reached it by now.
+//! Before a host denies a name, it must be sure that a keeper would have [reported](super::names) it by now.
 //!
 //! That is not so just after it has linked to the ledger, or the ledger has got a leader, as either follows a rewind. Then
 //! it asks every running host about the name. Names share rounds, so strangers can cause few, and only in those seconds.
@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::future::join_all;
-use keelbox_chain::{RunId, TenantName};
+use keelbox_chain::TenantName;
 use keelbox_ledger_client::protocol::FIRST_GROUP;
 use keelbox_seal::{Peer, Role};
 use keelbox_wire::{Services, rpc};
@@ -20,7 +20,7 @@ use super::{Sighting, alarm::REPEAT};
 use crate::{Env, Error};
 
 const SERVICE: &str = "sightings";
-/// By then a host that is listed has had an alarm, though a few may go astray.
+/// By then a host that is listed has reported what it keeps.
 const ALARM_IS_DUE: Duration = REPEAT.saturating_mul(5);
 const RETRY: Duration = Duration::from_millis(250);
 const ROUND_REST: Duration = Duration::from_millis(50);
@@ -33,8 +33,8 @@ type Links = rpc::Clients<Vec<TenantName>, Vec<Sighting>>;
 pub(crate) struct Inquiry {
     /// When a link to the first group last opened.
     linked_at: Mutex<Option<Instant>>,
-    /// The names for the next round. Each one's channel closes when that has ended.
-    next: Mutex<BTreeMap<TenantName, watch::Sender<()>>>,
+    /// The names for the next round. Each one's channel gets the name's sightings, and closes when that has ended.
+    next: Mutex<BTreeMap<TenantName, watch::Sender<Vec<Sighting>>>>,
     wanted: Notify,
 }
 
@@ -62,7 +62,13 @@ pub(super) async fn run(env: Arc<Env>) {
         let links = Links::new(&env.node, SERVICE);
         loop {
             let round = std::mem::take(&mut *inquiry.next.lock());
-            ask_all(&env, &links, round.keys().cloned().collect()).await;
+            let sightings = ask_all(&env, &links, round.keys().cloned().collect()).await;
+            if env.is_at_level_8() {
+                env.reports.hear(sightings.clone());
+            }
+            for sighting in sightings {
+                round.get(&sighting.name).inspect(|it| it.send_modify(|found| found.push(sighting.clone())));
+            }
             drop(round);
             sleep(ROUND_REST).await;
             if timeout(ALARM_IS_DUE, inquiry.wanted.notified()).await.is_err() {
@@ -72,11 +78,11 @@ pub(super) async fn run(env: Arc<Env>) {
     }
 }
 
-/// Takes what the hosts have seen of `names` for reports. It waits for each that the ledger has lately heard.
-async fn ask_all(env: &Env, links: &Links, names: Vec<TenantName>) {
+/// What the hosts have seen of `names`. It waits for each that the ledger has lately heard.
+async fn ask_all(env: &Env, links: &Links, names: Vec<TenantName>) -> Vec<Sighting> {
     let mut answers = BTreeMap::from([(env.me.host.clone(), Vec::new())]);
     loop {
-        let is_whole = env.settled_for(FIRST_GROUP).await >= RETRY;
+        let is_whole = env.ledger.settled_for(FIRST_GROUP).await >= RETRY;
         let mut hosts = env.ledger.hosts().await;
         hosts.retain(|it| !it.revoked && it.silence < ALARM_IS_DUE && !answers.contains_key(&it.owner.host));
         let calls = hosts.iter().map(|info| async {
@@ -87,38 +93,35 @@ async fn ask_all(env: &Env, links: &Links, names: Vec<TenantName>) {
         let is_over = is_whole && !answered.contains(&None);
         answers.extend(answered.into_iter().flatten());
         if is_over {
-            return env.reports.hear(Sighting::standing(&answers).into_iter().cloned());
+            return Sighting::standing(&answers).into_iter().cloned().collect();
         }
         sleep(RETRY).await;
     }
 }
 
 impl Env {
-    /// For how long `group` has had its leader, and that has heard every living host of the group.
-    async fn settled_for(&self, group: usize) -> Duration {
-        // A run that the leader has never heard is silent from that time.
-        let unheard = self.ledger.silence(group, &[RunId(self.machine.random())]).await;
-        unheard.into_iter().min().unwrap_or_default()
-    }
-
     async fn may_lack_an_alarm(&self, name: &TenantName) -> bool {
         if self.inquiry.linked_at.lock().is_none_or(|at| at.elapsed() < ALARM_IS_DUE) {
             return true;
         }
         let groups = [FIRST_GROUP, self.layout.group_of(name)];
-        join_all(groups.map(|group| self.settled_for(group))).await.iter().any(|it| *it < ALARM_IS_DUE)
+        join_all(groups.map(|group| self.ledger.settled_for(group))).await.iter().any(|it| *it < ALARM_IS_DUE)
     }
 
     /// What a client is told of a name that has no living tenant in the ledger.
     pub(crate) async fn deny(&self, name: &TenantName) -> Error {
         let confirm = async {
-            self.require_not_missing(name).await?;
+            self.require_no_keeper(name).await?;
             if self.may_lack_an_alarm(name).await {
                 let mut round = self.inquiry.next.lock().entry(name.clone()).or_default().subscribe();
                 self.inquiry.wanted.notify_one();
-                let _ = round.changed().await;
+                while round.changed().await.is_ok() {}
+                let sightings = round.borrow().clone();
+                for sighting in &sightings {
+                    self.require_in_ledger(sighting).await?;
+                }
+                self.require_no_keeper(name).await?;
             }
-            self.require_no_keeper(name).await?;
             // A reinstatement ends the reports, and may have landed since the caller's read.
             match self.read_head(name).await? {
                 Some(head) if !head.is_deleted() => Err(Error::try_again("the tenant has only just come")),

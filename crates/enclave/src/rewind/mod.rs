@@ -1,56 +1,56 @@
 //! Refusing the tenants of a ledger that has gone back, as it does when old copies of all its replicas are put back.
 //!
-//! The mirror crate keeps the heads that were seen published, and finds which of them the ledger has lost. While one
-//! stands, this host refuses its tenant and signs no fence for it. That ends when the right ledger is back, or when the
-//! operator raises the tenant's era.
+//! A host that has heard an entry which the group lacks makes the ledger record a forcing, and the [check](forced) after that
+//! hears every host. The rest is for what no landmark shows. The mirror crate keeps the heads that were seen published, and
+//! finds which of them the ledger has lost. While one stands, this host refuses its tenant and signs no fence for it. That ends
+//! when the right ledger is back, or when the operator raises the tenant's era.
 
 mod alarm;
 mod cut_off;
 mod forced;
 mod holders;
 mod inquiry;
-mod missing;
+mod level8;
+mod names;
 mod reinstate;
-mod roll_call;
 mod saved;
 mod stamps;
 mod voids;
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use futures::future::join_all;
 use keelbox_chain::{Head, TenantName};
 use keelbox_mirror::{Lost, Reading};
 use keelbox_wire::Services;
-use tokio::{
-    sync::Notify,
-    time::{sleep, timeout},
-};
+use tokio::{sync::Notify, time::timeout};
 
-pub(crate) use self::{cut_off::list_folders, forced::Checks, inquiry::Inquiry, missing::Reports};
-pub use self::{forced::AWAITS_HOLDERS, missing::Sighting};
-use crate::{Enclave, Env, Error, Tenant, ledger_out_of_reach, lifecycle::Order, phase::Phase};
+pub(crate) use self::{
+    cut_off::list_folders, forced::Checks, inquiry::Inquiry, level8::Reports, names::RollCalls,
+};
+pub use self::{
+    forced::AWAITS_HOLDERS,
+    names::{Sighting, require_free},
+};
+use crate::{Enclave, Env, Error, ledger_out_of_reach, lifecycle::Order};
 
 /// How every refusal for this cause begins.
 pub const LEDGER_WENT_BACK: &str = "the ledger has gone back";
-
-/// How long an owner goes on for the sake of its next anchor, before it refuses a chain that such an anchor would repair.
-const REPAIR_PATIENCE: Duration = Duration::from_secs(1);
 
 pub(crate) fn start(enclave: &Enclave, services: &mut Services) {
     enclave.env.mirrors.lend_lineages(services);
     alarm::register(&enclave.env, services);
     forced::register(&enclave.env, services);
     inquiry::register(&enclave.env, services);
-    missing::register(&enclave.env, services);
+    level8::start(&enclave.env, services);
+    names::register(&enclave.env, services);
     stamps::register(&enclave.env, services);
     voids::register(&enclave.env, services);
     tokio::spawn(cut_off::keep_examining(enclave.env.clone()));
-    tokio::spawn(roll_call::keep_calling(enclave.env.clone()));
+    tokio::spawn(names::keep_answering(enclave.env.clone()));
     tokio::spawn(saved::keep(enclave.env.clone()));
     tokio::spawn(inquiry::run(enclave.env.clone()));
     tokio::spawn(inquiry::note_links(enclave.env.clone()));
-    tokio::spawn(missing::follow_up(enclave.env.clone()));
     tokio::spawn(holders::tell_holders(enclave.env.clone()));
     tokio::spawn(forced::end_generations(enclave.clone()));
     tokio::spawn(refuse_disputed(enclave.clone()));
@@ -63,29 +63,12 @@ async fn refuse_disputed(enclave: Enclave) {
     loop {
         for name in env.mirrors.seen().newly_disputed().await {
             let tenant = enclave.entry(&name);
-            if can_repair(&tenant) {
-                env.ledger.note_rewind(env.ledger.group_of(&name));
-                tokio::spawn(async move {
-                    sleep(REPAIR_PATIENCE).await;
-                    drop(tenant.0.env.read_head(&name).await);
-                    tenant.order(Order::Recheck);
-                });
-            } else {
+            if !level8::awaits_repair(&tenant) {
                 tenant.order(Order::Recheck);
             }
         }
         alarm.notify_one();
     }
-}
-
-/// Whether the ledger has lost only anchors of the generation that is being served. That has all their writes, and its
-/// next anchor stands for them.
-fn can_repair(tenant: &Tenant) -> bool {
-    let entry = &tenant.0;
-    let Phase::Serving(serving) = entry.phase.borrow().clone() else { return false };
-    let is_ours = |head: &Head| head.generation() == serving.generation;
-    let mut lost = entry.env.mirrors.seen().lost_named(&entry.name).into_iter().filter(|lost| lost.refuses);
-    lost.all(|lost| is_ours(&lost.head) && lost.in_ledger.as_ref().is_some_and(is_ours))
 }
 
 impl Env {
@@ -121,26 +104,6 @@ impl Env {
         let saved = timeout(self.limits.boot_wait, self.mirrors.sync_seen()).await;
         let unsaved = || Error::Unknown("the tenant has been created, but its host cannot save that".into());
         saved.ok().and_then(Result::ok).ok_or_else(unsaved)
-    }
-
-    /// Fails if a name that is about to be given to a new tenant may be a lost tenant's.
-    pub async fn require_not_lost(&self, name: &TenantName) -> Result<(), Error> {
-        if self.mirrors.seen().knows(name) {
-            self.read_head(name).await?;
-        }
-        self.require_no_keeper(name).await
-    }
-
-    /// Fails if a host keeps a lost tenant of that name, or has been silent since its group was found to have gone back.
-    async fn require_no_keeper(&self, name: &TenantName) -> Result<(), Error> {
-        self.require_not_missing(name).await?;
-        let unheard = self.unheard_since_rewind(name).await?;
-        // Those that were called may have reported it.
-        self.require_not_missing(name).await?;
-        let Some(host) = unheard.first() else { return Ok(()) };
-        Err(Error::TryAgain(format!(
-            "{AWAITS_HOLDERS}, and {host} may keep a tenant of that name: start it, or revoke it"
-        )))
     }
 
     /// The heads of these names, or of all, that this host has seen published and that the ledger lacks now.

@@ -1,5 +1,5 @@
 //! `<disk>/reports`, which keeps from one process to the next what a ledger that goes back would not say again: the
-//! revocations, and other hosts' reports of lost tenants. A fleet that has had neither has no such file.
+//! revocations, and at level 8 other hosts' reports of lost tenants. A fleet that has had neither has no such file.
 
 use std::{collections::BTreeSet, io, sync::Arc, time::Duration};
 

@@ -7,7 +7,7 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
-use keelbox_chain::{FenceKind, Head, HostName, Released, Stamp, Version};
+use keelbox_chain::{Head, HostName, Released, Stamp, Version};
 use keelbox_seal::{Peer, Role};
 use keelbox_wire::{Services, rpc};
 use tokio::time::timeout;
@@ -78,42 +78,15 @@ impl Env {
             return Ok(());
         }
         let (stamps, are_all) = self.stamps_of(head, others, patience).await?;
-        let are_all = are_all && !Box::pin(self.may_have_a_silent_stand_in(head)).await?;
-        self.require_not_behind(head, stamps, are_all).await
+        self.require_not_behind(head, stamps).await?;
+        if self.is_at_level_8() {
+            Box::pin(self.require_all_heard_after_a_rewind(head, are_all)).await?;
+        }
+        Ok(())
     }
 
-    /// While an only holder is down, any other host saves a suspension or a new secret in its place. So after a rewind all are asked.
-    async fn may_have_a_silent_stand_in(&self, head: &Head) -> Result<bool, Error> {
-        if head.descriptor().holders().any(|it| *it != self.me.host) {
-            return Ok(false);
-        }
-        let name = &head.descriptor().name;
-        let is_any_silent = !self.unheard_since_rewind(name).await?.is_empty();
-        if self.ledger.lost_milestones(self.ledger.group_of(name)).is_empty()
-            || self.are_rewinds_settled(head).await?
-        {
-            return Ok(false);
-        }
-        self.require_none_seen(head).await.map(|()| is_any_silent)
-    }
-
-    /// The same, for an owner that boots again after its generation has failed. It knows all that it has acknowledged, so it
-    /// needs no mirror. But a commit that it cut off now would pass for a lost write later, when the chain has moved on.
-    pub(crate) async fn require_no_stamp_in_doubt(&self, head: &Head) -> Result<(), Error> {
-        if head.is_deleted() {
-            return Ok(());
-        }
-        let rewound = self.ledger.has_gone_back(self.ledger.group_of(&head.descriptor().name));
-        if !timeout(self.limits.boot_wait, rewound).await.map_err(|_| ledger_out_of_reach())? {
-            return Ok(());
-        }
-        let mirrors = Vec::from_iter(&head.descriptor().mirrors);
-        let (stamps, _) = self.stamps_of(head, &mirrors, HOLDER_DEADLINE).await?;
-        self.require_not_behind(head, stamps, true).await
-    }
-
-    async fn require_not_behind(&self, head: &Head, stamps: Stamps, are_all: bool) -> Result<(), Error> {
-        let is_doubted = timeout(self.limits.boot_wait, self.doubt_if_behind(head, stamps, are_all)).await;
+    pub(super) async fn require_not_behind(&self, head: &Head, stamps: Stamps) -> Result<(), Error> {
+        let is_doubted = timeout(self.limits.boot_wait, self.doubt_if_behind(head, stamps)).await;
         match is_doubted.map_err(|_| ledger_out_of_reach())?? {
             Some(fresh) => self.require_nothing_beyond(&fresh).await,
             None => Ok(()),
@@ -127,14 +100,8 @@ impl Env {
         }
     }
 
-    /// Makes the chain unchecked and returns its head, if the ledger is behind any of `stamps`. Unless those `are_all`,
-    /// it is enough that the group is known to have gone back.
-    pub(super) async fn doubt_if_behind(
-        &self,
-        head: &Head,
-        stamps: Stamps,
-        are_all: bool,
-    ) -> Result<Option<Head>, Error> {
+    /// Makes the chain unchecked and returns its head, if the ledger is behind any of `stamps`.
+    pub(super) async fn doubt_if_behind(&self, head: &Head, stamps: Stamps) -> Result<Option<Head>, Error> {
         let name = &head.descriptor().name;
         for (generation, stamp) in stamps.into_iter().filter(|(_, stamp)| stamp.era >= head.era()) {
             let lacks_milestone = self.lacks_milestone(self.ledger.group_of(name), &stamp).await;
@@ -149,17 +116,13 @@ impl Env {
                 return Ok(Some(fresh));
             }
         }
-        if !are_all && self.ledger.has_gone_back(self.ledger.group_of(name)).await {
-            self.ledger.doubt(head).await.map_err(Error::try_again)?;
-            return self.head(name).await.map(Some);
-        }
         Ok(None)
     }
 
     /// The stamps here and on `others`, and whether those that answered have each acknowledged write between them. A holder
     /// that is silent is left out, since a power cut that leaves a host dead must stop nobody. This host's own disk is
     /// awaited, unless it has bad blocks, which may last for ever.
-    async fn stamps_of(
+    pub(super) async fn stamps_of(
         &self,
         head: &Head,
         others: &[&HostName],
@@ -210,8 +173,9 @@ impl Env {
             }
         }
         if !are_all(&answers) {
+            // Their landmarks then reach the ledger before any fence does.
             self.mirrors.borrow_memos(&heard).await;
-            if unread_copies > 0 && self.are_rewinds_settled(head).await? {
+            if unread_copies > 0 && self.is_at_level_8() && self.are_rewinds_settled(head).await? {
                 answers.extend(vec![Some(Vec::new()); unread_copies]);
             }
         }
@@ -238,21 +202,8 @@ impl Env {
             return Ok(stamps);
         }
         // What can be read may tell enough.
-        let doubt = self.doubt_if_behind(&head, stamps.unwrap_or_default(), true);
+        let doubt = self.doubt_if_behind(&head, stamps.unwrap_or_default());
         timeout(self.limits.boot_wait, doubt).await.map_err(|_| ledger_out_of_reach())??;
         Err(unread())
-    }
-
-    /// Whether no rewind that this host knows of has left anything of `head`'s tenant in doubt. A bad block or a dead host
-    /// outlasts a reinstatement, and must not have that doubted too.
-    async fn are_rewinds_settled(&self, head: &Head) -> Result<bool, Error> {
-        let rewound = self.ledger.has_gone_back(self.ledger.group_of(&head.descriptor().name));
-        timeout(self.limits.boot_wait, rewound).await.map_err(|_| ledger_out_of_reach())?;
-        let kind = head.last.fence().map(|it| it.kind);
-        let is_new = kind == Some(FenceKind::Create) && head.descriptor().owner.run == self.me.run;
-        if is_new || matches!(kind, Some(FenceKind::Reinstate { .. })) {
-            self.mirrors.settle_rewinds(head);
-        }
-        Ok(self.mirrors.has_settled_rewinds(head))
     }
 }

@@ -129,7 +129,10 @@ fn describe(findings: &Findings) {
     }
     for Forced { time, lost_disks } in &findings.forcings {
         let (time, lost) = (moment::show(*time), lost_disks.join(", "));
-        say!("At {time} the chain's group was forced to go on without the disks of {lost}.");
+        match lost.is_empty() {
+            true => say!("At {time} a host showed that the chain's group had gone back."),
+            false => say!("At {time} the chain's group was forced to go on without the disks of {lost}."),
+        }
     }
     findings.reinstatements.iter().for_each(describe_reinstatement);
     findings.changes.iter().for_each(describe_order);

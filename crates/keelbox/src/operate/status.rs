@@ -24,6 +24,9 @@ use crate::output::{self, say};
 const SHOWN_TENANTS: usize = 40;
 const SHOWN_NODES: usize = 8;
 pub const UNLISTED: &str = "running, and not in the fleet file";
+const UNHEARD: &str = "\
+Until then it takes no new tenant, and its tenants do not boot. Start each host.
+If one is gone for good, `keelbox host revoke` it. `keelbox reinstate --without HOST` boots the tenants meanwhile.";
 const BLANK_LEDGER: &str = "\
 No replica's disk holds the ledger. If this fleet has ever had a tenant, put those disks back, and format nothing.
 If they are gone for good, run `keelbox ledger force`.
@@ -51,13 +54,17 @@ pub struct Whole {
     survey: Survey,
     #[serde(flatten)]
     releases: Releases,
+    /// The hosts that a forced group waits for.
+    unheard_hosts: Vec<String>,
 }
 
 pub async fn gather(admin: &Admin, access: &Access) -> Whole {
     let (mut survey, mut releases) = tokio::join!(admin.survey(), admin.releases());
     name_takers(&mut releases, &access.replicas);
     name_machines(&mut survey.ledger, &access.replicas);
-    Whole { survey, releases }
+    let unheard_hosts =
+        admin.unheard_since_forcing(&survey.ledger).await.iter().map(ToString::to_string).collect();
+    Whole { survey, releases, unheard_hosts }
 }
 
 pub async fn run(admin: &Admin, access: &Access, args: &Args) -> Result<()> {
@@ -65,7 +72,7 @@ pub async fn run(admin: &Admin, access: &Access, args: &Args) -> Result<()> {
     if args.json {
         return output::json(&whole);
     }
-    let Whole { mut survey, releases } = whole;
+    let Whole { mut survey, releases, unheard_hosts } = whole;
     say!("{}\n{}", summary(&survey), versions(&releases, &survey.refusals));
     survey.tenants.sort_by_key(|tenant| {
         (tenant.state.is_well(), !lacks_copies(tenant), tenant.state == State::Serving)
@@ -89,6 +96,12 @@ pub async fn run(admin: &Admin, access: &Access, args: &Args) -> Result<()> {
         let absent =
             Vec::from_iter(group.names(group.to_give_up()).iter().map(|it| machine_in(it).to_owned()));
         say!("\nLedger {}.", give_up_advice(group.group, &absent));
+    }
+    if !unheard_hosts.is_empty() {
+        say!(
+            "\nThe ledger may have lost records, and waits to hear from {}.\n{UNHEARD}",
+            unheard_hosts.join(", ")
+        );
     }
     if survey.ledger.iter().any(is_blank) {
         say!("\n{BLANK_LEDGER}");
@@ -166,7 +179,7 @@ fn forced_line(groups: &[GroupStatus]) -> String {
     }
     let leaders = groups.iter().flat_map(|group| &group.replicas).filter_map(|(_, status)| status.as_ref());
     let unchecked: u64 = leaders.filter(|it| it.state == ReplicaState::Leader).map(|it| it.unchecked).sum();
-    let times = names("without most disks", times.iter().map(String::as_str).collect());
+    let times = names("lost records", times.iter().map(String::as_str).collect());
     format!("\nForced   tenants that have not booted since: {unchecked}{times}")
 }
 

@@ -121,7 +121,7 @@ async fn serve_writes(
         let mut errands = Vec::new();
         queue.recv_many(&mut errands, MAX_ERRANDS).await;
         let writes = errands.iter().flat_map(|errand| &errand.submission.writes);
-        let ending: BTreeSet<_> = writes.filter_map(Write::ends).collect();
+        let ending = incarnation.store.state.lock().ended_by(writes);
         if ending.is_empty() {
             collect_and_propose(incarnation, leader, None, errands).await;
             continue;

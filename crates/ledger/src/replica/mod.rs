@@ -15,6 +15,7 @@ mod group;
 mod hearsay;
 mod incarnation;
 mod inquiries;
+mod landmarks;
 mod leader;
 mod machines;
 mod messages;
@@ -45,7 +46,7 @@ use std::{
 
 pub use config::{ReplicaConfig, Retention};
 use futures::future::join_all;
-use keelbox_ledger_client::witness_protocol::WITNESS_SERVICE;
+use keelbox_ledger_client::witness_protocol::{GREETED_WITNESS_SERVICE, WITNESS_SERVICE};
 use keelbox_machine::{Machine, level::mark};
 use keelbox_seal::{Bundle, Label, Power, Role};
 use keelbox_wire::{Node, Services};
@@ -255,6 +256,7 @@ fn services(groups: &Groups, stopping: &CancellationToken) -> Services {
     }
     serve!(BATCH_SERVICE, &clients_and(Role::Archiver), clients::serve);
     serve!(WITNESS_SERVICE, &[Role::Enclave], witnessing::serve);
+    serve!(GREETED_WITNESS_SERVICE, &[Role::Enclave], witnessing::greet_and_serve);
     serve!(INQUIRY_SERVICE, &clients_and(Role::Ledger), inquiries::serve);
     serve!(messages::CALL_SERVICE, &[Role::Ledger], peers::serve);
     serve!(messages::STREAM_SERVICE, &[Role::Ledger], stream::serve);

@@ -33,6 +33,7 @@ pub(super) fn answer(state: &State, leader: &Leader, read: Read) -> Answer {
             Answer::Heads(state.heads(host.as_ref(), after.as_ref(), limit.min(MAX_PAGE_HEADS)))
         }
         Read::Unchecked { host, after } => Answer::Unchecked(state.unchecked(host.as_ref(), after.as_ref())),
+        Read::Roll { about, asker } => Answer::Roll(Box::new(state.roll(&about, asker.as_ref()))),
         Read::Runs(runs) => {
             let presence = leader.presence.lock();
             Answer::Runs(runs.iter().map(|run| presence.run_state(run)).collect())

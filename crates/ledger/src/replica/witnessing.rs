@@ -7,12 +7,12 @@ use std::{io, sync::Arc};
 
 use futures::future::{select_all, try_join_all};
 use keelbox_chain::{Generation, TenantId};
-use keelbox_ledger_client::Starts;
+use keelbox_ledger_client::{GREETING_DEADLINE, Starts};
 use keelbox_machine::planted::{self, Bug};
 use keelbox_seal::Peer;
 use keelbox_wire::Link;
 use openraft::ReadPolicy;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::{
     group::Group,
@@ -28,6 +28,16 @@ const PAGE_ANCHORS: usize = 8192;
 /// Hands an enclave's link to the witness loop.
 pub(super) async fn serve(group: Arc<Group>, peer: Peer, link: Link) -> io::Result<()> {
     let witness = group.await_incarnation().await?.witness.clone();
+    witness.serve(peer.name, link).await;
+    Ok(())
+}
+
+/// The same, once the witness has that host's landmarks.
+pub(super) async fn greet_and_serve(group: Arc<Group>, peer: Peer, link: Link) -> io::Result<()> {
+    let incarnation = group.await_incarnation().await?;
+    let (link, witness) =
+        (timeout(GREETING_DEADLINE, incarnation.greet(link)).await??, incarnation.witness.clone());
+    drop(incarnation);
     witness.serve(peer.name, link).await;
     Ok(())
 }

@@ -1,4 +1,4 @@
-//! What a group remembers of having been forced to go on without most of its disks.
+//! What a group remembers of having been forced: by an operator, when most of its disks are lost, or by a host's landmark.
 //!
 //! Any head may then lack acknowledged anchors, or whole generations. So the record ends every generation, and each living
 //! chain is **unchecked** until its next fence. That fence needs its maker's word that the holders have been heard.
@@ -7,18 +7,28 @@
 use std::{collections::BTreeSet, ops::Bound};
 
 use keelbox_chain::{FenceKind, Generation, Head, HostName, TenantId, TenantName};
-use keelbox_ledger_client::{ForceId, Forcing};
+use keelbox_ledger_client::{About, ForceId, Forcing, Inventory, Landmark, Roll};
 use keelbox_machine::planted::{self, Bug};
 use serde::{Deserialize, Serialize};
 
 use super::{Change, State};
-use crate::protocol::{MAX_PAGE_HEADS, Write};
+use crate::{
+    Epochs, RollCall, Sentence,
+    protocol::{Answer, MAX_PAGE_HEADS, Rewind, Write},
+};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Forced {
     /// Oldest first. None ever leaves.
     records: Vec<Forcing>,
     pub unchecked: BTreeSet<TenantName>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Rewinds {
+    /// The epochs that landmarks have ended.
+    lost: BTreeSet<ForceId>,
+    roll_call: RollCall,
 }
 
 impl Forced {
@@ -57,12 +67,109 @@ impl State {
         if self.has_recorded(forcing) {
             return;
         }
+        self.force(*forcing, u64::MAX);
+    }
+
+    fn force(&mut self, forcing: Forcing, chains: u64) {
         self.stored.builds.forget_begun();
-        self.stored.forced.records.push(Forcing { time: self.stored.time, ..*forcing });
-        let heads = self.stored.chains.iter().map(|chain| (chain.head.tenant(), chain.head.generation()));
-        for (tenant, generation) in Vec::from_iter(heads) {
+        self.stored.forced.records.push(Forcing { time: self.stored.time, ..forcing });
+        for (tenant, generation) in
+            Vec::from_iter(self.living(chains).map(|it| (it.tenant(), it.generation())))
+        {
             self.doubt(tenant, generation);
         }
+    }
+
+    /// Among the oldest `chains`.
+    fn living(&self, chains: u64) -> impl Iterator<Item = &Head> {
+        self.stored.chains.iter().take(chains as usize).map(|it| &it.head).filter(|it| !it.is_deleted())
+    }
+
+    fn epochs(&self) -> Epochs {
+        Epochs::new(self.stored.forced.records.iter().map(|it| it.id), self.stored.rewinds.lost.clone())
+    }
+
+    /// `None` just after an election.
+    pub(crate) fn landmark(&self) -> Option<Landmark> {
+        let timeline = &self.stored.timeline;
+        Some(Landmark {
+            entry: timeline.milestone(timeline.end().checked_sub(1)?)?,
+            since: self.stored.forced.newest(),
+        })
+    }
+
+    pub(crate) fn judge(&self, landmarks: &[Landmark], is_confirmed: bool) -> Sentence {
+        self.epochs().judge(&self.stored.timeline, landmarks, is_confirmed)
+    }
+
+    /// The tenants whose generations these writes would end, and which must therefore be closed.
+    pub(crate) fn ended_by<'a>(&self, writes: impl Iterator<Item = &'a Write>) -> BTreeSet<TenantId> {
+        let mut ending = BTreeSet::new();
+        for write in writes {
+            match write {
+                Write::Rewound(rewind) if self.is_news(rewind) => {
+                    ending.extend(self.living(rewind.chains).map(Head::tenant))
+                }
+                _ => ending.extend(write.ends()),
+            }
+        }
+        ending
+    }
+
+    fn is_news(&self, rewind: &Rewind) -> bool {
+        let epochs = self.epochs();
+        !rewind.ends.iter().all(|it| epochs.has_ended(it))
+    }
+
+    /// Unlike an operator's forcing, this comes while the witnesses are at work. So it needs a close, as any bar does.
+    pub(super) fn record_rewind(&mut self, rewind: &Rewind, has_witnesses: bool) -> Answer {
+        if !self.is_news(rewind) {
+            return Answer::Flag(false);
+        }
+        if has_witnesses && !self.living(rewind.chains).all(|it| self.stored.closure.lets_end(it.tenant())) {
+            return Answer::NotClosed;
+        }
+        self.stored.rewinds.lost.extend(&rewind.ends);
+        self.force(
+            Forcing { id: rewind.id, lost: Default::default(), time: Default::default() },
+            rewind.chains,
+        );
+        Answer::Flag(true)
+    }
+
+    /// Only the first group enrols hosts.
+    fn listed_hosts(&self) -> BTreeSet<HostName> {
+        let holders = self.by_host.keys().filter(|it| self.has_copy_on(it));
+        holders.chain(&self.stored.hosts.enrolled).cloned().collect()
+    }
+
+    pub(super) fn take_inventory(&mut self, inventory: &Inventory) -> Answer {
+        let mut roll_call = std::mem::take(&mut self.stored.rewinds.roll_call);
+        roll_call.take(self.stored.forced.newest(), || self.listed_hosts(), &self.stored.revoked, inventory);
+        self.stored.rewinds.roll_call = roll_call;
+        Answer::Flag(true)
+    }
+
+    pub(crate) fn roll(&self, about: &About, asker: Option<&HostName>) -> Roll {
+        let (roll_call, revoked, newest) =
+            (&self.stored.rewinds.roll_call, &self.stored.revoked, self.stored.forced.newest());
+        let kept = match about {
+            About::Name(name) => {
+                let stands = |(host, tenant): &(&HostName, TenantId)| {
+                    !revoked.contains(*host) && self.chain(*tenant).is_none()
+                };
+                roll_call
+                    .keepers_of(name)
+                    .filter(stands)
+                    .map(|(host, tenant)| (host.clone(), name.clone(), tenant))
+                    .collect()
+            }
+            About::Keeper(host) => {
+                roll_call.kept_by(host).map(|(name, tenant)| (host.clone(), name.clone(), *tenant)).collect()
+            }
+            About::Nothing => Vec::new(),
+        };
+        Roll { newest, unheard: roll_call.unheard(newest, || self.listed_hosts(), revoked, asker), kept }
     }
 
     pub(crate) fn is_unchecked(&self, head: &Head) -> bool {

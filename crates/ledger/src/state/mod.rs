@@ -25,7 +25,7 @@ use chain::Terms;
 pub use changes::{Change, Table};
 pub use closure::Closure;
 use foldhash::fast::FixedState;
-use forcing::Forced;
+use forcing::{Forced, Rewinds};
 use keelbox_chain::{
     Digest, FenceKind, Generation, Head, HostName, Record, Rejection, TenantId, TenantName, Version,
 };
@@ -136,6 +136,8 @@ pub(crate) struct Stored {
     /// Empty before level 9.
     #[serde(deserialize_with = "absent_in_old_formats")]
     pub builds: Builds,
+    #[serde(deserialize_with = "absent_in_old_formats")]
+    rewinds: Rewinds,
 }
 
 impl Stored {
@@ -343,6 +345,8 @@ impl State {
                 chain.head.clone()
             })),
             Write::Doubt(tenant, generation) => Answer::Flag(self.doubt(*tenant, *generation)),
+            Write::Rewound(rewind) => self.record_rewind(rewind, command.has_witnesses),
+            Write::Inventory(inventory) => self.take_inventory(inventory),
             Write::RevokeUnsigned(host) => self.revoke(host),
             Write::Revoke(order, Some(known))
                 if !self.stored.revoked.is_subset(known) && !self.stored.revoked.contains(&order.host) =>

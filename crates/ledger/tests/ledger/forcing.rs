@@ -1,14 +1,17 @@
 //! An administrator forces a group that has lost most of its disks to go on.
 
-use keelbox_chain::{FenceKind, Rejection};
+use keelbox_chain::{FenceKind, Milestone, Rejection};
 use keelbox_ledger::Writer;
-use keelbox_ledger_client::{Client, ClientConfig, Forbidden, ForceId, Verdict, Waiver};
+use keelbox_ledger_client::{
+    Client, ClientConfig, Doorstep, Forbidden, ForceId, Greeting, Landmark, StartId, Verdict, Waiver,
+    directory::service_of, witness_protocol::GREETED_WITNESS_SERVICE,
+};
 use keelbox_machine::{
     memory::MemoryDisk,
     planted::{Bug, plant},
 };
-use keelbox_seal::Role;
-use tokio::time::sleep;
+use keelbox_seal::{Peer, Role};
+use tokio::time::{sleep, timeout};
 
 use crate::{
     cluster::{Cluster, millis, never, seconds, soon},
@@ -46,6 +49,15 @@ impl Cluster {
         emptied.iter().for_each(|&member| self.members[member].disk = MemoryDisk::new(0));
         self.start_all().await;
         sleep(seconds(2)).await;
+    }
+
+    /// The witness's start, if it lets the link in.
+    async fn greet(&self, member: usize, greeting: Greeting) -> Option<StartId> {
+        let (to, service) = (&self.layout.replicas[member], service_of(GREETED_WITNESS_SERVICE, 0));
+        let (node, peer) = (self.node(Peer::new(Role::Enclave, "host")), Peer::new(Role::Ledger, &to.name));
+        let mut doorstep = Doorstep::new(node.connect(&to.address, &peer, &service).await.unwrap());
+        doorstep.say(&greeting).await.unwrap();
+        timeout(seconds(1), doorstep.hear()).await.ok()?.ok()
     }
 
     /// `writer`, gone back to the ledger's head.
@@ -155,4 +167,32 @@ async fn a_power_cut_after_an_order_leaves_the_group_waiting_or_with_its_record(
     plant(Some(Bug::ForceIsNotRecorded));
     assert!(serves_unrecorded_after_some_power_cut().await);
     plant(None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_landmark_forces_once_and_no_witness_takes_its_host_before_that() {
+    let cluster = Cluster::new().await;
+    let writer = cluster.create("t").await;
+    let lost = |author| Landmark {
+        entry: Milestone { index: 1 << 30, author: [author; 4] },
+        since: ForceId::default(),
+    };
+    let greeting = |landmarks, known| Greeting { landmarks, known };
+    for member in 0..3 {
+        let start = cluster.greet(member, greeting(Vec::new(), None)).await.unwrap();
+        assert_eq!(cluster.greet(member, greeting(vec![lost(1)], None)).await, None);
+        assert_eq!(cluster.greet(member, greeting(vec![lost(1)], Some(start))).await, Some(start));
+    }
+    assert_eq!(cluster.client.unchecked(0, None).await, []);
+
+    for author in [1, 2] {
+        let (_, host) = cluster.host("host", author);
+        soon(host.hosts()).await;
+        host.learn_landmarks(&[(0, lost(author))]);
+        assert!(!soon(host.confirm(0, writer.head.tenant(), writer.head.generation())).await);
+        assert_eq!(cluster.status(cluster.leader(0).unwrap(), 0).forcings.len(), 1);
+    }
+    for member in 0..3 {
+        assert!(cluster.greet(member, greeting(vec![lost(1)], None)).await.is_some());
+    }
 }

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use super::{Branches, Seen};
-use crate::host::Host;
+use crate::{Mirrors, host::Host};
 
 const CHECKS_AT_ONCE: usize = 256;
 /// The least time between two checks of a whole group, however its links flap.
@@ -89,6 +89,13 @@ impl Seen {
         if !lost.is_empty() {
             table.lost.insert(name, lost);
         }
+    }
+}
+
+impl Mirrors {
+    /// Checks every head that was seen of a group's tenants, which brings [`Seen::lost`] up to date for those.
+    pub async fn check_group(&self, group: usize) {
+        self.host.check_group(group).await;
     }
 }
 

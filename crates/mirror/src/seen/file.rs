@@ -24,7 +24,7 @@ use std::{
 
 use keelbox_chain::{Head, HostName, Lineage, Milestone, TenantId};
 use keelbox_ledger_client::Client;
-use keelbox_machine::{File, Machine, Open};
+use keelbox_machine::{File, Machine, Open, level::Level};
 use keelbox_seal::{FleetKey, HostKey};
 use keelbox_store::Store;
 use parking_lot::Mutex;
@@ -35,8 +35,8 @@ use tokio::{
 
 use super::{
     Memo, Named, Rests, Seen,
-    memo::{Settled, Voids},
-    roll_call::RollCall,
+    level8::{RollCall, Settled},
+    memo::Voids,
 };
 
 const FORMAT: u8 = 2;
@@ -114,7 +114,7 @@ impl HeadsFile {
         if let Some((ledger, key)) = self.memos.get() {
             let signed = memos.iter().rev().filter_map(|entry| entry.split_first_chunk());
             let authentic = signed.filter(|(mac, bytes)| key.has_tagged(bytes, mac));
-            let newest_first = authentic.flat_map(|(_, bytes)| postcard::from_bytes::<Memo>(bytes));
+            let newest_first = authentic.flat_map(|(_, bytes)| Memo::decode(bytes));
             for (age, mut memo) in newest_first.enumerate() {
                 for (name, voids) in std::mem::take(&mut memo.voids) {
                     self.voids.lock().entry(name).or_insert(voids);
@@ -125,6 +125,11 @@ impl HeadsFile {
                 self.roll_call.lock().answered.append(&mut memo.answered);
                 // Each memo has all the milestones that still matter.
                 memo.milestones.retain(|_| age == 0);
+                memo.landmarks.retain(|_| age == 0);
+                // A ledger that has gone back may not know the level, and no fence need have been made at it.
+                if !memo.landmarks.is_empty() {
+                    self.machine.levels.hear_at_least(Level::NINE);
+                }
                 memo.teach(ledger);
             }
         }
@@ -271,7 +276,7 @@ impl HeadsFile {
         news.hosts.retain(|host, address| appending.memo.hosts.get(host) != Some(address));
         news.voids.retain(|name, voids| appending.memo.voids.get(name) != Some(voids));
         news.settled.retain(|tenant, lost| appending.memo.settled.get(tenant) != Some(lost));
-        let body = postcard::to_stdvec(&news).expect("a memo can be encoded");
+        let body = news.encode();
         let entry = [&[MEMO_TAG][..], &key.tag(&body), &body].concat();
         let bytes = postcard::to_stdvec(&entry).expect("bytes can be encoded");
         if memo != appending.memo && self.write_at(&*appending.file, &bytes, appending.len).is_ok() {

@@ -10,10 +10,10 @@
 mod before_eras;
 mod check;
 mod file;
+mod level8;
 mod memo;
 mod others;
 mod rests;
-mod roll_call;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -30,10 +30,7 @@ pub use self::{
     file::{HeadsFile, entries as saved_heads},
     rests::Rests,
 };
-pub(crate) use self::{
-    memo::{MEMO_SERVICE, Memo},
-    others::{LineageLinks, lineage_links},
-};
+pub(crate) use self::{memo::Memo, others::Lenders};
 
 /// The end of each branch of one tenant. No one of them is proved to descend from another. A check shares them.
 type Branches = Arc<Vec<Lineage>>;

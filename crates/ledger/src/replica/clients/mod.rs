@@ -21,6 +21,7 @@ use keelbox_chain::Owner;
 use keelbox_ledger_client::Reading;
 use keelbox_seal::{Peer, Role};
 use keelbox_wire::Link;
+use parking_lot::Mutex;
 use tokio::{
     sync::{mpsc, oneshot, watch},
     time::{Instant, timeout},
@@ -31,7 +32,7 @@ use super::{
     incarnation::Incarnation,
     leader::{Leader, Written},
 };
-use crate::protocol::{Answer, Batch, MAX_BATCHES, Read, ToClient, ToReplica};
+use crate::protocol::{Answer, Batch, MAX_BATCHES, Read, Tenure, ToClient, ToReplica};
 
 /// The time that a client has to open its link.
 const OPEN_DEADLINE: Duration = Duration::from_secs(10);
@@ -78,6 +79,7 @@ pub(super) async fn serve(group: Arc<Group>, peer: Peer, link: Link) -> io::Resu
         number,
         is_serving: false.into(),
         probes: watch::Sender::new(0),
+        passed: Mutex::default(),
     };
     let (anchor_arrivals, anchors, anchor_replies) = connection.lane();
     let (general_arrivals, general, general_replies) = connection.lane();
@@ -101,6 +103,8 @@ struct Connection<'a> {
     is_serving: AtomicBool,
     /// The newest probe.
     probes: watch::Sender<u64>,
+    /// The edition of its host's landmarks that was last judged, and under which tenure.
+    passed: Mutex<Option<(Tenure, u64)>>,
 }
 
 /// One lane's batches that the leader has, oldest first.

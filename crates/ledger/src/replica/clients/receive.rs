@@ -2,6 +2,7 @@
 
 use std::{io, time::Duration};
 
+use keelbox_ledger_client::MAX_LANDMARKS;
 use keelbox_seal::Role;
 use keelbox_wire::Receiver;
 use tokio::{
@@ -52,6 +53,18 @@ impl Connection<'_> {
                 }
                 Ok(ToReplica::Decrees(_)) => {
                     return Err(io::Error::other("only a host may give decrees back"));
+                }
+                Ok(ToReplica::Landmarks { edition, landmarks }) => {
+                    if self.peer.role != Role::Enclave || landmarks.len() > MAX_LANDMARKS {
+                        return Err(io::Error::other("only a host may give landmarks, and only a few"));
+                    }
+                    // A tenure that ends first takes no more batches, and the next one is given these again.
+                    if let Some(leader) = leader
+                        && self.incarnation.judge_landmarks(&leader, &landmarks).await.is_some()
+                    {
+                        *self.passed.lock() = Some((leader.tenure, edition));
+                    }
+                    continue;
                 }
                 Ok(ToReplica::Probe { id, unreachable }) => {
                     self.probes.send_replace(id);

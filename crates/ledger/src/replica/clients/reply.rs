@@ -3,9 +3,7 @@
 use std::{io, pin::Pin};
 
 use futures::FutureExt;
-use keelbox_chain::Milestone;
-use keelbox_ledger_client::Reading;
-use keelbox_machine::level::Level;
+use keelbox_ledger_client::{Landmark, Reading};
 use keelbox_seal::{Power, Role};
 use keelbox_wire::Sender;
 use tokio::time::{Instant, MissedTickBehavior};
@@ -18,6 +16,9 @@ use crate::{
 
 /// Replies are gathered into one write up to this size.
 const FLUSH_BYTES: usize = 64 << 10;
+
+/// The last entry, and the edition of the host's landmarks that this leader has judged.
+type Progress = (Landmark, Option<u64>);
 
 impl Connection<'_> {
     pub(super) async fn reply(
@@ -86,19 +87,21 @@ impl Connection<'_> {
     fn tell_milestone(
         &self,
         sender: &mut Sender<ToClient>,
-        told: &mut Option<(Instant, Milestone)>,
+        told: &mut Option<(Instant, Progress)>,
     ) -> io::Result<()> {
         let is_due = self.peer.role == Role::Enclave
             && sender.buffered_bytes() > 0
-            && told.is_none_or(|(at, _)| at.elapsed() >= HEARTBEAT)
-            && self.incarnation.leader.borrow().is_some()
-            && self.incarnation.group.process.machine.levels.allow(Level::EIGHT);
+            && told.is_none_or(|(at, _)| at.elapsed() >= HEARTBEAT);
         let newest = || {
-            let timeline = &self.incarnation.store.state.lock().stored.timeline;
-            timeline.milestone(timeline.end().checked_sub(1)?)
+            let tenure = self.incarnation.leader.borrow().as_ref()?.tenure;
+            let passed = self.passed.lock().filter(|(under, _)| *under == tenure).map(|(_, edition)| edition);
+            Some((self.incarnation.store.state.lock().landmark()?, passed))
         };
         match is_due.then(newest).flatten().filter(|it| told.is_none_or(|(_, last)| last != *it)) {
-            Some(news) => sender.feed(&ToClient::Reached(told.insert((Instant::now(), news)).1)),
+            Some(news) => sender.feed(&match told.insert((Instant::now(), news)).1 {
+                (landmark, Some(edition)) => ToClient::Passed { edition, landmark },
+                (landmark, None) => ToClient::Reached(landmark.entry),
+            }),
             None => Ok(()),
         }
     }

@@ -7,6 +7,7 @@ use futures::{
     future::{maybe_done, ready},
 };
 use keelbox_chain::{Record, Rejection, TenantName};
+use keelbox_ledger_client::MAX_KEPT;
 use keelbox_seal::{Decree, Power, Role};
 use tokio::sync::mpsc;
 
@@ -104,6 +105,9 @@ impl Connection<'_> {
             (role, Op::Write(Write::RaiseLevel(level))) => {
                 role.may(Power::Operate)
                     && *level <= self.incarnation.group.process.machine.levels.standing().newest
+            }
+            (role, Op::Write(Write::Inventory(it))) => {
+                role == Role::Enclave && self.peer.name == it.host.as_str() && it.kept.len() <= MAX_KEPT
             }
             (role, Op::Write(Write::NoteBilled(host, billed))) => {
                 role == Role::Enclave

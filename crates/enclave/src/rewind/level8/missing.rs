@@ -1,7 +1,7 @@
 //! What other hosts have said of tenants that the ledger has lost altogether.
 //!
 //! A report stands until its keeper ends it, the ledger has the tenant again, or the keeper is revoked. Silence ends
-//! nothing, since the keeper may be down with the only copy. So reports are [saved](super::saved), and passed on while
+//! nothing, since the keeper may be down with the only copy. So reports are [saved](crate::rewind::saved), and passed on while
 //! their keeper is silent.
 
 use std::{
@@ -11,43 +11,27 @@ use std::{
 };
 
 use futures::future::join_all;
-use keelbox_chain::{Head, HostName, TenantId, TenantName};
+use keelbox_chain::{HostName, RunId, TenantName};
+use keelbox_ledger_client::HostInfo;
 use keelbox_seal::{Peer, Role};
 use keelbox_wire::{Services, rpc};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use tokio::{
     sync::{Notify, SetOnce},
     time::{Instant, sleep, timeout},
 };
 
-use super::{
-    LEDGER_WENT_BACK,
-    alarm::{REPEAT, pass_on},
+use crate::{
+    Env, Error,
+    rewind::{
+        Sighting,
+        alarm::{self, Alarm, REPEAT},
+    },
 };
-use crate::{Env, Error, ledger_out_of_reach};
 
-pub(super) const SERVICE: &str = "missing-tenants";
+pub(in crate::rewind) const SERVICE: &str = "missing-tenants";
 /// A keeper that has not repeated a report for this long is asked whether it stands.
 const STALE: Duration = REPEAT.saturating_mul(2);
-
-/// `keeper` has seen this tenant alive. If the ledger then does not know it, the ledger has gone back.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Sighting {
-    pub name: TenantName,
-    pub tenant: TenantId,
-    pub keeper: HostName,
-}
-
-impl Sighting {
-    /// Those of the hosts' answers that count. A keeper's own word replaces what others have heard from it.
-    pub fn standing(answers: &BTreeMap<HostName, Vec<Self>>) -> BTreeSet<&Self> {
-        let all = answers.iter().flat_map(|(host, sightings)| sightings.iter().map(move |it| (host, it)));
-        all.filter(|(host, it)| it.keeper == **host || !answers.contains_key(&it.keeper))
-            .map(|(_, it)| it)
-            .collect()
-    }
-}
 
 #[derive(Default)]
 pub(crate) struct Reports {
@@ -55,13 +39,13 @@ pub(crate) struct Reports {
     by_name: Mutex<BTreeMap<TenantName, BTreeMap<Sighting, Instant>>>,
     heard: Notify,
     /// One has come or gone.
-    pub(super) changed: Notify,
+    pub(in crate::rewind) changed: Notify,
     /// Those of earlier processes have been read.
     loaded: SetOnce<()>,
 }
 
 impl Reports {
-    pub(super) fn hear(&self, sightings: impl IntoIterator<Item = Sighting>) {
+    pub(in crate::rewind) fn hear(&self, sightings: impl IntoIterator<Item = Sighting>) {
         let (mut by_name, now) = (self.by_name.lock(), Instant::now());
         for sighting in sightings {
             if by_name.entry(sighting.name.clone()).or_default().insert(sighting, now).is_none() {
@@ -71,16 +55,16 @@ impl Reports {
         self.heard.notify_one();
     }
 
-    pub(super) fn begin_with(&self, saved: BTreeSet<Sighting>) {
+    pub(in crate::rewind) fn begin_with(&self, saved: BTreeSet<Sighting>) {
         self.hear(saved);
         self.loaded.set(()).expect("the file is read once");
     }
 
-    pub(super) fn all(&self) -> BTreeSet<Sighting> {
+    pub(in crate::rewind) fn all(&self) -> BTreeSet<Sighting> {
         self.by_name.lock().values().flat_map(BTreeMap::keys).cloned().collect()
     }
 
-    fn named(&self, name: &TenantName) -> Vec<Sighting> {
+    pub(in crate::rewind) fn named(&self, name: &TenantName) -> Vec<Sighting> {
         self.by_name.lock().get(name).into_iter().flat_map(BTreeMap::keys).cloned().collect()
     }
 
@@ -100,7 +84,7 @@ impl Reports {
     }
 }
 
-pub(super) fn register(env: &Arc<Env>, services: &mut Services) {
+pub(in crate::rewind) fn register(env: &Arc<Env>, services: &mut Services) {
     let env = env.clone();
     services.add(SERVICE, &[Role::Enclave], move |_, link| {
         let env = env.clone();
@@ -143,27 +127,29 @@ pub(super) async fn follow_up(env: Arc<Env>) {
     }
 }
 
+/// Repeats the reports of a keeper that does not answer, once to each process. One that has started since would deny the tenants.
+async fn pass_on(env: &Env, missing: Vec<Sighting>, told: &mut BTreeSet<RunId>) {
+    let (Ok(hosts), links) = (
+        timeout(REPEAT, env.ledger.hosts()).await,
+        rpc::Clients::<Alarm, ()>::new(&env.node, alarm::SERVICE),
+    ) else {
+        return;
+    };
+    let is_new = |it: &&HostInfo| {
+        it.owner.host != env.me.host && !it.revoked && it.silence < REPEAT && !told.contains(&it.owner.run)
+    };
+    let tell = async |HostInfo { owner, .. }: &HostInfo| {
+        let link = links.at(&owner.address, &Peer::new(Role::Enclave, owner.host.as_str()));
+        link.call(Alarm { heads: Vec::new(), missing: missing.clone() }, REPEAT)
+            .await
+            .ok()
+            .map(|()| owner.run)
+    };
+    let calls: Vec<_> = hosts.iter().filter(is_new).map(tell).collect();
+    told.extend(join_all(calls).await.into_iter().flatten());
+}
+
 impl Env {
-    fn sighting(&self, head: &Head) -> Sighting {
-        Sighting { name: head.descriptor().name.clone(), tenant: head.tenant(), keeper: self.me.host.clone() }
-    }
-
-    /// The tenants that this host's own checks have found the ledger not to know.
-    pub(super) fn found_missing(&self) -> Vec<Sighting> {
-        let lost = self.mirrors.seen().lost();
-        lost.iter()
-            .filter(|it| it.refuses && it.in_ledger.is_none())
-            .map(|it| self.sighting(&it.head))
-            .collect()
-    }
-
-    /// The living tenants of these names that this host has seen or been told of. It needs no ledger.
-    pub fn sightings(&self, names: &[TenantName]) -> Vec<Sighting> {
-        let seen = names.iter().flat_map(|name| self.mirrors.seen().named(name));
-        let own = seen.filter(|it| !it.head().is_deleted()).map(|it| self.sighting(it.head()));
-        own.chain(names.iter().flat_map(|name| self.reports.named(name))).collect()
-    }
-
     pub fn reported_by(&self, keeper: &HostName) -> Vec<Sighting> {
         self.reports.all().into_iter().filter(|it| it.keeper == *keeper).collect()
     }
@@ -171,21 +157,9 @@ impl Env {
     /// For a name that has no living tenant in the ledger: fails if another host has reported one that it should have.
     pub(super) async fn require_not_missing(&self, name: &TenantName) -> Result<(), Error> {
         self.reports.loaded.wait().await;
-        for Sighting { tenant, keeper, .. } in self.reports.named(name) {
-            let is_known = async {
-                match self.ledger.head(name).await {
-                    Some(head) => {
-                        head.tenant() == tenant || self.ledger.head_of(name, tenant).await.is_some()
-                    }
-                    None => false,
-                }
-            };
-            if !timeout(self.limits.boot_wait, is_known).await.map_err(|_| ledger_out_of_reach())? {
-                return Err(Error::Refused(format!(
-                    "{LEDGER_WENT_BACK}: it has lost this tenant, which {keeper} keeps"
-                )));
-            }
-            self.reports.end(|it, _| it.tenant == tenant);
+        for sighting in self.reports.named(name) {
+            self.require_in_ledger(&sighting).await?;
+            self.reports.end(|it, _| it.tenant == sighting.tenant);
         }
         Ok(())
     }

@@ -8,8 +8,7 @@ use keelbox_machine::Backoff;
 use keelbox_seal::{Peer, Role};
 use tokio::time::timeout;
 
-use super::alarm::REPEAT;
-use crate::{Env, Error, ledger_out_of_reach};
+use crate::{Env, Error, ledger_out_of_reach, rewind::alarm::REPEAT};
 
 const RETRY: Backoff = Backoff::new(Duration::from_millis(250), Duration::from_secs(2));
 
@@ -39,7 +38,7 @@ impl Env {
     }
 
     async fn call_the_roll(&self, group: usize) -> BTreeSet<HostName> {
-        if !self.ledger.has_gone_back(group).await {
+        if !self.is_at_level_8() || !self.ledger.has_gone_back(group).await {
             return BTreeSet::new();
         }
         let lost = self.ledger.lost_milestones(group);

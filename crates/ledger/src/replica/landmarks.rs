@@ -1,0 +1,61 @@
+//! Judging a host's landmarks, before anything else is taken from its link.
+//!
+//! A leader that lacks one records a forcing. A witness only waits, until it has the entry or that record.
+
+use std::io;
+
+use keelbox_ledger_client::{Doorstep, ForceId, Greeting, Landmark, protocol::Rewind};
+use keelbox_wire::Link;
+use tokio::time::sleep;
+
+use super::{incarnation::Incarnation, leader::Leader, rounds::ASK_AGAIN};
+use crate::{
+    Sentence,
+    protocol::{Answer, Write},
+};
+
+impl Incarnation {
+    /// `None` if the tenure ends first.
+    pub async fn judge_landmarks(&self, leader: &Leader, landmarks: &[Landmark]) -> Option<()> {
+        let mut is_confirmed = false;
+        loop {
+            let sentence = self.store.state.lock().judge(landmarks, is_confirmed);
+            match sentence {
+                Sentence::Pass => return Some(()),
+                Sentence::Confirm => is_confirmed = leader.submit(Vec::new()).await.ok().map(|_| true)?,
+                Sentence::Force(ends) => {
+                    let id = ForceId(self.group.process.machine.random());
+                    let chains = self.store.state.lock().chains() as u64;
+                    let write = Write::Rewound(Rewind { id, ends, chains });
+                    if leader.submit_collected(vec![write], Vec::new()).await.ok()? == [Answer::Flag(true)] {
+                        tracing::warn!(
+                            group = self.group.number,
+                            "a host has shown that the group has gone back"
+                        );
+                    }
+                }
+            }
+        }
+    }
+
+    /// Returns the link once its host may count on this start's testimony.
+    pub async fn greet(&self, link: Link) -> io::Result<Link> {
+        let mut doorstep = Doorstep::new(link);
+        let Greeting { landmarks, known } = doorstep.hear().await?;
+        if known != Some(self.start) {
+            while self.store.state.lock().judge(&landmarks, false) != Sentence::Pass {
+                sleep(ASK_AGAIN).await;
+            }
+            // The state has a forcing a moment before the witness has what that changed. One that is starting has that before it testifies.
+            let applied = self.store.state.lock().stored.applied.map(|it| it.index);
+            if let Some(raft) = self.raft.get() {
+                raft.wait(None)
+                    .applied_index_at_least(applied, "greeting")
+                    .await
+                    .map_err(io::Error::other)?;
+            }
+        }
+        doorstep.say(&self.start).await?;
+        Ok(doorstep.enter())
+    }
+}
