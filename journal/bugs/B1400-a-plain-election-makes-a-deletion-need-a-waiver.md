@@ -14,8 +14,14 @@ Only a leader knows whom it has heard. So after any election, a holder that was 
 
 ## Fix
 
-None: this is open, and no fix was tried. The log would have to record when each host was last heard, and when most of a group last started together.
+The log now names the members' starts, and the hosts that its leaders have heard (`ledger/src/rewinds/muster.rs`). It forgets those hosts when most of the starts change at once, since only then can the group have gone back. A holder that it still names needs no waiver.
+
+One start that runs on is not enough. It may have been behind while the rest committed entries and lost them.
 
 ## Test
 
-`pytest tests/clients -k B1400`, which is expected to fail.
+`pytest tests/clients -k B1400`. Those of B46 and B120 show that a rewind still needs the waiver.
+
+## Cost
+
+One entry when a replica restarts or a group first hears a host. A leader looks every 50 ms, so two restarts within that time count as one of most of the group, and the waiver is then needed as before.

@@ -95,7 +95,7 @@ def test_a_clone_whose_host_is_killed_leaves_no_files(labs: Labs, is_twice: bool
     lab.admin(*order)
 
 
-@pytest.mark.bug("B1400", open="it needs --without")
+@pytest.mark.bug("B1400")
 def test_a_deletion_needs_no_waiver_after_a_plain_election(labs: Labs) -> None:
     lab = labs.start("--copies=1", hosts=2)
     tenant = create(lab, "late", "--host", "host-0")

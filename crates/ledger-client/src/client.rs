@@ -237,6 +237,11 @@ impl Client {
         self.read_flag(name, Read::HasOrigin(mark)).await
     }
 
+    /// From level 9 on. Whether the name's group has heard `host` since it could last have gone back.
+    pub async fn has_mustered(&self, name: &TenantName, host: HostName) -> bool {
+        self.read_flag(name, Read::Mustered(host)).await
+    }
+
     async fn read_flag(&self, name: &TenantName, read: Read) -> bool {
         let flag = |answer| match answer {
             Answer::Flag(flag) => Ok(flag),

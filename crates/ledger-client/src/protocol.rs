@@ -388,6 +388,8 @@ pub enum Write {
     Rewound(Rewind),
     /// From level 9 on, and only from that host.
     Inventory(Box<Inventory>),
+    /// From level 9 on, and a leader's own. The members' starts that it knows, and hosts that it has heard.
+    Muster(Starts, Vec<HostName>),
 }
 
 /// A forcing that a leader makes by itself, since a host has shown that the group has gone back.
@@ -449,6 +451,7 @@ impl Write {
         matches!(
             self,
             Self::Rewound(_)
+                | Self::Muster(..)
                 | Self::Close(_)
                 | Self::Collected(..)
                 | Self::Rows(..)
@@ -506,6 +509,8 @@ pub enum Read {
         about: About,
         asker: Option<HostName>,
     },
+    /// From level 9 on. Whether a leader has heard this host since most of the group last started together.
+    Mustered(HostName),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -50,12 +50,17 @@ impl Admin {
     }
 
     /// The holders that may have writes which the ledger has lost, with no running node able to tell. They do not answer, they
-    /// have been silent since before the ledger's leader was elected, and they are enough to have acknowledged a write.
+    /// have been silent since before most of the group last started together, and they are enough to have acknowledged a write.
     pub(crate) async fn unheard_holders(&self, head: &Head) -> Result<Vec<HostName>> {
         let descriptor = head.descriptor();
         let heard = self.of_ledger(self.ledger.heard_by(self.ledger.group_of(&descriptor.name))).await?;
         let mut unheard = Vec::from_iter(descriptor.holders().cloned());
         unheard.retain(|host| heard.iter().all(|it| it.host != *host));
+        for host in unheard.clone().into_iter().filter(|_| self.has_rolls()) {
+            if self.of_ledger(self.ledger.has_mustered(&descriptor.name, host.clone())).await? {
+                unheard.retain(|it| *it != host);
+            }
+        }
         let mut places = self.places([head].into_iter(), &[]);
         places.retain(|place| unheard.contains(&place.host));
         let answers = self.lost(&places, Some(std::slice::from_ref(&descriptor.name)), QUESTION).await;

@@ -24,7 +24,7 @@ pub(super) fn is_kept(keeper: &HostName, name: &TenantName) -> Error {
 }
 
 impl Admin {
-    fn has_rolls(&self) -> bool {
+    pub(super) fn has_rolls(&self) -> bool {
         self.machine.levels.allow(Level::NINE)
     }
 

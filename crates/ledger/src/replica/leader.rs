@@ -157,6 +157,7 @@ async fn lead(incarnation: &Incarnation, raft: &Raft, term: Term) -> io::Result<
             leader: &leader,
             last_entry: now,
             last_enrolment: now,
+            is_muster_due: true,
             stamped: (now, logged),
             decrees_shared,
             level_told: Level::FIRST,
@@ -232,6 +233,8 @@ struct Proposer<'a> {
     leader: &'a Leader,
     last_entry: Instant,
     last_enrolment: Instant,
+    /// The first round has one, so no read is answered from the last leader's.
+    is_muster_due: bool,
     /// When an entry last moved the log's time, and to what.
     stamped: (Instant, LedgerTime),
     decrees_shared: usize,
@@ -272,7 +275,8 @@ impl Proposer<'_> {
                         return Ok(());
                     }
                     self.leader.presence.lock().tick(TICK);
-                    is_time_due = self.is_time_due();
+                    self.is_muster_due = self.muster().is_some();
+                    is_time_due = self.is_time_due() || self.is_muster_due;
                 }
                 Some(first) = queue.recv(), if !next.is_full() => next.add(first),
             }
@@ -308,6 +312,7 @@ impl Proposer<'_> {
         // Their answers come last, and go to nobody.
         round.writes.extend(self.incarnation.missing_decrees());
         round.writes.extend(self.enrolment());
+        round.writes.extend(mem::take(&mut self.is_muster_due).then(|| self.muster()).flatten());
         let forcings = self.incarnation.owed();
         if round.writes.is_empty() && !self.is_time_due() && forcings.is_empty() {
             return Ok(read_index(self.raft));
@@ -352,6 +357,14 @@ impl Proposer<'_> {
         let new = presence.hosts().filter(|it| !state.stored.hosts.enrolled.contains(*it));
         let new = Vec::from_iter(new.cloned());
         (!new.is_empty()).then_some(Write::Enrol(new))
+    }
+
+    /// A write with the starts and the hosts that the log has yet to name.
+    fn muster(&self) -> Option<Write> {
+        let starts = self.incarnation.recovery.lock().starts().clone();
+        let (state, presence) = (self.incarnation.store.state.lock(), self.leader.presence.lock());
+        let hosts = state.stored.rewinds.muster.news(&starts, presence.hosts())?;
+        (state.stored.level >= Level::NINE).then_some(Write::Muster(starts, hosts))
     }
 
     /// A new fleet begins at its own release's level, and so has no upgrade to finish. A forced group may be as

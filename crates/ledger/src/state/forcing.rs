@@ -15,6 +15,7 @@ use super::{Change, State};
 use crate::{
     Epochs, RollCall, Sentence,
     protocol::{Answer, MAX_PAGE_HEADS, Rewind, Write},
+    rewinds::Muster,
 };
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -25,10 +26,11 @@ pub(super) struct Forced {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct Rewinds {
+pub(crate) struct Rewinds {
     /// The epochs that landmarks have ended.
     lost: BTreeSet<ForceId>,
     roll_call: RollCall,
+    pub muster: Muster,
 }
 
 impl Forced {

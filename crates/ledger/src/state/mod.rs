@@ -137,7 +137,7 @@ pub(crate) struct Stored {
     #[serde(deserialize_with = "absent_in_old_formats")]
     pub builds: Builds,
     #[serde(deserialize_with = "absent_in_old_formats")]
-    rewinds: Rewinds,
+    pub rewinds: Rewinds,
 }
 
 impl Stored {
@@ -347,6 +347,10 @@ impl State {
             Write::Doubt(tenant, generation) => Answer::Flag(self.doubt(*tenant, *generation)),
             Write::Rewound(rewind) => self.record_rewind(rewind, command.has_witnesses),
             Write::Inventory(inventory) => self.take_inventory(inventory),
+            Write::Muster(starts, hosts) => {
+                self.stored.rewinds.muster.take(starts, hosts);
+                Answer::Flag(true)
+            }
             Write::RevokeUnsigned(host) => self.revoke(host),
             Write::Revoke(order, Some(known))
                 if !self.stored.revoked.is_subset(known) && !self.stored.revoked.contains(&order.host) =>
