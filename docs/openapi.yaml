@@ -528,7 +528,7 @@ components:
         archive_lag_seconds: {$ref: "#/components/schemas/CountIfKnown"}
     Status:
       type: object
-      required: [complete, tenants, hosts, revoked_hosts, ledger, cells, cells_forming, archive_unread_seconds, leftovers, refusals, level, nodes]
+      required: [complete, tenants, hosts, revoked_hosts, ledger, cells, cells_forming, archive_unread_seconds, leftovers, refusals, level, nodes, unheard_hosts]
       properties:
         complete: {type: boolean, description: "False if a ledger group did not answer, so that tenants may be missing"}
         tenants: {type: array, items: {$ref: "#/components/schemas/Tenant"}}
@@ -537,6 +537,7 @@ components:
         cells: {$ref: "#/components/schemas/Objects", description: The hosts that mirror one another}
         cells_forming: {type: boolean}
         revoked_hosts: {type: array, items: {type: string}}
+        unheard_hosts: {type: array, items: {type: string}, description: The hosts that a ledger which may have lost records waits for}
         archive_unread_seconds: {type: [integer, "null"], description: "Since an archiver last read the archive, if it has missed three rounds. The hosts' lags then hold only if the archive has lost nothing since"}
         leftovers: {$ref: "#/components/schemas/Objects", description: What hosts keep until nobody can need it}
         refusals: {type: object, description: "The nodes that refuse the caller, each with its cause"}

@@ -12,6 +12,7 @@ use keelbox_model::{
     frames::{self, Frames},
     manifests::{self, Manifests},
     mirrors::{self, Mirrors},
+    noticing::{self, Noticing},
     replicas::{self, Replicas},
     riding::{self, Riding, Setting},
     search,
@@ -31,6 +32,7 @@ const MODELS: &[&str] = &[
     "frames",
     "manifests",
     "mirrors",
+    "noticing",
     "replicas",
     "riding",
     "starts",
@@ -117,6 +119,22 @@ fn main() -> ExitCode {
                     let budget = mirrors::Budget { commits, fences, power_cuts, lost_disks };
                     let model = Mirrors { hosts, mirrors, budget, flaw: None };
                     report(format!("{hosts} hosts, {mirrors} mirrors, {budget:?}"), search(model, threads));
+                }
+            }
+            "noticing" => {
+                let once = noticing::Budget {
+                    ticks: 1,
+                    changes: 1,
+                    copies: 1,
+                    rewinds: 1,
+                    restarts: 1,
+                    ..Default::default()
+                };
+                for budget in [
+                    noticing::Budget { elections: 1, power_cuts: 1, fences: 2, ..once },
+                    noticing::Budget { ticks: 2, changes: 0, elections: 1, copies: 2, rewinds: 2, ..once },
+                ] {
+                    report(format!("noticing {budget:?}"), search(Noticing { budget, flaw: None }, threads));
                 }
             }
             "replicas" => {
