@@ -27,7 +27,7 @@ const SERVICE: &str = "lineages";
 pub(crate) type Settled = BTreeMap<TenantId, Vec<Milestone>>;
 
 pub(super) struct Lenders {
-    memos: rpc::Clients<Option<TenantName>, Memo>,
+    memos: rpc::Clients<Option<keelbox_chain::TenantName>, Memo>,
     lineages: rpc::Clients<(TenantName, TenantId), Vec<Lineage>>,
 }
 
