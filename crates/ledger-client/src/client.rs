@@ -294,6 +294,11 @@ impl Client {
         *self.0.groups[group].shared.last_witnessed.lock()
     }
 
+    /// When they last published an anchor of this client's, or confirmed a read.
+    pub fn last_vouched(&self, group: usize) -> Option<Instant> {
+        *self.0.groups[group].shared.last_vouched.lock()
+    }
+
     /// Whether this client keeps links to `group`. It does so for the first group, for each that names this host in
     /// a tenant, and for a few seconds after any call.
     pub fn attends(&self, group: usize) -> bool {

@@ -42,6 +42,8 @@ pub(crate) struct Shared {
     pub last_heard: Mutex<Option<Instant>>,
     /// When a majority of the witnesses were last found to be answering.
     pub last_witnessed: Mutex<Option<Instant>>,
+    /// When they last published an anchor or confirmed a read.
+    pub last_vouched: Mutex<Option<Instant>>,
     pub round_trip: Mutex<RoundTrip>,
     /// Changes whenever a link to a replica opens.
     pub relinked: tokio::sync::watch::Sender<()>,

@@ -5,6 +5,7 @@
 
 mod absence;
 mod archive_book;
+mod budget;
 mod builds;
 mod cargo;
 mod claims;

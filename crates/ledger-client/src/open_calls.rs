@@ -104,6 +104,20 @@ impl<Tag> OpenCalls<Tag> {
         Some(CallId { number: oldest.number, ..last })
     }
 
+    /// Leaves only the newest undecided call of each kind and generation, which stands for the others. It takes the place
+    /// of the oldest, so a busy tenant does not lose its turn.
+    pub fn keep_newest(&self, calls: &mut Vec<CallId>) {
+        let mut places = HashMap::with_hasher(FixedState::default());
+        for call in std::mem::take(calls) {
+            let Some(open) = self.get(call) else { continue };
+            let place = *places.entry((call.tenant, call.kind, open.generation)).or_insert_with(|| {
+                calls.push(call);
+                calls.len() - 1
+            });
+            calls[place].number = calls[place].number.max(call.number);
+        }
+    }
+
     /// Takes an outcome, unless the call has had one or was cancelled. Returns whether it was with the leader.
     pub fn decide(
         &mut self,

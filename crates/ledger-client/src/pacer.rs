@@ -58,8 +58,22 @@ impl Pacer {
         self.gap = self.gap.mul_f64(1.0 - weight) + (queue * 2).min(MAX_GAP).mul_f64(weight);
     }
 
+    /// The path's own delay. `None` before the first answer.
+    pub fn base(&self) -> Option<Duration> {
+        (self.samples > 0).then(|| self.base[0].min(self.base[1]))
+    }
+
+    /// The path has been shown to take this long with no queue.
+    pub fn rebase(&mut self, delay: Duration) {
+        self.base = self.base.map(|base| base.max(delay));
+    }
+
     pub fn ask_for(&mut self, gap: Duration) {
         self.asked_for = gap;
+    }
+
+    pub fn asked_for(&self) -> Duration {
+        self.asked_for
     }
 
     pub fn gap(&self) -> Duration {

@@ -43,7 +43,13 @@ impl<Call: Copy> WitnessLinks<Call> {
     pub fn transmit(&mut self, context: &mut Context) {
         while let Some((member, action)) = self.witnesses.actions.pop_front() {
             match action {
-                Action::Send(question) => self.links[member].send(&question),
+                Action::Send(question) => {
+                    self.links[member].send(&question);
+                    // A probe times the path, and no part of a TLS record is read before all of it has come.
+                    if question.claims.count() == 0 {
+                        self.links[member].poll_flush(context);
+                    }
+                }
                 Action::HangUp => {
                     self.links[member].redial();
                     context.waker().wake_by_ref();

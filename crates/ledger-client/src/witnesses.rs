@@ -15,9 +15,10 @@ use keelbox_wire::RoundTrip;
 use tokio::time::Instant;
 
 use crate::{
-    Claims, Reading, is_majority,
+    Claims, Reading,
+    budget::{Budget, Sent},
+    is_majority,
     majority::majority,
-    pacer::Pacer,
     protocol::{HEARTBEAT, Members, Testimony},
     witness_protocol::{MAX_CLAIMS, MAX_QUESTIONS, Question, Testified, WITNESS_KEEPALIVE},
 };
@@ -50,6 +51,8 @@ pub(crate) struct Witnesses<Call> {
     audience: (Members, u64),
     /// The time that a majority takes to answer.
     round_trip: RoundTrip,
+    /// The cargo that has been admitted since the last question.
+    boarded_bytes: usize,
     pub actions: VecDeque<(usize, Action)>,
     pub rulings: Vec<(Call, Ruling)>,
     /// The time that each majority has given, and when it was asked.
@@ -60,12 +63,12 @@ struct Link {
     /// It has not said otherwise.
     is_witnessing: bool,
     has_room_for_cargo: bool,
-    /// The unanswered questions, oldest first, each with when it left.
-    sent: VecDeque<(u64, Instant)>,
+    /// The unanswered questions, oldest first.
+    sent: VecDeque<(u64, Sent)>,
     sent_at: Instant,
     /// Reviews that have found an answer overdue since the last one came.
     missed: u32,
-    pacer: Pacer,
+    budget: Budget,
 }
 
 /// One question that has gone to several members, and their answers so far.
@@ -86,6 +89,7 @@ impl<Call: Copy> Witnesses<Call> {
             questions: 0,
             audience: Default::default(),
             round_trip: RoundTrip::default(),
+            boarded_bytes: 0,
             actions: VecDeque::new(),
             rulings: Vec::new(),
             times: Vec::new(),
@@ -96,43 +100,70 @@ impl<Call: Copy> Witnesses<Call> {
         self.ballots.is_empty()
     }
 
-    /// Whether a majority can be asked.
-    pub fn can_ask(&self) -> bool {
-        self.members(Link::can_be_asked).count() > self.links.len() / 2
+    fn are_most(&self, pick: impl Fn(&Link) -> bool) -> bool {
+        self.members(pick).count() > self.links.len() / 2
+    }
+
+    /// Whether a majority can be asked, and has room for a question.
+    pub fn can_ask(&self, now: Instant) -> bool {
+        self.are_most(|link| link.has_room(now))
+    }
+
+    /// Whether answers are coming, but calls wait for room on the links.
+    pub fn are_backed_up(&self) -> bool {
+        self.are_most(Link::can_be_asked)
+            && !self.are_most(|it| it.can_be_asked() && !it.budget.is_backed_up())
     }
 
     /// Whether a majority can be asked, and is answering.
     pub fn are_prompt(&self) -> bool {
-        self.members(Link::is_prompt).count() > self.links.len() / 2
+        self.are_most(Link::is_prompt)
     }
 
-    /// Whether such a majority has room for cargo too.
-    pub fn take_cargo(&self) -> bool {
-        self.members(|link| link.is_prompt() && link.has_room_for_cargo).count() > self.links.len() / 2
+    /// Whether such a majority has room for cargo too, and the links for so much more. It then counts as sent.
+    pub fn take_cargo(&mut self, bytes: usize, now: Instant) -> bool {
+        let is_flowing = |link: &Link| link.is_prompt() && !link.budget.is_stuck(link.oldest(), now);
+        if !self.are_most(|link| is_flowing(link) && link.has_room_for_cargo) {
+            return false;
+        }
+        // One narrow link is enough to stop it, since that link is to stand in when another loses a packet.
+        let (boarded, mut fits) = (self.boarded_bytes + bytes, true);
+        for link in self.links.iter_mut().flatten().filter(|it| it.is_prompt()) {
+            fits &= link.budget.admits(boarded, now);
+        }
+        self.boarded_bytes += if fits { bytes } else { 0 };
+        fits
     }
 
     /// Two questions that are asked under one such number go on the same links.
-    pub fn audience(&mut self) -> u64 {
-        let members = self.members(Link::can_be_asked);
+    pub fn audience(&mut self, now: Instant) -> u64 {
+        let members = self.members(|link| link.has_room(now));
         self.audience = (members, self.audience.1 + u64::from(members != self.audience.0));
         self.audience.1
     }
 
     /// The gap between questions that the quickest majority can take. Witnesses that are too far behind to be asked
     /// count when no majority is left without them, or their load would fall on the leader at full pace.
-    pub fn gap(&self) -> Duration {
-        let can_ask = self.can_ask();
+    pub fn gap(&self, now: Instant) -> Duration {
+        let can_ask = self.are_most(Link::can_be_asked);
         let counted = || self.links.iter().flatten().filter(|it| !can_ask || it.can_be_asked());
-        let gaps = || counted().map(|it| it.pacer.gap());
+        let gaps = || counted().map(|it| it.budget.gap(now));
         let suits_most = |gap: &Duration| gaps().filter(|other| other <= gap).count() > self.links.len() / 2;
         gaps().filter(suits_most).min().unwrap_or_default()
     }
 
-    /// Puts one question to every member that can be asked.
+    /// Puts one question to every member that has room for it.
     pub fn ask(&mut self, calls: &[Call], claims: Claims, now: Instant) {
         assert!(calls.len() <= MAX_CLAIMS, "a question is within the protocol's limit");
-        self.questions += 1;
-        let (id, awaited) = (self.questions, self.members(Link::can_be_asked));
+        let awaited = self.members(|link| link.has_room(now));
+        // A probe ahead of the question tells a longer path from a narrow one.
+        for member in (0..self.links.len()).filter(|&member| awaited.contains(member)) {
+            if self.links[member].as_ref().is_some_and(|it| it.sent.is_empty() && it.budget.is_backed_up()) {
+                self.probe(member, now);
+            }
+        }
+        (self.questions, self.boarded_bytes) = (self.questions + 1, 0);
+        let id = self.questions;
         for (member, link) in self.links.iter_mut().enumerate() {
             if let Some(link) = link.as_mut().filter(|_| awaited.contains(member)) {
                 let question = link.ask(id, claims.clone(), now);
@@ -155,7 +186,7 @@ impl<Call: Copy> Witnesses<Call> {
             sent: VecDeque::new(),
             sent_at: now,
             missed: 0,
-            pacer: Pacer::new(now),
+            budget: Budget::new(now),
         });
     }
 
@@ -178,8 +209,7 @@ impl<Call: Copy> Witnesses<Call> {
         let (_, sent) = link.sent.remove(position).expect("it was found");
         (link.is_witnessing, link.missed) = (testimony.is_some(), 0);
         link.has_room_for_cargo = has_room_for_cargo;
-        link.pacer.ask_for(gap);
-        link.pacer.note((now - sent).saturating_sub(held), now);
+        link.budget.answered(sent, held, gap, now);
         self.note(member, id, testimony, now);
     }
 
@@ -198,7 +228,7 @@ impl<Call: Copy> Witnesses<Call> {
         }
         for member in 0..self.links.len() {
             let Some(link) = &mut self.links[member] else { continue };
-            let oldest = link.sent.front().map(|&(_, sent)| now - sent);
+            let oldest = link.oldest().map(|sent| now - sent.at);
             link.missed += u32::from(oldest.is_some_and(|waited| waited > late));
             // TCP finds a lost packet by the one behind it, and otherwise only after a time-out.
             let needs_probe = match oldest {
@@ -209,11 +239,15 @@ impl<Call: Copy> Witnesses<Call> {
                 self.closed(member, now);
                 self.actions.push_back((member, Action::HangUp));
             } else if needs_probe {
-                self.questions += 1;
-                let question = link.ask(self.questions, Claims::default(), now);
-                self.actions.push_back((member, Action::Send(question)));
+                self.probe(member, now);
             }
         }
+    }
+
+    fn probe(&mut self, member: usize, now: Instant) {
+        let Some(link) = &mut self.links[member] else { return };
+        self.questions += 1;
+        self.actions.push_back((member, Action::Send(link.ask(self.questions, Claims::default(), now))));
     }
 
     fn note(&mut self, member: usize, id: u64, testimony: Option<Testimony>, now: Instant) {
@@ -261,12 +295,20 @@ impl Link {
         self.is_witnessing && self.sent.len() < MAX_QUESTIONS
     }
 
+    fn has_room(&self, now: Instant) -> bool {
+        self.can_be_asked() && !self.budget.is_full(self.oldest(), now)
+    }
+
+    fn oldest(&self) -> Option<Sent> {
+        self.sent.front().map(|&(_, sent)| sent)
+    }
+
     fn is_prompt(&self) -> bool {
         self.can_be_asked() && self.missed == 0
     }
 
     fn ask(&mut self, id: u64, claims: Claims, now: Instant) -> Question {
-        self.sent.push_back((id, now));
+        self.sent.push_back((id, self.budget.send(claims.size(), now)));
         self.sent_at = now;
         Question { id, claims }
     }

@@ -150,6 +150,7 @@ impl Task {
         let env = &self.placer.env;
         self.tell(Event::Tick(Sample {
             answered: (0..env.ledger.groups()).map(|group| env.ledger.last_heard(group)).collect(),
+            vouched: (0..env.ledger.groups()).map(|group| env.ledger.last_vouched(group)).collect(),
             lag: env.log.lag(),
             revoked: env.ledger.revoked().borrow().clone(),
             hung_folders: env.store.ailments().borrow().hung_folders.clone(),

@@ -248,7 +248,13 @@ impl Generation {
     }
 
     /// What a commit rides with, if it may.
-    fn cargo(&self, sealed: &Sealed, transactions: u32, io: &Io, now: std::time::Instant) -> Option<Bytes> {
+    fn cargo(
+        &self,
+        sealed: &Sealed,
+        transactions: u32,
+        io: &mut Io,
+        now: std::time::Instant,
+    ) -> Option<Bytes> {
         let Serving { group, tenant, .. } = *self.serving;
         let rides = (sealed.is_self_contained() || planted::is_on(Bug::CheckpointRides))
             && self.pipeline.may_ride(sealed.buffered.bytes(), transactions, now)
@@ -408,7 +414,7 @@ impl Generation {
 
     /// Fails the generation if its disk, its mirrors or the ledger have taken too long. True if it should
     /// [end](Self::end) at once, which is when not even its reads can be answered.
-    pub fn fail_if_stalled(&self, now: Instant) -> bool {
+    pub fn fail_if_stalled(&self, io: &Io, now: Instant) -> bool {
         let env = &self.serving.env;
         let is_late = |since: Instant| now.saturating_duration_since(since) >= env.limits.stall;
         let is_disk_late = self.syncs.front().is_some_and(|&(_, began)| is_late(began));
@@ -425,14 +431,16 @@ impl Generation {
             };
             self.serving.fail(Error::try_again(why));
         }
-        if is_stalled(Stage::Ledger) {
+        // A boot would only add to what a narrow path has to carry.
+        let is_cut_off = is_stalled(Stage::Ledger) && !io.ledger.is_backed_up(self.serving.group);
+        if is_cut_off {
             self.serving.fail(ledger_out_of_reach());
         }
         // No event tells one that has failed when it has waited long enough for its holders.
         if self.is_held_up && self.pipeline.has_riders() {
             self.serving.signal.raise();
         }
-        is_stalled(Stage::Ledger)
+        is_cut_off
     }
 
     /// Decides every reply that is still waiting.

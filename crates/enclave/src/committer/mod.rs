@@ -299,7 +299,7 @@ impl Task {
             let now = Instant::now();
             self.watched.retain(|&id| {
                 let Entry::Occupied(mut generation) = self.generations.entry(id) else { return false };
-                if generation.get().fail_if_stalled(now) {
+                if generation.get().fail_if_stalled(&self.io, now) {
                     generation.remove().end(&mut self.io);
                     return false;
                 }

@@ -2,6 +2,8 @@
 //!
 //! Each goes to its group's witnesses, on links that the pipe itself reads and writes. It goes to the leader too only if
 //! they decline it, are late or are too few. Whichever answers first decides it.
+//!
+//! While the links are full, calls wait here, and each tenant's newest then goes for all of them.
 
 mod leaderless;
 mod riding;
@@ -71,8 +73,10 @@ struct Route {
     /// `None` for a group of one, and for one that is not attended.
     links: Option<WitnessLinks<Asked>>,
     unflushed: Vec<CallId>,
-    /// Flushed, and yet to be put to the witnesses. They stay here while no majority can be asked.
+    /// Flushed, and yet to be put to the witnesses. They stay here while no majority has room for a question.
     unasked: Vec<CallId>,
+    /// Some of those have had to wait.
+    is_behind: bool,
     for_leader: Vec<Call>,
     /// The numbers of calls that the witnesses have decided ahead of the leader. With none, they would pile up for it.
     overtaken: Vec<u64>,
@@ -86,6 +90,13 @@ struct Route {
     words_due: Vec<TenantId>,
     /// No question has come for a whole review, so they go alone.
     are_words_overdue: bool,
+}
+
+impl Route {
+    /// Whether the leader would be no quicker than the witnesses. On a narrow path its calls would only take their room.
+    fn is_served(&self) -> bool {
+        self.links.as_ref().is_some_and(|it| it.witnesses.are_prompt() || it.witnesses.are_backed_up())
+    }
 }
 
 /// What a claim in a question stands for.
@@ -171,7 +182,12 @@ impl<Tag> Pipe<Tag> {
     /// The least time that a busy caller should leave between flushes. It follows the witnesses' load.
     pub fn gap(&self) -> Duration {
         let links = self.routes.iter().filter_map(|route| route.links.as_ref());
-        links.map(|links| links.witnesses.gap()).max().unwrap_or_default()
+        links.map(|links| links.witnesses.gap(Instant::now())).max().unwrap_or_default()
+    }
+
+    /// Whether the group's witnesses are answering, on links so narrow that operations wait their turn.
+    pub fn is_backed_up(&self, group: usize) -> bool {
+        self.routes[group].links.as_ref().is_some_and(|links| links.witnesses.are_backed_up())
     }
 
     /// Sends what has been queued, in one message for each replica. False if nothing was.
@@ -182,10 +198,10 @@ impl<Tag> Pipe<Tag> {
                 continue;
             }
             self.attend(group);
-            let are_prompt = self.routes[group].links.as_ref().is_some_and(|it| it.witnesses.are_prompt());
+            let is_served = self.routes[group].is_served();
             let mut calls = mem::take(&mut self.routes[group].unflushed);
             for call in calls.drain(..) {
-                self.route(group, call, are_prompt);
+                self.route(group, call, is_served);
             }
             self.routes[group].unflushed = calls;
             self.send(group, &mut Context::from_waker(&self.waker.clone()), Instant::now());
@@ -194,11 +210,11 @@ impl<Tag> Pipe<Tag> {
         has_sent
     }
 
-    fn route(&mut self, group: usize, call: CallId, are_witnesses_prompt: bool) {
+    fn route(&mut self, group: usize, call: CallId, is_served: bool) {
         if self.open.get(call).is_none() {
             return;
         }
-        if !are_witnesses_prompt {
+        if !is_served {
             self.turn_to_leader(call);
         }
         if self.routes[group].links.is_some() {
@@ -241,14 +257,19 @@ impl<Tag> Pipe<Tag> {
 
     /// Puts one question to a group's witnesses, if there is cause and they can be asked.
     fn ask(&mut self, group: usize, now: Instant) -> bool {
-        let Route { links: Some(links), unasked, words_due, are_words_overdue, .. } = &mut self.routes[group]
+        let Route { links: Some(links), unasked, is_behind, words_due, are_words_overdue, .. } =
+            &mut self.routes[group]
         else {
             return false;
         };
-        if (unasked.is_empty() && !*are_words_overdue) || !links.witnesses.can_ask() {
+        if (unasked.is_empty() && !*are_words_overdue) || !links.witnesses.can_ask(now) {
+            *is_behind = !unasked.is_empty();
             return false;
         }
-        let (audience, about) = (links.witnesses.audience(), unasked.len() + words_due.len());
+        if mem::take(is_behind) {
+            self.open.keep_newest(unasked);
+        }
+        let (audience, about) = (links.witnesses.audience(now), unasked.len() + words_due.len());
         let (mut draft, mut asked, mut taken) = (Draft::for_about(about), Vec::with_capacity(about), 0);
         while let Some(&call) = unasked.get(taken).filter(|_| draft.has_room()) {
             taken += 1;
@@ -301,7 +322,7 @@ impl<Tag> Pipe<Tag> {
             self.review(now);
         }
         for group in 0..self.routes.len() {
-            self.hear_witnesses(group, outcomes);
+            self.hear_witnesses(group, outcomes, now);
         }
         self.hear_leaders(context, outcomes);
         for group in 0..self.routes.len() {
@@ -331,18 +352,22 @@ impl<Tag> Pipe<Tag> {
                 }
             }
         }
-        // The links can fill up between a call's flush and its question.
-        let unasked: Vec<_> = self.routes.iter().flat_map(|route| &route.unasked).copied().collect();
+        // The witnesses can fall silent between a call's flush and its question.
+        let silent = self.routes.iter().filter(|route| !route.is_served());
+        let unasked: Vec<_> = silent.flat_map(|route| &route.unasked).copied().collect();
         unasked.into_iter().for_each(|call| self.turn_to_leader(call));
     }
 
-    fn hear_witnesses(&mut self, group: usize, outcomes: &mut Outcomes<Tag>) {
+    fn hear_witnesses(&mut self, group: usize, outcomes: &mut Outcomes<Tag>, now: Instant) {
         let Some(links) = &mut self.routes[group].links else { return };
-        let heard = self.client.heard_time(group);
+        let (heard, is_backed_up) = (self.client.heard_time(group), links.witnesses.are_backed_up());
         for (time, asked) in links.witnesses.times.drain(..) {
             if !planted::is_on(Bug::WitnessesTellNoTime) {
                 heard.note(time, Some(asked));
             }
+        }
+        if links.witnesses.rulings.iter().any(|(_, ruling)| matches!(ruling, Ruling::Vouched(_))) {
+            *self.client.0.groups[group].shared.last_vouched.lock() = Some(now);
         }
         for (asked, ruling) in mem::take(&mut links.witnesses.rulings) {
             let call = match asked {
@@ -368,6 +393,10 @@ impl<Tag> Pipe<Tag> {
                         self.routes[group].overtaken.push(oldest.number);
                     }
                 }
+            } else if ruling == Ruling::Late && is_backed_up {
+                // Its question may have missed a link that is quicker by now.
+                self.routes[group].unasked.push(call);
+                self.routes[group].is_behind = true;
             } else if let Some(open) = self.open.get(call) {
                 // They may have lacked only cargo, or room for it.
                 match (open.has_ridden, open.rides) {

@@ -7,6 +7,7 @@ use std::mem;
 
 use bytes::Bytes;
 use keelbox_chain::{Generation, Record, Slot, TenantId};
+use tokio::time::Instant;
 
 use super::{Pipe, Route};
 use crate::{
@@ -27,9 +28,11 @@ pub struct Rider {
 
 impl<Tag> Pipe<Tag> {
     /// Whether a parcel of so many bytes is within the limits on cargo, and the group's witnesses are likely to take it.
-    pub fn may_ride(&self, group: usize, tenant: TenantId, bytes: usize) -> bool {
-        self.routes[group].links.as_ref().is_some_and(|links| links.witnesses.take_cargo())
-            && self.holds.has_room(tenant, bytes)
+    /// If so, it counts against the links' budget until the next flush.
+    pub fn may_ride(&mut self, group: usize, tenant: TenantId, bytes: usize) -> bool {
+        let links = self.routes[group].links.as_mut();
+        self.holds.has_room(tenant, bytes)
+            && links.is_some_and(|links| links.witnesses.take_cargo(bytes, Instant::now()))
     }
 
     /// Appends an anchor with its cargo, from the next [`flush`](Self::flush) on. It may be published before it is durable.

@@ -11,12 +11,14 @@ use crate::view::liveness::HEARTBEAT;
 const LASTING: Duration = Duration::from_secs(1);
 
 impl Planner {
-    pub(super) fn tick(&mut self, Sample { answered, lag, revoked, hung_folders, better_elsewhere }: Sample) {
+    pub(super) fn tick(&mut self, sample: Sample) {
+        let Sample { answered, vouched, lag, revoked, hung_folders, better_elsewhere } = sample;
         let view = &mut self.view;
         let (at, now, has_hung) = (view.at, view.now, view.has_hung());
         let lateness = view.liveness.clock().since_tick(at).saturating_sub(HEARTBEAT);
         view.liveness.tick(at);
         view.health.hear(&answered, view.liveness.timeout(), now);
+        view.health.hear_witnesses(&vouched, now);
         view.revoked = revoked;
         self.faults.sample(hung_folders, better_elsewhere, now);
 

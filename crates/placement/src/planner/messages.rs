@@ -44,6 +44,8 @@ pub(crate) enum Event {
 pub(crate) struct Sample {
     /// When each ledger group's leader last answered.
     pub answered: Vec<Instant>,
+    /// When each one's witnesses last published an anchor or confirmed a read.
+    pub vouched: Vec<Option<Instant>>,
     pub lag: Lag,
     pub revoked: BTreeSet<HostName>,
     pub hung_folders: BTreeSet<TenantName>,

@@ -8,6 +8,10 @@ use tokio::time::Instant;
 
 use super::disk_speed::DiskSpeed;
 
+/// For so long, a leader's silence is put down to a slow path if anchors still get through. Past it the host counts as cut
+/// off all the same, since it could boot no tenant.
+const SLOW_PATH: Duration = Duration::from_secs(10);
+
 /// What the enclave says of itself at this moment.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Vitals {
@@ -43,6 +47,8 @@ struct Hearing {
     heard_at: Moment,
     /// Since when the group has answered without a break.
     since: Moment,
+    vouched: Option<Instant>,
+    vouched_at: Moment,
 }
 
 impl Health {
@@ -58,6 +64,21 @@ impl Health {
                 self.deaf.push((number, now - group.heard_at));
             }
         }
+    }
+
+    /// Takes when each group's witnesses last vouched for anything.
+    pub fn hear_witnesses(&mut self, vouched: &[Option<Instant>], now: Moment) {
+        for (group, &vouched) in self.groups.iter_mut().zip(vouched).filter(|(it, at)| it.vouched != **at) {
+            (group.vouched, group.vouched_at) = (vouched, now);
+        }
+    }
+
+    /// The groups that it is deaf to, each with the time for which that has kept it from serving.
+    pub fn cut_off(&self, now: Moment) -> Vec<(usize, Duration)> {
+        let length = |group: usize, deaf: Duration| {
+            (now - self.groups[group].vouched_at).clamp(deaf.saturating_sub(SLOW_PATH), deaf)
+        };
+        self.deaf.iter().map(|&(group, deaf)| (group, length(group, deaf))).collect()
     }
 
     /// For how long this host has heard a ledger group without a break.

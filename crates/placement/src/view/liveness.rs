@@ -42,7 +42,7 @@ impl From<&Owner> for Endpoint {
 pub(crate) struct Heartbeat {
     pub run: RunId,
     pub status: Status,
-    /// The ledger groups that have stopped answering it, and for how long.
+    /// The ledger groups whose leaders have stopped answering it, and for how long it has been cut off from each.
     pub deaf: Vec<(usize, Duration)>,
     /// The neighbours that it has stopped hearing, and for how long.
     pub misses: Vec<(Endpoint, Duration)>,

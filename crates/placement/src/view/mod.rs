@@ -221,7 +221,7 @@ impl View {
     }
 
     pub fn heartbeat(&self) -> Heartbeat {
-        let (deaf, misses) = (self.health.deaf.clone(), self.liveness.misses(self.at));
+        let (deaf, misses) = (self.health.cut_off(self.now), self.liveness.misses(self.at));
         Heartbeat { run: self.me.run, status: self.status(), deaf, misses }
     }
 }

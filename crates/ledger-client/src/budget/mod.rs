@@ -1,0 +1,190 @@
+//! What one link to a witness can carry, judged by its answers alone. No I/O. Nothing here decides safety.
+//!
+//! Riding saves a write a few milliseconds, and a link that is sent more than it delivers costs it any number. So cargo
+//! stops at the first proof that a link is narrow, and comes back by degrees.
+//!
+//! - An answer's **queue** is its delay above the path's own. A pause or one lost packet delays answers that then come
+//!   together. Only a narrow link has a queue that **stands**, in every answer of a whole round trip.
+//! - Until a queue has stood, the link has no limit. Its **window** is then half of what it has delivered in a round trip.
+//!   Cargo rests for a while, and may then fill what anchors leave of the window.
+//! - The window rises to whatever is delivered in time. While it keeps cargo back, it also grows by a packet in each round
+//!   trip, as TCP's does.
+//! - A link whose standing queue is longer than two round trips is **backed up**. It gets one question at a time.
+
+use std::{mem, time::Duration};
+
+use tokio::time::Instant;
+
+use crate::pacer::Pacer;
+
+const PACKET_BYTES: usize = 1400;
+/// With less than this unanswered, a delay is not of the sender's making.
+const LIGHT_BYTES: usize = 4 * PACKET_BYTES;
+/// A nearer ledger is judged as if it were so far, since a busy processor can delay answers by many of its round trips.
+const LEAST_ROUND: Duration = Duration::from_millis(30);
+/// A shorter queue than this share of a round trip may be jitter.
+const QUEUE_SHARE_OF_ROUND: u32 = 4;
+/// The window grows only while the queue is under this share.
+const SLACK_SHARE_OF_ROUND: u32 = 16;
+/// A large window grows by this share at a time, or a busy host would take minutes to ride again.
+const GROWTH_SHARE_OF_WINDOW: usize = 32;
+/// A path that loses packets narrows TCP's window again and again, and so carries no cargo at all.
+const REST: Duration = Duration::from_secs(1);
+/// Questions are held back only from a link that is later than so many round trips. A lost packet alone costs one.
+const FULL_ROUNDS: u32 = 2;
+/// A link that keeps cargo back gets no more questions than this in a round trip. TCP counts a short packet as a whole one.
+const QUESTIONS_PER_ROUND: u32 = 8;
+
+/// A question on its way.
+#[derive(Clone, Copy)]
+pub(crate) struct Sent {
+    pub at: Instant,
+    bytes: usize,
+    /// Its own, and those that were unanswered ahead of it.
+    load: usize,
+}
+
+/// Answers in a row that have each had a queue.
+#[derive(Clone, Copy)]
+struct Queued {
+    since: Instant,
+    least: Duration,
+    most_carried: usize,
+    most_load: usize,
+}
+
+/// What is known of a link on which a queue has stood.
+struct Window {
+    bytes: usize,
+    stood: Instant,
+    grown: Instant,
+    /// When it last kept cargo back.
+    refused: Instant,
+}
+
+pub(crate) struct Budget {
+    pacer: Pacer,
+    unanswered_bytes: usize,
+    /// For how long the replica had the question that it answered last.
+    held: Duration,
+    queued: Option<Queued>,
+    /// The queue that stands, and otherwise zero.
+    standing: Duration,
+    window: Option<Window>,
+    /// The delay of the last probe that had the link to itself.
+    alone: Duration,
+}
+
+impl Budget {
+    pub fn new(now: Instant) -> Self {
+        let (unanswered_bytes, held, queued, standing, window, alone) = Default::default();
+        Self { pacer: Pacer::new(now), unanswered_bytes, held, queued, standing, window, alone }
+    }
+
+    fn round(&self) -> Duration {
+        self.pacer.base().unwrap_or_default().max(LEAST_ROUND)
+    }
+
+    pub fn send(&mut self, bytes: usize, now: Instant) -> Sent {
+        self.unanswered_bytes += bytes;
+        Sent { at: now, bytes, load: self.unanswered_bytes }
+    }
+
+    /// The replica `held` the question for so long, and asks for this `gap`.
+    pub fn answered(&mut self, sent: Sent, held: Duration, gap: Duration, now: Instant) {
+        let (took, delay) = (now - sent.at, (now - sent.at).saturating_sub(held));
+        (self.unanswered_bytes, self.held) = (self.unanswered_bytes - sent.bytes, held);
+        self.pacer.ask_for(gap);
+        self.pacer.note(delay, now);
+        if sent.load == 0 {
+            // A path that has become longer looks backed up too. One late probe may only have been lost.
+            let before = mem::replace(&mut self.alone, delay);
+            if self.is_backed_up() {
+                self.pacer.rebase(before.min(delay));
+            }
+            // It says nothing of the question behind it.
+            if self.unanswered_bytes > 0 {
+                return;
+            }
+        }
+        let (queue, round) = (delay.saturating_sub(self.pacer.base().unwrap_or(delay)), self.round());
+        let waiting = if queue.is_zero() { 0.0 } else { queue.div_duration_f64(took) };
+        let carried = (sent.load as f64 * (1.0 - waiting)) as usize;
+        if queue > round / QUEUE_SHARE_OF_ROUND {
+            self.note_queue(Queued { since: now, least: queue, most_carried: carried, most_load: sent.load });
+        } else {
+            (self.queued, self.standing) = (None, Duration::ZERO);
+            let Some(window) = self.window.as_mut().filter(|it| now - it.stood >= REST) else { return };
+            window.bytes = window.bytes.max(carried);
+            let is_due = window.refused > window.grown && now - window.grown >= round;
+            if is_due && queue < round / SLACK_SHARE_OF_ROUND {
+                window.bytes += PACKET_BYTES.max(window.bytes / GROWTH_SHARE_OF_WINDOW);
+                window.grown = now;
+            }
+        }
+    }
+
+    fn note_queue(&mut self, answer: Queued) {
+        let (round, now, queued) = (self.round(), answer.since, self.queued.get_or_insert(answer));
+        queued.least = queued.least.min(answer.least);
+        queued.most_carried = queued.most_carried.max(answer.most_carried);
+        queued.most_load = queued.most_load.max(answer.most_load);
+        if now - queued.since >= round {
+            let Queued { least, most_carried, most_load, .. } = mem::replace(queued, answer);
+            if most_load >= LIGHT_BYTES {
+                let bytes = (most_carried / 2).max(LIGHT_BYTES);
+                (self.standing, self.window) =
+                    (least, Some(Window { bytes, stood: now, grown: now, refused: now }));
+            }
+        }
+        self.standing = self.standing.min(answer.least);
+    }
+
+    pub fn is_backed_up(&self) -> bool {
+        self.standing > self.round() * FULL_ROUNDS
+    }
+
+    /// By how much the `oldest` unanswered question is late, unless the link has little to carry.
+    fn overdue(&self, oldest: Option<Sent>, now: Instant) -> Duration {
+        let judged = oldest.zip(self.pacer.base()).filter(|_| self.unanswered_bytes >= LIGHT_BYTES);
+        judged.map_or(Duration::ZERO, |(oldest, base)| (now - oldest.at).saturating_sub(base + self.held))
+    }
+
+    /// Whether another question would only wait behind the others.
+    pub fn is_full(&self, oldest: Option<Sent>, now: Instant) -> bool {
+        self.is_backed_up() && self.unanswered_bytes > 0
+            || self.window.is_some() && self.overdue(oldest, now) > self.round() * FULL_ROUNDS
+    }
+
+    /// Whether its answers are overdue. That shows a round trip sooner than a queue can stand.
+    pub fn is_stuck(&self, oldest: Option<Sent>, now: Instant) -> bool {
+        self.overdue(oldest, now) > self.round() / 2
+    }
+
+    /// Whether so much more cargo fits.
+    pub fn admits(&mut self, bytes: usize, now: Instant) -> bool {
+        let Some(window) = &mut self.window else { return true };
+        if now - window.stood < REST {
+            return false;
+        }
+        let fits = self.unanswered_bytes + bytes <= window.bytes;
+        if !fits {
+            window.refused = now;
+        }
+        fits
+    }
+
+    /// The least time between questions.
+    pub fn gap(&self, now: Instant) -> Duration {
+        let spacing = self.pacer.base().unwrap_or_default().min(LEAST_ROUND) / QUESTIONS_PER_ROUND;
+        match &self.window {
+            Some(window) if now - window.stood < REST => self.pacer.gap().max(spacing),
+            // The window bounds the queue. Longer ticks would only make longer messages, which take longer to send.
+            Some(window) if now - window.refused < REST => self.pacer.asked_for().max(spacing),
+            _ => self.pacer.gap(),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;
