@@ -1,6 +1,7 @@
 //! Machines, processes and time, all on one thread and all from one seed. It knows nothing of Keelbox.
 
 mod net;
+mod path;
 mod process;
 mod volume;
 
@@ -18,6 +19,7 @@ use keelbox_machine::{
     memory::{Loss, MemoryDisk},
 };
 pub use net::Network;
+pub use path::Conditions;
 use process::Process;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use tokio::task::JoinHandle;

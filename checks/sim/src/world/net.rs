@@ -22,10 +22,15 @@ use tokio::{
     sync::mpsc,
 };
 
-use super::{Millis, Site};
+use super::{
+    Millis, Site,
+    path::{Conditions, PACKET_BYTES, Path, Reno},
+};
 
 /// What a sender may have under way before its writes wait.
 const WINDOW_BYTES: usize = 32 << 10;
+/// The same on a modelled path, where TCP's own window is the limit.
+const SOCKET_BYTES: usize = 4 << 20;
 /// The share of packets that take far longer than the rest.
 const STRAGGLERS: f64 = 0.002;
 const STRAGGLER_MILLIS: Millis = 120;
@@ -43,6 +48,9 @@ struct Pipe {
     from: Site,
     to: Site,
     in_flight: VecDeque<(Millis, Packet)>,
+    /// On a modelled path, what waits for room in the sender's window.
+    unsent: VecDeque<Packet>,
+    sender: Reno,
     arrived: BytesMut,
     unread_bytes: usize,
     closed: bool,
@@ -50,6 +58,13 @@ struct Pipe {
     reader_is_gone: bool,
     reader: Option<Waker>,
     writer: Option<Waker>,
+}
+
+impl Pipe {
+    fn lose_all(&mut self) {
+        self.in_flight.clear();
+        self.unsent.clear();
+    }
 }
 
 #[derive(Clone)]
@@ -64,6 +79,7 @@ struct Wires {
     has_stragglers: bool,
     bytes_per_second: Option<u64>,
     bytes_sent_to: BTreeMap<Site, u64>,
+    paths: BTreeMap<(Site, Site), Path>,
     pipes: Vec<Pipe>,
     busy: BTreeSet<usize>,
     sites: BTreeMap<String, Site>,
@@ -78,6 +94,14 @@ struct Wires {
 impl Wires {
     fn send(&mut self, id: usize, packet: Packet) {
         let Pipe { from, to, .. } = self.pipes[id];
+        let bytes = if let Packet::Data(bytes) = &packet { bytes.len() } else { 0 };
+        *self.bytes_sent_to.entry(to).or_default() += bytes as u64;
+        (self.now, id, bytes).hash(&mut self.trace);
+        self.busy.insert(id);
+        if self.paths.contains_key(&(from, to)) {
+            self.pipes[id].unsent.push_back(packet);
+            return self.transmit(id);
+        }
         let most = if self.has_stragglers && self.rng.random_bool(STRAGGLERS) {
             STRAGGLER_MILLIS
         } else {
@@ -88,15 +112,29 @@ impl Wires {
         if due > self.now + distance + self.max_latency {
             tracing::trace!(pipe = id, sent = self.now, due, "a packet straggles");
         }
-        let bytes = if let Packet::Data(bytes) = &packet { bytes.len() } else { 0 };
-        *self.bytes_sent_to.entry(to).or_default() += bytes as u64;
         if let Some(rate) = self.bytes_per_second {
             let free_at = self.pipes[id].in_flight.back().map_or(due, |(last, _)| due.max(*last));
             due = free_at + bytes as u64 * 1000 / rate;
         }
-        (self.now, id, bytes).hash(&mut self.trace);
         self.pipes[id].in_flight.push_back((due, packet));
-        self.busy.insert(id);
+    }
+
+    /// Sends as much as the window of a pipe on a modelled path allows. Writes that have had to wait share packets.
+    fn transmit(&mut self, id: usize) {
+        let Pipe { from, to, unsent, sender, in_flight, .. } = &mut self.pipes[id];
+        let Some(path) = self.paths.get_mut(&(*from, *to)) else { return };
+        while !unsent.is_empty() && sender.has_room(self.now) {
+            let mut bytes = Vec::new();
+            while let Some(Packet::Data(next)) = unsent.front_mut().filter(|_| bytes.len() < PACKET_BYTES) {
+                bytes.extend(next.drain(..next.len().min(PACKET_BYTES - bytes.len())));
+                if next.is_empty() {
+                    unsent.pop_front();
+                }
+            }
+            let due = sender.send(bytes.len(), path, &mut self.rng, self.now);
+            let packet = if bytes.is_empty() { unsent.pop_front() } else { Some(Packet::Data(bytes)) };
+            in_flight.extend(packet.map(|packet| (due, packet)));
+        }
     }
 
     fn arrive(&mut self, id: usize, packet: Packet) {
@@ -126,7 +164,7 @@ impl Wires {
         let (site, unread) = (pipe.to, pipe.unread_bytes > 0);
         self.pipes[id ^ 1].writer = None;
         if self.dark.contains(&site) {
-            self.pipes[id ^ 1].in_flight.clear();
+            self.pipes[id ^ 1].lose_all();
         } else {
             self.farewells.insert(id ^ 1, if unread { Packet::Reset } else { Packet::Close });
         }
@@ -146,6 +184,7 @@ impl Network {
             has_stragglers: true,
             bytes_per_second: None,
             bytes_sent_to: BTreeMap::new(),
+            paths: BTreeMap::new(),
             pipes,
             busy,
             sites,
@@ -182,7 +221,8 @@ impl Network {
                     wake(to);
                 }
             }
-            if !wires.pipes[id].in_flight.is_empty() {
+            wires.transmit(id);
+            if !wires.pipes[id].in_flight.is_empty() || !wires.pipes[id].unsent.is_empty() {
                 wires.busy.insert(id);
             }
         }
@@ -222,6 +262,21 @@ impl Network {
         self.0.lock().bytes_per_second = bytes_per_second;
     }
 
+    /// From now on, all between these two goes as TCP would over such a path, each way.
+    pub fn set_path(&self, one: Site, other: Site, conditions: Conditions) {
+        let paths = &mut self.0.lock().paths;
+        for ends in [(one, other), (other, one)] {
+            paths.entry(ends).or_default().conditions = conditions;
+        }
+    }
+
+    /// What `from` has written and `to` has yet to read, on all their connections.
+    pub fn backlog(&self, from: Site, to: Site) -> usize {
+        let wires = self.0.lock();
+        let open = wires.pipes.iter().filter(|it| (it.from, it.to) == (from, to) && !it.reader_is_gone);
+        open.map(|pipe| pipe.unread_bytes).sum()
+    }
+
     pub fn bytes_sent_to(&self, site: Site) -> u64 {
         self.0.lock().bytes_sent_to.get(&site).copied().unwrap_or(0)
     }
@@ -236,7 +291,7 @@ impl Network {
         for id in 0..wires.pipes.len() {
             let pipe = &mut wires.pipes[id];
             if (pipe.from == site || pipe.to == site) && !pipe.reader_is_gone {
-                pipe.in_flight.clear();
+                pipe.lose_all();
                 wires.send(id, Packet::Reset);
             }
         }
@@ -351,7 +406,8 @@ impl AsyncWrite for End {
             return Poll::Ready(Err(ErrorKind::BrokenPipe.into()));
         }
         let pipe = &mut wires.pipes[self.reads ^ 1];
-        let len = bytes.len().min(WINDOW_BYTES - pipe.unread_bytes);
+        let most = if wires.paths.contains_key(&(pipe.from, pipe.to)) { SOCKET_BYTES } else { WINDOW_BYTES };
+        let len = bytes.len().min(most - pipe.unread_bytes);
         if len == 0 && !bytes.is_empty() {
             pipe.writer = Some(context.waker().clone());
             return Poll::Pending;

@@ -1,0 +1,226 @@
+//! A host at its peak, whose path to the ledger loses packets or is narrow. That may cost waiting, and nothing else.
+
+use std::{fmt, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use keelbox_enclave::{Enclave, Space::Records};
+use keelbox_sim::{
+    Fleet, Shape,
+    world::{Conditions, Millis, Site},
+};
+use parking_lot::Mutex;
+use rand::{Rng, SeedableRng, distr::weighted::WeightedIndex, rngs::SmallRng};
+use tokio::time::{Instant, sleep};
+
+const CLEAN: Conditions = Conditions { delay: 15, loss: 0.0, bytes_per_second: None };
+const TENANTS: usize = 60;
+/// Writes in a millisecond, and as many reads. A burst has three times as many, for 100 ms in every 2 s.
+const PEAK: f64 = 1.2;
+/// What their anchors and confirmations take in a millisecond, with no cargo.
+const BARE_BYTES: u64 = 260;
+
+type Shared<T> = Arc<Mutex<T>>;
+
+fn lossy(loss: f64) -> Conditions {
+    Conditions { loss, ..CLEAN }
+}
+
+fn narrow(mbit: f64) -> Conditions {
+    Conditions { bytes_per_second: Some((mbit * 125_000.0) as u64), ..CLEAN }
+}
+
+/// What has become of the requests that began in one spell.
+#[derive(Default)]
+struct Tally {
+    waits: Vec<Millis>,
+    failed: usize,
+    open: usize,
+}
+
+struct Spell {
+    tally: Shared<Tally>,
+    /// The most bytes that were on their way to one replica, and those that one was sent in a millisecond.
+    backlog: usize,
+    bytes_per_milli: u64,
+}
+
+impl Spell {
+    fn wait(&self, share: f64) -> Millis {
+        let waits = &mut self.tally.lock().waits;
+        waits.sort_unstable();
+        waits.get((waits.len().saturating_sub(1) as f64 * share) as usize).copied().unwrap_or(Millis::MAX)
+    }
+}
+
+impl fmt::Display for Spell {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let (waits, Self { backlog, bytes_per_milli, .. }) = ([0.5, 0.99, 1.0].map(|it| self.wait(it)), self);
+        write!(f, "p50, p99 and longest {waits:?} ms, a backlog of {backlog} B, {bytes_per_milli} B/ms")
+    }
+}
+
+struct Stage {
+    fleet: Fleet,
+    host: Site,
+    /// That of the spell under way.
+    tally: Shared<Shared<Tally>>,
+    spells: Vec<Shared<Tally>>,
+    generations: Vec<u64>,
+}
+
+impl Stage {
+    fn set(seed: u64) -> Self {
+        let (region, limits) = Default::default();
+        let shape = Shape {
+            copies: 3,
+            tenants: 3 * TENANTS,
+            region,
+            limits,
+            volume_bytes: 4 << 20,
+            ..Shape::default()
+        };
+        let mut fleet = Fleet::start(seed, shape);
+        fleet.world.net.steady();
+        fleet.sites().into_iter().for_each(|site| fleet.world.steady_disk(site));
+        for (&host, &replica) in
+            fleet.hosts.iter().flat_map(|host| fleet.replicas.iter().map(move |it| (host, it)))
+        {
+            fleet.world.net.set_path(host, replica, CLEAN);
+        }
+        // New links have never known a shorter path.
+        fleet.replicas.clone().into_iter().for_each(|replica| fleet.world.net.reset(replica));
+        // A young fleet is slow to fail over.
+        fleet.run_for(8500);
+        let (host, tally) = (fleet.hosts[0], Shared::<Shared<Tally>>::default());
+        let (names, current) = (Vec::from_iter(fleet.names.iter().step_by(3).cloned()), tally.clone());
+        fleet.in_enclave(host, move |enclave| load(enclave, names, current, seed));
+        let mut stage = Self { fleet, host, tally, spells: Vec::new(), generations: Vec::new() };
+        stage.generations = stage.generations();
+        stage.run(CLEAN, 2500);
+        stage
+    }
+
+    fn generations(&mut self) -> Vec<u64> {
+        (0..TENANTS).map(|it| self.fleet.head(3 * it).unwrap().generation().number).collect()
+    }
+
+    fn run(&mut self, conditions: Conditions, lasting: Millis) -> Spell {
+        self.run_each([conditions; 3], lasting)
+    }
+
+    fn run_each(&mut self, conditions: [Conditions; 3], lasting: Millis) -> Spell {
+        let (net, replicas) = (self.fleet.world.net.clone(), self.fleet.replicas.clone());
+        replicas.iter().zip(conditions).for_each(|(&replica, it)| net.set_path(self.host, replica, it));
+        let sent = || net.bytes_sent_to(replicas[0]);
+        let (tally, before, mut backlog) = (Shared::<Tally>::default(), sent(), 0);
+        *self.tally.lock() = tally.clone();
+        self.spells.push(tally.clone());
+        for _ in 0..lasting / 10 {
+            self.fleet.run_for(10);
+            backlog = replicas.iter().map(|&it| net.backlog(self.host, it)).fold(backlog, usize::max);
+        }
+        Spell { tally, backlog, bytes_per_milli: (sent() - before) / lasting }
+    }
+}
+
+async fn load(
+    enclave: Enclave,
+    names: Vec<keelbox_chain::TenantName>,
+    current: Shared<Shared<Tally>>,
+    seed: u64,
+) {
+    let mut rng = SmallRng::seed_from_u64(seed);
+    let zipf = WeightedIndex::new((1..=names.len()).map(|rank| 1.0 / rank as f64)).unwrap();
+    let mut sessions = Vec::new();
+    for name in &names {
+        sessions.push(Arc::new(enclave.tenant(name).await.unwrap().session().await.unwrap()));
+    }
+    let began = Instant::now();
+    loop {
+        sleep(Duration::from_millis(1)).await;
+        let rate = if began.elapsed().as_millis() % 2000 < 100 { 3.0 * PEAK } else { PEAK * 17.0 / 19.0 };
+        for _ in 0..16 {
+            if !rng.random_bool(rate / 8.0) {
+                continue;
+            }
+            let (session, tally) = (sessions[rng.sample(&zipf)].clone(), current.lock().clone());
+            let value = rng
+                .random_bool(0.5)
+                .then(|| Bytes::from(vec![7; rng.random_range(4.0..12.0f64).exp2() as usize]));
+            tally.lock().open += 1;
+            tokio::spawn(async move {
+                let (began, is_write) = (Instant::now(), value.is_some());
+                let done = session
+                    .transact(move |txn| match &value {
+                        Some(value) => txn.put(Records, b"k", value.clone()).map(drop),
+                        None => txn.get(Records, b"k").map(drop),
+                    })
+                    .await;
+                let tally = &mut *tally.lock();
+                tally.open -= 1;
+                tally.failed += usize::from(done.is_err());
+                tally.waits.extend((is_write && done.is_ok()).then(|| began.elapsed().as_millis() as Millis));
+            });
+        }
+    }
+}
+
+impl Stage {
+    /// Mends the path, and checks that the fault has cost nothing but waiting, and not for long.
+    fn end(mut self) {
+        self.run(CLEAN, 2000);
+        let after = self.run(CLEAN, 2000);
+        self.run(CLEAN, 200);
+        self.spells.pop();
+        let unanswered = Vec::from_iter(self.spells.iter().map(|it| it.lock()).map(|it| it.failed + it.open));
+        assert!(unanswered.iter().all(|&it| it == 0), "{unanswered:?} requests have failed or still wait");
+        assert_eq!(self.generations(), self.generations, "no tenant is fenced");
+        assert!(after.wait(0.99) <= 50 && after.bytes_per_milli > 2 * BARE_BYTES, "{after}");
+    }
+}
+
+#[test]
+fn lost_packets_cost_only_waiting() {
+    let mut stage = Stage::set(1);
+    for (loss, most) in [(0.01, 150), (0.03, 400)] {
+        let spell = stage.run(lossy(loss), 4000);
+        assert!(spell.wait(0.99) <= most && spell.backlog < 128 << 10, "{loss}: {spell}");
+    }
+    stage.end();
+}
+
+#[test]
+fn a_path_with_room_only_for_anchors_gets_no_more() {
+    let mut stage = Stage::set(2);
+    let (first, later) = (stage.run(narrow(5.0), 1000), stage.run(narrow(5.0), 4000));
+    assert!(first.wait(1.0) <= 200 && later.wait(0.99) <= 60 && later.backlog < 64 << 10, "{first}, {later}");
+    stage.end();
+}
+
+#[test]
+fn a_path_too_narrow_for_every_anchor_gets_the_newest() {
+    let mut stage = Stage::set(3);
+    let spell = stage.run(narrow(0.3), 7000);
+    assert!(spell.wait(0.5) <= 1500 && spell.backlog < 256 << 10, "{spell}");
+    stage.end();
+}
+
+#[test]
+fn one_narrow_link_has_no_backlog_and_delays_nobody() {
+    let mut stage = Stage::set(4);
+    let spell = stage.run_each([narrow(1.0), CLEAN, CLEAN], 3000);
+    assert!(spell.wait(0.99) <= 50 && spell.backlog < 128 << 10, "{spell}");
+    stage.end();
+}
+
+#[test]
+fn a_host_keeps_its_tenants_through_a_leaders_silence_while_anchors_get_through() {
+    let mut stage = Stage::set(5);
+    for replica in stage.fleet.replicas.clone() {
+        stage.fleet.world.net.cut(replica, stage.host);
+        stage.run(CLEAN, 2000);
+        stage.fleet.world.net.mend_all();
+        stage.run(CLEAN, 500);
+    }
+    stage.end();
+}
