@@ -14,25 +14,19 @@ The run asks whether the command still runs once the output has been delivered, 
 
 ## Fix
 
-The sandbox looks at lent output ten times a second, and once more before a restart. Once it finds the output closed while the same command goes on, the output is whole for good: `Loan`, in `crates/run/src/sandbox/borrowers.rs`.
-
-A close and a kill between two looks cannot be told from a kill alone. So B495's fix was undone for SIGTERM and SIGPIPE, by which pools and pipelines end workers that are done.
-
-## Cost
-
-If one of those two signals kills a worker in the middle of its output, and the command goes on, the job keeps its own status, as in 0.7.0.
-
-A look at a pipe waits while a writer is inside `splice`. A restart waits two seconds for that at most.
+The run no longer guesses. Output that is still open after its job's last process gives 125, "not proven", with a message that names the way out: the job waits until the program has closed it. Such a job keeps its own status, whatever then becomes of the worker. See [the design](../a-jobs-status.md).
 
 ## Test
 
 `pytest tests/clients -k B1444`.
 
-## Still open
+## Cost
 
-Any other signal that kills a worker between its close and the next look still gives 137. So does the command's own end in that time. Both have an expected-failure test.
+A job that lends its output and leaves gets 125 even if the output is whole.
 
-B495's fix was kept, since cut output with status 0 is worse than whole output with 137. These were weighed, and not built:
+## What failed
+
+0.8.0 looked at lent output ten times a second, and excused SIGTERM and SIGPIPE. A close and a kill between two looks cannot be told from a kill alone, so it was wrong both ways. These were weighed, and not built:
 
 | Way out | Its price |
 |---|---|

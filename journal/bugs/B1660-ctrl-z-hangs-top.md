@@ -14,7 +14,7 @@ Both acted only on a stop by SIGTSTP. `top` handles that signal, restores the sc
 
 ## Fix
 
-A SIGSTOP counts too, if the process handles SIGTSTP and has stopped inside a call that sends a signal. A job is then resumed, and a run stops with its program. A stop by another process holds, as before.
+For 2 s after Ctrl-Z, any stopped process in the group counts: `crates/run/src/sandbox/suspension.rs`. A job is then resumed, and a run stops with its program. Any other stop holds. The key counts even where the terminal makes no signal of it, since `nano` reads it itself.
 
 ## Test
 
@@ -22,12 +22,10 @@ A SIGSTOP counts too, if the process handles SIGTSTP and has stopped inside a ca
 
 ## Cost
 
-Such a process that stops itself for another reason is treated as after Ctrl-Z.
+A stop for another reason within those 2 s is treated the same. A program that takes longer needs the key again.
 
 ## What failed
 
 Resuming after every SIGSTOP was weighed. Nobody could then pause a job.
 
-The call is read from `/proc`, for the first thread only. So the hang remains if another thread raises the signal, or if the run may not trace the process.
-
-It remains too if the process is the child of a wrapper that does not stop by SIGTSTP, as with `nano` under `sh -c`. The model that tested the fix found that. Each has an expected-failure test.
+0.8.0 read in `/proc` whether the process had stopped inside a call that sends a signal. That missed a second thread, a process that forbids tracing, and the child of a wrapper.

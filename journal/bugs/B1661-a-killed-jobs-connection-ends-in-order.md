@@ -14,7 +14,7 @@ Linux closes a killed process's sockets in order. The gate allowed for that at a
 
 ## Fix
 
-Before either kill, the run sets `SO_LINGER` 0 on each socket that only the killed groups have: `crates/run/src/sandbox/starved.rs`.
+Before the kill, the run stops the processes, and sets `SO_LINGER` 0 on each socket that only the killed have: `crates/run/src/sandbox/kill.rs`.
 
 ## Test
 
@@ -22,7 +22,7 @@ Before either kill, the run sets `SO_LINGER` 0 on each socket that only the kill
 
 ## Cost
 
-The kill waits for a look at the sandbox's descriptors. That needs the right to look as a debugger would, and misses a connection that is made between the look and the kill.
+The kill waits for a look at the sandbox's descriptors. That needs `pidfd_getfd`.
 
 ## What failed
 

@@ -14,11 +14,11 @@ The gate does not know whose connection it carries, so each failure to deliver c
 
 ## Fix
 
-It is open.
+A job's exit waits for the outgoing connections that the sandbox closed while it ran. If one was not delivered, or makes no headway for 10 s, the status is 125: `crates/run/src/gate/calls.rs`, and [the design](../a-jobs-status.md).
 
 ## Test
 
-`pytest tests/clients -k B1666`, which is expected to fail.
+`pytest tests/clients -k B1666`.
 
 ## What failed
 
@@ -27,9 +27,8 @@ These were weighed, and not built:
 | Way out | Its price |
 |---|---|
 | Look up who has the socket | Such a job has closed it by then |
-| Fail every job that ran meanwhile | A job that has done its work exits 125 for the program's connection, and may be run twice |
 | Stop each `connect` of a job's, to note its socket | A signal can fail a call that never waits, as in B879 |
 
 ## Cost
 
-None, since nothing was changed.
+A job can get 125 for another process's bytes. In a run with outgoing ports, each job reads the table of connections twice, and its exit takes one more round trip.

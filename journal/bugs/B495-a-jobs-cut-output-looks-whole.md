@@ -17,30 +17,23 @@ Confirmed. A job counted as running only until its first process ended, and a ki
 Each job has a parent of its own, a subreaper, which adopts all that the job leaves: `crates/run/src/sandbox/shepherd.rs`. A restart spares its descendants until the job's output has ended.
 The program's end cannot, so a job that had left any then gives 137. The parent reports that together with the status, and dies by the same `kill` as they do, so there is no moment in between.
 
-A process of the program's own is not the job's, even if the job hands it a descriptor. Like any server that a job talks to, it can be restarted, and the job must check its answer. It may also write straight to the job's output. So before the run stops or kills the program's processes, it looks whether any of them holds that, and the status is then 137: `crates/run/src/gate/jobs.rs`. That is so even if the process then finishes its answer.
+A process of the program's own is not the job's, even if the job hands it a descriptor. Like any server that a job talks to, it can be restarted, and the job must check its answer. It may also write straight to the job's output. So before the run stops or kills the program's processes, it looks whether any of them holds that, and the status is then 125: `crates/run/src/gate/jobs.rs`. That is so even if the process then finishes its answer.
 
-That look was not enough. The model that tried to break it got status 0 with cut output in four ways: the restart came while the descriptor was in flight, the server took it during its grace, a SIGHUP ended the run, or the server was killed. Two things were added, in `crates/run/src/sandbox/borrowers.rs`:
+That look was not enough. The model that tried to break it got status 0 with cut output in four ways: the restart came while the descriptor was in flight, the server took it during its grace, a SIGHUP ended the run, or the server was killed.
 
-- When the job's last process has ended, the sandbox asks the pipe itself whether it still has a writer, which counts a descriptor in flight. If so, the output is whole only if the same command still runs after its end, and has not been told to stop.
-- While a job is followed, the run notes which of the program's processes hold its output. If a signal other than SIGTERM or SIGPIPE kills one, the status is 137.
+So when the job's last process has ended, the sandbox asks the pipe once whether it still has a writer, which counts a descriptor in flight: `crates/run/src/sandbox/writers.rs`. If so, the status is 125, whatever happens later. [The design](../a-jobs-status.md) has the reasons.
 
 ## Cost
 
-A program that closes a job's output and ends at once can give that job 137, though the output was whole. While any job runs, the run reads the program's descriptors ten times a second, for at most a twentieth of one core. Each holder of a job's output beyond the fourth takes the place of one connection.
+A job that lends its output and leaves at once always gets 125. If a worker dies while the job still runs, the job must check its answer, as on Linux.
 
 ## Test
 
-The tests marked B495 in `tests/clients/test_run_beside.py` and `tests/clients/test_run_control.py`.
+`pytest tests/clients -k B495`.
 
 ## What failed
 
 The first fix knew a job's processes by its session and group, which a daemon leaves. Looking for whoever holds the output open was weighed next. It misses a daemon that writes into a pipe to `cat`.
 A mark that processes inherit, such as an unused resource limit, needs no process, but a program can reset it.
 
-The second fix followed only four holders for each job, to save descriptors, and so missed the kill of a fifth. It also caused [B1444](B1444-a-whole-job-exits-137.md).
-
-## Still open
-
-A worker can be killed before the run has seen it with the output, while the program goes on. The same holds for the command itself, if it dies before the job does and the job ends before the run. Linux says neither who closed a pipe nor whose queue a descriptor waits in, so only tracing every process would tell. `test_a_job_fails_if_a_worker_is_killed_before_it_takes_the_output` is expected to fail.
-
-A worker that dies of SIGTERM or SIGPIPE while it has the output goes unnoticed too: B1444 says why. So does a fifth holder, while connections use all of the run's descriptors.
+The second fix, in 0.8.0, read the program's descriptors ten times a second, and gave 137 if a signal killed a holder of the output. It missed a worker that was killed before it was seen, and caused [B1444](B1444-a-whole-job-exits-137.md).

@@ -11,10 +11,9 @@ Only `keelbox exec` held the pipe's writing end, so any end of that process look
 
 ## Fix
 
-The run keeps the pipe open too, until the client says that the input has ended, or no reader is left. A client whose input fails has the job's group killed.
+The run keeps the pipe open too, until the client says that the input has ended, or no reader is left. If the client goes before that, the job is killed with all its processes: [B1665](B1665-a-job-takes-a-cut-stream-for-whole.md).
 
-A job that ignores SIGHUP would then wait for ever, and killing every such job would also kill `nohup` jobs that never read their input. So every 5 s, `sandbox/starved.rs` looks in `/proc` for a thread that sleeps in a read, `poll` or `select` of that pipe, or an `epoll` that watches it. It kills that process's group and the job's.
-It misses a job that spins on a read that does not block, and sees nothing where a container withholds a debugger's rights.
+At first such a job got SIGHUP, and was killed only once `/proc` showed it asleep on that pipe, so that `nohup` jobs lived on. That missed a reader behind another pipe.
 
 ## Test
 
@@ -22,4 +21,4 @@ The tests marked B600 in `tests/clients/test_run_control.py`.
 
 ## Cost
 
-A look through `/proc` every 5 s. That was not timed.
+A job that is to outlive `keelbox exec` needs an input that has ended, such as `/dev/null`.

@@ -63,9 +63,11 @@ time.sleep(600)
                     tell(run)
                     assert read_line(run.stdout) == "called\n"
                     control.restart()
-                control.output(python(f"{CALL}call(b'later')"))
-                assert job.communicate(b"\n", PATIENCE) == (b"", b"")
-            heard = Counter(message(outside.accept()[0]) for _ in range(101 + 2 * restarts))
+                with control.start(python(f"{CALL}call(b'later'); print('called')")) as later:
+                    assert read_line(later.stdout) == "called\n"
+                    tell(job)
+                    heard = Counter(message(outside.accept()[0]) for _ in range(101 + 2 * restarts))
+                    assert job.communicate(timeout=PATIENCE) == (b"", b"") and later.wait(PATIENCE) == 0
             assert heard == {"job": 100, "whole": restarts, "reset": restarts, "later": 1}
 
 

@@ -16,7 +16,7 @@ import threading
 import time
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -37,6 +37,7 @@ from programs import (
     read_line,
     shell,
 )
+from test_run_sandbox import UNPRIVILEGED
 from test_run_wrapper import login_shell
 
 IDLE = shell("echo ready; exec sleep 600")
@@ -198,7 +199,9 @@ def test_signals_reach_a_job_and_end_its_wait_for_the_fleet(fleet: Fleet, contro
             assert read_line(job.stdout) == f"{name}\n"
         job.terminate()
         assert job.wait(PATIENCE) == 128 + signal.SIGTERM
-    with control.start(shell("trap 'touch hung-up; exit' HUP; echo ready; sleep 600 & wait")) as job:
+    with control.start(shell("trap 'touch hung-up; exit' HUP; cat; echo ready; sleep 600 & wait")) as job:
+        assert job.stdin is not None
+        job.stdin.close()
         assert read_line(job.stdout) == "ready\n"
     eventually(lambda: control.output(["ls"]) == "hung-up\n")
     with control.start(IDLE) as job:
@@ -252,22 +255,47 @@ def test_a_program_that_stops_itself_at_ctrl_z_gives_the_terminal_back(runner: R
         terminal.type("word\n", "WORD")
 
 
-@pytest.mark.bug("B1660", open="it stays stopped")
+# Each takes Ctrl-Z, and stops in its own way.
+STOPS = {
+    "from a thread": "threading.Thread(target=raise_signal, args=[SIGSTOP]).start()",
+    "forbids tracing": "SET_DUMPABLE = 4; ctypes.CDLL(None).prctl(SET_DUMPABLE, 0); raise_signal(SIGSTOP)",
+    "from a child": "os.system('sleep 0.2; kill -STOP 0')",
+    "under a wrapper": "raise_signal(SIGSTOP)",
+}
+
+
+@pytest.mark.bug("B1660")
 @pytest.mark.usefixtures("idle")
-@pytest.mark.parametrize(
-    "stop",
-    [
-        "threading.Thread(target=raise_signal, args=[SIGSTOP]).start()",
-        "SET_DUMPABLE = 4; ctypes.CDLL(None).prctl(SET_DUMPABLE, 0); raise_signal(SIGSTOP)",
-        "import os; os.system('sleep 0.2; kill -STOP 0')",
-    ],
-    ids=["from a thread", "forbids tracing", "from a child"],
-)
-def test_a_job_that_stops_itself_unseen_goes_on(control: Control, stop: str) -> None:
-    source = f"import ctypes, threading; from signal import *; signal(SIGTSTP, print); print('up'); {stop}"
-    with control.start(python(source)) as job:
-        assert read_line(job.stdout) == "up\n"
-        assert not is_silent(job.stdout, 3), "it stays stopped"
+@pytest.mark.parametrize("way", STOPS)
+def test_any_stop_that_follows_ctrl_z_is_acted_on(runner: Runner, control: Control, way: str) -> None:
+    source = "import ctypes, os, threading, tty; from signal import *; tty.setraw(0); print(6 * 7, 'up')\n"
+    source += f"os.read(0, 1); {STOPS[way]}; os.system('sleep 0.2'); print(6 * 8, 'on')"
+    command = [*shell('"$@"; true'), "sh"] * (way == "under a wrapper") + python(f"exec({source!r})")
+    with login_shell(runner) as terminal:
+        terminal.type(shlex.join(control.argv("exec", command)) + "\n", "42 up")
+        terminal.type("\x1a", "48 on")
+        terminal.type("", "outer> ")
+        terminal.type(shlex.join(runner.argv(command, "--no-volume")) + "\n", "42 up")
+        terminal.type("\x1a", "Stopped")
+        terminal.type("fg\n", "48 on")
+
+
+@pytest.mark.bug("B1667")
+@pytest.mark.usefixtures("idle")
+@pytest.mark.parametrize("verb", ["run", "exec"])
+@pytest.mark.parametrize("streams", ["", "</dev/null", ">/dev/null"])
+@pytest.mark.parametrize("is_handled", [False, True])
+def test_ctrl_c_that_kills_a_step_stops_its_script(
+    runner: Runner, control: Control, verb: str, streams: str, is_handled: bool
+) -> None:
+    source = "import os, signal, time; signal.signal(2, "
+    source += "lambda *_: os._exit(130)" if is_handled else "signal.SIG_DFL"
+    command = python(source + "); os.write(2, b'%dup' % 42); time.sleep(600)")
+    step = runner.argv(command, "--no-volume") if verb == "run" else control.argv("exec", command)
+    script = ["bash", "-c", f'"$@" {streams}; echo $?next', "bash", *step]
+    with login_shell(runner) as terminal:
+        terminal.type(shlex.join(script) + "\n", "42up")
+        assert ("130next" in terminal.type("\x03", "outer> ")) == is_handled
 
 
 @pytest.mark.bug("B1660")
@@ -497,12 +525,11 @@ def test_a_job_never_takes_half_its_input_for_the_whole(control: Control, cut: s
             if cut == "kill":
                 job.kill()
                 job.wait()
-                time.sleep(0.5)
             else:
                 sender.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
                 sender.close()
                 assert job.wait(PATIENCE) == 125
-                eventually(lambda: control.finish(["test", "-d", f"/proc/{pid}"])[0] == 1)
+            eventually(lambda: control.finish(["test", "-d", f"/proc/{pid}"])[0] == 1)
     assert control.output(["ls"]) == "part\n"
 
 
@@ -539,29 +566,40 @@ def test_a_job_that_is_killed_for_its_input_resets_its_connections(
 
 
 @pytest.mark.bug("B602")
+def test_a_worker_that_has_rested_for_a_second_passes_though_it_fails_later(
+    control: Control, idle: Process
+) -> None:
+    control.restart(shell("read _; exit 3"))
+    idle.communicate(b"\n", PATIENCE)
+    assert idle.returncode == 3
+
+
+@pytest.mark.bug("B602")
 def test_a_restart_fails_if_a_command_with_no_port_ends_at_once(control: Control, idle: Process) -> None:
     status, _, errors = control.finish(["sleep", "0.15"], "restart")
     assert status == 125 and "the new command has ended" in errors and idle.wait(PATIENCE) == 0
 
 
-@pytest.mark.bug("B600")
+@pytest.mark.bug("B600", "B1665")
 @pytest.mark.usefixtures("idle")
-def test_a_job_whose_input_was_cut_is_killed_only_if_it_waits_for_it(control: Control) -> None:
-    watch = "it = select.{}(); it.register(0); it.poll()"
-    waits = [
-        "time.sleep(600)",
-        "input()",
-        "select.select([0], [], [])",
-        *map(watch.format, ["poll", "epoll"]),
-    ]
-    are_alive = []
-    for wait in waits:
-        with control.start(["nohup", *python(f"import os, select, time; print(os.getpid()); {wait}")]) as job:
-            are_alive.append(["test", "-d", f"/proc/{int(read_line(job.stdout))}"])
-            job.kill()
-            job.wait()
-    eventually(lambda: all(control.finish(it)[0] == 1 for it in are_alive[1:]))
-    assert control.finish(are_alive[0])[0] == 0
+@pytest.mark.parametrize("rest", ["wait", "exit"])
+@pytest.mark.parametrize("has_ended", [False, True])
+def test_all_of_a_job_is_killed_only_if_its_input_was_cut(
+    control: Control, rest: str, has_ended: bool
+) -> None:
+    script = f"trap '' HUP; {'cat' if has_ended else ':'}; setsid sleep 600 & echo $!; {rest}"
+    with control.start(shell(script)) as job:
+        assert job.stdin is not None
+        if has_ended:
+            job.stdin.close()
+        is_alive = ["test", "-d", f"/proc/{int(read_line(job.stdout))}"]
+        job.kill()
+        job.wait()
+    if has_ended:
+        time.sleep(0.5)
+        assert control.finish(is_alive)[0] == 0
+    else:
+        eventually(lambda: control.finish(is_alive)[0] == 1)
 
 
 @pytest.mark.bug("B875")
@@ -632,14 +670,16 @@ def test_a_restart_closes_in_order_what_the_program_closed_just_before_its_end(
     assert_last_close_is_orderly(runner, control, start, end)
 
 
-@pytest.mark.bug("B1125", open="a whole answer was reset")
-def test_a_restart_closes_in_order_where_nobody_may_trace(runner: Runner, control: Control) -> None:
+@pytest.mark.bug("B1125")
+def test_where_nobody_may_trace_a_last_answer_has_every_byte_and_may_be_reset(
+    runner: Runner, control: Control
+) -> None:
     no_ptrace = faking({"x86_64": 101, "aarch64": 117}, errno.EPERM)
     assert_last_close_is_orderly(runner, control, "", "os._exit(143)", no_ptrace)
 
 
 def assert_last_close_is_orderly(
-    runner: Runner, control: Control, start: str, end: str, wrapper: Sequence[str] = ()
+    runner: Runner, control: Control, start: str, end: str, no_ptrace: Sequence[str] = ()
 ) -> None:
     server = f"""
 import ctypes, os, signal, socket
@@ -653,15 +693,14 @@ signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGTERM])
 client.sendall(b"rest"), client.close(), {end}
 """
     port = free_port()
-    with runner.start(python(server), control.flag, f"--publish=127.0.0.1:{port}=8000", wrapper=wrapper):
+    with runner.start(python(server), control.flag, f"--publish=127.0.0.1:{port}=8000", wrapper=no_ptrace):
         for _ in range(8):
             with dial(port) as client:
                 assert client.recv(100) == b"half"
                 control.restart()
-                try:
-                    assert client.makefile("rb").read() == b"rest"
-                except ConnectionResetError as error:
-                    raise AssertionError("a whole answer was reset") from error
+                assert client.recv(100) == b"rest"
+                with suppress(*[ConnectionResetError] * bool(no_ptrace)):
+                    assert client.recv(100) == b""
 
 
 @pytest.mark.bug("B1125")
@@ -765,7 +804,7 @@ def test_output_that_the_command_writes_for_a_job_is_whole_or_fails(runner: Runn
         with control.start(python(start + "it.connect(path); socket.send_fds(it, [b'x'], [1])")) as job:
             assert read_line(job.stdout) == "half\n"
             control.restart()
-            assert job.wait(PATIENCE) != 0, "half the output has passed for the whole"
+            assert job.wait(PATIENCE) == 125 and "may not be whole" in read_line(job.stderr)
 
 
 PRELOADER = """
@@ -800,7 +839,7 @@ def test_a_job_fails_if_a_restart_drops_its_output_on_the_way(
         assert read_line(run.stdout) == "ready\n"
         with job_that_has_lent_its_output(control, rest) as job:
             control.restart()
-            assert job.wait(PATIENCE) == 137
+            assert job.wait(PATIENCE) == 125
 
 
 @pytest.mark.bug("B495")
@@ -814,7 +853,7 @@ def test_a_job_fails_if_it_lends_its_output_to_a_command_that_is_stopping(
             assert read_line(run.stdout) == "stopping\n"
             with job_that_has_lent_its_output(control) as job:
                 run.stdin.write(b"\n")
-                assert job.wait(PATIENCE) == 137
+                assert job.wait(PATIENCE) == 125
 
 
 @pytest.mark.bug("B495")
@@ -828,34 +867,42 @@ def test_a_job_fails_if_the_command_ends_with_its_output(runner: Runner, control
                 run.send_signal(signal.SIGHUP)
             else:
                 run.stdin.write(f"{end}\n".encode())
-            assert job.wait(PATIENCE) == 137
+            assert job.wait(PATIENCE) == 125
 
 
-def watched_processes(run: Process) -> int:
-    """During a look, the run has two descriptors for each."""
-    listing = subprocess.run(["grep", "-rh", "^Pid:", f"/proc/{run.pid}/fdinfo"], capture_output=True)
-    return len(set(listing.stdout.splitlines()))
+@pytest.mark.bug("B495", "B1444")
+@pytest.mark.parametrize(
+    "end", ["os.kill(os.getpid(), 9)", "os.kill(os.getpid(), 15)", "os._exit(0)", "os.close(output)"]
+)
+def test_output_that_outlasts_its_job_gives_125_however_it_ends(
+    runner: Runner, control: Control, end: str
+) -> None:
+    server = "listen(); signal.pthread_sigmask(signal.SIG_SETMASK, [])\n"
+    server += (
+        f"if not os.fork(): output = begin(); input(); os.write(output, b'rest'); {end}\ntime.sleep(600)"
+    )
+    with runner.start(python(PRELOADER + server), control.flag) as run:
+        assert read_line(run.stdout) == "ready\n" and run.stdin is not None
+        with job_that_has_lent_its_output(control) as job:
+            run.stdin.write(b"\n")
+            output, errors = job.communicate(timeout=PATIENCE)
+            assert (job.returncode, output) == (125, b"half\nrest") and b"have the job wait" in errors
+
+
+@pytest.mark.bug("B1444")
+@pytest.mark.parametrize("end", ["time.sleep(600)", "os.kill(os.getpid(), 9)"])
+def test_a_job_that_waits_for_its_lent_output_keeps_its_status(
+    runner: Runner, control: Control, end: str
+) -> None:
+    server = "listen()\nif os.fork(): time.sleep(600)\npeer = it.accept()[0]\n"
+    server += "output = socket.recv_fds(peer, 1, 1)[1][0]; os.write(output, bytes(2_000_000))\n"
+    server += f"os.close(output); peer.send(b'x'); {end}"
+    with runner.start(python(PRELOADER + server), control.flag) as run:
+        assert read_line(run.stdout) == "ready\n"
+        assert control.finish(python(PRELOADER + "lend(); assert it.recv(1)"))[:2] == (0, bytes(2_000_000))
 
 
 @pytest.mark.bug("B495")
-@pytest.mark.parametrize("reaps", ["os.wait()", "pass"])
-@pytest.mark.parametrize(
-    ("end", "status"), [("os.kill(os.getpid(), 9)", 137), ("os._exit(0)", 0), ("os.close(output)", 0)]
-)
-def test_a_job_fails_only_if_the_worker_with_its_output_is_killed(
-    runner: Runner, control: Control, reaps: str, end: str, status: int
-) -> None:
-    server = f"listen()\nif os.fork(): {reaps}\nelse: output = begin(); input(); {end}\ntime.sleep(600)"
-    with runner.start(python(PRELOADER + server), control.flag) as run:
-        assert read_line(run.stdout) == "ready\n" and run.stdin is not None
-        before = watched_processes(run)
-        with job_that_has_lent_its_output(control) as job:
-            eventually(lambda: watched_processes(run) > before)
-            run.stdin.write(b"\n")
-            assert job.wait(PATIENCE) == status
-
-
-@pytest.mark.bug("B495", open="no output has passed for the whole")
 def test_a_job_fails_if_a_worker_is_killed_before_it_takes_the_output(
     runner: Runner, control: Control
 ) -> None:
@@ -864,97 +911,7 @@ def test_a_job_fails_if_a_worker_is_killed_before_it_takes_the_output(
         assert read_line(run.stdout) == "ready\n" and run.stdin is not None
         with job_that_has_lent_its_output(control) as job:
             run.stdin.write(b"\n")
-            assert job.wait(PATIENCE) == 137, "no output has passed for the whole"
-
-
-@pytest.mark.bug("B1444")
-def test_a_restart_spares_a_job_whose_lent_output_only_waits_to_be_read(
-    runner: Runner, control: Control
-) -> None:
-    server = "listen(); out = begin(); input(); os.write(out, bytes(2_000_000)); os.close(out)\n"
-    with runner.start(
-        python(f"{PRELOADER}{server}print('closed'); signal.sigwait([15])"), control.flag
-    ) as run:
-        assert read_line(run.stdout) == "ready\n" and run.stdin is not None
-        with job_that_has_lent_its_output(control) as job:
-            run.stdin.write(b"\n")
-            assert read_line(run.stdout) == "closed\n"
-            control.restart()
-            assert job.communicate(timeout=PATIENCE)[0].count(0) == 2_000_000
-            assert job.returncode == 0, "whole output was called cut"
-
-
-@pytest.mark.bug("B1444")
-def test_a_pipelines_sigpipe_fails_no_job(runner: Runner, control: Control) -> None:
-    server = "import subprocess; listen(); out = begin()\n"
-    server += "subprocess.run('yes | (read _ <&3)', shell=True, stderr=out, close_fds=False, "
-    server += "preexec_fn=lambda: os.dup2(0, 3)); os.close(out); input()"
-    with runner.start(python(PRELOADER + server), control.flag) as run:
-        assert read_line(run.stdout) == "ready\n" and run.stdin is not None
-        before = watched_processes(run)
-        with job_that_has_lent_its_output(control) as job:
-            # The server, the shell, and both sides of the pipe.
-            eventually(lambda: watched_processes(run) == before + 4)
-            time.sleep(0.5)
-            run.stdin.write(b"\n")
-            assert job.wait(PATIENCE) == 0, "whole output was called cut"
-
-
-@pytest.mark.parametrize(
-    ("last_step", "status"),
-    [
-        pytest.param("os.close(out)", 0, marks=pytest.mark.bug("B1444")),
-        pytest.param("pass", 137, marks=pytest.mark.bug("B495", open="the status is wrong")),
-    ],
-)
-def test_a_workers_sigterm_fails_a_job_only_if_it_still_has_the_output(
-    runner: Runner, control: Control, last_step: str, status: int
-) -> None:
-    server = "listen()\nif os.fork(): time.sleep(600)\n"
-    server += "signal.pthread_sigmask(signal.SIG_SETMASK, []); out = begin(); input()\n"
-    server += f"{last_step}; signal.raise_signal(signal.SIGTERM)"
-    with runner.start(python(PRELOADER + server), control.flag) as run:
-        assert read_line(run.stdout) == "ready\n" and run.stdin is not None
-        before = watched_processes(run)
-        with job_that_has_lent_its_output(control) as job:
-            eventually(lambda: watched_processes(run) > before)
-            run.stdin.write(b"\n")
-            assert job.wait(PATIENCE) == status, "the status is wrong"
-
-
-@pytest.mark.bug("B1444", open="whole output was called cut")
-@pytest.mark.parametrize(
-    ("start", "end"),
-    [("if os.fork(): time.sleep(600)", "os.kill(os.getpid(), 9)"), ("", "os._exit(0)")],
-    ids=["a worker is killed", "the command exits"],
-)
-def test_an_end_just_after_closing_a_jobs_output_fails_no_job(
-    runner: Runner, control: Control, start: str, end: str
-) -> None:
-    server = f"listen()\n{start}\nout = begin(); input(); os.close(out); {end}"
-    with runner.start(python(PRELOADER + server), control.flag) as run:
-        assert read_line(run.stdout) == "ready\n" and run.stdin is not None
-        before = watched_processes(run)
-        with job_that_has_lent_its_output(control) as job:
-            eventually(lambda: watched_processes(run) > before)
-            run.stdin.write(b"\n")
-            assert job.wait(PATIENCE) == 0, "whole output was called cut"
-
-
-@pytest.mark.bug("B495")
-@pytest.mark.parametrize("victim", [0, 19])
-def test_a_job_fails_if_any_of_many_workers_is_killed(runner: Runner, control: Control, victim: int) -> None:
-    server = "listen(); out = begin()\n"
-    server += "workers = [os.fork() or os._exit(not signal.sigwait([15])) for _ in range(20)]\n"
-    server += f"input(); os.close(out); os.kill(workers.pop({victim}), 9)\n"
-    server += "[os.kill(worker, 15) for worker in workers]; input()"
-    with runner.start(python(PRELOADER + server), control.flag) as run:
-        assert read_line(run.stdout) == "ready\n" and run.stdin is not None
-        before = watched_processes(run)
-        with job_that_has_lent_its_output(control) as job:
-            eventually(lambda: watched_processes(run) == before + 21)
-            run.stdin.write(b"\n")
-            assert job.wait(PATIENCE) == 137
+            assert job.wait(PATIENCE) == 125, "no output has passed for the whole"
 
 
 @pytest.mark.bug("B1444")
@@ -967,7 +924,7 @@ def test_a_restart_does_not_wait_for_a_splice_into_lent_output(runner: Runner, c
             run.stdin.write(b"\n")
             assert read_line(run.stdout) == "splicing\n"
             control.restart()
-            assert job.wait(PATIENCE) == 137
+            assert job.wait(PATIENCE) == 125
 
 
 @pytest.mark.bug("B1241")
@@ -1008,13 +965,15 @@ def test_a_redirected_job_that_suspends_itself_goes_on(runner: Runner, control: 
         terminal.type(f"{shlex.join(control.argv('exec', job))} | cat\n", "42 on")
 
 
-@pytest.mark.bug("B1665", open="half has passed for the whole")
+@pytest.mark.bug("B1665")
+@pytest.mark.parametrize("wrapper", [[*shell('"$@"; true'), "sh"], []], ids=["a worker", "the command"])
+@pytest.mark.parametrize("rights", [[], UNPRIVILEGED], ids=["as is", "unprivileged"])
 def test_a_restart_resets_a_jobs_connection_to_a_process_that_it_kills(
-    runner: Runner, control: Control
+    runner: Runner, control: Control, wrapper: list[str], rights: list[str]
 ) -> None:
     server = "import socket; it = socket.create_server(('127.0.0.1', 8000)); print('ready')\n"
     server += "client = it.accept()[0]; client.sendall(b'half\\n'); client.recv(1)"
-    with runner.start([*shell('"$@"; true'), "sh", *python(server)], control.flag) as run:
+    with runner.start(wrapper + python(server), control.flag, wrapper=rights) as run:
         assert read_line(run.stdout) == "ready\n"
         with control.start(["bash", "-c", "cat </dev/tcp/127.0.0.1/8000"]) as job:
             assert read_line(job.stdout) == "half\n"
@@ -1022,7 +981,7 @@ def test_a_restart_resets_a_jobs_connection_to_a_process_that_it_kills(
             assert job.wait(PATIENCE) != 0, "half has passed for the whole"
 
 
-@pytest.mark.bug("B1665", open="half has passed for the whole")
+@pytest.mark.bug("B1665")
 @pytest.mark.usefixtures("idle")
 def test_a_cut_input_does_not_end_for_a_reader_in_another_group(control: Control) -> None:
     upload = shell("cat | timeout 600 sh -c 'read line; echo $$; cat >part; mv part whole'")
@@ -1036,11 +995,75 @@ def test_a_cut_input_does_not_end_for_a_reader_in_another_group(control: Control
     assert "whole" not in control.output(["ls"]), "half has passed for the whole"
 
 
-@pytest.mark.bug("B1666", open="lost bytes have passed for delivered")
+@pytest.mark.bug("B1665")
+@pytest.mark.usefixtures("idle")
+def test_no_broken_pipe_ends_an_input_that_was_cut(control: Control) -> None:
+    store = "yes | tee /dev/stderr | (echo $$; cat >/dev/null; touch whole)"
+    for _ in range(5):
+        with control.start(shell(store)) as job, ThreadPoolExecutor() as pool:
+            assert job.stderr is not None
+            pool.submit(job.stderr.read)
+            is_alive = ["test", "-d", f"/proc/{int(read_line(job.stdout))}"]
+            job.kill()
+        eventually(lambda: control.finish(is_alive)[0] == 1)  # noqa: B023
+    assert control.output(["ls"]) == ""
+
+
+ORDER = ["bash", "-c", "echo order >/dev/tcp/127.0.0.1/9000"]
+
+
+@pytest.mark.bug("B1666")
 def test_a_job_fails_if_its_bytes_reach_nobody(runner: Runner, control: Control) -> None:
     with socket.socket() as deaf:
         deaf.bind(("127.0.0.1", 0))
         with runner.start(IDLE, control.flag, f"--connect=9000=127.0.0.1:{deaf.getsockname()[1]}") as run:
             assert read_line(run.stdout) == "ready\n"
-            status = control.finish(["bash", "-c", "echo order >/dev/tcp/127.0.0.1/9000"])[0]
-            assert status != 0, "lost bytes have passed for delivered"
+            status, _, errors = control.finish(ORDER)
+            assert status == 125 and "cannot connect" in errors, "lost bytes have passed for delivered"
+            # This peer never closes its side.
+            deaf.listen()
+            assert control.finish(ORDER) == (0, b"", "")
+            deaf.setblocking(False)
+            with deaf.accept()[0] as peer:
+                assert peer.recv(99, socket.MSG_DONTWAIT) == b"order\n"
+
+
+@pytest.mark.bug("B1666")
+def test_a_job_fails_if_a_linked_run_does_not_take_its_bytes(runner: Runner, control: Control) -> None:
+    server = "import socket; it = socket.create_server(('127.0.0.1', 7000)); print('ready')\n"
+    server += "peer = it.accept()[0]; print(peer.recv(99).decode(), end=''); input()"
+    with (
+        runner.start(python(server), "--volume=db", "--serve=7000") as db,
+        runner.start(IDLE, control.flag, "--link=9000=db:7000", "--link=9001=db:7001") as run,
+    ):
+        assert (read_line(db.stdout), read_line(run.stdout)) == ("ready\n", "ready\n")
+        assert control.finish(ORDER) == (0, b"", "") and read_line(db.stdout) == "order\n"
+        status, _, errors = control.finish([*ORDER[:2], ORDER[2].replace("9000", "9001")])
+        assert status == 125 and "does not serve" in errors
+
+
+@pytest.mark.bug("B1666")
+def test_a_jobs_unread_writes_to_the_records_are_made_or_fail(runner: Runner, control: Control) -> None:
+    source = (
+        "import socket; socket.create_connection(('127.0.0.1', 6379)).sendall(b'INCR %d\\r\\n' % {0} * {0})"
+    )
+    with runner.start(IDLE, control.flag, "--records=6379") as run:
+        assert read_line(run.stdout) == "ready\n"
+        for count, statuses in [(1, [0]), (1000, [0]), (50_000, [0, 125])]:
+            status = control.finish(python(source.format(count)))[0]
+            assert status in statuses
+            assert status == 125 or runner.fleet.redis(runner.tenant).get(str(count)) == b"%d" % count
+
+
+@pytest.mark.bug("B1666")
+def test_a_peer_that_takes_nothing_fails_only_the_job_that_closed_on_it(
+    runner: Runner, control: Control
+) -> None:
+    call = "import socket; it = socket.create_connection(('127.0.0.1', 9000)); it.sendall(bytes(1 << 20))\n"
+    with socket.create_server(("127.0.0.1", 0)) as deaf:
+        route = f"--connect=9000=127.0.0.1:{deaf.getsockname()[1]}"
+        with runner.start(python(call + "print('ready'); input()"), control.flag, route) as run:
+            assert read_line(run.stdout) == "ready\n"
+            status, _, errors = control.finish(python(call))
+            assert status == 125 and "took no bytes" in errors
+            assert control.finish(["true"]) == (0, b"", "")

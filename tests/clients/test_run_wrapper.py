@@ -320,11 +320,3 @@ def test_volumes_are_apart_and_can_be_listed_and_deleted(runner: Runner) -> None
     assert "no volume named" in volume("delete", "scratch", "--yes").stderr
     assert volume("list").stdout == "main\n" and runner.output(["ls"]) == "kept\n"
     assert runner.output(["ls"], "--volume=scratch") == ""
-
-
-@pytest.mark.bug("B1667", open="the script went on")
-def test_ctrl_c_stops_the_script_that_started_the_run(runner: Runner) -> None:
-    step = runner.argv(shell("echo $((6*7))up; exec sleep 600"))
-    with login_shell(runner) as terminal:
-        terminal.type(shlex.join(["bash", "-c", '"$@"; echo $((6*8))next', "bash", *step]) + "\n", "42up")
-        assert "48next" not in terminal.type("\x03", "outer> "), "the script went on"

@@ -19,6 +19,11 @@ const REQUESTS: [Signal; 4] = [Signal::HUP, Signal::USR1, Signal::USR2, Signal::
 /// Asked to stop while the command runs, we wait this long for a fleet or a reader that has stalled. A failover takes less.
 pub const STOP_PATIENCE: Duration = Duration::from_secs(5);
 
+/// Ctrl-C has reached us as a key, and so has signalled only the command.
+static IS_INTERRUPT_TYPED: AtomicBool = AtomicBool::new(false);
+/// Ctrl-C has signalled our whole process group.
+static IS_GROUP_INTERRUPTED: AtomicBool = AtomicBool::new(false);
+
 pub struct Arrival {
     pub signal: Signal,
     /// It is a key, which the command's own terminal turns into the signal.
@@ -64,6 +69,19 @@ pub fn release_requests() {
     crate::sys::mask_signals(&REQUESTS, false);
 }
 
+/// Call it last, if SIGINT has killed the command. If that came of Ctrl-C, this does not return.
+///
+/// A shell stops its script only if it has had SIGINT itself, and the step that it waits for dies of it.
+pub fn share_interrupt() {
+    let is_sent = IS_GROUP_INTERRUPTED.load(SeqCst);
+    if IS_INTERRUPT_TYPED.load(SeqCst) {
+        let _ = rustix::process::kill_current_process_group(Signal::INT);
+    } else if !is_sent {
+        return;
+    }
+    let _ = signal_hook::low_level::emulate_default_handler(libc::SIGINT);
+}
+
 /// Also gives a function that adds a key to the arrivals.
 pub fn listen(
     kinds: impl Iterator<Item = Signal>,
@@ -74,6 +92,11 @@ pub fn listen(
             .map(move |()| Arrival { signal: kind, is_typed: false }))
     };
     let sent = stream::select_all(kinds.map(listen).collect::<io::Result<Vec<_>>>()?);
+    crate::sys::note_terminals_interrupt(&IS_GROUP_INTERRUPTED)?;
     let (mut keys, typed) = mpsc::channel(STOP_SIGNALS.len());
-    Ok((move |signal| drop(keys.try_send(Arrival { signal, is_typed: true })), stream::select(sent, typed)))
+    let note_key = move |signal| {
+        IS_INTERRUPT_TYPED.fetch_or(signal == Signal::INT, SeqCst);
+        drop(keys.try_send(Arrival { signal, is_typed: true }));
+    };
+    Ok((note_key, stream::select(sent, typed)))
 }

@@ -74,6 +74,7 @@ pub fn prepare(args: &Args) -> Result<Prepared> {
 pub fn run(args: &Args, prepared: Prepared) -> Result<u8> {
     let Prepared { login, plan, sandbox, ends, inheritance, settings } = prepared;
     let (mut legacy, stop_watch) = (None, StopWatch::default());
+    let is_interrupted = Arc::new(AtomicBool::new(false));
     let command = Arc::new(Mutex::new(args.command.clone()));
     let threads = std::thread::available_parallelism().map_or(1, usize::from).min(MAX_THREADS);
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
@@ -205,7 +206,15 @@ pub fn run(args: &Args, prepared: Prepared) -> Result<u8> {
         });
         let outputs = futures::future::join_all(outputs);
         let written = async { outputs.await.into_iter().map(|passed| passed?).collect() };
-        let supervisor = Supervisor { sandbox, volume, terminal, ports, records, progress };
+        let supervisor = Supervisor {
+            sandbox,
+            volume,
+            terminal,
+            ports,
+            records,
+            progress,
+            is_interrupted: is_interrupted.clone(),
+        };
         crate::notices::during(&supervisor.volume, &wants_stop, supervisor.supervise(signals, fed, written))
             .await
     });
@@ -222,6 +231,10 @@ pub fn run(args: &Args, prepared: Prepared) -> Result<u8> {
             }
             crate::say(&format!("{error}; starting the command again"));
             legacy.pass_on(&settings, args, &login, &command.lock())
+        }
+        (Ok(status), _) if is_interrupted.load(Relaxed) => {
+            signals::share_interrupt();
+            Ok(status)
         }
         (status, _) => status,
     }
@@ -243,6 +256,8 @@ struct Supervisor {
     records: Option<Port>,
     /// Notified whenever some standard output or error has been written.
     progress: Arc<Notify>,
+    /// SIGINT has killed the command.
+    is_interrupted: Arc<AtomicBool>,
 }
 
 impl Supervisor {
@@ -326,7 +341,8 @@ impl Supervisor {
             match spawn_blocking(move || sandbox.event()).await? {
                 None => return Ok(complaints),
                 Some(Event::Complaint(text)) => complaints.push(text),
-                Some(Event::Ended) => {
+                Some(Event::Ended(ending)) => {
+                    self.is_interrupted.store(ending.is_interrupted, Relaxed);
                     self.ports.note_end().await?;
                     self.sandbox.proceed()?;
                 }
@@ -349,6 +365,9 @@ impl Supervisor {
                 Some(Arrival { signal, is_typed }) = signals.next() => {
                     if STOP_SIGNALS.contains(&signal) {
                         self.ports.note_stop().await;
+                    }
+                    if signal == Signal::TSTP {
+                        self.sandbox.expect_suspension();
                     }
                     if !is_typed {
                         let group = self.terminal.note(signal);

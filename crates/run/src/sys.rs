@@ -12,6 +12,7 @@ use std::io;
 use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
 use std::os::unix::process::CommandExt;
 use std::process::Command;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::mpsc;
 use std::time::Duration;
 use tokio::io::unix::AsyncFd;
@@ -258,14 +259,37 @@ pub fn pass_stop(process: Pid, status: i32) {
     unsafe { libc::ptrace(request, process.as_raw_pid(), 0_usize, signal as usize) };
 }
 
-/// The wait status of a process that any parent has reaped. Linux keeps it from 6.15 on.
-pub fn reaped_status(process: BorrowedFd) -> Option<i32> {
-    // SAFETY: it holds only numbers.
-    let mut facts: libc::pidfd_info = unsafe { std::mem::zeroed() };
-    facts.mask = libc::PIDFD_INFO_EXIT.into();
-    // SAFETY: this request writes one `pidfd_info`.
-    check(unsafe { libc::ioctl(process.as_raw_fd(), libc::PIDFD_GET_INFO, &mut facts) }).ok()?;
-    (facts.mask & u64::from(libc::PIDFD_INFO_EXIT) != 0).then_some(facts.exit_code)
+/// The wait status with which a traced thread, stopped for its exit, is going to end.
+pub fn exit_status(thread: Pid) -> Option<i32> {
+    let mut status: libc::c_ulong = 0;
+    // SAFETY: this request writes one `unsigned long`.
+    check(unsafe { libc::ptrace(libc::PTRACE_GETEVENTMSG, thread.as_raw_pid(), 0_usize, &mut status) })
+        .ok()?;
+    Some(status as i32)
+}
+
+pub fn stop_thread(process: Pid, thread: Pid) {
+    // SAFETY: it takes only numbers. It fails if the thread has ended.
+    unsafe { libc::syscall(libc::SYS_tgkill, process.as_raw_pid(), thread.as_raw_pid(), libc::SIGSTOP) };
+}
+
+/// Whether this is a TCP connection that has yet to be closed from this end.
+pub fn is_open_for_writing(socket: &OwnedFd) -> bool {
+    /// `ESTABLISHED`, `SYN_SENT`, `SYN_RECV` and `CLOSE_WAIT`.
+    const OPEN_STATES: [u8; 4] = [1, 2, 3, 8];
+    let (mut state, mut bytes) = (0_u8, 1);
+    let place = (&raw mut state).cast();
+    // SAFETY: the kernel writes at most `bytes` of `tcp_info`, which begins with the state.
+    let asked =
+        unsafe { libc::getsockopt(socket.as_raw_fd(), libc::SOL_TCP, libc::TCP_INFO, place, &mut bytes) };
+    asked == 0 && OPEN_STATES.contains(&state)
+}
+
+/// Sets `flag` whenever our terminal, and no process, sends SIGINT.
+pub fn note_terminals_interrupt(flag: &'static AtomicBool) -> io::Result<()> {
+    let note = |signal: &libc::siginfo_t| _ = flag.fetch_or(signal.si_code == libc::SI_KERNEL, SeqCst);
+    // SAFETY: the handler touches only an atomic.
+    unsafe { signal_hook_registry::register_sigaction(libc::SIGINT, note) }.map(drop)
 }
 
 /// Adds restrictions to a mount, and with `recursive` to those below it.

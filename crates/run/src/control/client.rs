@@ -1,16 +1,21 @@
 //! `keelbox exec` and `keelbox restart`.
 
 use super::{Reply, Request, VERSION, socket};
-use crate::sandbox::{Channel, Errand, MAX_MESSAGE_BYTES, Watched, Wiring};
+use crate::sandbox::{Channel, Errand, MAX_MESSAGE_BYTES, Watched, Wiring, killed_by};
 use crate::signals::{self, Arrival, OTHER_SIGNALS, STOP_PATIENCE, STOP_SIGNALS};
 use crate::terminal::Terminal;
 use crate::{FAILED, LOST, gate, say_as};
 use anyhow::{Context, Result, bail, ensure};
-use futures::{Stream, StreamExt, future::try_join_all};
+use futures::{
+    Stream, StreamExt,
+    future::{join_all, maybe_done},
+};
 use rustix::process::Signal;
 use std::ffi::OsString;
+use std::future::pending;
 use std::os::fd::OwnedFd;
 use std::path::{Path, PathBuf};
+use std::pin::pin;
 use std::process::ExitCode;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
@@ -58,16 +63,21 @@ type Outcome = (u8, Option<String>);
 impl RestartArgs {
     pub fn run(self) -> ExitCode {
         let errand = Errand::Restart { command: self.command };
-        conclude("restart", async { Ok(outcome(&ask(&self.control, &errand)?).await) })
+        conclude("restart", async { Ok(outcome(&ask(&self.control, &errand)?, &mut false).await) })
     }
 }
 
 impl ExecArgs {
     pub fn run(self) -> ExitCode {
-        conclude("exec", self.follow())
+        let mut is_interrupted = false;
+        let status = conclude("exec", self.follow(&mut is_interrupted));
+        if is_interrupted && status == killed_by(libc::SIGINT).into() {
+            signals::share_interrupt();
+        }
+        status
     }
 
-    async fn follow(self) -> Result<Outcome> {
+    async fn follow(self, is_interrupted: &mut bool) -> Result<Outcome> {
         let wiring = Wiring::like_ours();
         let terminal_type =
             std::env::var_os("TERM").filter(|_| wiring.outputs().any(|is_terminal| is_terminal));
@@ -93,20 +103,23 @@ impl ExecArgs {
 
         let fed = spawn_blocking(move || gate::feed_input(input, note_key));
         let fed = async {
-            let fed = fed.await?;
-            let kill = Request::Signal { number: Signal::KILL.as_raw(), group: true };
-            let _ = run.send(if fed.is_ok() { &Request::EndInput } else { &kill }, None);
-            fed
+            // Without this, our exit has the job killed.
+            fed.await?.map(|()| _ = run.send(&Request::EndInput, None))
         };
-        let copies = outputs.into_iter().zip(wiring.destinations());
-        let written = try_join_all(copies.map(|(gated, ours)| {
+        let (run, copies) = (&run, outputs.into_iter().zip(wiring.destinations()).zip(0..));
+        let mut written = pin!(maybe_done(join_all(copies.map(|((gated, ours), number)| {
             let copy = spawn_blocking(move || gate::copy_output(gated, ours));
-            async { copy.await? }
-        }));
+            async move {
+                let delivery = copy.await;
+                let _ = run.send(&Request::EndOutput(number), None);
+                delivery?
+            }
+        }))));
         let mut is_final = false;
         let outcome = tokio::select! {
-            outcome = outcome(&run) => outcome,
-            () = forward(&mut signals, &run, &terminal, &mut is_final) => unreachable!("signals never end"),
+            outcome = outcome(run, is_interrupted) => outcome,
+            never = async { (&mut written).await; pending().await } => never,
+            () = forward(&mut signals, run, &terminal, &mut is_final) => unreachable!("signals never end"),
             Err(error) = fed => return Err(error),
         };
         let given_up = async {
@@ -114,7 +127,7 @@ impl ExecArgs {
             sleep(STOP_PATIENCE).await;
         };
         tokio::select! {
-            written = written => match (outcome, written?) {
+            () = &mut written => match (outcome, written.take_output().into_iter().flatten().collect::<Result<Vec<_>>>()?) {
                 ((status, None), outputs) => gate::check_delivery(status, &outputs).map(|()| (status, None)),
                 (failure, _) => Ok(failure),
             },
@@ -135,6 +148,9 @@ async fn forward(
             let _ =
                 run.send(&Request::Signal { number: signal.as_raw(), group: terminal.note(signal) }, None);
         }
+        if signal == Signal::TSTP {
+            let _ = run.send(&Request::Suspend, None);
+        }
         if STOP_SIGNALS.contains(&signal) {
             *is_final |= signal == Signal::TERM;
             let _ = run.send(&Request::Stop { is_final: *is_final }, None);
@@ -154,8 +170,12 @@ fn ask(path: &Path, errand: &Errand) -> Result<Watched> {
     Ok(run.watch()?)
 }
 
-async fn outcome(run: &Watched) -> Outcome {
-    match run.receive().await {
+async fn outcome(run: &Watched, is_interrupted: &mut bool) -> Outcome {
+    let mut reply = run.receive().await;
+    if let Ok(Some((Reply::Interrupted, _))) = reply {
+        (*is_interrupted, reply) = (true, run.receive().await);
+    }
+    match reply {
         Ok(Some((Reply::Ended { status, complaint }, _))) => (status, complaint),
         _ => {
             (LOST, Some("the run has ended, and has confirmed nothing more; its own message says why".into()))

@@ -12,7 +12,7 @@ pub use socket::ControlSocket;
 use serde::{Deserialize, Serialize};
 
 /// The first message. A run may outlive the release that started it, so any change to the others raises this.
-pub const VERSION: u8 = 3;
+pub const VERSION: u8 = 4;
 
 /// The client sends an [`Errand`](crate::sandbox::Errand), and for a job these.
 #[derive(Serialize, Deserialize)]
@@ -29,6 +29,11 @@ pub enum Request {
     },
     /// All of the job's input has been written. Only this ends it, so that half an input cannot pass for a whole one.
     EndInput,
+    /// Nobody reads the output with this number any more. Only this tells the job, which must not die of a broken pipe
+    /// before a cut input has had it stopped.
+    EndOutput(u8),
+    /// Ctrl-Z was typed.
+    Suspend,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -39,4 +44,6 @@ pub enum Reply {
         status: u8,
         complaint: Option<String>,
     },
+    /// SIGINT has killed the job. Its end follows.
+    Interrupted,
 }

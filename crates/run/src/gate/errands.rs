@@ -1,14 +1,16 @@
 //! The run's side of `keelbox exec` and `keelbox restart`. Whatever they hear of the sandbox has passed the gate.
 
 use super::Ports;
+use super::calls::Watch;
 use super::hold::Output;
-use super::jobs::{Job, copy_terminal, watch_borrowers};
+use super::jobs::{Job, copy_terminal};
 use super::ports::STARTUP_PATIENCE;
 use super::source::Source;
+use super::stdio::is_of_a_signal;
 use super::sweeps::Stop;
 use crate::control::{Reply, Request, VERSION};
 use crate::sandbox::{
-    CannotRun, Channel, Connections, Errand, Event, Order, Sandbox, Streams, Watched, Wiring, killed_by,
+    CannotRun, Channel, Connections, Ending, Errand, Event, Order, Rest, Streams, Watched, Wiring, killed_by,
 };
 use crate::signals::STOP_PATIENCE;
 use crate::volume::{Lost, Volume};
@@ -23,6 +25,7 @@ use std::ffi::OsString;
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{
     AtomicUsize,
@@ -40,8 +43,6 @@ const PLACES_PER_ERRAND: usize = 4;
 const PROBATION: Duration = Duration::from_secs(1);
 /// One that computes or reads for this long is taken to be at work.
 const BUSY_PROBATION: Duration = Duration::from_secs(10);
-/// A job whose input was cut has this long to act on its SIGHUP, and is then looked at this often.
-const STARVING_PERIOD: Duration = Duration::from_secs(5);
 const LOOK_PERIOD: Duration = Duration::from_millis(25);
 
 /// What every errand needs.
@@ -118,7 +119,10 @@ impl Desk {
         };
         let errand = ending.run_until_cancelled(asked).await.context("the run is ending")??;
         match &errand {
-            Errand::Job { wiring, .. } => self.run_job(client, &self.send(&errand)?, wiring).await,
+            Errand::Job { wiring, .. } => {
+                let calls = self.ports.command.watch_calls().await?;
+                self.run_job(client, &self.send(&errand)?, wiring, calls).await
+            }
             Errand::Restart { command } => self.restart(&errand, command).await.map(|()| 0),
         }
     }
@@ -131,7 +135,13 @@ impl Desk {
         Ok(ours.watch()?)
     }
 
-    async fn run_job(&self, client: &Watched, job: &Watched, wiring: &Wiring) -> Result<u8> {
+    async fn run_job(
+        &self,
+        client: &Watched,
+        job: &Watched,
+        wiring: &Wiring,
+        calls: Option<Arc<Watch>>,
+    ) -> Result<u8> {
         let mut ends = Vec::new();
         while ends.len() < 1 + wiring.outputs().count() {
             match job.receive().await? {
@@ -144,11 +154,9 @@ impl Desk {
             Streams::receive(wiring, || ends.next().context("it has no end"))?;
         let followed = self.ports.command.jobs.add(&ungated)?;
         let hand_over = |end: OwnedFd| client.send(&Reply::Descriptor, Some(end.as_fd()));
-        let (input_ended, is_deserted) = (CancellationToken::new(), CancellationToken::new());
+        let input_ended = CancellationToken::new();
         if !wiring.interactive {
-            let kept =
-                keep_open(input.try_clone()?, self.ports.command.sandbox.clone(), is_deserted.clone())?;
-            tokio::spawn(input_ended.clone().run_until_cancelled_owned(kept));
+            tokio::spawn(input_ended.clone().run_until_cancelled_owned(keep_open(input.try_clone()?)?));
         }
         hand_over(input)?;
         let (has_ended, written_bytes) = (CancellationToken::new(), AtomicUsize::new(0));
@@ -166,6 +174,7 @@ impl Desk {
             }
             outputs.push((source(output)?, source(ours.into())?));
         }
+        let unread = Vec::from_iter(outputs.iter().map(|_| CancellationToken::new()));
 
         let status = async {
             let last = loop {
@@ -175,56 +184,87 @@ impl Desk {
                 }
             };
             has_ended.cancel();
-            let Some(Event::Exited { status, has_left_any }) = last else { return Err(failure(last)) };
+            let Some(Event::Exited(ending, rest)) = last else { return Err(failure(last)) };
             self.ports.command.gate.pass().await?;
-            Ok((status, has_left_any))
+            Ok((ending, rest))
         };
-        let written = try_join_all(outputs.into_iter().map(|(from, to)| self.pass(from, to, &written_bytes)));
+        let written = try_join_all(
+            outputs
+                .into_iter()
+                .zip(&unread)
+                .map(|((from, to), unread)| self.pass(from, to, unread, &written_bytes)),
+        );
         let stalled = async {
             self.ports.command.ended.cancelled().await;
             self.ports.command.gate.pass().await?;
             self.ports.command.stalled(|| written_bytes.load(Relaxed)).await;
             bail!("the run has ended, and some of the command's output was not read in time")
         };
-        let done = async {
-            let ((status, has_left_any), _) = tokio::try_join!(status, written)?;
-            let is_killed = has_left_any && !self.is_whole(job).await;
-            let followed = followed.clone();
-            if !is_killed && !spawn_blocking(move || followed.is_cut()).await? {
-                return Ok(status);
+        let mut done = pin!(async {
+            let ((ending, rest), _) = tokio::try_join!(status, written)?;
+            let status = self.prove(job, &followed, calls.as_deref(), ending, rest).await?;
+            if ending.is_interrupted {
+                let _ = client.send(&Reply::Interrupted, None);
             }
-            self.ports.command.gate.pass().await?;
-            Ok(killed_by(Signal::KILL.as_raw()))
-        };
+            Ok(status)
+        });
+        // It keeps the outputs open until the job has been stopped.
         tokio::select! {
-            done = done => done,
-            stopped = self.forward(client, job, &followed, &has_ended, &input_ended) => {
-                is_deserted.cancel();
-                Err(stopped.into())
+            done = &mut done => return done,
+            failure = stalled => return failure,
+            Stopped = self.forward(client, job, &has_ended, &input_ended, &unread) => {}
+        }
+        if !wiring.interactive && !input_ended.is_cancelled() && job.send(&Order::Kill, None).is_ok() {
+            while let Ok(Some(_)) = job.receive::<Event>().await {}
+        }
+        Err(Stopped.into())
+    }
+
+    /// The status of a job whose output has ended. It fails unless all that the job sent is known to be whole and delivered.
+    async fn prove(
+        &self,
+        job: &Watched,
+        followed: &Job,
+        calls: Option<&Watch>,
+        ending: Ending,
+        mut rest: Rest,
+    ) -> Result<u8> {
+        let command = &self.ports.command;
+        if rest == Rest::Processes {
+            // It fails if the sandbox has gone.
+            let _ = job.send(&Order::Proceed, None);
+            match job.receive().await {
+                // The command's end kills what the job has left, which may have been writing its output.
+                Ok(Some((Event::Left(now), _))) if !command.ending.is_cancelled() => rest = now,
+                _ => return Ok(command.gate.pass().await.map(|()| killed_by(Signal::KILL.as_raw()))?),
             }
-            failure = stalled => failure,
-            never = watch_borrowers(self.ports.command.clone(), self.ports.pool.clone()) => match never {},
         }
+        if is_of_a_signal(ending.status) {
+            return Ok(ending.status);
+        }
+        ensure!(
+            rest != Rest::Lent && !followed.is_cut(),
+            "the job's output may not be whole, since it was left to a process of the program's; \
+             have the job wait until that has closed it"
+        );
+        OptionFuture::from(calls.map(|it| command.settle_calls(it))).await.transpose()?;
+        Ok(ending.status)
     }
 
-    /// Asks whether the output of a job that has ended was closed by its writer's own will.
-    async fn is_whole(&self, job: &Watched) -> bool {
-        // A sandbox that has gone may have answered beforehand.
-        let _ = job.send(&Order::Proceed, None);
-        match job.receive().await {
-            Ok(Some((Event::Whole, _))) => true,
-            // The command's end kills what the job has left, which may have been writing its output.
-            Ok(Some((Event::StillRuns, _))) => !self.ports.command.ending.is_cancelled(),
-            _ => false,
-        }
-    }
-
-    async fn pass(&self, from: Arc<Source>, to: Arc<Source>, written_bytes: &AtomicUsize) -> Result<()> {
+    async fn pass(
+        &self,
+        from: Arc<Source>,
+        to: Arc<Source>,
+        unread: &CancellationToken,
+        written_bytes: &AtomicUsize,
+    ) -> Result<()> {
         let mut held = self.ports.command.gate.hold(from);
-        // If nobody reads, closing our end tells the job in the usual way.
-        while let Output::Bytes(bytes) = held.release().await?
-            && to.write(&bytes).await.is_ok()
-        {
+        while let Output::Bytes(bytes) = held.release().await? {
+            if to.write(&bytes).await.is_err() {
+                // Closing our end then tells the job in the usual way.
+                unread.cancelled().await;
+                break;
+            }
             written_bytes.fetch_add(bytes.len(), Relaxed);
         }
         Ok(())
@@ -235,9 +275,9 @@ impl Desk {
         &self,
         client: &Watched,
         job: &Watched,
-        followed: &Job,
         has_ended: &CancellationToken,
         input_ended: &CancellationToken,
+        unread: &[CancellationToken],
     ) -> Stopped {
         let is_stuck = async || {
             let had_ended = has_ended.is_cancelled();
@@ -259,14 +299,13 @@ impl Desk {
                             input_ended.cancel();
                             continue;
                         }
+                        Ok(Some((Request::EndOutput(number), _))) => {
+                            unread.get(usize::from(number)).into_iter().for_each(CancellationToken::cancel);
+                            continue;
+                        }
+                        Ok(Some((Request::Suspend, _))) => Order::Suspend,
                         _ => return Stopped,
                     };
-                    if matches!(order, Order::Signal { number: libc::SIGKILL, .. })
-                        && let Some(&shepherd) = followed.shepherd.get().filter(|_| !has_ended.is_cancelled())
-                    {
-                        let sandbox = self.ports.command.sandbox.clone();
-                        let _ = spawn_blocking(move || sandbox.doom_connections(shepherd)).await;
-                    }
                     // It fails if the job has ended.
                     let _ = job.send(&order, None);
                 }
@@ -358,27 +397,10 @@ impl Desk {
 #[error("stopped before the command's last changes or output were confirmed")]
 struct Stopped;
 
-/// Keeps a pipe's readers from seeing its end, for as long as it has any. Once it `is_deserted`, one that waits for more is killed.
-fn keep_open(
-    pipe: OwnedFd,
-    sandbox: Arc<Sandbox>,
-    is_deserted: CancellationToken,
-) -> io::Result<impl Future<Output = ()>> {
-    let (inode, pipe) = (rustix::fs::fstat(&pipe)?.st_ino, sys::watch(pipe)?);
-    let kill_readers = async move {
-        is_deserted.cancelled().await;
-        loop {
-            sleep(STARVING_PERIOD).await;
-            let sandbox = sandbox.clone();
-            let _ = spawn_blocking(move || sandbox.kill_readers(inode)).await;
-        }
-    };
-    Ok(async move {
-        tokio::select! {
-            _ = pipe.ready(Interest::ERROR) => {}
-            () = kill_readers => {}
-        }
-    })
+/// Keeps a pipe's readers from seeing its end, for as long as it has any.
+fn keep_open(pipe: OwnedFd) -> io::Result<impl Future<Output = ()>> {
+    let pipe = sys::watch(pipe)?;
+    Ok(async move { drop(pipe.ready(Interest::ERROR).await) })
 }
 
 fn source(stream: OwnedFd) -> io::Result<Arc<Source>> {

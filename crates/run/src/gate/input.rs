@@ -60,7 +60,7 @@ pub fn feed_input(command: OwnedFd, mut note_key: impl FnMut(Signal)) -> Result<
         let read = TAKEN.lock().next(&mut buffer);
         match read {
             Ok(length @ 1..) => {
-                stop_keys(&command, &buffer[..length]).for_each(&mut note_key);
+                stop_keys(&command, &buffer[..length]).into_iter().for_each(&mut note_key);
                 if write_all(command.as_fd(), &buffer[..length]).is_err() {
                     return Ok(());
                 }
@@ -80,18 +80,21 @@ pub fn feed_input(command: OwnedFd, mut note_key: impl FnMut(Signal)) -> Result<
     }
 }
 
-/// The signals to stop that the command's terminal, if it has one, will make of these keys.
-fn stop_keys(command: &OwnedFd, keys: &[u8]) -> impl Iterator<Item = Signal> {
-    let modes = termios::tcgetattr(command).ok().filter(|modes| modes.local_modes.contains(LocalModes::ISIG));
-    let is_typed = move |code| {
-        modes.as_ref().is_some_and(|modes| {
-            let key = modes.special_codes[code];
-            key != libc::_POSIX_VDISABLE && keys.contains(&key)
-        })
+/// The signals to stop that the command's terminal, if it has one, will make of these keys. An editor reads Ctrl-Z
+/// itself, so that always counts.
+fn stop_keys(command: &OwnedFd, keys: &[u8]) -> Vec<Signal> {
+    const CTRL_Z: u8 = 0x1a;
+    let Ok(modes) = termios::tcgetattr(command) else { return Vec::new() };
+    let is_typed = |code| {
+        let key = modes.special_codes[code];
+        modes.local_modes.contains(LocalModes::ISIG) && key != libc::_POSIX_VDISABLE && keys.contains(&key)
     };
-    [(SpecialCodeIndex::VINTR, Signal::INT), (SpecialCodeIndex::VQUIT, Signal::QUIT)]
-        .into_iter()
-        .filter_map(move |(code, signal)| is_typed(code).then_some(signal))
+    let signals = [
+        (is_typed(SpecialCodeIndex::VINTR), Signal::INT),
+        (is_typed(SpecialCodeIndex::VQUIT), Signal::QUIT),
+        (is_typed(SpecialCodeIndex::VSUSP) || keys.contains(&CTRL_Z), Signal::TSTP),
+    ];
+    signals.into_iter().filter_map(|(is_typed, signal)| is_typed.then_some(signal)).collect()
 }
 
 /// The read that follows reports any trouble.

@@ -31,7 +31,7 @@ impl Ports {
     /// Serves the tenant's records to each connection that the command makes to this listener.
     pub fn records(&self, listener: OwnedFd, volume: Volume, port: Port) -> io::Result<()> {
         let (clients, list) = (AtomicU64::new(0), Arc::new(LastList::default()));
-        self.accept(listener, move |ports, inner, _| {
+        self.take_calls(listener, move |ports, inner, _, _| {
             let list = list.clone();
             let (volume, port, number) = (volume.clone(), port.clone(), clients.fetch_add(1, Relaxed) + 1);
             async move {
@@ -64,9 +64,9 @@ impl Ports {
 
     /// Passes each connection that the command makes to this listener on to a `port` of the run that holds the volume `name`.
     pub fn link(&self, listener: OwnedFd, volume: Volume, name: String, port: u16) -> io::Result<()> {
-        self.accept(listener, move |ports, inner, origin| {
+        self.take_calls(listener, move |ports, inner, origin, call| {
             let (relay, volume, name) =
-                (Relay::new(ports.command, inner, origin), volume.clone(), name.clone());
+                (Relay::new(ports.command, inner, origin, call), volume.clone(), name.clone());
             async move {
                 reset_on_close(&relay.inner, true)?;
                 let called = tokio::select! {
@@ -108,9 +108,9 @@ impl Relay {
         sys::limit_unsent(self.inner.as_fd(), MAX_UNSENT_BYTES)?;
         let inlet = lane.inlet();
         let (from_peer, to_peer) = tokio::io::split(lane);
-        let (closed, sent_bytes) = (CancellationToken::new(), AtomicU64::new(0));
+        let (closed, sent_bytes) = (CancellationToken::new(), &self.call.sent_bytes);
         let outward = async {
-            self.send(to_peer, &inlet, &sent_bytes).await?;
+            self.send(to_peer, &inlet, sent_bytes).await?;
             if self.inner.has_spoken() {
                 receipt.answered().await;
             }
@@ -130,6 +130,14 @@ impl Relay {
                 () = command_left => Ok(()),
             }
         };
+        // For a job, which does not wait for the peer's own close.
+        let note_delivery = async {
+            closed.cancelled().await;
+            receipt.delivered().await;
+            let is_lost = receipt.is_stranded(sent_bytes.load(Relaxed)) || receipt.is_refused();
+            self.call.is_delivered.store(!is_lost, Relaxed);
+            std::future::pending().await
+        };
         let joined = async {
             let joined = tokio::try_join!(outward, inward);
             // A run that has ended sends nothing again.
@@ -148,6 +156,7 @@ impl Relay {
         };
         tokio::select! {
             joined = joined => joined,
+            never = note_delivery => never,
             () = self.command.stalled(|| sent_bytes.load(Relaxed) as usize) => {
                 self.give_up("the run at the other end of a link stopped taking bytes".into()).await
             }

@@ -4,6 +4,7 @@
 //! Each stream keeps reading while its barriers are under way, so it is delayed by one round trip but not
 //! slowed. When too much is held, reading stops, and the command blocks as it would on any slow reader.
 
+mod calls;
 mod door;
 mod errands;
 mod hold;

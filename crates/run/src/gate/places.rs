@@ -33,11 +33,6 @@ impl Pool {
         Self(Arc::new(Semaphore::new(places.saturating_sub(ports * OWN_PER_PORT))))
     }
 
-    /// A place for two descriptors, if one is free now.
-    pub fn spare_place(&self) -> Option<OwnedSemaphorePermit> {
-        self.0.clone().try_acquire_owned().ok()
-    }
-
     pub fn for_a_port(&self) -> Places {
         let [own, most] = [OWN_PER_PORT, MOST_PER_PORT].map(|count| Arc::new(Semaphore::new(count)));
         Places { shared: self.clone(), own, most }

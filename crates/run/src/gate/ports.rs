@@ -1,5 +1,6 @@
 //! The listeners for TCP connections through the gate, made from outside (`--publish`) or by the command (`--connect`).
 
+use super::calls::Call;
 use super::door::{Door, Visit};
 use super::hold::Gate;
 use super::places::{Place, Pool};
@@ -10,6 +11,7 @@ use crate::sandbox::{Sandbox, Tables};
 use crate::sys;
 use crate::volume::Lost;
 use anyhow::{Context, Result};
+use futures::FutureExt;
 use parking_lot::Mutex;
 use rustix::net::{self, SocketFlags};
 use std::io::{self, ErrorKind};
@@ -49,6 +51,7 @@ impl Ports {
             door: Door::new(),
             sweeps: Default::default(),
             jobs: Default::default(),
+            calls: Default::default(),
             ending,
             last_connections: OnceLock::new(),
             ended,
@@ -88,9 +91,26 @@ impl Ports {
 
     /// Passes each connection that the command makes to this listener on to `address`.
     pub fn connect(&self, listener: OwnedFd, address: String) -> io::Result<()> {
-        self.accept(listener, move |ports, inner, origin| {
-            let (relay, address) = (Relay::new(ports.command, inner, origin), address.clone());
+        self.take_calls(listener, move |ports, inner, origin, call| {
+            let (relay, address) = (Relay::new(ports.command, inner, origin, call), address.clone());
             async move { relay.call(&address).await }
+        })
+    }
+
+    /// Serves the connections that the sandbox makes to this listener.
+    pub(super) fn take_calls<F>(
+        &self,
+        listener: OwnedFd,
+        serve: impl Fn(Self, Arc<Source>, Origin, Arc<Call>) -> F + Send + 'static,
+    ) -> io::Result<()>
+    where
+        F: Future<Output = Result<()>> + Send + 'static,
+    {
+        self.command.calls.listeners.lock().push(net::getsockname(&listener)?.try_into()?);
+        self.accept(listener, move |ports, inner, origin| {
+            let (command, call) = (ports.command.clone(), ports.command.calls.begin(&inner));
+            serve(ports, inner, origin, call.clone())
+                .inspect(move |outcome| command.calls.end(&call, outcome))
         })
     }
 
@@ -120,7 +140,7 @@ impl Ports {
         self.dropped.lock().take().map_or(Ok(()), Err)
     }
 
-    pub(super) fn accept<F>(
+    fn accept<F>(
         &self,
         listener: OwnedFd,
         serve: impl Fn(Self, Arc<Source>, Origin) -> F + Send + 'static,
@@ -202,7 +222,7 @@ impl Ports {
                     let inner = prepare(inner.into_std()?.into())?;
                     visit.note_connection(&inner);
                     let origin = Origin { made_after: now.clone(), taken_after: now };
-                    return Ok((Relay::new(self.command.clone(), inner, origin), visit));
+                    return Ok((Relay::new(self.command.clone(), inner, origin, Arc::default()), visit));
                 }
                 Err(error) if error.kind() == ErrorKind::ConnectionRefused && visit.may_try_again() => {
                     drop(visit);

@@ -4,6 +4,7 @@
 //!   Every other end, our own death included, is a reset, so that half an answer cannot pass for a whole one.
 //! - The connection lasts until the peer has taken every byte. If we give up before that, it fails with [`Undelivered`].
 
+use super::calls::{Call, Calls};
 use super::door::Door;
 use super::hold::{Gate, Held, Output};
 use super::source::Source;
@@ -15,6 +16,7 @@ use keelbox_machine::PeerWatch;
 use rustix::net::{self, Shutdown, sockopt};
 use std::io::{self, ErrorKind};
 use std::os::fd::{AsFd, OwnedFd};
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tokio::net::TcpStream;
@@ -23,10 +25,10 @@ use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 /// Once the command has ended, how long a peer may take no bytes, or not answer a connection.
-const PARTING_PATIENCE: Duration = Duration::from_secs(10);
+pub const PARTING_PATIENCE: Duration = Duration::from_secs(10);
 /// The kernel does not say when a peer has taken bytes, so we look, ever less often.
-const FIRST_LOOK: Duration = Duration::from_millis(1);
-const RAREST_LOOK: Duration = Duration::from_millis(500);
+pub const FIRST_LOOK: Duration = Duration::from_millis(1);
+pub const RAREST_LOOK: Duration = Duration::from_millis(500);
 /// A larger queue in the kernel would make a peer that reads nothing look quick, and earn it room.
 const MAX_UNSENT_BYTES: i32 = 256 << 10;
 /// How often we ask whether the command has let go of a connection that it had closed for writing.
@@ -45,6 +47,7 @@ pub struct Command {
     pub door: Arc<Door>,
     pub sweeps: Sweeps,
     pub jobs: super::jobs::Jobs,
+    pub calls: Calls,
     /// Its main process has ended.
     pub ending: CancellationToken,
     /// As they stood after that, and before its other processes were killed.
@@ -77,6 +80,7 @@ impl Command {
 pub struct Relay {
     pub command: Arc<Command>,
     pub inner: Arc<Source>,
+    pub call: Arc<Call>,
     flow: Option<Flow>,
     /// It may be too new for [`Command::last_connections`].
     is_late: bool,
@@ -84,9 +88,9 @@ pub struct Relay {
 }
 
 impl Relay {
-    pub fn new(command: Arc<Command>, inner: Arc<Source>, origin: Origin) -> Self {
+    pub fn new(command: Arc<Command>, inner: Arc<Source>, origin: Origin, call: Arc<Call>) -> Self {
         let (is_late, flow) = (command.ending.is_cancelled(), Flow::of(&inner));
-        Self { flow, is_late, exposure: Exposure::new(origin, flow), command, inner }
+        Self { flow, is_late, exposure: Exposure::new(origin, flow), command, inner, call }
     }
 
     pub async fn answer(self, outer: &Source) -> Result<()> {
@@ -104,7 +108,10 @@ impl Relay {
             () = self.command.stalled(|| 0) => Err(ErrorKind::TimedOut.into()),
         };
         match connected.and_then(|outer| prepare(outer.into_std()?.into())) {
-            Ok(outer) => self.run(held, &outer).await,
+            Ok(outer) => {
+                self.call.outer.get_or_init(|| Arc::downgrade(&outer));
+                self.run(held, &outer).await
+            }
             // The peer had accepted it, and has reset it before we looked. A refusal has another error.
             Err(error) if [ErrorKind::ConnectionReset, ErrorKind::BrokenPipe].contains(&error.kind()) => {
                 Err(error.into())
@@ -134,7 +141,10 @@ impl Relay {
     async fn outward(&self, mut held: Held, outer: &Source) -> Result<()> {
         loop {
             match held.release().await? {
-                Output::Bytes(bytes) => self.patiently(outer, outer.write(&bytes)).await?,
+                Output::Bytes(bytes) => {
+                    self.patiently(outer, outer.write(&bytes)).await?;
+                    self.call.sent_bytes.fetch_add(bytes.len() as u64, SeqCst);
+                }
                 Output::Aborted => bail!("the command reset the connection"),
                 Output::Closed => break,
             }
@@ -147,6 +157,7 @@ impl Relay {
         // The close counts as one.
         self.patiently(outer, taken(outer, 1)).await?;
         reset_on_close(outer, false)?;
+        self.call.is_delivered.store(true, SeqCst);
         Ok(self.probe_inner()?)
     }
 

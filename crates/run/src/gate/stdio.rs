@@ -30,10 +30,15 @@ pub enum Delivery {
 
 /// Fails if the command's status would hide that some output was cut. A signal's, such as SIGPIPE's, hides nothing.
 pub fn check_delivery(status: u8, outputs: &[Delivery]) -> Result<()> {
-    let is_hidden =
-        outputs.contains(&Delivery::Cut) && !(killed_by(1)..=killed_by(libc::SIGRTMAX())).contains(&status);
-    ensure!(!is_hidden, Undelivered("its reader had gone".into()));
+    ensure!(
+        !outputs.contains(&Delivery::Cut) || is_of_a_signal(status),
+        Undelivered("its reader had gone".into())
+    );
     Ok(())
+}
+
+pub fn is_of_a_signal(status: u8) -> bool {
+    (killed_by(1)..=killed_by(libc::SIGRTMAX())).contains(&status)
 }
 
 /// Blocks until the command's stream has ended and all of it is written to `ours`, or nobody reads that.

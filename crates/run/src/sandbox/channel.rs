@@ -27,6 +27,29 @@ pub enum Order {
         group: bool,
     },
     Socket,
+    /// Ctrl-Z was typed, or SIGTSTP sent.
+    Suspend,
+    /// A job's input was cut. The channel is closed once all its processes have been sent SIGKILL.
+    Kill,
+}
+
+/// How a command or a job has ended.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Ending {
+    /// As a shell would give it.
+    pub status: u8,
+    /// SIGINT has killed it. An exit with the same status does not count.
+    pub is_interrupted: bool,
+}
+
+/// What may still write the output of a job that has ended.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Rest {
+    Nothing,
+    /// Some that descend from the job still run.
+    Processes,
+    /// It was open after the last of those had ended, so nothing proves it whole.
+    Lent,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -40,16 +63,10 @@ pub enum Event {
     /// The command was suspended, as by Ctrl-Z.
     Suspended,
     /// The command has ended. Its other processes are killed at the next [`Order::Proceed`].
-    Ended,
-    /// A job has ended, with this status.
-    Exited {
-        status: u8,
-        /// Some process that descends from it still runs, or another has its output. Once that output has ended,
-        /// [`Order::Proceed`] gets [`Event::StillRuns`], unless a stop of the command may have cut it.
-        has_left_any: bool,
-    },
-    /// The command has closed a job's output and gone on, so nothing can cut it any more. This comes unasked.
-    Whole,
+    Ended(Ending),
+    /// A job has ended. [`Order::Proceed`] then gets [`Event::Left`].
+    Exited(Ending, Rest),
+    Left(Rest),
     /// An old command has had SIGTERM. It is looked at after the next [`Order::Proceed`].
     Stopping,
     /// It had not begun to end by then.

@@ -2,10 +2,10 @@
 //!
 //! One thread reaps them all. No child is started once the command has ended for good.
 
-use super::channel::{Channel, Event};
+use super::channel::{Channel, Ending, Event};
 use super::last_look::{Exit, Stop, Tracer};
-use super::processes;
 use super::shepherd::Shepherd;
+use super::{processes, suspension};
 use crate::sys;
 use anyhow::{Result, ensure};
 use parking_lot::{Condvar, Mutex, RwLock, RwLockReadGuard};
@@ -49,6 +49,8 @@ struct Lead {
     tracer: Option<Sender<Stop>>,
     /// The run has been asked to stop, so the command gets no successor.
     is_stopping: bool,
+    /// The run has been told of its stop, and has yet to resume it.
+    is_suspended: bool,
 }
 
 pub(super) struct Job<'a> {
@@ -66,8 +68,14 @@ pub(super) struct Succession<'a> {
 
 impl Children {
     pub fn new(command: Pid) -> Self {
-        let lead =
-            Lead { pid: Some(command), status: 0, is_restarting: false, tracer: None, is_stopping: false };
+        let lead = Lead {
+            pid: Some(command),
+            status: 0,
+            is_restarting: false,
+            tracer: None,
+            is_stopping: false,
+            is_suspended: false,
+        };
         Self {
             births: Mutex::default(),
             lead: lead.into(),
@@ -80,15 +88,16 @@ impl Children {
         let mut lead = self.lead.lock();
         lead.is_stopping |=
             signal == Signal::TERM || (lead.is_restarting && [Signal::INT, Signal::QUIT].contains(&signal));
+        lead.is_suspended &= signal != Signal::CONT;
         lead.pid.into_iter().for_each(|pid| send(pid, signal, group));
     }
 
-    /// The command, unless it is ending or has been told to.
-    pub fn steady_command(&self) -> Option<Pid> {
-        let lead = self.lead.lock();
-        let pid = lead.pid.filter(|_| !lead.is_stopping && !lead.is_restarting);
-        drop(lead);
-        pid.filter(|&it| super::leftovers::has_its_files(it))
+    /// Tells the run if any process of the command's group has stopped.
+    pub fn look_for_suspension(&self, events: &Channel) {
+        let mut lead = self.lead.lock();
+        if lead.pid.is_some_and(suspension::has_stopped) {
+            let _ = lead.suspend(events);
+        }
     }
 
     pub fn start_job(&self, start: impl FnOnce() -> io::Result<Shepherd>) -> io::Result<Job<'_>> {
@@ -119,7 +128,7 @@ impl Children {
     }
 
     /// Reaps until the command has ended with no successor, and gives its status.
-    pub fn reap(&self, events: &Channel) -> Result<u8> {
+    pub fn reap(&self, events: &Channel) -> Result<Ending> {
         let any_news = WaitIdOptions::EXITED | WaitIdOptions::STOPPED | WaitIdOptions::NOWAIT;
         loop {
             retry_on_intr(|| process::waitid(WaitId::All, any_news))?;
@@ -137,20 +146,16 @@ impl Children {
                 && lead.tracer.as_ref().is_some_and(|it| it.send((pid, status.as_raw())).is_ok());
             if lead.pid != Some(pid) {
                 continue;
-            } else if let Some(status) = as_a_shell_gives(status) {
-                (lead.pid, lead.status) = (None, status);
+            } else if let Some(ending) = ending(status) {
+                (lead.pid, lead.status, lead.is_suspended) = (None, ending.status, false);
                 self.has_restarted.wait_while(&mut lead, |lead| lead.is_restarting);
                 if lead.pid.is_none() {
-                    return Ok(status);
+                    return Ok(ending);
                 }
             } else {
                 let goes_on = is_traced && sys::trace_event(status.as_raw()) == 0;
-                let is_suspended = match status.stopping_signal() {
-                    Some(libc::SIGSTOP) => processes::has_suspended_itself(pid.as_raw_pid() as u32),
-                    signal => signal == Some(libc::SIGTSTP),
-                };
-                if !goes_on && is_suspended {
-                    events.send(&Event::Suspended, None)?;
+                if !goes_on && status.stopping_signal() == Some(libc::SIGTSTP) {
+                    lead.suspend(events)?;
                 }
             }
         }
@@ -161,11 +166,21 @@ impl Children {
         ensure!(process::getpid().is_init(), "the sandbox has no namespace of its own");
         let mut births = self.births.lock();
         births.is_over = true;
-        // The group of the first process stands for all others in the namespace.
-        send(Pid::INIT, Signal::KILL, true);
+        // The group of the first process stands for all others in the namespace. None may see another's end.
+        [Signal::STOP, Signal::KILL].into_iter().for_each(|signal| send(Pid::INIT, signal, true));
         while let Ok(Some(_)) = retry_on_intr(|| process::wait(WaitOptions::empty())) {}
         drop(self.followed.write());
         Ok(())
+    }
+}
+
+impl Lead {
+    fn suspend(&mut self, events: &Channel) -> io::Result<()> {
+        if std::mem::replace(&mut self.is_suspended, true) {
+            Ok(())
+        } else {
+            events.send(&Event::Suspended, None)
+        }
     }
 }
 
@@ -218,6 +233,9 @@ pub(super) fn send(pid: Pid, signal: Signal, group: bool) {
     let _ = if group { process::kill_process_group(pid, signal) } else { process::kill_process(pid, signal) };
 }
 
-pub(super) fn as_a_shell_gives(status: WaitStatus) -> Option<u8> {
-    status.exit_status().map(|code| code as u8).or(status.terminating_signal().map(killed_by))
+/// `None` if it has only stopped.
+pub(super) fn ending(status: WaitStatus) -> Option<Ending> {
+    let signal = status.terminating_signal();
+    let status = status.exit_status().map(|code| code as u8).or(signal.map(killed_by))?;
+    Some(Ending { status, is_interrupted: signal == Some(libc::SIGINT) })
 }

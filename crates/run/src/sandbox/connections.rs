@@ -83,6 +83,14 @@ impl Connections {
         ends.iter().any(Option::is_some) && ends.iter().flatten().all(|end| !end.has_owner)
     }
 
+    /// Those to any of these `listeners` of the gate's that it has yet to accept or to close.
+    pub fn calls<'a>(&'a self, listeners: &'a [SocketAddr]) -> impl Iterator<Item = Flow> + 'a {
+        let gates_ends = self.0.iter().filter(|(_, end)| end.has_owner || !end.is_closed);
+        gates_ends
+            .map(|(it, _)| it.reversed())
+            .filter(|it| listeners.contains(&it.gate) && it.command.port() != 0)
+    }
+
     /// Whether the gate could connect to this port.
     pub fn listens_on(&self, port: u16) -> bool {
         let is_reached = |ip: IpAddr| ip.is_unspecified() || ip == Ipv4Addr::LOCALHOST;

@@ -2,20 +2,23 @@
 //!
 //! These threads descend from the one that started the command, so every restriction on it binds them too. They have a
 //! table of descriptors of their own, since a fork would otherwise copy, and then flush, the files that the syncer holds.
+//! Each job has one too, so that no other's fork has its output for a moment.
 
-use super::borrowers::{Loans, Output};
-use super::channel::{CannotRun, Channel, Event, Order};
+use super::channel::{CannotRun, Channel, Ending, Event, Order, Rest};
 use super::children::{self, Children, Job, Succession, killed_by};
+use super::kill::Killer;
 use super::last_look::{Exit, Tracer};
 use super::launch::Launch;
 use super::leftovers;
 use super::machine::Refresher;
 use super::shepherd::Shepherd;
 use super::streams::{self, Inner, Wiring};
+use super::suspension::{self, Suspension};
+use super::writers::Output;
 use crate::sys;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use parking_lot::Mutex;
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::retry_on_intr;
 use rustix::process::{self, Resource, Rlimit, Signal};
 use serde::{Deserialize, Serialize};
@@ -31,7 +34,6 @@ use std::{io, thread};
 const GRACE: Duration = Duration::from_secs(30);
 /// If SIGTERM kills one that cannot be traced, the connections that it closed since the last look are reset too.
 const LOOK_PERIOD: Duration = Duration::from_millis(5);
-const LOAN_PERIOD: Timespec = Timespec { tv_sec: 0, tv_nsec: 100_000_000 };
 
 /// Each comes with a channel of its own, and may end with [`Event::CannotRun`] or [`Event::Complaint`].
 #[derive(Serialize, Deserialize)]
@@ -51,13 +53,13 @@ pub(super) struct Errands {
     pub wiring: Wiring,
     pub refresher: Refresher,
     pub tracer: Tracer,
+    pub killer: Killer,
 }
 
 struct Runner {
     errands: Errands,
     streams: Inner,
     open_files: Rlimit,
-    loans: Loans,
 }
 
 impl Errands {
@@ -65,35 +67,46 @@ impl Errands {
     pub fn start(self, requests: Channel, Inner([input, output, errors]): Inner) -> io::Result<()> {
         let open_files = process::getrlimit(Resource::Nofile);
         sys::spawn_with_only([requests.0, input, output, errors], move |[requests, streams @ ..]| {
-            // No other descriptor may get the number of a standard stream.
-            let _standard = [(); 3].map(|()| File::open("/dev/null"));
-            let runner = Arc::new(Runner {
-                errands: self,
-                streams: Inner(streams),
-                open_files,
-                loans: Loans::default(),
-            });
+            let _standard = fill_standard_streams();
+            // A job's thread must not close these streams, which its table lacks.
+            let runner = &*Box::leak(Box::new(Runner { errands: self, streams: Inner(streams), open_files }));
             let requests = Channel(requests);
             while let Ok(Some((_, channel))) = requests.receive::<bool>() {
-                let (runner, Some(channel)) = (runner.clone(), channel.map(Channel)) else { continue };
+                let Some(channel) = channel.map(Channel) else { continue };
                 // If it fails, the channel is closed.
-                let _ = thread::Builder::new().spawn(move || {
-                    let _ =
-                        runner.run(&channel).or_else(|error| channel.send(&Event::complaint(error), None));
-                });
+                let _ = thread::Builder::new().spawn(move || runner.run(channel));
             }
         })
     }
 }
 
+/// No other descriptor may get their numbers.
+fn fill_standard_streams() -> [io::Result<File>; 3] {
+    [(); 3].map(|()| File::open("/dev/null"))
+}
+
+fn conclude(channel: &Channel, outcome: Result<()>) {
+    let _ = outcome.or_else(|error| channel.send(&Event::complaint(error), None));
+}
+
 impl Runner {
-    fn run(&self, channel: &Channel) -> Result<()> {
-        match channel.receive()?.context("it was called off")?.0 {
-            Errand::Job { command, wiring, terminal_type } => {
-                self.run_job(channel, &command, &wiring, terminal_type)
+    fn run(&'static self, channel: Channel) -> io::Result<()> {
+        match channel.receive()?.map(|it| it.0) {
+            Some(Errand::Job { command, wiring, terminal_type }) => {
+                sys::spawn_with_only([channel.0], move |[channel]| {
+                    let (_standard, channel) = (fill_standard_streams(), Channel(channel));
+                    conclude(&channel, self.run_job(&channel, &command, &wiring, terminal_type));
+                })?
             }
-            Errand::Restart { command } => Ok(channel.send(&self.restart(channel, command)?, None)?),
+            Some(Errand::Restart { command }) => {
+                conclude(
+                    &channel,
+                    self.restart(&channel, command).and_then(|last| Ok(channel.send(&last, None)?)),
+                );
+            }
+            None => {}
         }
+        Ok(())
     }
 
     fn command(&self, words: &[OsString]) -> Command {
@@ -136,9 +149,9 @@ impl Runner {
             Ok(job) => {
                 // If nobody follows it any more, it is told so below.
                 let _ = channel.send(&Event::Forked(job.shepherd.pid.as_raw_pid()), None);
-                let outcome = follow(channel, &job.shepherd)?;
+                let outcome = self.follow(channel, &job.shepherd)?;
                 drop(terminal);
-                self.see_out(channel, job, outcome, outputs)?;
+                self.see_out(channel, job, outcome, &outputs)?;
             }
             Err(error) => {
                 channel.send(&Event::CannotRun(self.errands.launch.cannot_run(words, &error)), None)?
@@ -147,53 +160,73 @@ impl Runner {
         Ok(())
     }
 
-    /// Reports a job's end. Output that stays open after the last of its processes has been lent to the command, and is
-    /// whole only if that very command goes on.
+    /// Passes signals on until the job has ended, and gives its [outcome](Shepherd::outcome).
+    fn follow(&self, channel: &Channel, shepherd: &Shepherd) -> Result<(Ending, bool)> {
+        let (job, suspension) = (shepherd.job, Suspension::default());
+        while !has_news(shepherd, channel)? {
+            match channel.receive().ok().flatten().map(|it| it.0) {
+                Some(Order::Signal { number, group }) => {
+                    Signal::from_named_raw(number).into_iter().for_each(|it| children::send(job, it, group));
+                }
+                // No shell is there to resume it.
+                Some(Order::Suspend) => suspension.note_key(move || {
+                    if suspension::has_stopped(job) {
+                        children::send(job, Signal::CONT, true);
+                    }
+                }),
+                Some(Order::Kill) => {
+                    self.kill(shepherd)?;
+                    anyhow::bail!("its input was cut");
+                }
+                _ => {
+                    // As when a terminal hangs up.
+                    [Signal::HUP, Signal::CONT].into_iter().for_each(|it| children::send(job, it, true));
+                    anyhow::bail!("it was called off");
+                }
+            }
+        }
+        Ok(shepherd.outcome())
+    }
+
+    fn kill(&self, shepherd: &Shepherd) -> Result<()> {
+        Ok(self.errands.killer.kill(|| leftovers::below(shepherd.pid)).map(drop)?)
+    }
+
+    /// Reports a job's end. Its output is looked at once, when the last of its processes has ended.
     fn see_out(
         &self,
         channel: &Channel,
         mut job: Job,
-        outcome: (u8, bool),
-        mut outputs: Vec<Output>,
+        outcome: (Ending, bool),
+        outputs: &[Output],
     ) -> Result<()> {
-        let (children, (status, mut has_processes)) = (&self.errands.children, outcome);
-        let mut find_loan = || self.loans.find(std::mem::take(&mut outputs), children);
-        let mut loan = if has_processes { None } else { find_loan() };
-        channel.send(&Event::Exited { status, has_left_any: has_processes || loan.is_some() }, None)?;
+        let look = || if outputs.iter().any(Output::is_open) { Rest::Lent } else { Rest::Nothing };
+        let (ending, has_left_any) = outcome;
+        let mut rest = if has_left_any { Rest::Processes } else { look() };
+        channel.send(&Event::Exited(ending, rest), None)?;
         job.followed = None;
         loop {
-            if has_processes && has_news(&job.shepherd, channel)? {
-                (has_processes, loan) = (false, find_loan());
+            if rest == Rest::Processes && has_news(&job.shepherd, channel)? {
+                rest = look();
             }
-            while let Some(lent) = &loan {
-                // Only a reader could wait for a pipe's end, and that would keep SIGPIPE from its writers.
-                let mut watched = [PollFd::new(&channel.0, PollFlags::IN)];
-                let has_order = retry_on_intr(|| poll(&mut watched, Some(&LOAN_PERIOD)))? > 0;
-                if lent.settle(children) {
-                    channel.send(&Event::Whole, None)?;
-                    loan = None;
-                } else if has_order {
-                    break;
-                }
-            }
-            let Ok(Some((order, _))) = channel.receive() else { return Ok(()) };
-            if let Order::Proceed = order {
-                let is_whole = loan.as_ref().is_none_or(|it| it.has_its_command(children));
-                channel.send(if is_whole { &Event::StillRuns } else { &Event::Stopped }, None)?;
+            match channel.receive().ok().flatten().map(|it| it.0) {
+                Some(Order::Proceed) => channel.send(&Event::Left(rest), None)?,
+                Some(Order::Kill) if rest == Rest::Processes => return self.kill(&job.shepherd),
+                Some(Order::Kill) | None => return Ok(()),
+                Some(_) => {}
             }
         }
     }
 
     fn restart(&self, channel: &Channel, replacement: Vec<OsString>) -> Result<Event> {
-        let Errands { launch, children, command, wiring, tracer, .. } = &self.errands;
+        let Errands { launch, children, command, wiring, tracer, killer, .. } = &self.errands;
         let mut command = command.lock();
-        self.loans.settle(children);
         let (succession, exits) = children.begin_restart(tracer)?;
         let has_died = await_end(channel, &succession, exits)? == Some(killed_by(Signal::TERM.as_raw()));
         if has_died || leftovers::are_there(children)? {
             // The gate must learn which connections the kill closes.
             tell(channel, &Event::Sweeping { has_died })?;
-            leftovers::kill(children)?;
+            leftovers::kill(children, killer)?;
             tell(channel, &Event::Swept)?;
         }
         tell(channel, &Event::Stopped)?;
@@ -247,21 +280,4 @@ fn has_news(shepherd: &Shepherd, channel: &Channel) -> Result<bool> {
     let mut watched = [PollFd::new(&shepherd.reports, PollFlags::IN), PollFd::new(&channel.0, PollFlags::IN)];
     retry_on_intr(|| poll(&mut watched, None))?;
     Ok(!watched[0].revents().is_empty())
-}
-
-/// Passes signals on until the job has ended, and gives its [outcome](Shepherd::outcome).
-fn follow(channel: &Channel, shepherd: &Shepherd) -> Result<(u8, bool)> {
-    let job = &shepherd.job;
-    loop {
-        if has_news(shepherd, channel)? {
-            let Some(outcome) = shepherd.outcome() else { continue };
-            return Ok(outcome);
-        }
-        let Ok(Some((Order::Signal { number, group }, _))) = channel.receive() else {
-            // As when a terminal hangs up.
-            [Signal::HUP, Signal::CONT].into_iter().for_each(|signal| children::send(*job, signal, true));
-            anyhow::bail!("it was called off");
-        };
-        Signal::from_named_raw(number).into_iter().for_each(|signal| children::send(*job, signal, group));
-    }
 }

@@ -1,10 +1,12 @@
 //! The sandbox's first process. When it ends, the kernel kills every other one inside.
 
-use super::channel::{Channel, Event, Order};
+use super::channel::{Channel, Ending, Event, Order};
 use super::children::Children;
 use super::errands::Errands;
+use super::kill::Killer;
 use super::last_look::Tracer;
 use super::launch::Launch;
+use super::suspension::Suspension;
 use super::{
     Plan, VOLUME, flusher, home, lifeline, network, privileges, probe, rehearsal, root, streams, sync_calls,
     syncer,
@@ -72,6 +74,7 @@ fn run(plan: &Plan, orders: Channel, events: &Channel, syncs: [Channel; 4]) -> R
     inner_streams.give_to(&mut command);
     let (errands, inner_errands) = Channel::pair()?;
     let tracer = plan.is_controlled.then(Tracer::start).transpose()?;
+    let killer = plan.is_controlled.then(Killer::start).transpose()?;
     privileges::drop_for_good()?;
     let processes = File::open("/proc")?.into();
     [fuse, processes, errands.0]
@@ -100,13 +103,14 @@ fn run(plan: &Plan, orders: Channel, events: &Channel, syncs: [Channel; 4]) -> R
         }
     };
     let children = Arc::new(Children::new(command));
-    if let Some((streams, tracer)) = kept_streams.zip(tracer) {
+    if let (Some(streams), Some(tracer), Some(killer)) = (kept_streams, tracer, killer) {
         let (launch, children, command) = (launch.clone(), children.clone(), plan.command.clone().into());
-        Errands { launch, children, command, wiring: plan.wiring, refresher, tracer }
+        Errands { launch, children, command, wiring: plan.wiring, refresher, tracer, killer }
             .start(inner_errands, streams)?;
     }
     let ((to_main, may_proceed), signalled) = (mpsc::channel(), children.clone());
-    thread::Builder::new().spawn(move || obey(&orders, &signalled, &to_main))?;
+    let news = Arc::new(Channel(events.0.try_clone()?));
+    thread::Builder::new().spawn(move || obey(&orders, &news, &signalled, &to_main))?;
     // Any earlier, the command would inherit this.
     let maximum = process::getrlimit(Resource::Nofile).maximum;
     let _ = process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
@@ -117,8 +121,8 @@ fn run(plan: &Plan, orders: Channel, events: &Channel, syncs: [Channel; 4]) -> R
         let files = files.clone();
         thread::Builder::new().spawn(move || syncer::obey(&channel, files))?;
     }
-    let status = children.reap(events)?;
-    events.send(&Event::Ended, None)?;
+    let ending @ Ending { status, .. } = children.reap(events)?;
+    events.send(&Event::Ended(ending), None)?;
     may_proceed.recv()?;
     children.end_all()?;
     let Some(back_door) = back_door else { return Ok(status) };
@@ -132,12 +136,19 @@ fn run(plan: &Plan, orders: Channel, events: &Channel, syncs: [Channel; 4]) -> R
     Ok(status)
 }
 
-fn obey(orders: &Channel, children: &Children, to_main: &mpsc::Sender<()>) {
+fn obey(orders: &Channel, events: &Arc<Channel>, children: &Arc<Children>, to_main: &mpsc::Sender<()>) {
+    let suspension = Suspension::default();
     while let Ok(Some((order, _))) = orders.receive() {
         match order {
             Order::Signal { number, group } => {
                 Signal::from_named_raw(number).into_iter().for_each(|it| children.signal_command(it, group));
             }
+            Order::Suspend => {
+                let (children, events) = (children.clone(), events.clone());
+                suspension.note_key(move || children.look_for_suspension(&events));
+            }
+            // It is only for a job.
+            Order::Kill => {}
             Order::Socket => {
                 let _ = match network::socket() {
                     Ok(socket) => orders.send(&Event::Descriptor, Some(socket.as_fd())),

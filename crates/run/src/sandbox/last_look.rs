@@ -1,7 +1,7 @@
 //! Holds an old command at the start of its exit, as a debugger would, before Linux closes its files. A list of
 //! connections that is made then shows exactly which ones it closed itself.
 
-use super::{direct_calls, leftovers, processes};
+use super::{direct_calls, kill, leftovers, processes};
 use crate::sys;
 use rustix::process::Pid;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
@@ -69,6 +69,9 @@ impl Watch {
             match self.stops.recv_timeout(YIELD_PERIOD) {
                 Ok((other, _)) if !traced.contains(&other) => {}
                 Ok((thread, status)) if sys::trace_event(status) == libc::PTRACE_EVENT_EXIT => {
+                    if sys::exit_status(thread).is_some_and(is_by_sigterm) {
+                        kill::reset_connections(&[self.command]);
+                    }
                     let (exit, released) = mpsc::channel();
                     drop(self.announce.send(exit));
                     let _ = released.recv();
@@ -103,6 +106,14 @@ impl Watch {
         let free = leftovers::live_threads(self.command).filter(|&it| !direct_calls::may_be_opening(it));
         let added = free.filter(|it| !traced.contains(it) && sys::trace_exit(*it).is_ok());
         traced.extend(Vec::from_iter(added.take(wanted)));
+    }
+}
+
+/// A shell, or a handler that imitates it, gives that as its own status.
+fn is_by_sigterm(status: i32) -> bool {
+    match libc::WIFEXITED(status) {
+        true => libc::WEXITSTATUS(status) == super::killed_by(libc::SIGTERM).into(),
+        false => libc::WTERMSIG(status) == libc::SIGTERM,
     }
 }
 

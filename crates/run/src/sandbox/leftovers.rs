@@ -1,8 +1,9 @@
 //! What an old command has left running. It must go before the next one starts, as it would at the run's end.
 
-use super::children::{self, Children};
+use super::children::Children;
+use super::kill::Killer;
 use super::processes;
-use rustix::process::{Pid, Signal};
+use rustix::process::Pid;
 use std::collections::HashSet;
 use std::time::Duration;
 use std::{fs, io, thread};
@@ -11,12 +12,12 @@ const LOOK_PERIOD: Duration = Duration::from_millis(2);
 
 struct Process {
     parent: i32,
+    group: i32,
+    state: char,
     /// That of its terminal, if it has one.
     foreground_group: Option<Pid>,
     is_exiting: bool,
     has_ended: bool,
-    /// As `wait` gives it, once it is exiting.
-    status: i32,
 }
 
 pub(super) fn are_there(children: &Children) -> io::Result<bool> {
@@ -37,8 +38,18 @@ pub(super) fn is_live(thread: Pid) -> bool {
     describe(thread.as_raw_pid()).is_some_and(|it| !it.is_exiting)
 }
 
-pub(super) fn exit_status(process: u32) -> Option<i32> {
-    describe(process as i32).filter(|it| it.is_exiting).map(|it| it.status)
+/// Whether any of its threads is on a processor, or waits for one.
+pub(super) fn is_running(pid: Pid) -> bool {
+    processes::threads(pid.as_raw_pid() as u32).filter_map(|it| describe(it as i32)).any(|it| it.state == 'R')
+}
+
+pub(super) fn is_stopped_in(pid: Pid, group: Pid) -> bool {
+    describe(pid.as_raw_pid()).is_some_and(|it| it.state == 'T' && it.group == group.as_raw_pid())
+}
+
+/// How many ancestors it has.
+pub(super) fn depth(pid: Pid) -> usize {
+    std::iter::successors(describe(pid.as_raw_pid()), |it| describe(it.parent)).count()
 }
 
 pub(super) fn foreground_group(pid: Pid) -> Option<Pid> {
@@ -46,20 +57,30 @@ pub(super) fn foreground_group(pid: Pid) -> Option<Pid> {
 }
 
 /// Returns once they have all closed their files.
-pub(super) fn kill(children: &Children) -> io::Result<()> {
-    let kill_those_found = |jobs: &HashSet<Pid>| {
-        find(jobs).inspect(|found| found.iter().for_each(|&pid| children::send(pid, Signal::KILL, false)))
-    };
-    while !children.with_jobs(kill_those_found)?.is_empty() {
+pub(super) fn kill(children: &Children, killer: &Killer) -> io::Result<()> {
+    while killer.kill(|| children.with_jobs(find))? {
         thread::sleep(LOOK_PERIOD);
     }
     Ok(())
 }
 
-/// Every process but ours, these shepherds, and their descendants.
-fn find(shepherds: &HashSet<Pid>) -> io::Result<Vec<Pid>> {
+/// Every process but ours.
+pub(super) fn all() -> io::Result<Vec<Pid>> {
     let numbers = fs::read_dir("/proc")?.filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok());
-    Ok(numbers.filter_map(Pid::from_raw).filter(|&pid| !pid.is_init() && is_left(pid, shepherds)).collect())
+    Ok(numbers.filter_map(Pid::from_raw).filter(|pid| !pid.is_init()).collect())
+}
+
+/// All but these shepherds and their descendants.
+fn find(shepherds: &HashSet<Pid>) -> io::Result<Vec<Pid>> {
+    Ok(all()?.into_iter().filter(|&pid| is_left(pid, shepherds)).collect())
+}
+
+pub(super) fn below(shepherd: Pid) -> io::Result<Vec<Pid>> {
+    let only = HashSet::from([shepherd]);
+    Ok(all()?
+        .into_iter()
+        .filter(|&pid| pid != shepherd && !is_left(pid, &only) && has_its_files(pid))
+        .collect())
 }
 
 fn is_left(pid: Pid, shepherds: &HashSet<Pid>) -> bool {
@@ -81,11 +102,11 @@ fn describe(pid: i32) -> Option<Process> {
     let line = fs::read(format!("/proc/{pid}/stat")).ok()?;
     let fields: Vec<_> =
         str::from_utf8(line.rsplit(|&byte| byte == b')').next()?).ok()?.split_whitespace().collect();
-    let [state, parent] = *fields.first_chunk()?;
+    let [state, parent, group] = *fields.first_chunk()?;
     let threads = *fields.get(17)?;
     let has_ended = threads == "0" || (threads == "1" && ["Z", "X"].contains(&state));
     let is_exiting = fields[6].parse::<u32>().ok()? & libc::PF_EXITING as u32 != 0;
     let foreground_group = Pid::from_raw(fields[5].parse::<i32>().ok()?.max(0));
-    let status = fields.get(49)?.parse().ok()?;
-    Some(Process { parent: parent.parse().ok()?, foreground_group, is_exiting, has_ended, status })
+    let (parent, group, state) = (parent.parse().ok()?, group.parse().ok()?, state.chars().next()?);
+    Some(Process { parent, group, state, foreground_group, is_exiting, has_ended })
 }

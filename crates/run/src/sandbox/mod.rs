@@ -4,7 +4,6 @@
 //! Its first process is a fork of ours, which builds it, starts the command and reaps orphans. This module is
 //! the handle that stays outside.
 
-mod borrowers;
 mod caller;
 mod channel;
 mod children;
@@ -15,6 +14,7 @@ mod errands;
 pub mod flusher;
 mod home;
 mod init;
+mod kill;
 mod last_look;
 mod launch;
 mod leftovers;
@@ -34,14 +34,14 @@ mod root;
 mod routes;
 mod scratch;
 mod shepherd;
-mod starved;
 mod streams;
+mod suspension;
 pub mod sync_calls;
 pub mod syncer;
 mod write_back;
+mod writers;
 
-pub use borrowers::Borrower;
-pub use channel::{CannotRun, Channel, Event, MAX_MESSAGE_BYTES, Order, Watched};
+pub use channel::{CannotRun, Channel, Ending, Event, MAX_MESSAGE_BYTES, Order, Rest, Watched};
 pub use children::killed_by;
 pub use connections::{Connections, Flow, Tables};
 pub use errands::Errand;
@@ -230,17 +230,9 @@ impl Sandbox {
         let _ = self.orders.lock().send(&Order::Signal { number: signal.as_raw(), group }, None);
     }
 
-    /// Kills any job that waits to read the pipe with this inode. It blocks for some milliseconds.
-    pub fn kill_readers(&self, pipe: u64) {
-        starved::kill_readers(self.pid, pipe);
-    }
-
-    /// Call it before the job is killed whose shepherd has this id inside. It blocks for some milliseconds.
-    pub fn doom_connections(&self, shepherd: i32) {
-        let shepherd =
-            self.eldest_processes().into_iter().find(|&it| processes::inner_id(it) == Some(shepherd));
-        let job = shepherd.and_then(|it| Pid::from_raw(*processes::children(it).first()? as i32));
-        starved::doom_connections(self.pid, job.as_slice());
+    /// Takes any stop of the command's that follows soon for a suspension.
+    pub fn expect_suspension(&self) {
+        let _ = self.orders.lock().send(&Order::Suspend, None);
     }
 
     /// The children of the first process.

@@ -41,15 +41,6 @@ pub fn is_busy(process: u32) -> bool {
     threads(process).filter_map(|thread| status(thread, "State")).any(|it| it.starts_with(['R', 'D']))
 }
 
-/// Whether a process that SIGSTOP has stopped sent that itself, and handles SIGTSTP. So `top` answers Ctrl-Z.
-pub(super) fn has_suspended_itself(process: u32) -> bool {
-    let caught = status(process, "SigCgt").and_then(|it| u64::from_str_radix(&it, 16).ok());
-    let call = fs::read_to_string(format!("/proc/{process}/syscall")).unwrap_or_default();
-    let call = call.split(' ').next().and_then(|number| number.parse().ok());
-    caught.is_some_and(|it| it >> (libc::SIGTSTP - 1) & 1 == 1)
-        && matches!(call, Some(libc::SYS_kill | libc::SYS_tkill | libc::SYS_tgkill))
-}
-
 /// It reads only links, since a look at a file of the volume's could wait for the fleet.
 pub fn open_files(process: u32) -> impl Iterator<Item = (RawFd, PathBuf)> {
     descriptors(process)

@@ -1,10 +1,10 @@
 //! A job's parent, which adopts whatever the job leaves running. So all its processes can be told from the command's,
 //! whichever group or session they have moved to.
 //!
-//! It reports the job's process id, each time that SIGSTOP stops it, and how it ended. It ends with the last of those processes.
+//! It reports the job's process id and how it ended. It ends with the last of those processes.
 
-use super::children::{as_a_shell_gives, killed_by};
-use super::processes;
+use super::channel::Ending;
+use super::children::{ending, killed_by};
 use crate::sys;
 use rustix::io::{Errno, retry_on_intr};
 use rustix::process::{self, Pid, Signal, WaitOptions};
@@ -12,14 +12,11 @@ use std::io::{self, PipeReader, Read};
 use std::os::fd::BorrowedFd;
 use std::process::Command;
 
-/// The report of an end has 0 or 1 as its second byte.
-const STOPPED: [u8; 2] = [0, 2];
-
 pub(super) struct Shepherd {
     pub pid: Pid,
     /// The job's first process.
     pub job: Pid,
-    /// Readable once that has stopped or ended.
+    /// Readable once that has ended.
     pub reports: PipeReader,
 }
 
@@ -35,19 +32,16 @@ impl Shepherd {
         Ok(Self { pid, job: Pid::from_raw(i32::from_ne_bytes(job)).ok_or(Errno::SRCH)?, reports })
     }
 
-    /// Waits for the job's status, and says whether it has left any process. `None` if it has only stopped.
+    /// Waits for the job's status, and says whether it has left any process.
     ///
     /// The run's end kills the shepherd before any of them can be reaped. So no report misses one that it has killed.
-    pub fn outcome(&self) -> Option<(u8, bool)> {
-        let mut report = [0; 2];
-        if (&self.reports).read_exact(&mut report).is_ok() {
-            if report == STOPPED && processes::has_suspended_itself(self.job.as_raw_pid() as u32) {
-                let _ = process::kill_process_group(self.job, Signal::CONT);
-            }
-            return (report != STOPPED).then_some((report[0], report[1] != 0));
+    pub fn outcome(&self) -> (Ending, bool) {
+        let mut report = [0; 3];
+        if (&self.reports).read_exact(&mut report).is_err() {
+            let _ = process::kill_process_group(self.job, Signal::KILL);
+            report = [killed_by(Signal::KILL.as_raw()), false.into(), true.into()];
         }
-        let _ = process::kill_process_group(self.job, Signal::KILL);
-        Some((killed_by(Signal::KILL.as_raw()), true))
+        (Ending { status: report[0], is_interrupted: report[1] != 0 }, report[2] != 0)
     }
 }
 
@@ -60,12 +54,11 @@ fn tend(job: Pid, reports: BorrowedFd) {
         // No shell is there to resume it, as after an editor's Ctrl-Z.
         if pid == job && status.stopping_signal() == Some(Signal::TSTP.as_raw()) {
             let _ = process::kill_process_group(job, Signal::CONT);
-        } else if pid == job && status.stopping_signal() == Some(Signal::STOP.as_raw()) {
-            let _ = rustix::io::write(reports, &STOPPED);
         }
-        if let Some(status) = as_a_shell_gives(status).filter(|_| pid == job) {
+        if let Some(Ending { status, is_interrupted }) = ending(status).filter(|_| pid == job) {
             while let Ok(Some(_)) = reap(WaitOptions::NOHANG) {}
-            let _ = rustix::io::write(reports, &[status, reap(WaitOptions::NOHANG).is_ok().into()]);
+            let has_left_any = reap(WaitOptions::NOHANG).is_ok();
+            let _ = rustix::io::write(reports, &[status, is_interrupted.into(), has_left_any.into()]);
         }
     }
 }

@@ -1,0 +1,141 @@
+//! The connections that the sandbox makes. Nothing says whose each is, so a job's exit waits for all that were closed
+//! while it ran, and fails if one was not delivered.
+
+use super::relay::{Command, FIRST_LOOK, PARTING_PATIENCE, RAREST_LOOK, Undelivered};
+use super::source::Source;
+use crate::sandbox::Flow;
+use crate::sys;
+use anyhow::{Result, bail, ensure};
+use parking_lot::Mutex;
+use std::collections::{HashMap, HashSet};
+use std::io;
+use std::net::SocketAddr;
+use std::os::fd::AsFd;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
+use tokio::time::sleep;
+
+#[derive(Default)]
+pub struct Calls {
+    /// Of `--connect`, `--link` and `--records`.
+    pub listeners: Mutex<Vec<SocketAddr>>,
+    open: Mutex<HashMap<u64, Arc<Call>>>,
+    count: AtomicU64,
+    watches: Mutex<Vec<Weak<Watch>>>,
+}
+
+/// How far one connection's bytes have come.
+#[derive(Default)]
+pub struct Call {
+    number: u64,
+    /// `None` if it was reset before we took it.
+    flow: Option<Flow>,
+    pub sent_bytes: AtomicU64,
+    /// The socket that carries them on, if one does.
+    pub outer: OnceLock<Weak<Source>>,
+    /// The peer has all of them. It may keep its own side open for long.
+    pub is_delivered: AtomicBool,
+}
+
+/// What becomes of the connections while one job runs.
+pub struct Watch {
+    /// Those that were closed before it began, and are still on their way.
+    earlier: Mutex<HashSet<Option<Flow>>>,
+    failure: OnceLock<String>,
+}
+
+impl Calls {
+    pub fn begin(&self, inner: &Source) -> Arc<Call> {
+        let call = Arc::new(Call {
+            number: self.count.fetch_add(1, SeqCst),
+            flow: Flow::of(inner),
+            ..Call::default()
+        });
+        self.open.lock().insert(call.number, call.clone());
+        call
+    }
+
+    pub fn end(&self, call: &Call, outcome: &Result<()>) {
+        let failure = outcome.as_ref().err().and_then(|it| it.downcast_ref::<Undelivered>());
+        for watch in self.watches.lock().iter().filter_map(Weak::upgrade) {
+            if !watch.earlier.lock().remove(&call.flow)
+                && let Some(Undelivered(why)) = failure
+            {
+                watch.failure.get_or_init(|| why.clone());
+            }
+        }
+        self.open.lock().remove(&call.number);
+    }
+
+    /// It changes whenever any of these makes headway.
+    fn progress(&self, flows: &HashSet<Option<Flow>>) -> Vec<(u64, u64, Option<usize>)> {
+        let untaken = |call: &Call| sys::untaken_bytes(call.outer.get()?.upgrade()?.as_fd()).ok();
+        let open = self.open.lock();
+        let awaited = open.values().filter(|it| flows.contains(&it.flow));
+        let mut marks =
+            Vec::from_iter(awaited.map(|it| (it.number, it.sent_bytes.load(SeqCst), untaken(it))));
+        marks.sort_unstable();
+        marks
+    }
+}
+
+impl Command {
+    /// Call it before a job starts. `None` if the sandbox can call nobody.
+    pub async fn watch_calls(&self) -> io::Result<Option<Arc<Watch>>> {
+        if self.calls.listeners.lock().is_empty() {
+            return Ok(None);
+        }
+        let mut earlier = self.closed_calls().await?;
+        // That stands for any connection that was reset.
+        earlier.remove(&None);
+        let watch = Arc::new(Watch { earlier: earlier.into(), failure: OnceLock::new() });
+        let mut watches = self.calls.watches.lock();
+        watches.retain(|it| it.strong_count() > 0);
+        watches.push(Arc::downgrade(&watch));
+        Ok(Some(watch))
+    }
+
+    /// Call it once the job has ended. Waits until all that it may have sent has been delivered, and has passed the gate.
+    pub async fn settle_calls(&self, watch: &Watch) -> Result<()> {
+        let mut awaited = self.closed_calls().await?;
+        awaited.retain(|it| !watch.earlier.lock().contains(it));
+        let (mut pause, mut still_for, mut last) = (FIRST_LOOK, Duration::ZERO, Vec::new());
+        while !awaited.is_empty() {
+            ensure!(
+                still_for < PARTING_PATIENCE,
+                Undelivered(format!("a peer took no bytes for {PARTING_PATIENCE:?} after the job's end"))
+            );
+            // A wait for the fleet is not the peer's.
+            self.gate.pass().await?;
+            sleep(pause).await;
+            // A list can miss an end that is open, so each is checked again.
+            let closed = self.closed_calls().await?;
+            awaited.retain(|it| closed.contains(it));
+            let progress = self.calls.progress(&awaited);
+            still_for = if progress == last { still_for + pause } else { Duration::ZERO };
+            (pause, last) = (RAREST_LOOK.min(2 * pause), progress);
+        }
+        if let Some(why) = watch.failure.get() {
+            bail!(Undelivered(why.clone()));
+        }
+        // The records and other runs answer early.
+        Ok(self.gate.pass().await?)
+    }
+
+    /// Those that no process has any more, and that are yet to be delivered. The kernel's table has those that wait
+    /// in a backlog, and we have those that were reset.
+    async fn closed_calls(&self) -> io::Result<HashSet<Option<Flow>>> {
+        let table = self.connections().await?;
+        let mut closed = HashSet::from_iter(table.calls(&self.calls.listeners.lock()).map(Some));
+        for call in self.calls.open.lock().values() {
+            if !call.is_delivered.load(SeqCst) {
+                closed.insert(call.flow);
+            } else if call.flow.is_some() {
+                closed.remove(&call.flow);
+            }
+        }
+        closed.retain(|flow| !flow.is_some_and(|it| table.has_owner(it)));
+        Ok(closed)
+    }
+}
