@@ -20,13 +20,13 @@ The tracer is a thread that keeps the sandbox's privileges, so the command may h
 
 Two threads are traced, if there are two. One was not enough: the model that tried to break the fix had a second thread run a helper, close its answer and exit, and a third of those answers were reset. The traced thread had stopped for SIGCHLD, the exit moved it on to its last stop, and passing the signal ended that stop. Linux cannot be told which stop to end. So the tracer takes a second thread first, and then checks the stop: if the exit slips in after the check, the second thread keeps the files open.
 
-It stays open where Linux lets nobody trace: under a debugger, or in a container that forbids it. The client then gets every byte and a reset. Linux closes a socket at an exit just as for `close`, so the command must be stopped before its exit. The other guess would make half an answer look whole (B877).
+It is a limit where Linux lets nobody trace: under a debugger, or in a container that forbids it. The client then gets every byte and a reset. Linux closes a socket at an exit just as for `close`, so the command must be stopped before its exit. The other guess would make half an answer look whole (B877).
 
-This is no limit. A second model found another way to stop it: the seccomp listener could take `exit_group(143)`, and each call that sends SIGTERM. It was not built. A filter lasts for the program's life, so a signal could fail those calls at any time, as in [B879](B879-a-signal-fails-an-unlock.md).
+That limit is a choice, and no proof. A second model found another way to stop it: the seccomp listener could take `exit_group(143)`, and each call that sends SIGTERM. It was not built. A filter lasts for the program's life, so a signal could fail those calls at any time, as in [B879](B879-a-signal-fails-an-unlock.md).
 
 ## Test
 
-`pytest tests/clients -k B1125`. The test in which nobody may trace is expected to fail.
+`pytest tests/clients -k B1125`. Where nobody may trace, it asserts that every byte comes, and allows a reset after them.
 
 ## Cost
 

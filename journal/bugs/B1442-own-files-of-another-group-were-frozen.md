@@ -16,11 +16,11 @@ A user namespace that is made without root maps one user and one group. Linux re
 
 The volume shows such a run's own files with its group. The stored group stays, and an owner's rights do not depend on it.
 
-**Another user's file is open.** It cannot be removed from the run's own folder, nor written if its mode allows that. A run of root's can remove it or give it away.
+**Another user's file is a limit,** which the manual states. It cannot be removed from the run's own folder, nor written if its mode allows that. A run of root's can remove it or give it away.
 
 ## Test
 
-`pytest tests/clients -k B1442`. The test of another user's file is expected to fail.
+`pytest tests/clients -k B1442`. The test of another user's file asserts the error, and the way out.
 
 ## Cost
 

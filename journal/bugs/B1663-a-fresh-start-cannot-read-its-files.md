@@ -14,16 +14,16 @@ A fresh start executes `keelbox` again, which reads both files again.
 
 ## Fix
 
-It is open.
+A fresh start inherits the CA, the latest secret and the devices to hide in a file in memory, which it closes before it builds the sandbox: `crates/run/src/restart.rs`.
 
 ## Test
 
-`pytest tests/clients -k B1663`, which is expected to fail.
+`pytest tests/clients -k B1663`.
 
 ## What failed
 
-Handing the old values on was weighed, and not built. A sandbox that starts without the secret's file hides nothing, so a secret that was only moved, or is put back later, would be readable.
+This was rejected in 0.8.0, since a sandbox that started without the file would hide nothing. Since [B843](B843-a-program-read-its-secret-file.md) hides a filesystem, it needs no file.
 
 ## Cost
 
-None, since nothing was changed.
+A changed `--ca` is not read until the run is started again.

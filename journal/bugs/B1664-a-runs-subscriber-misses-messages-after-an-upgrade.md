@@ -26,4 +26,4 @@ Such a subscriber is closed once, at its first move after the finish, even if it
 
 ## What failed
 
-Closing every subscriber that brings no bookmark was weighed. Each move would then close those under runs of 0.7.0. So these keep their release's bug, which no test shows, since it needs that program.
+Closing every subscriber that brings no bookmark was weighed. Each move would then have closed those under runs of 0.7.0, so these kept their release's bug. It has gone with level 7: hosts refuse such a run, and every other asks for bookmarks. The test now pauses a subscriber through two moves, with no upgrade.

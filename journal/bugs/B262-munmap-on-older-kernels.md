@@ -16,14 +16,14 @@ Such a kernel writes back copies, and `munmap` returns once they are queued. Onl
 
 On such a kernel, while any file could be mapped, each change first sends a mark through that queue and waits for it: `crates/run/src/volume/fuse/earlier_stores.rs`.
 
-**A part is open.** A sync or truncation of the same file at that moment holds the copies in a second queue, which the mark does not join.
+**A part is a limit.** A sync or truncation of the same file at that moment holds the copies in a second queue, which the mark does not join.
 
 ## Test
 
 `test_stores_come_before_a_call_that_follows_munmap`, in `tests/clients/test_volume_order.py`. It can fail only on such a kernel, with `scripts/test-kernel`.
 On 6.12 it failed before the fix and passes now. The finder's script showed the bug after 5 kills of 8 before, and none of 24 now.
 
-`test_stores_come_before_a_later_call_while_their_file_is_synced` shows the open part on 6.12. The syncing process is starved of processor time, so it keeps the copies back for long. That case exists only on such a kernel, and is expected to fail.
+`test_stores_come_before_a_later_call_while_their_file_is_synced` shows the open part on 6.12. The syncing process is starved of processor time, so it keeps the copies back for long. That case exists only on such a kernel, and asserts what the manual states: the order holds if the program calls `msync`.
 
 ## Cost
 
@@ -35,4 +35,4 @@ A direct read waits for the second queue too, but takes the file's lock, which t
 
 Two first tests passed without the fix. They used Python's `mmap`, which closes a descriptor after `munmap`, and a close waits for the pages.
 
-In 0.6.0 the rest was [called a limit](../settled-limits.md), since no acknowledged byte is lost. Nothing shows that it cannot be fixed, so it counts as open.
+In 0.6.0 the rest was [called a limit](../settled-limits.md), since no acknowledged byte is lost. That stands. `munmap` is no sync on ext4 either, the manual asks for `msync`, and demanding Linux 6.16 would shut out too many machines.

@@ -25,7 +25,7 @@ A `flock` on a read-only mount is now output. The seccomp listener stops the cal
 ends no lock. It looks every 20 ms whether the program still has that file, and closes its copy behind the next barrier. Each call first settles those, so a program never meets a lock that it has ended.
 
 The wrong guess was that every lock had to be stopped, which would tax SQLite on the volume several times in each transaction. But the machine's files cannot be opened to write, so `fcntl` gives only
-locks to read, and `flock` is the one way to hold a file for a job. It is rare enough to stop everywhere. **What is left is open.** Reading shows at once, as reading standard input does: a read lock of `fcntl`, or a named pipe's reader. Stopping those takes every `F_SETLK` and every `open` through the listener, and each could then fail with `EINTR`, as in [B879](B879-a-signal-fails-an-unlock.md). Hiding them takes overlays everywhere.
+locks to read, and `flock` is the one way to hold a file for a job. It is rare enough to stop everywhere. **What is left is a limit.** It carries no byte and no status, and `kill -9` frees such a lock too, so it never meant "done". Reading shows at once, as reading standard input does: a read lock of `fcntl`, or a named pipe's reader. Stopping those takes every `F_SETLK` and every `open` through the listener, and each could then fail with `EINTR`, as in [B879](B879-a-signal-fails-an-unlock.md). Hiding them takes overlays everywhere.
 
 These were weighed, and not built:
 
@@ -41,4 +41,4 @@ Each `flock` on a file of the machine's takes a round trip to the ledger. Where 
 
 ## Test
 
-`test_a_lock_on_a_file_of_the_machines_says_nothing_early`, in `tests/clients/test_run_sandbox.py`. The test of a read lock beside it is expected to fail.
+`test_a_lock_on_a_file_of_the_machines_says_nothing_early`, in `tests/clients/test_run_sandbox.py`. Two more assert the limit: a read lock and a pipe's reader show at once, and the output that follows them does not.

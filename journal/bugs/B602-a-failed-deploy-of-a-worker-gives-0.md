@@ -18,6 +18,8 @@ Such a command must spend 1 s at rest, with no thread that computes or waits for
 
 `pytest tests/clients -k B602`.
 
+It includes a worker that passes, and fails later.
+
 ## Cost
 
 The restart of a worker that is busy at once takes 10 s.

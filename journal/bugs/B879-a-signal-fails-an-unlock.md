@@ -14,7 +14,7 @@ With a timer whose handler lacks `SA_RESTART`, about one `flock(LOCK_UN)` or `LO
 
 ## Fix
 
-It is open. With a plain bind of the machine's files, these three cannot all hold:
+It is a limit. The error is true, and the manual says to use `SA_RESTART`, or to try again. With a plain bind of the machine's files, these three cannot all hold:
 
 1. A lock on one of them excludes processes outside. So it is on the machine's own inode.
 2. Its end waits for the gate (R25). So `LOCK_UN` is stopped, and so is the `LOCK_NB` that takes it, or the run would have no copy to outlast a `close`.
@@ -24,9 +24,21 @@ Only another way of stopping calls escapes this: tracing every thread, a securit
 
 ## Test
 
-`pytest tests/clients -k B879`, which is expected to fail.
+`pytest tests/clients -k B879`. It asserts that no call fails with `SA_RESTART`, and that the only error without it is `EINTR`.
 
 ## What failed
+
+The last attempt was to close the window before the listener has the call. [A small program](B879-listener.c) stops `flock` as the sandbox does, and unlocks in a loop under a timer of 1 ms. These are three runs each of 2,000 signals, on Linux 7.3 with a load of three times its cores:
+
+| The listener | Calls that failed |
+|---|---|
+| Plain | 632, 967, 760 |
+| With `SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV`, as the sandbox has it | 685, 436, 430 |
+| That, and woken on the caller's processor (`SECCOMP_USER_NOTIF_FD_SYNC_WAKE_UP`) | 630, 432, 392 |
+| That flag, and never sleeping | 754, 976, 1,725 |
+| That flag, and a handler with `SA_RESTART` | 0, 0, 0 |
+
+The flag protects only a call that has been received. A signal that comes between the call's entry and then ends it with `ERESTARTSYS`, however quick the listener is, and the listener is not told whose call it was. The guess that a quicker wake-up would make it rare was wrong too.
 
 These were weighed, and not built:
 

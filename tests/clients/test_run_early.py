@@ -1,10 +1,11 @@
 """Early answers: a program hears from the records and other runs at once, and its output waits instead."""
 
-import os
+import fcntl
 import random
 import signal
 import socket
 import subprocess
+import tempfile
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -25,6 +26,7 @@ from programs import (
     python,
     read_line,
     shell,
+    vault_at,
 )
 from test_run_control import Control
 
@@ -252,9 +254,14 @@ def test_a_server_that_has_ended_is_waited_for_again(runner: Runner) -> None:
 
 
 def test_a_restart_takes_its_volume_from_nobody_else(runner: Runner) -> None:
-    with runner.start(shell("echo up; cat")) as holder:
+    ca = Path(runner.fleet.ca).read_bytes()
+    with runner.start(shell("echo up; cat")) as holder, tempfile.TemporaryFile(buffering=0) as will:
         assert read_line(holder.stdout) == "up\n"
-        status, _, errors = runner.finish(["true"], env=runner.environment | {"KEELBOX_RESTARTED": "1"})
+        # A session that has ended, no listeners, no folder, the CA, and no secret's file.
+        will.write(b"s" * 16 + bytes([0, 0, 0, 128 | len(ca) & 127, len(ca) >> 7]) + ca + b"\0")
+        will.seek(0)
+        env = runner.environment | {"KEELBOX_RESTARTED": str(will.fileno())}
+        status, _, errors = runner.finish(["true"], env=env, pass_fds=[will.fileno()])
         assert status == 75 and "has taken the volume over" in errors
         assert holder.communicate(b"alive\n", PATIENCE)[0] == b"alive\n" and holder.returncode == 0
 
@@ -440,25 +447,27 @@ def test_bytes_for_a_link_that_reaches_no_program_give_125(runner: Runner) -> No
 @pytest.mark.bug("B604")
 def test_a_signal_to_reload_spares_a_run_that_is_starting_afresh(labs: Labs) -> None:
     lab, runner = start_lab(labs)
-    authority, ca = Path(lab.ca).read_bytes(), labs.folder / "ca.pem"
-    ca.write_bytes(authority)
-    lab.ca, owner = str(ca), lab.owner(runner.tenant)
+    owner = lab.owner(runner.tenant)
     script = CLIENT + "print(r.get('n')); input(); print(r.incr('n')); input()"
-    with runner.start_at_keyboard(python(script), *RECORDS, "--restart") as run:
+    with (
+        vault_at(labs.folder / "keys", runner.tenant.secret) as vault,
+        runner.start_at_keyboard(python(script), *RECORDS, "--restart", f"--secret-file={vault.file}") as run,
+        vault.file.open() as secret,
+    ):
         assert read_line(run.stdout) == "None\n"
-        # The new run stands still here, until this is written.
-        ca.unlink()
-        os.mkfifo(ca)
+        # The new run stands still as it opens this, until the lease is given up. That signal is ignored.
+        fcntl.fcntl(secret, fcntl.F_SETSIG, signal.SIGURG)
+        fcntl.fcntl(secret, fcntl.F_SETLEASE, fcntl.F_WRLCK)
         with lab.paused(*lab.replicas):
             time.sleep(1.2)
             tell(run)
             assert is_silent(run.stdout, 1)
             lab.kill(owner, *lab.replicas)
         lab.start(*lab.replicas)
-        with ca.open("wb") as pipe:
-            run.send_signal(signal.SIGHUP)
-            run.send_signal(signal.SIGUSR1)
-            pipe.write(authority)
+        eventually(lambda: fcntl.fcntl(secret, fcntl.F_GETLEASE) != fcntl.F_WRLCK)
+        run.send_signal(signal.SIGHUP)
+        run.send_signal(signal.SIGUSR1)
+        secret.close()
         assert read_line(run.stdout) == "None\n"
         run.send_signal(signal.SIGUSR1)
         assert run.wait(PATIENCE) == 128 + signal.SIGUSR1

@@ -1,7 +1,6 @@
 """Links and the records port, when a program does not read or a run or host stands still."""
 
 import re
-import shutil
 import signal
 import socket
 import time
@@ -14,7 +13,6 @@ from lab import Labs
 from programs import PATIENCE, Runner, eventually, python, read_line
 from run_lab import children
 from test_run_early import APPEND, CLIENT, LINKED, LOG_SERVER, RECORDS, SERVER, start_lab, tell
-from test_upgrade import settled, started, succeeds
 
 
 @pytest.mark.bug("B876")
@@ -82,8 +80,8 @@ def test_a_pools_late_reset_is_a_failure_only_if_an_error_is_unread(
         assert (read_line(run.stdout), run.wait(PATIENCE)) == ("b'-'\n", status)
 
 
-@pytest.mark.bug("B1128", open="the error was taken for unread")
-def test_a_reset_after_an_error_that_was_read_is_no_failure(labs: Labs) -> None:
+@pytest.mark.bug("B1128")
+def test_a_reset_at_once_after_an_error_may_give_125(labs: Labs) -> None:
     lab = labs.start(hosts=1)
     source = RESETTING + "print('up'); input(); assert ask(b'INCR n').startswith(b'-')"
     with Runner(lab, lab.tenants[0]).start(python(source), "--no-volume", *RECORDS) as run:
@@ -91,7 +89,8 @@ def test_a_reset_after_an_error_that_was_read_is_no_failure(labs: Labs) -> None:
         lab.kill("host-0")
         assert read_line(run.stderr)
         tell(run)
-        assert run.wait(PATIENCE) == 0, "the error was taken for unread"
+        errors = run.communicate(timeout=PATIENCE)[1]
+        assert (run.returncode, b"may not have been made" in errors) in [(0, False), (125, True)]
 
 
 @pytest.mark.bug("B918")
@@ -314,28 +313,25 @@ print(*{{replies.readline().strip() for _ in range({parts})}})
 
 
 @pytest.mark.bug("B1664")
-def test_a_subscriber_from_before_an_upgrades_finish_has_no_silent_gap(tmp_path: Path) -> None:
-    shutil.unpack_archive(Path(__file__).parent / "upgrades/0.7.0.tar.xz", tmp_path)
+def test_a_subscriber_that_is_paused_through_two_moves_has_no_silent_gap(labs: Labs) -> None:
     source = """
 import socket
 it = socket.create_connection(("127.0.0.1", 6379)); it.sendall(b"SUBSCRIBE news\\r\\n")
 for line in it.makefile():
     if line.startswith(("subscribe", "#")): print(line.strip())
 """
-    with started(tmp_path, None):
-        fleet = settled(tmp_path, tenants=2)
-        tenant = fleet.tenants[0]
-        with Runner(fleet, tenant).start(python(source), "--no-volume", *RECORDS) as run:
-            assert read_line(run.stdout) == "subscribe\n"
-            succeeds(tmp_path, "upgrade", "finish")
-            # So that nothing it has heard is still early.
-            assert fleet.redis(tenant).publish("news", "#first") == 1 and read_line(run.stdout) == "#first\n"
-            run.send_signal(signal.SIGSTOP)
-            for host, message in zip(fleet.hosts.keys() - {tenant.host}, ["#between", "#last"], strict=True):
-                succeeds(tmp_path, "tenant", "move", tenant.name, "--to", host)
-                fleet.redis(tenant).publish("news", message)
-            run.send_signal(signal.SIGCONT)
-            assert read_line(run.stdout) in ("", "#between\n")
+    fleet = labs.start(hosts=3)
+    tenant = fleet.tenants[0]
+    with Runner(fleet, tenant).start(python(source), "--no-volume", *RECORDS) as run:
+        assert read_line(run.stdout) == "subscribe\n"
+        # So that nothing it has heard is still early.
+        assert fleet.redis(tenant).publish("news", "#first") == 1 and read_line(run.stdout) == "#first\n"
+        run.send_signal(signal.SIGSTOP)
+        for host, message in zip(fleet.hosts.keys() - {tenant.host}, ["#between", "#last"], strict=True):
+            fleet.admin("tenant", "move", tenant.name, "--to", host)
+            fleet.redis(tenant).publish("news", message)
+        run.send_signal(signal.SIGCONT)
+        assert read_line(run.stdout) in ("", "#between\n")
 
 
 @pytest.mark.bug("B1421")

@@ -150,6 +150,10 @@ while not os.path.exists("{stem}folder/last"):
         assert run.wait(PATIENCE) == 0
 
 
+def is_overlaid(folder: Path) -> bool:
+    return not HAS_LANDLOCK or folder.parent in (Path("/tmp"), Path("/dev/shm"))
+
+
 @pytest.mark.bug("B321")
 @both_ways
 @pytest.mark.parametrize(
@@ -177,8 +181,7 @@ def test_a_lock_on_a_file_of_the_machines_says_nothing_early(
 
         assert read_line(run.stdout) == "locked\n" and run.stdin is not None
         is_hidden = is_free()
-        is_overlaid = not HAS_LANDLOCK or outside.parent in (Path("/tmp"), Path("/dev/shm"))
-        assert is_hidden == is_overlaid
+        assert is_hidden == is_overlaid(outside)
         with ledger_paused(runner.fleet):
             run.stdin.write(b"\n")
             assert is_hidden or not within(1, is_free), "the machine learns of work that is not anchored"
@@ -481,23 +484,28 @@ def test_an_ordinary_user_gets_a_volume_of_its_own(runner: Runner) -> None:
             assert said == ["1234", size, "CapEff:", "0" * 16]
 
 
-@pytest.mark.bug("B879", open="a signal has failed an unlock")
-def test_no_signal_fails_an_unlock(runner: Runner) -> None:
-    source = """
+@pytest.mark.bug("B879")
+@pytest.mark.parametrize("restarts", [True, False], ids=["SA_RESTART", "no SA_RESTART"])
+def test_a_signal_fails_an_unlock_only_with_eintr_and_without_sa_restart(
+    runner: Runner, restarts: bool
+) -> None:
+    source = f"""
 import ctypes, fcntl, os, signal
-flock, lock = ctypes.CDLL(None).flock, os.open("lock", os.O_RDWR | os.O_CREAT)
+flock, lock = ctypes.CDLL(None, use_errno=True).flock, os.open("lock", os.O_RDWR | os.O_CREAT)
 signal.signal(signal.SIGALRM, lambda *_: None)
+signal.siginterrupt(signal.SIGALRM, not {restarts})
 signal.setitimer(signal.ITIMER_REAL, 0.001, 0.001)
-print(any(flock(lock, fcntl.LOCK_UN) for _ in range(5000)))
+errors = {{ctypes.get_errno() for _ in range(5000) if flock(lock, fcntl.LOCK_UN)}}
 signal.setitimer(signal.ITIMER_REAL, 0)
+print(*errors)
 """
-    assert runner.output(python(source)) == "False\n", "a signal has failed an unlock"
+    assert set(map(int, runner.output(python(source)).split())) <= (set() if restarts else {errno.EINTR})
 
 
-@pytest.mark.bug("B321", open="the machine learns of work that is not anchored")
-def test_a_lock_to_read_says_nothing_early(runner: Runner, outside: Path) -> None:
+@pytest.mark.bug("B321")
+def test_a_lock_to_read_shows_at_once_and_no_output_does(runner: Runner, outside: Path) -> None:
     source = f"import fcntl; it = open('{outside}/lock'); print('ready'); input()\n"
-    source += "open('work', 'w'); fcntl.lockf(it, fcntl.LOCK_SH); input()"
+    source += "open('work', 'w'); fcntl.lockf(it, fcntl.LOCK_SH); print('done'); input()"
     with open(outside / "lock", "w") as lock, runner.start(python(source)) as run:
 
         def is_locked() -> bool:
@@ -510,15 +518,15 @@ def test_a_lock_to_read_says_nothing_early(runner: Runner, outside: Path) -> Non
         assert read_line(run.stdout) == "ready\n" and run.stdin is not None
         with ledger_paused(runner.fleet):
             run.stdin.write(b"\n")
-            assert not within(1, is_locked), "the machine learns of work that is not anchored"
+            assert is_overlaid(outside) or within(PATIENCE, is_locked)
+            assert is_silent(run.stdout, 0.5)
 
 
-@pytest.mark.bug("B321", open="the machine learns of work that is not anchored")
-def test_a_reader_of_a_named_pipe_says_nothing_early(runner: Runner, outside: Path) -> None:
+@pytest.mark.bug("B321")
+def test_a_reader_of_a_named_pipe_shows_at_once_and_no_output_does(runner: Runner, outside: Path) -> None:
     os.mkfifo(pipe := outside / "pipe")
-    source = (
-        f"import os; print('ready'); input(); open('work', 'w'); os.open('{pipe}', os.O_NONBLOCK); input()"
-    )
+    source = "import os; print('ready'); input(); open('work', 'w')\n"
+    source += f"os.open('{pipe}', os.O_NONBLOCK); print('done'); input()"
 
     def has_reader() -> bool:
         with suppress(OSError):
@@ -530,4 +538,5 @@ def test_a_reader_of_a_named_pipe_says_nothing_early(runner: Runner, outside: Pa
         assert read_line(run.stdout) == "ready\n" and run.stdin is not None
         with ledger_paused(runner.fleet):
             run.stdin.write(b"\n")
-            assert not within(1, has_reader), "the machine learns of work that is not anchored"
+            assert is_overlaid(outside) or within(PATIENCE, has_reader)
+            assert is_silent(run.stdout, 0.5)

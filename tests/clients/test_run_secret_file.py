@@ -48,7 +48,8 @@ def test_a_tmpfs_with_other_uses_is_refused(runner: Runner, vault: Vault, script
 def test_no_name_of_the_secrets_shows(runner: Runner, vault: Vault, user: int) -> None:
     """It has other mounts, links and versions, and then each of those changes."""
     vault.do(
-        "mkdir far ../again ../part; ln secret far; cp secret next; touch ../single; ln -s keys/secret ../link;"
+        "mkdir far ../again ../part; ln secret far; cp secret next; touch ../single;"
+        "ln -s keys/secret ../link;"
         "mount --bind . ../again; mount --bind far ../part; mount --bind secret ../single"
     )
     look = f"echo $(find -L {vault.path.parent} -type f | xargs cat)"

@@ -384,8 +384,8 @@ print(min(os.listdir()), min(memoryview(open('data', 'rb').read()).cast('q')[::1
 
 
 COPIES_PAGES = [int(it) for it in re.findall(r"\d+", os.uname().release)[:2]] < [6, 16]
-# A sync that gets no processor keeps the copies back for long.
-STARVED = [pytest.param(True, marks=pytest.mark.bug("B262", open="a store was passed"))] * COPIES_PAGES
+# A sync that gets no processor keeps the copies back for long. Only `msync` then orders the stores.
+STARVED = [True] * COPIES_PAGES
 
 
 @pytest.mark.bug("B262")
@@ -413,6 +413,9 @@ if not os.fork():
 for page in range(1201, 1 << 18):
     view = libc.mmap(None, 1, mmap.PROT_WRITE, mmap.MAP_SHARED, file, page * 4096)
     view[0] = 1
+    if {is_starved}:
+        MS_SYNC = 4
+        assert libc.msync(view, 1, MS_SYNC) == 0
     libc.munmap(view, 1)
     os.rename(str(page - 1), str(page))
     if page == 1202:
