@@ -484,6 +484,18 @@ def test_a_restart_that_fails_or_is_overtaken_ends_the_run(runner: Runner, contr
             assert run.communicate()[0] == b""
 
 
+def test_sigterm_ends_the_wait_for_a_job_that_cannot_be_started(labs: Labs, control: Control) -> None:
+    lab = labs.start(hosts=1)
+    runner = Runner(lab, lab.tenants[0])
+    runner.output(shell("cp /bin/true ."))
+    with runner.start(IDLE, control.flag) as run:
+        assert read_line(run.stdout) == "ready\n"
+        with lab.paused("host-0"), control.start(["./true"]) as job:
+            assert is_silent(job.stderr, 1)
+            job.terminate()
+            assert job.wait(PATIENCE) == 75
+
+
 def test_a_replacement_stays_when_the_run_starts_afresh(labs: Labs, control: Control) -> None:
     lab = labs.start(hosts=3, rtt="30ms")
     runner = Runner(lab, lab.tenants[0])

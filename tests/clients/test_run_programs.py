@@ -216,6 +216,14 @@ def test_valkey(runner: Runner) -> None:
 
 
 @pytest.mark.needs("valkey-server")
+def test_valkey_without_the_recipes_flags_loses_what_it_has_acknowledged(runner: Runner) -> None:
+    port = free_port()
+    for _ in range(2):
+        with runner.start(["valkey-server"], f"--publish=127.0.0.1:{port}=6379", stdout=subprocess.DEVNULL):
+            assert valkey_client(port).incr("n") == 1
+
+
+@pytest.mark.needs("valkey-server")
 def test_a_job_queue_and_a_lock_on_valkey(runner: Runner) -> None:
     port = free_port()
     command, flags = recipe("Valkey", port)

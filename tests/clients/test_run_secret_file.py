@@ -1,6 +1,7 @@
 """`--secret-file` lies on a filesystem that the program cannot see, or the run does not start."""
 
 import fcntl
+import os
 import subprocess
 import tempfile
 from collections.abc import Iterator
@@ -88,6 +89,17 @@ def test_a_next_secret_that_the_program_could_read_is_not_taken(
         vault.do("ln -sf ../next secret")
         fleet.admin("tenant", "credential", "revoke", tenant.name, "first")
         assert run.wait(PATIENCE) == 75 and "the command can read" in read_line(run.stderr)
+
+
+def test_a_file_in_memory_serves_for_each_secret(fleet: Fleet, tenant: Tenant) -> None:
+    with os.fdopen(os.memfd_create("secret")) as file:
+        path = Path(f"/proc/{os.getpid()}/fd/{file.fileno()}")
+        path.write_text(fleet.add_credential(tenant, "first").secret)
+        with Runner(fleet, tenant).start(shell("echo ready; tee log"), f"--secret-file={path}") as run:
+            assert read_line(run.stdout) == "ready\n"
+            path.write_text(tenant.secret)
+            fleet.admin("tenant", "credential", "revoke", tenant.name, "first")
+            assert run.communicate(b"on\n", PATIENCE) == (b"on\n", b"") and run.returncode == 0
 
 
 @pytest.mark.bug("B843", "B1127", "B1240")

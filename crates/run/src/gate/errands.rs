@@ -34,7 +34,7 @@ use std::sync::atomic::{
 use std::time::Duration;
 use tokio::io::Interest;
 use tokio::task::{JoinSet, spawn_blocking};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 /// An errand takes as many descriptors as this many connections.
@@ -43,6 +43,8 @@ const PLACES_PER_ERRAND: usize = 4;
 const PROBATION: Duration = Duration::from_secs(1);
 /// One that computes or reads for this long is taken to be at work.
 const BUSY_PROBATION: Duration = Duration::from_secs(10);
+/// A job that is still being started may wait for the volume, and is killed only after that.
+const KILL_PATIENCE: Duration = Duration::from_secs(3);
 const LOOK_PERIOD: Duration = Duration::from_millis(25);
 
 /// What every errand needs.
@@ -215,7 +217,8 @@ impl Desk {
             Stopped = self.forward(client, job, &has_ended, &input_ended, &unread) => {}
         }
         if !wiring.interactive && !input_ended.is_cancelled() && job.send(&Order::Kill, None).is_ok() {
-            while let Ok(Some(_)) = job.receive::<Event>().await {}
+            let killed = async { while let Ok(Some(_)) = job.receive::<Event>().await {} };
+            let _ = timeout(KILL_PATIENCE, killed).await;
         }
         Err(Stopped.into())
     }
