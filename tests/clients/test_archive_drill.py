@@ -35,7 +35,7 @@ def unpack(tar: Path, folder: Path, *names: str) -> None:
     subprocess.run(["tar", "-xf", tar, "--no-same-owner", "-C", folder, *names], check=True)
 
 
-def successor(labs: Labs, lost: Path, now: int | None = None, more_groups: int = 0) -> Lab:
+def successor(labs: Labs, lost: Path, now: int | None = None, more_groups: int = 0, is_new: bool = True) -> Lab:
     """A new fleet from the authority.toml in `lost`, with other hosts and ports, and empty disks."""
     shutil.copy(lost / "authority.toml", folder := labs.new_folder())
     before = tomllib.loads((folder / "authority.toml").read_text())["plan"]
@@ -61,7 +61,7 @@ def successor(labs: Labs, lost: Path, now: int | None = None, more_groups: int =
             cluster.setdefault("hosts" if table == "host" else "ledger", []).append(node)
     (folder / "fleet.toml").write_text(plan)
     (folder / "cluster.json").write_text(json.dumps(cluster))
-    succeeds(folder, "init", "fleet.toml", "--out", ".", *(["--new-ledger"] if more_groups else []))
+    succeeds(folder, "init", "fleet.toml", "--out", ".", *(["--new-ledger"] if is_new else []))
     for replica in cluster["ledger"]:
         succeeds(folder, "format-ledger", *replica["argv"][2:5])
     lab = labs.enter_context(closing(Lab(folder, labs, {}, KEELBOX)))

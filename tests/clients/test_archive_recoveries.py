@@ -15,10 +15,10 @@ from test_archive_drill import recover_all, successor
 from waiting import eventually, within
 
 
-def lose(labs: Labs, archive: Archive) -> Archive:
+def lose(labs: Labs, archive: Archive, is_new: bool = True) -> Archive:
     """The same archive, with an empty fleet in place of its own."""
     archive.lab.kill(*filter(archive.lab.is_running, archive.lab.nodes))
-    return Archive(successor(labs, archive.lab.folder), archive.url)
+    return Archive(successor(labs, archive.lab.folder, is_new=is_new), archive.url)
 
 
 @pytest.mark.bug("B831")
@@ -102,15 +102,12 @@ def test_no_tenant_is_recovered_while_a_revoked_operator_could_get_in(labs: Labs
 
     replace_admin(archive := Archive.beside(labs.start()))
     assert archive.start("--once").wait() == 0
-    new = lose(labs, archive)
-    for command in (
-        ["archive", "recover", f"--out={labs.folder}/out"],
-        ["tenant", "recover", archive.lab.tenants[0].name, "--as=back"],
-    ):
-        assert "keelbox admin revoke admin" in new.failure(*command)
+    new, recover = lose(labs, archive, is_new=False), ["tenant", "recover", archive.lab.tenants[0].name, "--as=back"]
+    assert "keelbox admin revoke admin" in new.failure(*recover)
     assert not names(new.lab)
     replace_admin(new)
-    assert len(recover_all(new)) == 1
+    new.command(*recover)
+    assert names(new.lab) == {"back"}
 
 
 @pytest.mark.bug("B1021")
@@ -120,7 +117,7 @@ def test_an_operator_of_the_authority_can_be_revoked_in_a_recovered_fleet(labs: 
         "admin", "issue", "rescue", "--role=operator", f"--out={labs.folder}/rescue.toml", "--by-authority"
     )
     archive.once()
-    recover_all(new := lose(labs, archive))
+    (new := lose(labs, archive, is_new=False)).command("tenant", "recover", lab.tenants[0].name, "--as=back")
     assert "rescue" in new.lab.admin("admin", "list")
     new.lab.admin("admin", "revoke", "rescue")
 

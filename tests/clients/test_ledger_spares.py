@@ -1,17 +1,21 @@
 """A spare bundle replaces a replica only on the order of an operator that is not revoked."""
 
+import json
+import re
 import shutil
 import subprocess
 from pathlib import Path
 
 import pytest
 from archives import Archive
+from fleet import KEELBOX, LEVEL
 from installed import install
 from lab import Lab, Labs
 from test_administrators import Administrator, first_of
 from test_archive_drill import recover_all
 from test_archive_recoveries import lose
 from test_ledger_disks import wait_for_replicas
+from test_upgrade import keelbox, settled, started, succeeds
 from waiting import eventually, within
 
 pytestmark = [pytest.mark.root, pytest.mark.bug("B839")]
@@ -52,7 +56,8 @@ def start_machine(lab: Lab, labs: Labs, bundle: Path, is_foreign: bool = False) 
 def assert_turned_away(lab: Lab, labs: Labs, bundle: Path, is_foreign: bool = False) -> None:
     """The machine is left running."""
     log = start_machine(lab, labs, bundle, is_foreign)
-    eventually("it is heard", lambda: "no standing operator" in log.read_text() or has_lost_a_replica(lab))
+    cause = "another ledger" if is_foreign else "no standing operator"
+    eventually("it is heard", lambda: cause in log.read_text() or has_lost_a_replica(lab))
     assert not within(2, lambda: has_lost_a_replica(lab)), "a spare has shut the replica out"
 
 
@@ -97,19 +102,41 @@ def test_a_machine_outlasts_its_operator_and_a_copy_of_its_spare_is_no_twin(labs
     assert lab.insist(lab.tenants[0], "SET", "k", "v") == "OK"
 
 
-@pytest.mark.bug("B839", open="the twin is let in")
-def test_a_copy_of_a_spare_that_runs_with_no_warrant_is_no_twin(labs: Labs) -> None:
+def test_a_bare_spare_replaces_no_replica_though_nobody_is_revoked(labs: Labs) -> None:
     lab = install(labs, hosts=1, tenants=0, top="copies = 1\nledger_groups = 1")
-    spare, files = lab.folder / "fleet/spares/ledger-0/1.bundle", lab.folder / "fleet/nodes/ledger-0"
-    lab.kill("ledger-0")
-    shutil.copy(spare, files / "bundle")
-    shutil.copy(spare.with_name("platform.key"), files)
+    assert_turned_away(lab, labs, lab.folder / "fleet/spares/ledger-0/1.bundle")
+    # After a power cut the spare is met before any replica has heard the fleet's level.
+    lab.kill(*lab.nodes)
+    lab.start("ledger-1", "ledger-2")
+    eventually("it is refused", lambda: all(lab.log(it).count("no standing") > 1 for it in lab.replicas[1:]))
     lab.start("ledger-0")
     wait_for_replicas(lab)
-    first_of(lab).issue("leaver", "operator")
-    first_of(lab).json("admin revoke leaver")
-    log = start_machine(lab, labs, spare)
-    assert within(5, lambda: "no standing operator" in log.read_text()), "the twin is let in"
+
+
+def test_an_upgrade_is_not_finished_until_a_machine_with_no_warrant_has_one(tmp_path: Path) -> None:
+    shutil.unpack_archive(Path(__file__).parent / "upgrades/0.7.0.tar.xz", tmp_path)
+    spare, files = tmp_path / "spares/replica-0/1.bundle", tmp_path / "nodes/replica-0"
+    shutil.copy(spare, files / "bundle")
+    shutil.copy(spare.with_name("platform.key"), files)
+    with started(tmp_path, None):
+        settled(tmp_path, tenants=2)
+        refused = keelbox(tmp_path, "upgrade", "finish")
+        assert refused.returncode and "with no warrant: replica-0 at" in refused.stderr, "it is finished"
+        assert json.loads(succeeds(tmp_path, "status", "--json"))["level"] < LEVEL
+        succeeds(tmp_path, "ledger", "replace", "replica-0", "--address=127.0.0.1")
+    with started(tmp_path, None):
+        settled(tmp_path, tenants=2)
+        succeeds(tmp_path, "upgrade", "finish")
+        flags = [f"--bundle={spare}", f"--platform-key={spare.with_name('platform.key')}", "--disk=twin"]
+        with (log := tmp_path / "twin.log").open("w") as out:
+            command = [KEELBOX, "ledger", *flags, "--peers=127.0.3.1:7400"]
+            twin = subprocess.Popen(command, cwd=tmp_path, stderr=out)
+        try:
+            assert within(10, lambda: "no standing operator" in log.read_text()), "the twin is let in"
+        finally:
+            twin.kill()
+            twin.wait()
+        succeeds(tmp_path, "can-stop", "replica-1", "--wait")
 
 
 @pytest.mark.bug("B1023")
@@ -222,10 +249,54 @@ def test_a_replica_with_an_empty_disk_is_not_believed_about_serials(labs: Labs) 
     assert done.returncode or int(taken.read_text()) > 1, "a serial was given out twice"
 
 
-@pytest.mark.bug("B1505", open="a spare has shut the replica out")
+@pytest.mark.bug("B1505")
 def test_a_machine_that_the_archive_never_heard_of_does_not_work_in_a_recovered_fleet(labs: Labs) -> None:
     (archive := Archive.beside(lab := install(labs, hosts=1, top="copies = 1\nledger_groups = 1"))).once()
     bundle = prepare(first_of(lab), "ledger-0")
     shutil.copy(lab.folder / "fleet/authority.toml", lab.folder)
-    recover_all(new := lose(labs, archive))
-    assert_turned_away(new.lab, labs, bundle, is_foreign=True)
+    # It starts before the recovery, too.
+    assert_turned_away((new := lose(labs, archive)).lab, labs, bundle, is_foreign=True)
+    assert len(recover_all(new)) == 1
+
+
+@pytest.mark.bug("B1505")
+def test_a_whole_fleet_is_recovered_only_into_a_ledger_with_an_id_of_its_own(labs: Labs) -> None:
+    (archive := Archive.beside(labs.start(hosts=1))).once()
+    for _ in "the first ledger", "its successor":
+        rebuilt = lose(labs, archive, is_new=False)
+        assert "--new-ledger" in rebuilt.failure("archive", "recover", f"--out={labs.folder}/out")
+        assert not rebuilt.lab.status()["tenants"]
+        assert len(recover_all(archive := lose(labs, rebuilt))) == 1
+        archive.once()
+        assert len(recover_all(archive)) == 1, "a repeat is refused"
+
+
+@pytest.mark.bug("B1505")
+def test_a_new_ledger_takes_none_of_the_lost_fleets_files(labs: Labs) -> None:
+    old = Archive.beside(labs.start(hosts=1))
+    folder = (lab := lose(labs, old).lab).folder
+
+    def refusal(*arguments: str) -> str:
+        ran = keelbox(folder, *arguments)
+        assert ran.returncode
+        return ran.stdout + ran.stderr
+
+    [credential] = re.findall("credential = .*", (old.lab.folder / "admin.toml").read_text())
+    (folder / "old.toml").write_text(re.sub("credential = .*", credential, (folder / "admin.toml").read_text()))
+    assert "another ledger" in refusal("--config=old.toml", "--timeout=2s", "tenant", "create", "new")
+    lab.admin("admin", "issue", "ops", "--role=operator", f"--out={folder}/ops.toml")
+    succeeds(folder, "--config=ops.toml", "tenant", "create", "new")
+
+    files = folder / "nodes" / (replica := lab.replicas[0])
+    flags = [f"--bundle={files}/bundle", f"--platform-key={files}/platform.key"]
+    assert "of another fleet" in refusal("format-ledger", *flags, f"--disk={old.lab.disk(replica)}")
+
+    init = ["init", "fleet.toml", "--out=."]
+    assert "leave the flag out" in refusal(*init, "--new-ledger")
+    assert "No node has changed" in succeeds(folder, *init)
+    backup = (old.lab.folder / "authority.toml").read_text()
+    (folder / "authority.toml").write_text(backup)
+    [line] = re.findall("`(ledger_id = .*?)`", refusal(*init))
+    (folder / "authority.toml").write_text(f"{line}\n{backup}")
+    succeeds(folder, *init)
+    lab.admin("tenant", "show", "new")

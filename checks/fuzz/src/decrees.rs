@@ -1,6 +1,6 @@
 //! Decrees from a stolen host: a roster takes only those that an operator has signed.
 
-use keelbox_seal::{Decree, Roster};
+use keelbox_seal::{Decree, Fleet, LedgerId, Roster};
 
 const GOLDEN: &[u8] = include_bytes!("../../../crates/seal/tests/golden/roster-1");
 
@@ -17,6 +17,6 @@ pub fn examples() -> Vec<Vec<u8>> {
 pub fn check(input: &[u8]) {
     let Ok(decrees) = postcard::from_bytes::<Vec<Decree>>(input) else { return };
     let ((ca, signed), mut roster) = (signed(), Roster::default());
-    roster.learn(&decrees, &ca);
+    roster.learn(&decrees, &Fleet { ca, ledger: LedgerId::default() });
     assert!(roster.decrees().iter().all(|decree| signed.contains(decree)), "a forged decree was taken");
 }

@@ -9,7 +9,7 @@ use anyhow::{Result, anyhow, ensure};
 use futures::{FutureExt, future::join_all};
 use keelbox_chain::{Digest, Label};
 use keelbox_ledger_client::protocol::FIRST_GROUP;
-use keelbox_seal::{Act, Administrator, Decree, Identity, Objection, Peer, Power, Role, Roster};
+use keelbox_seal::{Act, Administrator, Decree, Identity, LedgerId, Objection, Peer, Power, Role, Roster};
 use keelbox_wire::{ROSTER_SERVICE, rpc};
 use tokio::{sync::watch, time::Instant};
 
@@ -22,6 +22,11 @@ impl Admin {
     /// Fails at once if the nodes would refuse this credential's role.
     pub fn require(&self, power: Power) -> Result<()> {
         self.identity.peer.require(power).map_err(|cause| anyhow!(Code::Forbidden.saying(cause)))
+    }
+
+    /// That of every node which this credential has a link with.
+    pub fn ledger_id(&self) -> LedgerId {
+        self.identity.ledger()
     }
 
     /// Whether the ledger has said that this connection's own credential is revoked.
@@ -49,7 +54,7 @@ impl Admin {
         self.of_ledger(self.ledger.refresh_roster(FIRST_GROUP)).await
     }
 
-    async fn roster(&self) -> Result<Roster> {
+    pub(crate) async fn roster(&self) -> Result<Roster> {
         // Any answer of the ledger brings the roster.
         self.of_ledger(self.ledger.hosts()).await?;
         Ok(self.node.administrators().roster().clone())
@@ -137,55 +142,15 @@ impl Admin {
         Ok(())
     }
 
-    /// For the operators that were revoked before level 8, or while a group was down.
-    pub(crate) async fn end_revoked_spares(&self) -> Result<()> {
-        self.end_spares_revoked_in(&self.roster().await?).await
-    }
-
-    async fn end_spares_revoked_in(&self, known: &Roster) -> Result<()> {
-        let is_due = known.administrators().iter().any(|it| it.is_revoked && it.role == Role::Administrator);
-        if !is_due && !known.has_ended_spares() {
-            return Ok(());
-        }
-        self.end_spares().await
-    }
-
-    /// For a fleet that takes a lost one's place. Machines that 0.7.0 put in place there have left no trace in its decrees.
-    pub async fn end_earlier_spares(&self) -> Result<()> {
-        if self.roster().await?.has_ended_spares() {
-            return Ok(());
-        }
-        self.end_spares().await
-    }
-
-    async fn end_spares(&self) -> Result<()> {
-        let (roster, deadline) = (self.roster().await?, self.deadline());
-        while !self.try_to_end_spares(&roster).await? {
-            deadline.retry_after("no replica of some group answers").await?;
-        }
-        self.decree(false, |_| Ok(None)).await
-    }
-
-    /// An operator keeps its copies of the spare bundles. So once any is revoked, a new machine needs an appointment.
-    /// Only the first group is told. It gives false, and does nothing, unless each group says which machines it runs on.
-    async fn try_to_end_spares(&self, roster: &Roster) -> Result<bool> {
-        if roster.has_ended_spares() {
-            return Ok(true);
-        }
-        let Some(in_use) = self.ledger.unappointed_serials().await else { return Ok(false) };
-        let decree = Decree::sign(&self.identity, Act::EndSpares { in_use })?;
-        self.note_change();
-        Ok(self.of_ledger(self.ledger.enact(decree, false)).await??)
-    }
-
-    /// Succeeds only once this fleet turns away every credential that an earlier fleet's `decrees` have revoked.
+    /// Succeeds only once this fleet turns away every credential that an earlier fleet's `decrees` have revoked. That takes
+    /// nothing if this fleet's ledger has an id of its own.
     ///
     /// Only those that the authority has signed work in both fleets, so those are listed here too. No other credential is taken
     /// over from the decrees, since whoever kept them may have left its revocation out.
     pub async fn uphold_revocations(&self, decrees: &[Decree]) -> Result<()> {
         self.require(Power::Operate)?;
         let mut earlier = Roster::default();
-        while earlier.learn(decrees, &self.identity.ca) {}
+        while earlier.learn(decrees, &self.identity.fleet()) {}
         for administrator in earlier.administrators() {
             let Some(certificate) = administrator.authoritys_certificate() else { continue };
             let (Administrator { label, role, is_revoked, .. }, roster) =
@@ -208,22 +173,16 @@ impl Admin {
                 ))
             );
         }
-        // The authority has signed the earlier fleet's spares too.
-        if !self.roster().await?.has_ended_spares() {
-            self.end_spares_revoked_in(&earlier).await?;
-        }
-        // Its machines have higher serials than this fleet's, which begin again.
-        let appointments = self.roster().await?.foreign_appointments(&earlier);
-        if !appointments.is_empty() {
-            self.end_earlier_spares().await?;
-            self.decree(false, |_| Ok(Some(Act::Disown { appointments: appointments.clone() }))).await?;
-        }
         Ok(())
     }
 
     /// Enacts what `act` makes of the roster, and spreads the whole roster, so that it also finishes an interrupted command's
     /// work. `spares_all` is for a revocation that must end nothing else.
-    async fn decree(&self, spares_all: bool, act: impl Fn(&Roster) -> Result<Option<Act>>) -> Result<()> {
+    pub(crate) async fn decree(
+        &self,
+        spares_all: bool,
+        act: impl Fn(&Roster) -> Result<Option<Act>>,
+    ) -> Result<()> {
         let (nodes, mut roster) = (self.nodes().await, Roster::default());
         let logged = self.log_everywhere(spares_all, act, &mut roster).await;
         // An operator that revokes itself is cut off before the answer. The other groups then fetch the decree themselves.

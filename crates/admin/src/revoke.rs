@@ -95,7 +95,7 @@ impl Admin {
     /// Succeeds only once this fleet has revoked each host that an earlier fleet had. The `decrees` are that fleet's too.
     pub async fn uphold_revoked_hosts(&self, orders: &[Revocation], decrees: &[Decree]) -> Result<()> {
         let mut earlier = Roster::default();
-        while earlier.learn(decrees, &self.identity.ca) {}
+        while earlier.learn(decrees, &self.identity.fleet()) {}
         for Revocation { host, .. } in orders.iter().filter(|it| it.is_authentic(&self.identity, &earlier)) {
             let heard = self.of_ledger(self.ledger.hosts()).await?;
             if self.is_revoked(host) {

@@ -393,6 +393,10 @@ impl<'a> Archiver<'a> {
         };
         let rounds = stream::iter(&mut self.shards).map(tend).buffer_unordered(SHARDS_AT_ONCE);
         rounds.collect::<Vec<_>>().await.into_iter().for_each(|of_shard| round.add(of_shard));
+        if !round.points.is_empty() {
+            let noted = archive.note_ledger(self.admin.ledger_id()).await;
+            round.failures.extend(noted.context("the ledger's id").err());
+        }
         let newest = |key: &Key| {
             let tended = self.shards.get(&archive.shard_of(&key.0)).filter(|tended| !tended.is_damaged)?;
             let Some((mark, time)) = tended.shard.entries.get(key).and_then(|it| it.newest) else {

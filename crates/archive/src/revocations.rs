@@ -1,4 +1,5 @@
 //! The fleet's signed orders about administrators and hosts, so that a fleet which replaces it can tell whom it had revoked.
+//! The ids of the ledgers that have been archived here are kept in the same way.
 //!
 //! Each is an object that is named by a digest. No tenant's data rests on one, and an archiver can always write it again.
 
@@ -6,7 +7,7 @@ use std::collections::BTreeSet;
 
 use futures::{StreamExt, stream};
 use keelbox_chain::Digest;
-use keelbox_seal::{Decree, Revocation};
+use keelbox_seal::{Decree, LedgerId, Revocation};
 use object_store::path::Path;
 use serde::{Serialize, de::DeserializeOwned};
 
@@ -38,6 +39,14 @@ impl Order for Revocation {
     }
 }
 
+impl Order for LedgerId {
+    const FOLDER: &str = "ledgers";
+
+    fn name(&self) -> Digest {
+        Digest::of(&self.0)
+    }
+}
+
 /// In any order. Their signatures are not checked.
 pub struct Orders {
     pub decrees: Vec<Decree>,
@@ -56,6 +65,16 @@ impl Archive {
     ) -> Result<(), Fault> {
         self.add_all(decrees, mends).await?;
         self.add_all(hosts, mends).await
+    }
+
+    /// An authority's first ledger needs no note, since every other has come after it.
+    pub(crate) async fn note_ledger(&self, ledger: LedgerId) -> Result<(), Fault> {
+        self.add_all(Some(ledger).filter(|it| !it.is_first()).as_slice(), false).await
+    }
+
+    /// Whether some fleet with this ledger's id may have been archived here.
+    pub async fn has_met_ledger(&self, ledger: LedgerId) -> Result<bool, Fault> {
+        Ok(ledger.is_first() || self.paths_in(LedgerId::FOLDER).await?.contains(&ledger.path()))
     }
 
     pub async fn orders(&self) -> Result<Orders, Fault> {

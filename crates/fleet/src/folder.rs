@@ -1,7 +1,7 @@
 //! The folder that `keelbox init` and `keelbox dev` fill with a fleet's keys and bundles.
 //!
 //! ```text
-//! authority.toml   the root of trust, and the plan that was last applied
+//! authority.toml   the root of trust, the ledger's id, and the plan that was last applied
 //! admin.toml       the administrator's credential, and where the nodes are
 //! archiver/        a credential that reads only heads and ciphertext, and a systemd unit
 //! ca.pem           what clients trust
@@ -20,7 +20,9 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use keelbox_chain::{Head, HostName};
 use keelbox_machine::Machine;
-use keelbox_seal::{Authority, Bundle, Edition, FIRST_LABEL, Identity, Peer, PlatformKey, Role, Serial};
+use keelbox_seal::{
+    Authority, Bundle, Edition, FIRST_LABEL, Identity, LedgerId, Peer, PlatformKey, Role, Serial,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -38,12 +40,37 @@ pub struct FleetFolder(PathBuf);
 
 #[derive(Serialize, Deserialize)]
 struct Root {
-    version: Version1,
+    version: RootVersion,
+    /// The authority's.
+    #[serde(default, with = "files::packed", skip_serializing_if = "LedgerId::is_first")]
+    ledger_id: LedgerId,
     #[serde(with = "files::packed")]
     authority: Authority,
     plan: Plan,
     /// False while some bundles may still be those of another plan.
     applied: bool,
+}
+
+/// It is 2 if the file has a ledger's id, which release 0.8.0 would drop.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+#[serde(try_from = "u32")]
+struct RootVersion(u32);
+
+impl TryFrom<u32> for RootVersion {
+    type Error = String;
+    fn try_from(version: u32) -> Result<Self, String> {
+        match version {
+            1 | 2 => Ok(Self(version)),
+            _ => Err(format!("this program reads versions 1 and 2, not {version}")),
+        }
+    }
+}
+
+impl Root {
+    fn unapplied(authority: Authority, plan: &Plan) -> Self {
+        let version = RootVersion(if authority.ledger.is_first() { 1 } else { 2 });
+        Self { version, ledger_id: authority.ledger, authority, plan: plan.clone(), applied: false }
+    }
 }
 
 impl FleetFolder {
@@ -86,7 +113,8 @@ impl FleetFolder {
     fn root(&self) -> Result<Option<Root>> {
         let path = self.root_file();
         if path.try_exists()? {
-            let root: Root = Source::read(&path)?.parse()?;
+            let mut root: Root = Source::read(&path)?.parse()?;
+            root.authority.ledger = root.ledger_id;
             // The file is kept offline, so another fleet's may come back in its place.
             let bare = |pem: &str| pem.split_whitespace().collect::<String>();
             ensure!(
@@ -95,6 +123,16 @@ impl FleetFolder {
                 "{} and the ca.pem beside it are of different fleets; remove the one that does not belong",
                 path.display()
             );
+            // So may a backup from before a recovery, whose bundles this fleet would refuse.
+            if let Ok(beside) = Access::read(&self.admin_config()).map(|it| it.credential.ledger()) {
+                ensure!(
+                    beside == root.ledger_id,
+                    "{} and the admin.toml beside it are of different ledgers. Use the authority.toml that was made with \
+                     that admin.toml. If it is lost, give this one the first line `ledger_id = \"{beside}\"`, in place of \
+                     any that it has",
+                    path.display()
+                );
+            }
             return Ok(Some(root));
         }
         // New keys would replace the only bundles that can open the tenants' data.
@@ -119,17 +157,21 @@ impl FleetFolder {
         Ok(self.root()?.map(|root| root.plan))
     }
 
-    /// For a fleet that has only the keys of an earlier one: its ledger is to be as `plan` has it, and not as that one's was.
+    /// For a fleet that has only the keys of an earlier one. Its ledger gets an id of its own, and is to be as `plan` has it.
     pub fn start_another_ledger(&self, plan: &Plan) -> Result<()> {
-        let Some(root) = self.root()?.filter(|root| root.plan.layout().groups != plan.layout().groups) else {
+        let Some(Root { mut authority, applied, .. }) = self.root()? else { return Ok(()) };
+        if self.0.join("nodes").exists() || self.admin_config().exists() {
+            let was_cut_short = !applied && !authority.ledger.is_first();
+            ensure!(
+                was_cut_short,
+                "{} holds a fleet's files; for --new-ledger, put a copy of its authority.toml in an empty folder. If this \
+                 is that folder, its ledger is new already: leave the flag out",
+                self.0.display()
+            );
             return Ok(());
-        };
-        ensure!(
-            !self.0.join("nodes").exists() && !self.admin_config().exists(),
-            "{} holds a fleet's files; for --new-ledger, put a copy of its authority.toml in an empty folder",
-            self.0.display()
-        );
-        self.save(&Root { plan: plan.clone(), applied: false, ..root })
+        }
+        authority.ledger = LedgerId(Machine::os().random());
+        self.save(&Root::unapplied(authority, plan))
     }
 
     /// Creates the fleet's keys, or keeps those that exist, and writes what `plan` changes.
@@ -166,7 +208,7 @@ impl FleetFolder {
                 PlatformKey::read(&key)?;
             }
         }
-        let mut root = Root { version: Version1, authority, plan: plan.clone(), applied: false };
+        let mut root = Root::unapplied(authority, plan);
         self.save(&root)?;
         let common = |plan: &Plan| (plan.layout(), plan.copies, plan.client_names.clone());
         let before = before.filter(|before| common(before) == common(plan));
@@ -193,7 +235,8 @@ impl FleetFolder {
         let access = Self::access(&root, Peer::new(Role::Administrator, FIRST_LABEL));
         // An issued credential that has been put in the first one's place may be the last operator's.
         let found = found.map(|found| found.credential);
-        let issued = found.filter(|it| it.ca == access.credential.ca && it.peer.name != FIRST_LABEL);
+        let issued =
+            found.filter(|it| it.fleet() == access.credential.fleet() && it.peer.name != FIRST_LABEL);
         Access {
             credential: issued.unwrap_or(access.credential),
             copies: Some(plan.copies),
@@ -237,11 +280,11 @@ impl FleetFolder {
     /// Gives each replica the spare bundles that it lacks. Returns whether it has written any.
     pub fn top_up_spares(&self) -> Result<bool> {
         let root = &self.root()?.with_context(|| format!("{} is missing", self.root_file().display()))?;
-        let ca = &Access::read(&self.admin_config())?.credential.ca;
+        let fleet = &Access::read(&self.admin_config())?.credential.fleet();
         let top_up = |node| {
             let machine = Machine::os();
             let issue = |serial| Self::bundle(&machine, root, Kind::Replica, node, serial);
-            Spares::of(self, node).top_up(&machine, ca, issue)
+            Spares::of(self, node).top_up(&machine, fleet, issue)
         };
         thread::scope(|scope| {
             let members = root.plan.replicas.iter().filter(|node| node.takes.is_none());

@@ -16,7 +16,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use keelbox_chain::HostName;
 use keelbox_machine::Machine;
-use keelbox_seal::{Bundle, PlatformKey, Serial, Warrant};
+use keelbox_seal::{Bundle, Fleet, PlatformKey, Serial, Warrant};
 
 use crate::{Access, FleetFolder, Kind, Node, files, plan::address_of_a_node, port, unit};
 
@@ -65,11 +65,11 @@ impl Spares {
     pub fn top_up(
         &self,
         machine: &Machine,
-        ca: &[u8],
+        fleet: &Fleet,
         issue: impl Fn(Serial) -> Result<Bundle>,
     ) -> Result<bool> {
         let taken = self.taken()?.0;
-        let is_missing = |&serial: &u32| !self.open(serial).is_ok_and(|it| it.identity.ca == ca);
+        let is_missing = |&serial: &u32| !self.open(serial).is_ok_and(|it| it.identity.fleet() == *fleet);
         let missing =
             Vec::from_iter((1..=SPARES).filter_map(|step| taken.checked_add(step)).filter(is_missing));
         if PlatformKey::read(&self.key()).is_err() {
@@ -123,7 +123,7 @@ impl Access {
         let serial = spares.after(spares.taken()?.0).next().with_context(|| no_spare(name, &spares.0))?;
         let spare = spares.open(serial)?;
         ensure!(
-            spare.identity.ca == self.credential.ca && spare.ledger.groups == self.ledger.groups,
+            spare.identity.fleet() == self.credential.fleet() && spare.ledger.groups == self.ledger.groups,
             "{} is another fleet's",
             spares.0.display()
         );

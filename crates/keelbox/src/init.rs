@@ -35,7 +35,7 @@ pub struct Args {
     /// Only check the file, and print it as JSON with its defaults filled in
     #[arg(long, conflicts_with = "out")]
     check: bool,
-    /// With an earlier fleet's authority.toml, let the replicas and groups differ; all the nodes need empty disks
+    /// With a lost fleet's authority.toml, make a fleet that takes none of that one's bundles, credentials or disks
     #[arg(long, requires = "out")]
     new_ledger: bool,
 }
@@ -83,12 +83,12 @@ pub fn run(args: Args) -> Result<()> {
             "The loss of zone {zone} would stop ledger group {group}. Move one of its replicas to another zone."
         );
     }
-    if has_new_spares && !is_new {
+    if has_new_spares && !is_new && !args.new_ledger {
         say!("wrote {out}/spares, which `keelbox ledger replace` needs beside admin.toml");
     }
     if changed.is_empty() {
         say!("No node has changed.");
-    } else if is_new {
+    } else if is_new || args.new_ledger {
         say!(
             "
 1. Copy each {out}/nodes/NAME to /etc/keelbox/NAME on its machine, owned by the user keelbox.
@@ -100,14 +100,17 @@ pub fn run(args: Args) -> Result<()> {
 
 Clients trust {out}/ca.pem. Keep {out}/authority.toml offline, and {out}/spares beside admin.toml."
         );
+        if !is_new {
+            say!("That authority.toml now has the new ledger's id, so back it up in place of the old one.");
+        }
     } else if has_only_keys {
         say!(
             "
 These folders have an existing fleet's keys. Copy each to /etc/keelbox/NAME on its machine, owned by the user keelbox.
 
 - If that fleet still has its data, restart the nodes one at a time. Format nothing.
-- If it is lost for good, and you are rebuilding it for `keelbox archive recover`, make sure that no old node can start.
-  Then format each new replica's disk once, as for a new fleet, and start the nodes."
+- If it is lost for good, and you are rebuilding it for `keelbox archive recover`, do not use these folders. Put
+  authority.toml in another empty folder, and run this again with --new-ledger."
         );
     } else {
         say!(

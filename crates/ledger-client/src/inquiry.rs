@@ -126,7 +126,7 @@ impl Client {
         join_all(Vec::from_iter((0..self.groups()).map(|group| self.machines_in(group)))).await
     }
 
-    /// For each replica, the highest serial in use by a machine that may have no appointment. `None` unless some member of
+    /// For level 8. For each replica, the highest serial in use by a machine that may have no appointment. `None` unless some member of
     /// each group answers.
     pub async fn unappointed_serials(&self) -> Option<BTreeMap<String, Serial>> {
         let groups = self.machines_in_use().await;

@@ -15,8 +15,8 @@ use rustls::ClientConfig;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Bundle, Error, FleetKey, Identity, LedgerLayout, Peer, Role, Serial, ServerCertificate, Warrant,
-    client_tls_config,
+    Bundle, Error, FleetKey, Identity, LedgerId, LedgerLayout, Peer, Role, Serial, ServerCertificate,
+    Warrant, client_tls_config,
 };
 
 /// A fleet's root of trust. Whoever holds it can make an enclave, and so read every tenant.
@@ -26,6 +26,9 @@ pub struct Authority {
     /// Apart from `links`, so that a certificate for any DNS name can never pass as a node's.
     clients: Root,
     fleet_key: FleetKey,
+    /// The one that it issues certificates for. It is stored beside the keys.
+    #[serde(skip)]
+    pub ledger: LedgerId,
 }
 
 impl Authority {
@@ -35,6 +38,7 @@ impl Authority {
             links: Root::new(format!("Keelbox nodes {fleet}"), &ed25519_key(machine)),
             clients: Root::new(format!("Keelbox fleet {fleet}"), &p256_key()),
             fleet_key: FleetKey::generate(machine),
+            ledger: LedgerId::default(),
         }
     }
 
@@ -50,10 +54,7 @@ impl Authority {
     pub fn identity_with(&self, machine: &Machine, peer: Peer, serial: Serial) -> Identity {
         let key = ed25519_key(machine);
         let mut params = CertificateParams::new([peer.dns_name()]).expect("a peer's DNS name is valid");
-        let uris = [peer.uri()].into_iter().chain(serial.uri());
-        params
-            .subject_alt_names
-            .extend(uris.map(|uri| SanType::URI(uri.try_into().expect("names are ASCII"))));
+        params.subject_alt_names.extend(names(&peer, serial, self.ledger));
         params.extended_key_usages.push(ExtendedKeyUsagePurpose::ClientAuth);
         let certificate =
             self.links.sign(params, &peer.to_string(), &key).expect("the authority's key signs");
@@ -117,10 +118,15 @@ impl Identity {
     pub fn nominate(&self, machine: &Machine, peer: Peer) -> Self {
         let (key, mut params) = (ed25519_key(machine), CertificateParams::default());
         params.distinguished_name.push(DnType::CommonName, peer.to_string());
-        params.subject_alt_names.push(SanType::URI(peer.uri().try_into().expect("names are ASCII")));
+        params.subject_alt_names.extend(names(&peer, Serial::default(), self.ledger()));
         let certificate = params.self_signed(&key).expect("a fresh key signs").der().to_vec();
         Self { peer, ca: self.ca.clone(), certificate, key: key.serialize_der() }
     }
+}
+
+fn names(peer: &Peer, serial: Serial, ledger: LedgerId) -> impl Iterator<Item = SanType> {
+    let uris = [peer.uri()].into_iter().chain(serial.uri()).chain(ledger.uri());
+    uris.map(|uri| SanType::URI(uri.try_into().expect("names are ASCII")))
 }
 
 #[derive(Clone, Serialize, Deserialize)]

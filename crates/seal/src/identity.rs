@@ -65,6 +65,7 @@ pub struct Peer {
 
 const URI_SCHEME: &str = "keelbox://";
 const SERIAL_SCHEME: &str = "keelbox-serial:";
+const LEDGER_SCHEME: &str = "keelbox-ledger:";
 
 /// Orders the machines that have run one replica. A later one shuts out those before it. It is in the certificate, so
 /// only the authority can give one out.
@@ -74,15 +75,46 @@ pub struct Serial(pub u32);
 impl Serial {
     /// From a certificate **that TLS has already verified**. The first machine's names none.
     pub fn from_certificate(certificate: &CertificateDer<'_>) -> Self {
-        let parse = |uri: &str| uri.strip_prefix(SERIAL_SCHEME)?.parse().ok();
-        let certificate = webpki::EndEntityCert::try_from(certificate).ok();
-        Self(certificate.and_then(|it| it.valid_uri_names().find_map(parse)).unwrap_or(0))
+        Self(in_uri(certificate, |uri| uri.strip_prefix(SERIAL_SCHEME)?.parse().ok()).unwrap_or(0))
     }
 
     #[cfg(feature = "issuer")]
     pub(crate) fn uri(self) -> Option<String> {
         (self.0 > 0).then(|| format!("{SERIAL_SCHEME}{}", self.0))
     }
+}
+
+/// Tells apart the fleets that have had one authority, so that a lost fleet's bundles and credentials open nothing in the one
+/// that takes its place. It is in every certificate but those of an authority's first ledger, whose id is the default.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LedgerId(pub [u8; 16]);
+
+impl LedgerId {
+    /// From a certificate **that TLS has already verified**.
+    pub fn from_certificate(certificate: &CertificateDer<'_>) -> Self {
+        let parse = |uri: &str| hex::FromHex::from_hex(uri.strip_prefix(LEDGER_SCHEME)?).ok();
+        Self(in_uri(certificate, parse).unwrap_or_default())
+    }
+
+    pub fn is_first(&self) -> bool {
+        *self == Self::default()
+    }
+
+    #[cfg(feature = "issuer")]
+    pub(crate) fn uri(self) -> Option<String> {
+        (!self.is_first()).then(|| format!("{LEDGER_SCHEME}{self}"))
+    }
+}
+
+impl fmt::Display for LedgerId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&hex::encode(self.0))
+    }
+}
+
+/// What `parse` makes of the first of a certificate's URIs that it takes.
+fn in_uri<T>(certificate: &CertificateDer<'_>, parse: impl FnMut(&str) -> Option<T>) -> Option<T> {
+    webpki::EndEntityCert::try_from(certificate).ok()?.valid_uri_names().find_map(parse)
 }
 
 impl Peer {
@@ -116,9 +148,7 @@ impl Peer {
             let (role, name) = uri.strip_prefix(URI_SCHEME)?.split_once('/')?;
             Some(Self::new(Role::ALL.into_iter().find(|known| known.as_str() == role)?, name))
         };
-        let certificate = webpki::EndEntityCert::try_from(certificate).ok();
-        let peer = certificate.and_then(|certificate| certificate.valid_uri_names().find_map(parse));
-        peer.ok_or(Error::Malformed("a node's certificate"))
+        in_uri(certificate, parse).ok_or(Error::Malformed("a node's certificate"))
     }
 
     /// DNS ignores case and allows few characters, so it gets a hash of the name.
@@ -159,12 +189,34 @@ impl Identity {
         Serial::from_certificate(&self.certificate.as_slice().into())
     }
 
+    pub fn ledger(&self) -> LedgerId {
+        LedgerId::from_certificate(&self.certificate.as_slice().into())
+    }
+
+    pub fn fleet(&self) -> Fleet {
+        Fleet { ca: self.ca.clone(), ledger: self.ledger() }
+    }
+
     pub fn chain(&self) -> Vec<CertificateDer<'static>> {
         vec![self.certificate.clone().into()]
     }
 
     pub fn private_key(&self) -> PrivateKeyDer<'static> {
         PrivatePkcs8KeyDer::from(self.key.clone()).into()
+    }
+}
+
+/// What all of one fleet's certificates have in common.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Fleet {
+    pub ca: Vec<u8>,
+    pub ledger: LedgerId,
+}
+
+impl Fleet {
+    /// Bytes that no other fleet has, for its disks to be marked with.
+    pub fn mark(&self) -> Vec<u8> {
+        [&self.ca[..], if self.ledger.is_first() { &[] } else { &self.ledger.0 }].concat()
     }
 }
 

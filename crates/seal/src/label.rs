@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! Keelbox disk, format 1
-//! fleet: 32 hex digits of the digest of the fleet's authority
+//! fleet: 32 hex digits of the digest of the fleet's authority and its ledger's id
 //! node: enclave host-3
 //! check: 16 hex digits of the digest of the lines above
 //! ```
@@ -34,7 +34,7 @@ impl Label {
     pub const FILE: &str = FILE;
 
     pub fn of(identity: &Identity) -> Self {
-        let fleet = blake3::hash(&identity.ca).to_hex()[..32].into();
+        let fleet = blake3::hash(&identity.fleet().mark()).to_hex()[..32].into();
         Self { role: identity.peer.role, fleet, node: identity.peer.to_string() }
     }
 

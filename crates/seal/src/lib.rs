@@ -27,7 +27,9 @@ mod warrant;
 pub use authority::Authority;
 pub use bundle::{Bundle, Edition};
 pub use files::FileError;
-pub use identity::{FixedDate, Identity, Peer, Role, Serial, ServerCertificate, client_tls_config};
+pub use identity::{
+    FixedDate, Fleet, Identity, LedgerId, Peer, Role, Serial, ServerCertificate, client_tls_config,
+};
 pub use keys::{FleetKey, HostKey, Secret, TenantKey};
 pub use label::Label;
 pub use layout::{LedgerLayout, ReplicaAddress};

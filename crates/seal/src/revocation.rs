@@ -27,7 +27,7 @@ impl Revocation {
     /// Whether an operator of `reader`'s fleet has signed it. It outlasts that operator's own revocation.
     pub fn is_authentic(&self, reader: &Identity, roster: &Roster) -> bool {
         let signed = (&*self.certificate, &*self.signature);
-        signature::signer(signed, message(&self.host).as_bytes(), &reader.ca, roster).is_some()
+        signature::signer(signed, message(&self.host).as_bytes(), &reader.fleet(), roster).is_some()
     }
 }
 
@@ -36,7 +36,7 @@ mod tests {
     use keelbox_machine::Machine;
 
     use super::*;
-    use crate::{Authority, Peer, Role};
+    use crate::{Authority, LedgerId, Peer, Role};
 
     #[test]
     fn only_the_fleets_administrator_can_make_one_and_only_for_the_host_that_it_names() {
@@ -49,7 +49,10 @@ mod tests {
         let (reader, real) =
             (fleet.identity(&machine, Peer::new(Role::Ledger, "a")), signed(&fleet, Role::Administrator));
         assert!(real.is_authentic(&reader, &Roster::default()));
+        let mut successor = fleet.clone();
+        successor.ledger = LedgerId([1; 16]);
         let forged = [
+            signed(&successor, Role::Administrator),
             signed(&fleet, Role::Enclave),
             signed(&fleet, Role::Auditor),
             signed(&other, Role::Administrator),

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use rustls::{pki_types::CertificateDer, time_provider::TimeProvider};
 use webpki::{EndEntityCert, KeyUsage};
 
-use crate::{Error, FixedDate, Identity, Peer, Role, Roster};
+use crate::{Error, FixedDate, Fleet, Identity, LedgerId, Peer, Role, Roster};
 
 /// `message` must begin with `keelbox`: the same key signs TLS handshakes, whose messages begin with spaces.
 pub(crate) fn sign(signer: &Identity, message: &[u8]) -> Result<Bytes, Error> {
@@ -13,14 +13,15 @@ pub(crate) fn sign(signer: &Identity, message: &[u8]) -> Result<Bytes, Error> {
     Ok(Bytes::copy_from_slice(key.map_err(|_| Error::Malformed("a node's key"))?.sign(message).as_ref()))
 }
 
-/// The operator of `ca`'s fleet that has signed `message`, even if it has been revoked since.
+/// The operator of `fleet` that has signed `message`, even if it has been revoked since.
 pub(crate) fn signer(
     (certificate, signature): (&[u8], &[u8]),
     message: &[u8],
-    ca: &[u8],
+    fleet: &Fleet,
     roster: &Roster,
 ) -> Option<Peer> {
-    let (der, ca, ed25519) = (CertificateDer::from(certificate), ca.into(), webpki::aws_lc_rs::ED25519);
+    let (der, ca, ed25519) =
+        (CertificateDer::from(certificate), fleet.ca.as_slice().into(), webpki::aws_lc_rs::ED25519);
     let (signer, roots) =
         (EndEntityCert::try_from(&der).ok()?, [webpki::anchor_from_trusted_cert(&ca).ok()?]);
     let (now, usage) = (FixedDate.current_time()?, KeyUsage::client_auth());
@@ -28,5 +29,6 @@ pub(crate) fn signer(
         signer.verify_for_usage(&[ed25519], &roots, &[], now, usage, None, None).ok()?;
     }
     signer.verify_signature(ed25519, message, signature).ok()?;
-    Peer::from_certificate(&der).ok().filter(|peer| peer.role == Role::Administrator)
+    let peer = Peer::from_certificate(&der).ok()?;
+    (peer.role == Role::Administrator && LedgerId::from_certificate(&der) == fleet.ledger).then_some(peer)
 }

@@ -2,7 +2,7 @@
 
 use keelbox_chain::Digest;
 use keelbox_machine::Machine;
-use keelbox_seal::{Act, Authority, Decree, Identity, Peer, Role, Roster};
+use keelbox_seal::{Act, Authority, Decree, Fleet, Identity, LedgerId, Peer, Role, Roster};
 
 const GOLDEN: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/golden/roster-1");
 
@@ -30,8 +30,11 @@ fn only_an_operator_issues_and_only_an_administrators_role() {
     let first = of_authority(&authority, Role::Administrator);
     let (viewer, decree) = issue(&first, "viewer", Role::Viewer);
     let mut roster = Roster::default();
-    assert!(roster.learn(std::slice::from_ref(&decree), &first.ca));
+    assert!(roster.learn(std::slice::from_ref(&decree), &first.fleet()));
+    let mut successor = authority.clone();
+    successor.ledger = LedgerId([1; 16]);
     let signers = [
+        of_authority(&successor, Role::Administrator),
         viewer,
         issue(&first, "unlisted", Role::Administrator).0,
         of_authority(&authority, Role::Enclave),
@@ -41,10 +44,10 @@ fn only_an_operator_issues_and_only_an_administrators_role() {
     let (mut changed, mut renamed) = (decree.clone(), decree);
     (changed.act, renamed.by) = (forged[0].act.clone(), "other".parse().unwrap());
     forged.extend([changed, renamed, issue(&first, "host-0", Role::Enclave).1]);
-    assert!(!roster.learn(&forged, &first.ca));
+    assert!(!roster.learn(&forged, &first.fleet()));
 
     let disguised = issue(&first, "host-0", Role::Enclave).0;
-    assert!(roster.learn(&[listing(&first, &disguised, Role::Viewer)], &first.ca));
+    assert!(roster.learn(&[listing(&first, &disguised, Role::Viewer)], &first.fleet()));
     assert!(!roster.lists(&disguised.certificate.into()));
 }
 
@@ -53,7 +56,7 @@ fn only_an_operator_issues_and_only_an_administrators_role() {
 fn the_golden_roster_opens_and_its_decrees_mean_the_same_in_any_order() {
     let (ca, mut decrees): (Vec<u8>, Vec<Decree>) =
         postcard::from_bytes(&std::fs::read(GOLDEN).unwrap()).unwrap();
-    assert!(Roster::default().would_learn(&decrees, &ca));
+    assert!(Roster::default().would_learn(&decrees, &Fleet { ca, ledger: LedgerId::default() }));
     for turn in 0..64 {
         decrees.swap(turn % 4, turn / 4 % 4);
         let mut roster = Roster::default();

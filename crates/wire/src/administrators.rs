@@ -4,7 +4,7 @@ use std::{io, sync::Arc};
 
 use keelbox_chain::Digest;
 use keelbox_machine::Stream;
-use keelbox_seal::{Decree, Peer, Power, Roster};
+use keelbox_seal::{Decree, Fleet, Peer, Power, Roster};
 use tokio::sync::watch;
 
 use crate::{Link, guarded::guarded, rpc};
@@ -19,12 +19,12 @@ pub struct Administrators {
     roster: watch::Sender<Roster>,
     /// How many of its decrees are synced, in a process that vouches only for those.
     saved: watch::Sender<Option<usize>>,
-    ca: Arc<[u8]>,
+    fleet: Arc<Fleet>,
 }
 
 impl Administrators {
-    pub(crate) fn new(ca: &[u8]) -> Self {
-        Self { roster: watch::Sender::default(), saved: watch::Sender::default(), ca: ca.into() }
+    pub(crate) fn new(fleet: Fleet) -> Self {
+        Self { roster: watch::Sender::default(), saved: watch::Sender::default(), fleet: fleet.into() }
     }
 
     pub fn roster(&self) -> watch::Ref<'_, Roster> {
@@ -39,12 +39,12 @@ impl Administrators {
     /// without this node's knowing it.
     pub fn learn(&self, decrees: &[Decree]) {
         if !decrees.is_empty() {
-            self.roster.send_if_modified(|roster| roster.learn(decrees, &self.ca));
+            self.roster.send_if_modified(|roster| roster.learn(decrees, &self.fleet));
         }
     }
 
     pub fn are_authentic(&self, decrees: &[Decree]) -> bool {
-        self.roster().would_learn(decrees, &self.ca)
+        self.roster().would_learn(decrees, &self.fleet)
     }
 
     /// The decrees after the first `told`, if there are any. It counts them as told.

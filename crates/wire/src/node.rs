@@ -9,7 +9,7 @@ use std::{
 
 use futures::{FutureExt, future::BoxFuture};
 use keelbox_machine::{Listener, Machine, Stream, level::Level};
-use keelbox_seal::{Identity, Peer, Power, Role, Serial, Warrant};
+use keelbox_seal::{Identity, LedgerId, Peer, Power, Role, Serial, Warrant};
 use rustls::{ServerConfig, Side};
 use tokio::{io::BufReader, time::timeout};
 use tokio_rustls::TlsConnector;
@@ -31,6 +31,8 @@ const CONNECT_DEADLINE: Duration = Duration::from_secs(5);
 
 /// Handshakes that a replica has under way, since every host of a fleet may dial it at once.
 const LEDGER_HANDSHAKES: usize = 4096;
+
+const OTHER_LEDGER: &str = "it belongs to another ledger: its bundle, or this program's file, is of a fleet that `keelbox init --new-ledger` has replaced";
 
 type Handler = Box<dyn Fn(Peer, Link) -> BoxFuture<'static, ()> + Send + Sync>;
 
@@ -79,6 +81,10 @@ impl Services {
         mut stream: Stream,
         node: &Inner,
     ) -> io::Result<(&Handler, Allowance, Stream)> {
+        // A dialler has seen this node's certificate, and knows the cause as well.
+        if handshake.ledger != node.ledger {
+            return Err(io::Error::other(OTHER_LEDGER));
+        }
         let hello: Hello = read_one(&mut stream, MAX_GREETING_BYTES).await?;
         let (theirs, introduction) = match hello.level >= Level::FIRST {
             true => {
@@ -120,6 +126,7 @@ pub struct Node(Arc<Inner>);
 struct Inner {
     machine: Machine,
     me: Peer,
+    ledger: LedgerId,
     connector: TlsConnector,
     server: Arc<ServerConfig>,
     via: BTreeMap<String, String>,
@@ -134,24 +141,26 @@ impl Node {
     /// `via` maps a peer's name or address to the address that is really dialled. Fails if the identity's
     /// certificates or key are malformed.
     pub fn new(machine: Machine, identity: &Identity, via: BTreeMap<String, String>) -> io::Result<Self> {
-        Self::with_warrant(machine, identity, None, via)
+        Self::with_warrant(machine, identity, None, Level::FIRST, via)
     }
 
-    /// The same for a replica, which shows its warrant on every link.
+    /// The same for a replica, which shows its warrant on every link. Its disk is `marked` with a level.
     pub fn with_warrant(
         machine: Machine,
         identity: &Identity,
         warrant: Option<Warrant>,
+        marked: Level,
         via: BTreeMap<String, String>,
     ) -> io::Result<Self> {
-        let administrators = Administrators::new(&identity.ca);
+        let administrators = Administrators::new(identity.fleet());
         let (client, server) = tls::mutual(identity, administrators.clone()).map_err(io::Error::other)?;
         let (connector, server) = (TlsConnector::from(Arc::new(client)), Arc::new(server));
         Ok(Self(Arc::new(Inner {
             greeter: Greeter::new(machine.levels.clone()),
-            serials: Serials::new(administrators.clone(), machine.levels.clone(), warrant),
+            serials: Serials::new(administrators.clone(), machine.levels.clone(), marked, warrant),
             machine,
             me: identity.peer.clone(),
+            ledger: identity.ledger(),
             connector,
             server,
             via,
@@ -249,6 +258,10 @@ impl Node {
         let socket = BufReader::with_capacity(SOCKET_BUFFER_BYTES, machine.net.connect(address).await?);
         let stream = connector.connect(peer.server_name(), socket).await?;
         let handshake = Handshake::of(stream.get_ref().1, Side::Client)?;
+        if handshake.ledger != self.0.ledger {
+            refusals.note(peer, Err(&OTHER_LEDGER.to_owned()));
+            return Err(denied(OTHER_LEDGER.to_owned()));
+        }
         let mut stream: Stream = Box::new(stream);
         let ours = greeter.greeting(peer);
         let hello = Hello { level: ours.standing.newest, service: service.to_owned() };
@@ -260,8 +273,8 @@ impl Node {
         // A machine of the same name may run only other groups, so its serial counts here only if it accepts.
         let place = serials.meet(peer, &handshake, introduction, welcome.is_ok().then_some(service));
         place.iter().try_for_each(Place::admit).map_err(denied)?;
-        if theirs.is_ok() {
-            serials.hear(peer, &welcome, introduction);
+        if let Ok((greeting, _)) = &theirs {
+            serials.hear(peer, &welcome, &greeting.standing, introduction);
         }
         if peer.role == Role::Ledger && welcome.as_ref().is_err_and(|why| why.starts_with(DISMISSED)) {
             self.0.dismissal.cancel();

@@ -16,9 +16,9 @@ use std::{
 use keelbox_chain::Digest;
 use keelbox_machine::{
     Stream,
-    level::{Level, Levels},
+    level::{Level, Levels, Standing},
 };
-use keelbox_seal::{Decree, Peer, Role, Serial, Warrant, WarrantProof};
+use keelbox_seal::{Decree, Peer, Role, Roster, Serial, Warrant, WarrantProof};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio_util::sync::CancellationToken;
@@ -45,7 +45,7 @@ pub(crate) struct Serials {
     /// It has an entry at most for each member of each group.
     seats: Mutex<BTreeMap<(String, String), Seat>>,
     administrators: Administrators,
-    levels: Levels,
+    rule: Rule,
     warrant: Option<Warrant>,
     /// A peer that can know has said [`REPLACED`].
     pub replaced: CancellationToken,
@@ -69,12 +69,37 @@ pub(crate) struct Place {
     /// Of its name and the link's scope, if it runs that.
     newest: Option<Arc<AtomicU32>>,
     administrators: Administrators,
+    rule: Rule,
+}
+
+/// Which later machines need a warrant: all of them from level 9 on.
+#[derive(Clone)]
+struct Rule {
     levels: Levels,
+    /// A start has heard no level yet, so its disk's mark counts too. A host that forges one shuts peers out of its own node,
+    /// which it can do anyway.
+    marked: Level,
+}
+
+impl Rule {
+    fn is_strict(&self) -> bool {
+        self.levels.standing().needed().max(self.marked) >= Level::NINE
+    }
+
+    fn excepts(&self, roster: &Roster, name: &str, serial: Serial) -> bool {
+        serial == Serial::default() || !self.is_strict() && roster.excepts_at_level_8(name, serial)
+    }
 }
 
 impl Serials {
-    pub fn new(administrators: Administrators, levels: Levels, warrant: Option<Warrant>) -> Self {
-        Self { seats: Mutex::default(), administrators, levels, warrant, replaced: CancellationToken::new() }
+    pub fn new(
+        administrators: Administrators,
+        levels: Levels,
+        marked: Level,
+        warrant: Option<Warrant>,
+    ) -> Self {
+        let rule = Rule { levels, marked };
+        Self { seats: Mutex::default(), administrators, rule, warrant, replaced: CancellationToken::new() }
     }
 
     /// Returns the newest serial of this name and scope.
@@ -85,7 +110,8 @@ impl Serials {
             heard.pop_first();
         }
         let roster = self.administrators.roster();
-        newest.store(heard.iter().rfind(|it| roster.admits_serial(name, **it)).map_or(0, |it| it.0), Relaxed);
+        let counts = |it| self.rule.excepts(&roster, name, it) || roster.has_appointed(name, it);
+        newest.store(heard.iter().rfind(|it| counts(**it)).map_or(0, |it| it.0), Relaxed);
         newest.clone()
     }
 
@@ -111,7 +137,7 @@ impl Serials {
             appointment: decree.map(|it| (it.clone(), it.id())),
             newest: None,
             administrators: self.administrators.clone(),
-            levels: self.levels.clone(),
+            rule: self.rule.clone(),
         };
         if place.counts()
             && let Some((_, scope)) = service.and_then(|it| it.split_once('/'))
@@ -130,10 +156,11 @@ impl Serials {
             .is_some_and(|it| it.appointed == Some(serial))
     }
 
-    /// A replica that lacks a revocation may have taken a revoked operator's machine for the later one.
-    pub fn hear(&self, peer: &Peer, welcome: &Welcome, theirs: Option<&Introduction>) {
+    /// A replica that lacks a revocation, or the fleet's level, may have taken a machine that does not count for the later one.
+    pub fn hear(&self, peer: &Peer, welcome: &Welcome, standing: &Standing, theirs: Option<&Introduction>) {
         if peer.role == Role::Ledger
             && welcome.as_ref().is_err_and(|why| why == REPLACED)
+            && (standing.needed() >= Level::NINE || !self.rule.is_strict())
             && theirs.is_none_or(|it| it.endings >= self.administrators.roster().endings())
         {
             self.replaced.cancel();
@@ -151,9 +178,12 @@ impl Place {
         if let Some((decree, _)) = self.appointment.as_ref().filter(is_due) {
             self.administrators.learn(std::slice::from_ref(decree));
         }
-        let appointment = self.appointment.as_ref().map(|(_, id)| *id);
-        self.serial == Serial::default()
-            || self.administrators.roster().admits_machine(&self.name, self.serial, appointment)
+        // Nearly every link's, which so takes no lock.
+        self.serial == Serial::default() || {
+            let roster = self.administrators.roster();
+            self.appointment.as_ref().is_some_and(|(_, id)| roster.has_standing(*id))
+                || self.rule.excepts(&roster, &self.name, self.serial)
+        }
     }
 
     fn check(&self, if_replaced: &'static str) -> Result<(), &'static str> {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use keelbox_machine::{Machine, level::Level};
-use keelbox_seal::{Act, Authority, Decree, Peer, Role, Serial, Warrant};
+use keelbox_seal::{Act, Authority, Decree, LedgerId, Peer, Role, Serial, Warrant};
 use keelbox_wire::{Node, Services};
 
 struct Fleet {
@@ -34,7 +34,9 @@ impl Fleet {
         services.add(service, &[Role::Enclave], |_, _| async {});
         let address = listener.address();
         tokio::spawn(
-            Node::with_warrant(os, &identity, warrant, BTreeMap::new()).unwrap().serve(listener, services),
+            Node::with_warrant(os, &identity, warrant, Level::FIRST, BTreeMap::new())
+                .unwrap()
+                .serve(listener, services),
         );
         address
     }
@@ -55,7 +57,7 @@ async fn a_later_machine_shuts_out_nobody_in_a_group_that_it_does_not_run() {
 }
 
 #[tokio::test]
-async fn once_spares_are_ended_only_the_machine_in_use_and_an_appointed_one_count() {
+async fn once_spares_are_ended_at_level_8_only_the_machine_in_use_and_an_appointed_one_count() {
     let fleet = Fleet::new();
     let operator = fleet.authority.identity(&Machine::os(), Peer::new(Role::Administrator, "admin"));
     let (in_use, spare) = (fleet.start(1, None, "ledger/0").await, fleet.start(3, None, "ledger/0").await);
@@ -88,4 +90,27 @@ async fn an_appointment_is_taken_from_a_link() {
     let fleet = Fleet::new();
     assert!(fleet.reaches(&fleet.start(1, Some("admin"), "ledger/0").await, "ledger/0").await);
     assert!(fleet.host.administrators().roster().has_appointed(&fleet.replica.name, Serial(1)));
+}
+
+#[tokio::test]
+async fn from_level_9_on_no_later_machine_counts_without_a_warrant() {
+    let fleet = Fleet::new();
+    let (first, spare) = (fleet.start(0, None, "ledger/0").await, fleet.start(2, None, "ledger/0").await);
+    let link = fleet.host.connect(&spare, &fleet.replica, "ledger/0").await.unwrap();
+    assert!(!fleet.reaches(&first, "ledger/0").await);
+    fleet.machine.levels.hear_at_least(Level::NINE);
+    assert!(link.split::<u8, u8>().0.send(&0).await.is_err());
+    assert!(!fleet.reaches(&spare, "ledger/0").await);
+    assert!(fleet.reaches(&first, "ledger/0").await);
+    assert!(fleet.reaches(&fleet.start(1, Some("admin"), "ledger/0").await, "ledger/0").await);
+}
+
+#[tokio::test]
+async fn a_machine_of_another_ledger_gets_no_link_and_shuts_nobody_out() {
+    let mut fleet = Fleet::new();
+    let own = fleet.start(0, None, "ledger/0").await;
+    fleet.authority.ledger = LedgerId([1; 16]);
+    assert!(!fleet.reaches(&fleet.start(1, Some("admin"), "ledger/0").await, "ledger/0").await);
+    assert!(fleet.host.refusals()[&fleet.replica].contains("another ledger"));
+    assert!(fleet.reaches(&own, "ledger/0").await);
 }

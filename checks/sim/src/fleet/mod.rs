@@ -301,6 +301,8 @@ impl Fleet {
         let (mut bundle, machine) = (self.nodes[&old].bundle.clone(), self.world.boot(site));
         let serial = Serial(bundle.identity.serial().0 + 1);
         bundle.identity = self.authority.identity_with(&machine, bundle.identity.peer, serial);
+        bundle.warrant =
+            Some(self.authority.warrant(&machine, &bundle.identity).expect("the authority signs"));
         self.nodes.insert(site, Node::new(bundle, false));
         self.replicas.iter_mut().filter(|it| **it == old).for_each(|it| *it = site);
         self.replicas.push(old);

@@ -68,8 +68,9 @@ impl Callers {
     }
 
     fn parse(&self, token: &str) -> Option<Identity> {
-        token::parse(token, &self.provider)
-            .filter(|given| given.peer.role.may(Power::Look) && given.ca == self.access.credential.ca)
+        token::parse(token, &self.provider).filter(|given| {
+            given.peer.role.may(Power::Look) && given.fleet() == self.access.credential.fleet()
+        })
     }
 
     fn is_issued(&self, credential: &Identity) -> bool {

@@ -153,7 +153,7 @@ fn left_by_earlier_run(out: &Path, wanted: &Identity) -> Result<Option<Identity>
         return Ok(None);
     }
     let found = Access::read(out).ok().map(|access| access.credential);
-    let same = found.filter(|found| (&found.peer, &found.ca) == (&wanted.peer, &wanted.ca));
+    let same = found.filter(|found| (&found.peer, found.fleet()) == (&wanted.peer, wanted.fleet()));
     same.map(Some).with_context(|| {
         Code::Usage.saying(format!("{} exists, and holds something else; name a new file", out.display()))
     })

@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, ensure};
 use futures::{FutureExt, StreamExt, stream};
-use keelbox_admin::{Admin, Credentials, Place};
+use keelbox_admin::{Admin, Code, Credentials, Place};
 use keelbox_archive::{Archive, Fault, Found, Reported, Shard, Summary};
 use keelbox_chain::{Head, HostName, Point, TenantId, TenantName};
 use keelbox_fleet::Access;
@@ -86,7 +86,7 @@ pub async fn run(admin: &Admin, access: &Access, args: &Args) -> Result<()> {
         admin.heads().await?.into_iter().map(|head| (head.descriptor().name.clone(), head)),
     );
     if args.of_hosts.is_empty() {
-        admin.end_earlier_spares().await?;
+        require_another_ledger(admin, &archive, &shards, &heads).await?;
         failures.extend(archive::unread(&shards));
     }
     let (wanted, secrets) =
@@ -131,6 +131,27 @@ pub async fn run(admin: &Admin, access: &Access, args: &Args) -> Result<()> {
     say!("Recovered {recovered}. {} has the secrets of {}.", args.out.display(), secrets.listed().len());
     complain(&failures);
     ensure!(failures.is_empty(), "not every tenant was recovered; it is safe to run the command again");
+    Ok(())
+}
+
+/// A fleet that was rebuilt under a lost one's id takes that one's bundles and credentials. One that has any of the archive's
+/// tenants was not rebuilt: it is the archive's own.
+async fn require_another_ledger(
+    admin: &Admin,
+    archive: &Archive,
+    shards: &[Result<Shard, Fault>],
+    heads: &BTreeMap<TenantName, Head>,
+) -> Result<()> {
+    let own = BTreeSet::from_iter(heads.values().map(Head::tenant));
+    let archived = BTreeSet::from_iter(shards.iter().flatten().flat_map(Shard::tenants).map(|it| it.id));
+    ensure!(
+        archived.is_empty() || !archived.is_disjoint(&own) || !archive.has_met_ledger(admin.ledger_id()).await?,
+        Code::Refused.saying(
+            "this fleet's ledger has a lost fleet's id, so that fleet's machines and credentials would work in it. Put \
+             authority.toml in an empty folder, run `keelbox init FILE --out FOLDER --new-ledger`, and start its nodes on \
+             empty disks"
+        )
+    );
     Ok(())
 }
 

@@ -47,7 +47,8 @@ pub(super) struct Group {
 }
 
 pub(super) fn folder(machine: &Machine, bundle: &Bundle, disk: &Path, number: usize) -> Folder {
-    let identity = (&bundle.identity.ca, bundle.ledger.groups.len(), number, &bundle.ledger.groups[number]);
+    let identity =
+        (bundle.identity.fleet().mark(), bundle.ledger.groups.len(), number, &bundle.ledger.groups[number]);
     let identity = Digest::of(&postcard::to_stdvec(&identity).expect("names serialise"));
     Folder::new(machine.clone(), disk.join(format!("group-{number}")), identity)
 }

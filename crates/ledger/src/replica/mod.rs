@@ -120,11 +120,13 @@ impl Replica {
         let is_run = |group| config.group.map_or(!is_apart(group), |only| only == group);
         let memberships = memberships(&config.bundle, config.group, is_run)?;
         let (os, bundle, disk) = (machine.clone(), config.bundle.clone(), config.disk.clone());
-        machine.blocking(move || claim(&os, &bundle, &disk)).await?;
+        let marked =
+            machine.blocking(move || claim(&os, &bundle, &disk).map(|()| mark::read(&os, &disk))).await?;
         let node = Node::with_warrant(
             machine.clone(),
             &config.bundle.identity,
             config.bundle.warrant.clone(),
+            marked,
             config.via.clone(),
         )?;
         let listener = machine.net.listen(&config.listen).await.map_err(|error| {

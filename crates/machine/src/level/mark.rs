@@ -14,11 +14,19 @@ use crate::{Disk, Machine, Open};
 const PREFIX: &str = "level-";
 const RETRY: Duration = Duration::from_secs(1);
 
+/// Blocking. The level that the disk is marked with, which its host can forge.
+pub fn read(machine: &Machine, dir: &Path) -> Level {
+    let names = machine.disk.list(dir).unwrap_or_default();
+    names
+        .iter()
+        .filter_map(|name| name.strip_prefix(PREFIX)?.parse().ok().map(Level))
+        .max()
+        .unwrap_or_default()
+}
+
 /// Blocking. Fails with `Unsupported` and an [`Outdated`] on the disk of a later level. Changes nothing.
 pub fn check(machine: &Machine, dir: &Path) -> io::Result<()> {
-    let names = machine.disk.list(dir).unwrap_or_default();
-    let marks = names.iter().filter_map(|name| name.strip_prefix(PREFIX)?.parse().ok().map(Level));
-    let (level, newest) = (marks.max().unwrap_or_default(), machine.levels.standing().newest);
+    let (level, newest) = (read(machine, dir), machine.levels.standing().newest);
     if level <= newest {
         return Ok(());
     }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use keelbox_chain::{Digest, Label};
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Identity, Power, Role, Roster, Serial, signature};
+use crate::{Error, Fleet, Identity, Power, Role, Roster, Serial, signature};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Act {
@@ -21,17 +21,17 @@ pub enum Act {
         label: Label,
         spared: BTreeSet<Digest>,
     },
-    /// From level 8 on. The machine that has this key may run the replica with this serial. It brings the decree itself.
+    /// The machine that has this key may run the replica with this serial. It brings the decree itself.
     Appoint {
         replica: String,
         serial: Serial,
         key: [u8; 32],
     },
-    /// From level 8 on. A machine needs an appointment if its serial is past its replica's here, which is 0 if not given.
+    /// Only at level 8, since from then on every later machine needs an appointment. One needs it if its serial is past its replica's here, which is 0 if not given.
     EndSpares {
         in_use: BTreeMap<String, Serial>,
     },
-    /// From level 8 on. These appointments are an earlier fleet's, which had the same authority, and never stand in this one.
+    /// Only release 0.8.0 made this. These appointments are an earlier fleet's, which had the same authority, and never stand in this one.
     Disown {
         appointments: BTreeSet<Digest>,
     },
@@ -62,8 +62,9 @@ impl Decree {
     }
 
     /// No operator can issue a node's role.
-    pub(super) fn is_authentic(&self, ca: &[u8], roster: &Roster) -> bool {
-        let signer = signature::signer((&self.certificate, &self.signature), &message(&self.act), ca, roster);
+    pub(super) fn is_authentic(&self, fleet: &Fleet, roster: &Roster) -> bool {
+        let signer =
+            signature::signer((&self.certificate, &self.signature), &message(&self.act), fleet, roster);
         signer.is_some_and(|signer| signer.name == self.by.as_str())
             && !matches!(self.act, Act::Issue { role, .. } if !role.may(Power::Look))
     }

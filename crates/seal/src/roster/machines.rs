@@ -1,7 +1,7 @@
 //! Which of a replica's later machines count.
 //!
-//! Until spares are ended, any does that the authority has signed. From then on it needs an appointment that **stands**: its
-//! signer is not revoked, or a revocation has spared it. One that is disowned never stands.
+//! One needs an appointment that **stands**: its signer is not revoked, or a revocation has spared it. One that is disowned never
+//! stands. Level 8 excepts any machine that the authority has signed, until spares are ended.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -84,12 +84,6 @@ impl Roster {
         self.upholds(&decree.id(), self.has_revoked_signer_of(decree))
     }
 
-    /// The appointments that `earlier` has or has disowned, and that this roster knows nothing of.
-    pub fn foreign_appointments(&self, earlier: &Self) -> BTreeSet<Digest> {
-        let all = earlier.machines.appointments.keys().chain(&earlier.machines.disowned).copied();
-        all.filter(|id| !self.has(*id) && !self.machines.disowned.contains(id)).collect()
-    }
-
     /// The ids of those that stand. A revocation spares them all, since their machines have started.
     pub fn appointments(&self) -> BTreeSet<Digest> {
         self.standing().map(|(id, _)| *id).collect()
@@ -99,15 +93,14 @@ impl Roster {
         self.standing().any(|(_, it)| it.replica == replica && it.serial == serial)
     }
 
-    /// Whether a machine counts that has proved this appointment to be its own, or none.
-    pub fn admits_machine(&self, replica: &str, serial: Serial, appointment: Option<Digest>) -> bool {
-        let Machines { appointments, unappointed, .. } = &self.machines;
-        unappointed.as_ref().is_none_or(|last| serial <= last.get(replica).copied().unwrap_or_default())
-            || appointment.is_some_and(|id| appointments.get(&id).is_some_and(|it| self.stands(&id, it)))
+    /// Whether it has the appointment with this id, and that stands.
+    pub fn has_standing(&self, appointment: Digest) -> bool {
+        self.machines.appointments.get(&appointment).is_some_and(|it| self.stands(&appointment, it))
     }
 
-    /// Whether some machine with this serial counts.
-    pub fn admits_serial(&self, replica: &str, serial: Serial) -> bool {
-        self.admits_machine(replica, serial, None) || self.has_appointed(replica, serial)
+    /// Whether a later machine with this serial counts at level 8 with no appointment.
+    pub fn excepts_at_level_8(&self, replica: &str, serial: Serial) -> bool {
+        let last = self.machines.unappointed.as_ref();
+        last.is_none_or(|last| serial <= last.get(replica).copied().unwrap_or_default())
     }
 }

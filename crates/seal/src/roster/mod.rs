@@ -14,7 +14,7 @@ use keelbox_chain::{Digest, Label};
 use rustls::pki_types::CertificateDer;
 use serde::{Deserialize, Serialize};
 
-use crate::{Peer, Role};
+use crate::{Fleet, Peer, Role};
 
 /// That of every `admin.toml` that `keelbox init` has written.
 pub const FIRST_LABEL: &str = "admin";
@@ -199,10 +199,10 @@ impl Roster {
         label.as_str() == FIRST_LABEL || self.issued.contains_key(label) || self.revoked.contains_key(label)
     }
 
-    /// Adds the decrees of another copy that operators of `ca`'s fleet have signed. Each must come after its signer's own.
+    /// Adds the decrees of another copy that operators of `fleet` have signed. Each must come after its signer's own.
     /// Returns whether any was new.
-    pub fn learn(&mut self, decrees: &[Decree], ca: &[u8]) -> bool {
-        self.add(decrees, |roster, decree| decree.is_authentic(ca, roster))
+    pub fn learn(&mut self, decrees: &[Decree], fleet: &Fleet) -> bool {
+        self.add(decrees, |roster, decree| decree.is_authentic(fleet, roster))
     }
 
     /// [`learn`](Self::learn) for decrees that have been checked.
@@ -211,9 +211,9 @@ impl Roster {
     }
 
     /// Whether [`learn`](Self::learn) would leave none of them out.
-    pub fn would_learn(&self, decrees: &[Decree], ca: &[u8]) -> bool {
+    pub fn would_learn(&self, decrees: &[Decree], fleet: &Fleet) -> bool {
         let mut trial = self.clone();
-        trial.learn(decrees, ca);
+        trial.learn(decrees, fleet);
         decrees.iter().all(|decree| trial.has(decree.id()))
     }
 
