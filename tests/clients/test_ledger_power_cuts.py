@@ -561,7 +561,7 @@ def test_audit_says_who_ordered_each_of_nine_lost_changes(labs: Labs) -> None:
     assert "suspend" in [it["change"] for it in changes], "the first order is not named"
 
 
-@pytest.mark.bug("B1004", open="anchors are gone")
+@pytest.mark.bug("B1004")
 def test_replicas_that_are_emptied_in_turn_keep_every_anchor(labs: Labs) -> None:
     lab = labs.start()
     for _ in range(3):
@@ -574,7 +574,7 @@ def test_replicas_that_are_emptied_in_turn_keep_every_anchor(labs: Labs) -> None
         lab.start(replica)
     lab.admin("can-stop", "ledger-0", "--wait")
     found = json.loads(lab.admin("audit", lab.tenants[0].name, "--json"))
-    assert not found["skipped"], "anchors are gone"
+    assert not found["skipped"] and not found["unread_trails"], "anchors are gone"
 
 
 @pytest.mark.bug("B1001")

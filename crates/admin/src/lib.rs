@@ -428,8 +428,10 @@ impl Admin {
         }
         let members = &self.ledger.layout().groups[self.ledger.group_of(name)];
         for (member, replica) in members.iter().enumerate() {
-            let mut trail = pin!(self.ledger.trail(&head, member));
-            while let Some(page) = trail.next().await {
+            let own = self.ledger.trail(&head, member).map(|page| (Some(member), page));
+            let mut trail =
+                pin!(own.chain(self.ledger.copied_trails(&head, member).map(|page| (None, page))));
+            while let Some((witness, page)) = trail.next().await {
                 let Ok(mut anchors) = page else {
                     audit.note_unread_trail(replica.clone());
                     break;
@@ -437,7 +439,7 @@ impl Admin {
                 anchors.retain(|anchor| !audit.has(anchor));
                 let mut signed = pin!(self.check_signatures(stream::iter([Ok(anchors)]), key));
                 while let Some(anchors) = signed.try_next().await? {
-                    audit.take_trail(member, members.len(), anchors)?;
+                    audit.take_trail(witness, members.len(), anchors)?;
                     progress(audit.records_seen());
                 }
             }

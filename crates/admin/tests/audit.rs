@@ -82,7 +82,7 @@ impl Chain {
         let (mut audit, key) = (Audit::new(self.head.clone(), receipt.cloned())?, self.key.public_key());
         audit.take(Signed::check(self.records.clone(), &key)?)?;
         for (member, trail) in trails.iter().enumerate() {
-            audit.take_trail(member, 3, Signed::check(trail.clone(), &key)?)?;
+            audit.take_trail(Some(member), 3, Signed::check(trail.clone(), &key)?)?;
         }
         audit.finish()
     }

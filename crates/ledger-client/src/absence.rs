@@ -83,6 +83,12 @@ impl GroupStatus {
         match (first(hindrances), first(others - idle - writable)) {
             (Some(member), _) => Err(format!("{member} of group {group} is down or behind")),
             _ if !self.is_majority(others) => Err(format!("group {group} has no majority without it")),
+            // The one that stops may be emptied next, and have the last copy of something.
+            _ if let Some(member) =
+                first(others & self.members_whose(|it| it.missing_volumes > it.lost_volumes)) =>
+            {
+                Err(format!("{member} of group {group} is still copying the locked history"))
+            }
             _ if self.can_elect(writable) => Ok(()),
             (_, Some(member)) => Err(format!("{member} of group {group} has a full disk")),
             _ => Err(format!("the other replicas of group {group} do not reach each other")),

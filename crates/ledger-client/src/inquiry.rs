@@ -12,7 +12,7 @@ use futures::{
     stream::{self, FuturesUnordered},
 };
 use keelbox_chain::{Generation, Head, Record, Rejection, TenantId};
-use keelbox_machine::{Backoff, Machine};
+use keelbox_machine::{Backoff, Machine, level::Level};
 use keelbox_seal::Serial;
 use tokio::time::{Instant, sleep};
 
@@ -269,9 +269,32 @@ impl Client {
         head: &Head,
         member: usize,
     ) -> impl Stream<Item = Result<Vec<Record>, HistoryError>> + Send + use<> {
+        self.read_trail(head, member, false)
+    }
+
+    /// The same of what the member has copied from its peers' trails, after it had lost its own. It has witnessed none of that.
+    pub fn copied_trails(
+        &self,
+        head: &Head,
+        member: usize,
+    ) -> impl Stream<Item = Result<Vec<Record>, HistoryError>> + Send + use<> {
+        self.read_trail(head, member, true)
+    }
+
+    fn read_trail(
+        &self,
+        head: &Head,
+        member: usize,
+        is_copied: bool,
+    ) -> impl Stream<Item = Result<Vec<Record>, HistoryError>> + Send + use<> {
         let replica = (self.group_of(&head.descriptor().name), member);
         let (tenant, until) = (head.tenant(), head.slot());
-        stream::try_unfold((self.clone(), Some(None), true), move |(client, cursor, is_whole)| async move {
+        let inquiry = move |cursor| match is_copied {
+            true => Inquiry::CopiedTrails { tenant, cursor, until },
+            false => Inquiry::Trail { tenant, cursor, until },
+        };
+        let first = (!is_copied || self.0.around.machine.levels.allow(Level::NINE)).then_some(None);
+        stream::try_unfold((self.clone(), first, true), move |(client, cursor, is_whole)| async move {
             let inquirer = &client.0.around.inquirer;
             let Some(cursor) = cursor else {
                 return if is_whole { Ok(None) } else { Err(HistoryError::Missing) };
@@ -286,7 +309,7 @@ impl Client {
             };
             let page = tokio::select! {
                 biased;
-                page = inquirer.ask(replica, Inquiry::Trail { tenant, cursor, until }, LONGEST_DEADLINE) => page,
+                page = inquirer.ask(replica, inquiry(cursor), LONGEST_DEADLINE) => page,
                 () = falls_silent => None,
             };
             let Some(Finding::Trail { anchors, next, unreadable }) = page else {

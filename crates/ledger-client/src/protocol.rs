@@ -153,7 +153,7 @@ pub struct ReplicaStatus {
     pub chains: u64,
     /// The size of the locked history.
     pub history_bytes: u64,
-    /// Files of locked history that it has yet to fetch from its peers.
+    /// Files of locked history that it has yet to fetch from its peers. Their trails count as one.
     pub missing_volumes: u64,
     /// Those of them that no peer could give, though all answered.
     pub lost_volumes: u64,
@@ -601,6 +601,12 @@ pub enum Inquiry {
     Applied,
     /// From level 8 on. Another member's answer to that, which an enclave passes on.
     Committed(usize, Applied),
+    /// From level 9 on. `Trail`, of what this replica has copied from its peers' trails. It has vouched for none of it.
+    CopiedTrails {
+        tenant: TenantId,
+        cursor: Option<Cursor>,
+        until: Slot,
+    },
 }
 
 /// An entry that a start of a replica has applied, and which is therefore committed.

@@ -311,8 +311,13 @@ impl Audit {
         self.hashes.has(record)
     }
 
-    /// Takes anchors from the trail of one of the group's `members`, in any order.
-    pub fn take_trail(&mut self, member: usize, members: usize, anchors: Signed) -> Result<(), Broken> {
+    /// Takes anchors from the trail of one of the group's `members`, in any order. A copy of a trail has no `witness`.
+    pub fn take_trail(
+        &mut self,
+        witness: Option<usize>,
+        members: usize,
+        anchors: Signed,
+    ) -> Result<(), Broken> {
         self.reach_head()?;
         for anchor in anchors.0 {
             if self.is_in_its_generation(&anchor) {
@@ -321,7 +326,8 @@ impl Audit {
                 }
                 self.findings.anchors += u64::from(!self.has(&anchor));
                 self.hashes.add(&anchor);
-            } else if anchor.slot() <= self.head.slot()
+            } else if let Some(member) = witness
+                && anchor.slot() <= self.head.slot()
                 && matches!(self.standing(&anchor), Standing::Contradicted { .. })
             {
                 let witnesses = self.strays.entry(anchor.hash()).or_default();

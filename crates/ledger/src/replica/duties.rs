@@ -55,21 +55,32 @@ async fn poll(incarnation: &Incarnation, peer: usize) {
 }
 
 pub(super) async fn measure_disk(incarnation: &Incarnation) -> io::Result<()> {
-    let folder = incarnation.store.folder.clone();
-    let space = incarnation.store.folder.blocking(move || folder.space()).await?;
-    let reserve = incarnation.group.process.config.reserve_bytes.min(space.total_bytes / 4);
-    let full = space.free_bytes < reserve + owed_bytes(incarnation);
-    incarnation.free_bytes.store(space.free_bytes, Relaxed);
+    let (free_bytes, kept_bytes) = room(incarnation).await?;
+    let full = free_bytes < kept_bytes;
+    incarnation.free_bytes.store(free_bytes, Relaxed);
     if incarnation.full.swap(full, Relaxed) != full {
         tracing::warn!(
             group = incarnation.group.number,
             full,
-            space.free_bytes,
+            free_bytes,
             "the disk has crossed its reserve"
         );
     }
     note_room(incarnation);
     Ok(())
+}
+
+/// Whether the disk would not be full with so many more bytes on it.
+pub(super) async fn has_room_for(incarnation: &Incarnation, bytes: u64) -> io::Result<bool> {
+    room(incarnation).await.map(|(free_bytes, kept_bytes)| free_bytes >= kept_bytes.saturating_add(bytes))
+}
+
+/// The free bytes, and how many of them must stay so.
+async fn room(incarnation: &Incarnation) -> io::Result<(u64, u64)> {
+    let folder = incarnation.store.folder.clone();
+    let space = incarnation.store.folder.blocking(move || folder.space()).await?;
+    let reserve = incarnation.group.process.config.reserve_bytes.min(space.total_bytes / 4);
+    Ok((space.free_bytes, reserve + owed_bytes(incarnation)))
 }
 
 /// The room that this process's groups will need even if they take nothing more. An open record goes into a volume, and

@@ -200,7 +200,7 @@ impl Group {
             applied,
             chains,
             history_bytes: catalogues.iter().map(|(_, _, bytes)| bytes).sum(),
-            missing_volumes: missing.len() as u64,
+            missing_volumes: missing.len() as u64 + u64::from(incarnation.lacks_trail()),
             lost_volumes: incarnation.lost_volumes.lock().intersection(&missing).count() as u64,
             cut_off: incarnation.cut_off().into_iter().map(|member| self.members()[member].clone()).collect(),
             lost_disks: if has_joined { Vec::new() } else { incarnation.lost_majority() },

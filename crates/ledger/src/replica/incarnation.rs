@@ -35,7 +35,9 @@ use super::{
     rounds::ASK_AGAIN,
     standings::Rumours,
     time::Surveys,
-    trail, volumes, witness_loop,
+    trail,
+    trail_copies::{self, Offers},
+    volumes, witness_loop,
 };
 use crate::{
     Recovery,
@@ -88,6 +90,7 @@ pub(super) struct Incarnation {
     pub words: Mutex<Words>,
     /// Retained volumes that it lacks, and that every peer has said it lacks too.
     pub lost_volumes: Mutex<BTreeSet<VolumeId>>,
+    pub offers: Offers,
     pub free_bytes: AtomicU64,
     pub full: AtomicBool,
     /// When the probe of the disk that is under way began.
@@ -126,6 +129,7 @@ impl Incarnation {
             raft_began: OnceLock::new(),
             words: Mutex::default(),
             lost_volumes: Mutex::default(),
+            offers: Offers::default(),
             free_bytes: 0.into(),
             full: false.into(),
             probed_at: Mutex::default(),
@@ -194,6 +198,7 @@ impl Incarnation {
             error = self.find_stranded_entries(&admission) => Err(error),
             ended = volumes::run(self) => ended,
             ended = trail::run(self, raft), if self.has_witnesses() => ended,
+            Err(error) = trail_copies::run(self, raft), if self.has_witnesses() => Err(error),
             ended = leader => ended?,
         }
     }
@@ -213,8 +218,10 @@ impl Incarnation {
         while self.is_behind() || self.store.is_installing() || !self.owed().is_empty() {
             sleep(ASK_AGAIN).await;
         }
-        let store = self.store.clone();
-        self.store.folder.blocking(move || store.lost.clear()).await
+        if self.has_witnesses() {
+            volumes::blocking(self, |store| store.trail.set_lacks_copies(true)).await?;
+        }
+        volumes::blocking(self, |store| store.lost.clear()).await
     }
 
     /// To be called, with the lock still held, after whatever may have changed the starts that `recovery` names.

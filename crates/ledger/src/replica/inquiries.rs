@@ -49,7 +49,10 @@ pub(super) async fn serve(group: Arc<Group>, peer: Peer, link: Link) -> io::Resu
     let (peer, serial, certificate) = (Arc::new(peer), link.serial, link.certificate);
     // The charge also keeps one tenant from queueing thousands of readings ahead of everybody else's.
     let reply_bytes = |inquiry: &Inquiry| match inquiry {
-        Inquiry::History { .. } | Inquiry::Trail { .. } | Inquiry::Holder { .. } => READING_BYTES,
+        Inquiry::History { .. }
+        | Inquiry::Trail { .. }
+        | Inquiry::CopiedTrails { .. }
+        | Inquiry::Holder { .. } => READING_BYTES,
         Inquiry::Status
         | Inquiry::Addresses { .. }
         | Inquiry::InheritedTime { .. }
@@ -139,6 +142,9 @@ async fn answer(
         }
         Inquiry::Trail { tenant, cursor, until } => {
             search(group, peer, tenant, move |store| store.trail.page(tenant, cursor, until)).await
+        }
+        Inquiry::CopiedTrails { tenant, cursor, until } => {
+            search(group, peer, tenant, move |store| store.trail.copied_page(tenant, cursor, until)).await
         }
         Inquiry::Holder { tenant, slot } => {
             search(group, peer, tenant, move |store| store.holder(tenant, slot)).await

@@ -18,6 +18,7 @@ use crate::{
     protocol::{Members, Term},
     raft::{LogId, Position, Types, Vote},
     state::VolumeId,
+    store::{Offer, Source},
     witness::Place,
 };
 
@@ -84,6 +85,13 @@ pub(super) enum Request {
     Collect(Collection),
     /// The anchors that it has for the log to take, in this page of its table.
     Waiting(usize),
+    /// From level 9 on. The next part of its trail, or of those that it has copied.
+    OfferTrail(Option<Source>),
+    /// From level 9 on. A piece of the part that it has last offered to the caller.
+    FetchTrail {
+        id: u64,
+        offset: u64,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -108,6 +116,8 @@ pub(super) enum Reply {
     ReadIndex(u64),
     Collected(Starts, Collected),
     Waiting(Vec<(TenantId, Place)>),
+    /// `None` after the last.
+    TrailOffer(Option<Offer>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -32,6 +32,7 @@ mod stranded;
 mod stream;
 mod time;
 mod trail;
+mod trail_copies;
 mod volumes;
 mod watchman;
 pub(crate) mod witness_loop;

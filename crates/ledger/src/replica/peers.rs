@@ -79,7 +79,11 @@ impl Incarnation {
     ) -> io::Result<(StartId, (Reply, Clocks))> {
         let directory = &self.group.process.directory;
         let deadline = match request {
-            Request::Fetch { .. } | Request::Kept(_) | Request::Collect(_) => BULK_DEADLINE,
+            Request::Fetch { .. }
+            | Request::Kept(_)
+            | Request::Collect(_)
+            | Request::OfferTrail(_)
+            | Request::FetchTrail { .. } => BULK_DEADLINE,
             _ => CALL_DEADLINE,
         };
         let outcome =
@@ -160,7 +164,7 @@ impl Incarnation {
         self.running().and_then(|raft| if allowed { Ok(raft) } else { Err(Refusal::BelowFloor) })
     }
 
-    async fn answer(&self, request: Request) -> Result<Reply, Refusal> {
+    async fn answer(&self, peer: usize, request: Request) -> Result<Reply, Refusal> {
         Ok(match request {
             Request::Probe(Probe { nonce, .. }) => {
                 let (starts, report) = self.report_unless_forgotten()?;
@@ -193,6 +197,8 @@ impl Incarnation {
                 let piece = self.store.folder.blocking(move || store.archive.piece(volume, offset));
                 Reply::Piece(piece.await.map_err(|_| Refusal::NoVolume)?)
             }
+            Request::OfferTrail(after) => self.offer_trail(peer, after).await?,
+            Request::FetchTrail { id, offset } => self.piece_of_trail(peer, id, offset)?,
             Request::Kept(after) => Reply::Kept(self.kept_anchors(after).await),
             Request::Waiting(page) => Reply::Waiting(self.witness.read(move |it| it.waiting(page)).await),
             Request::ReadIndex => Reply::ReadIndex(self.read_index().await.ok_or(Refusal::NotLeading)?),
@@ -267,7 +273,7 @@ pub(super) fn admit<T>(
 
 pub(super) async fn serve(group: Arc<Group>, from: Peer, link: Link) -> io::Result<()> {
     let reply_bytes = |envelope: &Envelope<Request>| match envelope.body {
-        Request::Fetch { .. } | Request::Kept(_) => LARGE_REPLY_BYTES,
+        Request::Fetch { .. } | Request::FetchTrail { .. } | Request::Kept(_) => LARGE_REPLY_BYTES,
         _ => 0,
     };
     rpc::serve_large(link, reply_bytes, |envelope: Envelope<Request>| {
@@ -279,7 +285,7 @@ pub(super) async fn serve(group: Arc<Group>, from: Peer, link: Link) -> io::Resu
         let admitted = admit(&group, &from, &envelope, sender);
         async move {
             let (incarnation, peer) = admitted?;
-            let reply = (incarnation.answer(envelope.body).await?, incarnation.clocks());
+            let reply = (incarnation.answer(peer, envelope.body).await?, incarnation.clocks());
             // What this replica has told a later start may not include what it has just done for this one.
             if sender == Sender::Named {
                 incarnation.check_sender(peer, envelope.start)?;

@@ -34,6 +34,7 @@ pub(crate) use log::{Log, Tail};
 use parking_lot::Mutex;
 use prometheus_client::metrics::histogram::Histogram;
 pub(crate) use state_machine::StateMachine;
+pub(crate) use trail::{Offer, Source};
 pub(crate) use witnessed::Witnessed;
 pub use witnessed::has_every_frame;
 

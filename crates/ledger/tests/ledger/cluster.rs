@@ -289,6 +289,7 @@ pub async fn with_trails(client: &Client, head: &Head) -> Vec<Record> {
     let mut records = soon(client.history(head).try_concat()).await.unwrap();
     for member in 0..client.layout().groups[0].len() {
         records.extend(soon(client.trail(head, member).try_concat()).await.unwrap_or_default());
+        records.extend(soon(client.copied_trails(head, member).try_concat()).await.unwrap_or_default());
     }
     records.sort_by_key(|record| (record.slot(), record.hash()));
     records.dedup();

@@ -1,5 +1,6 @@
 //! Anchors that a majority has witnessed, and that the leader has never had.
 
+use futures::TryStreamExt;
 use keelbox_chain::{FenceKind, Record, Rejection};
 use keelbox_ledger::Writer;
 use keelbox_ledger_client::{Client, ClientConfig, LedgerTime, Outcome, Reading, ReplicaState, Verdict};
@@ -414,6 +415,43 @@ async fn every_witnessed_anchor_stays_locked_through_power_cuts_and_a_lost_disk_
     sleep(seconds(120)).await;
     let head = owner.writer.head;
     assert_eq!(with_trails(&cluster.client, &head).await, [head.fence, head.last]);
+}
+
+/// Some anchors are in files of the trails, and the last are still in memory.
+#[tokio::test(start_paused = true)]
+async fn every_anchor_stays_locked_for_its_time_though_the_replicas_are_emptied_in_turn() {
+    let mut cluster = Cluster::with(3, 1, |config| config.retention.anchors = seconds(100)).await;
+    let mut owner = Owner::cut_off_from(&cluster, &[]).await;
+    let mut chain = vec![owner.writer.head.last.clone()];
+    for pause in [seconds(15), millis(0)] {
+        for _ in 0..200 {
+            assert_eq!(owner.write().await, Some(PUBLISHED));
+            chain.push(owner.writer.head.last.clone());
+        }
+        sleep(pause).await;
+    }
+    let mut copies = Vec::new();
+    for member in [0, 1, 2, 0, 1, 2] {
+        cluster.wipe(member);
+        *cluster.members[member].threads.delay.lock() = millis(20);
+        cluster.start(member).await;
+        until(|| cluster.status(member, 0).state == ReplicaState::Follower).await;
+        let status = cluster.client.group_status(0).await;
+        let objection = status.may_stop(&cluster.members[(member + 1) % 3].name).unwrap_err();
+        assert!(objection.contains("still copying"), "{objection}");
+        cluster.cut_power(member, Loss::All);
+        cluster.start(member).await;
+        cluster.settled().await;
+        copies.push(cluster.files(member, "copy").len());
+    }
+    assert!(copies[3] == copies[5], "copies of copies multiply: {copies:?}");
+    let head = owner.writer.head;
+    assert!(with_trails(&cluster.client, &head).await == chain);
+    let vouched_for: Vec<_> = soon(cluster.client.trail(&head, 0).try_concat()).await.unwrap();
+    assert!(vouched_for.is_empty(), "a copy passes for a witness's word");
+    sleep(seconds(130)).await;
+    assert_eq!(with_trails(&cluster.client, &head).await, [head.fence, head.last]);
+    assert!((0..3).all(|member| cluster.files(member, "copy").is_empty()));
 }
 
 #[tokio::test(start_paused = true)]

@@ -5,6 +5,10 @@
 //!
 //! A witness may lag the log by any amount, so it cannot tell the history's age as it writes a part. The part is **dated**
 //! afterwards, with the volume of anchors that the group has open by then, and expires with that volume.
+//!
+//! A replica that has lost its trail keeps [copies] of its peers' parts beside it.
+
+mod copies;
 
 use std::{
     collections::BTreeMap,
@@ -21,6 +25,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
+pub(crate) use self::copies::{Offer, Source};
 use super::{
     archive::PAGE,
     folder::{Folder, number_in, numbered},
@@ -39,12 +44,17 @@ const BLOCK_ANCHORS: usize = 256;
 pub(crate) struct Trail {
     folder: Folder,
     /// The last is the open one. Nobody holds the lock for long, since the witness loop takes it.
-    parts: Mutex<BTreeMap<u64, Part>>,
+    parts: Parts,
+    /// By their ids.
+    copies: Parts,
+    lacks_copies: AtomicBool,
     /// Held while a file and its part are changed.
     moving: Mutex<()>,
     closed: Notify,
     is_overdue: AtomicBool,
 }
+
+type Parts = Mutex<BTreeMap<u64, Part>>;
 
 #[derive(Clone, Default)]
 struct Part {
@@ -53,6 +63,22 @@ struct Part {
     /// Empty once it is a file.
     unwritten: Vec<Arc<Anchors>>,
     expires_with: Option<u64>,
+    /// For a copy, the number of the part on the replica that wrote it.
+    original: Option<u64>,
+}
+
+impl Part {
+    fn file_name(&self, number: u64) -> String {
+        match self.original {
+            None => name(number, self.expires_with),
+            Some(original) => copies::name(number, &name(original, self.expires_with)),
+        }
+    }
+
+    /// The name that its frames' checks are keyed with.
+    fn frames_name(&self, number: u64) -> String {
+        name(self.original.unwrap_or(number), None)
+    }
 }
 
 /// Runs of anchors that follow one another.
@@ -79,21 +105,16 @@ impl Trail {
     pub(super) fn open(folder: &Folder, names: &[String]) -> Self {
         let part = |name: &String| {
             let (number, expires_with) = part_in(name)?;
-            Some((
-                number,
-                Part {
-                    is_file: true,
-                    bytes: folder.size(name).unwrap_or(0),
-                    unwritten: Vec::new(),
-                    expires_with,
-                },
-            ))
+            let bytes = folder.size(name).unwrap_or(0);
+            Some((number, Part { is_file: true, bytes, expires_with, ..Part::default() }))
         };
         let mut parts: BTreeMap<_, _> = names.iter().filter_map(part).collect();
         parts.insert(parts.last_key_value().map_or(0, |(last, _)| last + 1), Part::default());
         Self {
             folder: folder.clone(),
             parts: Mutex::new(parts),
+            copies: Mutex::new(copies::found(folder, names)),
+            lacks_copies: names.iter().any(|name| name == copies::LACKING).into(),
             moving: Mutex::default(),
             closed: Notify::new(),
             is_overdue: false.into(),
@@ -194,23 +215,32 @@ impl Trail {
             self.folder.remove(&name(number, part.expires_with))?;
             self.parts.lock().remove(&number);
         }
-        Ok(())
+        self.expire_copies(first)
     }
 
-    /// The bytes in its files, and those that have yet to go into one.
+    /// The bytes in its files and copies, and those that have yet to go into one.
     pub fn bytes(&self) -> (u64, u64) {
+        let copied: u64 = self.copies.lock().values().map(|it| it.bytes).sum();
         let parts = self.parts.lock();
         let sum = |is_file| parts.values().filter(|it| it.is_file == is_file).map(|it| it.bytes).sum();
-        (sum(true), sum(false))
+        (sum(true) + copied, sum(false))
     }
 
     /// One page of a chain's anchors. Blocks.
     pub fn page(&self, tenant: TenantId, cursor: Option<Cursor>, until: Slot) -> Finding {
+        self.page_of(&self.parts, tenant, cursor, until)
+    }
+
+    /// The same of the copies.
+    pub fn copied_page(&self, tenant: TenantId, cursor: Option<Cursor>, until: Slot) -> Finding {
+        self.page_of(&self.copies, tenant, cursor, until)
+    }
+
+    fn page_of(&self, parts: &Parts, tenant: TenantId, cursor: Option<Cursor>, until: Slot) -> Finding {
         let mut next = cursor.unwrap_or(Cursor { volume: 0, slot: Slot(0) });
         let (mut anchors, mut unreadable) = (Vec::new(), 0);
         for _ in 0..PAGE.1 {
-            let part =
-                self.parts.lock().range(next.volume..).next().map(|(&number, it)| (number, it.clone()));
+            let part = parts.lock().range(next.volume..).next().map(|(&number, it)| (number, it.clone()));
             let Some((number, part)) = part else {
                 return Finding::Trail { anchors, next: None, unreadable };
             };
@@ -219,7 +249,9 @@ impl Trail {
             match self.read(number, &part, tenant, (from, until), room + 1) {
                 Ok(found) => anchors.extend(found),
                 // It has just been dated, or has expired.
-                Err(error) if error.kind() == io::ErrorKind::NotFound && self.has_moved(number, &part) => {
+                Err(error)
+                    if error.kind() == io::ErrorKind::NotFound && self.has_moved(parts, number, &part) =>
+                {
                     return Finding::NotYet;
                 }
                 Err(_) => unreadable += 1,
@@ -234,9 +266,9 @@ impl Trail {
         Finding::Trail { anchors, next: Some(next), unreadable }
     }
 
-    fn has_moved(&self, number: u64, before: &Part) -> bool {
+    fn has_moved(&self, parts: &Parts, number: u64, before: &Part) -> bool {
         let _settled = self.moving.lock();
-        self.parts.lock().get(&number).is_none_or(|now| now.expires_with != before.expires_with)
+        parts.lock().get(&number).is_none_or(|now| now.expires_with != before.expires_with)
     }
 
     /// A part's anchors between these slots, in order: at least the first `most`.
@@ -255,7 +287,7 @@ impl Trail {
         found.sort_by_key(Record::slot);
         found.dedup();
         if part.is_file {
-            let file = (&name(number, part.expires_with)[..], self.folder.frames(&name(number, None)));
+            let file = (&part.file_name(number)[..], self.folder.frames(&part.frames_name(number)));
             for block in indexed::blocks::<Block>(&self.folder, file, (tenant, from)..=(tenant, until))? {
                 found.extend(block?.anchors_of(tenant).filter(is_wanted));
                 if found.len() >= most {
