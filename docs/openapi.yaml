@@ -584,6 +584,10 @@ components:
         changes:
           description: What administrators have ordered. Each has its `slot`, its kind as `change`, and the label as `by`
           $ref: "#/components/schemas/Objects"
+        unknown_changes:
+          description: The slots of reinstatements that brought back only the last orders that the ledger had lost
+          type: array
+          items: {$ref: "#/components/schemas/Count"}
         expired: {$ref: "#/components/schemas/Objects", description: Runs of slots that are too old to check}
         skipped: {$ref: "#/components/schemas/Objects", description: Runs of slots that were in no trail}
         unread_trails: {type: array, items: {type: string}}

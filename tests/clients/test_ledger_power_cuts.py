@@ -544,21 +544,25 @@ def test_audit_says_who_ordered_a_change_that_the_ledger_has_lost(labs: Labs) ->
     lab.admin("tenant", "set-quota", lab.tenants[0].name, "1GiB")
     lab.stop(*NODES)
     lose_the_ledger(lab)
-    changes = json.loads(lab.admin("audit", lab.tenants[0].name, "--json"))["changes"]
+    found = json.loads(lab.admin("audit", lab.tenants[0].name, "--json"))
+    changes = found["changes"]
+    assert not found["unknown_changes"]
     assert [it["change"] for it in changes] == ["create", "suspend", "set-quota", "reinstate"]
     assert changes[2] == {"slot": 0, "by": changes[3]["by"], "change": "set-quota", "bytes": 1 << 30}
 
 
-@pytest.mark.bug("B631", open="the first order is not named")
-def test_audit_says_who_ordered_each_of_nine_lost_changes(labs: Labs) -> None:
+@pytest.mark.bug("B631")
+def test_audit_says_that_the_first_of_nine_lost_changes_are_unknown(labs: Labs) -> None:
     lab = labs.start()
     lab.admin("tenant", "suspend", lab.tenants[0].name)
     for size in range(1, 9):
         lab.admin("tenant", "set-quota", lab.tenants[0].name, f"{size}GiB")
     lab.stop(*NODES)
     lose_the_ledger(lab)
-    changes = json.loads(lab.admin("audit", lab.tenants[0].name, "--json"))["changes"]
-    assert "suspend" in [it["change"] for it in changes], "the first order is not named"
+    assert "INCOMPLETE" in lab.admin("audit", lab.tenants[0].name), "a short list looks whole"
+    found = json.loads(lab.admin("audit", lab.tenants[0].name, "--json"))
+    assert [it["change"] for it in found["changes"]] == ["set-quota"] * 7 + ["reinstate"]
+    assert found["unknown_changes"] == [found["reinstatements"][0]["slot"]]
 
 
 @pytest.mark.bug("B1004")

@@ -103,6 +103,8 @@ pub struct Findings {
     /// What administrators have ordered from level 7 on, as far as the fences are retained.
     #[serde(serialize_with = "changes::flat")]
     pub changes: Vec<Ordered>,
+    /// The slots of the reinstatements whose lost branches may have had earlier orders than those in `changes`.
+    pub unknown_changes: Vec<Slot>,
     pub receipt: Option<Standing>,
 }
 
@@ -149,6 +151,7 @@ impl Audit {
             reinstatements: Vec::new(),
             forcings: Vec::new(),
             changes: Vec::new(),
+            unknown_changes: Vec::new(),
             receipt: None,
         };
         let (fences, last, hashes, oldest_anchor, strays) = Default::default();
@@ -355,7 +358,7 @@ impl Audit {
         (self.findings.expired, self.findings.skipped) =
             self.hashes.unseen().partition(|gap| self.oldest_anchor.is_none_or(|oldest| gap.last < oldest));
         self.findings.lost.sort_unstable();
-        self.findings.changes = changes::ordered(&self.fences);
+        (self.findings.changes, self.findings.unknown_changes) = changes::ordered(&self.fences);
         self.findings.receipt = self.receipt.as_ref().map(|receipt| self.standing(receipt));
         Ok(self.findings)
     }

@@ -136,6 +136,11 @@ fn describe(findings: &Findings) {
     }
     findings.reinstatements.iter().for_each(describe_reinstatement);
     findings.changes.iter().for_each(describe_order);
+    for slot in &findings.unknown_changes {
+        say!(
+            "INCOMPLETE: slot {slot} brought back only the last orders that the ledger had lost. Any before those are unknown."
+        );
+    }
     if findings.deleted {
         say!("Slot {anchor} deleted the tenant.");
     }
