@@ -15,7 +15,7 @@ Their tests were marked as expected to fail. Any exception satisfied that mark, 
 | Assert what the manual says, and that its way out works | Chosen for the limits |
 | Excuse only an assertion whose text matches a pattern | Chosen for bugs that are still open: `bug("B1", open="PATTERN")` |
 
-B46 and B120 have since been fixed. B2, B4, B6, B35, B52, B71's uploads, B73, B162 and B230 count as open again, since no page shows that they cannot be fixed. All but B162 have a test that is expected to fail.
+B46 and B120 have since been fixed. B2, B4, B6, B35, B52, B71's uploads, B73, B162 and B230 count as open again, since no page shows that they cannot be fixed. All but B162 had a test that was expected to fail. B35 and B162 are limits again since 0.9.0, as their pages say.
 
 ## Where each is stated, and what its test asserts
 

@@ -22,3 +22,5 @@ None of these was built.
 | Name only the serial in the order | The revoked operator has a copy of the very spare that its successor uses next |
 | Check only when a serial is first raised, and believe peers after that | One replica on an empty disk would take the wrong machine, and tell all the others |
 | Demand a warrant of every later machine | Those that 0.7.0 has put in place have none |
+
+Level 9 took the last option after all: `upgrade finish` asks for the missing warrants. See [ledger ids](ledger-ids.md).

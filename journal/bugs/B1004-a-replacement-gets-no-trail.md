@@ -14,8 +14,21 @@ The log keeps only about one anchor of a tenant each second. The rest are in the
 
 ## Fix
 
-None: this is open, and copying trails was not tried. No write is lost, and the fences still prove every receipt.
+From level 9 on, a replica whose disk was lost copies its peers' trails, and `can-stop` objects until it has. An empty file, `lacks-trail`, keeps that debt through restarts.
+
+| Choice | Why |
+|---|---|
+| Copies are kept and read apart from the replica's own trail | `audit` calls an anchor lost if a majority witnessed it and the chain lacks it. One unpublished anchor on one trail would be on two after a copy, and so a false alarm |
+| A copy is a peer's very file, named by its hash | Merging the anchors into new files would double the trail at each replacement in a row |
+| The peer reads a whole part into memory, and sends pieces of that | Its newest anchors are in no file yet, and a file is renamed when it is dated. One path serves all three |
+| It stops short of the disk's reserve | A replica that its copies had made full would witness nothing |
 
 ## Test
 
-`pytest tests/clients -k B1004`, which is expected to fail.
+`pytest tests/clients -k B1004`, and `cargo test -p keelbox-ledger emptied_in_turn`, which empties each replica twice and cuts its power as it copies.
+
+## Cost
+
+For an hour, a replacement in a group of three keeps up to twice the usual trail. A peer holds one part, of at most about 32 MiB, in memory while it is fetched. Neither was measured at full load.
+
+A disk that is put back to an older copy is not known to have lost anything, and copies nothing.

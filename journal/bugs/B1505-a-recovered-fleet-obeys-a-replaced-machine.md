@@ -10,24 +10,22 @@ A replica is replaced twice. The fleet is then lost, and recovered from its arch
 
 ## Cause
 
-Serials are neither in the archive nor in `authority.toml`, so the new fleet's begin at 0.
+The lost fleet's bundles were good in the new one. Serials are neither in the archive nor in `authority.toml`, so the new fleet's begin at 0, and an old machine's is higher.
 
 ## Fix
 
-`archive recover` of a whole fleet ends the spares, so a later machine needs an appointment. Every recovery from an archive also disowns the archived appointments that this fleet's roster lacks, with the new decree `Disown`.
+`init --new-ledger` draws an id, which is in every certificate. Links, signed orders and disks of another id are refused, and `archive recover` of a whole fleet refuses a fleet that has a lost one's. [The design](../ledger-ids.md) has its own page.
 
 ## Test
 
-`pytest tests/clients -k B1505`.
+`pytest tests/clients -k B1505`, and `cargo test -p keelbox-wire --test serials`.
 
 ## Cost
 
-Up to two decrees at a recovery, at level 8. The first needs an answer from each group.
+One more flag in a recovery, and a new `authority.toml` to back up. Credentials that the authority issued in the lost fleet must be issued again.
 
 ## What failed
 
-Ending the spares alone is not enough, since an appointment by `admin` or the authority stands in both fleets. Naming the ledger in each appointment lost by reasoning: `init` cannot tell a new fleet from an old one whose folder is made again.
+Release 0.8.0 had a recovery end the spares, and disown the archived appointments with a decree. That missed a machine which started before the recovery, and one that the archive had never heard of. Ending the spares alone is not enough, since an appointment by `admin` or the authority stood in both fleets.
 
-## Still open
-
-A machine can still shut the replica out if it starts before the recovery, or if `admin` or the authority appointed it and the archive never heard of that. The archive hears only of a bundle that has run, and `init` gives a replaced replica a new appointment with each new bundle. The second has a test that is expected to fail. New names for the replicas avoid both.
+Naming the ledger was rejected then, as `init` cannot tell a new fleet from an old one whose folder is made again. That was the wrong place to ask: the operator knows, and the recovery can check.

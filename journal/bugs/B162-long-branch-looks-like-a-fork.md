@@ -21,7 +21,7 @@ In part. `audit` now says from which generation a reinstated branch is known, an
 
 ## Test
 
-`test_an_audit_says_where_a_reinstated_branch_is_no_longer_known`, in `tests/clients/test_ledger_long_histories.py`. `test_a_chain_that_is_135_fences_ahead_is_not_taken_for_a_fork` is expected to fail.
+`pytest tests/clients -k B162` asserts that the tenant is refused and left to the operator, that `--keep` serves it, and what `audit` then says.
 
 ## Cost
 
@@ -34,3 +34,8 @@ A default by generation numbers is the rule that lost writes in 0.3.0, so it was
 ## Settled in 0.6.0
 
 What is left is a limit, and will not be fixed: a majority of the ledger has gone back, and the running nodes cannot tell that from an honest history. See [settled limits](../settled-limits.md) for where it is stated, and what its test now asserts.
+
+## A limit
+
+It is stated in [the runbook](../../docs/operators.md#the-ledger-has-gone-back). One more try at refuting it failed, by reasoning. A Merkle tree over the generations would fit in a fence, but a proof that one tree extends another needs nodes from between them.
+Nobody knows beforehand where the ledger will go back to, so a holder would have to keep them all. A Bloom filter is bounded, and its false yes would give up writes.

@@ -45,6 +45,9 @@ That left a process's first rename, which now counts too if the file was this fl
 A host's tagged files, such as `usage`, were still replaced if they came ahead of their label. A host now renames one with another's tag to `NAME.aside` before it writes its own, and looks there if it finds another's in its place. That costs one more read for each save.
 Leaving the stranger in place was tried first. Damage looks the same, so a damaged `certificate` was then never mended.
 
-## Still open
+## A limit
 
 A replica's file that arrives before its label can be replaced until the label follows. So can any file that arrives between a look and the call after it. Names that have the fleet's mark would close that, and need a new layout of both kinds of disk. That was not built.
+
+Linux has no call that replaces a file only if it is one's own. `RENAME_EXCHANGE` could put a stranger's file back afterwards, but not every filesystem has it, a crash can come in between, and it does nothing for a file that is written in place. The host may destroy any file anyway.
+[The manual](../../docs/internals/operations-details.md#a-node-says-that-its-disk-is-anothers) says to stop the node first. The tests assert what it states: the node exits, and spares what it can see to be another's.

@@ -14,7 +14,10 @@ An administrator's label is only in the fence that it ordered, and those fences 
 
 ## Fix
 
-Each fence repeats the last eight orders, so the head that hosts remember has them, and a reinstatement carries them on. Earlier lost orders are still not named.
+Each fence repeats the last eight orders, so the head that hosts remember has them, and a reinstatement carries them on. The reinstatement is one of the eight.
+
+If the oldest of them is new to the ledger, and is not the creation, `audit` says that earlier orders are unknown: `INCOMPLETE` in its text, and `unknown_changes` in JSON. With exactly seven lost orders it says so too, since it cannot tell.
+The names themselves are a limit. They were only on the lost disks, and a head has a bounded size.
 
 ## Test
 

@@ -40,3 +40,8 @@ A kill between a write and its sync is covered by [B810](B810-files-put-back-wer
 ## Test
 
 `bytes_that_were_healed_before_a_kill_are_durable_though_an_old_note_comes_back`, in `checks/sim/tests/stories/regressions.rs`. It fails without the fix, with the seed's error.
+
+## A limit
+
+What a failed sync leaves is [stated in the runbook](../../docs/operators.md#the-scrub-is-behind). Giving the note a number that the ledger keeps would refute it, at the price of a ledger write for each note, to guard one copy against a host that may as well delete it.
+`a_copy_whose_sync_failed_in_healing_is_healed_once_that_shows` asserts that the copy is made whole after the power cut that shows the damage.

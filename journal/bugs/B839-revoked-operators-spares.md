@@ -14,9 +14,10 @@ Nodes took any higher serial that the authority had signed.
 
 ## Fix
 
-Once an operator is revoked, a later machine counts only with a warrant that a standing operator has signed. [The design](../warrants.md) has its own page.
+A later machine counts only with a warrant that a standing operator has signed. [The design](../warrants.md) has its own page.
 
-It needs level 8. A replica that 0.7.0 replaced has no warrant, so a copy of that very spare can still run as its twin until it is replaced again.
+Level 8 demanded that only once an operator was revoked, and spared the machines then in use, since those that 0.7.0 had put in place have no warrant. A copy of that very spare could run as its twin.
+Level 9 always demands it, and `upgrade finish` changes nothing until each such replica has been given new files.
 
 ## Test
 
@@ -24,7 +25,7 @@ It needs level 8. A replica that 0.7.0 replaced has no warrant, so a copy of tha
 
 ## Cost
 
-One more decree at the first revocation of an operator. A replaced replica signs once for each link, and its peers look at the roster at each read and write. That was not measured.
+A replica that 0.7.0 replaced needs `ledger replace` once more, on the same machine and disk. A replaced replica signs once for each link, and its peers look at the roster at each read and write. That was not measured.
 
 ## What failed
 
@@ -38,6 +39,8 @@ A twin is a clone, which any replica's host can start.
 
 ## A second opinion
 
-A reviewing model refuted the limit in part. The real machine could keep a fresh key from `EndSpares` on, and peers could refuse a twin with none while it answers. So the rest is open, and its test is expected to fail. That design was not built. It needs a new decree and a key on each replica's disk, and a twin would still get in whenever the real machine is silent.
+A reviewing model refuted the limit in part. The real machine could keep a fresh key from `EndSpares` on, and peers could refuse a twin with none while it answers. That design was not built. It needs a new decree and a key on each replica's disk, and a twin would still get in whenever the real machine is silent.
 
 A third model looked for a smaller fix, and found none. Pinning the machine's address in `EndSpares` fails, since the twin can advertise the same. Having `init` add a warrant to the running machine's bundle is a replacement in all but name.
+
+In the end the replacement was the fix. Only the wish to ask nothing of the operator had stood in its way, and an upgrade's finish is a place to ask.

@@ -18,7 +18,7 @@ The host borrows the proof from the tenant's other holders, as in [B55](B55-rewi
 
 ## Test
 
-`test_a_lost_file_of_fences_refuses_no_healthy_tenant` in `tests/clients/test_ledger_proofs.py`.
+`pytest tests/clients -k B86`. With no other holder, it asserts the refusal, and that it ends by itself when they are back.
 
 Two stories in `checks/sim/tests/stories/rewound_ledger.rs` expected this very refusal. They now cut the host off from the other holders, and expect it still.
 
@@ -29,3 +29,5 @@ As for B55.
 ## What failed
 
 The tenant is still refused while no other holder answers, or if the host has missed more than 128 generations. With no proof, that is the safe answer.
+
+That is a limit, which [the runbook](../../docs/operators.md#locked-history-is-lost) states. Taking the ledger's word when every replica says that the file is lost would end it. But hosts can delete files, so they could then hide any rewind that way.

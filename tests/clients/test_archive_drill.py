@@ -35,7 +35,9 @@ def unpack(tar: Path, folder: Path, *names: str) -> None:
     subprocess.run(["tar", "-xf", tar, "--no-same-owner", "-C", folder, *names], check=True)
 
 
-def successor(labs: Labs, lost: Path, now: int | None = None, more_groups: int = 0, is_new: bool = True) -> Lab:
+def successor(
+    labs: Labs, lost: Path, now: int | None = None, more_groups: int = 0, is_new: bool = True
+) -> Lab:
     """A new fleet from the authority.toml in `lost`, with other hosts and ports, and empty disks."""
     shutil.copy(lost / "authority.toml", folder := labs.new_folder())
     before = tomllib.loads((folder / "authority.toml").read_text())["plan"]

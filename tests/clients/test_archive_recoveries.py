@@ -102,7 +102,10 @@ def test_no_tenant_is_recovered_while_a_revoked_operator_could_get_in(labs: Labs
 
     replace_admin(archive := Archive.beside(labs.start()))
     assert archive.start("--once").wait() == 0
-    new, recover = lose(labs, archive, is_new=False), ["tenant", "recover", archive.lab.tenants[0].name, "--as=back"]
+    new, recover = (
+        lose(labs, archive, is_new=False),
+        ["tenant", "recover", archive.lab.tenants[0].name, "--as=back"],
+    )
     assert "keelbox admin revoke admin" in new.failure(*recover)
     assert not names(new.lab)
     replace_admin(new)

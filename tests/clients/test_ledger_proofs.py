@@ -93,14 +93,11 @@ def test_restarted_hosts_give_a_revocation_back_to_a_ledger_that_has_lost_it(lab
     assert eventually("it exits", lambda: lab.processes["host-3"].poll()) == 78
 
 
-@pytest.mark.parametrize(
-    "is_alone",
-    [
-        pytest.param(False, marks=pytest.mark.bug("B86")),
-        pytest.param(True, marks=pytest.mark.bug("B86", open="it is refused")),
-    ],
-)
-def test_a_lost_file_of_fences_refuses_no_healthy_tenant(labs: Labs, is_alone: bool) -> None:
+@pytest.mark.bug("B86")
+@pytest.mark.parametrize("is_alone", [False, True])
+def test_a_lost_file_of_fences_refuses_a_tenant_only_until_another_holder_answers(
+    labs: Labs, is_alone: bool
+) -> None:
     # A volume closes at an eighth of this age.
     lab, tenant, away = start(labs, "64s")
     time.sleep(3)
@@ -114,9 +111,13 @@ def test_a_lost_file_of_fences_refuses_no_healthy_tenant(labs: Labs, is_alone: b
     others = [it for it in lab.hosts if is_alone and it != away]
     lab.kill(*others)
     lab.start(away)
-    assert not within(10, lambda: "the ledger has gone back" in lab.admin("status")), "it is refused"
+    assert (
+        bool(within(30 if is_alone else 10, lambda: "the ledger has gone back" in lab.admin("status")))
+        == is_alone
+    )
     lab.start(*others)
     lab.settle()
+    assert lab.insist(tenant, "SET", "k", "v") == "OK"
 
 
 @pytest.mark.bug("B883")

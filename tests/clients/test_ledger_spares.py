@@ -282,7 +282,9 @@ def test_a_new_ledger_takes_none_of_the_lost_fleets_files(labs: Labs) -> None:
         return ran.stdout + ran.stderr
 
     [credential] = re.findall("credential = .*", (old.lab.folder / "admin.toml").read_text())
-    (folder / "old.toml").write_text(re.sub("credential = .*", credential, (folder / "admin.toml").read_text()))
+    (folder / "old.toml").write_text(
+        re.sub("credential = .*", credential, (folder / "admin.toml").read_text())
+    )
     assert "another ledger" in refusal("--config=old.toml", "--timeout=2s", "tenant", "create", "new")
     lab.admin("admin", "issue", "ops", "--role=operator", f"--out={folder}/ops.toml")
     succeeds(folder, "--config=ops.toml", "tenant", "create", "new")

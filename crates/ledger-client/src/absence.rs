@@ -80,13 +80,13 @@ impl GroupStatus {
         let (group, idle) = (self.group, others - self.working());
         let hindrances = if self.is_majority(others - idle) { idle - self.absent() } else { idle };
         let (writable, first) = (others & self.writable(), |members| self.names(members).into_iter().next());
+        // The one that stops may be emptied next, and have the last copy of something. One that does not work gives nothing anyway.
+        let copying = first(others & self.members_whose(|it| it.missing_volumes > it.lost_volumes))
+            .filter(|_| !(self.working() - others).is_empty());
         match (first(hindrances), first(others - idle - writable)) {
             (Some(member), _) => Err(format!("{member} of group {group} is down or behind")),
             _ if !self.is_majority(others) => Err(format!("group {group} has no majority without it")),
-            // The one that stops may be emptied next, and have the last copy of something.
-            _ if let Some(member) =
-                first(others & self.members_whose(|it| it.missing_volumes > it.lost_volumes)) =>
-            {
+            _ if let Some(member) = copying => {
                 Err(format!("{member} of group {group} is still copying the locked history"))
             }
             _ if self.can_elect(writable) => Ok(()),

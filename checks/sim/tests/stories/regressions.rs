@@ -59,10 +59,9 @@ fn bytes_that_were_healed_before_a_kill_are_durable_though_an_old_note_comes_bac
     heal_and_put_an_old_note_back(false);
 }
 
-/// B730 is open.
+/// An old note covers the bytes, so the copy passes for whole while they are still in the page cache (B730).
 #[test]
-#[should_panic(expected = "segments")]
-fn bytes_whose_sync_failed_in_healing_are_durable_though_an_old_note_comes_back() {
+fn a_copy_whose_sync_failed_in_healing_is_healed_once_that_shows() {
     heal_and_put_an_old_note_back(true);
 }
 
@@ -94,6 +93,11 @@ fn heal_and_put_an_old_note_back(fails_syncs: bool) {
         disk.rewind(&before, &note);
         fleet.restart(host);
         fleet.run_for(10_000);
+        if fails_syncs {
+            fleet.world.cut_power(host, Loss::All);
+            fleet.restart(host);
+            fleet.run_for(10_000);
+        }
         let head = fleet.head(0).unwrap();
         assert_eq!(fleet.check_copy(host, &head), Ok(()), "after {healed} segments");
     }
