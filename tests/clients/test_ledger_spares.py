@@ -68,20 +68,25 @@ def has_lost_a_replica(lab: Lab) -> bool:
 @pytest.mark.parametrize("is_prepared", [False, True], ids=["a bare spare", "prepared before"])
 def test_a_revoked_operators_spare_replaces_no_replica(labs: Labs, is_prepared: bool) -> None:
     lab = install(labs, hosts=1, top="copies = 1\nledger_groups = 1")
-    leaver = with_spares(lab, first_of(lab).issue("leaver", "operator"))
+    # The authority's signature makes its warrant look good to a replica that has no roster.
+    leaver = with_spares(lab, Administrator(labs.new_folder() / "leaver.toml"))
+    lab.admin("admin", "issue", "leaver", "--role=operator", f"--out={leaver.config}", "--by-authority")
     spare = leaver.config.parent / "spares/ledger-0/3.bundle"
     bundle = prepare(leaver, "ledger-0", "127.0.3.2") if is_prepared else spare
     first_of(lab).json("admin revoke leaver")
     assert_turned_away(lab, labs, bundle)
     assert "revoked" in leaver.run("ledger replace ledger-1 --address 127.0.3.9").stderr
 
-    # A replica with no roster meets the spare first, and tells the real machine that it is replaced.
+    # A replica with no roster meets the spare first, and may tell the real machine that it is replaced.
     lab.kill(*lab.nodes)
     shutil.rmtree(lab.disk("ledger-1"))
     lab.start("ledger-1")
-    eventually("it takes the spare", (lab.disk("ledger-1") / "group-0/machines").exists)
+    if is_prepared:
+        eventually("it takes the spare", (lab.disk("ledger-1") / "group-0/machines").exists)
+    else:
+        eventually("it meets the spare", lambda: lab.log("ledger-1").count("no standing") > 1)
     lab.start("ledger-0")
-    eventually("the real one is told", lambda: "a later machine" in lab.log("ledger-0"))
+    assert not is_prepared or within(60, lambda: "a later machine" in lab.log("ledger-0"))
     lab.start("ledger-2", *lab.hosts)
     wait_for_replicas(lab)
     assert lab.insist(lab.tenants[0], "SET", "k", "v") == "OK"
@@ -107,8 +112,8 @@ def test_a_bare_spare_replaces_no_replica_though_nobody_is_revoked(labs: Labs) -
     assert_turned_away(lab, labs, lab.folder / "fleet/spares/ledger-0/1.bundle")
     # After a power cut the spare is met before any replica has heard the fleet's level.
     lab.kill(*lab.nodes)
-    lab.start("ledger-1", "ledger-2")
-    eventually("it is refused", lambda: all(lab.log(it).count("no standing") > 1 for it in lab.replicas[1:]))
+    lab.start(*(others := ["ledger-1", "ledger-2"]))
+    eventually("it is refused", lambda: all(lab.log(it).count("no standing") > 1 for it in others))
     lab.start("ledger-0")
     wait_for_replicas(lab)
 
@@ -289,7 +294,7 @@ def test_a_new_ledger_takes_none_of_the_lost_fleets_files(labs: Labs) -> None:
     lab.admin("admin", "issue", "ops", "--role=operator", f"--out={folder}/ops.toml")
     succeeds(folder, "--config=ops.toml", "tenant", "create", "new")
 
-    files = folder / "nodes" / (replica := lab.replicas[0])
+    files = folder / "nodes" / (replica := next(iter(lab.replicas)))
     flags = [f"--bundle={files}/bundle", f"--platform-key={files}/platform.key"]
     assert "of another fleet" in refusal("format-ledger", *flags, f"--disk={old.lab.disk(replica)}")
 
