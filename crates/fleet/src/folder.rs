@@ -40,10 +40,7 @@ pub struct FleetFolder(PathBuf);
 
 #[derive(Serialize, Deserialize)]
 struct Root {
-    version: RootVersion,
-    /// The authority's.
-    #[serde(default, with = "files::packed", skip_serializing_if = "LedgerId::is_first")]
-    ledger_id: LedgerId,
+    version: Version1,
     #[serde(with = "files::packed")]
     authority: Authority,
     plan: Plan,
@@ -51,25 +48,49 @@ struct Root {
     applied: bool,
 }
 
-/// It is 2 if the file has a ledger's id, which release 0.8.0 would drop.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-#[serde(try_from = "u32")]
-struct RootVersion(u32);
+/// What is stored in its place if the ledger has an id, which release 0.8.0 would drop from a file that it could read.
+#[derive(Serialize, Deserialize)]
+struct Root2 {
+    version: u32,
+    #[serde(with = "files::packed")]
+    ledger_id: LedgerId,
+    #[serde(with = "files::packed")]
+    authority: Authority,
+    plan: Plan,
+    applied: bool,
+}
 
-impl TryFrom<u32> for RootVersion {
-    type Error = String;
-    fn try_from(version: u32) -> Result<Self, String> {
-        match version {
-            1 | 2 => Ok(Self(version)),
-            _ => Err(format!("this program reads versions 1 and 2, not {version}")),
-        }
-    }
+#[derive(Deserialize)]
+struct RootVersion {
+    version: u32,
 }
 
 impl Root {
     fn unapplied(authority: Authority, plan: &Plan) -> Self {
-        let version = RootVersion(if authority.ledger.is_first() { 1 } else { 2 });
-        Self { version, ledger_id: authority.ledger, authority, plan: plan.clone(), applied: false }
+        Self { version: Version1, authority, plan: plan.clone(), applied: false }
+    }
+
+    fn read(path: &Path) -> Result<Self> {
+        let source = Source::read(path)?;
+        if !source.parse().is_ok_and(|RootVersion { version }| version == 2) {
+            return source.parse();
+        }
+        let Root2 { ledger_id, mut authority, plan, applied, .. } = source.parse()?;
+        authority.ledger = ledger_id;
+        Ok(Self { version: Version1, authority, plan, applied })
+    }
+
+    fn write(&self, path: &Path) -> Result<()> {
+        const COMMENT: &str = "Whoever has this file can read every tenant. Keep it offline.";
+        if self.authority.ledger.is_first() {
+            return files::write_toml(path, COMMENT, self);
+        }
+        let (ledger_id, authority, plan) = (self.authority.ledger, self.authority.clone(), self.plan.clone());
+        files::write_toml(
+            path,
+            COMMENT,
+            &Root2 { version: 2, ledger_id, authority, plan, applied: self.applied },
+        )
     }
 }
 
@@ -113,8 +134,7 @@ impl FleetFolder {
     fn root(&self) -> Result<Option<Root>> {
         let path = self.root_file();
         if path.try_exists()? {
-            let mut root: Root = Source::read(&path)?.parse()?;
-            root.authority.ledger = root.ledger_id;
+            let root = Root::read(&path)?;
             // The file is kept offline, so another fleet's may come back in its place.
             let bare = |pem: &str| pem.split_whitespace().collect::<String>();
             ensure!(
@@ -126,11 +146,12 @@ impl FleetFolder {
             // So may a backup from before a recovery, whose bundles this fleet would refuse.
             if let Ok(beside) = Access::read(&self.admin_config()).map(|it| it.credential.ledger()) {
                 ensure!(
-                    beside == root.ledger_id,
+                    beside == root.authority.ledger,
                     "{} and the admin.toml beside it are of different ledgers. Use the authority.toml that was made with \
-                     that admin.toml. If it is lost, give this one the first line `ledger_id = \"{beside}\"`, in place of \
-                     any that it has",
-                    path.display()
+                     that admin.toml. If it is lost, give this one the lines `version = {}` and `ledger_id = \"{beside}\"` \
+                     at its top, in place of its own",
+                    path.display(),
+                    if beside.is_first() { 1 } else { 2 }
                 );
             }
             return Ok(Some(root));
@@ -145,11 +166,7 @@ impl FleetFolder {
     }
 
     fn save(&self, root: &Root) -> Result<()> {
-        files::write_toml(
-            &self.root_file(),
-            "Whoever has this file can read every tenant. Keep it offline.",
-            root,
-        )
+        root.write(&self.root_file())
     }
 
     /// The plan that this folder was last given, or `None` if it holds no fleet yet.
