@@ -96,12 +96,13 @@ def test_a_damaged_decree_is_mended_and_stops_no_recovery(labs: Labs) -> None:
 
 
 @pytest.mark.bug("B1067")
-def test_a_revoked_host_cannot_join_the_recovered_fleet(labs: Labs) -> None:
+@pytest.mark.parametrize("is_new", [True, False], ids=["a new ledger", "the same id"])
+def test_a_revoked_host_cannot_join_the_recovered_fleet(labs: Labs, is_new: bool) -> None:
     archive = Archive.beside(lab := labs.start(tenants=0))
     lab.kill(stolen := "host-2")
     lab.admin("host", "revoke", stolen, "--yes", "--force")
     assert archive.start("--once").wait() == 0
-    recover_all(new := lose(labs, archive))
+    recover_all(new := lose(labs, archive, is_new))
     shutil.rmtree(lab.disk(stolen))
     lab.disk(stolen).mkdir()
     [argv] = [it["argv"] for it in lab.cluster["hosts"] if it["name"] == stolen]
@@ -110,8 +111,12 @@ def test_a_revoked_host_cannot_join_the_recovered_fleet(labs: Labs) -> None:
         host = new.lab.spawn(
             *(it for it in argv if not it.startswith("--via")), *routes, stdout=output, stderr=output
         )
-    eventually("it is turned away", host.poll, 20)
-    assert "revoked" in log.read_text()
+    if is_new:
+        eventually("it is turned away", lambda: "another ledger" in log.read_text(), 20)
+        assert stolen not in [it["name"] for it in new.lab.status()["hosts"]]
+    else:
+        eventually("it is turned away", host.poll, 20)
+        assert "revoked" in log.read_text()
 
 
 @pytest.mark.bug("B1068")
