@@ -239,10 +239,15 @@ impl Cluster {
             };
             let up = (0..self.members.len()).filter(|&member| self.members[member].running.is_some());
             let up = up.filter(|&member| self.layout.groups[group].contains(&self.members[member].name));
-            up.map(|member| self.status(member, group)).all(|status| {
-                matches!(status.state, ReplicaState::Leader | ReplicaState::Follower)
-                    && (status.applied, status.missing_volumes) == (leader.applied, 0)
-            })
+            // A replacement cannot have the trails while too few of its peers are up.
+            let are_few = up.clone().count() <= self.layout.groups[group].len().div_ceil(2);
+            let lacks_trails = |member| u64::from(are_few && !self.files(member, "lacks-trail").is_empty());
+            up.map(|member| (self.status(member, group), lacks_trails(member))).all(
+                |(status, lacks_trails)| {
+                    matches!(status.state, ReplicaState::Leader | ReplicaState::Follower)
+                        && (status.applied, status.missing_volumes) == (leader.applied, lacks_trails)
+                },
+            )
         };
         until(|| (0..self.layout.groups.len()).all(group_is_settled)).await;
     }
