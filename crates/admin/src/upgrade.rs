@@ -154,12 +154,6 @@ impl Admin {
         Releases { level, nodes }
     }
 
-    /// Whether this node answers, and its release knows the messages of `level`, which need not be in force.
-    pub(crate) async fn speaks(&self, level: Level, peer: &Peer, address: &str) -> bool {
-        let greeting = timeout(QUESTION, self.node.ask_greeting(address, peer)).await;
-        matches!(greeting, Ok(Ok(it)) if it.standing.newest.min(self.machine.levels.standing().newest) >= level)
-    }
-
     /// Fails, and names the step, if a command needs a level that the fleet has not reached.
     pub async fn require_level(&self, level: Level) -> Result<()> {
         // The ledger says the level before its first answer.
