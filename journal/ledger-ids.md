@@ -33,10 +33,20 @@ None of these was built.
 | An id for every new fleet | A new authority is enough, and 0.8.0 can still read such a fleet's `authority.toml` |
 | Refuse a recovery whenever the archive has the fleet's id | A repeat after the archivers have started would fail, and so would a recovery into the archive's own fleet. A fleet that has any of the archive's tenants is let through |
 
-## A wrong guess
+## Two wrong guesses
 
 The first draft demanded warrants once a node had heard level 9. But a replica hears the level from its peers, or from its log once Raft runs. After a power cut it knows neither, would let a bare spare in, and the real machine would exit.
 So a replica also goes by its disk's mark. That mark must not raise the fleet's level, since a host can forge it, but here a forgery only shuts peers out of the forger's own node.
+
+The second draft passed every test, and would have locked a fleet out. A warrant's signer is usually an issued operator, whom only the roster knows, and a new host or a command gets the roster only from a replica. Once such an operator had replaced all three, nobody new could believe any of them.
+Level 8 had hidden that circle: its rule came with a decree, so a node with no roster took every machine. It was found by reading, from the question why an emptied replica no longer took a spare in an old test.
+
+| Way out | Verdict |
+|---|---|
+| Take any machine until the roster has come | A node cannot tell an empty roster from one that it lacks, and a host with an old one is locked out all the same |
+| Seal the issuers' decrees in the warrant | `ledger replace --offline` has no roster, and 0.8.0's warrants lack them |
+| Fetch the roster over the doubted link | A revoked operator's machine could feed in decrees that it has signed since |
+| The machine shows those decrees from its own roster, and they prove only its warrant | Chosen |
 
 ## What is left
 

@@ -107,6 +107,24 @@ def test_a_machine_outlasts_its_operator_and_a_copy_of_its_spare_is_no_twin(labs
     assert lab.insist(lab.tenants[0], "SET", "k", "v") == "OK"
 
 
+def test_nodes_with_no_roster_reach_replicas_that_an_issued_operator_has_all_replaced(labs: Labs) -> None:
+    lab = install(labs, hosts=1, tenants=0, top="copies = 1\nledger_groups = 1")
+    other = with_spares(lab, first_of(lab).issue("other", "operator"))
+    for replica in lab.replicas:
+        replace(lab, other, replica)
+    lab.kill(*lab.nodes)
+    shutil.rmtree(lab.disk("ledger-0"))
+    shutil.rmtree(lab.disk("host-0"))
+    lab.start(*lab.nodes)
+    wait_for_replicas(lab)
+    assert lab.insist(lab.new_tenant(), "SET", "k", "v") == "OK"
+
+    # Only its peers can say which serial a dead machine has.
+    lab.kill("ledger-1")
+    prepare(first_of(lab), "ledger-1")
+    assert (lab.folder / "fleet/spares/ledger-1/taken").read_text() == "2\n"
+
+
 def test_a_bare_spare_replaces_no_replica_though_nobody_is_revoked(labs: Labs) -> None:
     lab = install(labs, hosts=1, tenants=0, top="copies = 1\nledger_groups = 1")
     assert_turned_away(lab, labs, lab.folder / "fleet/spares/ledger-0/1.bundle")

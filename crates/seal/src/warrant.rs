@@ -39,6 +39,10 @@ impl Warrant {
         Ok(Self { appointment: Decree::sign(operator, act)?, seed })
     }
 
+    pub fn appointment(&self) -> &Decree {
+        &self.appointment
+    }
+
     /// `link` is a secret that only the two ends of one link have.
     pub fn prove(&self, link: &[u8; 32]) -> WarrantProof {
         let signature = Bytes::copy_from_slice(key_of(&self.seed).sign(link).as_ref());

@@ -47,6 +47,11 @@ impl Administrators {
         self.roster().would_learn(decrees, &self.fleet)
     }
 
+    /// The same by these decrees alone, whatever the roster has.
+    pub(crate) fn prove_themselves(&self, decrees: &[Decree]) -> bool {
+        Roster::default().would_learn(decrees, &self.fleet)
+    }
+
     /// The decrees after the first `told`, if there are any. It counts them as told.
     pub fn news(&self, told: &mut usize) -> Option<Vec<Decree>> {
         let news = self.roster().decrees()[*told..].to_vec();

@@ -22,7 +22,7 @@ use crate::{
     greeting::{GREETING_SERVICE, Greeter, Greeting, Hello, MAX_GREETING_BYTES, Welcome, before_levels},
     link::{Link, read_extended, read_one, write_two},
     refusals::{NO_SUCH_SERVICE, Refusals},
-    serials::{Introduction, Place, Serials},
+    serials::{MAX_RESPONSE_BYTES, Place, Response, Serials},
     tls::{self, Handshake},
 };
 
@@ -95,7 +95,7 @@ impl Services {
             false => (Err(before_levels()), None),
         };
         let (certificate, run) = (handshake.certificate, self.among_members.get(&hello.service));
-        let place = node.serials.meet(peer, handshake, introduction.as_ref(), run.map(String::as_str));
+        let place = node.serials.meet(peer, handshake, introduction.as_ref(), &[], run.map(String::as_str));
         let found = node.refusals.admit(peer).and(theirs).and_then(|theirs| {
             place.iter().try_for_each(Place::welcome)?;
             node.greeter.meet(peer, &theirs)?;
@@ -110,7 +110,7 @@ impl Services {
         write_two(
             &mut stream,
             &welcome,
-            &(node.greeter.greeting(peer), node.serials.introduction(handshake)),
+            &(node.greeter.greeting(peer), node.serials.response(handshake, hello.level)),
         )
         .await?;
         let (handler, allowance, theirs) = found.map_err(io::Error::other)?;
@@ -157,7 +157,13 @@ impl Node {
         let (connector, server) = (TlsConnector::from(Arc::new(client)), Arc::new(server));
         Ok(Self(Arc::new(Inner {
             greeter: Greeter::new(machine.levels.clone()),
-            serials: Serials::new(administrators.clone(), machine.levels.clone(), marked, warrant),
+            serials: Serials::new(
+                identity.peer.role,
+                administrators.clone(),
+                machine.levels.clone(),
+                marked,
+                warrant,
+            ),
             machine,
             me: identity.peer.clone(),
             ledger: identity.ledger(),
@@ -268,10 +274,13 @@ impl Node {
         write_two(&mut stream, &hello, &(ours, serials.introduction(&handshake))).await?;
         let welcome: Welcome = read_one(&mut stream, MAX_GREETING_BYTES).await?;
         // A release from before levels refuses, and says no more.
-        let theirs = read_extended::<Greeting, Introduction>(&mut stream, MAX_GREETING_BYTES).await;
-        let introduction = theirs.as_ref().ok().and_then(|(_, it)| it.as_ref());
+        let theirs = read_extended::<Greeting, Response>(&mut stream, MAX_RESPONSE_BYTES).await;
+        let response = theirs.as_ref().ok().and_then(|(_, it)| it.as_ref());
+        let (introduction, pedigree) =
+            (response.map(|it| &it.introduction), response.map_or(&[][..], |it| &it.pedigree));
         // A machine of the same name may run only other groups, so its serial counts here only if it accepts.
-        let place = serials.meet(peer, &handshake, introduction, welcome.is_ok().then_some(service));
+        let place =
+            serials.meet(peer, &handshake, introduction, pedigree, welcome.is_ok().then_some(service));
         place.iter().try_for_each(Place::admit).map_err(denied)?;
         if let Ok((greeting, _)) = &theirs {
             serials.hear(peer, &welcome, &greeting.standing, introduction);

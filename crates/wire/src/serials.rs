@@ -20,7 +20,7 @@ use keelbox_machine::{
 };
 use keelbox_seal::{Decree, Peer, Role, Roster, Serial, Warrant, WarrantProof};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use tokio_util::sync::CancellationToken;
 
 use crate::{Administrators, greeting::Welcome, guarded::guarded, tls::Handshake};
@@ -41,11 +41,31 @@ pub(crate) struct Introduction {
     warrant: Option<WarrantProof>,
 }
 
+/// What the node that was dialled sends in its place.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Response {
+    pub introduction: Introduction,
+    /// Only for a dialler that speaks level 9. It shows who signed the warrant to one that lacks the roster, and can get that only
+    /// from a replica.
+    #[serde(deserialize_with = "absent_at_level_8")]
+    pub pedigree: Vec<Decree>,
+}
+
+/// That is enough for a line of a hundred operators, each issued by the one before.
+pub(crate) const MAX_RESPONSE_BYTES: usize = 128 << 10;
+const MAX_PEDIGREE: usize = 100;
+
+fn absent_at_level_8<'de, D: Deserializer<'de>>(rest: D) -> Result<Vec<Decree>, D::Error> {
+    Ok(Vec::deserialize(rest).unwrap_or_default())
+}
+
 pub(crate) struct Serials {
     /// It has an entry at most for each member of each group.
     seats: Mutex<BTreeMap<(String, String), Seat>>,
     administrators: Administrators,
     rule: Rule,
+    /// A command may have no roster, and must not give out a serial that a dead machine has. So it takes the replicas' word.
+    is_command: bool,
     warrant: Option<Warrant>,
     /// A peer that can know has said [`REPLACED`].
     pub replaced: CancellationToken,
@@ -66,6 +86,9 @@ pub(crate) struct Place {
     serial: Serial,
     /// The one that it has proved to be its own, and its id.
     appointment: Option<(Decree, Digest)>,
+    /// Its pedigree and that appointment, with their ids, if they are authentic. A revoked operator may have made them, so they
+    /// never enter the roster.
+    shown: Vec<(Digest, Decree)>,
     /// Of its name and the link's scope, if it runs that.
     newest: Option<Arc<AtomicU32>>,
     administrators: Administrators,
@@ -93,13 +116,21 @@ impl Rule {
 
 impl Serials {
     pub fn new(
+        role: Role,
         administrators: Administrators,
         levels: Levels,
         marked: Level,
         warrant: Option<Warrant>,
     ) -> Self {
-        let rule = Rule { levels, marked };
-        Self { seats: Mutex::default(), administrators, rule, warrant, replaced: CancellationToken::new() }
+        let (rule, is_command) = (Rule { levels, marked }, !matches!(role, Role::Enclave | Role::Ledger));
+        Self {
+            seats: Mutex::default(),
+            administrators,
+            rule,
+            is_command,
+            warrant,
+            replaced: CancellationToken::new(),
+        }
     }
 
     /// Returns the newest serial of this name and scope.
@@ -110,7 +141,11 @@ impl Serials {
             heard.pop_first();
         }
         let roster = self.administrators.roster();
-        let counts = |it| self.rule.excepts(&roster, name, it) || roster.has_appointed(name, it);
+        let counts = |it| {
+            self.is_command && roster.excepts_at_level_8(name, it)
+                || self.rule.excepts(&roster, name, it)
+                || roster.has_appointed(name, it)
+        };
         newest.store(heard.iter().rfind(|it| counts(**it)).map_or(0, |it| it.0), Relaxed);
         newest.clone()
     }
@@ -120,18 +155,32 @@ impl Serials {
         Introduction { endings: self.administrators.roster().endings(), warrant }
     }
 
+    /// For a dialler whose release has this level.
+    pub fn response(&self, handshake: &Handshake, theirs: Level) -> Response {
+        let warrant = self.warrant.as_ref().filter(|_| theirs >= Level::NINE);
+        let mut pedigree =
+            warrant.map(|it| self.administrators.roster().pedigree_of(it.appointment())).unwrap_or_default();
+        pedigree.truncate(MAX_PEDIGREE);
+        Response { introduction: self.introduction(handshake), pedigree }
+    }
+
     /// Takes in a replica's appointment. `None` for any other peer. Give `service` only if the peer is known to run its scope.
     pub fn meet(
         &self,
         peer: &Peer,
         handshake: &Handshake,
         theirs: Option<&Introduction>,
+        pedigree: &[Decree],
         service: Option<&str>,
     ) -> Option<Place> {
         let (name, serial) = ((peer.role == Role::Ledger).then_some(&peer.name)?, handshake.serial);
         let decree =
             theirs.and_then(|it| it.warrant.as_ref()?.appointment_of(name, serial, &handshake.theirs));
+        let is_unknown = |it: &&Decree| !pedigree.is_empty() && !self.administrators.roster().has(it.id());
+        let shown = decree.filter(is_unknown).map(|it| [pedigree, std::slice::from_ref(it)].concat());
+        let shown = shown.filter(|it| self.administrators.prove_themselves(it)).unwrap_or_default();
         let mut place = Place {
+            shown: shown.into_iter().map(|it| (it.id(), it)).collect(),
             name: name.clone(),
             serial,
             appointment: decree.map(|it| (it.clone(), it.id())),
@@ -183,7 +232,14 @@ impl Place {
             let roster = self.administrators.roster();
             self.appointment.as_ref().is_some_and(|(_, id)| roster.has_standing(*id))
                 || self.rule.excepts(&roster, &self.name, self.serial)
+                || self.is_shown_to_count(&roster)
         }
+    }
+
+    /// Until the roster has the appointment, and unless it has a revocation that ends any of the line.
+    fn is_shown_to_count(&self, roster: &Roster) -> bool {
+        self.shown.last().is_some_and(|(id, _)| !roster.has(*id))
+            && self.shown.iter().all(|(id, decree)| roster.has(*id) || roster.would_stand(decree))
     }
 
     fn check(&self, if_replaced: &'static str) -> Result<(), &'static str> {

@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 
+use keelbox_chain::Digest;
 use keelbox_machine::{Machine, level::Level};
-use keelbox_seal::{Act, Authority, Decree, LedgerId, Peer, Role, Serial, Warrant};
+use keelbox_seal::{Act, Authority, Decree, Identity, LedgerId, Peer, Role, Serial, Warrant};
 use keelbox_wire::{Node, Services};
 
 struct Fleet {
@@ -29,15 +30,24 @@ impl Fleet {
         let identity = self.authority.identity_with(&os, self.replica.clone(), Serial(serial));
         let operator =
             appointed_by.map(|it| self.authority.identity(&os, Peer::new(Role::Administrator, it)));
-        let warrant = operator.map(|it| Warrant::issue(&os, &it, &identity).unwrap());
+        self.start_with(identity, operator.as_ref(), &[], service).await
+    }
+
+    async fn start_with(
+        &self,
+        identity: Identity,
+        operator: Option<&Identity>,
+        roster: &[Decree],
+        service: &str,
+    ) -> String {
+        let os = Machine::os();
+        let warrant = operator.map(|it| Warrant::issue(&os, it, &identity).unwrap());
         let (listener, mut services) = (os.net.listen("127.0.0.1:0").await.unwrap(), Services::new());
         services.add(service, &[Role::Enclave], |_, _| async {});
         let address = listener.address();
-        tokio::spawn(
-            Node::with_warrant(os, &identity, warrant, Level::FIRST, BTreeMap::new())
-                .unwrap()
-                .serve(listener, services),
-        );
+        let node = Node::with_warrant(os, &identity, warrant, Level::FIRST, BTreeMap::new()).unwrap();
+        node.administrators().learn(roster);
+        tokio::spawn(node.serve(listener, services));
         address
     }
 
@@ -113,4 +123,34 @@ async fn a_machine_of_another_ledger_gets_no_link_and_shuts_nobody_out() {
     assert!(!fleet.reaches(&fleet.start(1, Some("admin"), "ledger/0").await, "ledger/0").await);
     assert!(fleet.host.refusals()[&fleet.replica].contains("another ledger"));
     assert!(fleet.reaches(&own, "ledger/0").await);
+}
+
+/// A new host, and every command, gets its roster from the replicas.
+#[tokio::test]
+async fn a_node_with_no_roster_is_shown_who_issued_a_warrants_signer() {
+    let (fleet, os) = (Fleet::new(), Machine::os());
+    fleet.machine.levels.hear_at_least(Level::NINE);
+    let first = fleet.authority.identity(&os, Peer::new(Role::Administrator, "admin"));
+    let (mut signer, mut roster) = (first.clone(), Vec::new());
+    for label in ["leaver", "deputy", "third"] {
+        let issued = signer.nominate(&os, Peer::new(Role::Administrator, label));
+        let (label, certificate) = (label.parse().unwrap(), Digest::of(&issued.certificate));
+        roster.push(
+            Decree::sign(&signer, Act::Issue { label, role: Role::Administrator, certificate }).unwrap(),
+        );
+        signer = issued;
+    }
+    let start = async |roster| {
+        let identity = fleet.authority.identity_with(&os, fleet.replica.clone(), Serial(1));
+        fleet.start_with(identity, Some(&signer), roster, "ledger/0").await
+    };
+    assert!(!fleet.reaches(&start(&roster[1..]).await, "ledger/0").await);
+    let machine = start(&roster).await;
+    let link = fleet.host.connect(&machine, &fleet.replica, "ledger/0").await.unwrap();
+    assert!(fleet.host.administrators().roster().decrees().is_empty());
+
+    let revocation = Act::Revoke { label: "leaver".parse().unwrap(), spared: [].into() };
+    fleet.host.administrators().learn(&[roster[0].clone(), Decree::sign(&first, revocation).unwrap()]);
+    assert!(link.split::<u8, u8>().0.send(&0).await.is_err());
+    assert!(!fleet.reaches(&machine, "ledger/0").await);
 }

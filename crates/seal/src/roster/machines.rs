@@ -93,6 +93,20 @@ impl Roster {
         self.standing().any(|(_, it)| it.replica == replica && it.serial == serial)
     }
 
+    /// The decrees that issued the signer of `decree` and that one's issuers, the oldest first. With them, anybody can tell that it
+    /// is authentic.
+    pub fn pedigree_of(&self, decree: &Decree) -> Vec<Decree> {
+        let issuing = |(label, certificate): (Label, Digest)| {
+            let issues_it = |it: &&Decree| matches!(&it.act, Act::Issue { label: named, certificate: digest, .. } if (named, digest) == (&label, &certificate));
+            self.decrees.iter().find(issues_it).cloned()
+        };
+        self.ancestry(&decree.by, Digest::of(&decree.certificate))
+            .into_iter()
+            .rev()
+            .filter_map(issuing)
+            .collect()
+    }
+
     /// Whether it has the appointment with this id, and that stands.
     pub fn has_standing(&self, appointment: Digest) -> bool {
         self.machines.appointments.get(&appointment).is_some_and(|it| self.stands(&appointment, it))
