@@ -85,9 +85,7 @@ def undo_a_mistake(archive: Archive) -> None:
     assert_holds(lab, archive.recover(tenant.name, tenant.name), "good", "bad")
     with pytest.raises(redis.AuthenticationError):
         lab.redis(tenant, retry=None).ping()
-    assert "Erased 2 points" in archive.command(
-        "archive", "forget", tenant.name, "--yes", "--id", first["id"]
-    )
+    assert "Erased 2 points" in archive.command("archive", "forget", tenant.name, "--yes", "--id", first["id"])
     assert "no point of a tenant named" in archive.failure("archive", "list", tenant.name)
 
 
