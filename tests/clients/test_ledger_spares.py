@@ -152,7 +152,7 @@ def test_an_upgrade_is_not_finished_until_a_machine_with_no_warrant_has_one(tmp_
         succeeds(tmp_path, "upgrade", "finish")
         flags = [f"--bundle={spare}", f"--platform-key={spare.with_name('platform.key')}", "--disk=twin"]
         with (log := tmp_path / "twin.log").open("w") as out:
-            command = [KEELBOX, "ledger", *flags, "--peers=127.0.3.1:7400"]
+            command = [str(KEELBOX), "ledger", *flags, "--peers=127.0.3.1:7400"]
             twin = subprocess.Popen(command, cwd=tmp_path, stderr=out)
         try:
             assert within(10, lambda: "no standing operator" in log.read_text()), "the twin is let in"
