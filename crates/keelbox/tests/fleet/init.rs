@@ -154,7 +154,7 @@ fn only_a_fleet_that_cannot_have_data_is_to_be_formatted() {
     let formats = |out: &str| {
         let said = init(out).ok();
         assert_ne!(said.contains("format-ledger"), said.contains("Format nothing"), "{said}");
-        assert!(out != "empty" || said.contains("format each new replica's disk"), "{said}");
+        assert!(out != "empty" || said.contains("run this again with --new-ledger"), "{said}");
         assert!(out != "live" || !said.contains("rebuilding"), "{said}");
         said.contains("format-ledger")
     };
