@@ -213,8 +213,8 @@ impl Admin {
         let owners = BTreeSet::from_iter(heads.iter().map(|head| Place::from(&head.descriptor().owner)));
         let weights =
             Vec::from_iter(owners.iter().map(|it| self.bytes_at(it, Order::Uncopied(host.clone()))));
-        let mut remaining = Remaining::default();
-        remaining.uncopied_bytes = join_all(weights).await.into_iter().flatten().fold(0, u64::saturating_add);
+        let uncopied_bytes = join_all(weights).await.into_iter().flatten().fold(0, u64::saturating_add);
+        let mut remaining = Remaining { uncopied_bytes, ..Remaining::default() };
         for descriptor in heads.iter().map(Head::descriptor) {
             *match () {
                 () if descriptor.owner.host == *host => &mut remaining.owned,
