@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from fleet import KEELBOX
+from fleet import KEELBOX, Tenant
 from lab import Lab, Labs, via
 from operating import create
 from s3 import Store
@@ -248,3 +248,26 @@ def test_no_total_from_before_an_upgrades_end_falls_after_it(tmp_path: Path) -> 
         succeeds(tmp_path, "upgrade", "finish")
         nodes[int(tenant.host.removeprefix("host-")) - 3].kill()
         assert requests("second") == before
+
+
+@pytest.mark.bug("B1800")
+def test_clones_are_made_and_billed_on_both_sides_of_an_upgrades_end(tmp_path: Path) -> None:
+    shutil.unpack_archive(Path(__file__).parent / "upgrades/0.8.0.tar.xz", tmp_path)
+
+    def clone() -> None:
+        made = json.loads(succeeds(tmp_path, "tenant", "clone", source.name, "--as=copy", "--json"))
+        assert fleet.redis(Tenant(**made)).get("key") == b"value"
+
+    def bills() -> list[bool]:
+        tenants = json.loads(succeeds(tmp_path, "usage", "--json"))["tenants"]
+        return [it["deleted"] for it in tenants if it["name"] == "copy"]
+
+    with started(tmp_path, None):
+        source = (fleet := settled(tmp_path, tenants=2)).tenants[1]
+        fleet.redis(source).set("key", "value")
+        clone()
+        assert bills() == [False]
+        succeeds(tmp_path, "tenant", "delete", "copy", "--yes", "--skip-archive")
+        succeeds(tmp_path, "upgrade", "finish")
+        clone()
+        assert bills() == [True, False]

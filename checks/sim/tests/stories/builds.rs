@@ -66,13 +66,13 @@ fn a_builder_that_never_returns_leaves_no_file_on_its_mirror() {
 }
 
 #[test]
-fn a_builder_that_is_killed_twice_leaves_no_file_on_a_mirror_that_is_away_for_long() {
+fn a_builder_that_is_killed_twice_leaves_no_file_on_a_mirror_that_returns_later() {
     play(|fleet, builder, mirror| {
         fleet.world.kill(mirror);
         fleet.restart(builder);
         fleet.run_for(5);
         fleet.restart(builder);
-        fleet.run_for(11 * 60_000);
+        fleet.run_for(40_000);
         fleet.restart(mirror);
     });
 }

@@ -189,3 +189,45 @@ fn a_resend_is_published_if_the_fences_show_that_its_generation_reached_its_slot
     assert_eq!(answers[..2], [PUBLISHED, Answer::Behind(writer.head)]);
     assert_eq!(why(&answers[2]), Some(Rejection::SlotTaken));
 }
+
+fn through_a_snapshot(state: &State) -> State {
+    postcard::from_bytes::<Stored>(&postcard::to_stdvec(&state.stored).unwrap()).unwrap().into()
+}
+
+/// B1515.
+#[test]
+fn an_abandoned_build_is_never_created_and_a_forcing_forgets_only_the_others() {
+    use keelbox_ledger_client::Build;
+
+    let (mut state, run) = (State::default(), Default::default());
+    let builds = ["made", "abandoned", "begun"].map(|name| writer(name, "h").head.fence);
+    let [made, abandoned, begun] = builds.each_ref().map(Record::tenant);
+    let mut writes = Vec::from([made, abandoned, begun].map(|id| Write::Reserve(id, run)));
+    writes.extend([Write::Create(builds[0].clone(), None), Write::Abandon(made), Write::Abandon(abandoned)]);
+    writes.extend([made, abandoned].map(|id| Write::Reserve(id, run)));
+    state.apply(&Command { writes, level: Level::NINE, ..command([]) });
+
+    let mut state = through_a_snapshot(&state);
+    let states = |state: &State| [made, abandoned, begun].map(|id| state.stored.builds.get(id));
+    assert_eq!(states(&state), [None, Some(Build::Abandoned), Some(Build::Begun(run))]);
+    let forcing = Forcing { id: Default::default(), lost: Default::default(), time: Default::default() };
+    state.apply(&Command { forcings: vec![forcing], ..command([]) });
+    assert_eq!(states(&state), [None, Some(Build::Abandoned), None]);
+    assert!(state.chain(made).is_some());
+    assert_eq!(why(&append(&mut state, [builds[1].clone()])[0]), Some(Rejection::Abandoned));
+}
+
+/// B1800.
+#[test]
+fn the_tenants_whose_names_are_used_again_are_listed_in_pages() {
+    let mut state = State::default();
+    let ids = ["b", "a", "b", "a", "b"].map(|name| {
+        let mut tenant = created(&mut state, name, "h");
+        assert_eq!(append(&mut state, [tenant.fence(FenceKind::Tombstone, |_| ())]), [PUBLISHED]);
+        tenant.head.tenant()
+    });
+    for state in [&state, &through_a_snapshot(&state)] {
+        let after = |id| Vec::from_iter(state.forerunners(id).map(Head::tenant));
+        assert_eq!((after(None), after(Some(ids[0]))), (ids[..3].to_vec(), ids[1..3].to_vec()));
+    }
+}
