@@ -63,13 +63,8 @@ def test_no_name_is_denied_or_given_away_until_every_host_is_heard_after_a_known
     create(lab, "last", "--host", "host-1")
 
 
-@pytest.mark.parametrize(
-    "is_twice",
-    [
-        pytest.param(False, marks=pytest.mark.bug("B1515")),
-        pytest.param(True, marks=pytest.mark.bug("B1515", open="the files stay")),
-    ],
-)
+@pytest.mark.bug("B1515")
+@pytest.mark.parametrize("is_twice", [False, True])
 def test_a_clone_whose_host_is_killed_leaves_no_files(labs: Labs, is_twice: bool) -> None:
     lab = labs.start("--copies=2", hosts=2, tenants=0)
     lab.stop("host-1")
@@ -91,7 +86,7 @@ def test_a_clone_whose_host_is_killed_leaves_no_files(labs: Labs, is_twice: bool
             time.sleep(2)
             lab.kill("host-0")
     lab.start("host-0", "host-1")
-    assert within(10 if is_twice else 60, lambda: not any(files())), "the files stay"
+    assert within(60, lambda: not any(files())), "the files stay"
     lab.admin(*order)
 
 

@@ -4,6 +4,7 @@ use std::{env, process::ExitCode, thread};
 
 use keelbox_model::{
     Search,
+    builds::{self, Building},
     chain::{self, Chain},
     early::Early,
     eras::{self, Eras},
@@ -24,6 +25,7 @@ use keelbox_model::{
 };
 
 const MODELS: &[&str] = &[
+    "builds",
     "chain",
     "early",
     "eras",
@@ -54,6 +56,12 @@ fn main() -> ExitCode {
     };
     for model in models {
         match model.as_str() {
+            "builds" => {
+                for rewind in [None, Some(builds::Rewind::Forced), Some(builds::Rewind::Unnoticed)] {
+                    let model = Building { rewind, flaw: None };
+                    report(format!("{model:?}"), search(model, threads));
+                }
+            }
             "chain" => {
                 for (clones, writes, reads, cleanings, uploads) in
                     [(2, 2, 1, 0, 0), (1, 2, 1, 1, 1), (1, 3, 2, 1, 0)]
