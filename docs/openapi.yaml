@@ -93,7 +93,7 @@ paths:
               required: []
               additionalProperties: false
               properties:
-                skip_archive: {type: boolean, description: Do not wait until a running archiver has stored its last writes}
+                skip_archive: {type: boolean, description: Do not wait until every archive has stored its last writes}
       responses:
         "200":
           description: It is deleted, now or earlier
@@ -528,7 +528,7 @@ components:
         archive_lag_seconds: {$ref: "#/components/schemas/CountIfKnown"}
     Status:
       type: object
-      required: [complete, tenants, hosts, revoked_hosts, ledger, cells, cells_forming, archive_unread_seconds, leftovers, refusals, level, nodes, unheard_hosts]
+      required: [complete, tenants, hosts, revoked_hosts, ledger, cells, cells_forming, archives, archive_unread_seconds, leftovers, refusals, level, nodes, unheard_hosts]
       properties:
         complete: {type: boolean, description: "False if a ledger group did not answer, so that tenants may be missing"}
         tenants: {type: array, items: {$ref: "#/components/schemas/Tenant"}}
@@ -538,7 +538,8 @@ components:
         cells_forming: {type: boolean}
         revoked_hosts: {type: array, items: {type: string}}
         unheard_hosts: {type: array, items: {type: string}, description: The hosts that a ledger which may have lost records waits for}
-        archive_unread_seconds: {type: [integer, "null"], description: "Since an archiver last read the archive, if it has missed three rounds. The hosts' lags then hold only if the archive has lost nothing since"}
+        archives: {$ref: "#/components/schemas/Objects", description: "Each registered archive's id and URL, and whether it is behind"}
+        archive_unread_seconds: {type: [integer, "null"], description: "Since an archiver last read some archive, if it has missed three rounds. The hosts' lags then hold only if the archive has lost nothing since"}
         leftovers: {$ref: "#/components/schemas/Objects", description: What hosts keep until nobody can need it}
         refusals: {type: object, description: "The nodes that refuse the caller, each with its cause"}
         level: {$ref: "#/components/schemas/CountIfKnown"}

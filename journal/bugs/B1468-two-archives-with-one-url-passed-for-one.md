@@ -14,24 +14,24 @@ The fleet knew an archive by its URL alone.
 
 ## Fix
 
-From level 8 on, an archiver gives a new archive a salt of 16 random bytes. The fleet knows it by that and its URL. The salt is in the root, without which no command opens the archive, and an archiver exits if it changes.
+The fleet knows an archive by a random id in its root, and not by its URL. An archive from before level 8 gets one at its first round. Two copies start with one id, and the first that is found behind the other takes a new one. [The design](../archives-in-the-ledger.md) has its own page.
 
 ## Test
 
 `pytest tests/clients -k B1468`.
 
+One test asked that an archive pass for current though a copy of it had newer points. That is byte for byte a put-back, so the test was turned round: the copy is not current until it has a new id and a whole round.
+
 ## Cost
 
-Format 2 of the root, which 0.7.0 cannot read. An archiver must hear the fleet's level before it makes an archive. Two archives from before level 8 with one URL still pass for one.
-
-## Still open
-
-An archive is called put back once a copy of it at the same URL is ahead. Its objects are those of a real put-back, so only something outside them can tell the two apart. Its test is expected to fail.
+Formats 2 and 3 of the root. After a put-back, the operator must retire the old id.
 
 ## What failed
 
-At first old archives got a salt too. The model that tried to break the fix put one back to before its salt, and it passed for current.
+At first old archives got a salt too. The model that tried to break the fix put one back to before its salt, and it passed for current. Such archives now share the first id zero, so one without an id is not current once any of them is registered.
 
 The salt was then an object of its own. A put-back archive passed for current if that was lost or damaged, and an archiver went on under its old name in an archive of 0.7.0 that was mounted over its own.
 
-Judging an archive by the others at its URL lost by reasoning. Their manifests' numbers have nothing to do with its own, so that is the first bug again. An older archive that is mounted in another's place is read as it would be at any other URL.
+Judging an archive by the others at its URL lost by reasoning. Their manifests' numbers have nothing to do with its own, so that is the first bug again.
+
+Release 0.8.0 mixed the salt with the URL. That left copies at one URL as one archive, and made a copy at another URL a stranger ([B1830](B1830-an-old-copy-passed-for-current-at-another-url.md)).

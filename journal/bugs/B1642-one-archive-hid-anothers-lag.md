@@ -16,14 +16,12 @@ A host kept one mark for each tenant, from whichever archiver had the newest.
 
 It also keeps, for each running archiver that is behind on a tenant, since when that has made no headway. The lag is the longest of all.
 
+That missed an archiver which could not even read its archive, and so told the hosts nothing. `status` now lists each archive in [the ledger's register](../archives-in-the-ledger.md), and calls it behind once it has missed three whole rounds. With several archives it never says that they have every write, only how old the oldest whole round is.
+
 ## Test
 
 `pytest tests/clients -k B1642`.
 
 ## Cost
 
-That count begins at the round that failed, so it can be low by one interval. An archive whose archiver has ended does not count while another runs, since nothing tells that from an archive which has been given up.
-
-## Still open
-
-An archiver that cannot even read its archive tells the hosts nothing, so another still hides it. A test that is expected to fail shows that.
+The hosts' count begins at the round that failed, so it can be low by one interval. The alerts still go by that count, so only `status` shows an unreadable archive beside a healthy one.

@@ -14,7 +14,7 @@ It went only by the archive. B833 was the same mistake in `archive recover`.
 
 ## Fix
 
-Without `--at` it fails if this fleet has deleted the archived tenant, and has given its name to another.
+It fails if this fleet has given the name to another tenant, unless `--id` chooses the earlier one. At first `--at` waived that, which was [B1800](B1800-a-name-meant-an-earlier-customer.md).
 
 ## Test
 
@@ -22,4 +22,4 @@ Without `--at` it fails if this fleet has deleted the archived tenant, and has g
 
 ## Cost
 
-Such a recovery needs the ledger group of the source's name. Below level 8, the archive must have noted the deletion.
+Such a recovery needs the ledger group of the source's name.

@@ -14,12 +14,14 @@ The round goes on from Monday's manifest, and lowers the ledger's number. Tuesda
 
 ## Fix
 
-None has been tried. The mending manifest could be numbered above the ledger's, or the ledger could keep each manifest's digest. Run an archiver after every put-back.
+The ledger's numbers only rise. An archive that is below one takes a new id before it is written to, so Tuesday's copy is still judged by Wednesday's number. [The design](../archives-in-the-ledger.md) has its own page.
+
+Wednesday's own copy has reached that number, though the archive has gone on under the new id. So a new id also makes every older id of the archive owe a whole round.
 
 ## Test
 
-`pytest tests/clients -k B1648` is expected to fail.
+`pytest tests/clients -k B1648`, and every short history in `crates/ledger-client/src/archive_register/tests.rs`.
 
 ## Cost
 
-None, since nothing was changed.
+After a put-back, deletions fail until the operator retires the old id.

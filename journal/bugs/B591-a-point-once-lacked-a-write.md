@@ -49,3 +49,9 @@ After a step back, the lag is too high by up to the step.
 ## A second opinion
 
 A reviewing model tried to refute the limit for points that are already signed, and could not.
+
+## A limit
+
+One more try at refuting it: a recovery could pass over points whose `time` is later than a later point's, since that shows a step. But the step shows only once a later point exists, and the operator may mean the first passing of that time, for which the point is right. So it stands. [The manual](../../docs/internals/archive.md#recovering-a-tenant) states it, and a test asserts that such a point keeps its time and lacks the later write.
+
+The first sighting was never traced. If `test_every_point_is_a_true_state_whatever_is_killed` fails again with no step of the clock, this is open again.

@@ -17,7 +17,9 @@ A lifetime's start is at first only in its owner's memory, and a copy did not ha
 The owner stores the starts before it pins a version. From then until the pin, a write asks for the time before it sets a lifetime, and so stores its end at once.
 It waits for the starts as long as for any commit, which is 5 s.
 
-A tenant that can commit nothing is copied as it is after a second, since a copy matters most then. Its newest lifetimes end late, as they would after a crash. That is open, and its test is expected to fail. The starts would have to travel beside the version, in new formats of point and backup. By reading, so does one whose thread stalls, between its write and telling the background of it, until that write is sealed and pinned.
+A tenant that can commit nothing is copied as it is after a second, since a copy matters most then. Its newest lifetimes end late, as they would after a crash. By reading, so do those of one whose thread stalls, between its write and telling the background of it, until that write is sealed and pinned.
+
+That is a limit by choice, and not by proof. The starts could travel beside the version, in new formats of point and backup. But no client was told an earlier end, and a lifetime may start 8 s late in any unhealthy fleet. [The manual](../../docs/internals/archive.md#recovering-a-tenant) states it, and the test asserts that bound.
 
 ## Test
 

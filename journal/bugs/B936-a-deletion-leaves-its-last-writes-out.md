@@ -14,11 +14,11 @@ A tenant was written to and deleted between two rounds. It was recovered without
 
 ## Fix
 
-A running archiver tells each group of the ledger so every 2 s, and asks every host twice a second whether a deletion waits for it. If the ledger knows of one, `tenant delete` has the owner hold the tenant's writes, and the archiver makes a point at once. [The design](../archives-in-the-ledger.md) has its own page.
+An archive's first round registers it in the ledger, and only an operator's `archive retire` ends that. `tenant delete` has the owner hold the tenant's writes until every registered archive has them. A running archiver makes that point at once, and with `--archive URL` the command makes it itself. [The design](../archives-in-the-ledger.md) has its own page.
 The tombstone is sent only when the archive has the head, and it names that generation, so a failover in between starts the wait again. The hold lapses 10 s after the command last asked, so a deletion that is killed leaves nothing to undo.
-If the archiver runs and cannot store the point, the deletion fails, unless it has `--skip-archive`. So does that of a tenant which no host serves, unless the archive has the ledger's head. That head is barred first, since its owner may only be out of the operator's reach.
+If some archive does not store the point, the deletion fails, unless it has `--skip-archive`. So does that of a tenant which no host serves, unless the archive has the ledger's head. That head is barred first, since its owner may only be out of the operator's reach.
 
-Below level 8 it fails while a host remembers any archiver, and the owner has not heard that its head is stored. An owner of this release then holds the writes, and is asked again. A running archiver calls on each host that starts and then makes two rounds, and a deletion that hears of none asks again after 2 s.
+A recovery of a deleted tenant compares its newest point with the tombstone's version, and needs `--at` if they differ.
 
 ## Test
 
@@ -26,9 +26,7 @@ Below level 8 it fails while a host remembers any archiver, and the owner has no
 
 ## Cost
 
-Beside a running archiver each deletion waits for a round, and the first after an archiver's end waits 10 s. A deletion that fails has held the tenant's writes meanwhile. A lost cell's tenants need `--skip-archive`.
-With no running archiver, a deletion still gives up the writes since the last point.
-Below level 8, a deletion in a fleet with no archiver takes 2 s more.
+Each deletion waits for a round, and one that fails has held the tenant's writes meanwhile. Whoever ends archiving must retire the archive. A script that ran `archive run --once` and then `tenant delete` now needs `--archive URL`. A lost cell's tenants need `--skip-archive`.
 
 ## What failed
 
@@ -42,10 +40,4 @@ The third fix at first went by the ledger alone, and so dropped an archiver that
 
 The call on a starting host at first brought no round, so that host counted its lag from the call. And a waiting deletion went ahead as the level rose, before the archiver had entered the ledger. It now gives that 10 s.
 
-## Still open
-
-All of it is below level 8. An owner that runs 0.7.0 holds no writes, so one that comes between the last look and the tombstone is left out. So is one that comes while the command is paused past its hold (B1640).
-
-Hosts that have all restarted since the last round know of no archiver that runs 0.7.0 or `--once`. That has a test that is expected to fail. A mark on each host's disk would miss the likeliest restart, the one that leaves 0.7.0, and was not built.
-
-A round to another archive counts for the running one. By reading, a deletion that begins in the moment between the level's rise and the archiver's hearing of it does not wait.
+All of those counted an archiver only while it kept calling, so one that had ended, or ran from a timer, was not waited for. Release 0.8.0 has that gap, and so has a fleet until its upgrade from that is finished.

@@ -63,3 +63,12 @@ class Archive:
 
     def recover(self, name: str, new: str, *flags: str) -> Tenant:
         return tenant_in(self.command("tenant", "recover", name, "--as", new, "--json", *flags))
+
+    def delete(self, name: str) -> None:
+        """With no archiver running."""
+        ran = self.lab.operate("tenant", "delete", name, "--yes", "--archive", self.url, env=self.variables)
+        assert ran.returncode == 0, ran.stdout + ran.stderr
+
+
+def registered(lab: Lab) -> dict[str, Any]:
+    return {it["id"]: it for it in lab.status()["archives"]}

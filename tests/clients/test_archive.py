@@ -81,11 +81,12 @@ def undo_a_mistake(archive: Archive) -> None:
     assert first["time"] in archive.failure("tenant", "recover", tenant.name, "--at", too_early, "--as=early")
     assert "already exists" in archive.failure("tenant", "recover", tenant.name, "--as=old")
 
-    lab.admin("tenant", "delete", tenant.name, "--yes")
+    archive.delete(tenant.name)
     assert_holds(lab, archive.recover(tenant.name, tenant.name), "good", "bad")
     with pytest.raises(redis.AuthenticationError):
         lab.redis(tenant, retry=None).ping()
-    assert "Erased 2 points" in archive.command("archive", "forget", tenant.name, "--yes", "--id", first["id"])
+    erased = f"Erased {len(archive.listed(tenant.name))} points"
+    assert erased in archive.command("archive", "forget", tenant.name, "--yes", "--id", first["id"])
     assert "no point of a tenant named" in archive.failure("archive", "list", tenant.name)
 
 
@@ -239,7 +240,7 @@ def test_old_points_and_deleted_tenants_go_and_give_their_space_back(labs: Labs)
     for number in range(3):
         lab.redis(busy).set("key", number)
         archive.once("--shards=1")
-    lab.admin("tenant", "delete", deleted.name, "--yes")
+    lab.admin("tenant", "delete", deleted.name, "--yes", "--skip-archive")
     archive.once()
     assert [bool(it["deleted"]) for it in archive.listed()] == [False, False, True]
     assert "keeps 30days, and keeping 1s erases" in archive.failure("archive", "run", "--keep=1s")
@@ -271,7 +272,7 @@ def test_a_tenant_is_forgotten_beside_a_busy_archiver(labs: Labs) -> None:
     archive.once("--shards=1")
     key = bytes.fromhex(json.loads(lab.admin("tenant", "show", gone.name, "--json"))["public_key"])
     assert any(key in path.read_bytes() for path in objects(archive.folder))
-    lab.admin("tenant", "delete", gone.name, "--yes")
+    lab.admin("tenant", "delete", gone.name, "--yes", "--skip-archive")
     archiver = archive.start("--every=10ms")
     eventually("it makes points", lambda: len(archive.listed(busy.name)) > 3)
     archive.command("archive", "forget", gone.name, "--yes")
@@ -342,11 +343,11 @@ def test_a_lost_hosts_tenant_comes_back_under_a_name_that_was_deleted(labs: Labs
     archive.once()
     command = ["archive", "recover", "--of-hosts", lab.owner(tenant), "--suffix", "-new", "--out"]
     assert "Recovered 1 tenant." in archive.command(*command, first := labs.folder / "first.json")
-    lab.admin("tenant", "delete", f"{tenant.name}-new", "--yes")
+    lab.admin("tenant", "delete", f"{tenant.name}-new", "--yes", "--skip-archive")
     assert "name a new file" in archive.failure(*command, first)
     assert "Recovered 1 tenant." in archive.command(*command, second := labs.folder / "second.json")
     assert lab.insist(tenant_in(json.loads(second.read_text())["tenants"][0]), "GET", "word") == b"good"
-    lab.admin("tenant", "delete", tenant.name, "--yes")
+    lab.admin("tenant", "delete", tenant.name, "--yes", "--skip-archive")
     whole = archive.attempt("archive", "recover", "--out", labs.folder / "third.json")
     assert whole.returncode == 0 and f"{tenant.name} is left out" in whole.stderr
 

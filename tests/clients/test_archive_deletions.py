@@ -1,4 +1,4 @@
-"""A deletion waits until a running archiver has the tenant's last writes."""
+"""A deletion waits until every archive has the tenant's last writes."""
 
 import json
 import shutil
@@ -8,19 +8,19 @@ import subprocess
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, closing, contextmanager, suppress
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 
 import pytest
 import redis
-from archives import Archive, tenant_in
+from archives import Archive, registered, tenant_in
 from fleet import KEELBOX, Fleet
 from lab import Labs
 from proxy import Proxy
 from test_api import checked, serve
 from test_archive_outages import FullBucket
-from test_upgrade import HOUR, MADE_AT, keelbox, settled, started, succeeds
-from waiting import within
+from test_upgrade import keelbox, settled, started, succeeds
+from waiting import eventually, within
 
 pytestmark = pytest.mark.bug("B936")
 
@@ -85,21 +85,39 @@ def test_a_tenant_that_the_archiver_cannot_store_stays_unless_that_is_waived(
         lab.admin("tenant", "delete", tenant.name, "--yes", "--skip-archive")
 
 
-def test_an_archiver_that_has_ended_stops_no_deletion(labs: Labs) -> None:
-    archiver = (archive := Archive.beside(lab := labs.start(hosts=1))).start()
-    await_first_point(archive)
-    archiver.kill()
+@pytest.mark.parametrize("way", ["url", "retire", "skip"])
+def test_an_archive_with_no_archiver_stops_a_deletion_until_the_operator_chooses(
+    labs: Labs, way: str
+) -> None:
+    (archive := Archive.beside(lab := labs.start(hosts=1))).once()
     lab.insist(tenant := lab.tenants[0], "SET", "key", "last")
-    assert "Deleted" in lab.admin("tenant", "delete", tenant.name, "--yes")
+    lab.kill(*lab.nodes)
+    lab.start(*lab.nodes)
+    lab.insist(tenant, "GET", "key")
+    ran = lab.operate("tenant", "delete", tenant.name, "--yes", "--timeout=2s")
+    assert ran.returncode == 1, "it goes ahead"
+    [known] = registered(lab)
+    assert all(it in ran.stderr for it in [known, "--archive URL", "archive retire", "--skip-archive"])
+    if way == "url":
+        archive.delete(tenant.name)
+        assert lab.insist(archive.recover(tenant.name, "back"), "GET", "key") == b"last"
+        return
+    if way == "retire":
+        lab.admin("archive", "retire", known)
+    lab.admin("tenant", "delete", tenant.name, "--yes", *(["--skip-archive"] if way == "skip" else []))
+    assert "lacks what it had" in archive.failure("tenant", "recover", tenant.name, "--as=back")
+    assert lab.insist(archive.recover(tenant.name, "back", "--at=now"), "EXISTS", "key") == 0
 
 
 def test_a_deletion_does_not_take_another_archives_word(labs: Labs) -> None:
     (archive := Archive.beside(lab := labs.start(hosts=1))).start()
     await_first_point(archive)
+    (other := Archive(lab, f"{labs.folder}/other")).once()
     lab.insist(tenant := lab.tenants[0], "SET", "key", "last")
-    Archive(lab, f"{labs.folder}/other").once()
-    lab.admin("tenant", "delete", tenant.name, "--yes")
-    assert lab.insist(archive.recover(tenant.name, "back"), "GET", "key") == b"last"
+    assert other.url in lab.operate("tenant", "delete", tenant.name, "--yes", "--timeout=3s").stderr
+    other.delete(tenant.name)
+    for number, source in enumerate([archive, other]):
+        assert lab.insist(source.recover(tenant.name, f"back{number}"), "GET", "key") == b"last"
 
 
 def test_a_deletion_lets_the_archiver_find_a_host_that_has_just_started(labs: Labs) -> None:
@@ -162,8 +180,12 @@ def test_a_deletion_does_not_go_by_a_point_that_the_archive_has_since_lost(labs:
     lab.insist(tenant := lab.tenants[0], "SET", "key", "last")
     archive.start()
     assert within(60, lambda: "has every write" in lab.admin("status"))
+    [before] = registered(lab)
     archive.folder.rename(labs.folder / "later")
     earlier.rename(archive.folder)
+    assert before in lab.operate("tenant", "delete", tenant.name, "--yes", "--timeout=4s").stderr
+    eventually("it has a new id", lambda: len(registered(lab)) == 2)
+    lab.admin("archive", "retire", before)
     lab.admin("tenant", "delete", tenant.name, "--yes")
     assert lab.insist(archive.recover(tenant.name, "back"), "GET", "key") == b"last"
 
@@ -280,7 +302,6 @@ def test_a_deletion_waits_for_an_archiver_that_cannot_open_its_archive(labs: Lab
         archive.variables["AWS_ENDPOINT_URL"] = f"http://127.0.0.1:{silent.getsockname()[1]}"
         archive.start()
         labs.enter_context(silent.accept()[0])
-        time.sleep(5)
     else:
         bucket.is_full = True
         # As its unit would.

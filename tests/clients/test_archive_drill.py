@@ -103,10 +103,11 @@ def test_an_archive_of_format_1_comes_back_in_a_new_fleet(labs: Labs) -> None:
     assert "is whole: 5 tenants" in archive.command("archive", "verify")
 
 
-def test_an_archive_with_a_root_of_format_2_is_whole(labs: Labs) -> None:
-    unpack(ROOT / "crates/archive/golden/archive-2.tar.xz", labs.folder)
+@pytest.mark.parametrize(("version", "points"), [(2, "1 point"), (3, "2 points")])
+def test_an_archive_with_a_later_root_is_whole(labs: Labs, version: int, points: str) -> None:
+    unpack(ROOT / f"crates/archive/golden/archive-{version}.tar.xz", labs.folder)
     said = subprocess.check_output([KEELBOX, "archive", "verify", f"--from={labs.folder}/archive"])
-    assert b"is whole: 1 tenant, 1 point" in said
+    assert f"is whole: 1 tenant, {points}".encode() in said
 
 
 def test_a_lost_fleet_comes_back_though_the_command_is_killed(labs: Labs) -> None:
@@ -115,7 +116,7 @@ def test_a_lost_fleet_comes_back_though_the_command_is_killed(labs: Labs) -> Non
         old.insist(tenant, "SET", "name", tenant.name)
     archive.once()
     old.admin("tenant", "set-quota", "t00000", "3MiB")
-    old.admin("tenant", "delete", "t00099", "--yes")
+    old.admin("tenant", "delete", "t00099", "--yes", "--skip-archive")
     archive.once()
     old.kill(*old.nodes)
 

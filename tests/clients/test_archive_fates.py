@@ -30,7 +30,7 @@ def test_a_lost_fleets_tenant_is_kept_until_its_successor_has_a_point(labs: Labs
 @pytest.mark.bug("B1061")
 def test_a_deletion_is_noted_though_the_names_next_tenant_has_no_point(labs: Labs) -> None:
     (archive := Archive.beside(lab := labs.start(hosts=1))).once()
-    lab.admin("tenant", "delete", name := lab.tenants[0].name, "--yes")
+    lab.admin("tenant", "delete", name := lab.tenants[0].name, "--yes", "--skip-archive")
     lab.admin("tenant", "create", name)
     lab.kill(*lab.hosts)
     archive.start("--every=100ms")
@@ -43,7 +43,7 @@ def test_a_deletion_is_noted_though_the_names_next_tenant_has_no_point(labs: Lab
 def test_a_recovery_at_a_time_does_not_guess_who_had_a_name(labs: Labs) -> None:
     (archive := Archive.beside(lab := labs.start(hosts=1))).once()
     [point] = archive.listed(name := lab.tenants[0].name)
-    lab.admin("tenant", "delete", name, "--yes")
+    lab.admin("tenant", "delete", name, "--yes", "--skip-archive")
     lab.admin("tenant", "create", name)
     time.sleep(2)
     at = now()
@@ -161,7 +161,7 @@ def test_a_recovery_at_a_time_leaves_out_the_tenants_that_came_later(labs: Labs)
     time.sleep(2)
     at = now()
     time.sleep(3)
-    lab.admin("tenant", "delete", tenant.name, "--yes")
+    lab.admin("tenant", "delete", tenant.name, "--yes", "--skip-archive")
     for name in tenant.name, "later":
         lab.admin("tenant", "create", name)
     archive.once()

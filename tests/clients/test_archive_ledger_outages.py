@@ -7,10 +7,9 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from archives import Archive
+from archives import Archive, registered
 from fleet import Tenant
 from lab import Lab, Labs
-from test_archive_deletions import await_first_point
 from waiting import eventually, within
 
 
@@ -19,23 +18,6 @@ def two_groups(labs: Labs) -> tuple[Lab, list[list[str]]]:
     lab = labs.start("--ledger-replicas=6", "--ledger-groups=2", hosts=1, tenants=8)
     first, second = ({name for name, _ in group["replicas"]} for group in lab.status()["ledger"])
     return lab, [sorted(first - second)[:2], sorted(second - first)[:2]]
-
-
-@pytest.mark.bug("B936")
-def test_an_outage_of_the_ledger_is_not_an_archivers_silence(labs: Labs) -> None:
-    archiver = (archive := Archive.beside(lab := labs.start(hosts=1))).start()
-    await_first_point(archive)
-    lab.insist(tenant := lab.tenants[0], "SET", "key", "last")
-    with ThreadPoolExecutor() as pool:
-        archiver.send_signal(signal.SIGSTOP)
-        deleted = pool.submit(lab.admin, "tenant", "delete", tenant.name, "--yes", "--timeout=90s")
-        time.sleep(1)
-        with lab.paused(*lab.replicas):
-            time.sleep(10)
-        within(3, deleted.done)
-        archiver.send_signal(signal.SIGCONT)
-        deleted.result()
-    assert lab.insist(archive.recover(tenant.name, "back"), "GET", "key") == b"last"
 
 
 @pytest.mark.bug("B936")
@@ -84,7 +66,8 @@ def test_a_number_that_waited_for_the_ledger_is_not_set_against_a_later_one(labs
     eventually("it has noted the deletion", lambda: any(it["deleted"] for it in archive.listed()))
     # The next round is the first in which the ledger answers.
     time.sleep(3)
-    archive.recover(tenant.name, "back")
+    archive.command("archive", "verify")
+    assert len(registered(lab)) == 1
 
 
 @pytest.mark.bug("B936")

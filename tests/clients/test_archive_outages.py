@@ -9,7 +9,7 @@ from email.message import Message
 from pathlib import Path
 
 import pytest
-from archives import Archive
+from archives import Archive, registered
 from lab import Labs
 from mock_bucket import Delay, MockBucket
 from waiting import eventually, within
@@ -112,7 +112,7 @@ def fill_packs(archive: Archive) -> dict[str, bytes]:
 def test_room_can_be_made_in_a_full_store(labs: Labs, way: str) -> None:
     bucket = LimitedBucket(labs, lab := labs.start(hosts=1, tenants=2))
     (gone, kept), values = lab.tenants, fill_packs(archive := bucket.client())
-    lab.admin("tenant", "delete", gone.name, "--yes")
+    lab.admin("tenant", "delete", gone.name, "--yes", "--skip-archive")
     archive.once()
     bucket.limit = bucket.size()
     lab.insist(kept, "SET", "last", values.setdefault("last", os.urandom(900_000)))
@@ -215,8 +215,11 @@ def test_an_archive_that_stores_nothing_is_not_hidden_by_another(labs: Labs) -> 
     bucket.is_full = True
     lab.insist(lab.tenants[0], "INCR", "n")
     assert within(30, lambda: archive_lag(stuck) >= 6), "it is hidden"
+    eventually("it is named", lambda: f"{stuck.url}: behind" in lab.admin("status"))
     bucket.is_full = False
-    eventually("it has caught up", lambda: "has every write" in lab.admin("status"))
+    eventually(
+        "it has caught up", lambda: archive_lag(stuck) == 0 and lab.admin("status").count(": current") == 2
+    )
 
 
 @pytest.mark.bug("B1643")
@@ -231,12 +234,17 @@ def test_the_lag_counts_an_idle_tenant_whose_points_are_gone(labs: Labs) -> None
     assert within(30, lambda: archive_lag(archive) >= 2), "it is said to be stored"
 
 
-@pytest.mark.bug("B1642", open="it is hidden")
+@pytest.mark.bug("B1642")
 def test_an_archive_that_cannot_be_read_is_not_hidden_by_another(labs: Labs) -> None:
     (stuck := Archive.beside(lab := labs.start(hosts=1))).start("--every=1s")
     eventually("it runs", lambda: "has every write" in lab.admin("status"))
     (stuck.folder / "keelbox-archive").unlink()
     Archive(lab, f"{labs.folder}/other").start("--every=1s")
-    time.sleep(3)
+    eventually("both are registered", lambda: len(registered(lab)) == 2)
     lab.insist(lab.tenants[0], "INCR", "n")
-    assert not within(60, lambda: "has every write" in lab.admin("status")), "it is hidden"
+
+    def is_named() -> bool:
+        assert "has every write" not in (said := lab.admin("status")), "it is hidden"
+        return "the archive: behind, since no archiver has read it" in said and "other: current" in said
+
+    eventually("it is named", is_named)

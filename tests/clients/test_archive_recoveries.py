@@ -68,7 +68,7 @@ def test_a_host_that_returns_does_not_undelete_its_tenant(labs: Labs) -> None:
     time.sleep(15)
     with lab.paused(deleted.host):
         time.sleep(4)
-        lab.admin("tenant", "delete", deleted.name, "--yes")
+        lab.admin("tenant", "delete", deleted.name, "--yes", "--skip-archive")
         lab.admin("tenant", "create", deleted.name, "--host", other)
         archive.once()
         noted = {it["id"]: it["deleted"] for it in archive.listed()}
@@ -90,6 +90,18 @@ def test_a_suspended_tenant_comes_back_suspended(labs: Labs) -> None:
     assert new.lab.insist(served, "DBSIZE") == 0
     with pytest.raises(redis.RedisError, match="suspended"):
         new.lab.redis(suspended, retry=None).dbsize()
+
+
+def test_a_copy_of_one_suspended_tenant_is_not_suspended(labs: Labs) -> None:
+    archive = Archive.beside(lab := labs.start(hosts=1))
+    lab.insist(tenant := lab.tenants[0], "SET", "key", "value")
+    lab.admin("tenant", "suspend", tenant.name)
+    archive.once()
+    clone = tenant_in(lab.admin("tenant", "clone", tenant.name, "--as=clone", "--json"))
+    for copy in clone, archive.recover(tenant.name, "back"):
+        assert lab.insist(copy, "GET", "key") == b"value"
+    with pytest.raises(redis.RedisError, match="suspended"):
+        lab.redis(tenant, retry=None).dbsize()
 
 
 @pytest.mark.bug("B840")
@@ -214,10 +226,10 @@ def test_a_name_whose_last_tenant_has_no_point_does_not_mean_the_one_before(
     lab.insist(first := lab.tenants[0], "SET", "key", "the first's")
     archive.once()
     [listed] = archive.listed()
-    lab.admin("tenant", "delete", first.name, "--yes")
+    lab.admin("tenant", "delete", first.name, "--yes", "--skip-archive")
     lab.admin("tenant", "create", first.name)
     if is_deleted:
-        lab.admin("tenant", "delete", first.name, "--yes")
+        lab.admin("tenant", "delete", first.name, "--yes", "--skip-archive")
     assert "has no point" in archive.failure("tenant", "recover", first.name, "--as=back")
     assert "has no point" in archive.failure("tenant", "recover", first.name, "--as=back", "--at=now")
     back = archive.recover(first.name, "back", "--at=now", "--id", listed["id"])

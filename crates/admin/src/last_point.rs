@@ -1,25 +1,22 @@
-//! Before a deletion, a running archiver gets the tenant's last writes.
+//! Before a deletion, every registered archive gets the tenant's last writes.
 //!
-//! The ledger says which archives have had one. It counts as ended only once a deletion has itself watched it stay silent, so
-//! no restart or pause of a node can hide it. One that cannot reach the ledger counts while the hosts hear it.
+//! Nothing tells an archiver that has ended from one that is late, so an archive counts until an operator retires it.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 
 use anyhow::Result;
 use futures::future::join_all;
 use keelbox_chain::Head;
 use keelbox_enclave::admin::{ArchiveReply, ArchiveRequest, Change, LastPoint, Mark};
-use keelbox_ledger_client::{ArchiveId, ArchiveNote};
-use tokio::time::{Instant, timeout};
+use keelbox_ledger_client::ArchiveId;
+use tokio::time::timeout;
 
-use crate::{Admin, ArchiveLink, Place, QUESTION};
+use crate::{Admin, ArchiveLink, Place, QUESTION, archiving::level8::Watch};
 
-/// An archiver that says nothing for this long has ended. It covers a restart.
-const SILENCE: Duration = Duration::from_secs(10);
 /// So many are asked if the owner cannot say.
 const OTHER_HOSTS: usize = 3;
 
-/// What a deletion does about writes that a running archiver has not stored.
+/// What a deletion does about writes that an archive lacks.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Unarchived {
     Await,
@@ -29,10 +26,9 @@ pub enum Unarchived {
 /// One deletion's wait, over all its tries.
 pub(crate) struct Vigil<'a> {
     admin: &'a Admin,
-    /// Each archive's last note, and since when that has been its last.
-    notes: BTreeMap<ArchiveId, (u64, Instant)>,
+    watch: Watch,
     links: BTreeMap<Place, ArchiveLink>,
-    /// What the running archivers were last asked to have, if there were any.
+    /// What the archives were last asked to have, if there were any.
     awaited: Option<Mark>,
 }
 
@@ -41,7 +37,7 @@ const NOT_SERVED: &str = "no host serves it, and the archive may lack its last w
 
 impl<'a> Vigil<'a> {
     pub fn new(admin: &'a Admin) -> Self {
-        Self { admin, notes: BTreeMap::new(), links: BTreeMap::new(), awaited: None }
+        Self { admin, watch: Watch::default(), links: BTreeMap::new(), awaited: None }
     }
 
     /// What to order once the wait is over. The hold may have lapsed by the time that it arrives.
@@ -49,7 +45,7 @@ impl<'a> Vigil<'a> {
         self.awaited.map_or(Change::Delete, Change::DeleteAt)
     }
 
-    /// Returns once each running archiver has all the writes of the generation of `head`, which takes no more for some
+    /// Returns once each archive has all the writes of the generation of `head`, which takes no more for some
     /// seconds. It follows the tenant to a new owner.
     pub async fn await_last_point(&mut self, head: &mut Head) -> Result<()> {
         let (admin, name, deadline) = (self.admin, head.descriptor().name.clone(), self.admin.deadline());
@@ -60,10 +56,11 @@ impl<'a> Vigil<'a> {
             }
             let Some(obstacle) = self.obstacle(head).await? else { return Ok(()) };
             let setback = format!(
-                "{name} is not deleted, since {obstacle}. To give them up, add --skip-archive, or `skip_archive` in the API"
+                "{name} is not deleted, since {obstacle}. To give those writes up, add --skip-archive, or `skip_archive` in the API"
             );
             deadline.retry_after(setback).await?;
             match self
+                .watch
                 .of_ledger(admin.any_head(&name))
                 .await?
                 .filter(|it| it.tenant() == head.tenant() && !it.is_deleted())
@@ -78,72 +75,62 @@ impl<'a> Vigil<'a> {
         }
     }
 
-    async fn obstacle(&mut self, head: &Head) -> Result<Option<&'static str>> {
-        let (admin, name) = (self.admin, &head.descriptor().name);
-        let group = admin.ledger.group_of(name);
-        let mut archives = self.running(group).await?;
-        let mut hosts = vec![Place::from(&head.descriptor().owner)];
-        let mut heard = self.ask(&hosts, &ArchiveRequest::Archivers).await;
-        if heard.is_empty() && !self.notes.is_empty() {
-            hosts = self.other_hosts(head).await;
-            heard = self.ask(&hosts, &ArchiveRequest::Archivers).await;
-        }
-        for reply in heard {
-            if let ArchiveReply::Archivers(more) = reply {
-                archives.extend(more);
+    /// The archives that must have the tenant, and what to say if one does not.
+    async fn archives(&mut self, head: &Head) -> Result<(Vec<ArchiveId>, String)> {
+        let (admin, group) = (self.admin, [self.admin.ledger.group_of(&head.descriptor().name)]);
+        let (registers, mut archives) =
+            tokio::try_join!(admin.archive_registers(&group), self.watch.running(admin, group[0]))?;
+        let Some(registers) = registers else {
+            // One that cannot reach the ledger counts while the hosts hear it.
+            for reply in self.ask_near(head, &ArchiveRequest::Archivers, self.watch.has_seen_any()).await {
+                if let ArchiveReply::Archivers(more) = reply {
+                    archives.extend(more);
+                }
             }
-        }
-        self.awaited = (!archives.is_empty()).then(|| Mark::new(head, head.version()));
-        let Some(mark) = self.awaited else {
-            return Ok(None);
+            return Ok((archives, NOT_STORED.into()));
         };
+        let register = &registers.merged;
+        archives.extend(register.archives.keys().filter(|id| !register.is_retired(**id)));
+        let unstored = format!(
+            "an archive has not stored its last writes. The fleet has {}. For each, run an archiver, or add --archive URL, \
+             or end it for good with `keelbox archive retire ID`",
+            registers.listed()
+        );
+        Ok((archives, if register.archives.is_empty() { NOT_STORED.into() } else { unstored }))
+    }
+
+    async fn obstacle(&mut self, head: &Head) -> Result<Option<String>> {
+        let (admin, name) = (self.admin, &head.descriptor().name);
+        let (group, (archives, unstored)) = (admin.ledger.group_of(name), self.archives(head).await?);
+        self.awaited = (!archives.is_empty()).then(|| Mark::new(head, head.version()));
+        let Some(mark) = self.awaited else { return Ok(None) };
         let request = ArchiveRequest::LastPoint { name: name.clone(), tenant: head.tenant(), mark, archives };
-        let replies = self.ask(&hosts, &request).await;
+        let replies = self.ask_near(head, &request, true).await;
         let any = |answer| {
             replies.iter().any(|reply| matches!(reply, ArchiveReply::LastPoint(it) if *it == answer))
         };
         if any(LastPoint::Stored) {
             return Ok(None);
         } else if any(LastPoint::Awaited) {
-            return Ok(Some(NOT_STORED));
+            return Ok(Some(unstored));
         } else if !any(LastPoint::Unserved { is_stored: true }) {
-            return Ok(Some(NOT_SERVED));
+            return Ok(Some(format!("{NOT_SERVED}. Or else {unstored}")));
         }
         // An owner that is only out of our reach could take more writes.
         admin.require_holders_heard(head).await?;
         admin.require_undisputed(head).await?;
         let frozen = admin.of_ledger(admin.ledger.bar(group, head.tenant(), head.generation())).await??;
-        Ok(frozen.is_some_and(|it| it.version() != head.version()).then_some(NOT_SERVED))
+        Ok(frozen.is_some_and(|it| it.version() != head.version()).then(|| NOT_SERVED.into()))
     }
 
-    /// A ledger that was slow to answer us may not have heard the archivers either, so their silence then counts afresh.
-    async fn of_ledger<T>(&mut self, question: impl Future<Output = T>) -> T {
-        let (asked_at, answer) = (Instant::now(), question.await);
-        if asked_at.elapsed() > QUESTION {
-            self.notes.values_mut().for_each(|(_, since)| *since = Instant::now());
+    /// The owner's reply, or if there is none those of some `others`.
+    async fn ask_near(&mut self, head: &Head, request: &ArchiveRequest, others: bool) -> Vec<ArchiveReply> {
+        let replies = self.ask(&[Place::from(&head.descriptor().owner)], request).await;
+        if replies.is_empty() && others {
+            self.ask(&self.other_hosts(head).await, request).await
+        } else {
+            replies
         }
-        answer
-    }
-
-    /// The archives whose archivers have not been seen to be silent. The ledger is told of the others, for later deletions.
-    async fn running(&mut self, group: usize) -> Result<Vec<ArchiveId>> {
-        let (admin, asked_at, mut running) = (self.admin, Instant::now(), Vec::new());
-        let book = self.of_ledger(admin.of_ledger(admin.ledger.archive_book(group))).await?;
-        for (archive, note) in book.attended() {
-            let since =
-                self.notes.get(&archive).filter(|it| it.0 == note).map_or_else(Instant::now, |it| it.1);
-            self.notes.insert(archive, (note, since));
-            if asked_at < since + SILENCE {
-                running.push(archive);
-            } else {
-                let _ = timeout(
-                    QUESTION,
-                    admin.ledger.note_archive(group, archive, ArchiveNote::Unattended(note)),
-                )
-                .await;
-            }
-        }
-        Ok(running)
     }
 
     async fn other_hosts(&self, head: &Head) -> Vec<Place> {

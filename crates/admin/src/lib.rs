@@ -44,7 +44,10 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
-pub use archiving::ArchiveLink;
+pub use archiving::{
+    ArchiveLink,
+    register::{ArchiveStatus, Registers},
+};
 pub use caller::for_caller;
 pub use code::{Code, Coded};
 pub use create::{Created, DEFAULT_QUOTA_BYTES, IdempotencyKey, NewTenant, Offers};

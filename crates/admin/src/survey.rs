@@ -117,7 +117,9 @@ pub struct Survey {
     pub cells: Vec<Cell>,
     /// Some host that answers has yet to tell this leader its place, as just after a restart, so the cells may be wrong.
     pub cells_forming: bool,
-    /// Since an archiver last read the archive, if that is overdue. What it has lost meanwhile is in no host's lag.
+    /// Those that are registered. None are before level 9.
+    pub archives: Vec<crate::ArchiveStatus>,
+    /// Since an archiver last read some archive, if that is overdue. What it has lost meanwhile is in no host's lag.
     pub archive_unread_seconds: Option<u64>,
     pub tenants: Vec<TenantStatus>,
     /// What hosts keep for lack of proof that nobody needs it.
@@ -142,11 +144,11 @@ impl Admin {
     /// Gives the ledger `patience` for each page of heads.
     async fn survey_within(&self, patience: Duration) -> Survey {
         let groups = join_all((0..self.ledger.groups()).map(|group| self.heads_in(group, patience)));
-        let (ledger, groups, heard, archive_unread) = tokio::join!(
+        let (ledger, groups, heard, (archives, archive_unread_seconds)) = tokio::join!(
             self.ledger.status(),
             groups,
             self.of_ledger_within(patience, self.hosts_and_book()),
-            self.archive_unread()
+            self.survey_archives()
         );
         let (groups, (heard, book)): (Vec<_>, _) =
             (groups.into_iter().map(Result::ok).collect(), heard.unwrap_or_default());
@@ -232,7 +234,8 @@ impl Admin {
             revoked_hosts: self.ledger.revoked().borrow().clone(),
             cells,
             cells_forming,
-            archive_unread_seconds: archive_unread.map(|it| it.as_secs()),
+            archives,
+            archive_unread_seconds,
             tenants,
             leftovers,
             refusals,

@@ -9,14 +9,22 @@ use std::{
 use futures::future::join_all;
 use keelbox_admin::{Admin, ArchiveLink};
 use keelbox_enclave::admin::{ArchiveReply, ArchiveRequest};
-use tokio::time::{sleep, timeout};
+use keelbox_ledger_client::ArchiveId;
+use tokio::{
+    sync::watch,
+    time::{sleep, timeout},
+};
 
 use crate::{fleet::QUESTION, format::Key};
 
 const PAUSE: Duration = Duration::from_millis(500);
 
 /// Keeps asking every host, and passes their answers on.
-pub(crate) async fn listen(admin: &Admin, archive: [u8; 16], hear: impl Fn(BTreeSet<Key>)) -> Infallible {
+pub(crate) async fn listen(
+    admin: &Admin,
+    archive: watch::Receiver<ArchiveId>,
+    hear: impl Fn(BTreeSet<Key>),
+) -> Infallible {
     let mut links = BTreeMap::new();
     loop {
         if let Ok(Ok(heard)) =
@@ -28,6 +36,7 @@ pub(crate) async fn listen(admin: &Admin, archive: [u8; 16], hear: impl Fn(BTree
                 links.insert(place, link);
             }
         }
+        let archive = *archive.borrow();
         let ask = async |link: &ArchiveLink| match link.call(ArchiveRequest::Awaited(archive), QUESTION).await
         {
             Ok(Ok(ArchiveReply::Awaited(names))) => names,

@@ -9,13 +9,16 @@ use std::{
 use bytes::Bytes;
 use keelbox_chain::{Extent, Point, SegmentId, TenantId, TenantName};
 use keelbox_enclave::admin::Mark;
+use keelbox_ledger_client::ArchiveIdentity;
 use object_store::path::Path;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 const MAGIC: &[u8] = b"keelbox archive ";
 const VERSION: &[u8] = b"1\n";
-/// From level 8 on, that of a new archive's root, which is then followed by its [`Salt`].
+/// From level 8 on, that of a new archive's root, which is then followed by its id.
 const SALTED: &[u8] = b"2\n";
+/// From level 9 on, that of a root which has taken a new id, and is followed by both.
+const RENAMED: &[u8] = b"3\n";
 /// A page has about 70 bytes for each MiB of its tenant, so this allows for over 10 TB.
 pub const MAX_SPAN_BYTES: u32 = 1 << 30;
 pub const DAMAGED: &str = "is damaged";
@@ -30,17 +33,24 @@ pub struct Root {
     pub keep_millis: u64,
 }
 
-/// Random bytes, which tell an archive from another at the same URL, as on two machines.
-pub type Salt = [u8; 16];
-
 impl Root {
-    pub fn wrap(&self, salt: Option<Salt>) -> Bytes {
-        salt.map_or_else(|| wrap(self), |salt| wrap_as(SALTED, &(self, salt)))
+    /// In the oldest format that can hold it.
+    pub fn wrap(&self, identity: ArchiveIdentity) -> Bytes {
+        if identity == ArchiveIdentity::default() {
+            wrap(self)
+        } else if identity.id == identity.family {
+            wrap_as(SALTED, &(self, identity.id))
+        } else {
+            wrap_as(RENAMED, &(self, identity))
+        }
     }
 
-    pub fn unwrap(bytes: &[u8]) -> Result<(Self, Option<Salt>), &'static str> {
-        let salted = unwrap_as(SALTED, bytes).map(|(root, salt)| (root, Some(salt)));
-        salted.or_else(|_| Ok((unwrap(bytes)?, None)))
+    pub fn unwrap(bytes: &[u8]) -> Result<(Self, ArchiveIdentity), &'static str> {
+        let salted =
+            |_| unwrap_as(SALTED, bytes).map(|(root, id)| (root, ArchiveIdentity { id, family: id }));
+        unwrap_as(RENAMED, bytes)
+            .or_else(salted)
+            .or_else(|_| Ok((unwrap(bytes)?, ArchiveIdentity::default())))
     }
 }
 

@@ -21,13 +21,14 @@ mod folder;
 #[doc(hidden)]
 pub mod format;
 mod history;
+mod identity;
+mod level8;
 mod location;
 mod mend;
 mod namesakes;
 mod packs;
 mod prune;
 mod read;
-mod reported;
 mod reserve;
 mod retention;
 mod revocations;
@@ -41,15 +42,16 @@ mod tests;
 use std::sync::Arc;
 
 use keelbox_chain::TenantName;
+use keelbox_ledger_client::{ArchiveIdentity, MAX_URL_CHARS};
 use object_store::{ObjectStore, path::Path};
 
 pub use crate::{
     archiver::{Archiver, Round, Settings, Share},
+    identity::Reported,
     location::Location,
     namesakes::Namesakes,
     prune::Forgotten,
     read::{Found, Summary, Verified},
-    reported::Reported,
     retention::Retention,
     revocations::Orders,
     root::{MAX_SHARDS, Terms},
@@ -121,17 +123,28 @@ pub struct Archive {
     folder: Option<Arc<std::path::Path>>,
     /// Or else, what is known of its server.
     bucket: Option<Bucket>,
-    /// The digest of its location and its salt, by which the fleet knows it.
-    location: [u8; 16],
-    /// One that was made before level 8 has none.
-    salt: Option<format::Salt>,
+    /// The same for every path to a folder.
+    url: Arc<str>,
+    identity: ArchiveIdentity,
     root: Root,
 }
 
 impl Archive {
     /// Its root has yet to be read.
     fn unread(store: Arc<dyn ObjectStore>) -> Self {
-        Self { store, folder: None, bucket: None, location: [0; 16], salt: None, root: Root::default() }
+        Self {
+            store,
+            folder: None,
+            bucket: None,
+            url: "".into(),
+            identity: ArchiveIdentity::default(),
+            root: Root::default(),
+        }
+    }
+
+    /// As the ledger's register takes it.
+    fn shown_url(&self) -> String {
+        self.url.replace(char::is_control, " ").chars().take(MAX_URL_CHARS).collect()
     }
 
     pub fn shards(&self) -> u32 {

@@ -87,10 +87,10 @@ impl fmt::Display for Location {
 
 impl Location {
     /// The same for every path to a folder.
-    pub(crate) fn digest(&self) -> [u8; 16] {
+    pub(crate) fn canonical(&self) -> String {
         let real =
             if let Self::Folder(folder) = self { folder.canonicalize().ok().map(Self::Folder) } else { None };
-        crate::format::digest(real.as_ref().unwrap_or(self).to_string().as_bytes())
+        real.as_ref().unwrap_or(self).to_string()
     }
 
     pub(crate) fn store(&self, bucket: &Bucket) -> Result<Arc<dyn ObjectStore>> {

@@ -4,13 +4,14 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
+use keelbox_ledger_client::{ArchiveId, ArchiveIdentity};
 use keelbox_machine::Machine;
 use object_store::ObjectStore;
 
 use crate::{
     Archive, Fault, Location, REQUESTS_AT_ONCE, Retention,
     bucket::Bucket,
-    format::{self, Manifest, Root, Salt},
+    format::{self, Manifest, Root},
 };
 
 pub const MAX_SHARDS: u32 = keelbox_ledger_client::MAX_SHARDS;
@@ -29,7 +30,7 @@ impl Archive {
     pub async fn open(location: &Location, patience: Duration) -> Result<Self> {
         let opened = async {
             let archive = Self::at(location, patience)?.with_root().await?;
-            archive.context("there is no Keelbox archive there").map(Self::salted)
+            archive.context("there is no Keelbox archive there")
         };
         opened.await.with_context(|| format!("cannot read {location}"))
     }
@@ -51,14 +52,9 @@ impl Archive {
                 Self::at(&location, patience)
             };
             let archive = Machine::os().blocking(reach).await?;
-            archive.create(terms, Machine::os().random()).await.map(Self::salted)
+            archive.create(terms, Machine::os().random()).await
         };
         opened.await.with_context(|| format!("cannot archive to {location}"))
-    }
-
-    fn salted(self) -> Self {
-        let both = [&self.location[..], self.salt.as_slice().as_flattened()].concat();
-        Self { location: format::digest(&both), ..self }
     }
 
     async fn is_blank(&self) -> Result<bool, Fault> {
@@ -67,7 +63,7 @@ impl Archive {
 
     fn at(location: &Location, patience: Duration) -> Result<Self> {
         let bucket = Bucket::new(patience);
-        let unread = Self { location: location.digest(), ..Self::unread(location.store(&bucket)?) };
+        let unread = Self { url: location.canonical().into(), ..Self::unread(location.store(&bucket)?) };
         Ok(match location {
             Location::Folder(folder) => Self { folder: Some(folder.as_path().into()), ..unread },
             Location::Bucket { .. } => Self { bucket: Some(bucket), ..unread },
@@ -77,8 +73,8 @@ impl Archive {
     async fn with_root(&self) -> Result<Option<Self>, Fault> {
         let Some(bytes) = self.get(&ROOT.into()).await? else { return Ok(None) };
         match Root::unwrap(&bytes) {
-            Ok((root @ Root { shards: 1..=MAX_SHARDS, .. }, salt)) => {
-                Ok(Some(Self { root, salt, ..self.clone() }))
+            Ok((root @ Root { shards: 1..=MAX_SHARDS, .. }, identity)) => {
+                Ok(Some(Self { root, identity, ..self.clone() }))
             }
             other => Err(Fault::Damage(ROOT.into(), other.err().unwrap_or(format::DAMAGED))),
         }
@@ -89,7 +85,7 @@ impl Archive {
     }
 
     /// The root comes last, so an archive that has one must have a manifest in every shard.
-    pub(crate) async fn create(self, terms: &Terms<'_>, salt: Salt) -> Result<Self> {
+    pub(crate) async fn create(self, terms: &Terms<'_>, id: ArchiveId) -> Result<Self> {
         let root = Root {
             shards: terms.shards,
             fleet: format::digest(terms.fleet),
@@ -101,12 +97,12 @@ impl Archive {
                 self.put_new(&manifest.path(), format::wrap(&manifest)).await.map(drop)
             };
             stream::iter(0..root.shards).map(Ok).try_for_each_concurrent(REQUESTS_AT_ONCE, begin).await?;
-            self.put_new(&ROOT.into(), root.wrap(Some(salt))).await?;
+            self.put_new(&ROOT.into(), root.wrap(ArchiveIdentity { id, family: id })).await?;
         }
         let archive = self.reopen().await?;
-        ensure!(archive.root.fleet == root.fleet, "it is the archive of a fleet with another authority.toml");
+        archive.require_fleet(terms.fleet)?;
         if archive
-            .making_room(async || archive.put_new(&ROOT.into(), archive.root.wrap(archive.salt)).await)
+            .making_room(async || archive.put_new(&ROOT.into(), archive.root.wrap(archive.identity)).await)
             .await?
         {
             bail!(
@@ -116,21 +112,37 @@ impl Archive {
         Ok(archive)
     }
 
-    /// The root as it is now. It fails unless that still has the fleet, shards and salt with which this was opened.
-    pub(crate) async fn same_root(&self) -> Result<Root, Fault> {
-        let Self { root, salt, .. } = self.reopen().await?;
-        let is_same = (root.shards, root.fleet, salt) == (self.root.shards, self.root.fleet, self.salt);
-        if is_same { Ok(root) } else { Err(Fault::Replaced) }
+    /// `fleet` is the certificate of its authority.
+    pub fn require_fleet(&self, fleet: &[u8]) -> Result<()> {
+        ensure!(
+            self.root.fleet == format::digest(fleet),
+            "it is the archive of a fleet with another authority.toml"
+        );
+        Ok(())
+    }
+
+    /// With its root as it is now. It fails unless that still has the fleet, shards and family with which this was opened.
+    pub(crate) async fn same_root(&self) -> Result<Self, Fault> {
+        let (now, shape) =
+            (self.reopen().await?, |it: &Self| (it.root.shards, it.root.fleet, it.identity.family));
+        if shape(&now) == shape(self) { Ok(now) } else { Err(Fault::Replaced) }
     }
 
     /// As it is now.
     pub async fn retention(&self) -> Result<Retention, Fault> {
-        Ok(Retention(Duration::from_millis(self.same_root().await?.keep_millis)))
+        Ok(self.same_root().await?.root.retention())
     }
 
     /// Every archiver follows it from its next round.
     pub async fn set_retention(&self, retention: Retention) -> Result<(), Fault> {
-        let root = Root { keep_millis: retention.millis(), ..self.root };
-        self.making_room(async || self.put(&ROOT.into(), root.wrap(self.salt).into()).await).await
+        let Self { root, identity, .. } = self.same_root().await?;
+        let root = Root { keep_millis: retention.millis(), ..root };
+        self.making_room(async || self.put(&ROOT.into(), root.wrap(identity).into()).await).await
+    }
+}
+
+impl Root {
+    pub(crate) fn retention(&self) -> Retention {
+        Retention(Duration::from_millis(self.keep_millis))
     }
 }

@@ -1,4 +1,4 @@
-//! What the ledger keeps of each archive from level 8 on, since no node can reach an archive or call its archiver.
+//! What the ledger keeps of each archive at level 8. From level 9 on, the [register](crate::ArchiveRegister) takes its place.
 //!
 //! Every group knows which archives have a running archiver. Only the first is told how far they have come.
 
@@ -7,18 +7,12 @@ use std::{collections::BTreeMap, ops::RangeInclusive};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Client, Forbidden,
+    ArchiveId, Client, Forbidden, MAX_ARCHIVES, MAX_SHARDS,
     protocol::{Answer, Read, Write},
 };
 
-/// One more takes the place of the one that has been silent for longest.
-pub const MAX_ARCHIVES: usize = 16;
-pub const MAX_SHARDS: u32 = 4096;
 /// Once an archive has so many, a shard's next put-back lengthens its last.
 const MAX_PUT_BACKS: usize = 2 * MAX_SHARDS as usize;
-
-/// The digest of an archive's location.
-pub type ArchiveId = [u8; 16];
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ArchiveBook {
@@ -123,7 +117,7 @@ impl ArchivePage {
         self.was_put_back_at(shard, u64::MAX)
     }
 
-    pub fn was_put_back_at(&self, shard: u32, time: u64) -> bool {
+    fn was_put_back_at(&self, shard: u32, time: u64) -> bool {
         self.put_backs(shard).any(|span| span.contains(&time))
     }
 

@@ -5,6 +5,7 @@
 
 mod absence;
 mod archive_book;
+mod archive_register;
 mod budget;
 mod builds;
 mod cargo;
@@ -40,7 +41,11 @@ pub mod witness_protocol;
 mod witnesses;
 
 pub use absence::give_up_advice;
-pub use archive_book::{ArchiveBook, ArchiveId, ArchiveNote, ArchivePage, MAX_ARCHIVES, MAX_SHARDS};
+pub use archive_book::{ArchiveBook, ArchiveNote, ArchivePage};
+pub use archive_register::{
+    ArchiveId, ArchiveIdentity, ArchiveRegister, ArchiveStanding, Descent, MAX_ARCHIVES, MAX_SHARDS,
+    MAX_URL_CHARS, RegisterNote, Registration, ShardCounter, ShardProgress,
+};
 pub use builds::{Build, Builds, Disposal};
 pub use cargo::{Cargo, Load, MAX_HOST_CARGO, MAX_RIDING_SLOTS, MAX_TENANT_CARGO, Parcels};
 pub use claims::{Claim, Claims};

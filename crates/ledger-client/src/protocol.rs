@@ -18,8 +18,9 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::members::Members;
 use crate::{
-    About, Account, ArchiveBook, ArchiveId, ArchiveNote, Billed, Build, Cargo, DrainTurn, ForceId, Forcing,
-    HostBook, Inventory, Landmark, LedgerTime, Order, Reading, Roll, StartId, Starts, directory::Whereabouts,
+    About, Account, ArchiveBook, ArchiveId, ArchiveNote, ArchiveRegister, Billed, Build, Cargo, DrainTurn,
+    ForceId, Forcing, HostBook, Inventory, Landmark, LedgerTime, Order, Reading, RegisterNote, Roll, StartId,
+    Starts, directory::Whereabouts,
 };
 
 /// The service that carries batches.
@@ -390,6 +391,8 @@ pub enum Write {
     Inventory(Box<Inventory>),
     /// From level 9 on, and a leader's own. The members' starts that it knows, and hosts that it has heard.
     Muster(Starts, Vec<HostName>),
+    /// From level 9 on.
+    NoteInRegister(ArchiveId, Box<RegisterNote>),
 }
 
 /// A forcing that a leader makes by itself, since a host has shown that the group has gone back.
@@ -511,6 +514,8 @@ pub enum Read {
     },
     /// From level 9 on. Whether a leader has heard this host since most of the group last started together.
     Mustered(HostName),
+    /// From level 9 on.
+    ArchiveRegister,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -538,6 +543,7 @@ pub enum Answer {
     Build(Option<Build>),
     Accounts(Vec<Account>),
     Roll(Box<Roll>),
+    ArchiveRegister(Box<ArchiveRegister>),
 }
 
 /// The two kinds of locked history, each with its own retention.

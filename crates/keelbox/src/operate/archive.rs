@@ -1,9 +1,13 @@
 //! `keelbox archive`.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
-use anyhow::{Context, Result, ensure};
-use futures::{StreamExt, stream};
+use anyhow::{Context, Result, anyhow, ensure};
+use futures::{
+    StreamExt,
+    future::{select_all, try_join_all},
+    stream,
+};
 use humantime::format_duration as span_of;
 use keelbox_admin::{Admin, Code};
 use keelbox_archive::{
@@ -11,7 +15,10 @@ use keelbox_archive::{
     Shard, Share, Summary, Terms, Verified,
 };
 use keelbox_chain::{Point, TenantId, TenantName};
+use keelbox_fleet::Access;
+use keelbox_machine::level::Level;
 use keelbox_node::process;
+use parking_lot::Mutex;
 use serde_json::json;
 
 use super::{
@@ -57,6 +64,16 @@ pub enum Command {
     },
     /// Recover every tenant of a lost fleet into a new one, or those of some lost hosts
     Recover(recover_all::Args),
+    /// Have the fleet give an archive up, so that deletions no longer wait for it; erases nothing
+    #[command(after_help = "\
+Example:
+  keelbox --config admin.toml archive retire 9f1c0e6a27d84b35a0c4e1f7b2d6853e
+
+`keelbox status` lists the ids. Stop the archive's archivers first, or they register it again under a new id.")]
+    Retire {
+        #[arg(value_parser = parse_id)]
+        id: [u8; 16],
+    },
     /// Erase every point of a tenant, for good; needs no fleet
     #[command(after_help = "Example:\n  keelbox archive forget acme --from s3://backups/fleet --yes")]
     Forget {
@@ -116,6 +133,12 @@ fn parse_span(text: &str) -> Result<Duration> {
     Ok(span.min(MOST_PATIENCE))
 }
 
+fn parse_id(text: &str) -> Result<[u8; 16]> {
+    hex::FromHex::from_hex(text.trim())
+        .ok()
+        .context("an archive's id has 32 hexadecimal digits, as `keelbox status` shows it")
+}
+
 pub async fn run(fleet: &Fleet, command: Command) -> Result<()> {
     match command {
         Command::Run(args) if args.once => archive(fleet, &args).await,
@@ -138,6 +161,14 @@ pub async fn run(fleet: &Fleet, command: Command) -> Result<()> {
             let (admin, access) = fleet.as_administrator()?;
             recover_all::run(&admin, &access, &args).await
         }
+        Command::Retire { id } => {
+            fleet.as_administrator()?.0.retire_archive(id).await?;
+            say!(
+                "Retired {}. Deletions no longer wait for it, and a recovery from it needs --at.",
+                hex::encode(id)
+            );
+            Ok(())
+        }
         Command::Forget { name, id, archive, yes } => {
             let archive = archive.open(fleet).await?;
             ensure!(yes, "this erases every point of {name} for good; add --yes to do it");
@@ -150,9 +181,7 @@ async fn forget(fleet: &Fleet, archive: &Archive, name: &TenantName, id: Option<
     let (asked, mut in_fleet) = (ask_if_named(fleet, archive).await, None);
     let shard = archive.shard(archive.shard_of(name)).await?;
     if let Some((admin, reported)) = asked {
-        if reported.is_ahead_of(&shard) {
-            shard.report_put_back(&admin, admin.heard_time()).await?;
-        }
+        reported.prepare_writing(&admin, &shard).await?;
         in_fleet = admin.any_head(name).await.ok().flatten().map(|head| head.tenant());
     }
     let id = if id.is_some() { id } else { shard.namesakes(name, in_fleet).only()? };
@@ -205,6 +234,7 @@ async fn archive(fleet: &Fleet, args: &Run) -> Result<()> {
     if args.once {
         let round = waiting("archiving", archiver.run_once(fleet.timeout)).await?;
         say!("{}", made(&round));
+        round.notices.iter().for_each(|notice| eprintln!("{notice}"));
         complain(&round.failures);
         ensure!(
             round.failures.is_empty(),
@@ -219,8 +249,42 @@ async fn archive(fleet: &Fleet, args: &Run) -> Result<()> {
         }
         complain(&round.failures);
         complain(round.expiry.as_slice());
+        round.notices.iter().for_each(|notice| eprintln!("{notice}"));
     };
     archiver.run(report).await
+}
+
+/// Stores the last point of `name` in each of the `archives`, as its `deletion` asks for that.
+pub async fn during<T>(
+    (admin, access): (&Admin, &Access),
+    archives: &[Location],
+    name: &TenantName,
+    deletion: impl Future<Output = Result<T>>,
+) -> Result<T> {
+    if archives.is_empty() {
+        return deletion.await;
+    }
+    admin.require_level(Level::NINE).await?;
+    let open = async |location: &Location| {
+        let archive = Archive::open(location, admin.patience()).await?;
+        let ready = async {
+            archive.require_fleet(&access.credential.ca)?;
+            Archiver::on_call(admin, archive, name).await
+        };
+        ready.await.with_context(|| format!("cannot archive to {location}"))
+    };
+    let (mut archivers, said) = (try_join_all(archives.iter().map(open)).await?, Mutex::new(BTreeSet::new()));
+    let report = |round: &Round| {
+        let failures = round.failures.iter().chain(&round.expiry).map(|it| format!("{it:#}"));
+        let news = failures.chain(round.notices.clone()).filter(|it| said.lock().insert(it.clone()));
+        news.for_each(|it| eprintln!("{it}"));
+    };
+    let running = select_all(archivers.iter_mut().map(|it| Box::pin(it.run(&report))));
+    tokio::select! {
+        biased;
+        deleted = deletion => deleted,
+        (ended, ..) = running => Err(ended.err().unwrap_or_else(|| anyhow!("the archiver has ended"))),
+    }
 }
 
 /// Has this fleet turn away whomever the archive's had revoked. Gives a failure for each order that cannot be read.
@@ -233,12 +297,27 @@ pub async fn uphold_revocations(admin: &Admin, archive: &Archive) -> Result<Vec<
     Ok(damage.into_iter().map(|fault| anyhow::Error::new(fault).context(advice)).collect())
 }
 
-/// With a time, the operator has said which point will do, and is only told of a shard that has been put back.
+/// What the ledger knows of an archive that is to be recovered from. It waits for these `groups`.
+pub async fn reported(admin: &Admin, archive: &Archive, groups: &[usize]) -> Result<Reported> {
+    let reported = archive.reported_to(admin, groups).await?;
+    say_if_unknown(&reported, archive);
+    Ok(reported)
+}
+
+fn say_if_unknown(reported: &Reported, archive: &Archive) {
+    if !reported.can_judge(archive) {
+        eprintln!(
+            "This fleet has no record of the archive, and so cannot tell whether it is an old copy. Check its points' times."
+        );
+    }
+}
+
+/// With a time, the operator has said which point will do, and is only told of a shard that is not current.
 pub fn require_current(reported: &Reported, shard: &Shard, name: &TenantName, at: Option<u64>) -> Result<()> {
-    match reported.require_newest_of(shard, name) {
+    match reported.require_current(shard) {
         Err(_) if at.is_some() => {
             eprintln!(
-                "The archive has been put back to an earlier state, so {name} may have had later points."
+                "The archive is retired, an old copy or has been put back, so {name} may have had later points."
             );
             Ok(())
         }
@@ -324,20 +403,21 @@ fn print_tenants(mut tenants: Vec<Summary>, format: &Format) -> Result<()> {
 /// For commands that need no fleet. One that does not answer knows nothing.
 async fn ask_if_named(fleet: &Fleet, archive: &Archive) -> Option<(Admin, Reported)> {
     let admin = connect(&fleet.access().ok()?, fleet.timeout.min(OPTIONAL_ANSWER)).ok()?;
-    let reported = archive.reported_to(&admin).await.ok()?;
+    let reported = archive.reported_to(&admin, &[]).await.ok()?;
     Some((admin, reported))
 }
 
 async fn verify(fleet: &Fleet, source: &Source, name: Option<&TenantName>) -> Result<()> {
     let (archive, location) = (source.open(fleet).await?, &source.from);
-    let reported = ask_if_named(fleet, &archive).await.map(|(_, reported)| reported).unwrap_or_default();
+    let reported = ask_if_named(fleet, &archive).await.map(|(_, reported)| reported);
+    let reported = reported.inspect(|it| say_if_unknown(it, &archive)).unwrap_or_default();
     let shards = name.map(|name| archive.shard_of(name)).map_or(0..archive.shards(), |it| it..it + 1);
     let (bar, mut verified, mut unread) =
         (progress("verifying", Progress::Items(shards.len())), Verified::default(), 0);
     for number in shards {
         let outcome = async {
             let shard = archive.shard(number).await?;
-            let is_current = reported.require_reached_by(&shard);
+            let is_current = reported.require_current(&shard);
             shard.verify(name, &mut verified).await?;
             is_current
         };

@@ -101,13 +101,18 @@ pub async fn recover(admin: &Admin, Recover { name, from, at, id, new }: &Recove
             .await;
     }
     let archive = Archive::open(from, admin.patience()).await?;
-    let reported = archive.reported_to(admin).await?;
+    let reported = archive::reported(admin, &archive, &[admin.ledger_group_of(name)]).await?;
     let shard = archive.shard(archive.shard_of(name)).await?;
-    archive::require_current(&reported, &shard, name, *at)?;
     // A tenant that has the new name is an earlier run's, or else this run fails.
     let last = admin.any_head(name).await?.filter(|last| last.is_deleted() || new.name != *name);
     let namesakes = shard.namesakes(name, last.as_ref().map(Head::tenant));
-    let found = archive::find(&shard, from, name).await?.only(id.or(namesakes.last()).as_slice());
+    let meant = id.or(namesakes.last());
+    let tombstone = last.as_ref().filter(|it| it.is_deleted() && Some(it.tenant()) == meant);
+    // A tombstone shows what a point lacks, whatever has happened to the archive.
+    if tombstone.is_none() {
+        archive::require_current(&reported, &shard, name, *at)?;
+    }
+    let found = archive::find(&shard, from, name).await?.only(meant.as_slice());
     match id {
         Some(id) => ensure!(
             !found.points().is_empty(),
@@ -117,12 +122,34 @@ pub async fn recover(admin: &Admin, Recover { name, from, at, id, new }: &Recove
         None => ensure!(found.choose(*at).is_some() || !namesakes.are_several(), namesakes.lack_of_a_point()),
     }
     let point = choose(&found, name, *at)?;
+    if let (None, Some(last)) = (at, &last) {
+        require_last_writes(admin, point, last).await?;
+    }
     output::complain(&archive::uphold_revocations(admin, &archive).await?);
     if id.is_none() && namesakes.are_several() {
         eprintln!("Several tenants have been named {name}, and this is the last, {}.", point.head.tenant());
     }
     new.make(admin, None, &point.head, Some(point.time), || std::future::ready(found.contents(point)).boxed())
         .await
+}
+
+/// Fails if the tenant of `point` has been deleted, unless the `last` head of its name shows that the point has all its writes.
+async fn require_last_writes(admin: &Admin, point: &Point, last: &Head) -> Result<()> {
+    let (name, id) = (&last.descriptor().name, point.head.tenant());
+    let (may_lack, why) = match last.tenant() == id {
+        true => {
+            (last.is_deleted() && last.version() != point.version, "lacks what it had when it was deleted")
+        }
+        false => (admin.has_chain(name, id).await?, "may lack what it had when it was deleted"),
+    };
+    ensure!(
+        !may_lack,
+        Code::NoSuchPoint.saying(format!(
+            "the newest point of {name}, of {}, {why}; look in any other archive, or recover that point with --at now",
+            moment::show(point.time)
+        ))
+    );
+    Ok(())
 }
 
 pub fn choose<'a>(found: &'a Found, name: &TenantName, at: Option<u64>) -> Result<&'a Point> {

@@ -80,7 +80,7 @@ enum Successor {
 pub async fn run(admin: &Admin, access: &Access, args: &Args) -> Result<()> {
     let archive = Archive::open(&args.archive.from, admin.patience()).await?;
     let mut failures = archive::uphold_revocations(admin, &archive).await?;
-    let reported = archive.reported_to(admin).await?;
+    let reported = archive::reported(admin, &archive, &admin.ledger_groups()).await?;
     let shards = archive::read_shards(&archive).await;
     let heads = BTreeMap::from_iter(
         admin.heads().await?.into_iter().map(|head| (head.descriptor().name.clone(), head)),

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use keelbox_admin::{
-    Admin,
+    Admin, ArchiveStatus,
     ledger::{forcings, lost_disks},
     rewind::{LEDGER_WENT_BACK, WENT_BACK_ADVICE},
     survey::{Cell, HostStatus, State, Survey, TenantStatus},
@@ -225,20 +225,39 @@ fn summary(survey: &Survey) -> String {
     )
 }
 
-/// Nothing in a fleet that no archiver calls.
-fn archive_line(Survey { hosts, archive_unread_seconds, .. }: &Survey) -> String {
+/// Nothing in a fleet that has no archive. Each registered one gets a line of its own.
+fn archive_line(Survey { hosts, archives, archive_unread_seconds, .. }: &Survey) -> String {
     let span = |seconds| humantime::format_duration(std::time::Duration::from_secs(seconds));
-    let lag = match (hosts.iter().filter_map(|host| host.archive_lag_seconds).max(), *archive_unread_seconds)
-    {
-        (_, Some(seconds)) => {
-            return format!("\nArchive  not known, since no archiver has read it for {}", span(seconds));
-        }
-        (None, _) => return String::new(),
-        (Some(0), _) => "has every write".to_owned(),
-        (Some(seconds), _) => format!("at most {} behind", span(seconds)),
-    };
+    let unread = |seconds| format!("no archiver has read it for {}", span(seconds));
+    // A host goes by whichever archive is furthest on.
+    let of_several = archives.iter().filter_map(|it| it.whole_seconds).max().filter(|_| archives.len() > 1);
+    let of_hosts = hosts.iter().filter_map(|host| host.archive_lag_seconds).max();
+    let lag = of_several.map(|seconds| seconds.max(1)).max(of_hosts);
     let unknown = hosts.iter().filter(|host| host.tenants > 0 && host.archive_lag_seconds.is_none());
-    format!("\nArchive  {lag}{}", names("not known of", unknown.map(|host| host.name.as_str()).collect()))
+    let unknown = names("not known of", unknown.map(|host| host.name.as_str()).collect());
+    let all = match (archives.iter().filter(|it| it.behind).count(), lag, *archive_unread_seconds) {
+        (0, _, Some(seconds)) => format!("not known, since {}", unread(seconds)),
+        (0, None, _) if archives.is_empty() => return String::new(),
+        (0, None, _) => "not known until an archiver has called the hosts".to_owned(),
+        (0, Some(0), _) => format!("has every write{unknown}"),
+        (0, Some(seconds), _) => format!("at most {} behind{unknown}", span(seconds)),
+        (behind, ..) => format!("{behind} of {} behind", archives.len()),
+    };
+    let line = |it: &ArchiveStatus| {
+        let state = match (it.unread_seconds, it.whole_seconds) {
+            (Some(seconds), _) => format!("behind, since {}", unread(seconds)),
+            (None, None) => "behind, until it has had a whole round".to_owned(),
+            (None, Some(seconds)) if it.behind => format!("behind, by up to {}", span(seconds)),
+            (None, Some(_)) => "current".to_owned(),
+        };
+        let old = if it.superseded {
+            "; from before it was put back, so retire it unless a copy still has it"
+        } else {
+            ""
+        };
+        format!("\n         {} at {}: {state}{old}", it.id, it.url)
+    };
+    format!("\nArchive  {all}{}", String::from_iter(archives.iter().map(line)))
 }
 
 fn cells_summary(cells: &[Cell]) -> String {

@@ -123,7 +123,10 @@ pub enum Command {
         /// Confirm; only an archive or a backup brings its data back
         #[arg(long)]
         yes: bool,
-        /// Do not wait until a running archiver has stored its last writes
+        /// Store its last writes in this archive, for which no archiver runs; may be repeated
+        #[arg(long, value_name = "URL", conflicts_with = "skip_archive")]
+        archive: Vec<keelbox_archive::Location>,
+        /// Do not wait until every archive has stored its last writes
         #[arg(long)]
         skip_archive: bool,
     },
@@ -222,7 +225,7 @@ pub async fn run(fleet: &Fleet, command: Command) -> Result<ExitCode> {
             waiting(format!("moving {name} to {to}"), admin.move_tenant(&name, &to)).await?;
             say!("{name} is served by {to}.");
         }
-        Command::Delete { name, without, yes, skip_archive } => {
+        Command::Delete { name, without, yes, archive, skip_archive } => {
             let admin = admin.going_without(without);
             ensure!(
                 yes,
@@ -230,7 +233,9 @@ pub async fn run(fleet: &Fleet, command: Command) -> Result<ExitCode> {
                     .saying(format!("this deletes {name} and all its data for good; add --yes to do it"))
             );
             let unarchived = if skip_archive { Unarchived::GiveUp } else { Unarchived::Await };
-            let untold = waiting(format!("deleting {name}"), admin.delete_with(&name, unarchived)).await?;
+            let deletion = admin.delete_with(&name, unarchived);
+            let deletion = super::archive::during((&admin, &access), &archive, &name, deletion);
+            let untold = waiting(format!("deleting {name}"), deletion).await?;
             say!("Deleted {name}.");
             untold
                 .iter()

@@ -23,6 +23,7 @@ pub(super) fn answer(state: &State, leader: &Leader, read: Read) -> Answer {
         }
         Read::HasOrigin(mark) => Answer::Flag(state.has_origin(mark)),
         Read::ArchiveBook => Answer::ArchiveBook(Box::new(state.stored.archives.clone())),
+        Read::ArchiveRegister => Answer::ArchiveRegister(Box::new(state.stored.register.clone())),
         Read::HostBook => Answer::HostBook(Box::new(state.stored.hosts.clone())),
         Read::Head(name) => Answer::Head(state.head(&name).cloned()),
         Read::HeadWithCargo(name) => {

@@ -29,7 +29,7 @@ use forcing::{Forced, Rewinds};
 use keelbox_chain::{
     Digest, FenceKind, Generation, Head, HostName, Record, Rejection, TenantId, TenantName, Version,
 };
-use keelbox_ledger_client::{ArchiveBook, Builds, Forcing, HostBook, Reading};
+use keelbox_ledger_client::{ArchiveBook, ArchiveRegister, Builds, Forcing, HostBook, Reading};
 use keelbox_machine::{
     level::Level,
     planted::{self, Bug},
@@ -138,6 +138,8 @@ pub(crate) struct Stored {
     pub builds: Builds,
     #[serde(deserialize_with = "absent_in_old_formats")]
     pub rewinds: Rewinds,
+    #[serde(deserialize_with = "absent_in_old_formats")]
+    pub register: ArchiveRegister,
 }
 
 impl Stored {
@@ -390,6 +392,7 @@ impl State {
                 self.stored.archives.note(*archive, note);
                 Answer::Flag(true)
             }
+            Write::NoteInRegister(archive, note) => Answer::Flag(self.stored.register.note(*archive, note)),
             Write::Enrol(hosts) => {
                 self.stored.hosts.enrolled.extend(hosts.iter().cloned());
                 Answer::Flag(true)

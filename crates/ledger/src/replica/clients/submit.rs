@@ -7,7 +7,7 @@ use futures::{
     future::{maybe_done, ready},
 };
 use keelbox_chain::{Record, Rejection, TenantName};
-use keelbox_ledger_client::MAX_KEPT;
+use keelbox_ledger_client::{MAX_KEPT, RegisterNote};
 use keelbox_seal::{Decree, Power, Role};
 use tokio::sync::mpsc;
 
@@ -117,6 +117,10 @@ impl Connection<'_> {
             (role, Op::Write(Write::NoteArchive(_, note))) => {
                 (role == Role::Archiver || role.may(Power::Operate)) && note.is_well_formed()
             }
+            (role, Op::Write(Write::NoteInRegister(_, note))) => {
+                let may_archive = role == Role::Archiver && !matches!(**note, RegisterNote::Retire(_));
+                (may_archive || role.may(Power::Operate)) && note.is_well_formed()
+            }
             (Role::Enclave, _) => true,
             (
                 _,
@@ -131,6 +135,7 @@ impl Connection<'_> {
                     Read::Head(_)
                     | Read::HasChain(_)
                     | Read::ArchiveBook
+                    | Read::ArchiveRegister
                     | Read::HostSilence(_)
                     | Read::Heads { .. }
                     | Read::Hosts { mine: None, .. },

@@ -1,4 +1,7 @@
-//! What an archiver asks of a fleet. An archiver's credential allows all of it.
+//! What an archiver asks of a fleet. An archiver's credential allows all of it, but for retiring an archive.
+
+pub(crate) mod level8;
+pub(crate) mod register;
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -9,19 +12,11 @@ use keelbox_enclave::{
     Error,
     admin::{ARCHIVE_SERVICE, ArchiveReply, ArchiveRequest},
 };
-use keelbox_ledger_client::{ArchiveBook, ArchiveId, ArchiveNote, protocol::FIRST_GROUP};
-use keelbox_machine::level::Level;
 use keelbox_seal::Revocation;
 use keelbox_wire::rpc;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use crate::{Admin, Place, QUESTION};
-
-/// How often a running archiver tells the ledger so.
-pub(crate) const ATTENDANCE: Duration = Duration::from_secs(2);
-
-/// It stands for every archive that its archiver has yet to open, and so cannot name.
-const UNOPENED: ArchiveId = [0; 16];
 
 pub type ArchiveLink = rpc::Client<ArchiveRequest, Result<ArchiveReply, Error>>;
 
@@ -64,57 +59,13 @@ impl Admin {
         rpc::Client::new(&self.node, &place.address, &place.peer(), ARCHIVE_SERVICE)
     }
 
-    pub async fn archive_book(&self) -> Result<ArchiveBook> {
-        self.of_ledger(self.ledger.archive_book(FIRST_GROUP)).await
-    }
-
-    pub async fn note_archive(&self, archive: ArchiveId, note: ArchiveNote) -> Result<()> {
-        Ok(self
-            .of_ledger_within(2 * QUESTION, self.ledger.note_archive(FIRST_GROUP, archive, note))
-            .await??)
-    }
-
-    /// Has deletions wait for an archiver whose `opening` of its archive is slow, or fails and may be tried again.
-    pub async fn attend_while<T>(&self, opening: impl Future<Output = Result<T>>) -> Result<T> {
-        let moment = ATTENDANCE / 2;
-        let slow = async {
-            sleep(moment).await;
-            self.attend(UNOPENED).await;
-            std::future::pending().await
-        };
-        let opened = tokio::select! {
-            biased;
-            opened = opening => opened,
-            never = slow => never,
-        };
-        if opened.is_err() {
-            let _ = timeout(moment, self.attend(UNOPENED)).await;
-        }
-        opened
-    }
-
-    /// Keeps telling every group that this archive has a running archiver, and never returns.
-    pub async fn attend(&self, archive: ArchiveId) {
-        let tell = async |group| {
-            loop {
-                let _ = self.ledger.note_archive(group, archive, ArchiveNote::Attended).await;
-                sleep(ATTENDANCE).await;
-            }
-        };
-        join_all((0..self.ledger.groups()).map(tell)).await;
-    }
-
-    /// For how long no archiver has read an archive, once that is overdue.
-    pub(crate) async fn archive_unread(&self) -> Option<Duration> {
-        let book = timeout(QUESTION, self.archive_book()).await.ok()?.ok()?;
-        let checked = book.archives.into_values().filter_map(|it| it.checked).max_by_key(|it| *it.start())?;
-        let now = self.heard_time();
-        (now > *checked.end()).then(|| Duration::from_millis(now.saturating_sub(*checked.start())))
-    }
-
     /// For how long an operation may make no headway.
     pub fn patience(&self) -> Duration {
         self.patience
+    }
+
+    pub fn ledger_groups(&self) -> Vec<usize> {
+        (0..self.ledger.groups()).collect()
     }
 
     pub fn ledger_group_of(&self, name: &TenantName) -> usize {
@@ -129,11 +80,6 @@ impl Admin {
     /// Whether the ledger has this tenant's chain, even if its name has been used again.
     pub async fn has_chain(&self, name: &TenantName, tenant: TenantId) -> Result<bool> {
         self.of_ledger(self.ledger.has_chain(name, tenant)).await
-    }
-
-    /// The fleet's level at the ledger's last answer.
-    pub fn heard_level(&self) -> Level {
-        self.machine.levels.standing().fleet.level
     }
 
     /// The ledger's time at its last answer, in milliseconds.

@@ -1,0 +1,104 @@
+//! An archiver's dealings with the ledger's register: before a round it enters its archive, and after it raises the counters.
+
+use std::ops::RangeInclusive;
+
+use anyhow::{Result, anyhow};
+use futures::future::join_all;
+use keelbox_admin::Registers;
+use keelbox_ledger_client::{ArchiveId, ArchivePage, RegisterNote, ShardProgress};
+use tokio::time::timeout;
+
+use super::{Archiver, Round, Tended};
+use crate::{Archive, Fault, fleet::QUESTION};
+
+/// What the ledger said of archives as a round began.
+pub(super) enum Known {
+    /// They have this archive, unless the round has a failure that says why not.
+    Registers(Registers),
+    /// `None` while the first group is down.
+    Book(Option<ArchivePage>),
+}
+
+/// Marks a failure to tell the ledger.
+#[derive(Debug, thiserror::Error)]
+#[error("the ledger has not heard of this round")]
+pub(super) struct Unheard;
+
+impl Archiver<'_> {
+    /// Goes on under the id that the archive has now.
+    pub(super) async fn follow_root(&mut self) -> Result<(), Fault> {
+        match self.archive.same_root().await? {
+            now if now.identity == self.archive.identity => self.archive = now,
+            now => self.adopt(now),
+        }
+        Ok(())
+    }
+
+    pub(super) fn is_put_back(&self) -> bool {
+        self.shards.values().any(|it| it.put_back_at.is_some())
+    }
+
+    fn adopt(&mut self, archive: Archive) {
+        self.shards.iter_mut().for_each(|(number, tended)| *tended = Tended::new(&archive, *number));
+        (self.archive, self.has_new_id) = (archive, true);
+    }
+
+    pub(super) async fn enter(&mut self, registers: Option<Registers>, round: &mut Round) -> Result<Known> {
+        let Some(mut registers) = registers else {
+            // Other groups' tenants get their points while the first is down.
+            let page = timeout(QUESTION, self.archive.page_of_level_8(self.admin)).await;
+            return Ok(Known::Book(page.ok().and_then(Result::ok).map(Option::unwrap_or_default)));
+        };
+        let (id, is_put_back) = (self.archive.identity.id, self.is_put_back());
+        if is_put_back || id == ArchiveId::default() || registers.merged.is_retired(id) {
+            self.adopt(self.archive.with_new_id().await?);
+            if is_put_back && registers.merged.archives.contains_key(&id) {
+                round.notices.push(format!(
+                    "The archive is an old copy, or has been put back, and so has a new id. Unless another copy goes on under \
+                     the old one, run `keelbox archive retire {}`, since deletions wait for that.",
+                    hex::encode(id)
+                ));
+            }
+        }
+        let (archive, id) = (&self.archive, self.archive.identity.id);
+        let _ = timeout(QUESTION, archive.add_page_of_level_8(self.admin, &mut registers.merged)).await;
+        let new = registers.merged.registration(
+            archive.identity,
+            archive.shown_url(),
+            archive.shards(),
+            self.admin.heard_time(),
+        );
+        let lacking = registers.heard.iter().filter(|(_, register)| !register.archives.contains_key(&id));
+        let entries = lacking
+            .map(|(group, _)| self.admin.note_in_register(*group, id, RegisterNote::Enter(new.clone())));
+        let failure = join_all(entries).await.into_iter().find_map(Result::err);
+        self.id_for_hosts.send_if_modified(|told| failure.is_none() && std::mem::replace(told, id) != id);
+        if let Some(failure) = failure {
+            round.failures.push(failure.context(Unheard));
+        }
+        registers.merged.archives.insert(id, new);
+        Ok(Known::Registers(registers))
+    }
+
+    /// `read` is from the round's start to when the next is overdue.
+    pub(super) async fn report_to_the_ledger(&self, known: &Known, read: RangeInclusive<u64>) -> Result<()> {
+        let registers = match known {
+            Known::Registers(registers) => registers,
+            Known::Book(Some(page)) => return self.note_round(page, read).await,
+            Known::Book(None) => return Ok(()),
+        };
+        let progress = |it: &Tended| ShardProgress {
+            counter: it.shard.counter(),
+            read: read.clone(),
+            whole_at: it.whole_at,
+        };
+        let shards = self.shards.iter().filter(|(_, it)| it.read_at == Some(*read.start()));
+        let shards = shards.map(|(number, it)| (*number, progress(it))).collect();
+        let (id, note) =
+            (self.archive.identity.id, RegisterNote::Round { url: self.archive.shown_url(), shards });
+        let notes = registers.heard.keys().map(|group| self.admin.note_in_register(*group, id, note.clone()));
+        let silent = registers.silent.first().map(|group| anyhow!("group {group} does not answer"));
+        let failure = join_all(notes).await.into_iter().find_map(Result::err).or(silent);
+        failure.map_or(Ok(()), |it| Err(it.context(Unheard)))
+    }
+}

@@ -1,0 +1,82 @@
+//! Who an archive is to its fleet, and what the ledger says of it.
+
+use anyhow::{Result, bail};
+use keelbox_admin::{Admin, Code};
+use keelbox_ledger_client::{ArchiveId, ArchiveIdentity, ArchiveRegister, ArchiveStanding, ShardCounter};
+use keelbox_machine::Machine;
+
+use crate::{Archive, Fault, Shard, format, root::ROOT};
+
+/// What the ledger knows of one archive.
+#[derive(Default)]
+pub struct Reported {
+    register: ArchiveRegister,
+    /// Otherwise it has only what level 8 kept, if anything.
+    is_registered: bool,
+}
+
+impl Archive {
+    /// To be asked before the shards are read. It waits for the `needed` groups of the ledger.
+    pub async fn reported_to(&self, admin: &Admin, needed: &[usize]) -> Result<Reported> {
+        let mut register = admin.archive_registers(needed).await?.unwrap_or_default().merged;
+        let is_registered = register.knows_family(self.identity.family);
+        self.add_page_of_level_8(admin, &mut register).await?;
+        Ok(Reported { register, is_registered })
+    }
+
+    /// The same archive with a new id. Writers that do this at once all take the same.
+    pub(crate) async fn with_new_id(&self) -> Result<Self, Fault> {
+        let path = format!("successors/{}", hex::encode(self.identity.id)).into();
+        let drawn: ArchiveId = Machine::os().random();
+        self.making_room(async || self.put_new(&path, format::wrap(&drawn)).await).await?;
+        let id = self.get(&path).await?.and_then(|bytes| format::unwrap(&bytes).ok()).unwrap_or(drawn);
+        let (now, identity) = (self.same_root().await?, ArchiveIdentity { id, ..self.identity });
+        if now.identity != self.identity {
+            return Ok(now);
+        }
+        self.making_room(async || self.put(&ROOT.into(), now.root.wrap(identity).into()).await).await?;
+        Ok(Self { identity, ..now })
+    }
+}
+
+impl Shard {
+    pub(crate) fn counter(&self) -> ShardCounter {
+        let digest = format::digest(&format::encode(&self.manifest));
+        ShardCounter { number: self.manifest.number, digest: digest.first_chunk().copied() }
+    }
+}
+
+impl Reported {
+    fn standing(&self, shard: &Shard) -> ArchiveStanding {
+        self.register.judge(shard.packs.archive.identity, shard.packs.shard, shard.counter())
+    }
+
+    /// False for a lost fleet's archive.
+    pub fn can_judge(&self, archive: &Archive) -> bool {
+        self.register.knows_family(archive.identity.family)
+    }
+
+    pub fn require_current(&self, shard: &Shard) -> Result<()> {
+        let cause = match self.standing(shard) {
+            ArchiveStanding::Current | ArchiveStanding::Unknown => return Ok(()),
+            ArchiveStanding::Retired => "has been retired",
+            ArchiveStanding::PutBack | ArchiveStanding::Behind => {
+                "is an old copy, or has been put back to an earlier state"
+            }
+        };
+        bail!(Code::Damaged.saying(format!(
+            "the archive {cause}, and may lack the newest points; run an archiver on it, or recover what is left with --at now"
+        )))
+    }
+
+    /// For a writer that is no archiver, whose manifests could otherwise hide that this `shard` was put back.
+    pub async fn prepare_writing(&self, admin: &Admin, shard: &Shard) -> Result<()> {
+        match self.standing(shard) {
+            ArchiveStanding::PutBack if self.is_registered => {
+                Ok(shard.packs.archive.with_new_id().await.map(drop)?)
+            }
+            ArchiveStanding::PutBack => shard.report_put_back(admin, admin.heard_time()).await,
+            _ => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,159 @@
+"""The ledger knows each archive by its id, wherever it lies, until an operator retires it."""
+
+import json
+import shutil
+from pathlib import Path
+
+import pytest
+from archives import Archive, registered
+from lab import Labs
+from test_archive_drill import RELEASES, successor, unpack
+from test_archive_recoveries import lose
+from test_upgrade import keelbox, settled, started, succeeds
+from waiting import eventually
+
+
+def copy_of(archive: Archive, name: str) -> Archive:
+    shutil.copytree(archive.folder, copy := archive.folder.with_name(name))
+    return Archive(archive.lab, str(copy))
+
+
+def mount(copy: Archive, at: Archive) -> None:
+    shutil.rmtree(at.folder)
+    shutil.copytree(copy.folder, at.folder)
+
+
+def write(archive: Archive) -> None:
+    archive.lab.insist(archive.lab.tenants[0], "INCR", "n")
+    archive.once()
+
+
+def assert_is_not_current(archive: Archive, why: str = "put back") -> None:
+    assert why in archive.failure("archive", "verify")
+    assert why in archive.failure("tenant", "recover", archive.lab.tenants[0].name, "--as=stale")
+
+
+@pytest.mark.bug("B1830")
+def test_an_old_copy_is_not_current_at_any_url_and_a_moved_archive_is(labs: Labs) -> None:
+    write(archive := Archive.beside(lab := labs.start(hosts=1)))
+    old = copy_of(archive, "old")
+    write(archive)
+    assert_is_not_current(old)
+    assert lab.insist(old.recover(lab.tenants[0].name, "older", "--at=now"), "GET", "n") == b"1"
+    [known], moved = registered(lab), copy_of(archive, "moved")
+    assert lab.insist(moved.recover(lab.tenants[0].name, "back"), "GET", "n") == b"2"
+    write(moved)
+    assert {name: it["url"] for name, it in registered(lab).items()} == {known: moved.url}
+
+
+@pytest.mark.bug("B1648")
+@pytest.mark.parametrize("day", [2, 3], ids=["an earlier day", "the last day"])
+def test_a_second_put_back_to_a_later_copy_is_seen(labs: Labs, day: int) -> None:
+    (archive := Archive.beside(labs.start(hosts=1))).once("--shards=1")
+    first, days = copy_of(archive, "first"), []
+    for number in range(4):
+        write(archive)
+        days.append(copy_of(archive, f"day-{number}"))
+    mount(first, archive)
+    write(archive)
+    mount(days[day], archive)
+    assert_is_not_current(archive)
+
+
+@pytest.mark.bug("B1468")
+def test_two_copies_at_one_url_become_two_archives(labs: Labs) -> None:
+    (archive := Archive.beside(lab := labs.start(hosts=1))).once("--shards=2")
+    [tenant], [known], original = lab.tenants, registered(lab), copy_of(archive, "original")
+    write(archive)
+    ahead = copy_of(archive, "ahead")
+    mount(original, archive)
+    assert_is_not_current(archive)
+    assert f"keelbox archive retire {known}" in archive.attempt("archive", "run", "--once").stderr
+    assert [it["url"] for it in registered(lab).values()] == [str(archive.folder)] * 2
+    assert [name for name, it in registered(lab).items() if it["superseded"]] == [known]
+    write(ahead)
+    for copy in archive, ahead:
+        copy.command("archive", "verify")
+    delete = "tenant", "delete", tenant.name, "--yes", "--archive", archive.url
+    assert lab.operate(*delete, "--timeout=3s").returncode == 1
+    lab.admin(*delete, "--archive", ahead.url)
+    for number, copy in enumerate([archive, ahead]):
+        assert lab.insist(copy.recover(tenant.name, f"back{number}"), "GET", "n") == b"2"
+
+
+@pytest.mark.bug("B1468")
+def test_archivers_that_share_a_put_back_archive_agree_on_its_new_id(labs: Labs) -> None:
+    (archive := Archive.beside(lab := labs.start(hosts=1, tenants=8))).once("--shards=2")
+    old = copy_of(archive, "old")
+    for tenant in lab.tenants:
+        lab.insist(tenant, "INCR", "n")
+    archive.once()
+    mount(old, archive)
+    archivers = [archive.start(f"--share={number}/2", "--every=100ms") for number in (1, 1, 2, 2)]
+    eventually("it is current", lambda: archive.attempt("archive", "verify").returncode == 0)
+    assert len(registered(lab)) == 2 and not any(it.poll() for it in archivers)
+
+
+def test_a_seventeenth_archive_is_refused_until_one_is_retired(labs: Labs) -> None:
+    lab = labs.start(hosts=1)
+    first, *others, last = (Archive(lab, f"{labs.folder}/archive-{number}") for number in range(17))
+    first.once("--shards=1")
+    [known] = registered(lab)
+    for archive in others:
+        archive.once("--shards=1")
+    assert "archive retire" in last.failure("archive", "run", "--once", "--shards=1")
+    assert known in lab.operate("archive", "retire", "0" * 32).stderr
+    assert lab.operate("archive", "retire", known, f"--config={lab.folder}/archiver/archiver.toml").returncode
+    for _ in range(2):
+        lab.admin("archive", "retire", known)
+    last.once()
+    assert_is_not_current(first, "retired")
+    lab.admin("archive", "retire", next(iter(registered(lab))))
+    first.once()
+    first.command("archive", "verify")
+    assert len(registered(lab)) == 16 and known not in registered(lab)
+
+
+def test_a_new_fleet_says_that_it_cannot_judge_a_lost_ones_archive(labs: Labs) -> None:
+    (archive := Archive.beside(labs.start(hosts=1))).once()
+    assert "cannot tell" not in archive.attempt("archive", "verify").stderr
+    ran = lose(labs, archive).attempt("archive", "recover", f"--out={labs.folder}/out")
+    assert ran.returncode == 0 and "cannot tell whether it is an old copy" in ran.stderr
+
+
+@pytest.mark.bug("B1468")
+def test_two_archives_from_before_ids_get_one_each(labs: Labs) -> None:
+    unpack(RELEASES / "0.7.0.tar.xz", labs.folder, "./authority.toml", "./archive")
+    archive = Archive(lab := successor(labs, labs.folder), f"{labs.folder}/archive")
+    twin, points = copy_of(archive, "twin"), archive.listed("busy")
+    archive.once()
+    mount(twin, archive)
+    assert "put back" in archive.failure("archive", "verify")
+    archive.once()
+    archive.command("archive", "verify")
+    assert len(registered(lab)) == 2 and archive.listed("busy")[-1] == points[-1]
+
+
+@pytest.mark.parametrize("is_put_back", [False, True])
+def test_an_archive_of_level_8_is_registered_with_what_the_ledger_knew(
+    tmp_path: Path, is_put_back: bool
+) -> None:
+    shutil.unpack_archive(RELEASES / "0.8.0.tar.xz", tmp_path)
+    once, verify = ["archive", "run", "--once", "--to=archive"], ["archive", "verify", "--from=archive"]
+    with started(tmp_path, None):
+        tenant = (fleet := settled(tmp_path, tenants=2)).tenants[0]
+        succeeds(tmp_path, *once)
+        shutil.copytree(tmp_path / "archive", tmp_path / "old")
+        fleet.redis(tenant).set("key", "archived")
+        succeeds(tmp_path, *once)
+        assert (tmp_path / "archive/keelbox-archive").read_bytes().startswith(b"keelbox archive 2")
+        assert json.loads(succeeds(tmp_path, "status", "--json"))["archives"] == []
+        if is_put_back:
+            shutil.rmtree(tmp_path / "archive")
+            (tmp_path / "old").rename(tmp_path / "archive")
+        assert keelbox(tmp_path, *verify).returncode == is_put_back
+        succeeds(tmp_path, "upgrade", "finish")
+        assert keelbox(tmp_path, *verify).returncode == is_put_back
+        succeeds(tmp_path, *once)
+        succeeds(tmp_path, *verify)
+        assert len(json.loads(succeeds(tmp_path, "status", "--json"))["archives"]) == 1 + is_put_back
