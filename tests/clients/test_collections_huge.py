@@ -40,7 +40,8 @@ def test_a_long_trim_needs_little_memory_and_keeps_the_groups(labs: Labs, trim: 
     assert client("XREADGROUP", "GROUP", "g", "c", "STREAMS", "s", ">") == [[b"s", kept]]
     assert [client("XACK", "s", "g", 1, 2, 3), client("XLEN", "s"), client("PERSIST", "s")] == [2, 3, 1]
     client.many([("DEL", "s"), ("SCRIPT", "FLUSH")])
-    eventually("its space is back", lambda: b"used_memory:8\r" in client("INFO", "memory"))
+    # The counts of collections and of flushes stay.
+    eventually("its space is back", lambda: b"used_memory:17\r" in client("INFO", "memory"))
 
 
 @pytest.mark.bug("B916")
