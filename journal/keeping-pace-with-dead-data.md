@@ -33,6 +33,11 @@ The sweeper counts what is written during a step. Past 16,384 entries, the clien
 Only a transaction of 64 entries or more counts, or waits. So a single small write never stands in this queue, and does not make steps longer. Very many small writers could still outrun the sweeper. They then meet the quota, and wait there.
 The wait ends after a second whatever happens, so a sweeper that is stuck slows bulk writers and fails none.
 
+## What it costs
+
+Four clients pipelined 600,000 `SET ... EX 600` to one host, in six alternate runs of each build on the same busy machine. Before, they did 39,000 to 62,000 a second, with a median of 53,500. After, they did 26,000 to 62,000, with a median of 44,000.
+So such a load may be a fifth slower, within wide noise. Part of that is the storing of deadlines, which used to be left for after the load. A load that leaves no work for the sweeper never waits.
+
 ## Rejected by reading
 
 | Option | Why not |

@@ -29,7 +29,7 @@ An owner that has a higher count ignores the text. The texts in the owner's own 
 
 ## Cost
 
-One stored number, and three more frames. A tenant's first flush may take it 10 bytes past its quota, since a full quota is one reason why scripts are not stored. Every flush is now a write. An `EXEC` that does not run is a write if it brings a new script. So its `EXECABORT` waits for the owner.
+One stored number, and three more frames. A tenant's first flush may take it 9 bytes past its quota, since a full quota is one reason why scripts are not stored. Every flush is now a write. An `EXEC` that does not run is a write if it brings a new script. So its `EXECABORT` waits for the owner.
 
 ## What failed
 

@@ -235,7 +235,7 @@ fn a_pipeline_that_flows_and_then_stalls_is_answered_within_four_seconds_of_its_
         driver.wait(100 * MOMENT);
         driver.conversation.note_owners_silence().is_err()
     });
-    assert!(matches!(tenths, Some(29..=40)), "{tenths:?}");
+    assert_eq!(tenths.map(|it| (it as u32 + 1) * 100 * MOMENT), Some(OWNER_PATIENCE));
 }
 
 #[test]

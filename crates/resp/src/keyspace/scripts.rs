@@ -25,8 +25,8 @@ pub const SCRIPT_BYTES: u64 = 64;
 
 /// The key of the count of flushes. It follows all the scripts.
 const FLUSHES: &[u8] = &[2];
-/// What the first flush adds to the quota, at most.
-pub(super) const FLUSHES_BYTES: i64 = 10;
+/// What the first flush adds to the quota.
+pub(super) const FLUSHES_BYTES: i64 = (FLUSHES.len() + size_of::<u64>()) as i64;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Origin {
