@@ -1,4 +1,4 @@
-"""A host that runs has heard an entry which the ledger has lost, and the hosts that know what else it has lost are down."""
+"""A host has heard an entry which the ledger has lost, and those that know what else it has lost are down."""
 
 import time
 from contextlib import closing
