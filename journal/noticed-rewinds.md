@@ -40,9 +40,10 @@ A paused owner reads through the witnesses alone, so the leader's judgement does
 | Option | Verdict |
 |---|---|
 | A host counts no witness until a leader has judged it since the link opened | Then a broken link needs a leader, and plain reads and writes are meant to need none |
-| **The witness takes the link only once it has the entry, or the forcing** | Built. To pass needs no confirmation, since an applied entry is committed. A start that has taken the host before takes it at once |
+| The witness takes the link only once it has the entry, or the forcing | Built first. It cost a round trip, and a starting witness had no link, so a story no longer caught its planted bug |
+| **The link opens at once, and gets no testimony until then** | Built. To pass needs no confirmation, since an applied entry is committed. A start that has passed the process before does so at once |
 
-It costs one more round trip when a link to a witness opens, and nothing for a write.
+It costs one message when a link opens, and a flag's test for each question.
 
 ## Names
 

@@ -24,4 +24,9 @@ One start that runs on is not enough. It may have been behind while the rest com
 
 ## Cost
 
-One entry when a replica restarts or a group first hears a host. A leader looks every 50 ms, so two restarts within that time count as one of most of the group, and the waiver is then needed as before.
+One entry when a replica restarts or a group first hears a host. If a second replica restarts within 50 ms of the first having caught up, that counts as a start of most of the group, and the waiver is needed as before.
+
+## What failed
+
+The leader first named a new start as soon as it heard it. That entry could become the start's floor, and if the leader was cut off just then, nobody could be elected without it. A test of elections failed in 6 runs of 20, and in none of 20 before.
+The entry now waits until the start asks how far the log is committed.

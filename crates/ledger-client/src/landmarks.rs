@@ -1,27 +1,23 @@
 //! What a host shows each leader and each witness before it asks anything of them, so that a group which has gone back finds
 //! that out first.
 
-use std::{collections::BTreeMap, io, time::Duration};
+use std::io;
 
-use keelbox_chain::Milestone;
-use keelbox_machine::{Stream, level::Level};
+use keelbox_chain::{Milestone, RunId};
+use keelbox_machine::level::Level;
+use keelbox_seal::LedgerId;
 use keelbox_wire::Link;
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
-    time::timeout,
-};
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::{
-    Client, ForceId, StartId,
+    Client, ForceId,
     group::Surroundings,
     witness_protocol::{GREETED_WITNESS_SERVICE, WITNESS_SERVICE},
 };
 
 /// The most that a host keeps of one group, and so gives at once.
 pub const MAX_LANDMARKS: usize = 64;
-/// The time for which a witness may keep a new link waiting.
-pub const GREETING_DEADLINE: Duration = Duration::from_secs(3);
 
 /// An entry that a group has committed, with the last forcing before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -31,12 +27,29 @@ pub struct Landmark {
     pub since: ForceId,
 }
 
-/// The first message on a link to a witness, which answers with its own start once it has them all.
+/// The first message on a link to a witness, which gives no testimony there until it has all the landmarks.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Greeting {
     pub landmarks: Vec<Landmark>,
-    /// The start that answered the last greeting. It cannot have gone back, so a broken link needs no leader.
-    pub known: Option<StartId>,
+    /// A start that has passed this process before cannot have gone back since, so a broken link needs no leader.
+    pub run: Option<RunId>,
+}
+
+/// Nothing is read ahead, so the link can then be used as if it were new.
+impl Greeting {
+    pub async fn send(&self, link: Link) -> io::Result<Link> {
+        let (mut stream, body) = (link.into_stream(), postcard::to_stdvec(self).map_err(io::Error::other)?);
+        let len = u16::try_from(body.len()).map_err(io::Error::other)?;
+        stream.write_all(&[&len.to_be_bytes()[..], &body].concat()).await?;
+        stream.flush().await.map(|()| Link::new(stream))
+    }
+
+    pub async fn receive(link: Link) -> io::Result<(Self, Link)> {
+        let mut stream = link.into_stream();
+        let mut body = vec![0; stream.read_u16().await?.into()];
+        stream.read_exact(&mut body).await?;
+        Ok((postcard::from_bytes(&body).map_err(io::Error::other)?, Link::new(stream)))
+    }
 }
 
 /// Those of one group.
@@ -45,8 +58,6 @@ pub(crate) struct Landmarks {
     pub all: Vec<Landmark>,
     /// It rises with each that comes from a disk or from another host.
     pub edition: u64,
-    /// The start of each member that has answered a greeting.
-    witnesses: BTreeMap<usize, StartId>,
 }
 
 impl Landmarks {
@@ -71,28 +82,22 @@ impl Landmarks {
 }
 
 impl Surroundings {
-    /// The link opens only once the witness has this host's landmarks, or a forcing for those that it lacks.
     pub async fn connect_to_witness(&self, group: usize, member: usize) -> io::Result<Link> {
         if !self.machine.levels.allow(Level::NINE) {
             return self.directory.connect(group, member, WITNESS_SERVICE).await;
         }
-        let mut doorstep =
-            Doorstep::new(self.directory.connect(group, member, GREETED_WITNESS_SERVICE).await?);
-        let greeting = {
-            let Landmarks { all, witnesses, .. } = &*self.landmarks[group].lock();
-            Greeting { landmarks: all.clone(), known: witnesses.get(&member).copied() }
-        };
-        let greet = async {
-            doorstep.say(&greeting).await?;
-            doorstep.hear().await
-        };
-        let start = timeout(GREETING_DEADLINE, greet).await??;
-        self.landmarks[group].lock().witnesses.insert(member, start);
-        Ok(doorstep.enter())
+        let link = self.directory.connect(group, member, GREETED_WITNESS_SERVICE).await?;
+        let landmarks = self.landmarks[group].lock().all.clone();
+        Greeting { landmarks, run: self.config.presence.as_ref().map(|it| it.run) }.send(link).await
     }
 }
 
 impl Client {
+    /// The ledger that this client's landmarks are of.
+    pub fn id(&self) -> LedgerId {
+        self.0.around.directory.node().ledger()
+    }
+
     /// Each with its group.
     pub fn landmarks(&self) -> Vec<(usize, Landmark)> {
         let each = self.0.around.landmarks.iter().enumerate();
@@ -104,31 +109,5 @@ impl Client {
         for &(group, landmark) in landmarks.iter().filter(|(group, _)| *group < self.groups()) {
             self.0.around.landmarks[group].lock().learn(landmark);
         }
-    }
-}
-
-/// A link before its first question. Nothing is read ahead, so the link can then be used as if it were new.
-pub struct Doorstep(Stream);
-
-impl Doorstep {
-    pub fn new(link: Link) -> Self {
-        Self(link.into_stream())
-    }
-
-    pub async fn say(&mut self, message: &impl Serialize) -> io::Result<()> {
-        let body = postcard::to_stdvec(message).map_err(io::Error::other)?;
-        let len = u16::try_from(body.len()).map_err(io::Error::other)?;
-        self.0.write_all(&[&len.to_be_bytes()[..], &body].concat()).await?;
-        self.0.flush().await
-    }
-
-    pub async fn hear<T: DeserializeOwned>(&mut self) -> io::Result<T> {
-        let mut body = vec![0; self.0.read_u16().await?.into()];
-        self.0.read_exact(&mut body).await?;
-        postcard::from_bytes(&body).map_err(io::Error::other)
-    }
-
-    pub fn enter(self) -> Link {
-        Link::new(self.0)
     }
 }

@@ -194,6 +194,11 @@ impl Node {
         &self.0.administrators
     }
 
+    /// That of every node which this one has a link with.
+    pub fn ledger(&self) -> LedgerId {
+        self.0.ledger
+    }
+
     /// Cancelled once a replica has said that this administrator is revoked. A host's word is not enough, or a stolen one
     /// could stop the command that revokes it.
     pub fn dismissal(&self) -> &CancellationToken {

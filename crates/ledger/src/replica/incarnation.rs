@@ -83,6 +83,8 @@ pub(super) struct Incarnation {
     pub admitted: Admitted,
     /// The forcings that it has heard of from the administrator or a peer.
     pub debts: Mutex<Vec<Forcing>>,
+    /// The process of each host whose landmarks this start has last passed as a witness.
+    pub cleared: Mutex<std::collections::BTreeMap<String, keelbox_chain::RunId>>,
     pub elections: Elections,
     /// When it last led or heard a leader.
     pub led_at: Mutex<Option<Instant>>,
@@ -124,6 +126,7 @@ impl Incarnation {
             anchor_calls: Caller::new(messages::CALL_SERVICE),
             admitted: Admitted::default(),
             debts: Mutex::default(),
+            cleared: Mutex::default(),
             elections: Elections::default(),
             led_at: Mutex::default(),
             raft_began: OnceLock::new(),

@@ -1,11 +1,10 @@
 //! Judging a host's landmarks, before anything else is taken from its link.
 //!
-//! A leader that lacks one records a forcing. A witness only waits, until it has the entry or that record.
+//! A leader that lacks one records a forcing. A witness only withholds its testimony, until it has the entry or that record.
 
 use std::io;
 
-use keelbox_ledger_client::{Doorstep, ForceId, Greeting, Landmark, protocol::Rewind};
-use keelbox_wire::Link;
+use keelbox_ledger_client::{ForceId, Greeting, Landmark, protocol::Rewind};
 use tokio::time::sleep;
 
 use super::{incarnation::Incarnation, leader::Leader, rounds::ASK_AGAIN};
@@ -38,24 +37,20 @@ impl Incarnation {
         }
     }
 
-    /// Returns the link once its host may count on this start's testimony.
-    pub async fn greet(&self, link: Link) -> io::Result<Link> {
-        let mut doorstep = Doorstep::new(link);
-        let Greeting { landmarks, known } = doorstep.hear().await?;
-        if known != Some(self.start) {
-            while self.store.state.lock().judge(&landmarks, false) != Sentence::Pass {
-                sleep(ASK_AGAIN).await;
-            }
-            // The state has a forcing a moment before the witness has what that changed. One that is starting has that before it testifies.
-            let applied = self.store.state.lock().stored.applied.map(|it| it.index);
-            if let Some(raft) = self.raft.get() {
-                raft.wait(None)
-                    .applied_index_at_least(applied, "greeting")
-                    .await
-                    .map_err(io::Error::other)?;
-            }
+    /// Returns once `host` may count on this start's testimony, as soon as the witness has obeyed its orders so far.
+    pub async fn clear(&self, host: &str, Greeting { landmarks, run }: Greeting) -> io::Result<()> {
+        if run.is_some() && self.cleared.lock().get(host) == run.as_ref() {
+            return Ok(());
         }
-        doorstep.say(&self.start).await?;
-        Ok(doorstep.enter())
+        while self.store.state.lock().judge(&landmarks, false) != Sentence::Pass {
+            sleep(ASK_AGAIN).await;
+        }
+        // The state has a forcing a moment before the witness is told what that changed.
+        let applied = self.store.state.lock().stored.applied.map(|it| it.index);
+        if let Some(raft) = self.raft.get() {
+            raft.wait(None).applied_index_at_least(applied, "greeting").await.map_err(io::Error::other)?;
+        }
+        self.cleared.lock().extend(run.map(|it| (host.to_owned(), it)));
+        Ok(())
     }
 }

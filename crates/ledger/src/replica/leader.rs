@@ -5,7 +5,15 @@
 //! from the state once the round is over. Rounds end in order, and when one fails it is tried again with all
 //! those behind it, so no record is judged ahead of one that its client sent earlier.
 
-use std::{collections::VecDeque, io, mem, sync::Arc, time::Duration};
+use std::{
+    collections::VecDeque,
+    io, mem,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesOrdered};
 use keelbox_chain::TenantName;
@@ -51,6 +59,8 @@ pub(super) struct Leader {
     pub tenure: Tenure,
     pub presence: Mutex<Presence>,
     pub began: Instant,
+    /// A member has become ready to witness since the last muster.
+    pub has_new_start: AtomicBool,
     /// When the oldest round under way began.
     oldest_round: Mutex<Option<Instant>>,
     /// Each link has only so many batches under way.
@@ -144,6 +154,7 @@ async fn lead(incarnation: &Incarnation, raft: &Raft, term: Term) -> io::Result<
             tenure,
             presence,
             began: Instant::now(),
+            has_new_start: false.into(),
             oldest_round: Mutex::default(),
             submissions,
             errands: incarnation.has_witnesses().then_some(errands),
@@ -158,6 +169,7 @@ async fn lead(incarnation: &Incarnation, raft: &Raft, term: Term) -> io::Result<
             last_entry: now,
             last_enrolment: now,
             is_muster_due: true,
+            starts: incarnation.recovery.lock().starts().clone(),
             stamped: (now, logged),
             decrees_shared,
             level_told: Level::FIRST,
@@ -235,6 +247,8 @@ struct Proposer<'a> {
     last_enrolment: Instant,
     /// The first round has one, so no read is answered from the last leader's.
     is_muster_due: bool,
+    /// As of its last look at the members.
+    starts: keelbox_ledger_client::Starts,
     /// When an entry last moved the log's time, and to what.
     stamped: (Instant, LedgerTime),
     decrees_shared: usize,
@@ -275,6 +289,9 @@ impl Proposer<'_> {
                         return Ok(());
                     }
                     self.leader.presence.lock().tick(TICK);
+                    if self.leader.has_new_start.swap(false, Relaxed) {
+                        self.starts = self.incarnation.recovery.lock().starts().clone();
+                    }
                     self.is_muster_due = self.muster().is_some();
                     is_time_due = self.is_time_due() || self.is_muster_due;
                 }
@@ -361,10 +378,10 @@ impl Proposer<'_> {
 
     /// A write with the starts and the hosts that the log has yet to name.
     fn muster(&self) -> Option<Write> {
-        let starts = self.incarnation.recovery.lock().starts().clone();
+        let level = self.level(!self.incarnation.owed().is_empty());
         let (state, presence) = (self.incarnation.store.state.lock(), self.leader.presence.lock());
-        let hosts = state.stored.rewinds.muster.news(&starts, presence.hosts())?;
-        (state.stored.level >= Level::NINE).then_some(Write::Muster(starts, hosts))
+        let hosts = state.stored.rewinds.muster.news(&self.starts, presence.hosts())?;
+        (level >= Level::NINE).then(|| Write::Muster(self.starts.clone(), hosts))
     }
 
     /// A new fleet begins at its own release's level, and so has no upgrade to finish. A forced group may be as

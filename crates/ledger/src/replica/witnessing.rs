@@ -3,11 +3,18 @@
 //! An earlier start may have witnessed anchors and been told of closes, and this disk may have neither. So a start
 //! answers nothing until it has synced every anchor that its peers keep, and then applied all that was committed.
 
-use std::{io, sync::Arc};
+use std::{
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use futures::future::{select_all, try_join_all};
 use keelbox_chain::{Generation, TenantId};
-use keelbox_ledger_client::{GREETING_DEADLINE, Starts};
+use keelbox_ledger_client::{Greeting, Starts};
 use keelbox_machine::planted::{self, Bug};
 use keelbox_seal::Peer;
 use keelbox_wire::Link;
@@ -25,21 +32,33 @@ use crate::{Anchors, Collected, Collection, raft::Raft};
 /// The most anchors in one answer to a peer that is starting.
 const PAGE_ANCHORS: usize = 8192;
 
-/// Hands an enclave's link to the witness loop.
+/// The time that an enclave has to send its greeting.
+const GREETING_DEADLINE: Duration = Duration::from_secs(10);
+
+/// Hands an enclave's link to the witness loop, at level 8.
 pub(super) async fn serve(group: Arc<Group>, peer: Peer, link: Link) -> io::Result<()> {
     let witness = group.await_incarnation().await?.witness.clone();
-    witness.serve(peer.name, link).await;
+    witness.serve(peer.name, link, Arc::new(true.into())).await;
     Ok(())
 }
 
-/// The same, once the witness has that host's landmarks.
+/// The same, for a link that gets testimony only once the witness has its host's landmarks.
 pub(super) async fn greet_and_serve(group: Arc<Group>, peer: Peer, link: Link) -> io::Result<()> {
+    let (greeting, link) = timeout(GREETING_DEADLINE, Greeting::receive(link)).await??;
     let incarnation = group.await_incarnation().await?;
-    let (link, witness) =
-        (timeout(GREETING_DEADLINE, incarnation.greet(link)).await??, incarnation.witness.clone());
-    drop(incarnation);
-    witness.serve(peer.name, link).await;
-    Ok(())
+    let (witness, is_cleared) = (incarnation.witness.clone(), Arc::new(AtomicBool::default()));
+    let clear = async {
+        incarnation.clear(&peer.name, greeting).await?;
+        drop(incarnation);
+        let is_cleared = is_cleared.clone();
+        witness.read(move |_| is_cleared.store(true, Relaxed)).await;
+        std::future::pending().await
+    };
+    tokio::select! {
+        biased;
+        failed = clear => failed,
+        () = witness.serve(peer.name.clone(), link, is_cleared.clone()) => Ok(()),
+    }
 }
 
 impl Incarnation {
@@ -138,6 +157,8 @@ impl Incarnation {
     /// An index that covers all that was committed before this call, if this replica leads.
     pub async fn read_index(&self) -> Option<u64> {
         let read = self.running().ok()?.ensure_linearizable(ReadPolicy::ReadIndex).await.ok()?;
+        // The asker has taken its floor by now, so an entry that names its start cannot keep it from voting.
+        self.leader.borrow().iter().for_each(|it| it.has_new_start.store(true, Relaxed));
         Some(read.index())
     }
 

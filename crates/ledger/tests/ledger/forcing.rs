@@ -1,17 +1,18 @@
 //! An administrator forces a group that has lost most of its disks to go on.
 
-use keelbox_chain::{FenceKind, Milestone, Rejection};
+use keelbox_chain::{FenceKind, Milestone, Rejection, RunId};
 use keelbox_ledger::Writer;
 use keelbox_ledger_client::{
-    Client, ClientConfig, Doorstep, Forbidden, ForceId, Greeting, Landmark, StartId, Verdict, Waiver,
-    directory::service_of, witness_protocol::GREETED_WITNESS_SERVICE,
+    Client, ClientConfig, Forbidden, ForceId, Greeting, Landmark, Verdict, Waiver,
+    directory::service_of,
+    witness_protocol::{GREETED_WITNESS_SERVICE, Question, Testified},
 };
 use keelbox_machine::{
     memory::MemoryDisk,
     planted::{Bug, plant},
 };
 use keelbox_seal::{Peer, Role};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use crate::{
     cluster::{Cluster, millis, never, seconds, soon},
@@ -51,13 +52,16 @@ impl Cluster {
         sleep(seconds(2)).await;
     }
 
-    /// The witness's start, if it lets the link in.
-    async fn greet(&self, member: usize, greeting: Greeting) -> Option<StartId> {
+    /// Whether a witness testifies to this run of a host.
+    async fn testifies(&self, member: usize, run: u8, landmarks: &[Landmark]) -> bool {
         let (to, service) = (&self.layout.replicas[member], service_of(GREETED_WITNESS_SERVICE, 0));
         let (node, peer) = (self.node(Peer::new(Role::Enclave, "host")), Peer::new(Role::Ledger, &to.name));
-        let mut doorstep = Doorstep::new(node.connect(&to.address, &peer, &service).await.unwrap());
-        doorstep.say(&greeting).await.unwrap();
-        timeout(seconds(1), doorstep.hear()).await.ok()?.ok()
+        let greeting = Greeting { landmarks: landmarks.to_vec(), run: Some(RunId([run; 16])) };
+        let link = greeting.send(node.connect(&to.address, &peer, &service).await.unwrap()).await;
+        let (mut sender, mut receiver) = link.unwrap().split::<Question, Testified>();
+        sleep(seconds(1)).await;
+        sender.send(&Question { id: 0, claims: Default::default() }).await.unwrap();
+        soon(receiver.recv()).await.unwrap().testimony.is_some()
     }
 
     /// `writer`, gone back to the ledger's head.
@@ -170,18 +174,17 @@ async fn a_power_cut_after_an_order_leaves_the_group_waiting_or_with_its_record(
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_lost_landmark_forces_once_and_no_witness_takes_its_host_before_that() {
+async fn a_lost_landmark_forces_once_and_no_witness_testifies_to_its_host_before_that() {
     let cluster = Cluster::new().await;
     let writer = cluster.create("t").await;
     let lost = |author| Landmark {
         entry: Milestone { index: 1 << 30, author: [author; 4] },
         since: ForceId::default(),
     };
-    let greeting = |landmarks, known| Greeting { landmarks, known };
     for member in 0..3 {
-        let start = cluster.greet(member, greeting(Vec::new(), None)).await.unwrap();
-        assert_eq!(cluster.greet(member, greeting(vec![lost(1)], None)).await, None);
-        assert_eq!(cluster.greet(member, greeting(vec![lost(1)], Some(start))).await, Some(start));
+        assert!(!cluster.testifies(member, 1, &[lost(1)]).await);
+        // One that it has passed needs no entry that it may yet have to apply.
+        assert!(cluster.testifies(member, 2, &[]).await && cluster.testifies(member, 2, &[lost(1)]).await);
     }
     assert_eq!(cluster.client.unchecked(0, None).await, []);
 
@@ -193,6 +196,6 @@ async fn a_lost_landmark_forces_once_and_no_witness_takes_its_host_before_that()
         assert_eq!(cluster.status(cluster.leader(0).unwrap(), 0).forcings.len(), 1);
     }
     for member in 0..3 {
-        assert!(cluster.greet(member, greeting(vec![lost(1)], None)).await.is_some());
+        assert!(cluster.testifies(member, 1, &[lost(1)]).await);
     }
 }

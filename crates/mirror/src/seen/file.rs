@@ -114,7 +114,7 @@ impl HeadsFile {
         if let Some((ledger, key)) = self.memos.get() {
             let signed = memos.iter().rev().filter_map(|entry| entry.split_first_chunk());
             let authentic = signed.filter(|(mac, bytes)| key.has_tagged(bytes, mac));
-            let newest_first = authentic.flat_map(|(_, bytes)| Memo::decode(bytes));
+            let newest_first = authentic.flat_map(|(_, bytes)| Memo::decode(bytes, ledger.id()));
             for (age, mut memo) in newest_first.enumerate() {
                 for (name, voids) in std::mem::take(&mut memo.voids) {
                     self.voids.lock().entry(name).or_insert(voids);
@@ -276,7 +276,7 @@ impl HeadsFile {
         news.hosts.retain(|host, address| appending.memo.hosts.get(host) != Some(address));
         news.voids.retain(|name, voids| appending.memo.voids.get(name) != Some(voids));
         news.settled.retain(|tenant, lost| appending.memo.settled.get(tenant) != Some(lost));
-        let body = news.encode();
+        let body = news.encode(ledger.id());
         let entry = [&[MEMO_TAG][..], &key.tag(&body), &body].concat();
         let bytes = postcard::to_stdvec(&entry).expect("bytes can be encoded");
         if memo != appending.memo && self.write_at(&*appending.file, &bytes, appending.len).is_ok() {

@@ -8,6 +8,7 @@ use std::{
 
 use keelbox_chain::{Digest, HostName, Milestone, TenantName};
 use keelbox_ledger_client::{Client, Landmark};
+use keelbox_seal::LedgerId;
 use serde::{Deserialize, Serialize};
 
 use super::level8::Settled;
@@ -32,7 +33,7 @@ pub(crate) struct Memo {
     pub settled: Settled,
     /// The lost milestones since whose loss every host has been heard.
     pub answered: BTreeSet<Milestone>,
-    /// From level 9 on. Each with its group. They follow the rest, where a reader of level 8 does not look.
+    /// From level 9 on. Each with its group. They follow the rest with their ledger's id, where a reader of level 8 does not look.
     #[serde(skip)]
     pub landmarks: Vec<(usize, Landmark)>,
 }
@@ -54,17 +55,19 @@ impl Memo {
         ledger.learn_landmarks(&self.landmarks);
     }
 
-    pub fn encode(&self) -> Vec<u8> {
+    pub fn encode(&self, ledger: LedgerId) -> Vec<u8> {
         let bytes = match self.landmarks.is_empty() {
             true => postcard::to_stdvec(self),
-            false => postcard::to_stdvec(&(self, &self.landmarks)),
+            false => postcard::to_stdvec(&(self, ledger.0, &self.landmarks)),
         };
         bytes.expect("a memo can be encoded")
     }
 
-    pub fn decode(bytes: &[u8]) -> Option<Self> {
+    /// A recovered fleet has the lost one's keys, and a host could force its ledger with the lost one's landmarks.
+    pub fn decode(bytes: &[u8], ledger: LedgerId) -> Option<Self> {
         let (memo, rest) = postcard::take_from_bytes(bytes).ok()?;
-        Some(Self { landmarks: postcard::from_bytes(rest).unwrap_or_default(), ..memo })
+        let (of, landmarks): ([u8; 16], _) = postcard::from_bytes(rest).unwrap_or_default();
+        Some(Self { landmarks: if of == ledger.0 { landmarks } else { Vec::new() }, ..memo })
     }
 }
 
@@ -99,5 +102,22 @@ impl Mirrors {
             voids.extend(commits);
         }
         self.sync_seen().await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn landmarks_are_read_only_for_their_own_ledger_and_level_8_passes_over_them() {
+        let landmark = Landmark { entry: Milestone { index: 7, author: [1; 4] }, since: Default::default() };
+        let plain = Memo { milestones: vec![(0, landmark.entry)], ..Memo::default() };
+        let memo = Memo { landmarks: vec![(0, landmark)], ..plain.clone() };
+        let (own, other) = (LedgerId([1; 16]), LedgerId([2; 16]));
+        let bytes = memo.encode(own);
+        assert_eq!(Memo::decode(&bytes, own), Some(memo));
+        assert_eq!(Memo::decode(&bytes, other).as_ref(), Some(&plain));
+        assert_eq!(postcard::from_bytes(&bytes), Ok(plain));
     }
 }

@@ -157,9 +157,9 @@ impl Handle {
     }
 
     /// Answers an enclave's questions until its link closes.
-    pub async fn serve(&self, host: String, link: Link) {
+    pub async fn serve(&self, host: String, link: Link, is_cleared: Arc<AtomicBool>) {
         let (open, closed) = oneshot::channel();
-        self.order(|it| it.links.add(host, link, open)).await;
+        self.order(|it| it.links.add(host, link, is_cleared, open)).await;
         drop(closed.await);
     }
 

@@ -88,6 +88,8 @@ struct Open {
     is_busy: bool,
     last_turn: u64,
     silent_reviews: u32,
+    /// The witness has its host's landmarks.
+    is_cleared: Arc<AtomicBool>,
     _open: oneshot::Sender<Infallible>,
 }
 
@@ -138,7 +140,13 @@ impl Links {
     }
 
     /// `open` is dropped when the link closes.
-    pub fn add(&mut self, name: String, link: Link, open: oneshot::Sender<Infallible>) {
+    pub fn add(
+        &mut self,
+        name: String,
+        link: Link,
+        is_cleared: Arc<AtomicBool>,
+        open: oneshot::Sender<Infallible>,
+    ) {
         let host = self.hosts.iter().position(|host| host.name == name).unwrap_or_else(|| {
             self.hosts.push(Host { name, share: (0, 0) });
             self.hosts.len() - 1
@@ -162,6 +170,7 @@ impl Links {
             is_busy: false,
             last_turn: self.turn,
             silent_reviews: 0,
+            is_cleared,
             _open: open,
         };
         self.open.insert(self.added, link);
@@ -232,6 +241,10 @@ impl Links {
     /// The name of the host that has just asked on `link`.
     pub fn host(&self, link: LinkId) -> &str {
         &self.hosts[self.open[&link].host].name
+    }
+
+    pub fn is_cleared(&self, link: LinkId) -> bool {
+        self.open[&link].is_cleared.load(Relaxed)
     }
 
     /// Adds an answer to those that the next [`flush`](Self::flush) sends, unless its link has closed.

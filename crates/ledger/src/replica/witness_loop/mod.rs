@@ -212,6 +212,7 @@ impl Loop {
         if !self.is_witness
             || self.has_failed()
             || is_overrun
+            || !self.links.is_cleared(link)
             || self.witness.has_revoked(self.links.host(link))
         {
             return None;
