@@ -102,6 +102,8 @@ impl Lanes {
         if !files.may_write {
             return Err(io::Error::other("the disk could not be marked as lost"));
         }
+        // Only a start's first frame has their rows, so they stay if that fails.
+        let old = mem::take(&mut files.old);
         if let Some(trail) = &files.trail {
             trail.write()?;
             files.trail = None;
@@ -123,7 +125,7 @@ impl Lanes {
         let file = folder.open(name, if is_new { Open::New } else { Open::Existing })?;
         // Otherwise every try at a start on a full disk would leave a file behind.
         file.write_at(&bytes, start).inspect_err(|_| drop(is_new.then(|| folder.remove(name))))?;
-        let (new_in, old) = (is_new.then(|| folder.clone()), mem::take(&mut files.old));
+        let new_in = is_new.then(|| folder.clone());
         Ok(move || {
             file.sync()?;
             let Some(folder) = new_in else { return Ok(()) };

@@ -18,7 +18,7 @@ use std::{
     pin::Pin,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicU64, Ordering::Relaxed},
     },
     task::{Context, Poll, ready},
     time::Duration,
@@ -75,7 +75,8 @@ pub(crate) struct Witnessed {
     /// That of the newest append.
     lane: usize,
     trail: Arc<Trail>,
-    has_failed: Arc<AtomicBool>,
+    /// The number of the first frame that could not be written or synced.
+    first_failed: Arc<AtomicU64>,
     overlap: Overlap,
     /// For the next frame.
     rows: Anchors,
@@ -158,7 +159,7 @@ impl Witnessed {
             lanes: Arc::new(lanes),
             lane: 0,
             trail,
-            has_failed: Arc::default(),
+            first_failed: Arc::new(u64::MAX.into()),
             overlap: Overlap::eager(),
             rows: Anchors::default(),
             vouched: Anchors::default(),
@@ -277,7 +278,7 @@ impl Witnessed {
         let is_first = self.begun() == 0 || planted::is_on(Bug::LanesShareFiles);
         self.lane = if is_first { 0 } else { (self.lane + 1) % lanes };
         let (folder, lanes, lane) = (self.folder.clone(), self.lanes.clone(), self.lane);
-        let (has_failed, syncs) = (self.has_failed.clone(), syncs.clone());
+        let (first_failed, syncs) = (self.first_failed.clone(), syncs.clone());
         let (done, result) = oneshot::channel();
         self.under_way.push_back(result);
         self.folder.spawn_steps(async move {
@@ -287,7 +288,11 @@ impl Witnessed {
                 Ok(sync) => append.sync(sync).await,
                 Err(error) => Err(error),
             };
-            let are_all_durable = !has_failed.fetch_or(synced.is_err(), Relaxed) && synced.is_ok();
+            if synced.is_err() {
+                first_failed.fetch_min(frame.number, Relaxed);
+            }
+            // Behind a failure nothing is noted, and nothing counts, since results are taken in order.
+            let are_all_durable = frame.number < first_failed.load(Relaxed);
             drop(append);
             let failed = |error: io::Error| {
                 io::Error::new(error.kind(), format!("cannot write witnessed anchors in {folder}: {error}"))

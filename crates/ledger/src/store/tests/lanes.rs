@@ -7,12 +7,18 @@ use super::{
     *,
 };
 
+/// A start, before its first append.
+async fn started(level: Level, disk: &MemoryDisk) -> (Arc<Store>, Keeper) {
+    let store = Store::open(folder_at(level, disk), 3, 1 << 20, Histogram::new([])).unwrap();
+    store.log.adopt(TERM).await.unwrap();
+    let keeper = Keeper::of(&store);
+    (store, keeper)
+}
+
 /// A disk on which as many appends have overlapped as `level` allows, each with the anchor of another tenant.
 async fn overlapped(level: Level) -> (MemoryDisk, usize) {
     let disk = formatted(0);
-    let store = Store::open(folder_at(level, &disk), 3, 1 << 20, Histogram::new([])).unwrap();
-    store.log.adopt(TERM).await.unwrap();
-    let mut keeper = Keeper::of(&store);
+    let (_store, mut keeper) = started(level, &disk).await;
     keeper.keep(&[]).await.unwrap();
     let (held, mut syncs) = (disk.hold_syncs(Path::new("/disk/group-0/witnessed-")), Vec::new());
     while keeper.begin(&writer(&format!("t{}", syncs.len())).anchor()) {
@@ -48,4 +54,61 @@ async fn the_loss_of_any_frame_that_counted_marks_the_disk() {
         folder(&damaged).remove(&name).unwrap();
         assert!(open(&damaged).unwrap().lost.is_set(), "{name}");
     }
+}
+
+/// Begins an append that finds no room for its lane's file, and returns once there is room again.
+async fn begin_in_vain(disk: &MemoryDisk, keeper: &mut Keeper) {
+    let (removed, is_removed) = std::sync::mpsc::channel();
+    let steps = AtomicU64::new(0);
+    // The file is made, written and removed.
+    disk.before_each_step(move |disk, path| {
+        if path.to_string_lossy().contains("witnessed-") {
+            match steps.fetch_add(1, std::sync::atomic::Ordering::SeqCst) {
+                1 => disk.set_capacity(Some(0)),
+                2 => _ = (disk.set_capacity(None), removed.send(())),
+                _ => {}
+            }
+        }
+    });
+    keeper.begin_soon(&writer("in-vain").anchor()).await;
+    disk.machine().blocking(move || is_removed.recv().unwrap()).await;
+}
+
+/// B1920. The witness loop hears of a failure only in its next turn, and may begin another append before that.
+#[tokio::test]
+async fn an_append_behind_a_failed_first_one_removes_no_old_file() {
+    let disk = formatted(0);
+    let (store, mut keeper) = started(Level::NINE, &disk).await;
+    let vouched = writer("vouched").anchor();
+    keeper.keep(std::slice::from_ref(&vouched)).await.unwrap();
+    store.folder.close().await;
+    let (store, mut keeper) = started(Level::NINE, &disk).await;
+    begin_in_vain(&disk, &mut keeper).await;
+    let held = disk.hold_syncs(Path::new("/disk/group-0/witnessed-"));
+    keeper.begin_soon(&writer("later").anchor()).await;
+    drop((held.next().await, held));
+    assert!(keeper.next_result().await.is_err());
+    store.folder.close().await;
+    let store = open(&disk).unwrap();
+    assert!(!store.lost.is_set());
+    assert!(store.take_witness().0.kept().any(|row| row.0.to_record() == vouched), "its row is gone");
+}
+
+/// B1921.
+#[tokio::test]
+async fn an_append_that_counts_is_noted_though_a_later_one_has_failed() {
+    let disk = formatted(0);
+    let (store, mut keeper) = started(Level::NINE, &disk).await;
+    keeper.keep(&[]).await.unwrap();
+    let held = disk.hold_syncs(Path::new("/disk/group-0/witnessed-"));
+    assert!(keeper.begin(&writer("vouched").anchor()));
+    let sync = held.next().await;
+    begin_in_vain(&disk, &mut keeper).await;
+    // A third can begin only once the second has ended.
+    keeper.begin_soon(&writer("later").anchor()).await;
+    drop((held.next().await, held, sync));
+    keeper.next_result().await.unwrap();
+    store.folder.close().await;
+    folder(&disk).remove(&named(&disk, "witnessed")[1]).unwrap();
+    assert!(open(&disk).unwrap().lost.is_set(), "the loss of its frame passes for a power cut");
 }

@@ -33,10 +33,22 @@ impl Keeper {
         !self.disk.has_unwritten()
     }
 
+    /// Waits until that is allowed.
+    pub async fn begin_soon(&mut self, anchor: &Record) {
+        while !self.begin(anchor) {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+    }
+
     pub async fn await_those_begun(&mut self) {
         while self.disk.durable() + u64::from(self.disk.has_unwritten()) < self.disk.needed() {
-            poll_fn(|context| self.disk.poll_durable(context)).await.unwrap();
+            self.next_result().await.unwrap();
         }
+    }
+
+    /// The result of the oldest append under way.
+    pub async fn next_result(&mut self) -> io::Result<()> {
+        poll_fn(|context| self.disk.poll_durable(context)).await
     }
 
     pub async fn keep_with(&mut self, anchors: &[Record], load: Load<'_>) -> io::Result<()> {
@@ -44,7 +56,7 @@ impl Keeper {
         anchors.filter(|it| self.witness.inherit(it, load)).for_each(|new| self.disk.push(&new, load));
         self.disk.begin(&mut self.witness, &Histogram::new([]));
         while self.disk.durable() < self.disk.needed() {
-            poll_fn(|context| self.disk.poll_durable(context)).await?;
+            self.next_result().await?;
         }
         self.trail.as_ref().map_or(Ok(()), |trail| trail.write())
     }
