@@ -19,7 +19,7 @@ The cause is that a file's names have no list, and change without a word. A file
 ## The details that mattered
 
 - Nothing marks a tmpfs as made for secrets. A count of entries alone would accept a nearly empty `/run` or `/tmp`, so those are listed by name too.
-- Mounts are found by device, so a second mount, or one of a subfolder or of the single file, is covered too. They are covered and not unmounted, since a user namespace may not unmount what it inherited.
+- Mounts are found by device, so a second mount, or one of a subfolder or of the single file, is covered too. They are covered and not unmounted, since a user namespace may not unmount what it inherited. That proved wrong for a single file, whose cover Linux can drop ([B1910](bugs/B1910-a-rotation-uncovers-the-secret.md)).
 - The path may be pointed elsewhere later. The run knows which devices the sandbox shows, and takes no next secret from one.
 - A fresh start inherits the devices, so it hides the filesystem even if the file has gone. That is what made [B1663](bugs/B1663-a-fresh-start-cannot-read-its-files.md) safe to fix.
 

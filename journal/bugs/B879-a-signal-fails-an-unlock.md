@@ -47,6 +47,8 @@ These were weighed, and not built:
 | Let those two calls pass | A job's unlock of one of the machine's files shows before the gate, which weakens R25 |
 | Hold the lock on a file of the run's own, and let unlocks pass | The run never learns of an unlock, so a waiter outside hangs |
 | Stop the call with `ptrace`, which no signal ends | Every thread must be traced for ever, so no debugger works |
+| Trap the call with SIGSYS, and repeat it in a handler | The handler would have to be put into every program, static ones too |
+| Add `SA_RESTART` to each handler by stopping `sigaction` | A timer would no longer end a `read` or a waiting `flock`, as `flock -w` needs |
 | Overlays everywhere | B265 returns |
 | Let unlocks pass, and queue a waiter of the run's behind the program's lock | Linux gives a freed lock to whoever asks first, so a process outside can still get it |
 

@@ -38,7 +38,7 @@ from programs import (
     shell,
 )
 from test_run_sandbox import UNPRIVILEGED
-from test_run_wrapper import login_shell
+from test_run_wrapper import Terminal, login_shell
 
 IDLE = shell("echo ready; exec sleep 600")
 # It answers each request with its version and its process, after adding the request to a file.
@@ -296,6 +296,24 @@ def test_ctrl_c_that_kills_a_step_stops_its_script(
     with login_shell(runner) as terminal:
         terminal.type(shlex.join(script) + "\n", "42up")
         assert ("130next" in terminal.type("\x03", "outer> ")) == is_handled
+
+
+@pytest.mark.bug("B1913")
+@pytest.mark.root
+@pytest.mark.usefixtures("idle")
+@pytest.mark.parametrize("verb", ["run", "exec"])
+def test_ctrl_c_gives_130_from_a_containers_first_process(
+    runner: Runner, control: Control, verb: str
+) -> None:
+    command = shell("echo $((6*7))up; exec sleep 600")
+    step = runner.argv(command, "--no-volume") if verb == "run" else control.argv("exec", command)
+    container = ["unshare", "--pid", "--fork", "--mount-proc", "setsid", "--ctty"]
+    ours, theirs = (os.fdopen(end, "wb", 0) for end in os.openpty())
+    argv = ["env", "--default-signal", *container, *step]
+    with ours, theirs, subprocess.Popen(argv, stdin=theirs, stdout=theirs, env=runner.environment) as it:
+        Terminal(ours.fileno()).type("", "42up")
+        ours.write(b"\x03")
+        assert it.wait(PATIENCE) == 130
 
 
 @pytest.mark.bug("B1660")
@@ -901,6 +919,26 @@ def test_output_that_outlasts_its_job_gives_125_however_it_ends(
             assert (job.returncode, output) == (125, b"half\nrest") and b"have the job wait" in errors
 
 
+@pytest.mark.bug("B1912")
+@pytest.mark.parametrize("is_awaited", [False, True])
+def test_a_jobs_daemon_does_not_vouch_for_lent_output(
+    runner: Runner, control: Control, is_awaited: bool
+) -> None:
+    server = "listen()\nif os.fork(): time.sleep(600)\npeer = it.accept()[0]\n"
+    server += f"output = socket.recv_fds(peer, 1, 1)[1][0]\nif {is_awaited}: os.close(output)\n"
+    server += "peer.send(b'x'); input(); os.kill(os.getpid(), 9)"
+    source = (
+        "lend(); it.recv(1); os.system('sleep 600 >/dev/null 2>&1 &'); os.write(2, b'%d\\n' % os.getpid())"
+    )
+    with runner.start(python(PRELOADER + server), control.flag) as run:
+        assert read_line(run.stdout) == "ready\n" and run.stdin is not None
+        with control.start(python(PRELOADER + source)) as job:
+            _, pid = read_line(job.stderr), int(read_line(job.stderr))
+            control.output(shell(f"while test -e /proc/{pid}; do sleep 0.05; done; sleep 1"))
+            run.stdin.write(b"\n")
+            assert job.wait(PATIENCE) == (0 if is_awaited else 125)
+
+
 @pytest.mark.bug("B1444")
 @pytest.mark.parametrize("end", ["time.sleep(600)", "os.kill(os.getpid(), 9)"])
 def test_a_job_that_waits_for_its_lent_output_keeps_its_status(
@@ -1065,6 +1103,17 @@ def test_a_jobs_unread_writes_to_the_records_are_made_or_fail(runner: Runner, co
             status = control.finish(python(source.format(count)))[0]
             assert status in statuses
             assert status == 125 or runner.fleet.redis(runner.tenant).get(str(count)) == b"%d" % count
+
+
+@pytest.mark.bug("B1914")
+def test_a_connection_that_carried_no_byte_fails_no_job(runner: Runner, control: Control) -> None:
+    """One peer's backlog is full, so it answers nothing. The other has no run."""
+    with socket.create_server(("127.0.0.1", 0), backlog=0) as full, dial(port := full.getsockname()[1]):
+        flags = f"--connect=9000=127.0.0.1:{port}", "--link=9001=absent:80"
+        with runner.start(IDLE, control.flag, *flags) as run:
+            assert read_line(run.stdout) == "ready\n"
+            for probed in [9000, 9001]:
+                assert control.finish(["bash", "-c", f": >/dev/tcp/127.0.0.1/{probed}"]) == (0, b"", "")
 
 
 @pytest.mark.bug("B1666")

@@ -50,8 +50,9 @@ def test_no_name_of_the_secrets_shows(runner: Runner, vault: Vault, user: int) -
     """It has other mounts, links and versions, and then each of those changes."""
     vault.do(
         "mkdir far ../again ../part; ln secret far; cp secret next; touch ../single;"
-        "ln -s keys/secret ../link;"
-        "mount --bind . ../again; mount --bind far ../part; mount --bind secret ../single"
+        "ln -s keys/secret ../link; mount --bind . ../again; mount --bind far ../part"
+        + "; mount --bind secret ../single"
+        * (user == 0)
     )
     look = f"echo $(find -L {vault.path.parent} -type f | xargs cat)"
     command = shell(f"{look}; read _; {look}; sleep 1.2; {look}")
@@ -67,6 +68,32 @@ def test_no_name_of_the_secrets_shows(runner: Runner, vault: Vault, user: int) -
             assert run.communicate(b"\n", PATIENCE)[0] == b"shown\n" * 2
         finally:
             run.kill()
+
+
+@pytest.mark.bug("B1910")
+@pytest.mark.root
+@pytest.mark.parametrize("change", ["rm secret", "echo next >next; mv next secret"])
+def test_a_mount_of_the_file_alone_stays_hidden_when_that_goes(
+    runner: Runner, vault: Vault, change: str
+) -> None:
+    vault.do("touch ../single; mount --bind secret ../single")
+    single = vault.path.with_name("single")
+    command, flag = shell(f"echo ready; read _; cat {single} || :"), f"--secret-file={single}"
+    with runner.start(command, flag, wrapper=vault.wrapper) as run:
+        assert read_line(run.stdout) == "ready\n"
+        vault.do(change)
+        assert run.communicate(b"\n", PATIENCE)[0] == b"" and run.returncode == 0
+    with runner.as_user(1234, ["true"], flag) as (wrapper, argv):
+        run_by_a_user = subprocess.run(vault.wrapper + wrapper + argv, input=b"", capture_output=True)
+    assert run_by_a_user.returncode == 125 and b"mount its folder instead" in run_by_a_user.stderr
+
+
+@pytest.mark.bug("B1911")
+def test_a_secret_that_is_also_the_input_is_refused(runner: Runner, vault: Vault) -> None:
+    argv = vault.wrapper + runner.argv(["cat"], "--secret-file=/dev/stdin")
+    with vault.file.open() as file:
+        run = subprocess.run(argv, stdin=file, capture_output=True)
+    assert (run.returncode, run.stdout) == (125, b"") and b"also the standard input" in run.stderr
 
 
 @pytest.mark.bug("B843")

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::Read;
+use std::os::fd::AsFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
@@ -61,6 +62,12 @@ impl SecretFile {
         let mut taken = inherited.unwrap_or_default();
         if taken.secret.is_empty() || path.exists() {
             let file = open(path).with_context(|| cannot_take(path))?;
+            ensure!(
+                !is_our_input(&file),
+                "{}: it is also the standard input, which the command gets; name the file itself, and give \
+                 another input",
+                cannot_take(path)
+            );
             taken.devices.insert(own_device(&file, &table).with_context(|| cannot_take(path))?);
             if taken.secret.is_empty() {
                 taken.secret = parse(file).with_context(|| cannot_take(path))?;
@@ -122,6 +129,12 @@ fn parse(file: File) -> Result<String> {
     let is_one_word = !secret.is_empty() && secret.bytes().all(|byte| byte.is_ascii_alphanumeric());
     ensure!(is_one_word, "it must hold the secret and nothing else");
     Ok(secret.to_owned())
+}
+
+fn is_our_input(file: &File) -> bool {
+    let [ours, input] = [file.as_fd(), rustix::stdio::stdin()]
+        .map(|it| rustix::fs::fstat(it).map(|it| (it.st_dev, it.st_ino)));
+    ours == input
 }
 
 fn is_in_memory(file: &File) -> Result<bool> {

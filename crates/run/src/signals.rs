@@ -69,7 +69,7 @@ pub fn release_requests() {
     crate::sys::mask_signals(&REQUESTS, false);
 }
 
-/// Call it last, if SIGINT has killed the command. If that came of Ctrl-C, this does not return.
+/// Call it last, if SIGINT has killed the command. If that came of Ctrl-C, this process dies of it too.
 ///
 /// A shell stops its script only if it has had SIGINT itself, and the step that it waits for dies of it.
 pub fn share_interrupt() {
@@ -79,7 +79,10 @@ pub fn share_interrupt() {
     } else if !is_sent {
         return;
     }
-    let _ = signal_hook::low_level::emulate_default_handler(libc::SIGINT);
+    // A container's first process cannot die of its own signal, and this would then crash it.
+    if !rustix::process::getpid().is_init() {
+        let _ = signal_hook::low_level::emulate_default_handler(libc::SIGINT);
+    }
 }
 
 /// Also gives a function that adds a key to the arrivals.

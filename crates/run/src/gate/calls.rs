@@ -3,7 +3,7 @@
 
 use super::relay::{Command, FIRST_LOOK, PARTING_PATIENCE, RAREST_LOOK, Undelivered};
 use super::source::Source;
-use crate::sandbox::Flow;
+use crate::sandbox::{Connections, Flow};
 use crate::sys;
 use anyhow::{Result, bail, ensure};
 use parking_lot::Mutex;
@@ -32,10 +32,20 @@ pub struct Call {
     /// `None` if it was reset before we took it.
     flow: Option<Flow>,
     pub sent_bytes: AtomicU64,
+    /// Our end inside, if a relay reads it.
+    pub inner: OnceLock<Weak<Source>>,
     /// The socket that carries them on, if one does.
     pub outer: OnceLock<Weak<Source>>,
     /// The peer has all of them. It may keep its own side open for long.
     pub is_delivered: AtomicBool,
+}
+
+impl Call {
+    /// Whether it was closed without a byte, as a probe of a port is. Its peer may never answer.
+    fn is_empty(&self, table: &Connections) -> bool {
+        self.flow.is_some_and(|it| table.has_gate_had_close(it))
+            && self.inner.get().and_then(Weak::upgrade).is_some_and(|it| !it.has_spoken())
+    }
 }
 
 /// What becomes of the connections while one job runs.
@@ -129,7 +139,7 @@ impl Command {
         let table = self.connections().await?;
         let mut closed = HashSet::from_iter(table.calls(&self.calls.listeners.lock()).map(Some));
         for call in self.calls.open.lock().values() {
-            if !call.is_delivered.load(SeqCst) {
+            if !call.is_delivered.load(SeqCst) && !call.is_empty(&table) {
                 closed.insert(call.flow);
             } else if call.flow.is_some() {
                 closed.remove(&call.flow);

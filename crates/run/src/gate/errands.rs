@@ -187,6 +187,11 @@ impl Desk {
             };
             has_ended.cancel();
             let Some(Event::Exited(ending, rest)) = last else { return Err(failure(last)) };
+            if rest == Rest::Processes {
+                // A daemon may run for ever, so the look at its end may never come.
+                let (command, jobs) = (self.ports.command.clone(), [followed.clone()]);
+                spawn_blocking(move || command.jobs.note_loans(&command.sandbox, &jobs)).await?;
+            }
             self.ports.command.gate.pass().await?;
             Ok((ending, rest))
         };

@@ -45,10 +45,14 @@ impl Jobs {
 
     /// It blocks. Call it before the command's processes are stopped or killed.
     pub fn note_cuts(&self, sandbox: &Sandbox) {
-        let started = self.started();
-        for process in commands_processes(sandbox, &started).take_while(|_| !started.is_empty()) {
+        self.note_loans(sandbox, &self.started());
+    }
+
+    /// It blocks. Marks those of these `jobs` whose output a process of the command's has.
+    pub fn note_loans(&self, sandbox: &Sandbox, jobs: &[Arc<Job>]) {
+        for process in commands_processes(sandbox, &self.started()).take_while(|_| !jobs.is_empty()) {
             for (descriptor, name) in processes::open_files(process) {
-                let owners = started.iter().filter(|job| job.outputs.contains(&name));
+                let owners = jobs.iter().filter(|job| job.outputs.contains(&name));
                 owners.for_each(|job| {
                     _ = job.is_cut.fetch_or(processes::can_write(process, descriptor), SeqCst)
                 });
@@ -67,7 +71,7 @@ impl Jobs {
 }
 
 impl Job {
-    /// Whether the command had its output when that was stopped.
+    /// Whether the command had its output when that was stopped, or when the job ended and left processes running.
     pub fn is_cut(&self) -> bool {
         self.is_cut.load(SeqCst)
     }

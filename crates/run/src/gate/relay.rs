@@ -90,6 +90,7 @@ pub struct Relay {
 impl Relay {
     pub fn new(command: Arc<Command>, inner: Arc<Source>, origin: Origin, call: Arc<Call>) -> Self {
         let (is_late, flow) = (command.ending.is_cancelled(), Flow::of(&inner));
+        call.inner.get_or_init(|| Arc::downgrade(&inner));
         Self { flow, is_late, exposure: Exposure::new(origin, flow), command, inner, call }
     }
 

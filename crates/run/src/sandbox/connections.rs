@@ -73,8 +73,12 @@ impl Connections {
     /// `None` if the command's end had gone, or was yet to come.
     pub fn is_closed(&self, flow: Flow) -> Option<bool> {
         // Linux forgets a closed end after a minute, and the gate's may wait longer in its backlog.
-        let has_had_close = || self.0.get(&flow.reversed()).and_then(|end| end.has_had_close.then_some(true));
-        self.0.get(&flow).map(|end| end.is_closed).or_else(has_had_close)
+        self.0.get(&flow).map(|end| end.is_closed).or_else(|| self.has_gate_had_close(flow).then_some(true))
+    }
+
+    /// Whether the command's close, and so every byte before it, has reached the gate's end, which is still open.
+    pub fn has_gate_had_close(&self, flow: Flow) -> bool {
+        self.0.get(&flow.reversed()).is_some_and(|end| end.has_had_close)
     }
 
     /// Whether the connection was there, though the gate had yet to accept it and no process had the command's end.

@@ -141,7 +141,7 @@ pub fn cover(devices: &BTreeSet<u64>) -> io::Result<BTreeSet<PathBuf>> {
             match fs::symlink_metadata(point) {
                 Ok(top) if top.dev() != *device => continue,
                 Ok(top) if top.is_dir() => drop(create("tmpfs", &[("mode", "755")], READ_ONLY, point)?),
-                Ok(_) => bind(Path::new("/dev/null"), READ_ONLY, point)?,
+                Ok(_) => take_file_away(point)?,
                 Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
                 Err(error) => return Err(io::Error::other(format!("{}: {error}", point.display()))),
             }
@@ -149,6 +149,17 @@ pub fn cover(devices: &BTreeSet<u64>) -> io::Result<BTreeSet<PathBuf>> {
         }
         last = found;
     }
+}
+
+/// A cover would rest on the file itself, and Linux drops it when that is deleted or replaced under its first name.
+fn take_file_away(point: &Path) -> io::Result<()> {
+    mount::unmount(point, UnmountFlags::DETACH | UnmountFlags::NOFOLLOW).map_err(|error| {
+        io::Error::other(format!(
+            "{} is a mount of a single file, which only the machine's root can hide ({error}); mount its \
+             folder instead",
+            point.display()
+        ))
+    })
 }
 
 /// The table writes a space, tab, newline or backslash as a backslash and three octal digits.
