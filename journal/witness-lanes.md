@@ -53,3 +53,10 @@ Level 8 reads only one note, so until `upgrade finish` there is one lane. That i
 - That the note was the whole of it. With a note for each append, the frames' one file still cost 4 ms. The likely cause is that a sync waits for every page of its file that is being written, even for those that a later sync began.
 - That frames should be aligned to pages. It was not built: it would leave the wait above, unless each sync named its range, and Linux may cache a file in units of many pages. Separate files need neither, and a start already merged its files by the frames' numbers.
 - That the rig would show the collapse to 900 ms. On 16 quiet cores 0.8.0 reaches only 67, and on a machine with a load of 100 it had 265 in one short run. Why a shortage of cores makes it so much worse was not traced.
+
+## What a tester found
+
+Two faults behind a failed write, which the model of frames does not have: [B1920](bugs/B1920-a-second-append-removed-a-witnesss-old-files.md) and [B1921](bugs/B1921-an-append-counted-without-its-note.md).
+
+One gap is left, which was found by reading and not shown. A frame stops naming the lap before, or an earlier start's files, once the append that carries their rows has begun. If a power cut loses that append and keeps a later one,
+nothing names the old files, so damage to one of them goes unnoticed. Release 0.8.0 has the same rule. Naming them for longer is not enough, since they may be written over or removed as soon as that append is durable.

@@ -1,6 +1,7 @@
 """A drain that cannot end says why."""
 
 import random
+import threading
 
 import pytest
 from disks import MIB, Disk
@@ -29,3 +30,22 @@ def test_a_drain_says_at_once_that_no_host_has_room(labs: Labs, copies: int) -> 
     (disk.path / "filler").unlink()
     eventually("it goes on", lambda: lab.operate("host", "drain", "host-0").returncode == 0, 60)
     assert len(lab.insist(tenant, "GET", 39)) == MIB
+
+
+@pytest.mark.bug("B1923")
+@pytest.mark.root
+def test_a_slow_drain_does_not_take_its_own_booking_for_a_lack_of_room(labs: Labs) -> None:
+    slow, spare = Disk("ext4", 1024), Disk("tmpfs", 512)
+    lab = install(labs, hosts=2, tenants=0, top="copies = 1", disks={"host-0": slow, "host-1": spare})
+    tenant = create(lab, "acme", "--host=host-0")
+    for number in range(40):
+        lab.insist(tenant, "SET", number, random.randbytes(MIB))
+    # There is room for one copy, and not for two.
+    spare.fill(leave=160 * MIB)
+    # The owner books that room, and then waits for its disk before it names the new holder.
+    slow.freeze()
+    lab.probe(tenant, "SET", "key", "value")
+    (thawing := threading.Timer(4.5, slow.thaw)).start()
+    ran = lab.operate("host", "drain", "host-0")
+    thawing.join()
+    assert ran.returncode == 0, ran.stderr

@@ -68,10 +68,21 @@ fn largest_copy_bytes(room: Room, disk_bytes: u64, buffer_bytes: u64) -> u64 {
 
 impl Placer {
     /// The largest copy that this host would take now.
-    pub fn room_bytes(&self) -> u64 {
+    pub(crate) fn room_bytes(&self) -> u64 {
+        self.room_bytes_with(0)
+    }
+
+    /// The same if no copy were booked. A tenant that is larger has no room, even if one of the bookings is its own.
+    pub fn unbooked_room_bytes(&self) -> u64 {
+        let bookings = self.bookings.lock();
+        self.room_bytes_with(bookings.awaited_bytes())
+    }
+
+    fn room_bytes_with(&self, unbooked_bytes: u64) -> u64 {
         let headroom = self.env.store.headroom();
-        let buffer_bytes = self.env.store.files().config().buffer_bytes();
-        largest_copy_bytes(headroom.room(), headroom.total_bytes(), buffer_bytes)
+        let (mut room, buffer_bytes) = (headroom.room(), self.env.store.files().config().buffer_bytes());
+        room.booked_bytes = room.booked_bytes.saturating_sub(unbooked_bytes);
+        largest_copy_bytes(room, headroom.total_bytes(), buffer_bytes)
     }
 
     /// Enters the copies in the host's one total, which uploads and volumes go by too.

@@ -92,7 +92,7 @@ pub enum Order {
     KeepVouchers(Vec<Voucher>),
     /// Level 8. How many copies its bundle names, and how new that is.
     Copies,
-    /// Level 9. The largest copy that this host would take now.
+    /// Level 9. The largest copy that this host would take now, if no copy were booked.
     Room,
 }
 

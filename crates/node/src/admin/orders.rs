@@ -97,7 +97,7 @@ pub(super) async fn obey(
             let tenant = enclave.tenant(&name).await?;
             let _ = timeout(env.limits.stall, tenant.keep_still()).await;
         }
-        Order::Room => return Ok(Outcome::Weight { bytes: placer.room_bytes() }),
+        Order::Room => return Ok(Outcome::Weight { bytes: placer.unbooked_room_bytes() }),
         Order::Weigh(name) => return Ok(Outcome::Weight { bytes: placer.copy_bytes(&name).await }),
         Order::MoveHere(name, generation) => {
             placer.move_here(&name, generation, asked_by).await?;
