@@ -29,7 +29,7 @@ The transaction that does a call's work stores an entry under a hash of that id,
 
 **Refusals are not remembered.** Each failed try at a lock would become a write. No write was acknowledged in that call, so the manual's rule stands: an error speaks only for its own attempt.
 
-**Entries take no quota.** Charged, they would make a tenant's use grow as it deleted empty objects, and stay for 30 minutes after it had deleted everything. They have their own space, which the region's count of bytes leaves out. So they need their own bound: one for each 128 bytes of the quota plus 64 MiB. That is about 3,000 writes a second, kept up, for each GiB. Past it a write gets `TRYAGAIN`. Evicting the oldest would let a burst reopen the bug. A deletion that removes something always passes, since the quota bounds those.
+**Entries take no quota.** Charged, they would make a tenant's use grow as it deleted empty objects, and stay for 30 minutes after it had deleted everything. They have their own space, which the region's count of bytes leaves out. So they need their own bound: one for each 128 bytes of the quota plus 64 MiB. That is about 3,000 writes a second, kept up, for each GiB. Past it a write gets `TRYAGAIN`. Evicting the oldest would let a burst reopen the bug. A deletion that removes something always passes. The quota bounds those only because writes with no id are refused too, which the first version missed ([B1901](bugs/B1901-deletions-passed-the-limit-of-calls.md)).
 
 **One entry, and a sweep that scans them all.** An index by time would double the entries. Keys that begin with their time would make each lookup try several, and a long upload's very many. A scan every ten minutes reads each entry about four times, and a tenant that has none is not asked about at the ledger. None of the three was timed against another.
 

@@ -28,8 +28,9 @@ use crate::{
     cutoff::Cutoff,
     error::{Failure, Result, of_tenant, refuse, unavailable},
     names,
-    once::{Answer, Attempt},
+    once::{self, Answer, Attempt, Terms},
     reply::{self, Response},
+    request::Request,
     signature::Validity,
 };
 
@@ -105,6 +106,7 @@ pub struct Call {
     body_bytes: AtomicU64,
     body_md5: OnceLock<[u8; 16]>,
     attempt: Option<Attempt>,
+    deletes: bool,
     start: parking_lot::Mutex<Option<Start>>,
     cutoff: Cutoff,
     /// The host's name may mean this bucket, and not the one in the path.
@@ -121,6 +123,7 @@ impl Call {
             body_bytes: AtomicU64::new(0),
             body_md5: OnceLock::new(),
             attempt: None,
+            deletes: false,
             start: None.into(),
             cutoff: Cutoff::default(),
             rival_bucket: None,
@@ -135,8 +138,8 @@ impl Call {
         Self { rival_bucket, ..self }
     }
 
-    pub fn being(self, attempt: Option<Attempt>) -> Self {
-        Self { attempt, ..self }
+    pub fn being(self, request: &Request) -> Self {
+        Self { attempt: Attempt::of(request, self.validity), deletes: once::deletes(request), ..self }
     }
 
     /// Notes the body that the client has sent, once all of it has been checked.
@@ -267,18 +270,8 @@ impl Call {
         let grace = time_for_body(self.body_bytes.load(Relaxed));
         let attempt = self.attempt.map(|it| it.with_body(self.body_md5.get().copied(), grace));
         let may_remember = self.session.machine().levels.allow(Level::NINE);
-        self.change(move |txn| {
-            let Some(attempt) = attempt else { return work(txn) };
-            if let Some(answer) = attempt.recall(txn)? {
-                return Ok(Ok(answer));
-            }
-            let outcome = work(txn)?;
-            if may_remember && let Ok(answer) = &outcome {
-                attempt.remember(txn, answer)?;
-            }
-            Ok(outcome)
-        })
-        .await
+        let terms = Terms { attempt, deletes: self.deletes, may_remember };
+        self.change(move |txn| once::run(txn, terms, &work)).await
     }
 
     /// Runs a transaction that may write, in every attempt. It is for tidying up.

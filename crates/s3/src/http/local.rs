@@ -19,7 +19,6 @@ use crate::{
     conditions::http_date,
     error::{Failure, Result, refuse},
     object::date_header,
-    once::Attempt,
     operation::Operation,
     ops,
     payload::Decoder,
@@ -64,7 +63,7 @@ pub(super) async fn answer(
     };
     let rival_bucket = kept.address.wild_label.clone().filter(|label| **label != request.bucket);
     let call = Call::new(session.clone(), verified.validity)
-        .being(Attempt::of(&request, verified.validity))
+        .being(&request)
         .until(kept.cutoff.clone())
         .unless_there_is(rival_bucket);
     let thaw = connection.enclave.env().ledger.thaw();

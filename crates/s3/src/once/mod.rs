@@ -49,7 +49,15 @@ pub struct Attempt {
     /// How long its body lets it begin after its signature's end.
     grace: Duration,
     is_first: bool,
-    deletes: bool,
+}
+
+/// What [`run`] must know of a request.
+#[derive(Clone, Copy)]
+pub struct Terms {
+    pub attempt: Option<Attempt>,
+    pub deletes: bool,
+    /// The fleet's level has entries.
+    pub may_remember: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -76,7 +84,6 @@ impl Attempt {
             grace: Duration::ZERO,
             is_first: header("amz-sdk-request")
                 .is_some_and(|it| it.split(';').any(|it| it.trim() == "attempt=1")),
-            deletes: request.method == Method::DELETE || request.parameter("delete").is_some(),
         })
     }
 
@@ -90,7 +97,7 @@ impl Attempt {
     }
 
     /// The answer of the attempt that has succeeded, if one has.
-    pub fn recall<T: Answer>(&self, txn: &mut FileTxn) -> Result<Option<T>> {
+    fn recall<T: Answer>(&self, txn: &mut FileTxn) -> Result<Option<T>> {
         let Some(stored) = txn.records().get(Space::Calls, &self.key).map_err(FileError::from)? else {
             return Ok(None);
         };
@@ -110,18 +117,13 @@ impl Attempt {
     }
 
     /// Call it at the end of the transaction that does the call's work, if [`Attempt::recall`] has found nothing.
-    pub fn remember(&self, txn: &mut FileTxn, answer: &impl Answer) -> Result<()> {
-        let records = txn.records();
-        // No attempt was sent before this one, and a later one would be the first to change anything.
-        if self.is_first && !records.wrote() {
-            return Ok(());
-        }
-        // What can be deleted is bounded by the quota.
-        let is_exempt = self.deletes && records.wrote();
-        let limit = records.quota_bytes().saturating_add(SPARE_BYTES) / BYTES_PER_ENTRY;
-        if !is_exempt && records.count_bounds([Space::Calls])[0] >= limit {
-            let cause = format!("the tenant remembers {limit} recent writes, the most that its quota allows");
-            return Err(unavailable("TRYAGAIN", &cause).into());
+    fn remember(&self, txn: &mut FileTxn, answer: &impl Answer) -> Result<()> {
+        if !txn.records().wrote() {
+            // No attempt was sent before this one, and a later one would be the first to change anything.
+            if self.is_first {
+                return Ok(());
+            }
+            require_room(txn)?;
         }
         self.store(txn, None, &Entry { kept_until: self.kept_until(txn.heard()), body: self.body, answer })
     }
@@ -135,6 +137,43 @@ impl Attempt {
         let stored = txn.records().replace(Space::Calls, &self.key, old_len, Some(encode_label(entry)));
         Ok(stored.map_err(FileError::from)?)
     }
+}
+
+/// A deletion that removes something passes at the limit too, since nothing new can be made there.
+pub fn deletes(request: &Request) -> bool {
+    request.method == Method::DELETE || request.parameter("delete").is_some()
+}
+
+/// Refuses a tenant that has all the entries that it may. That goes for a write with no id too, or deleting what it has
+/// made would add entries without end.
+fn require_room(txn: &mut FileTxn) -> Result<()> {
+    let limit = txn.records().quota_bytes().saturating_add(SPARE_BYTES) / BYTES_PER_ENTRY;
+    if txn.records().count_bounds([Space::Calls])[0] >= limit {
+        let cause = format!("the tenant remembers {limit} recent writes, the most that its quota allows");
+        return Err(unavailable("TRYAGAIN", &cause).into());
+    }
+    Ok(())
+}
+
+/// Does a call's work, unless another attempt has. The work may find the call not ready, and then says why.
+pub fn run<T: Answer, E>(
+    txn: &mut FileTxn,
+    Terms { attempt, deletes, may_remember }: Terms,
+    work: impl FnOnce(&mut FileTxn) -> Result<std::result::Result<T, E>>,
+) -> Result<std::result::Result<T, E>> {
+    if let Some(attempt) = attempt
+        && let Some(answer) = attempt.recall(txn)?
+    {
+        return Ok(Ok(answer));
+    }
+    let outcome = work(txn)?;
+    if may_remember && let Ok(answer) = &outcome {
+        if !deletes && txn.records().wrote() {
+            require_room(txn)?;
+        }
+        attempt.map_or(Ok(()), |attempt| attempt.remember(txn, answer))?;
+    }
+    Ok(outcome)
 }
 
 fn decode<T: Answer>(stored: &[u8]) -> std::result::Result<Entry<T>, FileError> {

@@ -10,7 +10,7 @@ const MINUTE: Duration = Duration::from_secs(60);
 
 fn attempt(number: u64, signed: LedgerTime) -> Attempt {
     let (key, signed) = (u128::from(number).to_be_bytes(), signed.since_epoch());
-    Attempt { key, body: [0; 8], signed, grace: Duration::ZERO, is_first: false, deletes: false }
+    Attempt { key, body: [0; 8], signed, grace: Duration::ZERO, is_first: false }
 }
 
 async fn run<T: Send + 'static>(
@@ -79,13 +79,21 @@ async fn a_full_list_still_takes_deletions_and_repeats() {
         };
         run(session, fill).await.unwrap();
     }
-    let write = |deletes| {
-        run(session, move |txn| {
-            txn.put_record(b"key", "value".into())?;
-            Attempt { deletes, ..attempt(limit, now) }.remember(txn, &()).inspect_err(|_| txn.rollback())
-        })
+    let call = |attempt, deletes, writes: bool| {
+        let work = move |txn: &mut FileTxn| {
+            writes.then(|| txn.put_record(b"key", "value".into())).transpose()?;
+            Ok(Ok::<(), ()>(()))
+        };
+        let terms = Terms { attempt, deletes, may_remember: true };
+        run(session, move |txn| super::run(txn, terms, work).inspect_err(|_| txn.rollback()))
     };
-    assert!(write(false).await.unwrap_err().contains("TRYAGAIN"));
-    assert_eq!(write(true).await, Ok(()));
+    let new = Some(attempt(limit, now));
+    // The second is B1901.
+    for (attempt, deletes, writes) in [(new, false, true), (None, false, true), (new, true, false)] {
+        assert!(call(attempt, deletes, writes).await.unwrap_err().contains("TRYAGAIN"));
+    }
+    for attempt in [new, None] {
+        assert_eq!(call(attempt, true, true).await, Ok(Ok(())));
+    }
     assert_eq!(run(session, move |txn| attempt(7, now).recall(txn)).await, Ok(Some(())));
 }
