@@ -5,7 +5,7 @@ import struct
 import threading
 from contextlib import suppress
 
-CNAME, CAA = 5, 257
+NS, CNAME, CAA = 2, 5, 257
 NO_ERROR, SERVER_FAILURE, NO_SUCH_NAME = 0, 2, 3
 
 
@@ -23,6 +23,8 @@ class MockDns:
         self.records: dict[str, list[str]] = {}
         self.aliases: dict[str, str] = {}
         self.failing: set[str] = set()
+        # For these it only names another server, as the server of a parent zone does.
+        self.delegated: set[str] = set()
         # A client that falls back to TCP must meet no stranger at this port.
         self._tcp, self._udp = socket.socket(), socket.socket(type=socket.SOCK_DGRAM)
         self._tcp.bind(("127.0.0.1", 0))
@@ -43,6 +45,9 @@ class MockDns:
             labels.append(query[at + 1 : at + 1 + length].decode().lower())
             at += 1 + length
         name = ".".join(labels)
+        if name in self.delegated:
+            head = query[:2] + struct.pack(">5H", 0x8100, 1, 0, 1, 0)
+            return head + query[12 : at + 5] + record(name, NS, encode("elsewhere.test"))
         target = self.aliases.get(name, name)
         answers = [record(name, CNAME, encode(target))] if target != name else []
         for tag, value in (text.split(" ", 1) for text in self.records.get(target, [])):

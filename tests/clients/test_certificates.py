@@ -167,7 +167,7 @@ def test_files_as_authorities_send_them_work_or_are_told_why_not(labs: Labs) -> 
         assert cause in lab.operate("certificate", "request", name).stderr
 
 
-@pytest.mark.bug("B1890")
+@pytest.mark.bug("B1890", "B1904")
 def test_a_certificate_is_installed_only_if_no_host_could_get_its_own(labs: Labs) -> None:
     lab, authority, dns = labs.start(hosts=1), Authority(labs.folder), labs.enter_context(closing(MockDns()))
     signed = authority.sign(lab.admin("certificate", "request", NAME, "*.wild.test"))
@@ -182,7 +182,8 @@ def test_a_certificate_is_installed_only_if_no_host_could_get_its_own(labs: Labs
         lab.admin("certificate", "remove")
         return ran.stderr
 
-    for allowed in [by_dns], [by_account, by_dns, "issuewild other.test"], ["issue ;"]:
+    spaced = "issue  ca.test ; validationmethods = dns-01 "
+    for allowed in [by_dns], [by_account, by_dns, "issuewild other.test"], ["issue ;"], [spaced]:
         assert refusal({NAME: allowed}) == refusal({"keelbox.test": allowed}) == ""
     for open_to_hosts in ["other.test", "ca.test; validationmethods=dns-01,http-01", "ca.test; policy=ev"]:
         assert f'"{open_to_hosts}" names no account' in refusal({NAME: [by_dns, f"issue {open_to_hosts}"]})
@@ -197,3 +198,5 @@ def test_a_certificate_is_installed_only_if_no_host_could_get_its_own(labs: Labs
     assert refusal({"keelbox.test": [by_dns]}) == ""
     dns.aliases, dns.failing = {}, {NAME}
     assert f"cannot look up the CAA records of {NAME}" in refusal({"keelbox.test": [by_dns]})
+    dns.failing, dns.delegated = set(), {NAME}
+    assert "Use a resolver" in refusal({NAME: ["issue ca.test"], "keelbox.test": [by_dns]})

@@ -10,8 +10,11 @@ use anyhow::{Context, Result, bail};
 use hickory_resolver::{
     TokioResolver,
     config::{NameServerConfig, ResolverConfig},
-    net::runtime::TokioRuntimeProvider,
-    proto::rr::{Name, RData, RecordType, rdata::CAA},
+    net::{DnsError, NetError, NoRecords, runtime::TokioRuntimeProvider},
+    proto::{
+        op::ResponseCode,
+        rr::{Name, RData, RecordType, rdata::CAA},
+    },
 };
 
 const DNS_PORT: u16 = 53;
@@ -62,6 +65,15 @@ async fn records_for(resolver: &TokioResolver, name: &str) -> Result<Vec<CAA>> {
     let mut name = Name::from_ascii(format!("{name}."))?;
     while !name.is_root() {
         let answers = match resolver.lookup(name.clone(), RecordType::CAA).await {
+            // A referral says nothing of the records, which may be laxer than an ancestor's.
+            Err(NetError::Dns(DnsError::NoRecordsFound(NoRecords {
+                soa: None,
+                ns: Some(_),
+                response_code,
+                ..
+            }))) if response_code == ResponseCode::NoError => {
+                bail!("the server only names others to ask. Use a resolver, which follows those")
+            }
             Err(error) if error.is_no_records_found() => Vec::new(),
             found => found?.answers().to_vec(),
         };
@@ -78,7 +90,13 @@ async fn records_for(resolver: &TokioResolver, name: &str) -> Result<Vec<CAA>> {
 }
 
 fn shuts_hosts_out(issue: &CAA) -> bool {
-    let Ok((issuer, parameters)) = issue.value_as_issue() else { return false };
+    // The standard allows spaces around each part, and the library does not.
+    let mut tidy = issue.clone();
+    for separator in [b';', b'='] {
+        let parts = tidy.value.split(|byte| *byte == separator).map(<[u8]>::trim_ascii);
+        tidy.value = Vec::from_iter(parts).join(&separator);
+    }
+    let Ok((issuer, parameters)) = tidy.value_as_issue() else { return false };
     issuer.is_none()
         || parameters.iter().any(|it| match it.key() {
             "accounturi" => !it.value().is_empty(),
