@@ -35,4 +35,4 @@ On 0.8.0 it took 41,500 rows before it died, since most of its log had not been 
 | Let every rewrite through | An inode remembers 16 holes. A write into any other looks like a rewrite, so the overdraft would grow until the run lost its volume. And the run could not tell a full disk from a full quota |
 | Count allocated ranges in the inode, and store nothing | The quota is the sum of what is stored. A second kind of charge would have to follow every truncation, punch, deletion and backup |
 | Have the owner point all the extents at one stored block of zeros | It would save sending the zeros, but needs a new edit, and still a key for each 16 KiB. It is the next step if `fallocate` proves too slow |
-| Let a signal end the filling | The kernel takes the new size only on success, so each try would start over. A program with a quick timer would never finish |
+| Let any signal end the filling ([a fatal one does](B1902-a-long-fallocate-could-not-be-killed.md)) | The kernel takes the new size only on success, so each try would start over. A program with a quick timer would never finish |

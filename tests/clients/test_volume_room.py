@@ -393,3 +393,75 @@ print(os.fstat(table).st_size >> 20)
 """
     lab = labs.start(hosts=1, disks={"host-0": Disk("tmpfs", 300)})
     assert direct(lab).output(python(AT_THE_QUOTA + source)) == "32\n"
+
+
+LONG_FALLOCATE = """
+import os, signal
+file = os.open('table', os.O_CREAT | os.O_WRONLY)
+os.write(file, b'kept')
+if (child := os.fork()) == 0:
+    os.posix_fallocate(file, 0, 1 << 30)
+    signal.pause()
+while (space := os.statvfs('.')).f_blocks - space.f_bfree < 1024:
+    pass
+"""
+
+
+@pytest.mark.bug("B1902")
+def test_a_process_can_be_killed_in_a_long_fallocate(runner: Runner) -> None:
+    set_quota(runner, "2GiB")
+    runner.output(python(LONG_FALLOCATE + "os.kill(child, signal.SIGTERM), os.wait()"))
+    assert runner.output(["stat", "-c%s", "table"]) == "4\n"
+
+
+@pytest.mark.bug("B1903")
+def test_a_crash_in_a_long_fallocate_leaves_no_size_between(runner: Runner) -> None:
+    set_quota(runner, "2GiB")
+    records = runner.fleet.redis(runner.tenant)
+    with runner.start(python(LONG_FALLOCATE + "os.wait()")):
+        eventually("it has begun", lambda: records.info("memory")["used_memory"] > 4 * MIB)
+    assert runner.output(shell("stat -c%s table; head -c5 table")) == f"{1 << 30}\nkept\0"
+
+
+@pytest.mark.bug("B1903")
+def test_fallocate_takes_its_room_beside_larger_holes_and_under_a_quick_timer(runner: Runner) -> None:
+    source = """
+import ctypes, os, signal
+file = os.open('table', os.O_CREAT | os.O_WRONLY)
+for number in range(1, 21):
+    os.pwrite(file, b'x', number << 30)
+signal.signal(signal.SIGALRM, lambda *_: None)
+signal.setitimer(signal.ITIMER_REAL, 0.005, 0.005)
+failed = ctypes.CDLL(None).fallocate(file, 0, ctypes.c_long(20 << 30), ctypes.c_long(128 << 20))
+signal.setitimer(signal.ITIMER_REAL, 0)
+space = os.statvfs('.')
+print(failed, (space.f_blocks - space.f_bfree) * space.f_frsize >> 20)
+"""
+    assert runner.output(python(source)) == "0 128\n"
+
+
+@pytest.mark.bug("B1905")
+def test_volumes_that_rewrite_together_at_the_quota_are_not_lost(runner: Runner) -> None:
+    """Each writes into a hole that its file has forgotten, which looks like a rewrite."""
+    source = """
+sparse = os.open('sparse', os.O_CREAT | os.O_WRONLY)
+starts = [(number << 30) + 1 for number in range(20)]
+for start in starts:
+    os.pwrite(sparse, b'x', start - 1)
+forgotten = next(start for start in starts if os.lseek(sparse, start, os.SEEK_HOLE) > start)
+open('filler', 'w').close(), print(), input()
+fill_up(), print(), input()
+fits(os.pwrite, sparse, bytes(56 << 20), forgotten), os.pwrite(sparse, b'y', 0), os.fsync(sparse)
+"""
+    set_quota(runner, "4MiB")
+    with ExitStack() as stack:
+        command = python(AT_THE_QUOTA + source)
+        runs = [stack.enter_context(runner.start(command, f"--volume=v{number}")) for number in range(5)]
+        assert [read_line(run.stdout) for run in runs] == ["\n"] * 5
+        # They fill the quota in turn, and then all write at once.
+        for is_filling in True, False:
+            for run in runs:
+                assert run.stdin is not None
+                run.stdin.write(b"\n")
+                assert not is_filling or read_line(run.stdout) == "\n"
+        assert [run.wait(PATIENCE) for run in runs] == [0] * 5

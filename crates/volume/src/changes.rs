@@ -26,7 +26,7 @@ use crate::{
 
 /// For all of a tenant's volumes together.
 const MAX_OVERDRAFT_BYTES: u64 = 2 * WINDOW_BYTES;
-/// Rewrites have this much room at the quota, less the overdraft. Most add nothing, so they get it again with each reply.
+/// A tenant's rewrites have this much room at the quota, less the overdraft. Most add nothing, so they get it again with each reply.
 const REWRITE_BYTES: u64 = 64 << 20;
 /// More than any one change adds: its frame, and a key for each of its steps.
 const MAX_GROWTH_BYTES: u64 = 2 * MAX_FRAME_BYTES as u64;
@@ -232,7 +232,9 @@ pub fn grant_room(txn: &mut Txn, id: VolumeId, offers_rewrites: bool) -> Result<
     let mut rewritten_bytes = new_bytes;
     if offers_rewrites && new_bytes < REWRITE_BYTES {
         let left_bytes = REWRITE_BYTES.saturating_sub(layout::counters(txn)?.overdraft_bytes);
-        rewritten_bytes = left_bytes.min(disk_bytes);
+        // Each open volume may use all of its room at once, and together they must stay within the overdraft.
+        let share_bytes = left_bytes / txn.promise_disk_room(volume, 0);
+        rewritten_bytes = share_bytes.min(disk_bytes).max(new_bytes);
     }
     txn.promise_disk_room(volume, rewritten_bytes);
     Ok(Room { new_bytes, rewritten_bytes })

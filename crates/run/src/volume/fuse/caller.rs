@@ -71,6 +71,13 @@ impl Callers {
         offset.or(field("pos:")?.parse().ok()).filter(|_| !appends)
     }
 
+    /// Whether the thread waits only to die. Linux turns a fatal signal into a `SIGKILL` for each thread, unless it dumps core.
+    pub async fn is_dying(&self, thread: u32) -> bool {
+        let status = self.read_apart(thread, "status", bytes_as_text).await.unwrap_or_default();
+        let pending = status.lines().find_map(|line| hexadecimal(line.strip_prefix("SigPnd:")?.trim()));
+        pending.is_some_and(|signals| signals & 1 << (libc::SIGKILL - 1) != 0)
+    }
+
     /// Whether the thread is sure to be in no call that writes. It does not wait for one that runs, but does for an `exec`.
     pub fn is_done_writing(&self, thread: u32) -> bool {
         let line = self.open(thread, "syscall").and_then(io::read_to_string);
@@ -79,11 +86,8 @@ impl Callers {
 
     /// Where the thread's process can store into files of the volume.
     pub async fn volume_mappings(&self, thread: u32) -> Option<Vec<Range<u64>>> {
-        let maps = self.read_apart(thread, "maps", |mut file| {
-            let mut maps = Vec::new();
-            io::Read::read_to_end(&mut file, &mut maps).map(|_| maps)
-        });
-        Some(String::from_utf8_lossy(&maps.await?).lines().filter_map(volume_mapping).collect())
+        let maps = self.read_apart(thread, "maps", bytes_as_text).await?;
+        Some(maps.lines().filter_map(volume_mapping).collect())
     }
 
     async fn try_doing(&self, thread: u32) -> Option<Doing> {
@@ -156,6 +160,13 @@ impl Callers {
     fn open(&self, thread: u32, name: &str) -> io::Result<File> {
         Ok(openat(&self.processes, format!("{thread}/{name}"), OFlags::CLOEXEC, Mode::empty())?.into())
     }
+}
+
+/// The names of programs and files need not be UTF-8.
+fn bytes_as_text(mut file: File) -> io::Result<String> {
+    let mut bytes = Vec::new();
+    io::Read::read_to_end(&mut file, &mut bytes)?;
+    Ok(String::from_utf8_lossy(&bytes).into_owned())
 }
 
 /// The call's number comes first, and then its arguments in hexadecimal. Outside a call, there are only two.

@@ -335,9 +335,9 @@ impl Filesystem for Mount {
             flags.intersects(FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE),
             flags.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE),
         );
-        let id = request.request_id();
+        let (id, thread) = (request.request_id(), request.pid());
         self.start(|served| async move {
-            reply.give(served.allocate(id, inode.0, job).await, |reply, ()| reply.ok());
+            reply.give(served.allocate(id, thread, inode.0, job).await, |reply, ()| reply.ok());
         });
     }
 

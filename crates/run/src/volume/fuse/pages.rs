@@ -50,7 +50,13 @@ impl Served {
         Ok(())
     }
 
-    pub(super) async fn allocate(&self, id: RequestId, inode: u64, mut job: Allocate) -> Result<(), Errno> {
+    pub(super) async fn allocate(
+        &self,
+        id: RequestId,
+        thread: u32,
+        inode: u64,
+        mut job: Allocate,
+    ) -> Result<(), Errno> {
         self.allocations.lock().insert(id);
         if job.punches {
             self.settle_edges(inode).await;
@@ -59,8 +65,9 @@ impl Served {
         let ended = loop {
             match self.volume.call(|tree| tree.allocate(inode, &mut job)).await {
                 Ok(()) if job.range.is_empty() => break Ok(()),
-                // A signal stops no filling, which would have to start over each time. The quota bounds it.
-                Ok(()) if !job.punches || self.allocations.lock().contains(&id) => {}
+                Ok(()) if self.allocations.lock().contains(&id) => {}
+                // A signal that is handled stops no filling, which would have to start over each time.
+                Ok(()) if !job.punches && !self.callers.is_dying(thread).await => {}
                 Ok(()) => break Err(Errno::INTR),
                 Err(errno) => break Err(errno),
             }

@@ -126,8 +126,16 @@ impl Tree<'_> {
 
     /// Stores zeros in the first hole of the job's range, and says how far it has come.
     fn fill_some(&mut self, number: u64, inode: &mut Inode, job: &Allocate) -> Result<u64, Stop> {
-        let end = if job.keeps_size { job.range.end.min(inode.size) } else { job.range.end };
-        let hole = inode.holes.next(job.range.start).unwrap_or(inode.size..u64::MAX);
+        // The whole size comes first, so that a crash cannot leave one that no call has asked for.
+        if !job.keeps_size && job.range.end > inode.size {
+            self.mounted.handles.unextended.insert(number, inode.size);
+            self.resize(number, inode, job.range.end);
+            return Ok(job.range.start);
+        }
+        let end = job.range.end.min(inode.size);
+        // The inode may have no place for the hole that this has made.
+        let added = self.mounted.handles.unextended.get(&number).map_or(inode.size, |size| *size)..u64::MAX;
+        let hole = inode.holes.next(job.range.start).filter(|hole| hole.start < added.start).unwrap_or(added);
         let start = hole.start.max(job.range.start);
         if start >= end {
             return Ok(job.range.end);
@@ -135,9 +143,6 @@ impl Tree<'_> {
         let piece = start..hole.end.min(end).min(start + ZEROS.len() as u64);
         let len = (piece.end - piece.start) as usize;
         self.store.admit(len)?;
-        if piece.end > inode.size {
-            self.mounted.handles.unextended.entry(number).or_insert(inode.size);
-        }
         self.store_piece(number, inode, start, Bytes::from_static(&ZEROS[..len]));
         Ok(piece.end)
     }
