@@ -29,4 +29,4 @@ The write's transaction stores its answer under that id. Any other attempt chang
 
 ## What is left
 
-A client that sends no id, a call that failed in every attempt, and a restore from a backup that is older than the call. [The manual](../../docs/files.md#retries) says what to do in each case.
+A client that sends no id, or [a new one for its repeat](B1900-rclone-repeats-under-a-new-id.md), a call that failed in every attempt, and a restore from a backup that is older than the call. [The manual](../../docs/files.md#retries) says what to do in each case.

@@ -1,6 +1,7 @@
 """A TCP proxy on loopback that can be slow, silent or broken."""
 
 import contextlib
+import select
 import socket
 import threading
 import time
@@ -70,6 +71,41 @@ class Proxy:
         self.break_connections()
         self.flowing.set()
         self.replying.set()
+
+
+class Withholder(Proxy):
+    """Cuts off the first client that sends a long TLS record, and keeps that back. It must end a request."""
+
+    LONG_BYTES, HEADER_BYTES, DATA = 4000, 5, 23
+
+    def __init__(self, target: tuple[str, int]) -> None:
+        self._held: tuple[socket.socket, bytes] | None = None
+        self._is_answered = threading.Event()
+        super().__init__(target)
+
+    def _pump(self, source: socket.socket, sink: socket.socket, is_up: bool) -> None:
+        if not is_up:
+            super()._pump(source, sink, is_up)
+            if self._held and self._held[0] is source:
+                self._is_answered.set()
+            return
+        with contextlib.suppress(OSError):
+            while header := source.recv(self.HEADER_BYTES, socket.MSG_WAITALL):
+                record = header + source.recv(int.from_bytes(header[3:]), socket.MSG_WAITALL)
+                if self._held is None and header[0] == self.DATA and len(record) > self.LONG_BYTES:
+                    # What the client sends at once after it, such as a trailer, belongs to the request.
+                    while select.select([source], [], [], 1)[0] and (more := source.recv(1 << 16)):
+                        record += more
+                    self._held = sink, record
+                    self._stranded.append(sink)
+                    return _end(source)
+                sink.sendall(record)
+
+    def let_go(self) -> None:
+        """Delivers what it has kept, and waits for the server's answer."""
+        assert self._held and not self._is_answered.is_set()
+        self._held[0].sendall(self._held[1])
+        assert self._is_answered.wait(60)
 
 
 def _end(*ends: socket.socket) -> None:

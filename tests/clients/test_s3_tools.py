@@ -6,10 +6,12 @@ import shutil
 import subprocess
 import sys
 import time
+from contextlib import closing
 from pathlib import Path
 
 import pytest
 from fleet import ROOT, Fleet, Tenant
+from proxy import Withholder
 from s3 import AWKWARD_NAMES, BUCKET, MIB, Store
 
 
@@ -56,15 +58,7 @@ def test_aws_cli(fleet: Fleet, tenant: Tenant, source: Path, tmp_path: Path) -> 
 @pytest.mark.needs("rclone")
 def test_rclone(fleet: Fleet, tenant: Tenant, source: Path, tmp_path: Path) -> None:
     store = Store(fleet, tenant, relayed=True)
-    environment = {
-        "RCLONE_CONFIG": os.devnull,
-        "RCLONE_CA_CERT": fleet.ca,
-        "RCLONE_CONFIG_BOX_TYPE": "s3",
-        "RCLONE_CONFIG_BOX_PROVIDER": "Other",
-        "RCLONE_CONFIG_BOX_ENDPOINT": store.endpoint,
-        "RCLONE_CONFIG_BOX_ACCESS_KEY_ID": tenant.name,
-        "RCLONE_CONFIG_BOX_SECRET_ACCESS_KEY": tenant.secret,
-    }
+    environment = rclone_environment(store, store.endpoint)
 
     def rclone(*arguments: str | Path) -> str:
         return run(environment, "rclone", *arguments)
@@ -92,6 +86,34 @@ def test_rclone(fleet: Fleet, tenant: Tenant, source: Path, tmp_path: Path) -> N
     assert store.head("streamed")["ETag"].endswith('-4"')
     rclone("purge", f"box:{BUCKET}")
     assert store.s3.list_buckets()["Buckets"] == []
+
+
+@pytest.mark.bug("B1900", "B1803")
+@pytest.mark.needs("rclone")
+@pytest.mark.parametrize(
+    ("command", "kept"),
+    [
+        ("aws --endpoint-url={endpoint} s3 cp {file} s3://bucket/key", b"newer"),
+        ("rclone --s3-upload-cutoff=0 copyto {file} box:bucket/key", b"newer"),
+        ("rclone copyto {file} box:bucket/key", b"older"),
+    ],
+    ids=["aws", "rclone in parts", "rclone"],
+)
+def test_a_held_upload_lands_only_if_its_tool_repeats_it_as_a_new_call(
+    fleet: Fleet, tenant: Tenant, tmp_path: Path, command: str, kept: bytes
+) -> None:
+    store, file = Store.with_bucket(fleet, tenant), tmp_path / "file"
+    file.write_bytes(b"older" * 1000)
+    with closing(Withholder(("127.0.0.1", store.port))) as proxy:
+        endpoint = f"https://127.0.0.1:{proxy.address[1]}"
+        tools = (
+            client_environment(store) if command.startswith("aws") else rclone_environment(store, endpoint)
+        )
+        run(tools, *(word.format(endpoint=endpoint, file=file) for word in command.split()))
+        assert store.get("key") == file.read_bytes()
+        store.put("key", b"newer")
+        proxy.let_go()
+    assert store.get("key")[:5] == kept
 
 
 def test_s3cmd(fleet: Fleet, tenant: Tenant, source: Path, tmp_path: Path) -> None:
@@ -163,4 +185,16 @@ def client_environment(store: Store) -> dict[str, str]:
         "AWS_ENDPOINT_URL": store.endpoint,
         "AWS_REGION": "us-east-1",
         "AWS_CA_BUNDLE": store.fleet.ca,
+    }
+
+
+def rclone_environment(store: Store, endpoint: str) -> dict[str, str]:
+    return {
+        "RCLONE_CONFIG": os.devnull,
+        "RCLONE_CA_CERT": store.fleet.ca,
+        "RCLONE_CONFIG_BOX_TYPE": "s3",
+        "RCLONE_CONFIG_BOX_PROVIDER": "Other",
+        "RCLONE_CONFIG_BOX_ENDPOINT": endpoint,
+        "RCLONE_CONFIG_BOX_ACCESS_KEY_ID": store.tenant.name,
+        "RCLONE_CONFIG_BOX_SECRET_ACCESS_KEY": store.tenant.secret,
     }
