@@ -69,9 +69,9 @@ async fn records_for(resolver: &TokioResolver, name: &str) -> Result<Vec<CAA>> {
             Err(NetError::Dns(DnsError::NoRecordsFound(NoRecords {
                 soa: None,
                 ns: Some(_),
-                response_code,
+                response_code: ResponseCode::NoError,
                 ..
-            }))) if response_code == ResponseCode::NoError => {
+            }))) => {
                 bail!("the server only names others to ask. Use a resolver, which follows those")
             }
             Err(error) if error.is_no_records_found() => Vec::new(),
