@@ -283,8 +283,11 @@ fn an_fallocate_that_fails_keeps_an_append_whose_pages_came_meanwhile() {
         let (file, _) = volume.call(|tree| tree.make(ROOT, Some(&"file".into()), &new)).await.unwrap();
         let mut job = Allocate::new(0..8 << 20, false, false);
         volume.call(|tree| tree.allocate(file, &mut job)).await.unwrap();
-        assert_eq!(volume.call(|tree| tree.inode(file)).await.unwrap().size, MAX_RUN_BYTES as u64);
-        volume.call(|tree| tree.write(file, 0, &"appended".into())).await.unwrap();
+        assert_eq!(volume.call(|tree| tree.inode(file)).await.unwrap().size, 8 << 20);
+        volume.call(|tree| tree.write(file, 0, &"append".into())).await.unwrap();
+        volume.call(|tree| tree.allocate(file, &mut job)).await.unwrap();
+        assert_eq!(job.range.start, MAX_RUN_BYTES as u64 + 6);
+        volume.call(|tree| tree.write(file, 6, &"ed".into())).await.unwrap();
         volume.call(|tree| tree.end_allocation(file, true)).await.unwrap();
         assert_eq!(volume.call(|tree| tree.read(file, 0, 100)).await.unwrap().concat(), b"appended");
     });
