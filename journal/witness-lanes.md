@@ -58,5 +58,4 @@ Level 8 reads only one note, so until `upgrade finish` there is one lane. That i
 
 Two faults behind a failed write, which the model of frames does not have: [B1920](bugs/B1920-a-second-append-removed-a-witnesss-old-files.md) and [B1921](bugs/B1921-an-append-counted-without-its-note.md).
 
-One gap is left, which was found by reading and not shown. A frame stops naming the lap before, or an earlier start's files, once the append that carries their rows has begun. If a power cut loses that append and keeps a later one,
-nothing names the old files, so damage to one of them goes unnoticed. Release 0.8.0 has the same rule. Naming them for longer is not enough, since they may be written over or removed as soon as that append is durable.
+The same reader found one more gap, which 0.8.0 has too: [B1924](bugs/B1924-a-frame-outlasted-the-rows-that-it-relied-on.md). The model has no laps and no failed writes, and so could show none of the three.

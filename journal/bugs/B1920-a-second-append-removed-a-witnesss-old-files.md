@@ -20,7 +20,7 @@ The first append takes the list before anything can fail. If it fails, the old f
 
 ## Test
 
-`an_append_behind_a_failed_first_one_removes_no_old_file` in the ledger's store, which fails without the fix.
+A test in the ledger's store failed without the fix. Since [B1924](B1924-a-frame-outlasted-the-rows-that-it-relied-on.md), no second append can begin there, and the test asserts that.
 
 ## Cost
 

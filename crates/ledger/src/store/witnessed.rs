@@ -85,6 +85,8 @@ pub(crate) struct Witnessed {
     trailed: Anchors,
     under_way: VecDeque<oneshot::Receiver<io::Result<()>>>,
     durable: u64,
+    /// The newest append that has carried rows over from earlier files.
+    carrier: u64,
     /// A frame's number is this and its append's.
     numbered_from: u64,
     lap: Lap,
@@ -166,6 +168,7 @@ impl Witnessed {
             trailed: Anchors::default(),
             under_way: VecDeque::new(),
             durable: 0,
+            carrier: 0,
             numbered_from: newest.max(noted),
             lap: Lap { began: Instant::now(), first: 1, first_before: 1, has_all_from: None, bytes: 0 },
             lap_bytes,
@@ -247,7 +250,10 @@ impl Witnessed {
             witness.begin_lap();
             self.trail.close();
         } else if lap.has_all_from.is_none() && (is_long || number == 1) {
-            witness.kept_from_earlier_laps().for_each(|(anchor, load)| self.rows.push(&anchor, load));
+            for (anchor, load) in witness.kept_from_earlier_laps() {
+                self.rows.push(&anchor, load);
+                self.carrier = number;
+            }
             lap.has_all_from = Some(number);
         }
         let vouched = self.vouched.take();
@@ -270,7 +276,9 @@ impl Witnessed {
     pub fn begin(&mut self, witness: &mut Witness, syncs: &Histogram) -> Option<Instant> {
         // Lanes are taken and freed in turn, so the next is free unless all are taken.
         let lanes = self.lanes.count();
-        let append = match (self.has_more() && self.under_way.len() < lanes).then(|| self.overlap.begin())? {
+        // Frames behind a carrier name no earlier file. One that outlasted it in a power cut would hide damage to those.
+        let may_begin = self.under_way.len() < lanes && self.carrier <= self.durable;
+        let append = match (self.has_more() && may_begin).then(|| self.overlap.begin())? {
             Ok(append) => append,
             Err(retry) => return retry,
         };

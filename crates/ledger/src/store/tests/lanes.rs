@@ -74,9 +74,9 @@ async fn begin_in_vain(disk: &MemoryDisk, keeper: &mut Keeper) {
     disk.machine().blocking(move || is_removed.recv().unwrap()).await;
 }
 
-/// B1920. The witness loop hears of a failure only in its next turn, and may begin another append before that.
+/// B1920 and B1924. The witness loop hears of a failure only in its next turn, and may try to begin another append before that.
 #[tokio::test]
-async fn an_append_behind_a_failed_first_one_removes_no_old_file() {
+async fn no_append_begins_behind_one_that_carries_rows_and_its_failure_removes_no_old_file() {
     let disk = formatted(0);
     let (store, mut keeper) = started(Level::NINE, &disk).await;
     let vouched = writer("vouched").anchor();
@@ -84,11 +84,9 @@ async fn an_append_behind_a_failed_first_one_removes_no_old_file() {
     store.folder.close().await;
     let (store, mut keeper) = started(Level::NINE, &disk).await;
     begin_in_vain(&disk, &mut keeper).await;
-    let held = disk.hold_syncs(Path::new("/disk/group-0/witnessed-"));
-    keeper.begin_soon(&writer("later").anchor()).await;
-    drop((held.next().await, held));
-    assert!(keeper.next_result().await.is_err());
     store.folder.close().await;
+    assert!(!keeper.begin(&writer("later").anchor()));
+    assert!(keeper.next_result().await.is_err());
     let store = open(&disk).unwrap();
     assert!(!store.lost.is_set());
     assert!(store.take_witness().0.kept().any(|row| row.0.to_record() == vouched), "its row is gone");
