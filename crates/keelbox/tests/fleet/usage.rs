@@ -12,11 +12,18 @@ use crate::harness::{Fleet, eventually, login};
 /// The client's two `CLIENT SETINFO`, and `AUTH`.
 const LOGIN_REQUESTS: u64 = 3;
 
-fn usage_of(fleet: &Fleet, tenant: &str) -> [u64; 4] {
+/// One for each tenant that has had the name, oldest first.
+fn rows_of(fleet: &Fleet, name: &str) -> Vec<[u64; 4]> {
     let usage = fleet.run("usage --json").exits(0).json();
-    let found =
-        usage["tenants"].as_array().unwrap().iter().find(|it| it["name"] == tenant).unwrap_or(&Value::Null);
-    ["stored_bytes", "requests", "received_bytes", "sent_bytes"].map(|key| found[key].as_u64().unwrap())
+    let row = |it: &Value| {
+        ["stored_bytes", "requests", "received_bytes", "sent_bytes"].map(|key| it[key].as_u64().unwrap())
+    };
+    usage["tenants"].as_array().unwrap().iter().filter(|it| it["name"] == name).map(row).collect()
+}
+
+fn usage_of(fleet: &Fleet, tenant: &str) -> [u64; 4] {
+    let [only] = rows_of(fleet, tenant).try_into().unwrap();
+    only
 }
 
 #[test]
@@ -53,9 +60,10 @@ fn usage_adds_up_over_relays_moves_and_crashes() {
     assert_eq!(usage_of(&fleet, "t00000")[1..], before[1..]);
 
     fleet.run("tenant delete t00000 --yes").ok();
-    assert_eq!(usage_of(&fleet, "t00000"), [0, before[1], before[2], before[3]]);
+    let last_bill = [0, before[1], before[2], before[3]];
+    assert_eq!(usage_of(&fleet, "t00000"), last_bill);
     fleet.run("tenant create t00000").ok();
-    assert_eq!(usage_of(&fleet, "t00000"), [0; 4]);
+    assert_eq!(rows_of(&fleet, "t00000"), [last_bill, [0; 4]]);
 }
 
 /// Hosts copy, rewind, remove and forge their files at random, and hide. The operator bills as the guide says.
