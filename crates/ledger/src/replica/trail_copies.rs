@@ -4,7 +4,7 @@
 //! A published anchor is on a majority's trails, own or copied. So it takes as many peers as meet every such majority without
 //! this replica. None of this holds up voting or serving.
 
-use std::{collections::BTreeMap, io, time::Duration};
+use std::{collections::BTreeMap, io, ops::Range, time::Duration};
 
 use bytes::Bytes;
 use keelbox_machine::level::Level;
@@ -61,16 +61,44 @@ impl Incarnation {
 
 /// Returns once there is nothing to copy.
 pub(super) async fn run(incarnation: &Incarnation, raft: &Raft) -> io::Result<()> {
-    let (Incarnation { group, store, .. }, members) = (incarnation, incarnation.group.members().len());
+    let Incarnation { group, store, .. } = incarnation;
     while store.lost.is_set()
         || store.trail.lacks_copies() && !group.process.machine.levels.allow(Level::NINE)
     {
         sleep(ROUND_INTERVAL).await;
     }
+    if !store.trail.lacks_copies() {
+        return Ok(());
+    }
+    tokio::select! {
+        biased;
+        () = copy_from_enough_peers(incarnation, raft) => (),
+        ended = outlast_the_locks(incarnation, raft) => ended?,
+    }
+    blocking(incarnation, |store| store.trail.set_lacks_copies(false)).await
+}
+
+/// Returns once every anchor that has been published by now has expired. A replica that is short of room, or copies more slowly
+/// than its peers write, never reaches the ends of their trails.
+async fn outlast_the_locks(incarnation: &Incarnation, raft: &Raft) -> io::Result<()> {
+    incarnation.apply_all_committed(raft).await?;
+    let open = retained(incarnation).end;
+    while retained(incarnation).start <= open {
+        sleep(ROUND_INTERVAL).await;
+    }
+    Ok(())
+}
+
+fn retained(incarnation: &Incarnation) -> Range<u64> {
+    incarnation.store.state.lock().catalogue(Tier::Anchors).retained()
+}
+
+async fn copy_from_enough_peers(incarnation: &Incarnation, raft: &Raft) {
+    let (Incarnation { group, store, .. }, members) = (incarnation, incarnation.group.members().len());
     // Links of its own, so that no heartbeat waits behind a piece.
     let calls = Calls::new(CALL_SERVICE);
     let mut uncopied = BTreeMap::from_iter(group.peers().map(|peer| (peer, None)));
-    while store.trail.lacks_copies() {
+    loop {
         let mut sources = Vec::from_iter(uncopied.keys().copied());
         sources.retain(|&peer| incarnation.peers.lock()[peer].health.is_some());
         sources.sort_by_key(|&peer| peer == usize::from(store.log.vote().member));
@@ -81,12 +109,11 @@ pub(super) async fn run(incarnation: &Incarnation, raft: &Raft) -> io::Result<()
                 Err(error) => tracing::debug!(group = group.number, peer, %error, "cannot copy a trail"),
             }
             if uncopied.len() < members / 2 {
-                return blocking(incarnation, |store| store.trail.set_lacks_copies(false)).await;
+                return;
             }
         }
         sleep(ROUND_INTERVAL).await;
     }
-    Ok(())
 }
 
 /// Copies the peer's parts `after` that one, and moves it on.
@@ -96,14 +123,13 @@ async fn copy_from(
     (calls, peer): (&Calls, usize),
     after: &mut Option<Source>,
 ) -> io::Result<()> {
-    let retained = || incarnation.store.state.lock().catalogue(Tier::Anchors).retained();
     loop {
         let Reply::TrailOffer(offer) = incarnation.call(calls, peer, Request::OfferTrail(*after)).await?
         else {
             return Err(unexpected());
         };
         let Some(offer) = offer else { return Ok(()) };
-        let has_expired = offer.expires_with.is_some_and(|volume| volume < retained().start);
+        let has_expired = offer.expires_with.is_some_and(|volume| volume < retained(incarnation).start);
         if !has_expired && !incarnation.store.trail.has_copy(&offer) {
             // Copies must not make the disk full. The peer's parts expire meanwhile.
             if !duties::has_room_for(incarnation, offer.bytes).await? {
@@ -114,7 +140,7 @@ async fn copy_from(
             if offer.expires_with.is_none() {
                 incarnation.apply_all_committed(raft).await?;
             }
-            let expires_with = offer.expires_with.unwrap_or(retained().end);
+            let expires_with = offer.expires_with.unwrap_or(retained(incarnation).end);
             blocking(incarnation, move |store| store.trail.keep_copy(&offer, expires_with, &file)).await?;
         }
         *after = Some(offer.source);

@@ -454,6 +454,30 @@ async fn every_anchor_stays_locked_for_its_time_though_the_replicas_are_emptied_
     assert!((0..3).all(|member| cluster.files(member, "copy").is_empty()));
 }
 
+/// B1940.
+#[tokio::test(start_paused = true)]
+async fn a_replacement_with_no_room_for_copies_holds_up_its_peers_only_while_the_lost_anchors_are_locked() {
+    let mut cluster = Cluster::with(3, 1, |config| config.retention.anchors = seconds(40)).await;
+    let mut owner = Owner::cut_off_from(&cluster, &[]).await;
+    let mut write_for = async |time: u64| {
+        for _ in 0..time * 20 {
+            assert_eq!(owner.write().await, Some(PUBLISHED));
+            sleep(millis(50)).await;
+        }
+    };
+    write_for(50).await;
+    let [_, member, other] = cluster.roles();
+    let used_bytes = cluster.members[member].disk.used_bytes();
+    cluster.wipe(member);
+    cluster.members[member].disk.set_capacity(Some(used_bytes / 2));
+    cluster.start(member).await;
+    for (time, is_copying) in [(35, true), (25, false)] {
+        write_for(time).await;
+        let objection = cluster.client.group_status(0).await.may_stop(&cluster.members[other].name);
+        assert_eq!(objection.as_ref().is_err_and(|it| it.contains("copying")), is_copying, "{objection:?}");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_head_read_does_not_wait_for_another_hosts_fence() {
     let cluster = Cluster::new().await;
