@@ -325,3 +325,21 @@ def test_a_new_ledger_takes_none_of_the_lost_fleets_files(labs: Labs) -> None:
     (folder / "authority.toml").write_text(backup.replace("version = 1", lines, 1))
     succeeds(folder, *init)
     lab.admin("tenant", "show", "new")
+
+
+@pytest.mark.bug("B1941")
+def test_a_backup_of_the_authority_from_before_a_recovery_issues_nothing(labs: Labs) -> None:
+    old = Archive.beside(labs.start(hosts=1))
+    (lab := lose(labs, old).lab).admin("tenant", "create", "new")
+    shutil.copy(old.lab.folder / "authority.toml", folder := lab.folder)
+    (folder / "admin.toml").rename(folder / "ops.toml")
+    bundles = {file: file.read_bytes() for file in folder.glob("*/*/*bundle")}
+    ran = keelbox(folder, "init", "fleet.toml", "--out=.")
+    assert "different ledgers" in ran.stderr, ran.stdout
+    assert bundles and all(file.read_bytes() == before for file, before in bundles.items())
+
+    for name in "ops.toml", "authority.toml":
+        shutil.copy(folder / name, labs.folder)
+    for line in "tenant auditor new", "admin issue rescue --role=operator --by-authority":
+        ran = keelbox(labs.folder, "--config=ops.toml", *line.split(), "--out=issued.toml")
+        assert "different ledgers" in ran.stderr and not (labs.folder / "issued.toml").exists(), ran

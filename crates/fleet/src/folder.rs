@@ -99,6 +99,15 @@ impl FleetFolder {
         Ok(Self(std::path::absolute(path)?))
     }
 
+    /// The one that holds this file, for issuing credentials that work where it does.
+    pub fn beside(access: &Access) -> Result<Self> {
+        let folder = Self::new(access.folder())?;
+        if let Some(root) = folder.root()? {
+            folder.require_ledger(&root, &access.path, access.credential.ledger())?;
+        }
+        Ok(folder)
+    }
+
     pub fn path(&self) -> &Path {
         &self.0
     }
@@ -144,15 +153,8 @@ impl FleetFolder {
                 path.display()
             );
             // So may a backup from before a recovery, whose bundles this fleet would refuse.
-            if let Ok(beside) = Access::read(&self.admin_config()).map(|it| it.credential.ledger()) {
-                ensure!(
-                    beside == root.authority.ledger,
-                    "{} and the admin.toml beside it are of different ledgers. Use the authority.toml that was made with \
-                     that admin.toml. If it is lost, give this one the lines `version = {}` and `ledger_id = \"{beside}\"` \
-                     at its top, in place of its own",
-                    path.display(),
-                    if beside.is_first() { 1 } else { 2 }
-                );
+            if let Some((file, ledger)) = self.ledger_in_use() {
+                self.require_ledger(&root, &file, ledger)?;
             }
             return Ok(Some(root));
         }
@@ -163,6 +165,30 @@ impl FleetFolder {
             path.display()
         );
         Ok(None)
+    }
+
+    /// The id in the files that were last made here, and one such file. The first operator's may have been thrown away.
+    fn ledger_in_use(&self) -> Option<(PathBuf, LedgerId)> {
+        if let Ok(access) = Access::read(&self.admin_config()) {
+            return Some((self.admin_config(), access.credential.ledger()));
+        }
+        fs::read_dir(self.0.join("nodes")).ok()?.flatten().find_map(|node| {
+            let files = NodeFiles::inside(&node.path());
+            let ledger = files.open().ok()?.identity.ledger();
+            Some((files.bundle, ledger))
+        })
+    }
+
+    fn require_ledger(&self, root: &Root, file: &Path, ledger: LedgerId) -> Result<()> {
+        ensure!(
+            ledger == root.authority.ledger,
+            "{} and {} are of different ledgers. Use the authority.toml that the latter's fleet was made with. If it is \
+             lost, give this one the lines `version = {}` and `ledger_id = \"{ledger}\"` at its top, in place of its own",
+            self.root_file().display(),
+            file.display(),
+            if ledger.is_first() { 1 } else { 2 }
+        );
+        Ok(())
     }
 
     fn save(&self, root: &Root) -> Result<()> {

@@ -108,7 +108,8 @@ Clients trust {out}/ca.pem. Keep {out}/authority.toml offline, and {out}/spares 
             "
 These folders have an existing fleet's keys. Copy each to /etc/keelbox/NAME on its machine, owned by the user keelbox.
 
-- If that fleet still has its data, restart the nodes one at a time. Format nothing.
+- If that fleet still has its data, restart the nodes one at a time. Format nothing. If it has ever been recovered from
+  its archive, this must be the authority.toml that --new-ledger wrote then: with an earlier one no node will start.
 - If it is lost for good, and you are rebuilding it for `keelbox archive recover`, do not use these folders. Put
   authority.toml in another empty folder, and run this again with --new-ledger."
         );

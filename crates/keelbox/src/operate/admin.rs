@@ -121,7 +121,7 @@ async fn issue(fleet: &Fleet, access: Access, peer: Peer, out: &Path, by_authori
             peer.role.may(Power::Operate),
             Code::Usage.saying("--by-authority needs --role operator")
         );
-        FleetFolder::new(access.folder())?.credential(peer)?
+        FleetFolder::beside(&access)?.credential(peer)?
     } else {
         access.credential.peer.require(Power::Operate).map_err(|cause| Code::Forbidden.saying(cause))?;
         access.credential.nominate(&MACHINE, peer)

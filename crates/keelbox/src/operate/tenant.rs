@@ -249,7 +249,7 @@ pub async fn run(fleet: &Fleet, command: Command) -> Result<ExitCode> {
         Command::Recover(args) => recover::recover(&admin, &args).await?,
         Command::Clone(args) => recover::clone(&admin, &args).await?,
         Command::Auditor { name, out } => {
-            FleetFolder::new(access.folder())?.auditor(&admin.head(&name).await?)?.write(&out)?;
+            FleetFolder::beside(&access)?.auditor(&admin.head(&name).await?)?.write(&out)?;
             say!("Wrote {}. It can read this tenant's chain, and nothing else.", out.display());
         }
     }
